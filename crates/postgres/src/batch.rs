@@ -11,8 +11,8 @@
 use std::mem::{swap, take};
 use std::pin::pin;
 
-use shardline_sql::{Coordinator, Reply, Script, Session};
-use shardline_transaction::{Abort, Failure};
+use shardline_sql::{Coordinator, Query, Reply, Script, Session, SettingsUse};
+use shardline_transaction::{Abort, Failure, Request};
 use shardline_value::{SqlError, SqlState};
 
 use crate::connection::{Connection, Handled};
@@ -35,6 +35,8 @@ pub struct Batch {
     /// The size of the messages that have come since the first statement.
     bytes: usize,
     pub changes_schema: bool,
+    /// That of so many of its first statements. It is worked out only when it is needed.
+    settings_use: (SettingsUse, usize),
     /// Holds the output while answers are slipped into it. Kept only for its allocation.
     spare: Output,
 }
@@ -59,6 +61,13 @@ impl Batch {
         self.script.is_none()
     }
 
+    /// Drops the answers to messages that follow statements which will never run.
+    pub fn abandon(&self, output: &mut Output) {
+        if let Some(first) = self.waiting.first() {
+            output.truncate(first.mark);
+        }
+    }
+
     pub fn weigh(&mut self, bytes: usize) {
         if !self.is_empty() {
             self.bytes += bytes;
@@ -74,6 +83,7 @@ impl Connection<'_> {
     /// Makes a place for the answer to one statement, which the caller must push on the script.
     pub fn defer(&mut self, sink: Sink) -> &mut Script {
         self.transaction.has_statements = true;
+        self.transaction.statement_count += 1;
         self.batch.waiting.push(Waiting {
             sink,
             mark: self.link.output.mark(),
@@ -82,6 +92,28 @@ impl Connection<'_> {
         });
         let script = self.batch.script.take().unwrap_or_else(|| Script::new(self.session()));
         self.batch.script.insert(script)
+    }
+
+    /// How the waiting statements bear on what the connection does for later ones.
+    pub fn waiting_settings_use(&mut self) -> SettingsUse {
+        let Some(script) = &self.batch.script else { return SettingsUse::default() };
+        let (known, count) = self.batch.settings_use;
+        let all = script.queries(count).fold(known, |all, it| all.or(self.settings_use(it)));
+        self.batch.settings_use = (all, script.len());
+        all
+    }
+
+    fn settings_use(&self, query: &Query) -> SettingsUse {
+        let catalog = self.transaction.catalog().unwrap_or_else(|| self.frontend.client.catalog());
+        let settings = &self.settings.current;
+        let find = || self.frontend.engine.settings_use(&catalog, settings, query);
+        self.alarm.during(settings.statement_timeout, find)
+    }
+
+    /// A batch's rows are written under its last settings, so it ends before a statement that may
+    /// change how they look.
+    pub fn must_run_batch_before(&mut self, query: &Query) -> bool {
+        self.waiting_settings_use().shows && self.settings_use(query).may_change
     }
 
     pub fn session(&mut self) -> Session {
@@ -101,12 +133,14 @@ impl Connection<'_> {
             script = script.or_else(|| Some(Script::new(self.session())));
         }
         (self.batch.bytes, self.batch.changes_schema) = (0, false);
+        self.batch.settings_use = Default::default();
         let Some(mut script) = script else {
             self.statements.keep_changes();
             return if then == Then::Commit { Ok(self.commit_block().await?) } else { Ok(()) };
         };
+        script.cluster_version = self.frontend.client.cluster_version();
         script.commits = then == Then::Commit;
-        script.may_leave_backfill = script.commits && !self.transaction.has_run;
+        script.may_leave_backfill = script.commits && self.transaction.is_unstarted();
         let Transaction { status, has_several, .. } = self.transaction;
         let is_alone = script.may_leave_backfill && script.len() == 1 && !has_several;
         self.backend.procedure.is_alone.set(is_alone && status == Status::Idle);
@@ -149,7 +183,7 @@ impl Connection<'_> {
 
     /// Runs a script, and commits if that is what follows.
     pub async fn run_transaction(&mut self, script: &Script, then: Then) -> Reply {
-        let (is_whole, mut tries) = (then == Then::Commit && !self.transaction.has_run, 0);
+        let (is_whole, mut tries) = (then == Then::Commit && self.transaction.is_unstarted(), 0);
         loop {
             let mut reply = self.run_script(script, then).await.unwrap_or_else(Reply::from);
             if then == Then::Commit && reply.error.is_none() && self.transaction.block.is_some() {
@@ -173,6 +207,7 @@ impl Connection<'_> {
 
     async fn run_script(&mut self, script: &Script, then: Then) -> Result<Reply, SqlError> {
         let frontend = self.frontend;
+        self.transaction.check_not_lost()?;
         self.backend.procedure.begin_attempt();
         // The statements cannot be timed apart, so they share what they would have had together.
         let limit =
@@ -181,7 +216,8 @@ impl Connection<'_> {
 
         // A block that holds locks never waits here, since others may be waiting for it.
         let first = !self.transaction.has_run;
-        let (client, is_whole) = (&frontend.client, first && then == Then::Commit);
+        let client = &frontend.client;
+        let is_whole = then == Then::Commit && self.transaction.is_unstarted();
         let find_coordinator =
             || frontend.engine.coordinator(&client.catalog(), client.partition_map(), script);
         let coordinator =
@@ -205,38 +241,28 @@ impl Connection<'_> {
                 return Err(refusal::overloaded());
             }
         }
-        self.transaction.has_run = true;
 
         if is_sent {
             self.transaction.block = None;
-            let mut request =
+            let request =
                 client.submit(coordinator.unwrap_or_else(|| client.nearby()), script.encode());
-            let result = match watch.over(&mut request).await {
-                Ok(result) => result,
-                Err(interruption) => {
-                    request.cancel();
-                    match request.await {
-                        Err(Failure::Aborted(Abort::Canceled)) => {
-                            return Err(refusal::interrupted(interruption));
-                        }
-                        result => result,
-                    }
-                }
-            };
-            let reply = read_reply(result)?;
-            if !reply.needs_gateway {
-                return Ok(reply);
+            let result = outcome_of(request, &mut watch).await;
+            self.transaction.is_outcome_unknown =
+                matches!(result, Ok(Err(Failure::Unknown { .. })));
+            let reply = result.and_then(read_reply);
+            if !reply.as_ref().is_ok_and(|reply| reply.needs_gateway) {
+                self.transaction.has_run = true;
+                return reply;
             }
         }
         // It may wait for an advisory lock, which says nothing about its coordinator.
         slots[0] = None;
         let job = if is_whole { script.encode_as_only_step() } else { script.encode() };
-        let block = self.transaction.open_block(client, &mut self.inherited_age);
+        let block = self.transaction.open_block(client, &mut self.inherited_age)?;
         let result = watch.over(Box::pin(block.step(job))).await;
-        if !matches!(result, Ok(Ok(_) | Err(Failure::Error(_)))) {
-            self.inherited_age = self.transaction.block.take().map(|block| block.age());
-        }
-        read_reply(result.map_err(refusal::interrupted)?)
+        self.transaction.has_run = true;
+        let reply = result.map_err(refusal::interrupted).and_then(read_reply);
+        reply.inspect_err(|error| self.inherited_age = self.transaction.lose(error))
     }
 
     /// Slips each statement's answer into the output, and stops at the one that failed.
@@ -263,12 +289,23 @@ impl Connection<'_> {
         rest.clear();
         (self.batch.waiting, self.batch.spare) = (waiting, rest);
 
-        let Some(error) = reply.error else { return Ok(()) };
-        // A ROLLBACK must not seem to settle what may have committed.
-        if error.code == SqlState::TRANSACTION_RESOLUTION_UNKNOWN {
-            self.transaction.committing = true;
-        }
-        Err(error.into())
+        reply.error.map_or(Ok(()), |error| Err(error.into()))
+    }
+}
+
+/// Awaits a whole transaction. An interruption is an error only if it has kept that from committing.
+pub async fn outcome_of(
+    mut request: Request,
+    watch: &mut Watch<'_>,
+) -> Result<Result<Vec<u8>, Failure>, SqlError> {
+    let interruption = match watch.over(&mut request).await {
+        Ok(result) => return Ok(result),
+        Err(interruption) => interruption,
+    };
+    request.cancel();
+    match request.await {
+        Err(Failure::Aborted(Abort::Canceled)) => Err(refusal::interrupted(interruption)),
+        result => Ok(result),
     }
 }
 

@@ -1,40 +1,74 @@
 //! The commit of a transaction that has run on this node.
+//!
+//! Nothing can have committed until the transaction is handed to its coordinator, so every wait up
+//! to then can be interrupted. From then on the client is told the outcome, whatever it asks for.
 
-use shardline_sql::Backend;
-use shardline_transaction::{Abort, Client, Failure, Interactive, PartitionId};
+use std::pin::pin;
+use std::time::Duration;
+
+use shardline_transaction::{Failure, Interactive, PartitionId};
 use shardline_value::Result;
 
+use crate::batch::outcome_of;
 use crate::connection::Connection;
-use crate::link::{Watch, within};
+use crate::link::Watch;
 use crate::refusal;
+
+/// Added to `lock_timeout` for a wait that also has round trips, which that must not count.
+const ROUND_TRIPS: Duration = Duration::from_millis(500);
 
 impl Connection<'_> {
     pub async fn commit_block(&mut self) -> Result<()> {
-        let Some(mut block) = self.transaction.block.take() else { return Ok(()) };
-        let (age, limit) = (block.age(), self.settings.current.statement_timeout);
-        let locking = within(self.settings.current.lock_timeout, Box::pin(block.lock_for_commit()));
-        let locked = Watch::new(self.link, &self.backend, limit).over(locking).await;
-        let locked = locked.map_err(refusal::interrupted)?;
-        locked.unwrap_or(Err(Failure::Aborted(Abort::LockTimeout))).map_err(refusal::failed)?;
-        let committed = Box::pin(commit(*block, &self.backend, &self.frontend.client)).await;
-        committed.inspect_err(|_| self.inherited_age = Some(age))
+        self.transaction.check_not_lost()?;
+        let Some(block) = self.transaction.block.take() else { return Ok(()) };
+        let age = block.age();
+        Box::pin(self.finish_block(*block)).await.inspect_err(|_| self.inherited_age = Some(age))
+    }
+
+    async fn finish_block(&mut self, mut block: Interactive) -> Result<()> {
+        let (backend, settings) = (&*self.backend, &self.settings.current);
+        let mut watch = Watch::new(self.link, backend, settings.statement_timeout);
+        let lock_timeout = settings.lock_timeout;
+        let longer = lock_timeout.map(|limit| limit + ROUND_TRIPS);
+
+        // It subscribes in another transaction, which must not have to wait for the commit's locks.
+        let mut work = None;
+        if backend.has_commit_work() {
+            work = Some(wait(&mut watch, longer, backend.begin_commit()).await??);
+        }
+        wait(&mut watch, lock_timeout, block.lock_for_commit()).await?.map_err(refusal::failed)?;
+        if let Some(work) = work.as_mut().filter(|work| !work.is_read_only())
+            && let Some(job) = work.last_job()
+        {
+            let reply = wait(&mut watch, longer, block.step(job)).await?;
+            work.finished(&reply.map_err(refusal::failed)?)?;
+        }
+        wait(&mut watch, longer, block.publish_changes()).await?.map_err(refusal::failed)?;
+
+        let mut decided = |failure: Failure| {
+            self.transaction.is_outcome_unknown = matches!(failure, Failure::Unknown { .. });
+            refusal::failed(failure)
+        };
+        block.commit().await.map_err(&mut decided)?;
+        let Some(mut work) = work else { return Ok(()) };
+        // With no writes, its notifications are all that it commits. So they go last, and only once.
+        if work.is_read_only()
+            && let Some(job) = work.last_job()
+        {
+            let request = self.frontend.client.submit(PartitionId::SYSTEM, job);
+            let reply = outcome_of(request, watch.limit(longer)).await?;
+            work.finished(&reply.map_err(decided)?)?;
+        }
+        // This waits only for the session's own notifications, and cannot undo the commit.
+        _ = wait(&mut watch, longer, work.committed()).await;
+        Ok(())
     }
 }
 
-async fn commit(mut block: Interactive, backend: &Backend, client: &Client) -> Result<()> {
-    if !backend.has_commit_work() {
-        return block.commit().await.map_err(refusal::failed);
-    }
-    let mut commit = backend.begin_commit().await?;
-    if let Some(job) = commit.last_job() {
-        let reply = match commit.is_read_only() {
-            // It has nothing for its notifications to be atomic with.
-            true => client.submit(PartitionId::SYSTEM, job).await,
-            false => block.step(job).await,
-        };
-        commit.finished(&reply.map_err(refusal::failed)?)?;
-    }
-    block.commit().await.map_err(refusal::failed)?;
-    commit.committed().await;
-    Ok(())
+async fn wait<F: Future>(
+    watch: &mut Watch<'_>,
+    lock_timeout: Option<Duration>,
+    future: F,
+) -> Result<F::Output> {
+    watch.limit(lock_timeout).over(pin!(future)).await.map_err(refusal::interrupted)
 }

@@ -19,7 +19,7 @@ use crate::link::{Link, unless_terminated, within};
 use crate::results::{Shape, Sink};
 use crate::retained::Retained;
 use crate::transaction::Transaction;
-use crate::wire::{Closed, Frame, Message, Signal, Status};
+use crate::wire::{Closed, Frame, Message, Signal, Status, Target};
 
 /// Output is sent before the client asks for it once there is this much.
 const OUTPUT_HELD_MAX: usize = 64 << 10;
@@ -114,13 +114,21 @@ impl<'a> Connection<'a> {
         self.link.output.ready(Status::Idle);
         loop {
             if let Err(closed) = self.serve_message().await {
-                if !self.batch.is_empty() {
-                    // It answers messages that follow statements which will never run.
-                    self.link.output.clear();
-                }
-                self.frontend.sessions.discard_temporary(self.session());
+                self.batch.abandon(&mut self.link.output);
+                self.discard_temporary();
                 return closed;
             }
+        }
+    }
+
+    /// Its last transaction may have made or dropped their schema, and may or may not have committed.
+    fn discard_temporary(&self) {
+        let (sessions, now) = (&self.frontend.sessions, &self.settings.current);
+        sessions.discard_temporary_later(now);
+        if let Some(before) = &self.transaction.settings_before
+            && !before.current.has_same_temporary(now)
+        {
+            sessions.discard_temporary_later(&before.current);
         }
     }
 
@@ -146,7 +154,8 @@ impl<'a> Connection<'a> {
         if self.flush_wanted {
             let ran = self.run_batch(Then::Continue).await;
             self.recover(ran).await?;
-            self.flush().await?;
+            // More messages may have been read while the statements ran.
+            return self.flush().await;
         }
         self.receive().await?;
         if self.batch.is_empty() {
@@ -164,10 +173,23 @@ impl<'a> Connection<'a> {
             Message::Parse { name, text, type_oids } => {
                 Box::pin(self.parse(name, text, &type_oids)).await?
             }
-            Message::Bind(bind) => self.bind(bind)?,
+            Message::Bind(bind) => {
+                if self.must_run_batch_to_read(&bind) {
+                    Box::pin(self.run_batch(Then::Continue)).await?;
+                }
+                self.bind(bind)?
+            }
             Message::Describe(target) => self.describe(target)?,
+            Message::Execute { portal, limit } if self.outlasts_error(portal) => {
+                Box::pin(self.execute_at_once(portal, limit)).await?
+            }
             Message::Execute { portal, limit } => self.execute(portal, limit).await?,
-            Message::Close(target) => self.close(target),
+            Message::Close(target) => {
+                if matches!(target, Target::Portal(name) if self.outlasts_error(name)) {
+                    Box::pin(self.run_batch(Then::Continue)).await?;
+                }
+                self.close(target)
+            }
             Message::Flush => self.flush_wanted = true,
             Message::FunctionCall => Err(SqlError::unsupported("the fast-path function call"))?,
             // These are what is left of a COPY that failed.
@@ -193,6 +215,9 @@ impl<'a> Connection<'a> {
             self.transaction.has_several = statements.len() > 1;
             match statement {
                 Statement::Query(query) => {
+                    if self.must_run_batch_before(query) {
+                        Box::pin(self.run_batch(Then::Continue)).await?;
+                    }
                     self.defer(Sink::Rows(Shape::SIMPLE)).push(query);
                     self.batch.changes_schema |= query.is_ddl();
                 }
@@ -248,11 +273,11 @@ impl<'a> Connection<'a> {
         match stop {
             Stop::Closed(closed) => Err(closed),
             Stop::Error(error) => {
-                if error.code != SqlState::TRANSACTION_RESOLUTION_UNKNOWN {
+                if !self.transaction.is_outcome_unknown {
                     self.backend.termination().map_or(Ok(()), Err)?;
                 }
                 self.link.output.error(&error);
-                self.fail(&error);
+                self.fail();
                 self.skipping = true;
                 self.flush_wanted = true;
                 Ok(())

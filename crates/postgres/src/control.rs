@@ -7,9 +7,11 @@ use shardline_sql::{
 };
 use shardline_value::{Cast, Coercion, Result, SqlError, SqlState, Type, Value};
 
-use crate::batch::Then;
+use crate::batch::{Then, outcome_of};
 use crate::connection::{Connection, Handled};
 use crate::extended::result_type_changed;
+use crate::link::Watch;
+use crate::refusal;
 use crate::results::{Ending, Pending, Remainder, Shape, Sink};
 use crate::wire::Status;
 
@@ -61,8 +63,13 @@ impl Connection<'_> {
                 self.change_settings().assign(&Assignment::ResetAll, false).map(|()| "RESET")?
             }
             Control::Show(name) => return self.show(name, shape).await,
-            Control::Prepare { name, types, query } => {
-                let parsed = self.analyze(Some(Statement::Query(query.clone())), types.clone());
+            Control::Prepare { name, declaration, query } => {
+                let mut types = Vec::new();
+                if let Some(declaration) = declaration {
+                    let (catalog, engine) = (self.current_catalog().await?, &self.frontend.engine);
+                    types = engine.declared_types(&catalog, &self.settings.current, declaration)?;
+                }
+                let parsed = self.analyze(Some(Statement::Query(query.clone())), types);
                 let parsed = parsed.await?;
                 self.statements.add(name, parsed.into(), &self.retained).map(|()| "PREPARE")?
             }
@@ -78,7 +85,7 @@ impl Connection<'_> {
                 self.statements.remove_named();
                 "DEALLOCATE ALL"
             }
-            Control::DiscardAll => self.discard_all().map(|()| "DISCARD ALL")?,
+            Control::DiscardAll => self.discard_all().await.map(|()| "DISCARD ALL")?,
             // Plans belong to nodes, and are never out of date.
             Control::DiscardPlans => "DISCARD PLANS",
             Control::DiscardSequences => {
@@ -127,7 +134,7 @@ impl Connection<'_> {
         } else if is_late && wanted.deferrable.is_some() {
             return too_late("transaction deferrable mode");
         }
-        modes.may_write_later |= self.transaction.has_savepoints() && !modes.read_only;
+        modes.may_write_later |= is_late && !modes.read_only;
         modes.read_only = wanted.read_only.unwrap_or(modes.read_only);
         modes.deferrable = wanted.deferrable.unwrap_or(modes.deferrable);
         self.transaction.modes = Some(modes);
@@ -210,6 +217,13 @@ impl Connection<'_> {
         let Some(prepared) = &parsed.prepared else {
             return Err(SqlError::unsupported("EXECUTE of a statement other than a query").into());
         };
+        let waiting = self.waiting_settings_use();
+        if waiting.changes
+            || waiting.may_change && prepared.parameters().iter().any(|ty| ty.depends_on_settings())
+            || self.must_run_batch_before(prepared.query())
+        {
+            self.run_batch(Then::Continue).await?;
+        }
         let arguments = self.evaluate(arguments).await?;
         if arguments.len() != prepared.parameters().len() {
             let message = format!("wrong number of parameters for prepared statement \"{name}\"");
@@ -259,12 +273,15 @@ impl Connection<'_> {
         Ok(row.into_iter().zip(types).collect())
     }
 
-    fn discard_all(&mut self) -> Result<()> {
+    async fn discard_all(&mut self) -> Result<()> {
         if self.transaction.is_open() {
             let message = "DISCARD ALL cannot run inside a transaction block";
             return Err(SqlError::new(SqlState::ACTIVE_SQL_TRANSACTION, message));
         }
-        self.frontend.sessions.discard_temporary(self.session());
+        if let Some(request) = self.frontend.sessions.discard_temporary(&self.settings.current) {
+            let mut watch = Watch::new(self.link, &self.backend, None);
+            outcome_of(request, &mut watch).await?.map_err(refusal::failed)?;
+        }
         self.settings = Scopes::new(self.initial_settings.clone());
         self.sequences = Sequences::default();
         self.backend.discard();

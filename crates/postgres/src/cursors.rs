@@ -50,6 +50,7 @@ impl Connection<'_> {
             }
             CursorCommand::Close(None) => {
                 self.cursors.take_all();
+                self.portals.clear();
                 self.link.output.complete("CLOSE CURSOR ALL");
             }
         }

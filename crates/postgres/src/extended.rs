@@ -1,7 +1,11 @@
 //! The extended protocol: prepared statements, and the portals that bind them to values.
 //!
 //! A statement's types are fixed when it is prepared, by a catalog that has every change committed
-//! before then. If its result would later have other types, running it is an error.
+//! before then. If its result would later have other columns, running it is an error.
+//!
+//! Preparing takes no lock, so the schema may change before the statement runs. Within the
+//! transaction that prepared it, a parameter whose type was inferred therefore travels as the text
+//! that the client sent, and is typed and read where the statement runs.
 
 use std::cell::RefCell;
 use std::mem::replace;
@@ -16,10 +20,10 @@ use shardline_value::{Context, Result, SqlError, SqlState, Text, Type, Value, ut
 use crate::batch::Then;
 use crate::connection::{Connection, Handled};
 use crate::link::Watch;
+use crate::refusal;
 use crate::results::{Pending, Shape, Sink};
 use crate::retained::{Charge, Retained};
-use crate::wire::{Bind, Format, Formats, Signal, Target, violation};
-use crate::{Frontend, refusal};
+use crate::wire::{Bind, Format, Formats, Signal, Status, Target, violation};
 
 /// The most prepared statements, portals or savepoints that one connection may have.
 const NAMES_MAX: usize = 50_000;
@@ -39,8 +43,8 @@ pub struct Parsed {
     columns: Option<Rc<[Column]>>,
 }
 
-/// With a charge if it has a name.
-type Entry = (Rc<Parsed>, Option<Rc<Charge>>);
+/// With the number of the transaction that prepared it, and a charge if it has a name.
+type Entry = (Rc<Parsed>, u64, Option<Rc<Charge>>);
 
 /// A connection's prepared statements. The unnamed one is under the empty name.
 #[derive(Default)]
@@ -49,6 +53,8 @@ pub struct Statements {
     by_name: HashMap<Text, Entry>,
     /// What each name meant before it was changed, while earlier statements may yet fail.
     changes: Vec<(Text, Option<Entry>)>,
+    /// The number of the present transaction.
+    transaction: u64,
 }
 
 /// The latest that each text was prepared as. The connections of a pool all prepare the same
@@ -61,19 +67,27 @@ pub struct Portals {
     /// Nearly every statement goes through this one, so it is spared the map.
     unnamed: Option<Portal>,
     by_name: HashMap<String, Portal>,
+    opened: usize,
 }
 
 struct Portal {
     parsed: Rc<Parsed>,
     formats: Formats,
     state: PortalState,
+    /// How many were opened before it.
+    number: usize,
+    /// How many statements its transaction had been given when it was bound.
+    bound_after: usize,
     _charge: Option<Rc<Charge>>,
 }
 
 enum PortalState {
     Bound(Vec<Value>),
+    /// The parameters whose types were inferred are still text.
+    Unread(Vec<Value>),
     Fetching(Pending),
     Finished,
+    Failed,
 }
 
 impl Parsed {
@@ -114,7 +128,11 @@ impl SharedStatements {
 
 impl Statements {
     pub fn get(&self, name: &str) -> Result<&Rc<Parsed>> {
-        self.by_name.get(name).map(|(parsed, _)| parsed).ok_or_else(|| {
+        self.entry(name).map(|(parsed, ..)| parsed)
+    }
+
+    fn entry(&self, name: &str) -> Result<&Entry> {
+        self.by_name.get(name).ok_or_else(|| {
             let message = match name {
                 "" => "unnamed prepared statement does not exist".to_owned(),
                 _ => format!("prepared statement \"{name}\" does not exist"),
@@ -134,7 +152,7 @@ impl Statements {
             retained.check_room()?;
             charge = Some(retained.charge(name.len() + parsed.size()));
         }
-        let before = self.by_name.insert(name.into(), (parsed, charge));
+        let before = self.by_name.insert(name.into(), (parsed, self.transaction, charge));
         self.changes.push((name.into(), before));
         Ok(())
     }
@@ -145,6 +163,10 @@ impl Statements {
 
     pub fn remove_named(&mut self) {
         self.by_name.retain(|name, _| name.is_empty());
+    }
+
+    pub fn end_transaction(&mut self) {
+        self.transaction += 1;
     }
 
     pub fn changes(&self) -> usize {
@@ -179,6 +201,7 @@ impl Portals {
     }
 
     fn add(&mut self, name: &str, portal: Portal) -> Result<()> {
+        self.opened += 1;
         if name.is_empty() {
             self.unnamed = Some(portal);
             return Ok(());
@@ -197,6 +220,16 @@ impl Portals {
             "" => self.unnamed = None,
             _ => _ = self.by_name.remove(name),
         }
+    }
+
+    pub fn savepoint(&self) -> usize {
+        self.opened
+    }
+
+    /// Closes those that were opened since.
+    pub fn roll_back_to(&mut self, savepoint: usize) {
+        self.unnamed.take_if(|portal| portal.number >= savepoint);
+        self.by_name.retain(|_, portal| portal.number < savepoint);
     }
 
     pub fn clear(&mut self) {
@@ -272,22 +305,38 @@ impl Connection<'_> {
     }
 
     pub async fn prepare(&mut self, query: &Query, declared: &[Type]) -> Handled<Prepared> {
-        if self.batch.changes_schema {
+        if self.batch.changes_schema || self.waiting_settings_use().changes {
             self.run_batch(Then::Continue).await?;
         }
-        let Frontend { client, engine, .. } = self.frontend;
+        let engine = &self.frontend.engine;
         // A statement has its types checked where it runs. So only an error, or types that the client
         // waits to be told, need a round trip to be sure of. Some clients block a thread meanwhile.
         if matches!(self.link.socket.next_tag(), Some(b'B' | b'S'))
-            && let Some(catalog) = self.transaction.catalog().or_else(|| client.settled_catalog())
+            && let Some(catalog) = self.settled_catalog()
         {
             match self.timed(|| engine.prepare(&catalog, &self.settings.current, query, declared)) {
                 Err(error) if error.code != SqlState::QUERY_CANCELED => {}
                 result => return Ok(result?),
             }
         }
-        let catalog = self.current_catalog().await?;
-        Ok(self.timed(|| engine.prepare(&catalog, &self.settings.current, query, declared))?)
+        loop {
+            let catalog = self.current_catalog().await?;
+            match self.timed(|| engine.prepare(&catalog, &self.settings.current, query, declared)) {
+                // A waiting statement may make what it lacks.
+                Err(error) if error.code != SqlState::QUERY_CANCELED && !self.batch.is_empty() => {
+                    self.run_batch(Then::Continue).await?
+                }
+                result => return Ok(result?),
+            }
+        }
+    }
+
+    /// Nearly always the same as `current_catalog`, if that can be had without a round trip.
+    fn settled_catalog(&self) -> Option<Rc<Catalog>> {
+        match (&self.transaction.block, self.transaction.catalog()) {
+            (Some(block), Some(own)) => block.has_settled_catalog().then_some(own),
+            _ => self.frontend.client.settled_catalog(),
+        }
     }
 
     /// The catalog with every committed change, and with the transaction's own.
@@ -297,8 +346,9 @@ impl Connection<'_> {
             let refreshed = Box::pin(block.refresh_catalog());
             let refreshed = Watch::new(self.link, &self.backend, limit).over(refreshed).await;
             let catalog = block.catalog().expect("it has run a step");
-            self.transaction.block.take_if(|_| !matches!(refreshed, Ok(Ok(()))));
-            refreshed.map_err(refusal::interrupted)?.map_err(refusal::failed)?;
+            let refreshed = refreshed.map_err(refusal::interrupted);
+            let refreshed = refreshed.and_then(|result| result.map_err(refusal::failed));
+            refreshed.inspect_err(|error| self.inherited_age = self.transaction.lose(error))?;
             return Ok(catalog);
         }
         self.fresh_catalog().await
@@ -311,8 +361,23 @@ impl Connection<'_> {
         fresh.map_err(refusal::interrupted)?.map_err(refusal::failed)
     }
 
+    /// Whether a waiting statement may change the settings under which a parameter is read.
+    pub fn must_run_batch_to_read(&mut self, bind: &Bind) -> bool {
+        let depends = |(number, ty): (usize, &Type)| {
+            ty.depends_on_settings() && bind.parameter_formats.of(number) == Format::Text
+        };
+        !self.batch.is_empty()
+            && self.statements.get(bind.statement).is_ok_and(|parsed| {
+                bind.parameter_formats.fits(parsed.parameters.len())
+                    && parsed.parameters.iter().enumerate().any(depends)
+            })
+            && self.waiting_settings_use().may_change
+    }
+
     pub fn bind(&mut self, bind: Bind) -> Result<()> {
-        let mut parsed = self.statements.get(bind.statement)?.clone();
+        let (parsed, prepared_in, _) = self.statements.entry(bind.statement)?;
+        let is_new = bind.statement.is_empty() || *prepared_in == self.statements.transaction;
+        let mut parsed = parsed.clone();
         // A prepared `FETCH` may by now mean another cursor of the same name.
         if let Some(Statement::Cursor(command)) = &parsed.statement {
             parsed =
@@ -340,6 +405,9 @@ impl Connection<'_> {
             let value = guard(|| decode(bytes, bind.parameter_formats.of(number), ty, &context))?;
             values.push(value.map_err(|e| e.with_context(format!("parameter ${}", number + 1)))?);
         }
+        // A named portal may run much later, under other settings than it was bound with.
+        let is_unread =
+            is_new && bind.portal.is_empty() && restore_text(&parsed, &bind, &mut values)?;
         let mut charge = None;
         if !bind.portal.is_empty() {
             self.retained.check_room()?;
@@ -348,8 +416,15 @@ impl Connection<'_> {
             // It keeps its statement too, which may have no name and so no charge.
             charge = Some(self.retained.charge(bind.portal.len() + bytes + parsed.size()));
         }
-        let (formats, state) = (bind.result_formats, PortalState::Bound(values));
-        self.portals.add(bind.portal, Portal { parsed, formats, state, _charge: charge })?;
+        let portal = Portal {
+            parsed,
+            formats: bind.result_formats,
+            state: if is_unread { PortalState::Unread(values) } else { PortalState::Bound(values) },
+            number: self.portals.opened,
+            bound_after: self.transaction.statement_count,
+            _charge: charge,
+        };
+        self.portals.add(bind.portal, portal)?;
         self.link.output.signal(Signal::BindComplete);
         Ok(())
     }
@@ -382,6 +457,37 @@ impl Connection<'_> {
         Ok(())
     }
 
+    /// Whether a portal would still be there after an error now, and a rollback to a savepoint.
+    /// What is done to such a portal cannot wait in a batch, since it could not be undone.
+    pub fn outlasts_error(&mut self, name: &str) -> bool {
+        let kept = self.transaction.portals_at_savepoint();
+        kept > 0
+            && self.transaction.status != Status::Failed
+            && self.portals.get(name).is_ok_and(|portal| portal.number < kept)
+    }
+
+    pub async fn execute_at_once(&mut self, name: &str, limit: Option<usize>) -> Handled {
+        self.run_batch(Then::Continue).await?;
+        let number = self.portals.opened;
+        let portal = self.portals.get(name)?;
+        // It will see what was written since it was bound, so its rows must not outlast those writes.
+        if matches!(portal.state, PortalState::Bound(_) | PortalState::Unread(_))
+            && portal.bound_after < self.transaction.statement_count
+            && self.backend.may_have_written()
+        {
+            portal.number = number;
+            self.portals.opened += 1;
+        }
+        let mut handled = self.execute(name, limit).await;
+        if handled.is_ok() {
+            handled = self.run_batch(Then::Continue).await;
+        }
+        if let (Err(_), Ok(portal)) = (&handled, self.portals.get(name)) {
+            portal.state = PortalState::Failed;
+        }
+        handled
+    }
+
     pub async fn execute(&mut self, name: &str, limit: Option<usize>) -> Handled {
         let portal = self.portals.get(name)?;
         let parsed = portal.parsed.clone();
@@ -395,10 +501,10 @@ impl Connection<'_> {
         let state = replace(&mut portal.state, PortalState::Finished);
         let limit = match &state {
             PortalState::Fetching(pending) => Some((limit.unwrap_or(usize::MAX), pending.clone())),
-            PortalState::Bound(_) if parsed.columns.is_some() => {
+            PortalState::Bound(_) | PortalState::Unread(_) if parsed.columns.is_some() => {
                 limit.map(|limit| (limit, Pending::default()))
             }
-            PortalState::Bound(_) | PortalState::Finished => None,
+            _ => None,
         };
         if let Some((_, pending)) = &limit {
             portal.state = PortalState::Fetching(pending.clone());
@@ -406,7 +512,18 @@ impl Connection<'_> {
         let shape =
             Shape { described: parsed.columns.clone(), formats: portal.formats.clone(), limit };
 
+        if !self.batch.is_empty()
+            && let Some(prepared) = &parsed.prepared
+            && self.must_run_batch_before(prepared.query())
+        {
+            Box::pin(self.run_batch(Then::Continue)).await?;
+        }
         match (state, statement) {
+            (PortalState::Unread(values), _) => {
+                let prepared = parsed.prepared.as_ref().expect("only a query has inferred types");
+                self.defer(Sink::Rows(shape)).push_prepared(&prepared.uninferred(), values);
+                self.batch.changes_schema |= parsed.is_ddl();
+            }
             (PortalState::Bound(values), Statement::Query(_)) => self.call(&parsed, values, shape),
             (PortalState::Bound(_), Statement::Copy(copy)) => self.copy(copy).await?,
             (PortalState::Bound(values), Statement::Cursor(command)) => {
@@ -424,7 +541,7 @@ impl Connection<'_> {
             (PortalState::Finished, _) if parsed.columns.is_some() => {
                 self.link.output.complete(Tag::Select(0));
             }
-            (PortalState::Finished, _) => Err(cannot_run(name))?,
+            (PortalState::Finished | PortalState::Failed, _) => Err(cannot_run(name))?,
         }
         Ok(())
     }
@@ -459,11 +576,30 @@ pub fn decode(bytes: Option<&[u8]>, format: Format, ty: Type, cx: &Context) -> R
     }
 }
 
+/// Puts back the text of a query's parameters whose types were inferred, and says whether it did.
+/// A client that sends one in binary has made a value of the type that it was told.
+fn restore_text(parsed: &Parsed, bind: &Bind, values: &mut [Value]) -> Result<bool> {
+    let (Some(Statement::Query(_)), Some(prepared)) = (&parsed.statement, &parsed.prepared) else {
+        return Ok(false);
+    };
+    let given = || prepared.inferred().filter_map(|at| Some((at, bind.parameters[at]?)));
+    let is_text = |(at, _)| bind.parameter_formats.of(at) == Format::Text;
+    if given().next().is_none() || !given().all(is_text) {
+        return Ok(false);
+    }
+    for (at, bytes) in given() {
+        values[at] = utf8(bytes)?.into();
+    }
+    Ok(true)
+}
+
 fn declared_type(oid: u32) -> Result<Type> {
-    // A connection has no schema, so a user's type is inferred from the parameter's use.
     const FIRST_USER_OID: u32 = 16384;
-    let ty =
-        if oid == 0 || oid >= FIRST_USER_OID { Some(Type::UNKNOWN) } else { Type::from_oid(oid) };
+    let ty = match oid {
+        0 => Some(Type::UNKNOWN),
+        FIRST_USER_OID.. => Some(Type::unresolved(oid)),
+        _ => Type::from_oid(oid),
+    };
     ty.ok_or_else(|| SqlError::unsupported(format!("a parameter of the type with OID {oid}")))
 }
 

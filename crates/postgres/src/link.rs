@@ -68,6 +68,7 @@ pub fn unless_terminated<F: Future + Unpin>(
 pub enum Interruption {
     Canceled,
     TimedOut,
+    LockTimedOut,
     HungUp,
 }
 
@@ -76,13 +77,20 @@ pub struct Watch<'a> {
     socket: &'a mut Socket,
     backend: &'a Backend,
     deadline: Option<Pin<Box<Sleep>>>,
+    lock_deadline: Option<Pin<Box<Sleep>>>,
     grace: Option<Pin<Box<Sleep>>>,
 }
 
 impl<'a> Watch<'a> {
     pub fn new(link: &'a mut Link, backend: &'a Backend, limit: Option<Duration>) -> Self {
         let deadline = limit.map(|limit| Box::pin(sleep(limit)));
-        Watch { socket: &mut link.socket, backend, deadline, grace: None }
+        Watch { socket: &mut link.socket, backend, deadline, lock_deadline: None, grace: None }
+    }
+
+    /// Also limits what it watches from now on, as a wait for a lock.
+    pub fn limit(&mut self, lock_timeout: Option<Duration>) -> &mut Self {
+        self.lock_deadline = lock_timeout.map(|limit| Box::pin(sleep(limit)));
+        self
     }
 
     /// Awaits a future, or gives it up at an interruption.
@@ -102,6 +110,9 @@ impl<'a> Watch<'a> {
         }
         if self.deadline.as_mut().is_some_and(|deadline| deadline.as_mut().poll(cx).is_ready()) {
             return Poll::Ready(Interruption::TimedOut);
+        }
+        if self.lock_deadline.as_mut().is_some_and(|it| it.as_mut().poll(cx).is_ready()) {
+            return Poll::Ready(Interruption::LockTimedOut);
         }
         std::task::ready!(self.socket.poll_ended(cx));
         let grace = self.grace.get_or_insert_with(|| Box::pin(sleep(HANG_UP_GRACE)));

@@ -61,7 +61,8 @@ fn aborted(abort: Abort) -> SqlError {
         Abort::StaleCatalog => {
             retry("could not serialize access due to a concurrent change of the schema")
         }
-        Abort::Canceled => interrupted(Interruption::Canceled),
+        // A connection reports its own interruptions, so the client did not ask for this one.
+        Abort::Canceled => transaction_lost(),
     }
 }
 
@@ -84,6 +85,10 @@ pub fn overloaded() -> SqlError {
         .with_hint("Nothing was written. Wait a little, then run the transaction again.")
 }
 
+pub fn transaction_lost() -> SqlError {
+    retry("could not continue because the transaction was aborted")
+}
+
 pub fn savepoint_lost(name: &str) -> SqlError {
     retry(format!("could not roll back to savepoint \"{name}\""))
         .with_detail("A deadlock, a failover or a cancellation ended the whole transaction.")
@@ -93,6 +98,7 @@ pub fn interrupted(interruption: Interruption) -> SqlError {
     let cause = match interruption {
         Interruption::Canceled => "user request",
         Interruption::TimedOut => "statement timeout",
+        Interruption::LockTimedOut => return aborted(Abort::LockTimeout),
         Interruption::HungUp => "loss of the connection",
     };
     SqlError::new(SqlState::QUERY_CANCELED, format!("canceling statement due to {cause}"))
@@ -107,6 +113,11 @@ mod tests {
     use shardline_transaction::PartitionId;
 
     use super::*;
+
+    #[test]
+    fn an_abort_that_the_client_did_not_ask_for_is_no_cancellation() {
+        assert_eq!(failed(Failure::Aborted(Abort::Canceled)).code.as_str(), "40001");
+    }
 
     #[test]
     fn only_an_unknown_outcome_is_08007() {

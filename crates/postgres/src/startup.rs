@@ -72,11 +72,17 @@ impl Startup<'_> {
         };
         self.check_room(true)?;
 
-        let (catalog, entry) = self.authenticate(&role).await?;
+        let (mut catalog, entry) = self.authenticate(&role).await?;
         self.check_room(entry.superuser)?;
         let mut settings = Settings::new(Identity::new(&role, &entry));
         let database = database.as_deref().unwrap_or(DATABASE);
-        let shared = self.frontend.engine.enter(&catalog, &mut settings, database)?;
+        let mut shared = self.frontend.engine.enter(&catalog, &mut settings, database);
+        if shared.is_err() {
+            // The catalog may be this node's old one, which is no proof that a database is missing.
+            catalog = self.confirmed_catalog().await?;
+            shared = self.frontend.engine.enter(&catalog, &mut settings, database);
+        }
+        let shared = shared?;
         if is_replication {
             self.frontend.engine.require_replication(&catalog, &settings)?;
         }
@@ -203,6 +209,14 @@ impl Startup<'_> {
         self.frontend.metrics.borrow_mut().logins_failed += 1;
         let message = format!("password authentication failed for user \"{name}\"");
         Err(SqlError::new(SqlState::INVALID_PASSWORD, message).into())
+    }
+
+    async fn confirmed_catalog(&self) -> Result<Rc<Catalog>, SqlError> {
+        let fresh = tokio::time::timeout(FRESH_CATALOG_WAIT, self.frontend.client.fresh_catalog());
+        fresh.await.ok().and_then(Result::ok).ok_or_else(|| {
+            let message = "could not look up the database because the cluster is unavailable";
+            SqlError::new(SqlState::CANNOT_CONNECT_NOW, message)
+        })
     }
 
     /// A verifier that no password fits, and that looks the same at each try.

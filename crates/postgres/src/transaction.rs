@@ -24,6 +24,8 @@ pub struct Transaction {
     /// None for the session's defaults.
     pub modes: Option<TransactionModes>,
     pub has_statements: bool,
+    /// How many statements it has been given.
+    pub statement_count: usize,
     /// Whether it is a message of several statements.
     pub has_several: bool,
     /// Whether any of its statements has been run, rather than only gathered.
@@ -34,6 +36,10 @@ pub struct Transaction {
     pub committing: bool,
     /// Present from the first step until the locks are given up.
     pub block: Option<Box<Interactive>>,
+    /// Why the block was given up, if the transaction has outlived it.
+    loss: Option<SqlError>,
+    /// Whether it may have committed. A function can raise 08007, so the code does not tell.
+    pub is_outcome_unknown: bool,
     /// What to go back to on a rollback, if it has changed any setting.
     pub settings_before: Option<Scopes>,
     savepoints: Vec<Savepoint>,
@@ -47,6 +53,7 @@ struct Savepoint {
     effects: usize,
     settings: Scopes,
     cursors: usize,
+    portals: usize,
     modes: TransactionModes,
     _charge: Rc<Charge>,
 }
@@ -61,8 +68,37 @@ impl Transaction {
         self.block.as_ref()?.catalog()
     }
 
-    pub fn open_block(&mut self, client: &Client, age: &mut Option<Age>) -> &mut Interactive {
-        self.block.get_or_insert_with(|| Box::new(client.begin(age.take())))
+    /// Whether it has nothing yet to lose, and so may be sent whole, or begun again.
+    pub fn is_unstarted(&self) -> bool {
+        !self.has_run && self.savepoints.is_empty()
+    }
+
+    /// Gives up the block, with its writes and locks. Returns its age.
+    pub fn lose(&mut self, why: &SqlError) -> Option<Age> {
+        self.loss = Some(why.clone());
+        self.block.take().map(|block| block.age())
+    }
+
+    /// One that has started and has no block stays lost: another block would commit only its rest.
+    pub fn check_not_lost(&self) -> Result<()> {
+        if self.block.is_some() || self.is_unstarted() {
+            return Ok(());
+        }
+        Err(self.loss.clone().unwrap_or_else(refusal::transaction_lost))
+    }
+
+    pub fn open_block(
+        &mut self,
+        client: &Client,
+        age: &mut Option<Age>,
+    ) -> Result<&mut Interactive> {
+        self.check_not_lost()?;
+        Ok(self.block.get_or_insert_with(|| Box::new(client.begin(age.take()))))
+    }
+
+    /// The portals whose numbers are below this outlast a rollback to the latest savepoint.
+    pub fn portals_at_savepoint(&self) -> usize {
+        self.savepoints.last().map_or(0, |savepoint| savepoint.portals)
     }
 
     /// A failed block takes only the statements that lead out of it.
@@ -154,20 +190,25 @@ impl Connection<'_> {
 
     fn end(&mut self) -> Transaction {
         self.portals.clear();
+        self.statements.end_transaction();
         self.backend.end_transaction();
         take(&mut self.transaction)
     }
 
     /// Follows every error that the client is told.
-    pub fn fail(&mut self, error: &SqlError) {
+    pub fn fail(&mut self) {
         let transaction = &mut self.transaction;
         let mut metrics = self.frontend.metrics.borrow_mut();
-        if error.code == SqlState::TRANSACTION_RESOLUTION_UNKNOWN {
+        if transaction.is_outcome_unknown {
             metrics.unknown += 1;
         } else if transaction.status != Status::Failed {
             metrics.refused += 1;
         }
-        if transaction.status == Status::Idle || transaction.committing {
+        // A ROLLBACK must not seem to settle what may have committed.
+        if transaction.status == Status::Idle
+            || transaction.committing
+            || transaction.is_outcome_unknown
+        {
             return self.roll_back();
         }
         transaction.status = Status::Failed;
@@ -175,8 +216,9 @@ impl Connection<'_> {
             // Nothing can revive it, so others need not wait for the client's ROLLBACK.
             transaction.block = None;
         }
-        if transaction.block.is_none() {
-            self.backend.end_transaction();
+        match transaction.savepoints.last().filter(|_| transaction.block.is_some()) {
+            Some(latest) => self.backend.roll_back(latest.effects),
+            None => self.backend.end_transaction(),
         }
     }
 
@@ -188,11 +230,12 @@ impl Connection<'_> {
         let settings = &self.settings.current;
         let last = transaction.savepoints.last();
         let is_shared = last.is_some_and(|it| Rc::ptr_eq(&it.settings.current, settings));
-        let block = transaction.open_block(&self.frontend.client, &mut self.inherited_age);
+        let block = transaction.open_block(&self.frontend.client, &mut self.inherited_age)?;
         let savepoint = Savepoint {
             name: name.to_owned(),
             writes: block.savepoint(),
             cursors: self.cursors.savepoint(),
+            portals: self.portals.savepoint(),
             effects: self.backend.savepoint(),
             settings: self.settings.clone(),
             modes,
@@ -221,6 +264,7 @@ impl Connection<'_> {
         let savepoint = &transaction.savepoints[number];
         block.roll_back(&savepoint.writes);
         self.cursors.roll_back_to(savepoint.cursors);
+        self.portals.roll_back_to(savepoint.portals);
         self.backend.roll_back(savepoint.effects);
         self.settings.roll_back(&savepoint.settings);
         transaction.modes = Some(savepoint.modes);

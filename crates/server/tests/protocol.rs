@@ -4,6 +4,8 @@
 //! `Elsewhere` is sent on a second connection, to another node. To record the answers anew, set
 //! `RECORD_FROM_PORT` to the port of a PostgreSQL that has the user and database `shardline`.
 
+#[path = "protocol/faults.rs"]
+mod faults;
 mod harness;
 mod wire;
 
@@ -79,6 +81,41 @@ fn copy() {
 #[test]
 fn cursors() {
     run("cursors");
+}
+
+#[test]
+fn savepoints() {
+    run("savepoints");
+}
+
+#[test]
+fn raised_errors() {
+    run("raised_errors");
+}
+
+#[test]
+fn parameters() {
+    run("parameters");
+}
+
+#[test]
+fn declared_types() {
+    run("declared_types");
+}
+
+#[test]
+fn columns() {
+    run("columns");
+}
+
+#[test]
+fn copy_fields() {
+    run("copy_fields");
+}
+
+#[test]
+fn temporary_tables() {
+    run("temporary_tables");
 }
 
 #[test]

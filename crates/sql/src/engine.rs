@@ -3,6 +3,7 @@
 use std::cell::{Cell, RefCell};
 use std::rc::{Rc, Weak};
 
+use pg_raw_parse::Node;
 use shardline_fiber::{self as fiber, Interrupt, guard, guard_future};
 use shardline_store::{Space, Tree};
 use shardline_transaction::{
@@ -12,14 +13,14 @@ use shardline_value::{Context, Result, SqlError, Type, Value, key, row};
 
 use crate::access::{DATABASE_ID, Privilege};
 use crate::cache::Cache;
-use crate::catalog::{Database, KeyHash, KeyHashes, Oid, Schema, Stamp};
+use crate::catalog::{Database, KeyHash, KeyHashes, Oid, SCHEMA_SPACE, Schema, Stamp};
 use crate::execute::{self, Frame, SequenceBlocks, Upgrades};
 use crate::plan::Expr;
 use crate::plan::Stake;
 use crate::script::Entry;
 use crate::{
-    Assignment, FeedMetrics, Prepared, Query, Reply, Role, Script, Sessions, Settings, Statement,
-    Sweeps, job, parse,
+    Assignment, FeedMetrics, Prepared, Query, Reply, Role, Script, Sessions, Settings, SettingsUse,
+    Statement, Sweeps, error, job, parse,
 };
 
 /// How many schemas keep their plans. Each open change of the schema has its own.
@@ -104,9 +105,17 @@ impl SqlEngine {
         query: &Query,
         declared: &[Type],
     ) -> Result<Prepared> {
-        let planned = guard(|| {
-            self.database_for(catalog, settings)?.plan_with_inference(query.text(), declared)
+        let (planned, mut declared) = guard(|| -> Result<_> {
+            let database = self.database_for(catalog, settings)?;
+            let resolved = declared.iter().map(|ty| match ty.unresolved_oid() {
+                Some(oid) => (database.schema.type_with_oid(oid))
+                    .ok_or_else(|| error!(UNDEFINED_OBJECT, "type with OID {oid} does not exist")),
+                None => Ok(*ty),
+            });
+            let declared = resolved.collect::<Result<Vec<_>>>()?;
+            Ok((database.plan_with_inference(query.text(), &declared)?, declared))
         })??;
+        declared.resize(planned.parameters.len(), Type::UNKNOWN);
         let query = Query::new(query.text(), &planned.parameters);
         let query = self.0.prepared.get_or_make(&query.source.key, || Ok(query.clone()))?;
         let (columns, shape) = (planned.columns.clone(), planned.shape);
@@ -122,7 +131,42 @@ impl SqlEngine {
             origins,
             shape,
             copied_columns,
+            declared: declared.into(),
         })
+    }
+
+    /// The types that a `PREPARE` statement lists.
+    pub fn declared_types(
+        &self,
+        catalog: &Catalog,
+        settings: &Settings,
+        text: &str,
+    ) -> Result<Vec<Type>> {
+        guard(|| {
+            let (database, tree) =
+                (self.database_for(catalog, settings)?, parse::tree::Tree::parse(text)?);
+            let Node::PrepareStmt(prepare) = tree.root() else { return Ok(Vec::new()) };
+            let types =
+                prepare.argtypes().iter().map(|name| database.schema.resolve_type(Some(name)));
+            types.map(|ty| Ok(ty?.as_parameter())).collect()
+        })?
+    }
+
+    /// The catalog may be stale. A statement that cannot be planned by it is taken to use none.
+    pub fn settings_use(
+        &self,
+        catalog: &Catalog,
+        settings: &Settings,
+        query: &Query,
+    ) -> SettingsUse {
+        let plan = || self.database_for(catalog, settings)?.plan(&query.source.key);
+        let Ok(Ok(planned)) = guard(plan) else { return SettingsUse::default() };
+        let mut columns = planned.columns.iter().flat_map(|columns| columns.iter());
+        SettingsUse {
+            changes: planned.footprint.changes_settings,
+            may_change: planned.footprint.changes_settings || planned.footprint.may_change_settings,
+            shows: columns.any(|column| column.ty.depends_on_settings()),
+        }
     }
 
     /// The partition of the first row that a script must wait for, or else of one that it writes.
@@ -359,6 +403,10 @@ impl Engine for SqlEngine {
         }
         let hash = known.1.get(&space)?.clone();
         Some(Box::new(move |key| hash.of(key)))
+    }
+
+    fn schema_space(&self) -> Option<Space> {
+        Some(SCHEMA_SPACE)
     }
 
     fn counter(&self, row: &[u8], column: u16) -> Option<i128> {

@@ -99,7 +99,7 @@ pub enum Step<'a> {
         /// The statement's text and the types of its parameters.
         #[serde(with = "serde_bytes")]
         key: &'a [u8],
-        /// A digest of the types that the client was told to expect.
+        /// A digest of the columns that the client was told to expect.
         shape: Option<u32>,
         values: Cow<'a, [Value]>,
         piece: Option<CopyPiece>,

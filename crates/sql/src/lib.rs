@@ -42,7 +42,7 @@ pub use parse::{
     Control, Copy, CursorCommand, Modes, Query, ReplicationCommand, SlotSnapshot, Statement,
 };
 pub use reply::{Notice, Outcome, Reply, Severity, Tag};
-pub use script::{Origin, Prepared, Script};
+pub use script::{Origin, Prepared, Script, SettingsUse};
 pub use session::{
     Assigned, Assignment, Backend, Commit, Cursor, CursorOptions, Cursors, Direction, HeldSlot,
     Identity, MOST_SESSIONS, Notification, REPLICATION_ROLE, Registration, Scopes, Sequences,

@@ -3,9 +3,11 @@
 use std::borrow::Cow;
 use std::rc::Rc;
 
+use shardline_transaction::replication::ClusterVersion;
 use shardline_value::{Type, Value};
 use smallvec::SmallVec;
 
+use crate::bind::Digest;
 use crate::catalog::{Oid, Schema};
 use crate::expiry::ExpiryStep;
 use crate::job::{self, CopyPiece, Header, Job, Step};
@@ -19,8 +21,32 @@ pub struct Prepared {
     pub(crate) parameters: Rc<[Type]>,
     pub(crate) columns: Option<Rc<[Column]>>,
     pub(crate) origins: Rc<[Origin]>,
-    pub(crate) shape: u32,
+    pub(crate) shape: Digest,
     pub(crate) copied_columns: Vec<String>,
+    /// The parameters as the client declared them, with `unknown` for those that it did not.
+    pub(crate) declared: Rc<[Type]>,
+}
+
+/// How statements bear on the work that a connection does itself: preparing statements, reading
+/// parameters and writing rows.
+#[derive(Clone, Copy, Default)]
+pub struct SettingsUse {
+    /// Whether they are seen to change the schema, or a setting that such work depends on.
+    pub changes: bool,
+    /// The same, or they run SQL that is not known beforehand.
+    pub may_change: bool,
+    /// Whether the text of their rows depends on a setting.
+    pub shows: bool,
+}
+
+impl SettingsUse {
+    pub fn or(self, other: SettingsUse) -> SettingsUse {
+        SettingsUse {
+            changes: self.changes || other.changes,
+            may_change: self.may_change || other.may_change,
+            shows: self.shows || other.shows,
+        }
+    }
 }
 
 /// The column of a table or a view that a result's column repeats, as `pg_attribute` knows it.
@@ -58,6 +84,21 @@ impl Prepared {
         2 * source.key.len() + values
     }
 
+    pub fn query(&self) -> &Query {
+        &self.query
+    }
+
+    /// The positions of the parameters whose types were inferred.
+    pub fn inferred(&self) -> impl Iterator<Item = usize> {
+        (0..self.declared.len()).filter(|&at| self.declared[at] == Type::UNKNOWN)
+    }
+
+    /// The same statement, but it takes those parameters as text, and infers their types anew where
+    /// it runs.
+    pub fn uninferred(&self) -> Prepared {
+        Prepared { query: Query::new(self.query.text(), &self.declared), ..self.clone() }
+    }
+
     pub fn parameters(&self) -> &[Type] {
         &self.parameters
     }
@@ -85,18 +126,21 @@ pub struct Script {
     /// Whether it is a whole transaction whose sender would do a [`crate::Reply::backfill`].
     pub may_leave_backfill: bool,
     pub session: Session,
+    /// Which formats it may be sent in.
+    pub cluster_version: ClusterVersion,
     pub(crate) entries: SmallVec<[Entry; 1]>,
 }
 
 pub(crate) enum Entry {
-    Statement { query: Query, shape: Option<u32>, values: Vec<Value>, piece: Option<CopyPiece> },
+    Statement { query: Query, shape: Option<Digest>, values: Vec<Value>, piece: Option<CopyPiece> },
     Backfill(Box<(Backfill, BackfillStep)>),
     Expiry(Box<ExpiryStep>),
 }
 
 impl Script {
     pub fn new(session: Session) -> Script {
-        Script { commits: false, may_leave_backfill: false, session, entries: SmallVec::new() }
+        let (cluster_version, entries) = (ClusterVersion::LATEST, SmallVec::new());
+        Script { commits: false, may_leave_backfill: false, session, cluster_version, entries }
     }
 
     pub fn backfill(session: Session, backfill: Backfill, step: BackfillStep) -> Script {
@@ -136,6 +180,14 @@ impl Script {
         self.entries.push(Entry::Statement { query, shape, values, piece: Some(piece) });
     }
 
+    /// Those of its statements, from some position on.
+    pub fn queries(&self, first: usize) -> impl Iterator<Item = &Query> {
+        self.entries[first..].iter().filter_map(|entry| match entry {
+            Entry::Statement { query, .. } => Some(query),
+            Entry::Backfill(_) | Entry::Expiry(_) => None,
+        })
+    }
+
     pub fn len(&self) -> usize {
         self.entries.len()
     }
@@ -160,7 +212,7 @@ impl Script {
             steps.push(match entry {
                 Entry::Statement { query, shape, values, piece } => Step::Statement {
                     key: &query.source.key,
-                    shape: *shape,
+                    shape: shape.map(|shape| shape.sent_in(self.cluster_version)),
                     values: values.into(),
                     piece: *piece,
                 },

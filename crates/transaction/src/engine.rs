@@ -36,6 +36,12 @@ pub trait Engine {
         None
     }
 
+    /// A space of the catalog whose rows are locked only through [`Txn::lock_schema`]. A commit
+    /// takes no locks for them in the partitions, where the engine may use that number for other rows.
+    fn schema_space(&self) -> Option<Space> {
+        None
+    }
+
     /// Reads a column that escrow claims can add to.
     fn counter(&self, row: &[u8], column: u16) -> Option<i128>;
 

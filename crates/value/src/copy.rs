@@ -211,6 +211,13 @@ fn check_header(fields: &[Option<String>], names: &[String]) -> Result<()> {
     }
 }
 
+#[derive(Clone, Copy, Eq, PartialEq)]
+enum LineEnd {
+    Lf,
+    Cr,
+    CrLf,
+}
+
 /// Turns a stream of bytes into rows of fields.
 pub struct Decoder {
     options: Options,
@@ -222,6 +229,8 @@ pub struct Decoder {
     quoted: bool,
     escaped: bool,
     line: u64,
+    /// That of the first line, which all must have. Any other is more likely data that lacks its escape.
+    line_end: Option<LineEnd>,
     /// The names that the header must have, if it is checked.
     names: Option<Vec<String>>,
     finished: bool,
@@ -238,6 +247,7 @@ impl Decoder {
             quoted: false,
             escaped: false,
             line: 0,
+            line_end: None,
             names: None,
             finished: false,
             saw_end_marker: false,
@@ -270,7 +280,7 @@ impl Decoder {
     /// The next whole row, with `None` for each NULL; or `None` until more is fed.
     pub fn next_row(&mut self) -> Result<Option<Vec<Option<String>>>> {
         while !self.saw_end_marker {
-            let end = match self.find_newline() {
+            let end = match self.find_newline().inspect_err(|_| self.line += 1)? {
                 Some(newline) => newline,
                 None if self.finished && self.start < self.buffer.len() => self.buffer.len(),
                 None if self.buffer.len() - self.start <= MAX_ROW_LENGTH => break,
@@ -280,7 +290,6 @@ impl Decoder {
                 }
             };
             let line = &self.buffer[self.start..end];
-            let line = line.strip_suffix(b"\r").unwrap_or(line);
             self.start = self.scanned;
             self.line += 1;
             self.saw_end_marker = line == END_MARKER;
@@ -295,19 +304,40 @@ impl Decoder {
         Ok(None)
     }
 
-    /// Scans past the next newline that is not data.
-    fn find_newline(&mut self) -> Option<usize> {
+    /// Scans past the next end of a line that is not data, and says where that starts.
+    fn find_newline(&mut self) -> Result<Option<usize>> {
         let Options { format, quote, escape, .. } = self.options;
         while let Some(&byte) = self.buffer.get(self.scanned) {
             self.scanned += 1;
             match (std::mem::take(&mut self.escaped), format) {
                 (true, _) => {}
-                _ if byte == b'\n' && !self.quoted => return Some(self.scanned - 1),
+                _ if matches!(byte, b'\n' | b'\r') && !self.quoted => {
+                    self.scanned -= 1;
+                    return self.take_line_end();
+                }
                 (_, Format::Text) => self.escaped = byte == b'\\',
                 (_, Format::Csv) if byte == quote => self.quoted = !self.quoted,
                 (_, Format::Csv) => self.escaped = self.quoted && byte == escape,
             }
         }
-        None
+        Ok(None)
+    }
+
+    fn take_line_end(&mut self) -> Result<Option<usize>> {
+        let start = self.scanned;
+        let found = match self.buffer[start..] {
+            [b'\n', ..] => LineEnd::Lf,
+            _ if self.line_end == Some(LineEnd::Cr) => LineEnd::Cr,
+            [_, b'\n', ..] => LineEnd::CrLf,
+            [_] if !self.finished => return Ok(None),
+            _ => LineEnd::Cr,
+        };
+        if *self.line_end.get_or_insert(found) != found {
+            let how = if self.options.format == Format::Csv { "unquoted" } else { "literal" };
+            let what = if found == LineEnd::Lf { "newline" } else { "carriage return" };
+            return Err(malformed(&format!("{how} {what} found in data")));
+        }
+        self.scanned += if found == LineEnd::CrLf { 2 } else { 1 };
+        Ok(Some(start))
     }
 }

@@ -305,6 +305,22 @@ impl Type {
         Self { domain: NonZeroU32::new(oid), ..self }
     }
 
+    /// Stands for a user's type of which only the OID is known, until a schema has been asked.
+    pub fn unresolved(oid: u32) -> Self {
+        Self::UNKNOWN.in_domain(oid)
+    }
+
+    pub fn unresolved_oid(self) -> Option<u32> {
+        self.domain().filter(|_| self.scalar == Kind::Unknown)
+    }
+
+    /// Whether the time zone or the style of intervals may change how its text is read or written.
+    pub fn depends_on_settings(self) -> bool {
+        let scalar = self.element().unwrap_or(self);
+        let category = scalar.subtype().unwrap_or(scalar).category();
+        matches!(category, Category::DateTime | Category::Timespan | Category::Row)
+    }
+
     /// The type that the values of a domain have.
     pub const fn without_domain(self) -> Self {
         Self { domain: None, ..self }

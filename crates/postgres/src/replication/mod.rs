@@ -18,7 +18,9 @@ impl Connection<'_> {
         self.unexport_snapshot();
         let Some(command) = ReplicationCommand::parse(text)? else { return Ok(false) };
         let (client, engine) = (&self.frontend.client, &self.frontend.engine);
-        let catalog = client.fresh_catalog().await.map_err(refusal::failed)?;
+        let mut watch = Watch::new(self.link, &self.backend, None);
+        let catalog = watch.over(Box::pin(client.fresh_catalog())).await;
+        let catalog = catalog.map_err(refusal::interrupted)?.map_err(refusal::failed)?;
         engine.require_replication(&catalog, &self.settings.current)?;
         let uses_snapshot =
             matches!(command, ReplicationCommand::CreateSlot { snapshot: SlotSnapshot::Use, .. });
@@ -113,7 +115,10 @@ impl Connection<'_> {
         }
         let exported = self.backend.find_snapshot(name).await?;
         let mut block = self.frontend.client.begin(None);
-        block.import_snapshot(&exported).await.map_err(refusal::failed)?;
+        let limit = self.settings.current.statement_timeout;
+        let joining = Box::pin(block.import_snapshot(&exported));
+        let joined = Watch::new(self.link, &self.backend, limit).over(joining).await;
+        joined.map_err(refusal::interrupted)?.map_err(refusal::failed)?;
         self.read_snapshot(block);
         Ok(())
     }

@@ -177,7 +177,7 @@ impl Output {
     pub fn parameter_description(&mut self, types: &[Type]) {
         self.message(b't', |body| {
             body.put_u16(types.len() as u16);
-            types.iter().for_each(|ty| body.put_u32(ty.oid()));
+            types.iter().for_each(|ty| body.put_u32(ty.declared_oid()));
         });
     }
 

@@ -52,7 +52,7 @@ pub fn with_length(body: &[u8]) -> Vec<u8> {
 /// Encodes one of these lines. A name of `_` is the unnamed statement or portal.
 ///
 /// ```text
-/// Query SQL                          Describe S|P NAME     CopyData TEXT, with \n and \t
+/// Query SQL                          Describe S|P NAME     CopyData TEXT, with \n, \r and \t
 /// Parse NAME [OID..] : SQL           Close S|P NAME        CopyDone
 /// Bind PORTAL NAME [VALUE|NULL..]    Execute PORTAL [ROWS] CopyFail
 /// BindForBinary, like Bind           Flush                 Sync
@@ -85,7 +85,10 @@ pub fn encode(line: &str) -> Vec<u8> {
         "Execute" => (b'E', vec![name(0), int32(words.get(1).unwrap_or(&"0"))]),
         "Flush" => (b'H', vec![]),
         "Sync" => (b'S', vec![]),
-        "CopyData" => (b'd', vec![rest.replace("\\n", "\n").replace("\\t", "\t").into()]),
+        "CopyData" => {
+            let data = rest.replace("\\n", "\n").replace("\\r", "\r").replace("\\t", "\t");
+            (b'd', vec![data.into()])
+        }
         "CopyDone" => (b'c', vec![]),
         "CopyFail" => (b'f', vec![string("the client changed its mind")]),
         _ => panic!("unknown message: {line}"),

@@ -51,7 +51,7 @@ use scope::Level;
 pub use scope::{Precedence, Shape, Variable, shape_digest};
 use shardline_value::{Cast, Coercion, Result, RowType, SqlError, Type, Value};
 use statement::Reading;
-pub use statement::{Bound, Planned, count_parameters, plan_statement};
+pub use statement::{Bound, Digest, Planned, count_parameters, plan_statement};
 pub use subscript::WITH_PART;
 use system::names_for;
 pub use target::Target;

@@ -7,6 +7,7 @@ use pg_raw_parse::Node;
 use pg_raw_parse::nodes::{CopyStmt, ExplainStmt, LockStmt, NotifyStmt};
 use pg_raw_parse::raw::OverridingKind;
 use shardline_transaction::Mode;
+use shardline_transaction::replication::ClusterVersion;
 use shardline_value::{Coercion, Context, Result, Type, Value};
 
 use super::target::Target;
@@ -31,6 +32,9 @@ pub struct Planned {
     pub plan: Option<Plan>,
     pub tag: Tag,
     pub parameters: Vec<Type>,
+    pub infers_parameters: bool,
+    /// Checks the parameters that are declared as domains, for values that a client has sent.
+    pub domain_checks: Option<Plan>,
     /// The parameters that arrive as text, because their types were not declared.
     untyped: Vec<Reading>,
     /// For `COPY FROM`, the columns. Its rows are its one parameter.
@@ -38,10 +42,35 @@ pub struct Planned {
     pub columns: Option<Rc<[Column]>>,
     /// For each column, or for none.
     pub origins: Rc<[Origin]>,
-    /// A digest of the types that it exchanges with the client.
-    pub shape: u32,
+    pub shape: Digest,
     pub footprint: Footprint,
     pub needs: Vec<Need>,
+}
+
+/// Stands for the columns that a statement exchanges with the client.
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub struct Digest {
+    /// Of their names and types. Since cluster version 3.
+    full: u32,
+    /// All that the previous release sends and understands.
+    of_types: u32,
+}
+
+impl Digest {
+    fn new(columns: &[Column], is_copied: bool) -> Digest {
+        let hasher = BuildHasherDefault::<DefaultHasher>::default();
+        let types = columns.iter().map(|it| if is_copied { it.ty.base() } else { it.ty });
+        let of_types = hasher.hash_one(Vec::from_iter(types)) as u32;
+        Digest { full: hasher.hash_one(columns) as u32, of_types }
+    }
+
+    pub fn sent_in(self, version: ClusterVersion) -> u32 {
+        if version >= ClusterVersion::RELEASE_0_3 { self.full } else { self.of_types }
+    }
+
+    pub fn matches(self, sent: u32) -> bool {
+        sent == self.full || sent == self.of_types
+    }
 }
 
 /// A parameter's text is read as a value of some type, into some slot.
@@ -126,9 +155,12 @@ pub fn plan_statement(
             if let (Node::CreateTableAsStmt(create), [_, ..]) = (tree.root(), &declared[..]) {
                 _ = binder.query(create.query(), &[]);
             }
-            footprint.add_anything()
+            footprint.add_anything();
+            footprint.may_change_settings = matches!(tree.root(), Node::DoStmt(_));
         }
     }
+    let domain_checks = binder.domain_checks(&declared)?;
+    domain_checks.iter().for_each(|checks| footprint.add_plan(database, checks));
     let settle = |ty| if ty == Type::UNKNOWN { Type::TEXT } else { ty };
     let parameters: Vec<Type> = binder.parameters.into_iter().map(settle).collect();
     let needs_reading = |&i: &usize| declared[i] == Type::UNKNOWN && parameters[i] != Type::TEXT;
@@ -136,13 +168,14 @@ pub fn plan_statement(
     let mut untyped = binder.readings;
     untyped.extend((0..declared.len()).filter(needs_reading).map(in_place));
     let exchanged = columns.as_deref().or(copied.as_deref()).unwrap_or_default();
-    let types: Vec<Type> = exchanged.iter().map(|column| column.ty).collect();
-    let shape = BuildHasherDefault::<DefaultHasher>::default().hash_one(types) as u32;
+    let shape = Digest::new(exchanged, copied.is_some());
     Ok(Planned {
         text: text.into(),
         plan,
         tag,
         parameters,
+        infers_parameters: declared.contains(&Type::UNKNOWN),
+        domain_checks,
         untyped,
         copied,
         columns,
@@ -179,6 +212,15 @@ impl Binder<'_> {
         };
         let returns_rows = !rows.columns.is_empty() || matches!(tag, Tag::Select(_) | Tag::Copy(_));
         Ok(Some(Bound { rows: rows.settled(), tag, returns_rows, copied: None }))
+    }
+
+    fn domain_checks(&mut self, declared: &[Type]) -> Result<Option<Plan>> {
+        let mut checks = Vec::new();
+        for (at, &ty) in declared.iter().enumerate().filter(|(_, ty)| ty.domain().is_some()) {
+            let value = self.read_input(Expr::Variable(Slot(at)), ty)?;
+            checks.push(self.constrain(value.expr, ty)?);
+        }
+        (!checks.is_empty()).then(|| self.optimize(Plan::row(checks))).transpose()
     }
 
     /// In a function. A connection answers its own.
@@ -279,7 +321,13 @@ impl Binder<'_> {
         let (mut copied, mut values) = (Vec::new(), Vec::new());
         for (at, column) in filler.columns.iter().map(|&it| &table.columns[it]).enumerate() {
             let wanted = column.ty.base();
-            let ty = names_for(wanted).unwrap_or(wanted);
+            let ty = match names_for(wanted) {
+                Some(names) => names,
+                None if column.ty.element().unwrap_or(column.ty).has_reading_modifier() => {
+                    column.ty.without_domain()
+                }
+                None => wanted,
+            };
             let given = self.read_input(Expr::Column(at), ty)?;
             values.push(Some(Typed::new(self.cast(given, wanted, Coercion::Explicit)?, wanted)));
             copied.push(Column { name: column.name.clone(), ty });

@@ -11,7 +11,7 @@ use crate::access::{Grant, PUBLIC, Privilege};
 use crate::catalog::{Object, Oid, OnCommit, PG_TEMP, Schema, Temporary};
 use crate::execute::{Flow, Run};
 use crate::parse::tree;
-use crate::{Assignment, Session, Settings, bail};
+use crate::{Assignment, Settings, bail};
 
 /// Whether a statement makes something temporary.
 pub fn is_wanted(statement: Node) -> Result<bool> {
@@ -70,15 +70,17 @@ impl Editor<'_> {
         if !self.schema.temporaries.is_empty()
             && let (sessions, 0) = self.run.sessions()?.list(None).await
         {
-            let is_over =
-                |owner: u32| owner == pid || sessions.iter().all(|(_, it)| it.pid != owner);
+            // Sessions on two nodes may have one pid, so a namespace with ours may be another's.
+            let is_over = |owner: u32| {
+                let alike = sessions.iter().filter(|(_, it)| it.pid == owner);
+                alike.count() <= usize::from(owner == pid)
+            };
             // In transactions of their own, or this one would hold up others that find them too.
             for (&namespace, &pid) in self.schema.temporaries.iter().filter(|it| is_over(*it.1)) {
                 let mut settings = Settings::default();
                 settings.enter(self.schema.database);
                 settings.temporary = Some(Temporary { namespace, pid });
-                let session = Session { settings: settings.into(), ..Session::default() };
-                self.run.sessions()?.discard_temporary(session);
+                self.run.sessions()?.discard_temporary_later(&settings);
             }
         }
         let namespace = self.schema.new_oid();

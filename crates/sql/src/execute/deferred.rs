@@ -123,14 +123,18 @@ impl Run {
         while self.deferred.borrow().as_ref().is_some_and(|deferred| deferred.log.count > 0) {
             self.set_constraints(&[], false).await?;
         }
-        if self.has_commit_actions() { ddl::before_commit(self).await } else { Ok(()) }
+        if !self.has_commit_actions() {
+            return Ok(());
+        }
+        self.is_finishing.set(true);
+        ddl::before_commit(self).await
     }
 
     /// Whether a temporary table has an `ON COMMIT` clause.
     #[inline]
     pub(super) fn has_commit_actions(&self) -> bool {
         self.assigned.borrow().current.temporary.is_some()
-            && !self.modes.read_only
+            && (!self.modes.read_only || self.modes.may_write_later)
             && self.database().schema.tables_with_commit_actions().next().is_some()
     }
 

@@ -133,6 +133,8 @@ pub struct Run {
     /// Present in a script that runs on its session's node.
     backend: Option<Rc<Backend>>,
     needs_gateway: Cell<bool>,
+    /// Whether it is carrying out `ON COMMIT` clauses, which `READ ONLY` does not forbid.
+    is_finishing: Cell<bool>,
     /// Whether it is a whole transaction that is expected to write nothing.
     only_reads: Cell<bool>,
     /// See [`crate::job::Header::open_statement`].
@@ -296,7 +298,7 @@ impl Run {
     }
 
     pub fn check_writable(&self, action: &str) -> Result<()> {
-        if self.modes.read_only {
+        if self.modes.read_only && !self.is_finishing.get() {
             bail!(READ_ONLY_SQL_TRANSACTION, "cannot execute {action} in a read-only transaction");
         }
         Ok(())

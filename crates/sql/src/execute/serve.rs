@@ -41,6 +41,7 @@ pub async fn run_job(engine: SqlEngine, txn: Txn, bytes: Vec<u8>) -> Result<Vec<
         awaits_procedure: Cell::default(),
         backend: txn.here().is_none().then(|| engine.sessions()?.find(pid)).flatten(),
         needs_gateway: Cell::default(),
+        is_finishing: Cell::default(),
         only_reads: Cell::default(),
         open_statement: Cell::new(header.open_statement),
         order: Cell::new(Order(header.order.unwrap_or_default(), 0)),
@@ -314,17 +315,30 @@ impl Run {
         &self,
         key: &[u8],
         shape: Option<u32>,
-        values: Vec<Value>,
+        mut values: Vec<Value>,
         piece: Option<CopyPiece>,
         size: &mut ReplySize,
     ) -> Flow<Outcome> {
-        let planned = self.database().plan(key)?;
+        let mut planned = self.database().plan(key)?;
+        if shape.is_some() && planned.infers_parameters {
+            // What Parse and Bind would do now. See `Prepared::uninferred`.
+            values = planned.arguments(values, &self.context())?;
+            values.truncate(planned.parameters.len());
+            planned = self.database().plan_text(&planned.text, &planned.parameters)?;
+        }
         let is_one_row = planned.plan.as_ref().is_some_and(|plan| plan.as_row().is_some());
         self.plan_draws(&planned.footprint, is_one_row);
         // A function's statements are not alone.
         self.may_leave_backfill.update(|may| may && planned.plan.is_none());
-        if shape.is_some_and(|shape| shape != planned.shape) {
+        if shape.is_some_and(|shape| !planned.shape.matches(shape)) {
+            if piece.is_some() {
+                bail!(SERIALIZATION_FAILURE, "the table's columns have changed during the COPY");
+            }
             bail!(FEATURE_NOT_SUPPORTED, "cached plan must not change result type");
+        }
+        if let Some(checks) = &planned.domain_checks {
+            let frame = self.frame(planned.arguments(values.clone(), &self.context())?);
+            Box::pin(self.stream_inline(&frame, checks, &mut |_: &[Value]| Ok(true))).await?;
         }
         if let Some(backend) = &self.backend
             && planned.footprint.writes

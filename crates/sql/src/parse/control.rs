@@ -4,7 +4,7 @@ use pg_raw_parse::Node;
 use pg_raw_parse::list::NodeList;
 use pg_raw_parse::nodes::{TransactionStmt, VariableSetStmt};
 use pg_raw_parse::raw::{DiscardMode, TransactionStmtKind, VariableSetKind};
-use shardline_value::{Context, Interval, Result, SqlState, Type, Value};
+use shardline_value::{Context, Interval, Result, Type, Value};
 
 use super::Query;
 use super::lexer::{Lexer, quote_if_needed};
@@ -42,7 +42,8 @@ pub enum Control {
     Show(String),
     Prepare {
         name: String,
-        types: Vec<Type>,
+        /// Its whole text, if it lists types, for [`crate::SqlEngine::declared_types`].
+        declaration: Option<String>,
         query: Query,
     },
     Execute {
@@ -72,16 +73,9 @@ impl Control {
             Node::VariableSetStmt(statement) => Control::of_set(statement)?,
             Node::VariableShowStmt(show) => Control::Show(owned(show.name()).to_ascii_lowercase()),
             Node::PrepareStmt(prepare) => {
-                let types = prepare.argtypes().iter().map(|name| match tree::built_in_type(name) {
-                    // It may be a user's type, which is then inferred from the parameter's use.
-                    Err(error) if error.code != SqlState::FEATURE_NOT_SUPPORTED => {
-                        Ok(Type::UNKNOWN)
-                    }
-                    other => other,
-                });
-                let types = types.collect::<Result<_>>()?;
+                let declaration = (!prepare.argtypes().is_empty()).then(|| text.into());
                 let query = Query::new(tree::text_after(text, "as"), &[]);
-                Control::Prepare { name: owned(prepare.name()), types, query }
+                Control::Prepare { name: owned(prepare.name()), declaration, query }
             }
             Node::ExecuteStmt(execute) => {
                 let open = Lexer::new(text).find(|token| token.is("("));

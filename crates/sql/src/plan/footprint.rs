@@ -3,6 +3,8 @@
 //! That tells which partition should be a transaction's coordinator, whether a call can be sent whole to
 //! one partition, and whether a read can be served from a snapshot. It errs only by claiming more.
 
+use shardline_value::Value;
+
 use super::distribute::first_new_value;
 use super::locking::Touch;
 use super::{Expr, Op, Operator, Plan, Route, Slot};
@@ -30,6 +32,10 @@ pub struct Footprint {
     pub changes_rows: bool,
     /// Whether it is known to call `setval`.
     pub sets_sequence: bool,
+    /// Whether it changes what later statements mean: by a setting, or in a function by DDL.
+    pub changes_settings: bool,
+    /// Whether it may do so in SQL that cannot be looked into.
+    pub may_change_settings: bool,
     /// The tables that it reads or writes, in functions too.
     pub tables: Vec<Oid>,
 }
@@ -78,6 +84,7 @@ impl Footprint {
     /// For work that cannot be looked into.
     pub fn add_anything(&mut self) {
         (self.roams, self.writes, self.changes_rows) = (true, true, true);
+        self.may_change_settings = true;
     }
 
     /// Forgets the places that depend on variables whose values are not known at the start.
@@ -114,7 +121,10 @@ impl Footprint {
                 Ok(function) => self.add_call(&function.footprint, arguments),
                 Err(_) => self.add_anything(),
             },
-            Expr::Apply(Op::Builtin(builtin), _) => {
+            Expr::Apply(Op::Builtin(builtin), arguments) => {
+                // A name with a dot is an application's own, and means nothing to a connection.
+                self.changes_settings |= matches!(builtin, Builtin::SetConfig)
+                    && !matches!(&arguments[0], Expr::Constant(Value::Text(it)) if it.contains('.'));
                 self.roams = true;
                 self.needs_session |= builtin.needs_session();
                 self.writes |= builtin.writes();
@@ -215,6 +225,8 @@ impl Footprint {
         self.scatters |= other.scatters;
         self.sets_sequence |= other.sets_sequence;
         self.writes |= other.writes;
+        self.changes_settings |= other.changes_settings;
+        self.may_change_settings |= other.may_change_settings;
         self.changes_rows |= other.changes_rows;
     }
 

@@ -427,7 +427,10 @@ impl<'a> Compiler<'a> {
                         false => footprint.add_plan(self.database, plan),
                     }
                 }
-                Ok(_) | Err(_) => footprint.add_anything(),
+                Ok(_) | Err(_) => {
+                    footprint.add_anything();
+                    footprint.changes_settings |= unit.is_ok();
+                }
             }
         }
         if footprint.writes {

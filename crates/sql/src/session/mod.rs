@@ -50,7 +50,8 @@ pub struct Session {
 #[derive(Clone, Copy, Debug, Default, Deserialize, Serialize)]
 pub struct TransactionModes {
     pub read_only: bool,
-    /// Whether that lasts only as long as a savepoint, so that the transaction may yet write.
+    /// Whether that was set late, so that the transaction may yet write: after a rollback to a
+    /// savepoint, or for the `ON COMMIT` clauses of its tables.
     pub may_write_later: bool,
     pub deferrable: bool,
 }

@@ -111,15 +111,21 @@ impl Sessions {
         Registration(backend)
     }
 
-    /// Drops a session's temporary objects, in the background.
-    pub fn discard_temporary(self: &Rc<Self>, session: Session) {
-        if session.settings.temporary.is_none() {
-            return;
-        }
-        let mut script = Script::new(Session { modes: Default::default(), ..session });
+    /// Drops a session's temporary objects, if it has any. None of its other settings may hinder that.
+    pub fn discard_temporary(&self, own: &Settings) -> Option<shardline_transaction::Request> {
+        let mut settings = Settings::default();
+        settings.enter(own.database);
+        settings.temporary = Some(own.temporary?);
+        let mut script = Script::new(Session { settings: settings.into(), ..Session::default() });
         script.push(&Query::new("DISCARD TEMP", &[]));
-        let request = self.client.submit(self.client.nearby(), script.encode());
-        self.spawn(async { drop(request.await) });
+        Some(self.client.submit(self.client.nearby(), script.encode()))
+    }
+
+    /// The same, in the background.
+    pub fn discard_temporary_later(&self, own: &Settings) {
+        if let Some(request) = self.discard_temporary(own) {
+            self.spawn(async { drop(request.await) });
+        }
     }
 
     pub(crate) async fn current_catalog(&self) -> Result<Rc<Catalog>> {

@@ -171,6 +171,10 @@ impl Settings {
         (self.database, self.bytes) = (database, OnceCell::new());
     }
 
+    pub fn has_same_temporary(&self, other: &Settings) -> bool {
+        self.temporary == other.temporary
+    }
+
     /// Sets the value that `RESET` goes back to.
     pub fn set_at_login(&mut self, name: &str, value: &str) -> Result<()> {
         let assignment = match name {

@@ -67,10 +67,12 @@ impl Draft {
     }
 
     /// What others must not be using when it commits.
-    fn targets(&self) -> Vec<Target> {
+    fn targets(&self, schema_space: Option<Space>) -> Vec<Target> {
         let (mut changed, mut spaces) = (BTreeMap::<_, Vec<_>>::new(), self.altered.clone());
         for change in changes(self.delta()) {
             match change {
+                BatchChange::Put(space, ..) | BatchChange::Delete(space, _)
+                    if Some(space) == schema_space => {}
                 BatchChange::Put(space, key, _) | BatchChange::Delete(space, key) => {
                     changed.entry(space).or_default().push((key, None));
                 }
@@ -179,10 +181,11 @@ impl Txn {
     /// Before a commit: locks what the draft changes, in every partition.
     pub(crate) async fn lock_catalog_changes(&self) -> Result<(), Abort> {
         let count = self.partition_count();
+        let schema_space = self.shared.state().engine.schema_space();
         let targets = self.with_attempt(|attempt, replication| {
             replication.count("catalog_commit_begun");
             attempt.catalog.locked_in = count;
-            attempt.catalog.targets()
+            attempt.catalog.targets(schema_space)
         })?;
         self.lock_everywhere(Op::Exclude(targets)).await
     }
@@ -199,8 +202,9 @@ impl Txn {
         let system = self.shared.state().replication.route(PartitionId::SYSTEM).primary.node;
         self.rebase(self.shared.catalog(version, Some(system)).await?)?;
         let draft = self.with_attempt(|it, _| it.catalog.clone())?;
+        let schema_space = self.shared.state().engine.schema_space();
         for split_off in (draft.locked_in..self.partition_count()).map(PartitionId) {
-            self.do_op(split_off, Op::Exclude(draft.targets())).done().await?;
+            self.do_op(split_off, Op::Exclude(draft.targets(schema_space))).done().await?;
         }
         let Draft { base, current, altered, dropped, retired, .. } = draft;
         let delta = current.delta.as_ref().map(|(_, delta)| Bytes(delta.to_vec()));

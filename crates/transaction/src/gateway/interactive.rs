@@ -13,7 +13,7 @@ use crate::coordinator::retry::{REPAIR_AFTER, Retries};
 use crate::ids::{Age, AttemptId};
 use crate::message::{Body, Finish, encode};
 use crate::state::Shared;
-use crate::{Abort, Catalog, Failure, Halt, Savepoint, Txn};
+use crate::{Abort, Catalog, Client, Failure, Halt, Savepoint, Txn};
 
 /// Dropping it rolls it back.
 pub struct Interactive {
@@ -26,6 +26,7 @@ pub struct Interactive {
     /// Whether a job has given its client a result.
     has_shown: bool,
     is_locked_for_commit: bool,
+    is_published: bool,
     /// Its attempt, from when that is handed to its coordinator until it is known to have committed.
     handed_off: Option<Box<Attempt>>,
 }
@@ -50,6 +51,7 @@ impl Interactive {
             stepping: false,
             has_shown: false,
             is_locked_for_commit: false,
+            is_published: false,
             handed_off: None,
         }
     }
@@ -151,6 +153,17 @@ impl Interactive {
         self.txn.as_ref().map(Txn::catalog)
     }
 
+    /// Whether its next step would go by the same catalog, as far as this node can tell by itself.
+    pub fn has_settled_catalog(&self) -> bool {
+        let settled = Client(self.shared.clone()).settled_catalog();
+        let is_settled = |attempt: &Attempt| {
+            let base = attempt.catalog.base.version;
+            attempt.is_snapshot() || settled.is_some_and(|it| it.version <= base)
+        };
+        let txn = self.txn.as_ref();
+        txn.is_some_and(|txn| txn.with_attempt(|attempt, _| is_settled(attempt)) == Ok(true))
+    }
+
     pub fn savepoint(&mut self) -> Savepoint {
         self.txn.as_ref().map(Txn::savepoint).unwrap_or_default()
     }
@@ -180,15 +193,27 @@ impl Interactive {
         Ok(())
     }
 
-    pub async fn commit(mut self) -> Result<(), Failure> {
+    /// The last part of a commit that can be interrupted: a change of the catalog waits here for its
+    /// turn among the others. No step may follow.
+    pub async fn publish_changes(&mut self) -> Result<(), Failure> {
         self.lock_for_commit().await?;
         if self.stepping {
             return Err(Failure::Aborted(Abort::Canceled));
         }
         let Some(txn) = &self.txn else { return Ok(()) };
-        if txn.with_attempt(|attempt, _| attempt.catalog.is_changed()) == Ok(true) {
+        if txn.with_attempt(|attempt, _| attempt.catalog.is_changed()) == Ok(true)
+            && !std::mem::replace(&mut self.is_published, true)
+        {
+            self.stepping = true;
             Box::pin(txn.publish_catalog()).await.map_err(Failure::Aborted)?;
+            self.stepping = false;
         }
+        Ok(())
+    }
+
+    pub async fn commit(mut self) -> Result<(), Failure> {
+        self.publish_changes().await?;
+        let Some(txn) = &self.txn else { return Ok(()) };
         let handoff = txn.with_attempt(|attempt, replication| attempt.hand_off(replication));
         // One that wrote nothing was confirmed whole by its last step, and has only to unlock.
         let Some((coordinator, handoff)) = handoff.map_err(Failure::Aborted)? else {

@@ -39,6 +39,8 @@ struct Pending {
     /// The primary that may be running its latest try.
     sent_to: Option<Peer>,
     casualties: Casualties,
+    /// Whether it was canceled for its casualties. Those may come back, so they cannot tell later.
+    is_poison: bool,
     outcome: Option<Result<Vec<u8>, Failure>>,
     waker: Option<Waker>,
 }
@@ -54,7 +56,8 @@ impl Pending {
             self.casualties.note(replication, self.coordinator, primary);
         }
         // It still has to find out whether it has committed.
-        self.request.canceled |= self.casualties.are_too_many(replication, self.coordinator);
+        self.is_poison |= self.casualties.are_too_many(replication, self.coordinator);
+        self.request.canceled |= self.is_poison;
         self.request.epoch = replication.route(self.coordinator).number;
         if self.tries_out == 0 {
             self.request.first_epoch = self.request.epoch;
@@ -87,7 +90,10 @@ impl Pending {
         let (now, partition) = (replication.now(), self.coordinator);
         let asks = self.poller.should_ask(replication, partition) || self.request.canceled;
         if self.tries_out == 0 && self.request.canceled {
-            self.finish(Err(Failure::Aborted(Abort::Canceled)));
+            self.finish(Err(match self.is_poison {
+                true => Failure::Poison { partition },
+                false => Failure::Aborted(Abort::Canceled),
+            }));
         } else if self.tries_out == 0 && now - self.heard_at > GIVE_UP {
             let missing = replication.silent_nodes(partition);
             self.finish(Err(Failure::Unavailable { partition, missing }));
@@ -134,7 +140,7 @@ impl State {
         match message {
             ToGateway::Answer { try_number, recorded, result } => {
                 let is_refused = result.as_ref().err() == Some(&Failure::Aborted(Abort::Canceled))
-                    && pending.casualties.are_too_many(&self.replication, pending.coordinator);
+                    && pending.is_poison;
                 if is_refused && try_number == pending.request.try_number {
                     self.replication.count("request_not_sent_to_third_primary");
                     pending.finish(Err(Failure::Poison { partition: pending.coordinator }));
@@ -201,6 +207,7 @@ impl State {
             poller: Poller::default(),
             sent_to: None,
             casualties: Casualties::default(),
+            is_poison: false,
             outcome: None,
             waker: None,
         };

@@ -1,0 +1,388 @@
+//! What a client hears when something strikes while its connection waits, and what has then happened.
+
+use std::{io, iter};
+
+use postgres::Client;
+use postgres::error::SqlState;
+
+use crate::harness::{Cluster, ask, eventually};
+use crate::wire::{self, Wire};
+
+#[derive(Clone, Copy, Debug, PartialEq)]
+enum Protocol {
+    Simple,
+    Extended,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq)]
+enum Fault {
+    Cancel,
+    Termination,
+    LostParticipant,
+}
+
+/// Where the connection waits when the fault strikes.
+#[derive(Clone, Copy, Debug, PartialEq)]
+enum Point {
+    RowLock,
+    AdvisoryLock,
+    /// For a fresh catalog, while a write waits in its batch.
+    Catalog,
+    CopyData,
+    /// In the commit, for those who use a table that it alters.
+    CommitLocks,
+    /// In the commit, to post its notifications.
+    CommitNotifications,
+}
+
+const DEBIT: &str = "UPDATE payers SET balance = balance - 1";
+const CREDIT: &str = "UPDATE payee SET balance = balance + 64 WHERE id = 1";
+
+struct Session {
+    wire: Wire,
+    protocol: Protocol,
+    pid: String,
+}
+
+impl Session {
+    fn open(cluster: &Cluster, protocol: Protocol) -> Session {
+        let wire = Wire::log_in(cluster.sql_port(0));
+        let pid = u32::from_be_bytes(wire.key[..4].try_into().unwrap()).to_string();
+        Session { wire, protocol, pid }
+    }
+
+    /// A connection that has been closed shows in what is heard.
+    fn send_messages(&mut self, lines: &[&str]) {
+        let bytes = Vec::from_iter(lines.iter().flat_map(|line| wire::encode(line)));
+        _ = io::Write::write_all(&mut self.wire.stream, &bytes);
+    }
+
+    fn send_unsynced(&mut self, sql: &str) {
+        self.send_messages(&[&format!("Parse _ : {sql}"), "Bind _ _", "Execute _"]);
+    }
+
+    fn send(&mut self, statements: &[&str]) {
+        if self.protocol == Protocol::Simple {
+            return self.send_messages(&[&format!("Query {}", statements.join("; "))]);
+        }
+        statements.iter().for_each(|sql| self.send_unsynced(sql));
+        self.send_messages(&["Sync"]);
+    }
+
+    /// Up to ReadyForQuery, or to the end of the connection.
+    fn hear(&mut self) -> Vec<String> {
+        let next = || match self.wire.receive() {
+            Err(error) if error.kind() == io::ErrorKind::WouldBlock => panic!("no answer came"),
+            line => line.ok().filter(|line| !line.starts_with("Ready")),
+        };
+        iter::from_fn(next).collect()
+    }
+
+    fn run(&mut self, statements: &[&str]) -> Vec<String> {
+        self.send(statements);
+        self.hear()
+    }
+
+    #[track_caller]
+    fn must(&mut self, statements: &[&str]) {
+        let heard = self.run(statements);
+        assert_eq!(error_in(&heard), None, "{heard:?}");
+    }
+
+    fn await_query(&self, admin: &mut Client, sql: &str) {
+        let query = format!("SELECT query FROM pg_stat_activity WHERE pid = {}", self.pid);
+        eventually("the statement has been taken", || ask(admin, &query).contains(sql));
+    }
+}
+
+fn error_in(heard: &[String]) -> Option<&str> {
+    heard.iter().find_map(|line| line.strip_prefix("ERROR ").or(line.strip_prefix("FATAL ")))
+}
+
+/// The payers are in every partition, so any node that leads one is a participant of a transfer.
+fn bank() -> (Cluster, Client) {
+    let cluster = Cluster::start_with(3, &["--partitions", "6"]);
+    let mut admin = cluster.connect(0);
+    let schema = "
+        CREATE TABLE payers (id int PRIMARY KEY, balance int);
+        CREATE TABLE payee (id int PRIMARY KEY, balance int);
+        CREATE TABLE other (id int PRIMARY KEY, n int);
+        INSERT INTO payers SELECT id, 0 FROM generate_series(1, 64) id;
+        INSERT INTO payee VALUES (1, 0);
+        INSERT INTO other VALUES (1, 0)";
+    admin.batch_execute(schema).unwrap();
+    (cluster, admin)
+}
+
+/// What has been debited, and what credited.
+fn moved(admin: &mut Client) -> [i64; 2] {
+    let sql = "SELECT (SELECT -sum(balance) FROM payers), (SELECT sum(balance) FROM payee)";
+    loop {
+        match admin.query_one(sql, &[]) {
+            Ok(row) => return [row.get(0), row.get(1)],
+            Err(error) => assert_eq!(error.code(), Some(&SqlState::T_R_SERIALIZATION_FAILURE)),
+        }
+    }
+}
+
+/// Brings a transfer to a point at which it waits.
+fn reach(point: Point, client: &mut Session, blocker: &mut Session, admin: &mut Client) {
+    let touch = "UPDATE other SET n = n * 2 WHERE id = 1";
+    let mut await_wait = |view: &str| {
+        let count = format!("SELECT count(*) > 0 FROM {view}");
+        eventually("it waits", || ask(admin, &count) == "t");
+    };
+    match point {
+        Point::RowLock => {
+            blocker.must(&["BEGIN", touch]);
+            client.send(&[CREDIT, touch]);
+            await_wait("shardline_lock_waits");
+        }
+        Point::AdvisoryLock => {
+            blocker.must(&["BEGIN", "SELECT pg_advisory_xact_lock(1)"]);
+            client.send(&[CREDIT, "SELECT pg_advisory_xact_lock(1)"]);
+            await_wait("pg_locks WHERE NOT granted");
+        }
+        Point::Catalog => {
+            client.send_unsynced(CREDIT);
+            client.await_query(admin, CREDIT);
+        }
+        Point::CopyData => {
+            client.send(&[CREDIT, "COPY other FROM STDIN"]);
+            while client.wire.receive().unwrap() != "CopyIn" {}
+        }
+        Point::CommitLocks => {
+            blocker.must(&["BEGIN", touch]);
+            client.must(&[CREDIT, "LISTEN news"]);
+            client.must(&[&format!("ALTER TABLE other ADD added_{} int", client.pid)]);
+            client.send(&["COMMIT"]);
+            await_wait("shardline_lock_waits");
+        }
+        Point::CommitNotifications => {
+            // So many channels are locked as one range, which has the slots in it.
+            blocker.must(&["BEGIN", "SELECT pg_create_logical_replication_slot('s', 'pgoutput')"]);
+            let notify = "SELECT pg_notify('c' || i, '') FROM generate_series(1, 70) i";
+            client.must(&[CREDIT, notify]);
+            client.send(&["COMMIT"]);
+            await_wait("shardline_lock_waits");
+        }
+    }
+}
+
+/// Sends what the connection still needs from its client.
+fn go_on(point: Point, client: &mut Session) {
+    match (point, client.protocol) {
+        (Point::Catalog, Protocol::Simple) => client.send(&["EXECUTE echo ((SELECT 1))"]),
+        (Point::Catalog, Protocol::Extended) => {
+            client.send_messages(&["Parse _ : TABLE payee", "Describe S _", "Sync"])
+        }
+        (Point::CopyData, Protocol::Simple) => client.send_messages(&["CopyDone"]),
+        (Point::CopyData, Protocol::Extended) => client.send_messages(&["CopyDone", "Sync"]),
+        _ => {}
+    }
+}
+
+fn strike(cluster: &Cluster, admin: &mut Client, point: Point, fault: Fault, protocol: Protocol) {
+    let [before, _] = moved(admin);
+    let mut client = Session::open(cluster, protocol);
+    let mut blocker = Session::open(cluster, Protocol::Simple);
+    client.must(&["PREPARE echo (int) AS SELECT $1", "SET deadlock_timeout = '10min'"]);
+    client.must(&["BEGIN", DEBIT, "SAVEPOINT attempt"]);
+    reach(point, &mut client, &mut blocker, admin);
+
+    let mut victim = None;
+    match fault {
+        Fault::Cancel => _ = ask(admin, &format!("SELECT pg_cancel_backend({})", client.pid)),
+        Fault::Termination => {
+            _ = ask(admin, &format!("SELECT pg_terminate_backend({})", client.pid))
+        }
+        Fault::LostParticipant => {
+            let sql = "SELECT max(primary_node) FROM shardline_partitions";
+            let node = ask(admin, sql).strip_prefix("node-").unwrap().parse().unwrap();
+            assert_ne!(node, 0, "the client's node leads every partition");
+            cluster.kill(node);
+            victim = Some(node);
+            blocker.run(&["ROLLBACK"]);
+        }
+    }
+    go_on(point, &mut client);
+    // A cancel or a termination must be answered while the blocker still holds its locks.
+    let mut heard = client.hear();
+    let case = format!("{fault:?} at {point:?}, {protocol:?}");
+    match fault {
+        Fault::Cancel if point == Point::CopyData => {}
+        Fault::Cancel => assert_eq!(error_in(&heard), Some("57014"), "{case}: {heard:?}"),
+        Fault::Termination => assert!(!heard.contains(&"COMMIT".into()), "{case}: {heard:?}"),
+        Fault::LostParticipant => assert_ne!(error_in(&heard), Some("57014"), "{case}: {heard:?}"),
+    }
+    blocker.run(&["ROLLBACK"]);
+
+    // As a careful application would, it tries once more from its savepoint.
+    if !matches!(point, Point::CommitLocks | Point::CommitNotifications) {
+        if error_in(&heard).is_some() {
+            heard.extend(client.run(&["ROLLBACK TO attempt", CREDIT]));
+        }
+        heard.extend(client.run(&["COMMIT"]));
+    }
+    drop(client);
+    let [debited, credited] = moved(admin).map(|total| total - before);
+    assert_eq!(debited, credited, "{case}: {heard:?}");
+    if !heard.contains(&"ERROR 08007".into()) {
+        assert_eq!(debited == 64, heard.contains(&"COMMIT".into()), "{case}: {heard:?}");
+    }
+    if let Some(node) = victim {
+        cluster.restart(node);
+        cluster.wait();
+    }
+}
+
+fn strike_everywhere(fault: Fault) {
+    use Point::*;
+    let (cluster, mut admin) = bank();
+    for point in [Catalog, RowLock, AdvisoryLock, CopyData, CommitLocks, CommitNotifications] {
+        for protocol in [Protocol::Simple, Protocol::Extended] {
+            strike(&cluster, &mut admin, point, fault, protocol);
+        }
+    }
+}
+
+#[test]
+fn the_outcome_fits_what_was_heard_after_a_cancel() {
+    strike_everywhere(Fault::Cancel);
+}
+
+#[test]
+fn the_outcome_fits_what_was_heard_after_a_termination() {
+    strike_everywhere(Fault::Termination);
+}
+
+#[test]
+fn the_outcome_fits_what_was_heard_after_a_lost_participant() {
+    strike_everywhere(Fault::LostParticipant);
+}
+
+#[test]
+fn timeouts_end_the_last_waits_of_a_commit() {
+    let (cluster, _) = bank();
+    let mut blocker = Session::open(&cluster, Protocol::Simple);
+    blocker.must(&["BEGIN", "SELECT pg_create_logical_replication_slot('s', 'pgoutput')"]);
+    for (setting, code) in [("statement_timeout", "57014"), ("lock_timeout", "55P03")] {
+        let mut client = Session::open(&cluster, Protocol::Simple);
+        client.must(&[
+            "BEGIN",
+            CREDIT,
+            "SELECT pg_notify('c' || i, '') FROM generate_series(1, 70) i",
+        ]);
+        let heard = client.run(&[&format!("SET {setting} = '200ms'"), "COMMIT"]);
+        assert_eq!(error_in(&heard), Some(code), "{heard:?}");
+    }
+}
+
+#[test]
+fn a_migration_can_listen_and_does_not_hold_up_advisory_locks() {
+    let (cluster, mut admin) = bank();
+    let [mut client, mut blocker] = [(); 2].map(|()| Session::open(&cluster, Protocol::Simple));
+    blocker.must(&["BEGIN", CREDIT]);
+    client.must(&["BEGIN", "LISTEN news", "ALTER TABLE payee ADD note text"]);
+    (0..40).for_each(|n| client.must(&[&format!("CREATE TABLE t{n} (id serial PRIMARY KEY)")]));
+    client.send(&["COMMIT"]);
+    let waits = "SELECT count(*) > 0 FROM shardline_lock_waits";
+    eventually("the migration waits", || ask(&mut admin, waits) == "t");
+    blocker.must(&["SELECT pg_advisory_xact_lock(n) FROM generate_series(1, 20) n", "ROLLBACK"]);
+    assert_eq!(client.hear(), ["COMMIT"]);
+}
+
+#[test]
+fn a_sync_that_comes_while_a_flushed_statement_runs_is_answered() {
+    let (cluster, mut admin) = bank();
+    let [mut client, mut blocker] = [(); 2].map(|()| Session::open(&cluster, Protocol::Extended));
+    blocker.must(&["BEGIN", CREDIT, "SELECT * FROM payee FOR UPDATE"]);
+    client.send_unsynced("DELETE FROM payee");
+    client.send_messages(&["Flush"]);
+    let waits = "SELECT count(*) > 0 FROM shardline_lock_waits";
+    eventually("it waits", || ask(&mut admin, waits) == "t");
+    client.send_messages(&["Sync"]);
+    // A round trip through the same node, by whose end that has read the Sync.
+    assert_eq!(ask(&mut admin, waits), "t");
+    blocker.must(&["ROLLBACK"]);
+    assert_eq!(client.hear(), ["ParseComplete", "BindComplete", "DELETE 1"]);
+}
+
+#[test]
+fn a_terminated_session_hears_of_its_commit() {
+    let (cluster, mut admin) = bank();
+    let mut client = Session::open(&cluster, Protocol::Extended);
+    let messages = ["BEGIN", CREDIT, "COMMIT", DEBIT].map(|sql| format!("Parse _ : {sql}"));
+    messages.iter().for_each(|parse| client.send_messages(&[parse, "Bind _ _", "Execute _"]));
+    client.await_query(&mut admin, DEBIT);
+    ask(&mut admin, &format!("SELECT pg_terminate_backend({})", client.pid));
+    let heard = client.hear();
+    assert!(heard.contains(&"COMMIT".into()) && error_in(&heard) == Some("57P01"), "{heard:?}");
+    assert_eq!(moved(&mut admin), [0, 64]);
+}
+
+#[test]
+fn a_change_of_schema_cannot_come_between_a_value_and_its_column() {
+    let (cluster, mut admin) = bank();
+    let mut client = Session::open(&cluster, Protocol::Simple);
+    client.must(&["CREATE TABLE entries (debit int, credit int, amount real)"]);
+    client.send_messages(&[
+        "Query BEGIN",
+        "Parse add : INSERT INTO entries VALUES (0, 0, $1)",
+        "Sync",
+    ]);
+    (0..2).for_each(|_| _ = client.hear());
+    admin.batch_execute("ALTER TABLE entries ALTER amount TYPE numeric").unwrap();
+    client.send_messages(&["Bind _ add 1234567.89", "Execute _"]);
+    client.must(&["COMMIT"]);
+    assert_eq!(ask(&mut admin, "DELETE FROM entries RETURNING amount"), "1234567.89");
+
+    admin.batch_execute("ALTER TABLE entries DROP amount").unwrap();
+    client.must(&["PREPARE list AS TABLE entries"]);
+    client.send(&["COPY entries FROM STDIN"]);
+    assert_eq!(client.wire.receive().unwrap(), "CopyIn");
+    admin.batch_execute("ALTER TABLE entries DROP debit, ADD fee int").unwrap();
+    client.send_messages(&["CopyData 500\\t0\\n", "CopyDone"]);
+    assert_eq!(client.hear(), ["ERROR 40001"]);
+    assert_eq!(error_in(&client.run(&["EXECUTE list"])), Some("0A000"));
+}
+
+#[test]
+fn a_parameter_has_the_users_type_that_parse_declares() {
+    let (cluster, mut admin) = bank();
+    admin.batch_execute("CREATE DOMAIN cents AS bigint CHECK (VALUE > 0)").unwrap();
+    let cents = ask(&mut admin, "SELECT 'cents'::regtype::oid");
+    let mut client = Session::open(&cluster, Protocol::Extended);
+    let parse = format!("Parse _ {cents} : SELECT $1 / 100.0 > 12, $1 / 100");
+    client.send_messages(&[&parse, "Describe S _", "Bind _ _ 1250", "Execute _", "Sync"]);
+    let heard = client.hear();
+    assert_eq!([&heard[1], &heard[4]], [&format!("Parameters {cents}"), "Row t 12"]);
+    client.send_messages(&["Bind _ _ -1", "Execute _", "Sync"]);
+    assert_eq!(error_in(&client.hear()), Some("23514"));
+}
+
+#[test]
+fn temporary_tables_end_with_their_session_whatever_it_has_set() {
+    let (cluster, mut admin) = bank();
+    for last in ["SET lock_timeout = '1min'", "BEGIN; DISCARD TEMP"] {
+        let mut client = Session::open(&cluster, Protocol::Simple);
+        client.must(&["CREATE TYPE kind AS ENUM ('tap')", "CREATE TEMP TABLE staged (k kind)"]);
+        client.must(&[last]);
+        drop(client);
+        eventually("the table is gone", || admin.batch_execute("DROP TYPE kind").is_ok());
+    }
+}
+
+#[test]
+fn a_node_that_is_cut_off_does_not_deny_a_database() {
+    let (cluster, mut admin) = bank();
+    cluster.signal(2, rustix::process::Signal::STOP);
+    eventually("it is made", || admin.batch_execute("CREATE DATABASE shop").is_ok());
+    (0..2).for_each(|node| cluster.kill(node));
+    cluster.signal(2, rustix::process::Signal::CONT);
+    let mut wire = Wire::open(cluster.sql_port(2));
+    wire.send(&wire::with_length(b"\0\x03\0\0user\0shardline\0database\0shop\0\0"));
+    // It may yet find the change among the messages that were on their way.
+    let heard = wire.receive().unwrap();
+    assert!(["FATAL 57P03", "Message R"].contains(&&*heard), "{heard}");
+}

@@ -1,0 +1,23 @@
+# Parameters were typed and read under an old schema or old settings
+
+## How it showed
+
+1234567.89 was stored as 1234570 in a column that had become `numeric`, and a time was read in the zone from before a `set_config` of the same pipeline. Rows were written in a later statement's zone.
+
+## Cause
+
+A connection prepares statements, reads parameters and writes rows by itself, while earlier statements still wait in its batch. In an open transaction it also went by the catalog of the last step.
+
+## Fix
+
+- A text parameter whose type was inferred travels as text, and is typed and read where its statement runs. That holds for the unnamed statement, and for a named one in the transaction that prepared it. Later a named statement keeps its types, as in PostgreSQL.
+- A plan's footprint says whether it may change the schema or a setting. The batch is run first when a Parse, a date or time, or the text of a waiting result depends on that, and when a Parse fails.
+- An open transaction's catalog is used without a round trip only if the node knows of no later one.
+
+## Test
+
+`parameters` and `faults::a_change_of_schema_cannot_come_between_a_value_and_its_column` in `protocol`, both seen to fail without the fix.
+
+## Cost
+
+Such parameters are read twice, and their statement is looked up twice. A pipeline that has to run its batch early becomes a block, which the server does not retry. On a node that leads no partition, each Parse in a block takes a round trip. None of this was measured. No format changes.

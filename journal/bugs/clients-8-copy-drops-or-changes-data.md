@@ -1,0 +1,21 @@
+# `COPY` dropped a file with carriage returns, and stored zero for an interval
+
+## How it showed
+
+A file whose lines end in a lone CR gave `COPY 0` with `HEADER`. `30` in an `interval day` column was stored as zero.
+
+## Cause
+
+The decoder knew only LF. Fields were read by their column's type without its modifier.
+
+## Fix
+
+The first line's ending is the file's, and any other that is not quoted or escaped is 22P04, as in PostgreSQL. An interval keeps its fields, in a domain or an array too.
+
+## Test
+
+`copy_fields` in `protocol`, seen to fail without the fix.
+
+## Cost
+
+A file that mixes LF and CRLF is now refused, as PostgreSQL refuses it.

@@ -1,0 +1,23 @@
+# The last part of `COMMIT` ignored timeouts and termination
+
+## How it showed
+
+A commit that notified 70 channels waited for an idle transaction, in spite of both timeouts and `pg_terminate_backend`.
+
+## Cause
+
+Only the first of a commit's waits was watched.
+
+## Fix
+
+Every wait up to the hand-off is watched: subscribing, locking, the last job and publishing the catalog. After the hand-off an interruption only stops the wait for the session's own notifications, and the commit is reported.
+
+From reading: a read-only transaction sent its notifications before its commit, which could fail and be retried. It now sends them last.
+
+## Test
+
+`faults::timeouts_end_the_last_waits_of_a_commit` and the three `the_outcome_fits_…` tests in `protocol`, seen to fail without the fix.
+
+## Cost
+
+In the waits that also have round trips, `lock_timeout` takes effect half a second late.

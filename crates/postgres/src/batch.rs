@@ -37,6 +37,8 @@ pub struct Batch {
     pub changes_schema: bool,
     /// That of so many of its first statements. It is worked out only when it is needed.
     settings_use: (SettingsUse, usize),
+    /// See [`shardline_sql::Backend::rows_asked`].
+    rows_asked: Vec<(usize, usize)>,
     /// Holds the output while answers are slipped into it. Kept only for its allocation.
     spare: Output,
 }
@@ -66,6 +68,11 @@ impl Batch {
         if let Some(first) = self.waiting.first() {
             output.truncate(first.mark);
         }
+    }
+
+    /// Only so many rows of the last statement are wanted for now.
+    pub fn ask_for(&mut self, rows: usize) {
+        self.rows_asked.push((self.waiting.len() - 1, rows));
     }
 
     pub fn weigh(&mut self, bytes: usize) {
@@ -139,6 +146,8 @@ impl Connection<'_> {
             return if then == Then::Commit { Ok(self.commit_block().await?) } else { Ok(()) };
         };
         script.cluster_version = self.frontend.client.cluster_version();
+        self.backend.rows_asked.replace(take(&mut self.batch.rows_asked));
+        self.backend.has_cursors.set(self.cursors.count() > 0);
         script.commits = then == Then::Commit;
         script.may_leave_backfill = script.commits && self.transaction.is_unstarted();
         let Transaction { status, has_several, .. } = self.transaction;
@@ -220,13 +229,16 @@ impl Connection<'_> {
         let is_whole = then == Then::Commit && self.transaction.is_unstarted();
         let find_coordinator =
             || frontend.engine.coordinator(&client.catalog(), client.partition_map(), script);
-        let coordinator =
-            match is_whole && !self.backend.holds_locks() && !self.backend.procedure.is_suspended()
-            {
-                true => self.alarm.during(limit, find_coordinator),
-                // The advisory locks of a session are checked by its own node, as it commits.
-                false => Coordinator::Gateway,
-            };
+        // Only this node knows which rows have been asked for.
+        let may_travel = is_whole && self.backend.rows_asked.borrow().is_empty();
+        let coordinator = match may_travel
+            && !self.backend.holds_locks()
+            && !self.backend.procedure.is_suspended()
+        {
+            true => self.alarm.during(limit, find_coordinator),
+            // The advisory locks of a session are checked by its own node, as it commits.
+            false => Coordinator::Gateway,
+        };
         let (is_sent, coordinator) = (coordinator != Coordinator::Gateway, coordinator.partition());
         let queue = coordinator.map(|coordinator| frontend.partition_queues.queue(coordinator));
         frontend.admission.set_network_delay(frontend.client.network_delay());

@@ -10,7 +10,7 @@ use crate::connection::{Connection, Handled};
 use crate::extended::{check_room, result_type_changed};
 use crate::results::{Ending, Remainder, Shape, Sink};
 use crate::retained::check_room_for_rows;
-use crate::wire::Formats;
+use crate::wire::{Formats, Status};
 
 impl Connection<'_> {
     /// `bound` is a declaration's query with its parameters, if it came by the extended protocol.
@@ -36,6 +36,10 @@ impl Connection<'_> {
                 let columns = prepared.columns().cloned().unwrap_or_default();
                 self.cursors.add(Cursor::new(name, columns, *options))?;
                 self.defer(Sink::Declared(name.clone())).push_prepared(&prepared, values);
+                // A held cursor is run to its end when its transaction commits, in PostgreSQL too.
+                if self.transaction.has_several || self.transaction.status != Status::Idle {
+                    self.batch.ask_for(0);
+                }
             }
             CursorCommand::Fetch { name, direction, count, is_move: true } => {
                 let moved = self.cursors.get(name)?.fetch(*direction, *count)?.count();

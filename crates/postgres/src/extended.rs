@@ -549,7 +549,11 @@ impl Connection<'_> {
     /// Adds a prepared query to the batch.
     pub fn call(&mut self, parsed: &Parsed, values: Vec<Value>, shape: Shape) {
         let prepared = parsed.prepared.as_ref().expect("every query is prepared when it is parsed");
+        let limit = shape.limit.as_ref().map(|(limit, _)| *limit);
         self.defer(Sink::Rows(shape)).push_prepared(prepared, values);
+        if let Some(limit) = limit.filter(|_| prepared.calls_for_each_row) {
+            self.batch.ask_for(limit);
+        }
         self.batch.changes_schema |= parsed.is_ddl();
     }
 

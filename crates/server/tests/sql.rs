@@ -121,3 +121,72 @@ fn nothing_passes_for_valid_that_has_not_been_checked() {
         assert_eq!(error.code().unwrap().code(), code, "{change}");
     }
 }
+
+/// Each would write more or less than in PostgreSQL, or mean something else.
+#[test]
+fn what_cannot_be_done_as_in_postgresql_is_refused_and_writes_nothing() {
+    let cluster = Cluster::start(1);
+    let mut client = cluster.connect(0);
+    client
+        .batch_execute(
+            "CREATE TABLE paid (id int);
+             CREATE SCHEMA other; CREATE TABLE other.paid (id int);
+             CREATE FUNCTION pay(n int) RETURNS int LANGUAGE sql
+                 AS 'INSERT INTO paid VALUES (n) RETURNING id';
+             CREATE FUNCTION pay_all() RETURNS SETOF int LANGUAGE sql
+                 AS 'SELECT pay(n) FROM generate_series(1, 9) n'",
+        )
+        .unwrap();
+    let handled = |declarations: &str, body: &str| {
+        format!(
+            "DO $$ DECLARE {declarations} BEGIN PERFORM pay(0); {body}
+             EXCEPTION WHEN feature_not_supported OR OTHERS THEN NULL; END $$"
+        )
+    };
+    for statement in [
+        "BEGIN; DECLARE c CURSOR FOR SELECT pay(n) FROM generate_series(1, 9) n; COMMIT",
+        "BEGIN; DECLARE c CURSOR FOR SELECT pg_advisory_xact_lock(1); COMMIT",
+        "SELECT pay_all() LIMIT 1",
+        "CREATE VIEW v AS SELECT (SELECT public.paid.id FROM other.paid) FROM public.paid",
+        &handled("c CURSOR FOR SELECT pay(1);", "OPEN c;"),
+        &handled("c refcursor;", "OPEN c FOR EXECUTE 'SELECT pay(1)';"),
+        &handled("", "PERFORM to_tsvector('a');"),
+        &handled(
+            "r record;",
+            "IF true THEN SELECT 1 a INTO r; ELSE SELECT 1 b INTO r; END IF; PERFORM pay(r.a);",
+        ),
+        &format!(
+            "BEGIN; DECLARE c CURSOR FOR SELECT 7; {}; COMMIT",
+            handled("c refcursor := 'c'; n int;", "FETCH c INTO n;")
+        ),
+    ] {
+        let error = client.batch_execute(statement).expect_err(statement);
+        assert_eq!(error.code().unwrap().code(), "0A000", "{statement}: {error:?}");
+        client.batch_execute("ROLLBACK").unwrap();
+        assert!(client.query("SELECT FROM paid", &[]).unwrap().is_empty(), "{statement}");
+    }
+}
+
+#[test]
+fn a_portal_writes_for_no_rows_beyond_its_limit() {
+    let cluster = Cluster::start(1);
+    let mut client = cluster.connect(0);
+    client
+        .batch_execute(
+            "CREATE TABLE paid (id int);
+             CREATE FUNCTION pay(n int) RETURNS int LANGUAGE sql
+                 AS 'INSERT INTO paid VALUES (n) RETURNING id'",
+        )
+        .unwrap();
+    for (query, limit, expected) in [
+        ("SELECT pay(n) FROM generate_series(1, 3) n", 2, Err("0A000".to_owned())),
+        ("SELECT pay(n) FROM generate_series(1, 3) n", 3, Ok(3)),
+        ("SELECT pay(1)", 1, Ok(1)),
+        ("INSERT INTO paid SELECT pay(n) FROM generate_series(1, 3) n RETURNING id", 1, Ok(1)),
+    ] {
+        let mut transaction = client.transaction().unwrap();
+        let portal = transaction.bind(query, &[]).unwrap();
+        let rows = transaction.query_portal(&portal, limit).map(|rows| rows.len());
+        assert_eq!(rows.map_err(|it| it.code().unwrap().code().to_owned()), expected, "{query}");
+    }
+}

@@ -132,6 +132,7 @@ impl SqlEngine {
             shape,
             copied_columns,
             declared: declared.into(),
+            calls_for_each_row: planned.calls_for_each_row,
         })
     }
 

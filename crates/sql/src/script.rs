@@ -23,6 +23,8 @@ pub struct Prepared {
     pub(crate) origins: Rc<[Origin]>,
     pub(crate) shape: Digest,
     pub(crate) copied_columns: Vec<String>,
+    /// Whether it may call a function after it has given its first row.
+    pub calls_for_each_row: bool,
     /// The parameters as the client declared them, with `unknown` for those that it did not.
     pub(crate) declared: Rc<[Type]>,
 }

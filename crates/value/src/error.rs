@@ -9,6 +9,9 @@ use crate::SqlState;
 
 pub type Result<T, E = SqlError> = std::result::Result<T, E>;
 
+const OUR_BUG: &str = "This is a bug in Shardline.";
+const OUR_LIMIT: &str = "This is a limit of Shardline's.";
+
 /// One pointer wide, so that a `Result` costs no more than the value in it.
 #[derive(Clone, Debug, Deserialize, Eq, PartialEq, Serialize)]
 pub struct SqlError(Box<ErrorFields>);
@@ -52,9 +55,22 @@ impl SqlError {
         Self::new(SqlState::FEATURE_NOT_SUPPORTED, format!("{what} is not supported"))
     }
 
+    /// Marks an error that PostgreSQL would not raise, though it is no refusal.
+    pub fn unlike_postgresql(self) -> Self {
+        self.with_hint(OUR_LIMIT)
+    }
+
+    /// Whether it is a refusal, a bug or a limit of ours. Its code cannot tell, since a function may
+    /// raise any.
+    pub fn is_ours(&self) -> bool {
+        matches!(self.hint.as_deref(), Some(OUR_BUG | OUR_LIMIT))
+            || self.code == SqlState::FEATURE_NOT_SUPPORTED
+                && self.message.ends_with(" is not supported")
+    }
+
     /// Reports a bug of ours that need not stop the node.
     pub fn internal(message: impl Into<String>) -> Self {
-        Self::new(SqlState::INTERNAL_ERROR, message)
+        Self::new(SqlState::INTERNAL_ERROR, message).with_hint(OUR_BUG)
     }
 
     pub fn with_detail(mut self, detail: impl Into<String>) -> Self {

@@ -69,6 +69,16 @@ impl Binder<'_> {
                         "set-returning functions are not allowed in {clause}"
                     )
                 }
+                if let [Expr::Apply(Op::Routine(id), _)] = &set.arguments[..]
+                    && set.generator == Generator::Rows
+                    && self
+                        .database
+                        .function(*id)
+                        .is_ok_and(|it| it.writes_for_each_row(self.database))
+                {
+                    // Here PostgreSQL runs it a row at a time, and we would run it to its end.
+                    refuse!("in a select list, a SQL function that writes for each row of its set");
+                }
                 match &set.columns[..] {
                     [column] => Ok(Typed::new(
                         Expr::Apply(Op::Set(set.generator), set.arguments),

@@ -124,7 +124,13 @@ impl<'a> Binder<'a> {
         let node = select.target_list().first().map_or(Node::None, |target| target.val());
         let names = table.map(|table| {
             let name = self.layout(table.id).map_or(&table.name, |layout| &layout.name);
-            let names = self.as_defined(table.id, scope::table_names(table, name));
+            let names = scope::table_names(table, name);
+            // What has been stored or placed by a whole row's old columns must go on by those.
+            let names = match [INDEX_EXPRESSION, GENERATION, super::PARTITION_KEY].contains(&clause)
+            {
+                true => self.as_defined(table.id, names),
+                false => self.as_defined_in_from(table.id, names),
+            };
             if clause == super::TRIGGER_CONDITION {
                 Binder::old_and_new(table, names)
             } else {
@@ -152,6 +158,10 @@ impl<'a> Binder<'a> {
 
     pub(super) fn is_defining(&self) -> bool {
         matches!(self.naming, Naming::Recording(_))
+    }
+
+    pub(super) fn is_replaying(&self) -> bool {
+        matches!(self.naming, Naming::Replaying(_))
     }
 
     fn layout(&self, relation: Oid) -> Option<&'a Layout> {

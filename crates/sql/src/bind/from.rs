@@ -7,14 +7,14 @@ use pg_raw_parse::list::NodeList;
 use pg_raw_parse::nodes::{Alias, JoinExpr, RangeFunction, RangeTableSample, RangeVar};
 use pg_raw_parse::raw::JoinType;
 use shardline_transaction::Mode;
-use shardline_value::{Coercion, Result, Type};
+use shardline_value::{Coercion, Result, Type, resolve_aggregate};
 
 use super::scope::{Name, table_names};
 use super::{Binder, Rows, Typed};
 use crate::access::Privilege;
-use crate::catalog::{Binding, View, no_such_relation};
+use crate::catalog::{Binding, Oid, Schema, View, no_such_relation};
 use crate::parse::tree;
-use crate::plan::{Expr, Join, JoinKind, Op, Operator, Plan, Scan, Slot, Window};
+use crate::plan::{AggregateCall, Expr, Join, JoinKind, Op, Operator, Plan, Scan, Slot, Window};
 use crate::{Column, bail, error, refuse, system};
 
 /// A plan, and the names by which its columns are known.
@@ -31,6 +31,35 @@ impl Source {
         Source { plan: rows.plan, names }
     }
 
+    fn of_relation(mut self, id: Oid) -> Source {
+        self.names.iter_mut().for_each(|name| name.relation = Some(id));
+        self
+    }
+
+    /// For a side of an outer join. A row that is left out must be told from one of NULLs.
+    fn optional(mut self, schema: &Schema) -> Source {
+        let marker = never_null_column(schema, &self.plan).unwrap_or(self.plan.width);
+        if marker == self.plan.width {
+            match &mut self.plan.operator {
+                Operator::Project(exprs) => exprs.push(Expr::constant(true)),
+                Operator::Aggregate(aggregation) => aggregation.calls.push(AggregateCall {
+                    aggregate: resolve_aggregate("count", &[]).expect("it is built in").routine,
+                    arguments: 0..0,
+                    filter: None,
+                    is_distinct: false,
+                    order: Vec::new(),
+                }),
+                _ => {
+                    let row = (0..marker).map(Expr::Column).chain([Expr::constant(true)]);
+                    self.plan = self.plan.project(row.collect());
+                }
+            }
+            self.plan.width = marker + 1;
+        }
+        self.names.iter_mut().for_each(|it| _ = it.marker.get_or_insert(Expr::Column(marker)));
+        self
+    }
+
     fn aliased(mut self, alias: Option<&Alias>) -> Result<Source> {
         let Some(alias) = alias else { return Ok(self) };
         let (table, columns) =
@@ -43,7 +72,9 @@ impl Source {
                 "table \"{table}\" has {has} columns available but {given} columns specified"
             );
         }
-        self.names.iter_mut().for_each(|name| name.table = Some(table.into()));
+        for name in &mut self.names {
+            (name.table, name.relation, name.marker) = (Some(table.into()), None, None);
+        }
         self.names.iter_mut().zip(columns).for_each(|(name, column)| name.name = column.into());
         Ok(self)
     }
@@ -138,7 +169,7 @@ impl Binder<'_> {
             };
             let mut source = Source::new(self.system_rows(position)?, Some(name));
             source.names[0].origin = Some((system::TABLES[position].id, 0));
-            return Ok(source);
+            return Ok(source.of_relation(system::TABLES[position].id));
         };
         self.record(relation.location, Binding::Relation(id));
         self.record_item(relation.location, [id, id], name, relation.alias());
@@ -168,7 +199,7 @@ impl Binder<'_> {
             };
             Source { plan, names: table_names(table, name) }
         };
-        Ok(Source { names: self.as_defined_in_from(id, source.names), ..source })
+        Ok(Source { names: self.as_defined_in_from(id, source.names), ..source }.of_relation(id))
     }
 
     pub(super) fn view_rows(&mut self, view: &View) -> Result<Rows> {
@@ -281,14 +312,16 @@ impl Binder<'_> {
         if join.join_using_alias().is_some() {
             refuse!("an alias for USING");
         }
+        let schema = &self.database.schema;
+        let (left, right) = match kind {
+            JoinKind::Full => (left.optional(schema), right.optional(schema)),
+            JoinKind::Left if is_right => (left.optional(schema), right),
+            JoinKind::Left => (left, right.optional(schema)),
+            _ => (left, right),
+        };
         let mut names = self.both_names(&left, &right)?;
         let mut conditions =
             self.seeing(&names, |binder| binder.conditions("JOIN/ON", join.quals()))?;
-        for (position, name) in names.iter_mut().enumerate() {
-            let is_left = position < left.names.len();
-            name.is_optional |=
-                kind == JoinKind::Full || kind == JoinKind::Left && is_left == is_right;
-        }
         let mut merged = Vec::new();
         for column in shared_columns(join, &left, &right) {
             let (on_left, on_right) = names.split_at_mut(left.names.len());
@@ -325,33 +358,35 @@ pub(super) fn right_join(left: Plan, conditions: Vec<Expr>, right: Plan) -> Plan
 impl Binder<'_> {
     fn both_names(&self, left: &Source, right: &Source) -> Result<Vec<Name>> {
         let shifted = right.names.iter().map(|name| name.clone().shifted(left.plan.width));
-        let mut names: Vec<Name> = left.names.iter().cloned().chain(shifted).collect();
-        for (at, later) in right.names.iter().enumerate().filter(|(_, name)| name.table.is_some()) {
-            let Some(earlier) = left.names.iter().position(|name| name.table == later.table) else {
-                continue;
-            };
-            // Relations of one name may be told apart by their namespaces, which become part of it.
-            let full = [&left.names[earlier], later].map(|name| self.full_name(name));
-            if full.contains(&None) || full[0] == full[1] {
-                let table = later.table.as_deref().unwrap_or_default();
-                bail!(DUPLICATE_ALIAS, "table name \"{table}\" specified more than once");
-            } else if self.is_defining() {
-                refuse!("a definition that uses two relations of one name without aliases");
+        let same_item = |a: &Name, b: &Name| (&a.table, a.relation) == (&b.table, b.relation);
+        for later in right.names.chunk_by(same_item).map(|item| &item[0]) {
+            let Some(table) = &later.table else { continue };
+            for earlier in left.names.iter().filter(|name| name.table == later.table) {
+                // Relations of one name may be told apart by their namespaces.
+                if earlier.relation.zip(later.relation).is_none_or(|(one, other)| one == other) {
+                    bail!(DUPLICATE_ALIAS, "table name \"{table}\" specified more than once");
+                } else if self.is_defining() {
+                    refuse!("a definition that uses two relations of one name without aliases");
+                }
             }
-            names[left.names.len() + at].table = full[1].clone();
-            let same =
-                names[..left.names.len()].iter_mut().filter(|name| name.table == later.table);
-            same.for_each(|name| name.table = full[0].clone());
         }
-        Ok(names)
+        Ok(left.names.iter().cloned().chain(shifted).collect())
     }
+}
 
-    /// `None` for a column whose relation has an alias.
-    fn full_name(&self, column: &Name) -> Option<String> {
-        let (schema, (relation, _)) = (&self.database.schema, column.origin?);
-        let name =
-            schema.relation_name(relation).filter(|&it| column.table.as_deref() == Some(it))?;
-        Some(format!("{}.{name}", schema.namespace_name(schema.namespace_of(relation)?)))
+fn never_null_column(schema: &Schema, plan: &Plan) -> Option<usize> {
+    match &plan.operator {
+        // A primary key's column, or else the row's id.
+        Operator::Scan(scan) => schema.tables[&scan.table].key.last().copied(),
+        Operator::Join(join) if join.kind == JoinKind::Full => None,
+        Operator::Filter(_) | Operator::Order(_) | Operator::Let(_) | Operator::Join(_) => {
+            never_null_column(schema, &plan.inputs[0])
+        }
+        Operator::Project(exprs) => {
+            let column = never_null_column(schema, &plan.inputs[0])?;
+            exprs.iter().position(|expr| *expr == Expr::Column(column))
+        }
+        _ => None,
     }
 }
 

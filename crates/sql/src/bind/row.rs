@@ -15,7 +15,7 @@ use super::select::Targets;
 use super::{Binder, Rows, Typed, shape_digest};
 use crate::catalog::Oid;
 use crate::parse::tree;
-use crate::plan::{Expr, Generator, Op, Plan};
+use crate::plan::{Expr, Generator, Op, Operator, Plan};
 use crate::{Column, bail, error, refuse};
 
 impl Binder<'_> {
@@ -46,8 +46,8 @@ impl Binder<'_> {
     }
 
     /// A relation's row as one value.
-    pub(super) fn whole_row(&mut self, names: &[Name], fields: Targets) -> Result<Typed> {
-        let mut row = record(fields);
+    pub(super) fn whole_row(&mut self, names: &[Name], fields: Targets) -> Typed {
+        let row = record(fields);
         self.remember_fields(&row);
         let ty = match names.first().and_then(|name| name.origin) {
             Some((id, _))
@@ -61,10 +61,7 @@ impl Binder<'_> {
             }
             _ => row.ty,
         };
-        if names.iter().all(|name| name.is_optional) {
-            row = self.scalar_function("[null if empty]", vec![row])?;
-        }
-        Ok(Typed::new(row.expr, ty))
+        Typed::new(row.expr, ty)
     }
 
     pub(super) fn remember_fields(&mut self, value: &Typed) {
@@ -170,6 +167,13 @@ impl Binder<'_> {
         coercion: Coercion,
     ) -> Result<Option<Expr>> {
         let Expr::Apply(Op::Record(own), row) = &value.expr else { return Ok(None) };
+        if let (Kind::Composite, [Expr::Apply(Op::Case, choices)]) = (to.kind(), &row[..])
+            && let [Expr::Apply(Op::IsNull, marker), Expr::Constant(_), fields] = &choices[..]
+        {
+            let row = Expr::Apply(Op::Record(own.clone()), vec![fields.clone()]);
+            let cast = self.cast_row(&Typed::new(row, value.ty), to, coercion)?;
+            return Ok(cast.map(|row| unless_null(marker[0].clone(), row)));
+        }
         let (Kind::Composite, [Expr::Apply(Op::Array, exprs)]) = (to.kind(), &row[..]) else {
             return Ok(None);
         };
@@ -310,7 +314,8 @@ impl Binder<'_> {
         Ok(Rows { plan: plan.project(exprs.collect::<Result<_>>()?), columns: fields.to_vec() })
     }
 
-    /// A plan for one row with a column for each field, as a record is assigned or returned.
+    /// A plan for one row with a column for each field, as a record is assigned or returned. It
+    /// gives no row for NULL.
     pub fn spread(&mut self, node: Node) -> Result<Rows> {
         let spread = self.in_level(|binder| {
             if let Some(fields) = binder.written_row(node)? {
@@ -319,10 +324,16 @@ impl Binder<'_> {
             }
             match binder.expression(node)? {
                 value if value.expr == Expr::NULL => {
-                    Ok(Rows { plan: Plan::row(vec![]), columns: vec![] })
+                    Ok(Rows { plan: Plan::leaf(Operator::Values(vec![]), 0), columns: vec![] })
                 }
                 value if value.ty.is_row() => {
-                    binder.opened(value).map(|(row, fields)| unpack_row(row, fields.to_vec()))
+                    let (row, fields) = binder.opened(value)?;
+                    let is_set = Expr::Apply(Op::IsNull, vec![Expr::Column(0)]).negated();
+                    let field =
+                        |n| Expr::Apply(Op::Element, vec![Expr::Column(0), Expr::constant(n)]);
+                    let plan = Plan::row(vec![row]).filter(vec![is_set]);
+                    let plan = plan.project((1..=fields.len() as i64).map(field).collect());
+                    Ok(Rows { plan, columns: fields.to_vec() })
                 }
                 value => refuse!("making a record from a value of type {}", value.ty),
             }
@@ -364,6 +375,17 @@ pub fn record(fields: Targets) -> Typed {
 pub fn packed(row: Expr, columns: Vec<Column>) -> Typed {
     let ty = Type::RECORD.with_modifier(shape_digest(&columns) as i32 & i32::MAX);
     Typed::new(Expr::Apply(Op::Record(columns.into()), vec![row]), ty)
+}
+
+/// A row, or NULL where `marker` is.
+pub fn unless_null(marker: Expr, row: Expr) -> Expr {
+    match row {
+        // Its fields stay in sight.
+        Expr::Apply(op @ Op::Record(_), mut array) => {
+            Expr::Apply(op, vec![unless_null(marker, array.remove(0))])
+        }
+        row => Expr::Apply(Op::Case, vec![Expr::Apply(Op::IsNull, vec![marker]), Expr::NULL, row]),
+    }
 }
 
 pub fn unpack_row(row: Expr, columns: Vec<Column>) -> Rows {

@@ -10,8 +10,9 @@ use shardline_value::{Result, Type};
 use super::system::SYSTEM_COLUMNS;
 use super::{Binder, Typed};
 use crate::catalog::{Binding, Oid, Table};
-use crate::parse::tree;
+use crate::parse::{QualifiedName, tree};
 use crate::plan::{Expr, Op, Slot};
+use crate::system::{TABLES, find_table};
 use crate::{Column, bail, error, job, refuse};
 
 /// One query, while it is being bound.
@@ -48,12 +49,14 @@ pub struct Level {
 #[derive(Clone)]
 pub struct Name {
     pub table: Option<String>,
+    /// The relation that `table` names, unless that is an alias.
+    pub relation: Option<Oid>,
     pub name: String,
     pub value: Typed,
     /// `USING` has merged it with another, so that it can be reached only by its table's name.
     pub is_merged: bool,
-    /// An outer join may leave out its row.
-    pub is_optional: bool,
+    /// If an outer join may leave out its row, a column that is NULL only then.
+    pub marker: Option<Expr>,
     /// It is all that a function in `FROM` returns, and so what that item's alias stands for.
     pub is_whole: bool,
     /// Its table's primary key. Grouping by that is as good as grouping by this.
@@ -62,6 +65,23 @@ pub struct Name {
     pub origin: Option<(Oid, usize)>,
     /// In a definition, whose names are those that its relation then had: the whole row as it is now.
     pub current_row: Option<Rc<Typed>>,
+}
+
+/// What names an item of `FROM`, as the `t` of `t.c` or the `s.t` of `s.t.c`.
+#[derive(Clone, Copy)]
+pub struct Qualifier<'n> {
+    name: &'n str,
+    /// Known if a namespace was written.
+    relation: Option<Oid>,
+}
+
+/// An item of `FROM`, with the depth of its query.
+type Item<'n> = (usize, Qualifier<'n>);
+
+impl<'n> From<&'n str> for Qualifier<'n> {
+    fn from(name: &'n str) -> Qualifier<'n> {
+        Qualifier { name, relation: None }
+    }
 }
 
 #[derive(Clone, Debug)]
@@ -101,10 +121,11 @@ impl Name {
         let table = table.map(String::from);
         Name {
             table,
+            relation: None,
             name: name.into(),
             value,
             is_merged: false,
-            is_optional: false,
+            marker: None,
             is_whole: false,
             determinants: Vec::new(),
             origin: None,
@@ -114,20 +135,23 @@ impl Name {
 
     pub fn shifted(mut self, count: usize) -> Name {
         self.value.expr = self.value.expr.shifted(count);
+        self.marker = self.marker.map(|marker| marker.shifted(count));
         self.current_row =
             self.current_row.map(|row| Typed::new(row.expr.clone().shifted(count), row.ty).into());
         self.determinants = self.determinants.into_iter().map(|expr| expr.shifted(count)).collect();
         self
     }
 
-    pub(super) fn is_in(&self, table: Option<&str>) -> bool {
-        if table.is_some() { self.table.as_deref() == table } else { !self.is_merged }
+    pub(super) fn is_in(&self, table: Option<Qualifier>) -> bool {
+        let Some(Qualifier { name, relation }) = table else { return !self.is_merged };
+        self.table.as_deref() == Some(name) && relation.is_none_or(|id| self.relation == Some(id))
     }
 }
 
 pub fn table_names(table: &Table, alias: &str) -> Vec<Name> {
     let key = table.primary_key().filter(|key| key.is_unique()).map_or(&[][..], |key| &key.columns);
     let names = table.visible_columns().map(|(position, column)| Name {
+        relation: Some(table.id),
         determinants: key.iter().copied().map(Expr::Column).collect(),
         ..Name::new(Some(alias), &column.name, Typed::new(Expr::Column(position), column.ty))
     });
@@ -155,13 +179,21 @@ impl Variable {
     }
 
     fn value(&self) -> Result<Typed> {
-        Ok(match self.shape {
-            Shape::Scalar(ty) => Typed::new(Expr::Variable(self.slot), ty),
-            Shape::Record(_) | Shape::Table(_) => {
-                let row = super::row::record(self.fields()?);
-                Typed::new(row.expr, self.row_type.unwrap_or(row.ty))
+        let held = Expr::Variable(self.slot);
+        let fields = match &self.shape {
+            &Shape::Scalar(ty) => return Ok(Typed::new(held, ty)),
+            Shape::Record(None) => {
+                // No shape has this digest, so a record that has been filled after all is refused.
+                let unknown = Expr::Apply(Op::Field { shape: 0, index: 0 }, vec![held.clone()]);
+                let row = super::row::packed(unknown, Vec::new());
+                return Ok(Typed::new(super::row::unless_null(held, row.expr), row.ty));
             }
-        })
+            Shape::Record(_) | Shape::Table(_) => self.fields()?,
+        };
+        // The digest comes before the fields, and `true` after them once the record is set.
+        let is_set = Expr::Apply(Op::Element, vec![held, Expr::constant(fields.len() as i64 + 2)]);
+        let row = super::row::record(fields);
+        Ok(Typed::new(super::row::unless_null(is_set, row.expr), self.row_type.unwrap_or(row.ty)))
     }
 
     pub fn is_record(&self) -> bool {
@@ -219,23 +251,19 @@ impl Binder<'_> {
 
     pub(super) fn column_reference(&mut self, reference: &ColumnRef) -> Result<Typed> {
         let parts = tree::names(reference.fields());
+        let missing = |table: &[&str]| {
+            error!(UNDEFINED_TABLE, "missing FROM-clause entry for table \"{}\"", table.join("."))
+        };
         if parts.len() < reference.fields().len() {
-            return match parts.last() {
-                Some(table) if self.level_with(table).is_some() => {
-                    self.full_qualifier(&parts, reference.location);
-                    self.row_named(table)
-                }
-                _ => self.variable(&parts).unwrap_or_else(|| {
-                    bail!(UNDEFINED_TABLE, "missing FROM-clause entry for \"{}\"", parts.join("."))
-                }),
+            return match self.item_named(&parts, reference.location)? {
+                Some(item) => self.row_named(item),
+                None => self.variable(&parts).unwrap_or_else(|| Err(missing(&parts))),
             };
         }
-        let full = self.full_qualifier(&parts[..parts.len().saturating_sub(1)], reference.location);
-        let (table, name) = match parts[..] {
-            [name] => (None, name),
-            [.., table, name] => (Some(full.as_deref().unwrap_or(table)), name),
-            [] => bail!(SYNTAX_ERROR, "a name is missing"),
+        let Some((&name, table)) = parts.split_last() else {
+            bail!(SYNTAX_ERROR, "a name is missing")
         };
+        let item = self.item_named(table, reference.location)?;
         let variable = match self.composite_variable(&parts) {
             Some(row) => Some(self.field_of(row, name)),
             None => self.variable(&parts),
@@ -243,7 +271,8 @@ impl Binder<'_> {
         let variable = variable.map(|found| found.map(|value| self.relabeled(value)));
         let column = match (&variable, self.precedence) {
             (Some(_), Precedence::Variable) => None,
-            _ => self.column(table, name, reference.location)?,
+            _ if item.is_none() && !table.is_empty() => None,
+            _ => self.column(item, name, reference.location)?,
         };
         match (column, variable) {
             (Some(_), Some(_)) if self.precedence == Precedence::Neither => {
@@ -259,37 +288,36 @@ impl Binder<'_> {
             {
                 refuse!("the system column {name}")
             }
-            (None, None) => match table {
-                None if self.level_with(name).is_some() => self.row_named(name),
+            (None, None) if table.is_empty() => match self.item_named(&[name], -1)? {
+                Some(item) => self.row_named(item),
                 None => bail!(UNDEFINED_COLUMN, "column \"{name}\" does not exist"),
-                Some(table) if self.level_with(table).is_some() => {
-                    bail!(UNDEFINED_COLUMN, "column {table}.{name} does not exist")
+            },
+            (None, None) => match item {
+                Some((_, it)) => {
+                    bail!(UNDEFINED_COLUMN, "column {}.{name} does not exist", it.name)
                 }
-                Some(table) => {
-                    bail!(UNDEFINED_TABLE, "missing FROM-clause entry for table \"{table}\"")
-                }
+                None => Err(missing(table)),
             },
         }
     }
 
-    fn row_named(&mut self, table: &str) -> Result<Typed> {
-        let depth = self.level_with(table).unwrap_or_default();
+    fn row_named(&mut self, (depth, table): Item) -> Result<Typed> {
         let names = self.levels[depth].names.iter().filter(|name| name.is_in(Some(table)));
         let names: Vec<Name> = names.cloned().collect();
         let mut fields = self.columns_at(depth, Some(table), -1);
-        match &names[..] {
-            [only] if only.is_whole => Ok(fields.remove(0).1),
-            [Name { current_row: Some(row), is_optional, .. }, ..]
-                if self.are_as_defined(&names) =>
-            {
-                let mut value = self.taken_from(depth, Typed::clone(row));
-                if *is_optional {
-                    value = self.scalar_function("[null if empty]", vec![value])?;
-                }
-                Ok(Typed::new(value.expr, Type::composite(names[0].origin.unwrap_or_default().0.0)))
+        let mut row = match &names[..] {
+            [only] if only.is_whole => return Ok(fields.remove(0).1),
+            [Name { current_row: Some(row), origin, .. }, ..] if self.are_as_defined(&names) => {
+                let value = self.taken_from(depth, Typed::clone(row));
+                Typed::new(value.expr, Type::composite(origin.unwrap_or_default().0.0))
             }
             _ => self.whole_row(&names, fields),
+        };
+        if let Some(marker) = names[0].marker.clone() {
+            let marker = self.taken_from(depth, Typed::boolean(marker));
+            row.expr = super::row::unless_null(marker.expr, row.expr);
         }
+        Ok(row)
     }
 
     /// The variable of a composite type whose field is named by `parts`, if they name one.
@@ -302,16 +330,38 @@ impl Binder<'_> {
         variable.filter(|it| !it.is_record())?.value().ok().filter(|value| value.ty.is_row())
     }
 
-    /// `namespace.relation`, if a relation has had to go by that.
-    fn full_qualifier(&mut self, parts: &[&str], location: i32) -> Option<String> {
-        let [.., namespace, relation] = parts else { return None };
-        if self.level_with(relation).is_some() {
+    /// The nearest item of `FROM` that these parts name. With a namespace they name a relation, and
+    /// only an item that is that relation and has no alias.
+    fn item_named<'n>(&mut self, parts: &[&'n str], location: i32) -> Result<Option<Item<'n>>> {
+        let Some(&name) = parts.last() else { return Ok(None) };
+        let mut table = Qualifier::from(name);
+        if parts.len() > 1 && !self.is_replaying() {
+            let (written, schema) = (QualifiedName::new(parts)?, &self.database.schema);
+            let built_in = || Some(TABLES[find_table(written.namespace, name)?].id);
+            table.relation = schema.find_relation(written).or_else(built_in);
+            if table.relation.is_some() || written.database.is_some() {
+                schema.check_namespace(written)?;
+            }
+            if table.relation.is_none() {
+                return Ok(None);
+            }
+        }
+        let Some(depth) = self.level_with(table) else { return Ok(None) };
+        let names = self.levels[depth].names.iter().filter(|it| it.is_in(Some(table)));
+        let mut relations = names.filter_map(|it| it.relation);
+        if relations.next().is_some_and(|first| relations.any(|other| other != first)) {
+            bail!(AMBIGUOUS_ALIAS, "table reference \"{name}\" is ambiguous");
+        } else if parts.len() > 1 {
+            // A namespace may be renamed, so a definition must make sense without it.
+            if self.is_defining() && self.level_with(name.into()) != Some(depth) {
+                refuse!("a definition that uses two relations of one name without aliases");
+            }
             self.record(location, Binding::Qualified);
         }
-        Some(format!("{namespace}.{relation}")).filter(|full| self.level_with(full).is_some())
+        Ok(Some((depth, table)))
     }
 
-    fn level_with(&self, table: &str) -> Option<usize> {
+    fn level_with(&self, table: Qualifier) -> Option<usize> {
         self.levels.iter().rposition(|level| level.names.iter().any(|name| name.is_in(Some(table))))
     }
 
@@ -319,10 +369,10 @@ impl Binder<'_> {
         self.level().names.iter().any(|candidate| candidate.name == name)
     }
 
-    fn column(&mut self, table: Option<&str>, name: &str, location: i32) -> Result<Option<Typed>> {
-        let innermost = table.map(|table| self.level_with(table));
+    fn column(&mut self, item: Option<Item>, name: &str, location: i32) -> Result<Option<Typed>> {
+        let (innermost, table) = item.unzip();
         for depth in (0..self.levels.len()).rev() {
-            if innermost.is_some_and(|innermost| innermost != Some(depth)) {
+            if innermost.is_some_and(|innermost| innermost != depth) {
                 continue;
             }
             let names = self.levels[depth].names.iter();
@@ -392,22 +442,25 @@ impl Binder<'_> {
     ) -> Result<Option<Vec<(String, Typed)>>> {
         let [name] = tree::names(reference.fields())[..] else { return Ok(None) };
         let mut columns = self.levels.iter().flat_map(|level| &level.names);
-        if reference.fields().len() > 1 {
+        // A record variable may be NULL as a whole, so it is taken as one value.
+        if self.find_variable(None, name).is_some_and(Variable::is_record) {
+            return Ok(None);
+        } else if reference.fields().len() > 1 {
             return self.all_columns(reference, -1);
         } else if columns.any(|column| column.name == name) {
             return Ok(None);
         }
-        match (self.find_variable(None, name), self.level_with(name)) {
-            (None, Some(depth)) => Ok(Some(self.columns_at(depth, Some(name), -1))),
-            _ => self.record_fields(Node::ColumnRef(reference)).transpose(),
-        }
+        Ok(match (self.find_variable(None, name).is_some(), self.item_named(&[name], -1)?) {
+            (false, Some((depth, table))) => Some(self.columns_at(depth, Some(table), -1)),
+            _ => None,
+        })
     }
 
     /// `location` is that of the `*` that stands for them, or negative if they make one row.
     fn columns_at(
         &mut self,
         depth: usize,
-        table: Option<&str>,
+        table: Option<Qualifier>,
         location: i32,
     ) -> Vec<(String, Typed)> {
         let names = self.levels[depth].names.iter().filter(|name| name.is_in(table));
@@ -442,13 +495,12 @@ impl Binder<'_> {
         if parts.len() == reference.fields().len() {
             return Ok(None);
         }
-        let full = self.full_qualifier(&parts, reference.location);
-        let table = full.as_deref().or(parts.last().copied());
-        let depth = match table.map(|table| (table, self.level_with(table))) {
-            None => self.levels.len() - 1,
-            Some((_, Some(depth))) => depth,
-            Some((table, None)) => {
-                if let Some(row) = self.composite_variable(&[table, "*"]) {
+        let (depth, table) = match self.item_named(&parts, reference.location)? {
+            Some((depth, table)) => (depth, Some(table)),
+            None if parts.is_empty() => (self.levels.len() - 1, None),
+            None => {
+                let table = parts.join(".");
+                if let Some(row) = self.composite_variable(&[&parts[..], &["*"]].concat()) {
                     return self.fields_of(row).map(Some);
                 }
                 let missing =

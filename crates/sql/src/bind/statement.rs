@@ -44,6 +44,8 @@ pub struct Planned {
     pub origins: Rc<[Origin]>,
     pub shape: Digest,
     pub footprint: Footprint,
+    /// See [`Plan::calls_for_each_row`].
+    pub calls_for_each_row: bool,
     pub needs: Vec<Need>,
 }
 
@@ -171,6 +173,7 @@ pub fn plan_statement(
     let shape = Digest::new(exchanged, copied.is_some());
     Ok(Planned {
         text: text.into(),
+        calls_for_each_row: plan.as_ref().is_some_and(Plan::calls_for_each_row),
         plan,
         tag,
         parameters,

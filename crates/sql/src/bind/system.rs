@@ -4,7 +4,7 @@ use pg_raw_parse::Node;
 use shardline_value::{Coercion, Result, Type};
 
 use super::row::record;
-use super::scope::Name;
+use super::scope::{Name, Qualifier};
 use super::{Binder, Rows, Typed};
 use crate::catalog::{Definition, Oid};
 use crate::plan::{Expr, Op, Operator, Plan};
@@ -52,18 +52,19 @@ impl Binder<'_> {
     pub(super) fn system_column(
         &mut self,
         depth: usize,
-        qualifier: Option<&str>,
+        qualifier: Option<Qualifier>,
         column: &str,
     ) -> Result<Option<Typed>> {
         let (level, schema) = (&self.levels[depth], &self.database.schema);
         let mut names = level.names.iter().filter(|it| it.is_in(qualifier) && it.origin.is_some());
-        let Some(Name { origin: Some((id, position)), value, table, .. }) = names.next() else {
+        let Some(Name { origin: Some((id, position)), value, table, relation, .. }) = names.next()
+        else {
             return Ok(None);
         };
         let oid = Typed::new(Expr::constant(*id), Type::OID);
         if column == "tableoid" && id.is_built_in() {
             return Ok(Some(unless_missing(value.expr.clone(), oid)));
-        } else if names.any(|other| other.table != *table) {
+        } else if names.any(|other| other.table != *table || other.relation != *relation) {
             bail!(AMBIGUOUS_COLUMN, "column reference \"{column}\" is ambiguous");
         } else if column == "xmax"
             && let Some(xmax) = &level.xmax

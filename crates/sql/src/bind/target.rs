@@ -79,6 +79,7 @@ impl<'a> Target<'a> {
     pub fn names(&self, alias: Option<&str>) -> Vec<Name> {
         let renamed = |name: &Name| Name {
             table: alias.map(Into::into).or(name.table.clone()),
+            relation: name.relation.filter(|_| alias.is_none()),
             ..name.clone()
         };
         self.exposed.iter().map(renamed).collect()
@@ -173,11 +174,9 @@ impl<'a> Binder<'a> {
             false => expr,
         };
         for (column, value) in view.columns.iter().zip(columns) {
-            target.exposed.push(Name::new(
-                Some(&view.name),
-                &column.name,
-                Typed::new(lowered(value), column.ty),
-            ));
+            let value = Typed::new(lowered(value), column.ty);
+            let name = Name::new(Some(&view.name), &column.name, value);
+            target.exposed.push(Name { relation: Some(id), ..name });
         }
         for condition in conditions.into_iter().map(lowered) {
             if (is_checked || view.check_option.is_some()) && operation != Operation::Delete {

@@ -38,15 +38,13 @@ impl<'a> Binder<'a> {
     }
 
     /// The columns of `OLD` and then of `NEW`, given the names that a condition knows them by.
-    /// Those that were added later have no name, but are part of the whole row.
-    pub(super) fn old_and_new(table: &Table, mut names: Vec<Name>) -> Vec<Name> {
-        for (position, column) in table.visible_columns() {
-            if !names.iter().any(|name| name.origin == Some((table.id, position))) {
-                names.push(Name::new(None, "", Typed::new(Expr::Column(position), column.ty)));
-            }
-        }
+    pub(super) fn old_and_new(table: &Table, names: Vec<Name>) -> Vec<Name> {
         let side = |alias: &'static str| {
-            names.iter().map(move |name| Name { table: Some(alias.into()), ..name.clone() })
+            names.iter().map(move |name| Name {
+                table: Some(alias.into()),
+                relation: None,
+                ..name.clone()
+            })
         };
         side("old").chain(side("new").map(|name| name.shifted(table.columns.len()))).collect()
     }

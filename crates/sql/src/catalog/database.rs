@@ -83,14 +83,7 @@ impl Database {
         {
             return self.clone();
         }
-        let scope = Scope {
-            role: acting.unwrap_or(settings.role().id),
-            search_path: search_path.clone(),
-            temporary,
-            borrowed: temporary.and(acting),
-            is_replica: settings.is_replica,
-        };
-        self.in_other_scope(scope).unwrap_or_else(|| self.clone())
+        self.in_other_scope(Scope::new(acting, settings)).unwrap_or_else(|| self.clone())
     }
 
     /// `None` if that is its own scope.
@@ -223,6 +216,13 @@ impl Database {
             definition.settings.iter().find(|it| it.0 == "session_replication_role")
         {
             scope.is_replica = role.eq_ignore_ascii_case("replica");
+        }
+        for (name, value) in &definition.settings {
+            if let ("role" | "session_authorization", Some(role)) =
+                (name.as_str(), self.schema.access.roles.get(value))
+            {
+                scope.role = role.id;
+            }
         }
         if definition.is_definer {
             scope.role = self.schema.owner_of(definition.id);

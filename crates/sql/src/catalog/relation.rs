@@ -217,8 +217,13 @@ impl Relation {
     /// The checks that an update could break.
     pub fn checks_concerning<'a>(&'a self, write: &'a Write) -> impl Iterator<Item = &'a Expr> {
         let checks = self.checks.iter().zip(&self.table.checks);
+        // A whole row may have gained columns, and a check of the time may fail as it passes.
+        let is_concerned = |condition: &Expr| {
+            condition.contains(&|it| it.as_column().is_some_and(|it| write.assigns_any(&[it])))
+                || !condition.is_immutable()
+        };
         checks
-            .filter(|(_, check)| write.assigns_any(&check.columns) || !check.is_valid)
+            .filter(move |(condition, check)| !check.is_valid || is_concerned(condition))
             .map(|(condition, _)| condition)
     }
 

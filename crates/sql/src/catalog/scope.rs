@@ -5,6 +5,7 @@ use std::rc::Rc;
 use serde::{Deserialize, Serialize};
 
 use super::{Oid, OnCommit, Routine, Schema, SearchPath, Table};
+use crate::Settings;
 use crate::access::{Grant, PUBLIC, Privilege, SUPERUSER_ID};
 use crate::parse::lexer::quote_if_needed;
 
@@ -26,6 +27,15 @@ pub struct Scope {
 pub struct Temporary {
     pub(crate) namespace: Oid,
     pub(crate) pid: u32,
+}
+
+impl Scope {
+    #[inline]
+    pub fn new(acting: Option<Oid>, settings: &Settings) -> Scope {
+        let (search_path, temporary) = (settings.search_path.clone(), settings.temporary);
+        let (role, borrowed) = (acting.unwrap_or(settings.role().id), temporary.and(acting));
+        Scope { role, search_path, temporary, borrowed, is_replica: settings.is_replica }
+    }
 }
 
 impl Default for Scope {

@@ -1,7 +1,7 @@
 //! `ALTER COLUMN ... TYPE`.
 
 use pg_raw_parse::nodes::ColumnDef;
-use shardline_value::{Coercion, Result, SqlState, Type, Value};
+use shardline_value::{Coercion, Result, SqlState, Type, Value, key};
 
 use super::Editor;
 use super::constraint::{Consequence, check_key_types, make_equal_keys};
@@ -137,5 +137,10 @@ fn keeps_values(old: Type, new: Type, value: &Expr, column: usize) -> bool {
         }
         _ => *value == Expr::Column(column),
     };
-    is_same && make_equal_keys(old, new) && (old == new || old.is_integer() || old.is_string())
+    // A row repeats a column of its key only if the key loses something of its value.
+    let is_laid_out_alike = key::is_lossless(old) == key::is_lossless(new);
+    is_same
+        && is_laid_out_alike
+        && make_equal_keys(old, new)
+        && (old == new || old.is_integer() || old.is_string())
 }

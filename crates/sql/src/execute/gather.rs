@@ -311,6 +311,11 @@ impl Run {
             return Ok(Value::Null);
         }
         let _overridden = self.override_settings(&function.routine)?;
+        // Only now is it certain what names mean to it, as after `SET role = none`.
+        let function = match function.routine.settings.is_empty() {
+            true => function.clone(),
+            false => self.database().function(routine)?,
+        };
         let _latest = (!function.routine.is_stable).then(|| self.see_latest());
         let frame = self.frame(arguments);
         // If the place cannot be worked out, the function will meet that error at its proper time.
@@ -319,6 +324,7 @@ impl Run {
                 if self.is_coordinator
                     // Another partition would not know of the restriction.
                     && !self.is_restricted.get()
+                    && !self.is_ahead.get()
                     && !self.has_older_references()
                     && !self.has_constraint_modes() =>
             {

@@ -104,6 +104,16 @@ impl Run {
         inputs: &[Plan],
         sink: Sink<'_>,
     ) -> Flow<bool> {
+        // The calls on its left may see what those on its right have done for earlier rows.
+        if !join.lateral.is_empty() && !inputs[0].is_repeatable() && !inputs[0].writes() {
+            let mut left = self.lazy_rows(frame, &inputs[0]);
+            while let Some(rows) = left.next().await? {
+                if !Box::pin(self.join_rows(frame, join, inputs, &rows, sink)).await? {
+                    return Ok(false);
+                }
+            }
+            return Ok(true);
+        }
         let is_remote =
             |plan: &Plan| plan.contains(&|plan| matches!(plan.operator, Operator::Gather(_)));
         let most_narrowed =
@@ -121,13 +131,26 @@ impl Run {
             drop(left);
             return self.join_big(frame, join, inputs, sink).await;
         }
+        let is_few = left.len() <= most_narrowed;
+        self.join_rows(frame, join, &inputs[..if is_few { inputs.len() } else { 2 }], &left, sink)
+            .await
+    }
+
+    async fn join_rows(
+        &self,
+        frame: &Frame<'_>,
+        join: &Join,
+        inputs: &[Plan],
+        left: &[Row],
+        sink: Sink<'_>,
+    ) -> Flow<bool> {
         let (right, batch_rows) = match inputs.get(2) {
             _ if !join.lateral.is_empty() => (&inputs[1], 1),
-            Some(narrowed) if left.len() <= most_narrowed => (narrowed, BATCH_ROWS),
+            Some(narrowed) => (narrowed, BATCH_ROWS),
             _ => (&inputs[1], usize::MAX),
         };
         // A full join has rows even if its left side has none.
-        let nothing = (left.is_empty() && join.kind == JoinKind::Full).then_some(&left[..]);
+        let nothing = (left.is_empty() && join.kind == JoinKind::Full).then_some(left);
         for batch in left.chunks(batch_rows).chain(nothing) {
             for (slot, value) in &join.lateral {
                 frame.set(*slot, self.evaluate(frame, value, &batch[0]).await?);

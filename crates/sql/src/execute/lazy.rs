@@ -12,11 +12,12 @@ use std::rc::Rc;
 use std::task::Poll;
 
 use shardline_transaction::CommandId;
-use shardline_value::Value;
+use shardline_value::{Result, Value};
 
 use super::snapshot::Snapshot;
 use super::{Boxed, Buffer, Flow, Frame, Row, Run, Sink};
 use crate::plan::{Plan, Slot};
+use crate::refuse;
 
 /// The state of the innermost [`LazyRows`] that is being polled.
 #[derive(Clone, Copy, Default, PartialEq)]
@@ -142,6 +143,39 @@ impl Run {
             self.txn.set_command(rows.command.without_snapshot());
         }
         Ok(Portal { rows: VecDeque::new(), rest: Some((rows, snapshot)) })
+    }
+
+    /// Runs all of a query of which only `asked` rows are wanted so far, as for a cursor. The others
+    /// may never be fetched, so a function that would write for them is refused.
+    pub async fn read_ahead(
+        &self,
+        frame: &Frame<'_>,
+        plan: &Plan,
+        mut asked: usize,
+        sink: Sink<'_>,
+    ) -> Flow<bool> {
+        // PostgreSQL too runs a write to its end.
+        if plan.writes_anywhere() {
+            return self.stream(frame, plan, sink).await;
+        }
+        let outer = self.is_ahead.get();
+        scopeguard::defer!(self.is_ahead.set(outer));
+        self.is_ahead.set(outer || asked == 0);
+        let mut count = |row: &[Value]| {
+            asked = asked.saturating_sub(1);
+            self.is_ahead.set(outer || asked == 0);
+            sink(row)
+        };
+        self.stream(frame, plan, &mut count).await
+    }
+
+    /// Comes before a function's statement. Without a plan it has some other effect.
+    #[inline]
+    pub fn check_asked_for(&self, plan: Option<&Plan>) -> Result<()> {
+        if self.is_ahead.get() && plan.is_none_or(Plan::writes_anywhere) {
+            refuse!("a function that writes, for rows that have not been fetched yet,");
+        }
+        Ok(())
     }
 
     /// Comes before any effect: waits until the rows that have been made so far have been used.

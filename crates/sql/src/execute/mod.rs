@@ -67,12 +67,12 @@ pub use size::Extent;
 pub use upgrades::Upgrades;
 pub use write::Change;
 
-use crate::catalog::{BucketWidth, Database, Oid, Relation};
+use crate::catalog::{BucketWidth, Database, Oid, Relation, Scope};
 use crate::feed::Order;
 use crate::plan::{Credit, Operator, Plan};
 use crate::{
     Assigned, Backend, Backfill, Cursors, Notice, Sequences, Severity, SqlEngine, TransactionModes,
-    bail,
+    bail, error,
 };
 
 /// About how many rows a job handles between pauses.
@@ -157,8 +157,6 @@ pub struct Run {
     database: RefCell<Rc<Database>>,
     /// A later schema, whose rights hold. See [`Run::follow_rights`].
     latest: RefCell<Option<Rc<Database>>>,
-    /// How often `SET` has changed what names mean.
-    pub scope_changes: Cell<u32>,
     schema_changes: Cell<u32>,
     /// The one that [`Run::rely_on`] has last told the transaction of.
     last_definer: Cell<Option<Oid>>,
@@ -179,6 +177,8 @@ pub struct Run {
     pub trigger_depth: Cell<u32>,
     deferred: RefCell<Option<deferred::Deferred>>,
     demand: Cell<lazy::Demand>,
+    /// Whether it is working out rows that nobody has asked for yet. See [`Run::read_ahead`].
+    is_ahead: Cell<bool>,
     /// Lent to each statement for its key and its row.
     scratch: Cell<Vec<u8>>,
     work: Cell<usize>,
@@ -226,6 +226,11 @@ impl Run {
         self.database.borrow().seen_by(self.acting.get(), &self.assigned.borrow().current)
     }
 
+    #[inline]
+    pub fn scope(&self) -> Scope {
+        Scope::new(self.acting.get(), &self.assigned.borrow().current)
+    }
+
     pub fn frame(&self, variables: Vec<Value>) -> Frame<'_> {
         let frame = Frame::new(&self.context, variables);
         frame.schema_changes.set(self.schema_changes.get());
@@ -244,7 +249,8 @@ impl Run {
         let is_altered = |it| self.altered_at.borrow().get(&it).is_some_and(|&at| at > planned_at);
         if planned_at != self.schema_changes.get() && (is_altered(Some(table)) || is_altered(None))
         {
-            bail!(OBJECT_IN_USE, "cannot use a table in the statement that has changed the schema");
+            let message = "cannot use a table in the statement that has changed the schema";
+            return Err(error!(OBJECT_IN_USE, "{message}").unlike_postgresql());
         }
         Ok(())
     }

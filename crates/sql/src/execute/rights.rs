@@ -35,13 +35,11 @@ impl Run {
     pub fn restrict_to(&self, owner: Oid) -> impl Sized + use<'_> {
         let (was_restricted, settings) =
             (self.is_restricted.replace(true), self.assigned.borrow().clone());
-        let (cursors, scope_changes) =
-            (self.cursors.borrow().savepoint(), self.scope_changes.get());
+        let cursors = self.cursors.borrow().savepoint();
         scopeguard::guard(self.act_as(owner), move |_| {
             self.is_restricted.set(was_restricted);
             self.cursors.borrow_mut().roll_back_to(cursors);
             self.replace_settings(settings);
-            self.scope_changes.update(|count| count + u32::from(count != scope_changes));
         })
     }
 

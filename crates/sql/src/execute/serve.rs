@@ -58,7 +58,7 @@ pub async fn run_job(engine: SqlEngine, txn: Txn, bytes: Vec<u8>) -> Result<Vec<
         schema_changes: Cell::default(),
         last_definer: Cell::default(),
         altered_at: RefCell::default(),
-        scope_changes: Cell::default(),
+        is_ahead: Cell::default(),
         notices: RefCell::default(),
         cursors: RefCell::default(),
         sequences: RefCell::default(),
@@ -141,11 +141,13 @@ pub async fn run_job(engine: SqlEngine, txn: Txn, bytes: Vec<u8>) -> Result<Vec<
 struct ReplySize {
     bytes: usize,
     limit: usize,
+    /// How many rows of the statement at hand are wanted so far, if not all.
+    asked: Option<usize>,
 }
 
 impl ReplySize {
     fn up_to(limit: usize) -> ReplySize {
-        ReplySize { bytes: 0, limit }
+        ReplySize { bytes: 0, limit, asked: None }
     }
 
     fn add(&mut self, row: &[Value]) -> Result<()> {
@@ -222,7 +224,7 @@ impl Run {
             self.validate_views().map_err(|error| Halt::Error(job::encode(&Reply::from(error))))?;
         }
         let end = (is_whole || commits).then_some(None);
-        for step in steps.into_iter().map(Some).chain(end) {
+        for (number, step) in steps.into_iter().map(Some).chain(end).enumerate() {
             let is_end = step.is_none();
             let outcome = match step {
                 None if self.deferred.borrow().is_none() && !self.has_commit_actions() => {
@@ -235,6 +237,7 @@ impl Run {
                 Some(Step::Statement { key, shape, values, piece }) => {
                     self.open_statement
                         .set((!is_whole).then(|| FxBuildHasher.hash_one(key) as u32));
+                    size.asked = self.backend.as_ref().and_then(|it| it.rows_asked_of(number));
                     let statement =
                         pin!(self.statement(key, shape, values.into_owned(), piece, &mut size));
                     guard_future(statement)
@@ -359,7 +362,7 @@ impl Run {
             None => None,
         };
         let mut outcome = match resumed {
-            None => self.execute_within(&planned, values, Some(size)).await?,
+            None => self.execute_within(&planned, values, size.asked, Some(size)).await?,
             Some(_) if planned.plan.is_none() => outcome("DO".into()),
             Some(result) => {
                 let rows = Vec::from_iter(result.as_array().map(<[_]>::to_vec));
@@ -372,13 +375,24 @@ impl Run {
 
     /// Runs a statement in a frame of its own.
     pub async fn execute(&self, planned: &Planned, values: Vec<Value>) -> Flow<Outcome> {
-        self.execute_within(planned, values, None).await
+        self.execute_within(planned, values, None, None).await
+    }
+
+    /// The same, if only so many of its rows are `asked` for yet. See [`Run::read_ahead`].
+    pub async fn execute_ahead(
+        &self,
+        planned: &Planned,
+        values: Vec<Value>,
+        asked: Option<usize>,
+    ) -> Flow<Outcome> {
+        self.execute_within(planned, values, asked, None).await
     }
 
     async fn execute_within(
         &self,
         planned: &Planned,
         values: Vec<Value>,
+        asked: Option<usize>,
         mut size: Option<&mut ReplySize>,
     ) -> Flow<Outcome> {
         self.require(&planned.needs)?;
@@ -399,7 +413,10 @@ impl Run {
             step(size_of_val(row));
             size.as_mut().map_or(Ok(()), |size| size.add(row)).map(|()| true)
         };
-        self.stream_inline(&frame, plan, &mut keep).await?;
+        match asked {
+            Some(asked) => Box::pin(self.read_ahead(&frame, plan, asked, &mut keep)).await?,
+            None => self.stream_inline(&frame, plan, &mut keep).await?,
+        };
         Ok(Outcome {
             tag: planned.tag.with_count(rows.len() as u64),
             columns: None,

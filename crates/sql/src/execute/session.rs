@@ -16,7 +16,6 @@ pub struct Overridden<'a> {
     run: &'a Run,
     clauses: &'a [(String, String)],
     before: Assigned,
-    scope_changes: u32,
 }
 
 impl Drop for Overridden<'_> {
@@ -33,7 +32,6 @@ impl Drop for Overridden<'_> {
             && assigned.current.bytes() == self.before.current.bytes()
         {
             assigned.current = self.before.current.clone();
-            self.run.scope_changes.set(self.scope_changes);
         }
         self.run.replace_settings(assigned);
     }
@@ -86,11 +84,6 @@ impl Run {
         let mut assigned = self.assigned.borrow().clone();
         Rc::make_mut(&mut assigned.current).apply(&assignment);
         assigned.current.check_size()?;
-        if ["search_path", "pg_temp", "role", "session_authorization", "all"]
-            .contains(&assignment.name())
-        {
-            self.scope_changes.update(|count| count + 1);
-        }
         if !is_local {
             assigned.lasting.retain(|earlier| earlier.name() != assignment.name());
             assigned.lasting.push(assignment);
@@ -114,12 +107,7 @@ impl Run {
         if clauses.is_empty() || is_in_force() {
             return Ok(None);
         }
-        let overridden = Overridden {
-            run: self,
-            clauses,
-            before: self.assigned.borrow().clone(),
-            scope_changes: self.scope_changes.get(),
-        };
+        let overridden = Overridden { run: self, clauses, before: self.assigned.borrow().clone() };
         clauses.iter().try_for_each(|(name, value)| self.set(name, Some(value), true))?;
         Ok(Some(Box::new(overridden)))
     }

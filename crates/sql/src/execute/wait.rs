@@ -96,6 +96,9 @@ impl Run {
                 if builtin.writes() {
                     self.await_demand().await;
                 }
+                if builtin.leaves_a_trace() {
+                    self.check_asked_for(None)?;
+                }
                 let _latest = self.see_latest();
                 builtin.call(self, &arguments).await
             }),

@@ -7,13 +7,17 @@
 
 use std::rc::Rc;
 
+use shardline_value::Result;
+
+use super::conditions::{is_indexed, is_tested_once};
 use super::{Expr, Op, Operator, Plan, Slot, Subquery, SubqueryKind};
-use crate::catalog::{Database, Oid};
+use crate::catalog::{Database, Oid, Schema};
 use crate::plpgsql::Function;
+use crate::system::Builtin;
 
 /// What a plan does, in its subqueries and functions too.
 #[derive(Default)]
-struct Effects {
+pub(super) struct Effects {
     /// A table for each of its writes.
     written: Vec<Oid>,
     /// Whether it, or a stable function, reads any table under the statement's snapshot.
@@ -25,12 +29,15 @@ struct Effects {
     used_by_calls: Vec<Oid>,
     calls_change_rows: bool,
     /// Whether a call may have any effect at all, such as drawing from a sequence.
-    calls_have_effects: bool,
+    pub calls_have_effects: bool,
+    /// Whether it asks what a sequence last gave, and whether it draws from one.
+    reads_sequences: bool,
+    draws: bool,
     common_tables: Vec<Slot>,
 }
 
 impl Effects {
-    fn of(database: &Database, plan: &Plan) -> Effects {
+    pub fn of(database: &Database, plan: &Plan) -> Effects {
         let mut effects = Effects::default();
         plan.visit_plans(&mut |plan| effects.add_operator(database, &plan.operator));
         plan.visit_exprs(&mut |expr| {
@@ -39,6 +46,21 @@ impl Effects {
             }
         });
         effects
+    }
+
+    pub fn of_expr(database: &Database, expr: &Expr) -> Effects {
+        match expr.waits() {
+            true => Effects::of(database, &Plan::row(vec![expr.clone()])),
+            false => Effects::default(),
+        }
+    }
+
+    fn add_expr(&mut self, database: &Database, expr: &Expr) {
+        expr.visit(&mut |expr| {
+            if let Expr::Apply(op, _) = expr {
+                self.add_op(database, op)
+            }
+        });
     }
 
     fn add_operator(&mut self, database: &Database, operator: &Operator) {
@@ -51,12 +73,16 @@ impl Effects {
                 self.has_parts |= whole.leaves.is_some();
                 for write in whole.parts() {
                     self.written.push(write.table);
-                    for check in write.calling_checks(database) {
-                        check.visit(&mut |expr| {
-                            if let Expr::Apply(op, _) = expr {
-                                self.add_op(database, op)
-                            }
-                        });
+                    write
+                        .calling_checks(database)
+                        .iter()
+                        .for_each(|it| self.add_expr(database, it));
+                    for &(_, trigger) in write.triggers.before.iter().chain(&write.triggers.after) {
+                        let function = database.function(trigger).ok();
+                        let firing = function.as_ref().and_then(|it| it.firing.as_ref());
+                        if let Some(condition) = firing.and_then(|it| it.condition.as_ref()) {
+                            self.add_expr(database, condition);
+                        }
                     }
                     self.queues_events |= write.queues_events(&database.schema);
                     write
@@ -86,12 +112,18 @@ impl Effects {
     fn add_op(&mut self, database: &Database, op: &Op) {
         self.has_parts |= matches!(op, Op::Subquery(_) | Op::Routine(_) | Op::CheckOption(_));
         match op {
-            Op::Builtin(builtin) => self.calls_have_effects |= builtin.writes(),
+            Op::Builtin(builtin) => {
+                self.calls_have_effects |= builtin.writes();
+                self.reads_sequences |= builtin.reads_sequences();
+                self.draws |= *builtin == Builtin::NextValue;
+            }
             Op::Routine(routine) => match database.function(*routine) {
                 Ok(function) => {
                     let footprint = &function.footprint;
                     self.calls_change_rows |= footprint.changes_rows;
                     self.calls_have_effects |= footprint.writes;
+                    self.reads_sequences |= footprint.reads_sequences;
+                    self.draws |= footprint.writes;
                     match function.routine.is_stable {
                         true => self.reads |= footprint.writes || !footprint.tables.is_empty(),
                         false => self.used_by_calls.extend(&footprint.tables),
@@ -104,6 +136,17 @@ impl Effects {
             },
             _ => {}
         }
+    }
+
+    /// Whether a call reads rows as they are when it is made.
+    pub fn calls_see_latest(&self) -> bool {
+        !self.used_by_calls.is_empty()
+    }
+
+    /// Whether it matters when this part of a statement runs.
+    fn depends_on_time(&self, statement: &Effects) -> bool {
+        let may_change = |table| statement.calls_change_rows || statement.written.contains(table);
+        self.calls_have_effects || self.used_by_calls.iter().any(may_change)
     }
 
     fn calls_can_see(&self, table: Oid) -> bool {
@@ -124,14 +167,14 @@ impl Effects {
 }
 
 /// Settles when each write and each query of `WITH` runs. Says whether it all needs a `Command`.
-pub fn order_effects(database: &Database, plan: &mut Plan) -> bool {
+pub fn order_effects(database: &Database, plan: &mut Plan) -> Result<bool> {
     let statement = Effects::of(database, plan);
     let are_writes_ordered = statement.written.iter().any(|&table| statement.is_shared(table));
     plan.visit_plans_mut(&mut |plan| {
         if let Operator::Write(write) = &mut plan.operator {
             write.is_shared = statement.is_shared(write.table);
             let is_watched = write.parts().any(|it| statement.calls_can_see(it.table));
-            write.is_row_by_row = is_watched;
+            write.is_row_by_row = is_watched || statement.reads_sequences && statement.draws;
         }
         // Outer ones come first, so a query reads only those that have been left lazy.
         while let Operator::With(slot) = plan.operator {
@@ -144,7 +187,7 @@ pub fn order_effects(database: &Database, plan: &mut Plan) -> bool {
                 continue;
             }
             let is_lazy = match query.written.is_empty() {
-                true => query.calls_have_effects,
+                true => query.depends_on_time(&statement),
                 false => are_writes_ordered,
             };
             if is_lazy || !query.common_tables.is_empty() {
@@ -153,10 +196,23 @@ pub fn order_effects(database: &Database, plan: &mut Plan) -> bool {
             run_first(plan, slot);
         }
         if let (Operator::Let(variables), [body]) = (&mut plan.operator, &mut plan.inputs[..]) {
-            variables.iter_mut().for_each(|(slot, value)| put_off(database, *slot, value, body));
+            for (slot, value) in variables {
+                let own = Effects::of_expr(database, value);
+                let is_timed = own.depends_on_time(&statement) || !own.common_tables.is_empty();
+                // A stable call is hoisted so that it can name a key.
+                let is_subquery = matches!(value, Expr::Apply(Op::Subquery(_), _));
+                if is_subquery && own.written.is_empty() && is_timed {
+                    put_off(&database.schema, *slot, value, body);
+                }
+            }
         }
     });
-    statement.needs_command()
+    Ok(statement.needs_command())
+}
+
+/// Whether a query's own calls may insert, update or delete.
+pub fn calls_change_rows(database: &Database, plan: &Plan) -> bool {
+    Effects::of(database, plan).calls_change_rows
 }
 
 /// Puts the rows of a `WITH` query in a variable, with which its readers can run on any partition.
@@ -172,22 +228,24 @@ fn run_first(plan: &mut Plan, slot: Slot) {
         .with_variables(vec![(slot, Expr::Apply(Op::Subquery(Box::new(subquery)), Vec::new()))]);
 }
 
-/// Has a subquery with effects run only when a row needs it, unless it may be what names the rows.
-fn put_off(database: &Database, slot: Slot, value: &mut Expr, body: &mut Plan) {
-    let Expr::Apply(Op::Subquery(subquery), _) = value else { return };
-    let effects = Effects::of(database, &subquery.plan);
-    if !effects.written.is_empty()
-        || !effects.calls_have_effects && effects.common_tables.is_empty()
-    {
-        return;
-    }
-    let (variable, mut is_condition) = (Expr::Variable(slot), false);
+/// Has a subquery run only when a row needs it, unless it is what names the rows. PostgreSQL too runs
+/// that one before it looks into the index.
+fn put_off(schema: &Schema, slot: Slot, value: &mut Expr, body: &mut Plan) {
+    let (variable, mut names_rows) = (Expr::Variable(slot), false);
     body.visit_plans(&mut |plan| {
-        let mut exprs = plan.operator.exprs().into_iter();
-        is_condition |= matches!(plan.operator, Operator::Filter(_) | Operator::Join(_))
-            && exprs.any(|expr| expr.contains(&|part| *part == variable));
+        let Operator::Filter(conditions) = &plan.operator else { return };
+        let is_key = |key: &Expr, value: &Expr| {
+            key.as_column().is_some_and(|column| is_indexed(schema, &plan.inputs[0], column))
+                && value.is_steady()
+                && value.contains(&|part| *part == variable)
+        };
+        let is_lookup = |condition: &Expr| match condition {
+            Expr::Apply(Op::InSorted, sides) => is_key(&sides[0], &sides[1]),
+            _ => condition.readings().any(|(key, _, value)| is_key(key, value)),
+        };
+        names_rows |= conditions.iter().any(is_lookup) && !conditions.iter().any(is_tested_once);
     });
-    if is_condition {
+    if names_rows {
         return;
     }
     let once = Expr::Apply(Op::Once(slot), vec![std::mem::replace(value, Expr::NULL)]);

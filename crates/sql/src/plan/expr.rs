@@ -221,6 +221,10 @@ impl Op {
         matches!(self, Op::And | Op::Or | Op::Coalesce | Op::Case | Op::Switch)
     }
 
+    pub fn is_volatile(&self) -> bool {
+        self.volatility() == Volatility::Volatile
+    }
+
     fn volatility(&self) -> Volatility {
         match self {
             Op::Function(function) | Op::Spread(function) => function.volatility(),

@@ -9,6 +9,7 @@ use super::distribute::first_new_value;
 use super::locking::Touch;
 use super::{Expr, Op, Operator, Plan, Route, Slot};
 use crate::catalog::{BucketWidth, Database, Oid};
+use crate::plpgsql::Function;
 use crate::system::Builtin;
 
 /// Keeps calls within calls from multiplying the places and the rows.
@@ -36,6 +37,8 @@ pub struct Footprint {
     pub changes_settings: bool,
     /// Whether it may do so in SQL that cannot be looked into.
     pub may_change_settings: bool,
+    /// Whether it may ask what a sequence last gave.
+    pub reads_sequences: bool,
     /// The tables that it reads or writes, in functions too.
     pub tables: Vec<Oid>,
 }
@@ -118,7 +121,7 @@ impl Footprint {
         expr.visit(&mut |expr| match expr {
             Expr::Apply(Op::Subquery(subquery), _) => self.add_plan(database, &subquery.plan),
             Expr::Apply(Op::Routine(routine), arguments) => match database.function(*routine) {
-                Ok(function) => self.add_call(&function.footprint, arguments),
+                Ok(function) => self.add_call(&function, arguments),
                 Err(_) => self.add_anything(),
             },
             Expr::Apply(Op::Builtin(builtin), arguments) => {
@@ -129,6 +132,7 @@ impl Footprint {
                 self.needs_session |= builtin.needs_session();
                 self.writes |= builtin.writes();
                 self.sets_sequence |= *builtin == Builtin::SetValue;
+                self.reads_sequences |= builtin.reads_sequences();
             }
             _ => {}
         });
@@ -195,8 +199,12 @@ impl Footprint {
         }
     }
 
-    fn add_call(&mut self, callee: &Footprint, arguments: &[Expr]) {
-        self.add_other(callee, |expr| {
+    fn add_call(&mut self, callee: &Function, arguments: &[Expr]) {
+        self.add_other(&callee.footprint, |expr| {
+            // Under its own settings, such as a time zone, it may work out another value.
+            if !callee.routine.settings.is_empty() && !expr.is_immutable() {
+                return None;
+            }
             let mut expr = expr.clone();
             expr.visit_mut(&mut |part| {
                 if let Expr::Variable(slot) = part {
@@ -227,6 +235,7 @@ impl Footprint {
         self.writes |= other.writes;
         self.changes_settings |= other.changes_settings;
         self.may_change_settings |= other.may_change_settings;
+        self.reads_sequences |= other.reads_sequences;
         self.changes_rows |= other.changes_rows;
     }
 

@@ -1,7 +1,8 @@
 //! Plans: trees of operators, each of which turns the rows of its inputs into rows of its own.
 //!
 //! The binder makes a plan that reads whole tables and knows nothing of partitions. [`optimize`]
-//! has `simplify` and `command` settle what is evaluated when, and then rewrites it in three passes:
+//! has `command`, `simplify` and `conditions` settle what is evaluated when, and then rewrites it
+//! in three passes:
 //!
 //! 1. `pushdown` moves conditions to the scans, which choose their keys, and `join_order` plans the joins;
 //! 2. `prune` finds the columns that nobody reads;
@@ -11,6 +12,7 @@
 
 mod access_path;
 mod command;
+mod conditions;
 mod distribute;
 mod escrow;
 mod explain;
@@ -32,6 +34,7 @@ mod write;
 
 use std::cmp::Ordering;
 
+pub use command::calls_change_rows;
 pub use escrow::{Escrow, Limit, Step, Sum};
 pub use explain::{Line, analyzed, explain};
 pub use expr::*;
@@ -367,6 +370,25 @@ impl Plan {
         found
     }
 
+    /// Whether it may call a function for its later rows, after it has given the first.
+    pub fn calls_for_each_row(&self) -> bool {
+        let (mut calls, mut is_one_call) = (false, true);
+        self.visit_exprs(&mut |expr| {
+            calls |= matches!(expr, Expr::Apply(op, _) if op.waits() && op.is_volatile())
+        });
+        let mut plan = self;
+        loop {
+            let calls_here = plan.operator.exprs().into_iter().any(Expr::waits);
+            match (&plan.operator, &plan.inputs[..]) {
+                (Operator::Values(rows), _) => return calls && !(is_one_call && rows.len() == 1),
+                (Operator::Expand(..), [input]) if input.as_row().is_some() => plan = input,
+                (Operator::Command | Operator::Let(_), [input]) => plan = input,
+                (_, [input]) => (is_one_call, plan) = (is_one_call && !calls_here, input),
+                _ => return calls,
+            }
+        }
+    }
+
     /// Whether running it twice is as good as running it once.
     pub fn is_repeatable(&self) -> bool {
         let is_volatile = |plan: &Plan| {
@@ -459,8 +481,10 @@ pub fn optimize(database: &Database, slots: &mut Slots, mut plan: Plan) -> Resul
     if matches!(plan.operator, Operator::Report { .. }) {
         return Ok(plan);
     }
-    simplify::simplify(database, &mut plan);
-    let needs_command = command::order_effects(database, &mut plan);
+    simplify::fold_constants(&mut plan);
+    let needs_command = command::order_effects(database, &mut plan)?;
+    simplify::order_conditions(database, &mut plan);
+    conditions::test_before_effects(database, slots, &mut plan);
     let plan = optimize_query(database, slots, plan)?;
     Ok(if needs_command { plan.then(Operator::Command) } else { plan })
 }

@@ -5,19 +5,27 @@
 
 use shardline_value::{Cast, Coercion, Value};
 
+use super::conditions::take_last;
 use super::{Expr, Op, Operator, Plan};
 use crate::catalog::Database;
 
-pub fn simplify(database: &Database, plan: &mut Plan) {
+pub fn fold_constants(plan: &mut Plan) {
     plan.visit_plans_mut(&mut |plan| {
         plan.operator.exprs_mut().into_iter().for_each(|expr| expr.visit_mut(&mut fold));
+    });
+}
+
+pub fn order_conditions(database: &Database, plan: &mut Plan) {
+    plan.visit_plans_mut(&mut |plan| {
         let conditions = match &mut plan.operator {
             Operator::Filter(conditions) => conditions,
             Operator::Join(join) => &mut join.conditions,
             _ => return,
         };
         guard_values(conditions);
-        keep_behind_calls(database, conditions);
+        let last = take_last(database, conditions);
+        keep_behind_calls(conditions);
+        conditions.extend(last);
     });
 }
 
@@ -55,9 +63,8 @@ fn guard_values(conditions: &mut Vec<Expr>) {
 }
 
 /// In `is_number(v) AND v::int > 1`, makes the cast part of the condition with the call.
-fn keep_behind_calls(database: &Database, conditions: &mut Vec<Expr>) {
-    // One that writes is called only for the rows that pass the other conditions, as in PostgreSQL.
-    let is_test = |expr: &Expr| matches!(expr, Expr::Apply(Op::Routine(id), _) if database.function(*id).is_ok_and(|f| !f.footprint.writes));
+fn keep_behind_calls(conditions: &mut Vec<Expr>) {
+    let is_test = |expr: &Expr| matches!(expr, Expr::Apply(Op::Routine(_), _));
     let Some(first) = conditions.iter().position(|condition| condition.contains(&is_test)) else {
         return;
     };

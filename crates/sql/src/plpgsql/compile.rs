@@ -1,7 +1,7 @@
 //! Plans a program's fragments against a schema, and works out its footprint.
 
 use std::cell::RefCell;
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::rc::Rc;
 
 use pg_raw_parse::Node;
@@ -14,10 +14,11 @@ use super::trigger::Firing;
 use crate::access::Need;
 use crate::bind::{Binder, Bound, Environment, Rows, Shape, Typed, Variable, record, shape_digest};
 use crate::catalog::{Database, Language, Returns, Routine};
+use crate::execute::Frame;
 use crate::parse::QualifiedName;
 use crate::parse::lexer::Lexer;
 use crate::parse::tree::{self, Tree};
-use crate::plan::{Credit, Expr, Footprint, Op, Plan, Slot, fit_locks};
+use crate::plan::{Credit, Expr, Footprint, Op, Plan, Slot, calls_change_rows, fit_locks};
 use crate::{Column, Tag, bail, error, refuse};
 
 pub struct Function {
@@ -35,6 +36,8 @@ pub struct Function {
     pub(super) initial_values: Vec<Value>,
     /// One for each of the program's fragments.
     pub(super) units: Vec<Result<Unit>>,
+    /// For each fragment that could not be planned, the shapes that it took its records to have.
+    assumed_shapes: BTreeMap<usize, Vec<(Slot, Option<i64>)>>,
     pub(super) opening_reads: Vec<FragmentId>,
     pub(super) received: Received,
     /// The version that [`Function::receiving`] made last, since the next call is likely to need it.
@@ -52,6 +55,8 @@ pub(super) struct Unit {
     pub tag: Tag,
     /// The variables that it sets, each from the row that it gives.
     pub stores: Vec<(Slot, Expr)>,
+    /// If it assigns a whole record: which, and what that holds when the value is NULL.
+    pub unset: Option<(Slot, Value)>,
     pub needs: Vec<Need>,
     /// What DDL can see, since `CREATE TABLE AS` may use variables.
     pub environment: Option<Box<Environment>>,
@@ -127,11 +132,7 @@ impl Function {
         let is_fixed =
             variables.iter().map(|v| matches!(v.shape, Shape::Record(Some(_)))).collect();
         let mut compiler = Compiler { database, routine, program: &program, variables, is_fixed };
-        let units = program.fragments.iter().enumerate().map(|(at, it)| match &it.purpose {
-            Purpose::Receive(targets) => compiler.receiver(it, targets, received.get(&at)),
-            _ => compiler.unit(it),
-        });
-        let mut units: Vec<_> = units.collect();
+        let Planning { mut units, assumed_shapes, .. } = compiler.plan_all(&received);
         let is_known = known_slots(routine, &program, &units);
         let footprint = compiler.footprint(&mut units, &is_known);
         let opening_reads = opening_reads(&program, &units, is_known);
@@ -146,6 +147,7 @@ impl Function {
             variables,
             initial_values,
             units,
+            assumed_shapes,
             opening_reads,
             received,
             successor: RefCell::default(),
@@ -154,6 +156,25 @@ impl Function {
 
     pub fn plans(&self) -> impl Iterator<Item = &Plan> {
         self.units.iter().flatten().filter_map(|unit| unit.plan.as_ref())
+    }
+
+    /// Whether it is in plain SQL, and its rows are those of a query whose calls write as they come.
+    pub fn writes_for_each_row(&self, database: &Database) -> bool {
+        let writes = |plan: &Plan| {
+            !plan.writes_anywhere()
+                && plan.calls_for_each_row()
+                && calls_change_rows(database, plan)
+        };
+        self.routine.language == Language::Sql && self.plans().last().is_some_and(writes)
+    }
+
+    /// Whether a fragment failed to be planned for other fields than its records now have.
+    pub(super) fn has_mistaken(&self, fragment: FragmentId, frame: &Frame) -> bool {
+        let mut shapes = self.assumed_shapes.get(&fragment.0).into_iter().flatten();
+        shapes.any(|&(slot, assumed)| match frame.get(slot).as_array() {
+            Some([Value::Int(held), ..]) => Some(*held) != assumed,
+            _ => false,
+        })
     }
 
     /// The errors of the statements that could not be planned.
@@ -226,7 +247,66 @@ struct Compiler<'a> {
     is_fixed: Vec<bool>,
 }
 
+/// What one pass over the fragments gives.
+#[derive(Default)]
+struct Planning {
+    units: Vec<Result<Unit>>,
+    assumed_shapes: BTreeMap<usize, Vec<(Slot, Option<i64>)>>,
+    /// The records that were used above whatever fills them.
+    used_early: BTreeSet<Slot>,
+    first_shapes: BTreeMap<Slot, Shape>,
+}
+
 impl<'a> Compiler<'a> {
+    /// In a loop, a record may be used above what fills it. It is then given the first shape that it
+    /// gets, and all is planned again.
+    fn plan_all(&mut self, received: &Received) -> Planning {
+        let mut start = self.variables.clone();
+        loop {
+            let mut planning = self.plan_once(received);
+            let learned =
+                std::mem::take(&mut planning.first_shapes).into_iter().filter(|(slot, _)| {
+                    planning.used_early.contains(slot)
+                        && matches!(start[slot.0].shape, Shape::Record(None))
+                });
+            let learned = Vec::from_iter(learned);
+            if learned.is_empty() {
+                return planning;
+            }
+            learned.into_iter().for_each(|(slot, shape)| start[slot.0].shape = shape);
+            self.variables = start.clone();
+        }
+    }
+
+    fn plan_once(&mut self, received: &Received) -> Planning {
+        let mut planning = Planning::default();
+        for (at, fragment) in self.program.fragments.iter().enumerate() {
+            let slots = fragment.scope.iter().map(|slot| self.variables[slot.0].slot);
+            let shapes = slots.filter_map(|slot| match &self.variables[slot.0].shape {
+                Shape::Record(fields) if !self.is_fixed[slot.0] => {
+                    Some((slot, fields.as_deref().map(shape_digest)))
+                }
+                _ => None,
+            });
+            let shapes = Vec::from_iter(shapes);
+            planning.used_early.extend(shapes.iter().filter(|it| it.1.is_none()).map(|it| it.0));
+            let unit = match &fragment.purpose {
+                Purpose::Receive(targets) => self.receiver(fragment, targets, received.get(&at)),
+                _ => self.unit(fragment),
+            };
+            for (slot, _) in unit.iter().flat_map(|unit| &unit.stores) {
+                if let shape @ Shape::Record(Some(_)) = &self.variables[slot.0].shape {
+                    planning.first_shapes.entry(*slot).or_insert_with(|| shape.clone());
+                }
+            }
+            if unit.is_err() {
+                planning.assumed_shapes.insert(at, shapes);
+            }
+            planning.units.push(unit);
+        }
+        planning
+    }
+
     fn binder(&self, fragment: &Fragment) -> Binder<'a> {
         // PL/pgSQL numbers its outputs too, and those have no place among the arguments.
         let is_plpgsql = self.routine.language == Language::PlPgSql && !self.routine.is_procedure;
@@ -252,7 +332,8 @@ impl<'a> Compiler<'a> {
         let tree = Tree::parse(&fragment.sql)?;
         check_needs_no_client(&fragment.sql)?;
         let mut binder = self.binder(fragment);
-        let bound = match self.whole_row(fragment, tree.root()) {
+        let whole_row = self.whole_row(fragment, tree.root());
+        let bound = match whole_row {
             Some(row) => Some(Bound::query(binder.spread(row)?)),
             None => binder.statement(tree.root())?,
         };
@@ -265,11 +346,12 @@ impl<'a> Compiler<'a> {
                 columns: Vec::new(),
                 tag: "".into(),
                 stores: Vec::new(),
+                unset: None,
                 needs: Vec::new(),
                 environment: Some(Box::new(binder.environment())),
             });
         };
-        let (mut rows, mut stores) = (bound.rows, Vec::new());
+        let (mut rows, mut stores, mut unset) = (bound.rows, Vec::new(), None);
         match (&fragment.purpose, tree.root()) {
             (Purpose::Value(ty), _) => rows = converted(&mut binder, rows, &[*ty])?,
             (Purpose::Shown, _) => rows = binder.rows_as_shown(rows)?,
@@ -299,6 +381,12 @@ impl<'a> Compiler<'a> {
             (Purpose::Store(_), _) if !bound.returns_rows => {
                 bail!(SYNTAX_ERROR, "INTO used with a command that cannot return data")
             }
+            // NULL tells nothing of a record's fields.
+            (Purpose::Store(targets), _) if whole_row.is_some() && rows.columns.is_empty() => {
+                let slot = targets[0].slot;
+                let fixed = self.is_fixed[slot.0].then(|| initial_value(&self.variables[slot.0]));
+                unset = Some((slot, fixed.into()));
+            }
             (Purpose::Store(targets), _) => {
                 let is_record =
                     |it: &Target| it.field.is_none() && self.variables[it.slot.0].is_record();
@@ -306,6 +394,8 @@ impl<'a> Compiler<'a> {
                     rows = binder.spread_columns(rows)?;
                 }
                 stores = self.stores(&mut binder, targets, &rows)?;
+                let slot = targets[0].slot;
+                unset = whole_row.map(|_| (slot, initial_value(&self.variables[slot.0])));
             }
             (Purpose::Effect, Node::CallStmt(call))
                 if self.routine.language == Language::PlPgSql =>
@@ -327,6 +417,7 @@ impl<'a> Compiler<'a> {
             columns: rows.columns,
             tag: bound.tag,
             stores,
+            unset,
             needs: binder.needs,
             environment: None,
         })
@@ -354,6 +445,7 @@ impl<'a> Compiler<'a> {
             columns: rows.columns,
             tag: "".into(),
             stores,
+            unset: None,
             needs: Vec::new(),
         })
     }
@@ -474,7 +566,9 @@ fn converted(binder: &mut Binder, rows: Rows, types: &[Type]) -> Result<Rows> {
     match (rows.columns.len(), types.len()) {
         (given, wanted) if given == wanted => {}
         // The row NULL.
-        (0, wanted) => return Ok(Rows { plan: Plan::row(vec![Expr::NULL; wanted]), ..rows }),
+        (0, wanted) => {
+            return Ok(Rows { plan: rows.plan.project(vec![Expr::NULL; wanted]), ..rows });
+        }
         (given, 1) => bail!(SYNTAX_ERROR, "query returned {given} columns"),
         _ => bail!(DATATYPE_MISMATCH, "structure of query does not match function result type"),
     }
@@ -522,7 +616,8 @@ pub(super) fn stores(
         None => Typed::new(Expr::NULL, Type::UNKNOWN),
     };
     let variable_of = |fields: &[Column], values: Vec<Expr>| {
-        Expr::Apply(Op::Array, [vec![Expr::constant(shape_digest(fields))], values].concat())
+        let (digest, is_set) = (Expr::constant(shape_digest(fields)), Expr::constant(true));
+        Expr::Apply(Op::Array, [vec![digest], values, vec![is_set]].concat())
     };
     let stores = targets.iter().enumerate().map(|(position, Target { slot, field })| {
         let variable = &variables[slot.0];

@@ -6,55 +6,91 @@
 use std::borrow::Cow;
 use std::rc::Rc;
 
-use shardline_value::{Result, Type, Value};
+use shardline_value::{Result, SqlError, Type, Value};
 
 use super::compile::{self, Function, is_packed};
 use super::interpreter::{Interpreter, check_count, check_reads_only};
 use super::program::*;
-use crate::bind::{self, Binder, Shape, Typed, Variable};
+use crate::bind::{self, Binder, Planned, Shape, Typed, Variable};
 use crate::catalog::Oid;
-use crate::execute::Flow;
+use crate::execute::{Buffer, Flow, Frame};
 use crate::plan::{Expr, Slot};
-use crate::{Column, Cursor, CursorOptions, Outcome, bail, error};
+use crate::{Column, Cursor, CursorOptions, Outcome, bail, error, refuse};
 
 impl Interpreter<'_> {
-    /// The outcome of the last statement, with its columns.
-    async fn outcome(&self, source: &Source) -> Flow<Option<Outcome>> {
-        let (text, arguments) = match source {
-            Source::Text { text, arguments } => (self.value(*text).await?, arguments),
+    /// The outcome of the last statement, with its columns. See [`Run::read_ahead`] for `asked`.
+    ///
+    /// [`Run::read_ahead`]: crate::execute::Run::read_ahead
+    async fn outcome(&self, source: &Source, asked: Option<usize>) -> Flow<Option<Outcome>> {
+        let (text, values, types, tables) = match source {
+            Source::Text { text, arguments } => self.statement_text(*text, *arguments).await?,
             Source::Query(query) => {
                 let function = self.current()?;
                 let (unit, plan) = self.planned(&function, *query)?;
-                let rows = self.run.collect(self.frame, plan).await?.into_rows().collect();
+                let (mut rows, asked) = (Buffer::default(), asked.unwrap_or(usize::MAX));
+                self.run.read_ahead(self.frame, plan, asked, &mut |row| rows.keep(row)).await?;
+                let rows = rows.into_rows().collect();
                 let (tag, columns) = (unit.tag.clone(), Some(unit.columns[..].into()));
                 return Ok(Some(Outcome { tag, columns, rows, notices: Vec::new() }));
             }
         };
-        let Some(text) = text.as_str() else {
+        let mut last = None;
+        for statement in crate::parse::split(&text) {
+            let planned = self.plan_dynamic(statement, &types, &tables)?;
+            let outcome = self.run.execute_ahead(&planned, values.clone(), asked).await?;
+            last = Some(Outcome { columns: planned.columns.clone(), ..outcome });
+        }
+        Ok(last)
+    }
+
+    /// The text of an `EXECUTE`, its parameters and their types, and the transition tables among them.
+    async fn statement_text(
+        &self,
+        text: FragmentId,
+        arguments: Option<FragmentId>,
+    ) -> Flow<(String, Vec<Value>, Vec<Type>, Vec<Variable>)> {
+        let Some(text) = self.value(text).await?.as_str().map(String::from) else {
             bail!(NULL_VALUE_NOT_ALLOWED, "query string argument of EXECUTE is null")
         };
         let (mut types, mut values) = (Vec::<Type>::new(), Vec::new());
-        if let Some(arguments) = *arguments {
+        if let Some(arguments) = arguments {
             let function = self.current()?;
             types.extend(self.planned(&function, arguments)?.0.columns.iter().map(|it| it.ty));
             values = self.row(arguments).await?;
         }
-        let (mut last, tables) = (None, self.pass_transition_tables(text, &mut types, &mut values));
-        for statement in crate::parse::split(text) {
-            compile::check_needs_no_client(statement)?;
-            let database = self.run.database();
-            let planned = match tables.is_empty() {
-                true => database.plan_text(statement, &types)?,
-                false => bind::plan_statement(&database, statement, types.clone(), tables.clone())?
-                    .into(),
-            };
-            if self.function.borrow().routine.is_stable {
-                check_reads_only(planned.plan.as_ref())?;
-            }
-            let outcome = self.run.execute(&planned, values.clone()).await?;
-            last = Some(Outcome { columns: planned.columns.clone(), ..outcome });
+        let tables = self.pass_transition_tables(&text, &mut types, &mut values);
+        Ok((text, values, types, tables))
+    }
+
+    fn plan_dynamic(&self, text: &str, types: &[Type], tables: &[Variable]) -> Result<Rc<Planned>> {
+        compile::check_needs_no_client(text)?;
+        let database = self.run.database();
+        let planned = match tables.is_empty() {
+            true => database.plan_text(text, types)?,
+            false => bind::plan_statement(&database, text, types.to_vec(), tables.to_vec())?.into(),
+        };
+        if self.function.borrow().routine.is_stable {
+            check_reads_only(planned.plan.as_ref())?;
         }
-        Ok(last)
+        self.run.check_asked_for(planned.plan.as_ref())?;
+        Ok(planned)
+    }
+
+    /// The query of `FOR … IN EXECUTE`, with a frame for it.
+    pub(super) async fn loop_query(
+        &self,
+        text: FragmentId,
+        arguments: Option<FragmentId>,
+    ) -> Flow<(Rc<Planned>, Frame<'_>)> {
+        let (text, values, types, tables) = self.statement_text(text, arguments).await?;
+        let [statement] = Vec::from_iter(crate::parse::split(&text))[..] else {
+            bail!(INVALID_CURSOR_DEFINITION, "cannot open multi-query plan as cursor")
+        };
+        let planned = self.plan_dynamic(statement, &types, &tables)?;
+        self.run.require(&planned.needs)?;
+        self.run.note_views(&planned.needs);
+        let frame = self.run.frame(planned.arguments(values, &self.run.context())?);
+        Ok((planned, frame))
     }
 
     /// Adds a trigger's transition tables to the parameters, where the text cannot name them by number.
@@ -76,10 +112,14 @@ impl Interpreter<'_> {
         tables
     }
 
-    pub(super) async fn rows(&self, source: &Source) -> Flow<(Rc<[Column]>, Vec<Vec<Value>>)> {
-        match self.outcome(source).await? {
+    async fn rows(
+        &self,
+        source: &Source,
+        asked: Option<usize>,
+    ) -> Flow<(Rc<[Column]>, Vec<Vec<Value>>)> {
+        match self.outcome(source, asked).await? {
             Some(Outcome { columns: Some(columns), rows, .. }) => Ok((columns, rows)),
-            _ => bail!(INVALID_CURSOR_DEFINITION, "cannot open a statement without rows as cursor"),
+            _ => Err(has_no_rows().into()),
         }
     }
 
@@ -115,7 +155,7 @@ impl Interpreter<'_> {
     }
 
     pub(super) async fn execute(&self, execute: &Execute) -> Flow<()> {
-        let Some(outcome) = self.outcome(&execute.source).await? else { return Ok(()) };
+        let Some(outcome) = self.outcome(&execute.source, None).await? else { return Ok(()) };
         if let Some((_, row_count)) = self.program.counters {
             self.frame.set(row_count, Value::Int(outcome.tag.count() as i64));
         }
@@ -130,7 +170,7 @@ impl Interpreter<'_> {
     }
 
     pub(super) async fn return_dynamic(&self, source: &Source) -> Flow<()> {
-        let (columns, rows) = self.rows(source).await?;
+        let (columns, rows) = self.rows(source, None).await?;
         let (wanted, database) = (self.current()?.routine.columns(), self.run.database());
         let mut binder = Binder::new(&database, Vec::new());
         let given = columns.iter().enumerate().map(|(at, it)| Typed::new(Expr::Column(at), it.ty));
@@ -169,10 +209,16 @@ impl Interpreter<'_> {
             let variable = &self.program.declarations[variable.0].name;
             bail!(NULL_VALUE_NOT_ALLOWED, "cursor variable \"{variable}\" is null")
         };
-        let cursors = &self.run.cursors;
+        let (cursors, opens) = (&self.run.cursors, matches!(action, CursorAction::Open { .. }));
+        if !opens
+            && cursors.borrow_mut().get(name).is_err()
+            && self.run.backend()?.has_cursors.get()
+        {
+            refuse!("using a cursor of an earlier statement in a function");
+        }
         match action {
             CursorAction::Open { source, is_forward_only } => {
-                let (columns, rows) = self.rows(source).await?;
+                let (columns, rows) = self.rows(source, Some(0)).await?;
                 let options =
                     CursorOptions { is_forward_only: *is_forward_only, ..Default::default() };
                 let mut cursor = Cursor::new(name, columns, options);
@@ -184,11 +230,9 @@ impl Interpreter<'_> {
                 let Some(count) = self.value(*count).await?.as_int() else {
                     bail!(NULL_VALUE_NOT_ALLOWED, "relative or absolute cursor position is null")
                 };
-                let hint =
-                    "A function sees only the cursors that functions opened in the same statement.";
                 let (columns, first, count) = {
                     let mut cursors = cursors.borrow_mut();
-                    let cursor = cursors.get(name).map_err(|error| error.with_hint(hint))?;
+                    let cursor = cursors.get(name)?;
                     let columns = cursor.columns.clone();
                     let mut rows = cursor.fetch(*direction, count)?.peekable();
                     (columns, rows.peek().copied().cloned(), rows.count())
@@ -202,4 +246,8 @@ impl Interpreter<'_> {
         }
         Ok(())
     }
+}
+
+pub(super) fn has_no_rows() -> SqlError {
+    error!(INVALID_CURSOR_DEFINITION, "cannot open a statement without rows as cursor")
 }

@@ -13,10 +13,10 @@ use super::compile::{Function, Unit};
 use super::program::*;
 use super::raise::error_items;
 use crate::bind::Shape;
-use crate::catalog::{Language, Oid, Returns};
+use crate::catalog::{Language, Oid, Returns, Scope};
 use crate::execute::{Boxed, Buffer, Flow, Frame, ITEM_STEPS, Row, Run, Stop, breathe};
 use crate::plan::{Expr, Plan, Slot};
-use crate::{Tag, bail, ddl, error};
+use crate::{Tag, bail, ddl, error, refuse};
 
 /// A statement costs about as much as reading this many rows.
 pub(super) const ROWS_A_STATEMENT: usize = 8;
@@ -27,8 +27,8 @@ pub(super) struct Interpreter<'a> {
     pub program: &'a Program,
     /// Compiled again if the call changes the schema, or gives a record other fields.
     pub function: RefCell<Rc<Function>>,
-    /// The count that `function` was compiled at.
-    scope_changes: Cell<u32>,
+    /// The one that `function` was compiled in.
+    scope: RefCell<Scope>,
     line: Cell<usize>,
     ahead: Ahead,
     /// The rows of a function that returns a set.
@@ -86,7 +86,7 @@ pub(super) async fn interpret(
         program: &function.program,
         function: RefCell::new(function.clone()),
         line: Cell::new(0),
-        scope_changes: run.scope_changes.clone(),
+        scope: RefCell::new(run.scope()),
         ahead: Ahead::default(),
         results: RefCell::new(Buffer::default()),
         handling: RefCell::default(),
@@ -180,6 +180,12 @@ impl Interpreter<'_> {
                 let function = self.current()?;
                 let (unit, plan) = self.planned(&function, *value)?;
                 match plan.as_row() {
+                    _ if let Some((slot, unset)) = &unit.unset => {
+                        match Box::pin(self.first_row(plan, false)).await? {
+                            (_, 0) => self.assign(*slot, unset.clone(), true)?,
+                            (row, _) => self.store(&unit.stores, &row).await?,
+                        }
+                    }
                     Some([expr]) => {
                         self.store(&unit.stores, &[self.run.evaluate(self.frame, expr, &[]).await?])
                             .await?
@@ -211,9 +217,7 @@ impl Interpreter<'_> {
             Kind::Return(Some(value)) => {
                 let returns_row = matches!(self.function.borrow().routine.returns, Returns::Row(_));
                 return Ok(Next::Return(Some(match returns_row {
-                    // The row NULL has no columns.
-                    true if self.unit(&*self.current()?, *value)?.columns.is_empty() => Value::Null,
-                    true => Value::Array(Box::pin(self.row(*value)).await?.into()),
+                    true => Box::pin(self.returned_row(*value)).await?,
                     false => self.value(*value).await?,
                 })));
             }
@@ -262,8 +266,9 @@ impl Interpreter<'_> {
 
     /// The function as compiled for the schema of this moment.
     pub(super) fn current(&self) -> Result<Rc<Function>> {
-        let scope = self.run.scope_changes.get();
-        if self.run.has_outdated(self.frame) | (self.scope_changes.replace(scope) != scope) {
+        let scope = self.run.scope();
+        if self.run.has_outdated(self.frame) || *self.scope.borrow() != scope {
+            self.scope.replace(scope);
             let again = self.function.borrow().compiled_again(&self.run.database())?;
             self.follow_types(&again);
             self.function.replace(Rc::new(again));
@@ -291,7 +296,16 @@ impl Interpreter<'_> {
         function: &'f Function,
         fragment: FragmentId,
     ) -> Result<&'f Unit> {
-        let unit = function.units[fragment.0].as_ref().map_err(Clone::clone)?;
+        let unit = match &function.units[fragment.0] {
+            Ok(unit) => unit,
+            Err(_) if function.has_mistaken(fragment, self.frame) => {
+                refuse!("a record whose columns depend on the path taken to it")
+            }
+            Err(error) => return Err(error.clone()),
+        };
+        if unit.environment.is_some() || unit.plan.is_some() {
+            self.run.check_asked_for(unit.plan.as_ref())?;
+        }
         if function.routine.is_stable && function.footprint.writes {
             check_reads_only(unit.plan.as_ref())?;
         }
@@ -329,9 +343,22 @@ impl Interpreter<'_> {
         Ok(self.only_row(self.planned(&function, list)?.1).await?.into_vec())
     }
 
+    async fn returned_row(&self, value: FragmentId) -> Flow<Value> {
+        let function = self.current()?;
+        let row = self.row_if_any(self.planned(&function, value)?.1).await?;
+        Ok(row.map(|row| Value::Array(row.into_iter().collect())).into())
+    }
+
     async fn only_row(&self, plan: &Plan) -> Flow<FewValues> {
+        Ok(self
+            .row_if_any(plan)
+            .await?
+            .unwrap_or_else(|| FewValues::from_elem(Value::Null, plan.width)))
+    }
+
+    async fn row_if_any(&self, plan: &Plan) -> Flow<Option<FewValues>> {
         match self.first_row(plan, true).await? {
-            (row, ..2) => Ok(row),
+            (row, count @ ..2) => Ok((count == 1).then_some(row)),
             _ => bail!(CARDINALITY_VIOLATION, "query returned more than one row"),
         }
     }
@@ -371,19 +398,24 @@ impl Interpreter<'_> {
 
     pub(super) async fn store(&self, stores: &[(Slot, Expr)], row: &[Value]) -> Flow<()> {
         for (slot, value) in stores {
-            let (value, declaration) = (
-                self.run.evaluate(self.frame, value, row).await?,
-                &self.program.declarations[slot.0],
-            );
-            if declaration.not_null && value.is_null() {
-                bail!(
-                    NULL_VALUE_NOT_ALLOWED,
-                    "null value cannot be assigned to variable \"{}\" declared NOT NULL",
-                    declaration.name
-                );
-            }
-            self.frame.set(*slot, value);
+            let value = self.run.evaluate(self.frame, value, row).await?;
+            let is_null = value.is_null();
+            self.assign(*slot, value, is_null)?;
         }
+        Ok(())
+    }
+
+    #[inline]
+    fn assign(&self, slot: Slot, value: Value, is_null: bool) -> Result<()> {
+        let declaration = &self.program.declarations[slot.0];
+        if declaration.not_null && is_null {
+            bail!(
+                NULL_VALUE_NOT_ALLOWED,
+                "null value cannot be assigned to variable \"{}\" declared NOT NULL",
+                declaration.name
+            );
+        }
+        self.frame.set(slot, value);
         Ok(())
     }
 
@@ -456,7 +488,7 @@ impl Interpreter<'_> {
             (Err(Stop::Error(error)), Some(attempt)) => (error, attempt),
             (outcome, _) => return Ok(Ok(block.left_by(outcome?))),
         };
-        let Some(handler) = block.handlers.iter().position(|it| it.catches(error.code)) else {
+        let Some(handler) = block.handlers.iter().position(|it| it.catches(&error)) else {
             return Err(error.into());
         };
         attempt.undo()?;

@@ -3,8 +3,9 @@
 use shardline_value::Value;
 
 use super::commit::{HeldRows, Place, Progress};
+use super::dynamic::has_no_rows;
 use super::interpreter::{Interpreter, Next, ROWS_A_STATEMENT};
-use super::program::{FragmentId, Iteration, Statement};
+use super::program::{FragmentId, Iteration, Source, Statement};
 use crate::execute::{Buffer, Flow, breathe};
 use crate::{bail, error};
 
@@ -20,8 +21,8 @@ impl Interpreter<'_> {
             Some(Place::Loop(progress)) => (progress, true),
             _ => (Progress::default(), false),
         };
+        let (dynamic, received);
         let (mut portal, mut columns, mut stores) = (None, &[][..], &[][..]);
-        let received;
         match iteration {
             Iteration::Rows(query) | Iteration::Elements(query) => {
                 let (unit, plan) = self.planned(&function, *query)?;
@@ -29,19 +30,33 @@ impl Interpreter<'_> {
                 match &progress.held {
                     None => portal = Some(self.run.open_portal(self.frame, plan).await?),
                     Some(held) if *held.columns == *columns => {}
-                    Some(_) => bail!(OBJECT_IN_USE, "the columns of a loop's query have changed"),
+                    Some(_) => {
+                        let error =
+                            error!(OBJECT_IN_USE, "the columns of a loop's query have changed");
+                        return Err(error.unlike_postgresql().into());
+                    }
                 }
             }
             Iteration::Dynamic { source, into } => {
-                let held = match progress.held.take() {
-                    Some(held) => held,
-                    None => {
-                        let (columns, rows) = self.rows(source).await?;
-                        HeldRows { columns, rows: rows.into(), next: 0 }
+                let given = match (&progress.held, source) {
+                    (Some(held), _) => held.columns.clone(),
+                    (None, Source::Query(query)) => {
+                        let (unit, plan) = self.planned(&function, *query)?;
+                        portal = Some(self.run.open_portal(self.frame, plan).await?);
+                        unit.columns[..].into()
+                    }
+                    (None, Source::Text { text, arguments }) => {
+                        dynamic = self.loop_query(*text, *arguments).await?;
+                        let (Some(plan), Some(given)) = (&dynamic.0.plan, &dynamic.0.columns)
+                        else {
+                            return Err(has_no_rows().into());
+                        };
+                        portal = Some(self.run.open_portal(&dynamic.1, plan).await?);
+                        given.clone()
                     }
                 };
-                received = (held.columns.clone(), self.stores(*into, &held.columns)?);
-                (columns, stores, progress.held) = (&received.0, &received.1, Some(held));
+                received = (self.stores(*into, &given)?, given);
+                (stores, columns) = (&received.0, &received.1);
             }
             Iteration::Range { from, to, step, is_reversed, .. } if !is_resuming => {
                 progress.range = self.range([*from, *to, *step], *is_reversed).await?;
@@ -63,7 +78,7 @@ impl Interpreter<'_> {
                 }
                 Iteration::Rows(_) | Iteration::Elements(_) | Iteration::Dynamic { .. } => {
                     let row = match &mut portal {
-                        Some(portal) => portal.fetch(self.prefetch(rounds)).await?,
+                        Some(portal) => portal.fetch(self.prefetch(iteration, rounds)).await?,
                         None => progress.held.as_mut().and_then(|held| {
                             held.next += 1;
                             held.rows.get(held.next - 1).cloned()
@@ -91,7 +106,7 @@ impl Interpreter<'_> {
                     // As in PostgreSQL, the query runs to its end before its transaction does.
                     if let Some(mut portal) = portal {
                         let mut rest = Buffer::default();
-                        while let Some(row) = portal.fetch(self.prefetch(1)).await? {
+                        while let Some(row) = portal.fetch(self.prefetch(iteration, 1)).await? {
                             rest.push(row);
                         }
                         let rows = rest.into_rows().collect();
@@ -111,10 +126,11 @@ impl Interpreter<'_> {
         Ok(next)
     }
 
-    /// How many rows PostgreSQL reads ahead for a loop: none where the code might commit.
-    fn prefetch(&self, rounds: i64) -> usize {
+    /// How many rows PostgreSQL reads ahead for a loop: none from a cursor, or where it might commit.
+    fn prefetch(&self, iteration: &Iteration, rounds: i64) -> usize {
         let is_procedure = self.function.borrow().routine.is_procedure;
         match rounds {
+            _ if matches!(iteration, Iteration::Dynamic { source: Source::Query(_), .. }) => 1,
             _ if is_procedure && self.run.txn.here().is_some() => 1,
             0 => 10,
             _ => 50,

@@ -28,15 +28,22 @@ pub fn split_format(literal: &str) -> Result<Vec<String>> {
 }
 
 impl Handler {
-    /// Unlike PostgreSQL's, `OTHERS` lets pass the error for what is not supported: a function must
-    /// not go on as if its statement had failed on its merits.
-    pub fn catches(&self, code: SqlState) -> bool {
-        let exempt =
-            [SqlState::QUERY_CANCELED, SqlState::ASSERT_FAILURE, SqlState::FEATURE_NOT_SUPPORTED];
-        self.conditions.iter().any(|condition| match condition {
-            Some(condition) => condition.catches(code),
-            None => !exempt.contains(&code),
-        })
+    /// A function must not go on as if its statement had failed on its merits, where PostgreSQL would
+    /// have run it. So nothing catches our refusals and bugs, and `OTHERS` lets our limits pass.
+    pub fn catches(&self, error: &SqlError) -> bool {
+        let exempt = [
+            SqlState::QUERY_CANCELED,
+            SqlState::ASSERT_FAILURE,
+            SqlState::FEATURE_NOT_SUPPORTED,
+            SqlState::PROGRAM_LIMIT_EXCEEDED,
+            SqlState::STATEMENT_TOO_COMPLEX,
+            SqlState::OUT_OF_MEMORY,
+        ];
+        !error.is_ours()
+            && self.conditions.iter().any(|condition| match condition {
+                Some(condition) => condition.catches(error.code),
+                None => !exempt.contains(&error.code),
+            })
     }
 }
 

@@ -32,6 +32,11 @@ pub struct Backend {
     /// The name of the snapshot that it has exported, and what an importer needs.
     pub(super) exported: RefCell<Option<(String, Vec<u8>)>>,
     pub procedure: Procedure,
+    /// Of the script that is running: the statements whose rows are not all asked for yet, by their
+    /// positions, and how many are.
+    pub rows_asked: RefCell<Vec<(usize, usize)>>,
+    /// Whether its connection has any open, which a job cannot see.
+    pub has_cursors: Cell<bool>,
 }
 
 /// What the current transaction has done besides reading and writing rows.
@@ -107,6 +112,10 @@ pub(super) fn now() -> i64 {
 }
 
 impl Backend {
+    pub(crate) fn rows_asked_of(&self, statement: usize) -> Option<usize> {
+        self.rows_asked.borrow().iter().find(|(at, _)| *at == statement).map(|(_, rows)| *rows)
+    }
+
     /// As PostgreSQL's `track_activity_query_size`.
     pub const LONGEST_QUERY: usize = 1023;
 
@@ -150,6 +159,8 @@ impl Backend {
         let (is_canceled, termination, waker, claims, inbox, transaction) = Default::default();
         let (secret, activity) = (rand::random(), RefCell::new(activity));
         let backend = Backend {
+            rows_asked: RefCell::default(),
+            has_cursors: Cell::default(),
             pid,
             secret,
             database: settings.database,

@@ -103,6 +103,19 @@ impl Builtin {
             || matches!(self, Builtin::Replication(_))
     }
 
+    pub fn reads_sequences(self) -> bool {
+        matches!(self, Builtin::CurrentValue | Builtin::LastValue)
+    }
+
+    /// Whether it changes anything but which number a sequence gives next.
+    pub fn leaves_a_trace(self) -> bool {
+        use Builtin::*;
+        use session::Function::{Channels, ClearSnapshot};
+        self.writes()
+            && !matches!(self, NextValue | CurrentValue | LastValue | SequenceLastValue | Size(_))
+            && !matches!(self, Sleep | TransactionId | Session(Channels | ClearSnapshot))
+    }
+
     /// Whether it changes something, or sees what the same statement has changed.
     pub fn writes(self) -> bool {
         if let Builtin::Session(function) = self {

@@ -1,0 +1,26 @@
+# `WHEN OTHERS` swallowed Shardline's own gaps
+
+## How it showed
+
+A handler caught errors that PostgreSQL never raises, and the transaction committed without the write: XX000 for a callee with its
+own time zone, 55000 for a record used above its assignment, and 34000 for a cursor of the session.
+
+## Cause
+
+Only 0A000 was let through, and these gaps had other codes.
+
+## Fix
+
+No handler catches an error for which `SqlError::is_ours` holds, and `OTHERS` lets the codes of our limits pass. A callee's
+settings keep its routes out of its caller's footprint. A record that is used above what fills it gets that shape in a second
+pass. A statement that could not be planned is refused if its records hold other fields than were assumed, and so is the use of a
+cursor that the session may have.
+
+## Test
+
+`sql/handlers.slt` and `what_cannot_be_done_as_in_postgresql_is_refused_and_writes_nothing`. The same statements gave wrong
+answers on the release before.
+
+## Cost
+
+`WHEN OTHERS` no longer catches 54000, 54001 or 53200, which PostgreSQL's does. Some functions are planned twice. Not measured.

@@ -23,6 +23,16 @@ pub type Headroom = &'static (dyn Fn() -> isize + Sync);
 
 thread_local! {
     pub static HEADROOM: Cell<Option<Headroom>> = const { Cell::new(None) };
+    static LIMIT: Cell<usize> = const { Cell::new(usize::MAX) };
+}
+
+pub fn set_memory_limit(bytes: usize) {
+    LIMIT.set(bytes);
+}
+
+/// That of this thread's node. Whatever outlives a statement keeps to a share of it.
+pub fn memory_limit() -> usize {
+    LIMIT.get()
 }
 
 /// Applies to the statements that run on this thread.
@@ -55,6 +65,18 @@ pub fn afford(bytes: usize) {
             guard::raise(Failure::Interrupted(Interrupt::OutOfMemory { held_bytes: bytes }));
         }
     }
+}
+
+/// Makes a call, and says how many bytes it has kept.
+pub fn weigh<T>(call: impl FnOnce() -> T) -> (T, usize) {
+    measure(usize::MAX, call)
+}
+
+/// Frees what others have allocated, which must not hide what the running statement has.
+pub fn release(free: impl FnOnce()) {
+    let before = guard::share().held;
+    free();
+    guard::update(|budget| budget.held = before);
 }
 
 /// Makes a call that may hold only so many more bytes, and says how many it has kept.

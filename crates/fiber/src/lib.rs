@@ -26,7 +26,10 @@ use std::pin::Pin;
 use std::task::{Context, Poll, Waker};
 use std::time::{Duration, Instant};
 
-pub use budget::{Headroom, adopt, afford, disown, headroom, measure, set_headroom};
+pub use budget::{
+    Headroom, adopt, afford, disown, headroom, measure, memory_limit, release, set_headroom,
+    set_memory_limit, weigh,
+};
 pub use guard::{Failure, Interrupt, contain_panic, guard, guard_future};
 pub use meter::Metered;
 pub use stack::unbroken;

@@ -11,20 +11,22 @@
 use std::mem::{swap, take};
 use std::pin::pin;
 
-use shardline_sql::{Coordinator, Query, Reply, Script, Session, SettingsUse};
+use shardline_sql::{Coordinator, Outcome, Query, Reply, Script, Session, SettingsUse};
 use shardline_transaction::{Abort, Failure, Request};
 use shardline_value::{SqlError, SqlState};
 
 use crate::connection::{Connection, Handled};
 use crate::link::Watch;
 use crate::refusal;
-use crate::results::Sink;
+use crate::results::{Shape, Sink};
+use crate::retained::{InTransit, size_of_rows};
 use crate::transaction::Transaction;
 use crate::wire::{Mark, Output, Status};
 
 /// A transaction that is bigger than this runs in several steps.
 const STATEMENTS_MAX: usize = 4096;
 const BYTES_MAX: usize = 4 << 20;
+const PREPARED_BYTES_MAX: usize = 16 << 20;
 const RETRIES_MAX: u32 = 3;
 
 #[derive(Default)]
@@ -34,6 +36,7 @@ pub struct Batch {
     waiting: Vec<Waiting>,
     /// The size of the messages that have come since the first statement.
     bytes: usize,
+    charge: InTransit,
     pub changes_schema: bool,
     /// That of so many of its first statements. It is worked out only when it is needed.
     settings_use: (SettingsUse, usize),
@@ -81,8 +84,19 @@ impl Batch {
         }
     }
 
+    pub fn charge(&mut self, output: &Output) {
+        if let Some(script) = &self.script {
+            let places = self.waiting.len() * size_of::<Waiting>();
+            self.charge =
+                InTransit::of(self.bytes + places + script.prepared_bytes + output.bytes().len());
+        }
+    }
+
     pub fn is_full(&self, output: &Output) -> bool {
-        self.waiting.len() >= STATEMENTS_MAX || self.bytes + output.bytes().len() >= BYTES_MAX
+        self.waiting.len() >= STATEMENTS_MAX
+            || self.bytes + output.bytes().len() >= BYTES_MAX
+            || self.script.as_ref().is_some_and(|it| it.prepared_bytes >= PREPARED_BYTES_MAX)
+            || self.charge.check_room().is_err()
     }
 }
 
@@ -140,6 +154,7 @@ impl Connection<'_> {
             script = script.or_else(|| Some(Script::new(self.session())));
         }
         (self.batch.bytes, self.batch.changes_schema) = (0, false);
+        let _request = take(&mut self.batch.charge);
         self.batch.settings_use = Default::default();
         let Some(mut script) = script else {
             self.statements.keep_changes();
@@ -163,6 +178,11 @@ impl Connection<'_> {
         self.backend.end_step();
         self.transaction.has_deferred_events |= reply.has_deferred_events;
         self.adopt_session(&mut reply);
+        let result_bytes = reply.outcomes.iter().map(|outcome| size_of_rows(&outcome.rows)).sum();
+        if then == Then::Continue {
+            self.check_room_for_portals(&mut reply, result_bytes);
+        }
+        let _results = InTransit::of(result_bytes);
         if !reply.cursors.is_empty() && then == Then::Continue && reply.error.is_none() {
             reply.error = self.retained.check_room().err();
             reply.outcomes.truncate(script.len() - usize::from(reply.error.is_some()));
@@ -178,6 +198,20 @@ impl Connection<'_> {
             reply.outcomes.truncate(script.len().saturating_sub(1));
         }
         self.answer(reply).await
+    }
+
+    /// Fails the first statement that would leave rows in its portal, if there is no room for them.
+    fn check_room_for_portals(&self, reply: &mut Reply, bytes: usize) {
+        let leaves_rows = |(waiting, outcome): (&Waiting, &Outcome)| match &waiting.sink {
+            Sink::Rows(Shape { limit: Some((limit, _)), .. }) => outcome.rows.len() > *limit,
+            _ => false,
+        };
+        if let Some(first) = self.batch.waiting.iter().zip(&reply.outcomes).position(leaves_rows)
+            && let Err(error) = self.retained.check_room_to_add(bytes)
+        {
+            reply.outcomes.truncate(first);
+            reply.error = Some(error);
+        }
     }
 
     #[inline]

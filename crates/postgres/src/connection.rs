@@ -167,6 +167,10 @@ impl<'a> Connection<'a> {
 
     async fn handle(&mut self, frame: &Frame) -> Handled {
         self.batch.weigh(frame.body.len());
+        if frame.is_refused && matches!(frame.tag, b'P' | b'Q') {
+            // Were it left, it could be run in place of the one that was refused.
+            self.statements.remove("");
+        }
         match frame.decode()? {
             Message::Query(text) => return self.query(text).await,
             Message::Sync => return self.sync().await,
@@ -253,6 +257,7 @@ impl<'a> Connection<'a> {
 
     /// Keeps a client that sends much and waits for nothing from filling the node's memory.
     async fn make_room(&mut self) -> Handled {
+        self.batch.charge(&self.link.output);
         if self.batch.is_full(&self.link.output) {
             self.run_batch(Then::Continue).await?;
         }
@@ -309,7 +314,9 @@ impl<'a> Connection<'a> {
     }
 
     fn write_notifications(&mut self) {
+        // The rest stay shared with other listeners until the client has taken these.
         while self.takes_notifications()
+            && self.link.output.bytes().len() < 4 * OUTPUT_HELD_MAX
             && let Some(notification) = self.backend.next_notification()
         {
             self.link.output.notification(&notification);

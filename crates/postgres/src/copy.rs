@@ -16,6 +16,7 @@ use crate::batch::Then;
 use crate::connection::{Connection, Handled};
 use crate::extended::decode;
 use crate::results::Sink;
+use crate::retained::InTransit;
 use crate::wire::{Closed, Direction, Fields, Format, Message, Signal, tuple, violation};
 
 /// Small enough that making and sending a piece does not hold up the node's other work for long.
@@ -60,6 +61,10 @@ impl Connection<'_> {
         let (mut piece_bytes, mut row_bytes) = (0, 0);
         let mut done = false;
         while !done {
+            let held = InTransit::of(piece_bytes);
+            if row_bytes > PIECE_BYTES {
+                held.check_room()?;
+            }
             let Some(frame) = self.link.socket.take_frame()? else {
                 self.receive().await?;
                 continue;

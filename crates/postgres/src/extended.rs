@@ -22,7 +22,7 @@ use crate::connection::{Connection, Handled};
 use crate::link::Watch;
 use crate::refusal;
 use crate::results::{Pending, Shape, Sink};
-use crate::retained::{Charge, Retained};
+use crate::retained::{Charge, Retained, SLIGHT_BYTES, size_of_values};
 use crate::wire::{Bind, Format, Formats, Signal, Status, Target, violation};
 
 /// The most prepared statements, portals or savepoints that one connection may have.
@@ -43,7 +43,7 @@ pub struct Parsed {
     columns: Option<Rc<[Column]>>,
 }
 
-/// With the number of the transaction that prepared it, and a charge if it has a name.
+/// With the number of the transaction that prepared it, and a charge if it has a name or is big.
 type Entry = (Rc<Parsed>, u64, Option<Rc<Charge>>);
 
 /// A connection's prepared statements. The unnamed one is under the empty name.
@@ -78,7 +78,7 @@ struct Portal {
     number: usize,
     /// How many statements its transaction had been given when it was bound.
     bound_after: usize,
-    _charge: Option<Rc<Charge>>,
+    charge: Option<Rc<Charge>>,
 }
 
 enum PortalState {
@@ -150,6 +150,8 @@ impl Statements {
         let mut charge = None;
         if !name.is_empty() {
             retained.check_room()?;
+        }
+        if !name.is_empty() || parsed.size() > SLIGHT_BYTES {
             charge = Some(retained.charge(name.len() + parsed.size()));
         }
         let before = self.by_name.insert(name.into(), (parsed, self.transaction, charge));
@@ -401,28 +403,35 @@ impl Connection<'_> {
         }
         let context = self.context();
         let mut values = Vec::with_capacity(given);
-        for (number, (&bytes, &ty)) in bind.parameters.iter().zip(&parsed.parameters).enumerate() {
-            let value = guard(|| decode(bytes, bind.parameter_formats.of(number), ty, &context))?;
-            values.push(value.map_err(|e| e.with_context(format!("parameter ${}", number + 1)))?);
-        }
+        // Together they may be many times the size of their message.
+        guard(|| -> Result<()> {
+            for (number, (&bytes, &ty)) in
+                bind.parameters.iter().zip(&parsed.parameters).enumerate()
+            {
+                let value = decode(bytes, bind.parameter_formats.of(number), ty, &context);
+                values
+                    .push(value.map_err(|e| e.with_context(format!("parameter ${}", number + 1)))?);
+            }
+            Ok(())
+        })??;
         // A named portal may run much later, under other settings than it was bound with.
         let is_unread =
             is_new && bind.portal.is_empty() && restore_text(&parsed, &bind, &mut values)?;
-        let mut charge = None;
-        if !bind.portal.is_empty() {
+        let bytes = size_of_values(&values);
+        let charge = if bind.portal.is_empty() {
+            (bytes > SLIGHT_BYTES).then(|| self.retained.charge(bytes))
+        } else {
             self.retained.check_room()?;
-            let bytes =
-                size_of_val(&values[..]) + values.iter().map(Value::heap_size).sum::<usize>();
             // It keeps its statement too, which may have no name and so no charge.
-            charge = Some(self.retained.charge(bind.portal.len() + bytes + parsed.size()));
-        }
+            Some(self.retained.charge(bind.portal.len() + bytes + parsed.size()))
+        };
         let portal = Portal {
             parsed,
             formats: bind.result_formats,
             state: if is_unread { PortalState::Unread(values) } else { PortalState::Bound(values) },
             number: self.portals.opened,
             bound_after: self.transaction.statement_count,
-            _charge: charge,
+            charge,
         };
         self.portals.add(bind.portal, portal)?;
         self.link.output.signal(Signal::BindComplete);
@@ -499,6 +508,8 @@ impl Connection<'_> {
         self.transaction.allow(statement)?;
 
         let state = replace(&mut portal.state, PortalState::Finished);
+        // The batch takes over its values.
+        portal.charge.take_if(|_| name.is_empty());
         let limit = match &state {
             PortalState::Fetching(pending) => Some((limit.unwrap_or(usize::MAX), pending.clone())),
             PortalState::Bound(_) | PortalState::Unread(_) if parsed.columns.is_some() => {

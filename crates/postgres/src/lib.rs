@@ -42,6 +42,7 @@ use alarm::Alarm;
 use connection::Connection;
 use link::Link;
 pub use metrics::{Histogram, Metrics};
+pub use retained::retained_excess;
 use shardline_sql::{Sessions, SqlEngine};
 use shardline_transaction::Client;
 use startup::Login;

@@ -1,7 +1,8 @@
-//! The memory that connections keep between statements, in cursors, portals and prepared statements.
+//! The memory that connections keep outside statements: cursors, portals and prepared statements, and
+//! the messages and results that are on their way.
 //!
-//! Together they may keep no more than the node has left, like one statement. A result is charged
-//! once it is there, when it may be too late to fail, so it is the next request that is refused.
+//! Together they may keep no more than the node has left, like one statement. A result that is being
+//! sent may be too late to fail, so it is the next request that is refused.
 
 use std::cell::Cell;
 use std::rc::Rc;
@@ -10,8 +11,10 @@ use shardline_value::{Result, SqlError, SqlState, Value};
 
 /// What they may share on a node that is full of rows.
 const SHARED_BYTES: usize = 16 << 20;
-/// What each may keep whatever the others do, since drivers cannot work without it.
+/// What each may keep until all of them have a quarter of the node, since drivers cannot work without it.
 const OWN_BYTES: usize = 1 << 20;
+/// Never refused, so that payments go on whatever other clients keep.
+pub const SLIGHT_BYTES: usize = 16 << 10;
 
 thread_local! {
     static TOTAL: Cell<usize> = const { Cell::new(0) };
@@ -35,16 +38,63 @@ impl Retained {
     }
 
     pub fn charge_rows(&self, rows: &[Vec<Value>]) -> Rc<Charge> {
-        let size = |row: &Vec<Value>| {
-            size_of_val(&row[..]) + row.iter().map(Value::heap_size).sum::<usize>()
-        };
-        self.charge(size_of_val(rows) + rows.iter().map(size).sum::<usize>())
+        self.charge(size_of_rows(rows))
     }
 
     /// Comes before keeping something whose size the client has shown.
     pub fn check_room(&self) -> Result<()> {
-        if self.0.get() <= OWN_BYTES { Ok(()) } else { check_room_for_rows() }
+        self.check_room_to_add(0)
     }
+
+    /// For a result. Its statement's budget has allowed it, so it is what is kept already that counts.
+    pub fn check_room_to_add(&self, bytes: usize) -> Result<()> {
+        check_room_for(self.0.get() + bytes)
+    }
+}
+
+/// Bytes that are on their way in or out, for as long as a client cares to keep them so.
+#[derive(Default)]
+pub struct InTransit(usize);
+
+impl InTransit {
+    #[inline]
+    pub fn of(bytes: usize) -> InTransit {
+        let bytes = if bytes > SLIGHT_BYTES { bytes } else { 0 };
+        TOTAL.set(TOTAL.get() + bytes);
+        InTransit(bytes)
+    }
+
+    #[inline]
+    pub fn check_room(&self) -> Result<()> {
+        check_room_for(self.0)
+    }
+}
+
+impl Drop for InTransit {
+    #[inline]
+    fn drop(&mut self) {
+        TOTAL.set(TOTAL.get() - self.0);
+    }
+}
+
+pub fn size_of_rows(rows: &[Vec<Value>]) -> usize {
+    size_of_val(rows) + rows.iter().map(|row| size_of_values(row)).sum::<usize>()
+}
+
+pub fn size_of_values(values: &[Value]) -> usize {
+    shardline_fiber::step(values.len());
+    size_of_val(values) + values.iter().map(Value::heap_size).sum::<usize>()
+}
+
+/// What this thread's connections keep beyond what they may share even on a full node.
+pub fn retained_excess() -> usize {
+    TOTAL.get().saturating_sub(SHARED_BYTES)
+}
+
+#[inline]
+fn check_room_for(own: usize) -> Result<()> {
+    let is_modest = || own <= OWN_BYTES && TOTAL.get() <= shardline_fiber::memory_limit() / 4;
+    if own <= SLIGHT_BYTES || is_modest() { Ok(()) } else { check_room_for_rows() }
 }
 
 pub fn check_room_for_rows() -> Result<()> {
@@ -52,9 +102,14 @@ pub fn check_room_for_rows() -> Result<()> {
     if total <= SHARED_BYTES || shardline_fiber::headroom() >= total as isize {
         return Ok(());
     }
-    Err(SqlError::new(SqlState::OUT_OF_MEMORY, "out of memory")
-        .with_detail(format!("Cursors and prepared statements hold {} MiB.", total >> 20))
-        .with_hint("Close those that are no longer needed."))
+    Err(no_room())
+}
+
+pub fn no_room() -> SqlError {
+    let what = "Cursors, prepared statements and unfinished messages";
+    SqlError::new(SqlState::OUT_OF_MEMORY, "out of memory")
+        .with_detail(format!("{what} hold {} MiB.", TOTAL.get() >> 20))
+        .with_hint("Close those that are no longer needed.")
 }
 
 impl Drop for Charge {

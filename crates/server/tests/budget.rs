@@ -1,12 +1,15 @@
 //! No statement harms a node: not by a bug, nor by the memory, stack or time that it wants.
 
 mod harness;
+mod wire;
 
 use std::fs;
+use std::time::Duration;
 
 use harness::{Cluster, eventually};
 use postgres::Client;
 use postgres::error::SqlState;
+use wire::{Wire, encode, with_length};
 
 const MEMORY_LIMIT_MIB: u64 = 256;
 
@@ -198,6 +201,191 @@ fn a_session_cannot_fill_a_node_with_what_it_keeps() {
         client.batch_execute("DISCARD ALL").unwrap();
         let peak = memory(&cluster, 0, "VmHWM");
         assert!(peak <= MEMORY_LIMIT_MIB, "{peak} MiB for {template:.40}");
+    }
+}
+
+fn small_cluster(nodes: u16, limit_mib: u64) -> Cluster {
+    let cluster = Cluster::start_with(nodes, &["--", "--memory-limit", &format!("{limit_mib}MiB")]);
+    cluster.connect(0).batch_execute("CREATE TABLE payments (id serial PRIMARY KEY)").unwrap();
+    cluster
+}
+
+fn check_unharmed(cluster: &Cluster, limit_mib: u64, what: &str) {
+    let peak = memory(cluster, 0, "VmHWM");
+    assert!(peak <= limit_mib, "{peak} MiB for {what}");
+    cluster.connect(0).batch_execute("INSERT INTO payments DEFAULT VALUES").unwrap();
+}
+
+/// Sends messages, and gives the error among the answers if there is one.
+fn converse(wire: &mut Wire, messages: &[u8]) -> Option<String> {
+    wire.send(messages);
+    let answers = std::iter::repeat_with(|| wire.receive().unwrap());
+    let answers = answers.take_while(|answer| !answer.starts_with("Ready"));
+    answers.filter(|answer| answer.starts_with("ERROR")).last()
+}
+
+fn is_out_of_memory(error: Option<String>) -> bool {
+    error.inspect(|error| assert!(error.contains("53200"), "{error}")).is_some()
+}
+
+#[test]
+fn a_pipeline_and_its_parameters_are_weighed_by_what_they_become() {
+    let cluster = small_cluster(1, MEMORY_LIMIT_MIB);
+    let mut wire = Wire::log_in(cluster.sql_port(0));
+    let long = encode(&format!("Parse long : SELECT length('{}')", "x".repeat(500_000)));
+    let runs = ["Bind _ long", "Execute _"].map(encode).concat().repeat(1000);
+    assert_eq!(converse(&mut wire, &[long, runs, encode("Sync")].concat()), None);
+    check_unharmed(&cluster, MEMORY_LIMIT_MIB, "a pipeline");
+
+    let bytes = 30_000_000_u32;
+    let header =
+        [&b"\0\0\0\x01\0\x01\0\x01"[..], &(bytes + 4).to_be_bytes(), &(8 * bytes).to_be_bytes()];
+    let bind = with_length(&[header.concat(), vec![0; bytes as usize + 2]].concat());
+    let parse = encode("Parse _ : SELECT length($1::varbit)");
+    let messages = [parse, b"B".into(), bind, encode("Execute _"), encode("Sync")];
+    assert!(is_out_of_memory(converse(&mut wire, &messages.concat())));
+    check_unharmed(&cluster, MEMORY_LIMIT_MIB, "a string of bits");
+}
+
+#[test]
+fn messages_and_unnamed_portals_are_charged_to_their_connections() {
+    let cluster = small_cluster(1, MEMORY_LIMIT_MIB);
+    let query = encode(&format!("Query SELECT 1 {}", " ".repeat(30 << 20)));
+    let (most, last) = query.split_at(query.len() - 1);
+    let mut wires = Vec::from_iter((0..12).map(|_| Wire::log_in(cluster.sql_port(0))));
+    wires.iter_mut().for_each(|wire| wire.send(most));
+    check_unharmed(&cluster, MEMORY_LIMIT_MIB, "unfinished messages");
+    let refused = wires.iter_mut().map(|wire| converse(wire, last));
+    assert!(refused.map(is_out_of_memory).filter(|&is_refused| is_refused).count() > 0);
+
+    let bind = encode(&format!("Bind _ _ {}", "x".repeat(30 << 20)));
+    for wire in &mut wires {
+        assert_eq!(converse(wire, &encode("Query BEGIN")), None);
+        let messages = [&encode("Parse _ : SELECT $1::text")[..], &bind, &encode("Sync")];
+        is_out_of_memory(converse(wire, &messages.concat()));
+    }
+    check_unharmed(&cluster, MEMORY_LIMIT_MIB, "unnamed portals");
+}
+
+#[test]
+fn suspended_portals_cannot_fill_a_node_one_connection_at_a_time() {
+    let cluster = small_cluster(1, MEMORY_LIMIT_MIB);
+    let rows = "Parse _ : SELECT repeat('x', 1000 + n % 2) FROM generate_series(1, 500) n";
+    let messages = [rows, "Bind p _", "Execute p 1", "Sync"].map(encode).concat();
+    let mut kept = Vec::new();
+    loop {
+        let mut wire = Wire::log_in(cluster.sql_port(0));
+        converse(&mut wire, &encode("Query BEGIN; SET idle_in_transaction_session_timeout = 0"));
+        // Each connection keeps less than the mebibyte that it may always have.
+        if is_out_of_memory(converse(&mut wire, &messages)) {
+            break;
+        }
+        kept.push(wire);
+        assert!(kept.len() < 300, "the portals hold more than the node has left");
+    }
+    check_unharmed(&cluster, MEMORY_LIMIT_MIB, "suspended portals");
+}
+
+#[test]
+fn unread_notifications_keep_to_a_share_of_the_node() {
+    let cluster = small_cluster(1, MEMORY_LIMIT_MIB);
+    let mut listeners = Vec::from_iter((0..8).map(|_| cluster.connect(0)));
+    for (channel, listener) in listeners.iter_mut().enumerate() {
+        listener.batch_execute(&format!("LISTEN c{channel}")).unwrap();
+        listener.batch_execute("BEGIN; SET idle_in_transaction_session_timeout = 0").unwrap();
+    }
+    let mut sender = cluster.connect(0);
+    for round in 0..8 * 50 {
+        let notify = format!("pg_notify('c{}', n || repeat('x', 7000))", round % 8);
+        sender.batch_execute(&format!("SELECT {notify} FROM generate_series(1, 100) n")).unwrap();
+    }
+    check_unharmed(&cluster, MEMORY_LIMIT_MIB, "unread notifications");
+}
+
+#[test]
+fn search_paths_share_one_allowance_for_their_plans_and_schemas() {
+    let cluster = small_cluster(1, MEMORY_LIMIT_MIB);
+    let mut client = cluster.connect(0);
+    let columns = Vec::from_iter((0..150).map(|n| format!("a + {n}.5"))).join(",");
+    for path in 0..20 {
+        client.batch_execute(&format!("SET search_path = public, s{path}")).unwrap();
+        for query in 0..200 {
+            client
+                .batch_execute(&format!("SELECT {columns} FROM generate_series(1, 0) a{query}(a)"))
+                .unwrap();
+        }
+    }
+    check_unharmed(&cluster, MEMORY_LIMIT_MIB, "plans");
+    let body = format!("LANGUAGE sql AS 'SELECT 1 /*{}*/'", "x".repeat(100_000));
+    for n in 0..30 {
+        client.batch_execute(&format!("CREATE FUNCTION f{n}() RETURNS int {body}")).unwrap();
+    }
+    for path in 0..150 {
+        client.batch_execute(&format!("SET search_path = public, s{path}")).unwrap();
+        client.batch_execute("SELECT count(*) FROM payments").unwrap();
+    }
+    check_unharmed(&cluster, MEMORY_LIMIT_MIB, "copies of the schema");
+}
+
+#[test]
+fn idle_snapshots_are_given_up_before_writes_are_refused() {
+    const LIMIT_MIB: u64 = 200;
+    let cluster = small_cluster(1, LIMIT_MIB);
+    let mut client = cluster.connect(0);
+    client.batch_execute("CREATE TABLE big (id int PRIMARY KEY, n int, s text)").unwrap();
+    let parts = || (0..10_000).step_by(100);
+    for first in parts() {
+        let rows = format!("generate_series({first}, {first} + 99)");
+        client
+            .batch_execute(&format!("INSERT INTO big SELECT {rows}, 0, repeat('x', 900)"))
+            .unwrap();
+    }
+    let mut readers = Vec::new();
+    for _ in 0..25 {
+        let mut reader = cluster.connect(0);
+        reader.batch_execute("SET idle_in_transaction_session_timeout = 0").unwrap();
+        reader.batch_execute("BEGIN READ ONLY; SELECT count(*) FROM payments").unwrap();
+        readers.push(reader);
+        for first in parts() {
+            let update =
+                format!("UPDATE big SET n = n + 1 WHERE id BETWEEN {first} AND {first} + 99");
+            client.batch_execute(&update).unwrap();
+        }
+        // The node looks at its memory five times a second.
+        std::thread::sleep(Duration::from_millis(200));
+        client.batch_execute("INSERT INTO payments DEFAULT VALUES").unwrap();
+    }
+    assert_eq!(number(&mut readers[24], "SELECT sum(n) FROM big"), 24 * 10_000);
+    assert_eq!(code_of(&mut readers[0], "SELECT sum(n) FROM big"), "40001");
+}
+
+#[test]
+fn a_backup_at_its_limit_has_its_primaries_refuse_rows() {
+    const LIMIT_MIB: u64 = 200;
+    let limit = format!("{LIMIT_MIB}MiB");
+    let cluster = Cluster::start_with(
+        5,
+        &["--partitions", "20", "--", "--no-splits", "--memory-limit", &limit],
+    );
+    let mut client = cluster.connect(1);
+    let setup = "CREATE TABLE t (k int, n int, filler text, PRIMARY KEY (k, n));
+                 INSERT INTO t SELECT generate_series(1, 400), -1, ''";
+    client.batch_execute(setup).unwrap();
+    cluster.wait();
+    let backed_up = "SELECT partition::int8 FROM shardline_partitions WHERE backup_node = 'node-0'";
+    let partitions =
+        client.query(backed_up, &[]).unwrap().into_iter().map(|row| row.get::<_, i64>(0));
+    let key_in = |it| format!("SELECT k::int8 FROM t TABLESAMPLE partition({it}) LIMIT 1");
+    let mut keys = Vec::from_iter(partitions.map(|it| number(&mut client, &key_in(it))));
+    for n in 0.. {
+        let insert = |key| format!("INSERT INTO t VALUES ({key}, {n}, repeat('x', 100000))");
+        keys.retain(|&key| code_of(&mut client, &insert(key)) != "53200");
+        // It looks at its memory only now and then, and is a little late.
+        assert!(memory(&cluster, 0, "VmRSS") < LIMIT_MIB * 8 / 5);
+        if keys.is_empty() {
+            break;
+        }
+        std::thread::sleep(Duration::from_millis(2));
     }
 }
 

@@ -6,9 +6,14 @@
 //! An entry that would crowd a generation is kept apart, until the next such. It must be kept, since
 //! each partition is sent the same piece of a plan, and would otherwise decode it again. For the
 //! same reason only one job makes such an entry, and the others that want it wait.
+//!
+//! Clients can make a node have any number of caches, by their search paths and by changes of schema.
+//! So all of them together keep to an [`allowance`], and beyond it the heaviest gives something up.
 
-use std::cell::RefCell;
-use std::hash::BuildHasher;
+use std::cell::{Cell, RefCell};
+use std::hash::{BuildHasher, Hash};
+use std::mem::take;
+use std::rc::{Rc, Weak};
 
 use rustc_hash::{FxBuildHasher, FxHashMap, FxHashSet};
 use shardline_value::Result;
@@ -23,14 +28,131 @@ const BIG_KEY_BYTES: usize = 64 << 10;
 const BIG_ENTRY_BYTES: usize = GENERATION_BYTES / 16;
 const LARGEST_ENTRY_BYTES: usize = 64 << 20;
 
-pub struct Cache<T>(RefCell<Generations<T>>);
+thread_local! {
+    static TOTAL_BYTES: Cell<usize> = const { Cell::new(0) };
+    static ALL: RefCell<Vec<Weak<dyn Evict>>> = const { RefCell::new(Vec::new()) };
+}
+
+/// What a node's caches may take together. Its old schemas may take as much again.
+pub fn allowance() -> usize {
+    shardline_fiber::memory_limit() / 8
+}
+
+trait Evict {
+    fn bytes(&self) -> usize;
+    /// Drops something. That may drop other caches, so nothing is borrowed meanwhile.
+    fn evict(&self);
+}
+
+/// Bytes that count against the allowance for as long as this lives.
+#[derive(Default)]
+struct Weight(usize);
+
+impl Weight {
+    fn of(bytes: usize) -> Weight {
+        let mut weight = Weight(0);
+        weight.add(bytes);
+        weight
+    }
+
+    fn add(&mut self, bytes: usize) {
+        self.0 += bytes;
+        TOTAL_BYTES.set(TOTAL_BYTES.get() + bytes);
+    }
+
+    fn subtract(&mut self, bytes: usize) {
+        self.0 -= bytes;
+        TOTAL_BYTES.set(TOTAL_BYTES.get() - bytes);
+    }
+}
+
+impl Drop for Weight {
+    fn drop(&mut self) {
+        self.subtract(self.0);
+    }
+}
+
+/// Comes before a cache takes an entry.
+fn make_room(cache: &Rc<impl Evict + 'static>, bytes: usize) {
+    if Rc::weak_count(cache) == 0 {
+        ALL.with_borrow_mut(|all| {
+            if all.len() == all.capacity() {
+                all.retain(|it| it.strong_count() > 0);
+                all.reserve(all.len());
+            }
+            all.push(Rc::downgrade(cache) as _);
+        });
+    }
+    while TOTAL_BYTES.get() > allowance().saturating_sub(bytes).max(allowance() / 2) {
+        let heaviest =
+            ALL.with_borrow(|all| all.iter().filter_map(Weak::upgrade).max_by_key(|it| it.bytes()));
+        let Some(heaviest) = heaviest.filter(|it| it.bytes() > 0) else { return };
+        shardline_fiber::release(|| heaviest.evict());
+    }
+}
+
+/// For what is worked out once from a schema, and is forgotten only for want of room.
+pub struct Memo<K, V>(Rc<RefCell<Entries<K, V>>>);
+
+struct Entries<K, V> {
+    /// Each value with its weight.
+    map: FxHashMap<K, (V, usize)>,
+    weight: Weight,
+}
+
+impl<K, V> Default for Memo<K, V> {
+    fn default() -> Self {
+        Memo(Rc::new(RefCell::new(Entries { map: FxHashMap::default(), weight: Weight(0) })))
+    }
+}
+
+impl<K: Eq + Hash + 'static, V: Clone + 'static> Memo<K, V> {
+    #[inline]
+    pub fn get(&self, key: &K) -> Option<V> {
+        self.0.borrow().map.get(key).map(|(value, _)| value.clone())
+    }
+
+    /// Gives the value that is kept, which is the earlier one if another job has made it meanwhile.
+    pub fn keep(&self, key: K, value: V, bytes: usize) -> V {
+        let bytes = bytes.max(ENTRY_BYTES);
+        make_room(&self.0, bytes);
+        self.get(&key).unwrap_or_else(|| {
+            let entries = &mut *self.0.borrow_mut();
+            entries.weight.add(bytes);
+            entries.map.insert(key, (value.clone(), bytes));
+            value
+        })
+    }
+
+    pub fn shrink_to(&self, count: usize) {
+        while self.0.borrow().map.len() > count {
+            self.0.evict();
+        }
+    }
+}
+
+impl<K, V> Evict for RefCell<Entries<K, V>> {
+    fn bytes(&self) -> usize {
+        self.borrow().weight.0
+    }
+
+    fn evict(&self) {
+        let evicted = self.borrow_mut().map.extract_if(|_, _| true).next();
+        if let Some((_, (_, bytes))) = evicted {
+            self.borrow_mut().weight.subtract(bytes);
+        }
+    }
+}
+
+pub struct Cache<T>(Rc<RefCell<Generations<T>>>);
 
 struct Generations<T> {
     /// Each value with its weight.
     young: FxHashMap<Box<[u8]>, (T, usize)>,
     old: FxHashMap<Box<[u8]>, (T, usize)>,
-    young_bytes: usize,
-    latest_big: Option<(Box<[u8]>, T)>,
+    young_weight: Weight,
+    old_weight: Weight,
+    latest_big: Option<(Box<[u8]>, T, Weight)>,
     /// The hashes of the big keys whose values are being made.
     in_the_making: FxHashSet<u64>,
 }
@@ -38,17 +160,38 @@ struct Generations<T> {
 impl<T> Default for Cache<T> {
     fn default() -> Self {
         let (young, old, in_the_making) = Default::default();
-        Cache(RefCell::new(Generations {
+        Cache(Rc::new(RefCell::new(Generations {
             young,
             old,
-            young_bytes: 0,
+            young_weight: Weight(0),
+            old_weight: Weight(0),
             latest_big: None,
             in_the_making,
-        }))
+        })))
     }
 }
 
-impl<T: Clone> Cache<T> {
+impl<T> Generations<T> {
+    /// Gives the generation that has been pushed out.
+    fn age(&mut self) -> impl Sized + use<T> {
+        self.old_weight = take(&mut self.young_weight);
+        std::mem::replace(&mut self.old, take(&mut self.young))
+    }
+}
+
+impl<T> Evict for RefCell<Generations<T>> {
+    fn bytes(&self) -> usize {
+        let Generations { young_weight, old_weight, latest_big, .. } = &*self.borrow();
+        young_weight.0 + old_weight.0 + latest_big.as_ref().map_or(0, |(.., weight)| weight.0)
+    }
+
+    fn evict(&self) {
+        let big = self.borrow_mut().latest_big.take();
+        let _generation = big.is_none().then(|| self.borrow_mut().age());
+    }
+}
+
+impl<T: Clone + 'static> Cache<T> {
     /// Failures are not kept. `make` may use the cache.
     pub fn get_or_make(&self, key: &[u8], make: impl FnOnce() -> Result<T>) -> Result<T> {
         if key.len() >= BIG_KEY_BYTES {
@@ -59,6 +202,7 @@ impl<T: Clone> Cache<T> {
         }
         let old = self.0.borrow_mut().old.remove(key);
         if let Some((value, bytes)) = old {
+            self.0.borrow_mut().old_weight.subtract(bytes);
             return Ok(self.keep(key, value, bytes));
         }
         self.latest_big(key).map_or_else(|| self.make(key, make), Ok)
@@ -81,8 +225,8 @@ impl<T: Clone> Cache<T> {
         generations
             .latest_big
             .as_ref()
-            .filter(|(known, _)| **known == *key)
-            .map(|(_, it)| it.clone())
+            .filter(|(known, ..)| **known == *key)
+            .map(|(_, it, _)| it.clone())
     }
 
     fn make(&self, key: &[u8], make: impl FnOnce() -> Result<T>) -> Result<T> {
@@ -91,16 +235,19 @@ impl<T: Clone> Cache<T> {
     }
 
     fn keep(&self, key: &[u8], value: T, bytes: usize) -> T {
+        if bytes > LARGEST_ENTRY_BYTES {
+            return value;
+        }
+        make_room(&self.0, bytes);
         let generations = &mut *self.0.borrow_mut();
         if key.len() < BIG_KEY_BYTES && bytes < BIG_ENTRY_BYTES {
-            if generations.young_bytes > GENERATION_BYTES {
-                generations.old = std::mem::take(&mut generations.young);
-                generations.young_bytes = 0;
+            if generations.young_weight.0 > GENERATION_BYTES {
+                generations.age();
             }
-            generations.young_bytes += bytes;
+            generations.young_weight.add(bytes);
             generations.young.insert(key.into(), (value.clone(), bytes));
-        } else if bytes <= LARGEST_ENTRY_BYTES {
-            generations.latest_big = Some((key.into(), value.clone()));
+        } else {
+            generations.latest_big = Some((key.into(), value.clone(), Weight::of(bytes)));
         }
         value
     }

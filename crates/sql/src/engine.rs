@@ -12,7 +12,7 @@ use shardline_transaction::{
 use shardline_value::{Context, Result, SqlError, Type, Value, key, row};
 
 use crate::access::{DATABASE_ID, Privilege};
-use crate::cache::Cache;
+use crate::cache::{self, Cache};
 use crate::catalog::{Database, KeyHash, KeyHashes, Oid, SCHEMA_SPACE, Schema, Stamp};
 use crate::execute::{self, Frame, SequenceBlocks, Upgrades};
 use crate::plan::Expr;
@@ -26,6 +26,18 @@ use crate::{
 /// How many schemas keep their plans. Each open change of the schema has its own.
 const SCHEMAS_KEPT: usize = 8;
 const STAMPS_KEPT: usize = 64;
+/// About how much bigger a schema is in memory than it is stored.
+const SCHEMA_EXPANSION: usize = 3;
+
+/// How many versions of something there is room for, given their sizes, the latest first.
+fn room_for(sizes: impl Iterator<Item = usize>) -> usize {
+    let left = sizes.scan(cache::allowance(), |left, size| {
+        *left = left.checked_sub(size)?;
+        Some(())
+    });
+    // A change of the schema needs its draft beside what everyone uses.
+    left.count().max(2)
+}
 
 /// Cheap to clone. Jobs run on fibers. Call the rest on one too, or long text holds up the thread.
 /// Whatever parses, plans or runs does so under a guard, so a panic in it is only an error.
@@ -305,17 +317,18 @@ impl SqlEngine {
         if let Some(database) = self.known_database(stamp, id) {
             return Ok(database);
         }
-        let database = Rc::new(Database::new(stamp, Schema::load(catalog, id)?));
+        let bytes = SCHEMA_EXPANSION * Schema::stored_in(catalog).bytes();
+        let database = Rc::new(Database::new(stamp, Schema::load(catalog, id)?, bytes));
         // Another job may have loaded the same while this one was set aside.
         if let Some(database) = self.known_database(stamp, id) {
             return Ok(database);
         }
         let mut databases = self.0.databases.borrow_mut();
-        let mut versions = Vec::from_iter(databases.iter().map(|database| database.stamp));
-        versions.dedup();
-        versions.truncate(SCHEMAS_KEPT - 1);
-        databases.retain(|database| database.stamp == stamp || versions.contains(&database.stamp));
         databases.insert(0, database.clone());
+        let mut versions = Vec::from_iter(databases.iter().map(|it| (it.stamp, it.schema_bytes)));
+        versions.dedup();
+        versions.truncate(SCHEMAS_KEPT.min(room_for(versions.iter().map(|(_, bytes)| *bytes))));
+        databases.retain(|database| versions.iter().any(|(kept, _)| *kept == database.stamp));
         Ok(database)
     }
 
@@ -325,8 +338,9 @@ impl SqlEngine {
             Some(position) => stamps.remove(position).1,
             None => Stamp(self.0.stamps_made.replace(self.0.stamps_made.get() + 1) + 1),
         };
-        stamps.truncate(STAMPS_KEPT - 1);
         stamps.insert(0, (stored.clone(), stamp));
+        let count = STAMPS_KEPT.min(room_for(stamps.iter().map(|(stored, _)| stored.bytes())));
+        stamps.truncate(count);
         stamp
     }
 

@@ -131,6 +131,8 @@ pub struct Script {
     /// Which formats it may be sent in.
     pub cluster_version: ClusterVersion,
     pub(crate) entries: SmallVec<[Entry; 1]>,
+    /// The values and the text of its prepared statements. The text is sent each time that one is run.
+    pub prepared_bytes: usize,
 }
 
 pub(crate) enum Entry {
@@ -142,7 +144,14 @@ pub(crate) enum Entry {
 impl Script {
     pub fn new(session: Session) -> Script {
         let (cluster_version, entries) = (ClusterVersion::LATEST, SmallVec::new());
-        Script { commits: false, may_leave_backfill: false, session, cluster_version, entries }
+        Script {
+            commits: false,
+            may_leave_backfill: false,
+            prepared_bytes: 0,
+            session,
+            cluster_version,
+            entries,
+        }
     }
 
     pub fn backfill(session: Session, backfill: Backfill, step: BackfillStep) -> Script {
@@ -170,6 +179,9 @@ impl Script {
 
     /// Adds a statement that fails if its columns are no longer the ones that were described.
     pub fn push_prepared(&mut self, prepared: &Prepared, values: Vec<Value>) {
+        self.prepared_bytes += prepared.query.source.key.len()
+            + size_of_val(&values[..])
+            + values.iter().map(Value::heap_size).sum::<usize>();
         let (query, shape) = (prepared.query.clone(), Some(prepared.shape));
         self.entries.push(Entry::Statement { query, shape, values, piece: None });
     }

@@ -49,6 +49,11 @@ impl Rows {
         self.trees.iter().map(|(_, tree)| tree.bytes()).sum()
     }
 
+    /// Roughly how much of that is not shared with another view.
+    pub fn bytes_apart_from(&self, other: &Rows) -> usize {
+        self.trees.iter().map(|(space, tree)| tree.bytes_apart_from(other.tree(*space))).sum()
+    }
+
     pub fn apply(&mut self, batch: &[u8]) {
         for change in changes(batch) {
             self.apply_change(change);

@@ -133,6 +133,10 @@ impl Node {
             Message::WantCatalog { version, have } => {
                 state.on_want_catalog(from.node, version, &[have])
             }
+            Message::MemoryShort => {
+                let now = state.now();
+                state.short_backups.insert(from.node, now);
+            }
             Message::Transfer(message) => state.on_transfer_message(from, message),
             Message::Catalog { version, base, changes, delta } => {
                 state.on_catalog(version, (base, changes), delta)
@@ -315,6 +319,8 @@ impl Node {
             state.prefetch_catalog();
             state.forget_old_uploads();
             state.poll_pins();
+            state.limit_pins();
+            state.report_memory();
             state.sweep_outboxes();
             if std::mem::take(&mut state.catalogs.may_disagree) {
                 self.tasks.borrow_mut().spawn(Box::pin(self.shared.clone().ask_for_repair()));
@@ -367,6 +373,11 @@ impl Node {
 
     pub fn set_memory_short(&self, short: bool) {
         self.shared.state().memory_is_short = short;
+    }
+
+    /// How far the node is below its memory limit.
+    pub fn set_memory_room(&self, bytes: usize) {
+        self.shared.state().memory_room = bytes;
     }
 
     /// Keeps commit timestamps near the time of day, in microseconds since any fixed date. No answer

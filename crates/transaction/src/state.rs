@@ -1,7 +1,7 @@
 //! Everything that a node's tasks share, and how they wait for it to change.
 
 use std::cell::{Cell, RefCell, RefMut};
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::future::poll_fn;
 use std::pin::pin;
 use std::rc::Rc;
@@ -9,7 +9,7 @@ use std::task::{Poll, Waker};
 use std::time::Duration;
 
 use rustc_hash::FxHashMap;
-use shardline_replication::{Barrier, NodeId, PartitionId, Replication, Time};
+use shardline_replication::{Barrier, ClusterVersion, NodeId, PartitionId, Replication, Time};
 
 use crate::catalog::cache::Catalogs;
 use crate::catalog::transfer::Transfers;
@@ -25,7 +25,7 @@ use crate::participant::branch::Branch;
 use crate::participant::primary::{Primary, Then};
 use crate::share::offer::Offers;
 use crate::snapshot::Cuts;
-use crate::timeouts::TIDY;
+use crate::timeouts::{FAILOVER, TIDY};
 use crate::{Abort, Engine, PartitionMap, Task};
 
 pub(crate) struct State {
@@ -58,6 +58,10 @@ pub(crate) struct State {
     pub quiescing: Vec<PartitionId>,
     pub is_driving_splits: bool,
     pub memory_is_short: bool,
+    /// How far the node is below its memory limit.
+    pub memory_room: usize,
+    /// When each node last said that it is at its own.
+    pub short_backups: FxHashMap<NodeId, Time>,
     pub driver: Option<Waker>,
     /// Whether a turn is under way, or the driver has been woken for one.
     pub is_turn_due: Cell<bool>,
@@ -96,6 +100,8 @@ impl State {
             quiescing: Vec::new(),
             is_driving_splits: false,
             memory_is_short: false,
+            memory_room: usize::MAX,
+            short_backups: FxHashMap::default(),
             driver: None,
             is_turn_due: Cell::new(false),
             paused: VecDeque::new(),
@@ -172,6 +178,26 @@ impl State {
 
     pub fn send(&mut self, to: NodeId, message: &Message) {
         self.replication.send(to, message);
+    }
+
+    /// A backup cannot refuse what its primary sends, so it has the primary refuse for it.
+    pub fn report_memory(&mut self) {
+        let (now, me) = (self.now(), self.replication.me());
+        self.short_backups.retain(|_, said_at| now - *said_at < FAILOVER);
+        if self.memory_is_short && self.replication.version() >= ClusterVersion::RELEASE_0_3 {
+            let partitions = (0..self.replication.partition_count()).map(PartitionId);
+            let routes = partitions.map(|partition| self.replication.route(partition));
+            let primaries = routes.filter(|it| it.backup == Some(me)).map(|it| it.primary.node);
+            for primary in BTreeSet::from_iter(primaries) {
+                self.send(primary, &Message::MemoryShort);
+            }
+        }
+    }
+
+    pub fn is_backup_short(&self, partition: PartitionId) -> bool {
+        let backup = || self.replication.route(partition).backup;
+        !self.short_backups.is_empty()
+            && backup().is_some_and(|backup| self.short_backups.contains_key(&backup.node))
     }
 
     /// Asks for a turn, on behalf of a client that is running outside one.

@@ -4,10 +4,15 @@ use bytes::Bytes;
 use shardline_value::{Result, SqlError, SqlState, utf8};
 use smallvec::SmallVec;
 
+use crate::retained::{InTransit, no_room};
+
 /// One whole message, not yet looked into.
 pub struct Frame {
     pub tag: u8,
     pub body: Bytes,
+    /// There was no room for it, so its body is being dropped as it comes.
+    pub is_refused: bool,
+    pub _charge: InTransit,
 }
 
 pub enum Message<'a> {
@@ -73,6 +78,9 @@ impl Frame {
     }
 
     pub fn decode(&self) -> Result<Message<'_>> {
+        if self.is_refused {
+            return Err(no_room());
+        }
         let mut fields = Fields::new(&self.body);
         let message = match self.tag {
             b'Q' => Message::Query(fields.string()?),

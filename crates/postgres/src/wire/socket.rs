@@ -15,6 +15,7 @@ use tokio::net::TcpStream;
 use tokio_rustls::TlsAcceptor;
 
 use super::{Frame, violation};
+use crate::retained::InTransit;
 
 /// The longest message from a client that has not logged in.
 const STRANGER_MESSAGE_MAX: usize = 10_000;
@@ -57,13 +58,22 @@ impl<T: AsyncRead + AsyncWrite + Unpin> Stream for T {}
 pub struct Socket {
     stream: Box<dyn Stream>,
     input: BytesMut,
+    charge: InTransit,
+    /// How much of a message that was refused has yet to come.
+    unwanted: usize,
     /// The client will send nothing beyond `input`.
     ended: bool,
 }
 
 impl Socket {
     pub fn new(stream: TcpStream) -> Socket {
-        Socket { stream: Box::new(stream), input: BytesMut::new(), ended: false }
+        Socket {
+            stream: Box::new(stream),
+            input: BytesMut::new(),
+            charge: InTransit::default(),
+            unwanted: 0,
+            ended: false,
+        }
     }
 
     /// Agrees to the client's request for TLS, and shakes hands.
@@ -107,7 +117,17 @@ impl Socket {
         if !Frame::is_known(tag) {
             return Err(violation(format!("invalid frontend message type {tag}")).into());
         }
-        Ok(self.take_body(1, MESSAGE_MAX)?.map(|body| Frame { tag, body }))
+        let (body, is_refused) = match self.take_body(1, MESSAGE_MAX)? {
+            Some(body) => (body, false),
+            None if self.input.len() < 5 || self.charge.check_room().is_ok() => return Ok(None),
+            None => {
+                let begun = std::mem::take(&mut self.input);
+                self.unwanted = 1 + (&begun[1..]).get_u32() as usize - begun.len();
+                self.charge = InTransit::default();
+                (Bytes::new(), true)
+            }
+        };
+        Ok(Some(Frame { tag, _charge: InTransit::of(body.len()), body, is_refused }))
     }
 
     pub fn next_tag(&self) -> Option<u8> {
@@ -132,6 +152,7 @@ impl Socket {
         if self.input.is_empty() || length > READ_AHEAD_MAX {
             // Lets the buffer go with the message.
             self.input = BytesMut::from(&self.input[..]);
+            self.charge = InTransit::of(self.input.len());
         }
         Ok(Some(body))
     }
@@ -150,14 +171,17 @@ impl Socket {
         READ_BUFFER.with_borrow_mut(|buffer| {
             let mut bytes = ReadBuf::uninit(buffer);
             ready!(Pin::new(&mut self.stream).poll_read(cx, &mut bytes))?;
-            self.input.extend_from_slice(bytes.filled());
+            let dropped = self.unwanted.min(bytes.filled().len());
+            self.unwanted -= dropped;
+            self.input.extend_from_slice(&bytes.filled()[dropped..]);
+            self.charge = InTransit::of(self.input.len());
             Poll::Ready(Ok(bytes.filled().len()))
         })
     }
 
     /// Ready once the client has hung up. It costs no system call while the client is quiet.
     pub fn poll_ended(&mut self, cx: &mut Context<'_>) -> Poll<()> {
-        while !self.ended && self.input.len() < READ_AHEAD_MAX {
+        while !self.ended && self.input.len() < READ_AHEAD_MAX && self.charge.check_room().is_ok() {
             if pin!(self.fill()).poll(cx).is_pending() {
                 break;
             }

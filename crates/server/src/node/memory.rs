@@ -73,6 +73,7 @@ impl MemoryWatch {
         let (checks_since_asked, checks_since_big) = (u32::MAX.into(), u32::MAX.into());
         let gauge = Gauge { statm, checks_since_asked, checks_since_big, ..Gauge::default() };
         let gauge: &Gauge = Box::leak(Box::new(gauge));
+        shardline_fiber::set_memory_limit(limit as usize);
         if gauge.resident().is_some() {
             shardline_fiber::set_headroom(Box::leak(Box::new(move || gauge.headroom(limit))));
         }
@@ -89,7 +90,8 @@ impl MemoryWatch {
     pub fn check(&self, node: &Node, written: WriteNumber) {
         let (resident, limit) = (self.resident().unwrap_or(0), self.limit);
         self.stay_small(resident, written);
-        self.gauge.tick(resident);
+        self.gauge.tick(resident, shardline_postgres::retained_excess() as u64);
+        node.set_memory_room(limit.saturating_sub(resident) as usize);
         let short = if resident > limit {
             let rows: u64 = node.status().copies.iter().map(|copy| copy.bytes).sum();
             let rows_at_limit = self.rows_at_limit.get().unwrap_or(rows);
@@ -154,11 +156,12 @@ impl Gauge {
         (if recent_growth > free { free.min(0) } else { free }).max(free_below(working_limit))
     }
 
-    fn tick(&'static self, resident: u64) {
+    fn tick(&'static self, resident: u64, retained: u64) {
         let count =
             |checks: &AtomicU32| checks.swap(checks.load(Relaxed).saturating_add(1), Relaxed);
         if count(&self.checks_since_asked) > PURGE_AFTER_CHECKS[0] {
-            self.at_rest.store(resident, Relaxed);
+            // Otherwise each connection could take the working memory, keep it, and leave more for the next.
+            self.at_rest.store(resident.saturating_sub(retained), Relaxed);
         }
         let settled = self.settled.load(Relaxed).min(resident);
         self.settled.store(settled + (resident - settled) / 16, Relaxed);

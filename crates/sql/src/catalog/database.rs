@@ -14,7 +14,7 @@ use super::definers::Definers;
 use super::{DEFAULT_SEARCH_PATH, FunctionId, Oid, Relation, Schema, Scope, Stamp};
 use crate::access::Rights;
 use crate::bind::{self, Planned};
-use crate::cache::Cache;
+use crate::cache::{Cache, Memo};
 use crate::execute::Row;
 use crate::plan::Piece;
 use crate::plpgsql::Function;
@@ -32,31 +32,34 @@ const MOST_SCOPES: usize = 256;
 pub struct Database {
     pub stamp: Stamp,
     pub schema: Schema,
+    /// About what a copy of the schema takes.
+    pub schema_bytes: usize,
     scope: Scope,
     is_same_for_all_roles: bool,
-    other_scopes: RefCell<FxHashMap<Scope, Rc<Database>>>,
+    other_scopes: Memo<Scope, Rc<Database>>,
     /// Shared by all scopes, as are `definers` and `compiling`.
     relations: Rc<RefCell<FxHashMap<Oid, Rc<Relation>>>>,
     definers: Rc<Definers>,
-    functions: RefCell<FxHashMap<FunctionId, Rc<Function>>>,
+    functions: Memo<FunctionId, Rc<Function>>,
     /// Who is compiling what. One that has been set aside is nothing to the others.
     compiling: Rc<RefCell<Vec<Compilation>>>,
     statements: Cache<Rc<Planned>>,
     pieces: Cache<Rc<Piece>>,
     rights: RefCell<FxHashMap<Oid, Rc<Rights>>>,
-    system_rows: RefCell<FxHashMap<Oid, Rc<[Row]>>>,
+    system_rows: Memo<Oid, Rc<[Row]>>,
     /// What [`Database::with_rights_of`] has last made, and for which schema.
     with_later_rights: RefCell<Option<(Stamp, Option<Rc<Database>>)>>,
 }
 
 impl Database {
-    pub fn new(stamp: Stamp, schema: Schema) -> Database {
+    pub fn new(stamp: Stamp, schema: Schema, schema_bytes: usize) -> Database {
         let (relations, functions, compiling, statements, pieces, rights) = Default::default();
         let (scope, other_scopes) = Default::default();
         let is_same_for_all_roles = schema.is_same_for_all_roles();
         Database {
             stamp,
             schema,
+            schema_bytes,
             scope,
             is_same_for_all_roles,
             other_scopes,
@@ -67,7 +70,7 @@ impl Database {
             statements,
             pieces,
             rights,
-            system_rows: RefCell::default(),
+            system_rows: Memo::default(),
             with_later_rights: RefCell::default(),
         }
     }
@@ -93,22 +96,19 @@ impl Database {
         }
         if scope == self.scope {
             return None;
-        } else if let Some(known) = self.other_scopes.borrow().get(&scope) {
-            return Some(known.clone());
+        } else if let Some(known) = self.other_scopes.get(&scope) {
+            return Some(known);
         }
         let database = Rc::new(Database {
             scope: scope.clone(),
             relations: self.relations.clone(),
             definers: self.definers.clone(),
             compiling: self.compiling.clone(),
-            ..Database::new(self.stamp, self.schema.clone().in_scope(&scope))
+            ..Database::new(self.stamp, self.schema.clone().in_scope(&scope), self.schema_bytes)
         });
-        let mut others = self.other_scopes.borrow_mut();
-        if others.len() >= MOST_SCOPES {
-            let evicted = others.keys().next().cloned();
-            others.retain(|scope, _| Some(scope) != evicted.as_ref());
-        }
-        Some(others.entry(scope).or_insert(database).clone())
+        self.other_scopes.shrink_to(MOST_SCOPES - 1);
+        let bytes = self.schema_bytes + scope.search_path.as_ref().map_or(0, |path| path.len());
+        Some(self.other_scopes.keep(scope, database, bytes))
     }
 
     /// The same objects, with the roles and grants of a later schema. What that has dropped keeps its own.
@@ -123,7 +123,11 @@ impl Database {
             access.owners.extend(owners.filter(|it| is_dropped(*it.0)));
             access.secured.extend(old.secured.iter().filter(|&&id| is_dropped(id)));
             let changed = (job::encode(&access) != job::encode(old)).then(|| {
-                Rc::new(Database::new(self.stamp, Schema { access, ..self.schema.clone() }))
+                Rc::new(Database::new(
+                    self.stamp,
+                    Schema { access, ..self.schema.clone() },
+                    self.schema_bytes,
+                ))
             });
             self.with_later_rights.replace(Some((later.stamp, changed)));
         }
@@ -133,7 +137,7 @@ impl Database {
 
     /// For trying definitions against a schema that has not been saved.
     pub fn draft(schema: &Schema) -> Database {
-        Database::new(Stamp::default(), schema.clone())
+        Database::new(Stamp::default(), schema.clone(), 0)
     }
 
     /// The same, for compiling functions as the session that `like` is for would.
@@ -175,11 +179,11 @@ impl Database {
 
     /// The rows of a system table that depends on nothing but the schema.
     pub fn system_rows(&self, table: Oid, make: impl FnOnce(&Schema) -> Rc<[Row]>) -> Rc<[Row]> {
-        if let Some(rows) = self.system_rows.borrow().get(&table) {
-            return rows.clone();
+        if let Some(rows) = self.system_rows.get(&table) {
+            return rows;
         }
-        let rows = make(&self.schema);
-        self.system_rows.borrow_mut().entry(table).or_insert(rows).clone()
+        let (rows, bytes) = fiber::weigh(|| make(&self.schema));
+        self.system_rows.keep(table, rows, bytes)
     }
 
     pub fn relation(&self, table: Oid) -> Result<Rc<Relation>> {
@@ -195,8 +199,8 @@ impl Database {
     /// Fails if it is asked for while it is being compiled, which is how recursion shows.
     pub fn function(&self, routine: impl Into<FunctionId>) -> Result<Rc<Function>> {
         let routine = routine.into();
-        if let Some(function) = self.functions.borrow().get(&routine) {
-            return Ok(function.clone());
+        if let Some(function) = self.functions.get(&routine) {
+            return Ok(function);
         }
         let trigger = self.schema.triggers.get(&routine.id);
         let definition = self.schema.routine(trigger.map_or(routine, |it| it.routine.into()));
@@ -229,8 +233,9 @@ impl Database {
             scope.borrowed = scope.temporary.map(|_| scope.role);
         }
         if let Some(database) = self.in_other_scope(scope) {
-            let function = database.function(routine)?;
-            return Ok(self.functions.borrow_mut().entry(routine).or_insert(function).clone());
+            // The other scope may forget it first.
+            let (function, bytes) = fiber::weigh(|| database.function(routine));
+            return Ok(self.functions.keep(routine, function?, bytes));
         }
         let mine = (fiber::current(), routine);
         let chain = self.compiling.borrow().iter().filter(|(whose, _)| *whose == mine.0).count();
@@ -239,11 +244,11 @@ impl Database {
         }
         self.compiling.borrow_mut().push(mine);
         scopeguard::defer!(self.compiling.borrow_mut().retain(|entry| *entry != mine));
-        let function = Rc::new(match trigger {
-            Some(trigger) => Function::compile_trigger(self, definition, trigger)?,
-            None => Function::compile(self, definition)?,
+        let (function, bytes) = fiber::weigh(|| match trigger {
+            Some(trigger) => Function::compile_trigger(self, definition, trigger),
+            None => Function::compile(self, definition),
         });
-        Ok(self.functions.borrow_mut().entry(routine).or_insert(function).clone())
+        Ok(self.functions.keep(routine, Rc::new(function?), bytes))
     }
 }
 

@@ -28,6 +28,8 @@ const MOST_ACCESSES_A_JOB: usize = 16 << 10;
 /// Every node takes in a change of the catalog at once, and more would make them seem dead.
 const MOST_REFERENCE_ROWS: usize = 400_000;
 const MOST_REFERENCE_BYTES: usize = 32 << 20;
+/// By how much a row may grow on a node that is full.
+const SLIGHT_BYTES: usize = 64;
 /// A row is copied, sent and synced in one piece. One of twice this size keeps a link or a disk of
 /// 125 MB/s silent for so long that its node is taken for dead.
 const MOST_ROW_BYTES: usize = 16 << 20;
@@ -347,6 +349,9 @@ impl Run {
                 | Verb::DeleteIf(_) => Mode::Exclusive,
             };
             let latest = self.get(space, &key, mode).await?;
+            if let (Verb::Put(new), Some(old)) = (&verb, &latest) {
+                self.check_growth(old, new)?;
+            }
             let is_match = matches!(&verb, Verb::DeleteIf(row) if latest.as_deref() == Some(row));
             let answer = match verb {
                 Verb::Read(_) => verb.answer(self.visible_row(space, &key, latest).as_deref()),
@@ -442,10 +447,19 @@ impl Run {
         }
         if !changes.is_empty() && !is_refused {
             self.check_catalog_room(&changes)?;
+            if rows.bytes() > latest.rows.bytes() + SLIGHT_BYTES {
+                self.check_room()?;
+            }
             self.check_commit_can_time_out()?;
             self.txn.change_reference_rows(changes)?;
         }
         Ok(answers)
+    }
+
+    /// A payment's numbers and times must go on changing, so only more than that counts as new data.
+    #[inline]
+    pub(super) fn check_growth(&self, old: &[u8], new: &[u8]) -> Result<(), SqlError> {
+        if new.len() > old.len() + SLIGHT_BYTES { self.check_room() } else { Ok(()) }
     }
 
     pub(super) fn check_room(&self) -> Result<(), SqlError> {
@@ -453,7 +467,7 @@ impl Run {
             return Ok(());
         }
         Err(error!(OUT_OF_MEMORY, "out of memory")
-            .with_detail("The node that would hold the new rows is at its memory limit.")
+            .with_detail("The node that would hold the new rows, or their backup replica, is at its memory limit.")
             .with_hint("Add nodes, or delete rows."))
     }
 }

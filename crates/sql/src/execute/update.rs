@@ -107,6 +107,7 @@ impl Run {
         if !is_allowed {
             self.check_row(frame, relation, &relation.decode_whole(key, updated))?;
         }
+        self.check_growth(&stored, updated)?;
         self.txn.put(space, key, updated);
         if relation.published.contains(&Operation::Update) {
             self.publish_put(relation, key, Some(&stored), updated)?;

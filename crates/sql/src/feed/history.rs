@@ -60,6 +60,6 @@ impl History {
 
     pub fn database(&self) -> Result<Rc<Database>> {
         let schema: Schema = self.rows.schema(self.database)?;
-        Ok(Rc::new(Database::new(Default::default(), schema)))
+        Ok(Rc::new(Database::new(Default::default(), schema, 0)))
     }
 }

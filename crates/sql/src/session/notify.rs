@@ -4,7 +4,9 @@
 //! its notifications in the mailbox of each subscribed node, so they commit with it or not at all.
 //! Those nodes are then told to fetch their mail, which they also do unasked every second.
 
+use std::cell::Cell;
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::ops::Deref;
 use std::rc::Rc;
 
 use rustc_hash::FxHashSet;
@@ -34,12 +36,34 @@ pub struct Notification {
     pub payload: String,
 }
 
+thread_local! {
+    static UNREAD_BYTES: Cell<usize> = const { Cell::new(0) };
+}
+
+/// A notification that is in some inboxes, and counts once against the node.
+pub struct Unread(Notification);
+
+impl Drop for Unread {
+    fn drop(&mut self) {
+        UNREAD_BYTES.set(UNREAD_BYTES.get() - self.0.bytes());
+    }
+}
+
+impl Deref for Unread {
+    type Target = Notification;
+
+    fn deref(&self) -> &Notification {
+        &self.0
+    }
+}
+
 /// One session's channels, and the notifications that its client has yet to be sent.
 #[derive(Default)]
 pub(super) struct Inbox {
     channels: BTreeSet<String>,
-    unread: VecDeque<Rc<Notification>>,
+    unread: VecDeque<Rc<Unread>>,
     unread_bytes: usize,
+    is_overrun: bool,
 }
 
 /// One node's channels, by their [`qualified`] names.
@@ -269,7 +293,7 @@ impl Backend {
         !self.inbox.borrow().unread.is_empty()
     }
 
-    pub fn next_notification(&self) -> Option<Rc<Notification>> {
+    pub fn next_notification(&self) -> Option<Rc<Unread>> {
         let inbox = &mut *self.inbox.borrow_mut();
         loop {
             let next = inbox.unread.pop_front()?;
@@ -283,14 +307,28 @@ impl Backend {
 
 impl Sessions {
     pub(super) fn deliver(&self, notification: Notification) {
-        let (channels, notification) = (self.keeper.channels.borrow(), Rc::new(notification));
+        let evict = |backend: &Backend, inbox: &mut Inbox| {
+            (inbox.unread, inbox.unread_bytes) = Default::default();
+            // Nothing more is sent, or its client would see a gap.
+            inbox.is_overrun = true;
+            let message = "terminating connection because it has too many unread notifications";
+            backend.terminate(error!(PROGRAM_LIMIT_EXCEEDED, "{message}"));
+        };
+        UNREAD_BYTES.set(UNREAD_BYTES.get() + notification.bytes());
+        let (channels, notification) =
+            (self.keeper.channels.borrow(), Rc::new(Unread(notification)));
+        if UNREAD_BYTES.get() > (shardline_fiber::memory_limit() / 8).max(2 * MOST_SENT_BYTES)
+            && let Some(slowest) = self.all().iter().max_by_key(|it| it.inbox.borrow().unread_bytes)
+            && slowest.has_notifications()
+        {
+            evict(slowest, &mut slowest.inbox.borrow_mut());
+        }
         let pids = channels.listeners.get(&notification.qualified_channel()).into_iter().flatten();
         for backend in pids.filter_map(|&pid| self.find(pid)) {
             let inbox = &mut *backend.inbox.borrow_mut();
             if inbox.unread_bytes > MOST_UNREAD_BYTES {
-                let message = "terminating connection because it has too many unread notifications";
-                backend.terminate(error!(PROGRAM_LIMIT_EXCEEDED, "{message}"));
-            } else if inbox.channels.contains(&notification.channel) {
+                evict(&backend, inbox);
+            } else if !inbox.is_overrun && inbox.channels.contains(&notification.channel) {
                 inbox.unread_bytes += notification.bytes();
                 inbox.unread.push_back(notification.clone());
                 backend.wake();

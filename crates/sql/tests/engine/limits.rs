@@ -86,6 +86,24 @@ fn a_node_short_of_memory_refuses_new_rows_and_big_queries() {
 }
 
 #[test]
+fn a_node_short_of_memory_lets_rows_change_but_not_grow() {
+    let node = TestNode::start(4);
+    let setup =
+        "CREATE TABLE t (id int PRIMARY KEY, n int8, s text); INSERT INTO t VALUES (1), (2);
+        CREATE TABLE r (id int PRIMARY KEY, s text); SELECT create_reference_table('r')";
+    assert_eq!(code_of(&node, setup), None);
+    node.node.set_memory_short(true);
+    for grows in [
+        "UPDATE t SET s = repeat('x', 1000) WHERE id = 1",
+        "UPDATE t SET s = repeat('x', 1000) FROM generate_series(1, 2) g WHERE id = g",
+        "INSERT INTO r VALUES (1, repeat('x', 1000))",
+    ] {
+        assert_eq!(code_of(&node, grows), Some(SqlState::OUT_OF_MEMORY), "{grows}");
+    }
+    assert_eq!(code_of(&node, "UPDATE t SET n = 1e18, s = 'settled'"), None);
+}
+
+#[test]
 fn an_endless_statement_holds_up_nobody_and_can_be_canceled() {
     let node = TestNode::start(4);
     let endless = [

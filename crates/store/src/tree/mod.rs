@@ -105,6 +105,29 @@ impl Tree {
         self.payload + self.len * ROW_OVERHEAD
     }
 
+    /// Estimates how much of that is not shared with another tree, from a sample of its leaves.
+    pub(crate) fn bytes_apart_from(&self, other: &Tree) -> usize {
+        const SAMPLES: usize = 32;
+        let Some(root) = &self.root else { return 0 };
+        let is_apart = |sample: &usize| {
+            let (mut node, mut place) = (root, (*sample as f64 + 0.5) / SAMPLES as f64);
+            loop {
+                match node {
+                    Node::Branch(branch) => {
+                        place *= branch.len() as f64;
+                        (node, place) = (branch.child(place as usize), place.fract());
+                    }
+                    Node::Leaf(leaf) => {
+                        let (key, _) = leaf.row(0);
+                        let theirs = other.leaf_for(key).map(|it| it.row(0).0);
+                        return theirs.is_none_or(|it| !std::ptr::eq(it, key));
+                    }
+                }
+            }
+        };
+        self.bytes() * (0..SAMPLES).filter(is_apart).count() / SAMPLES
+    }
+
     /// Like `put`, and shows `see` the value that is replaced.
     pub(crate) fn put_seeing(&mut self, key: &[u8], value: &[u8], see: impl FnOnce(Option<&[u8]>)) {
         self.payload += key.len() + value.len();

@@ -19,7 +19,7 @@ use crate::timeouts::POLL;
 pub(super) const ASKS: u32 = 25;
 const KEPT: usize = 8;
 /// Fewer are kept if the bytes that they do not share come to more than this.
-const KEPT_BYTES: usize = 64 << 20;
+const KEPT_BYTES: usize = 32 << 20;
 /// Deltas are remembered up to this, or up to a quarter of the catalog. The bigger that is, the
 /// longer it takes to fetch, and the further behind its receiver is by then.
 const HISTORY_BYTES: usize = 1 << 20;

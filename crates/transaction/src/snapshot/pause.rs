@@ -149,6 +149,41 @@ impl State {
         }
     }
 
+    /// Gives up the oldest pins while the old rows that they keep take more than twice what the node
+    /// has left. Waiting until it has nothing left would refuse writes for the sake of idle readers.
+    pub fn limit_pins(&mut self) {
+        /// What they may keep on any node.
+        const LEAST_BYTES: usize = 16 << 20;
+        const MOST_COMPARED: usize = 32;
+        let allowed = self.memory_room.saturating_mul(2).max(LEAST_BYTES);
+        let held = &mut self.cuts.member.held;
+        if held.is_empty() || allowed == usize::MAX {
+            return;
+        }
+        let mut by_age = Vec::from_iter(held.iter().map(|(cut, it)| (it.since, *cut)));
+        by_age.sort_unstable_by_key(|(since, _)| *since);
+        let compared = by_age.iter().step_by(by_age.len().div_ceil(MOST_COMPARED));
+        let pins = compared.rev().flat_map(|(since, cut)| {
+            held[cut].pins.iter().map(move |(partition, pin)| (*since, *partition, pin))
+        });
+        if pins.clone().map(|(.., pin)| pin.borrow().kept().bytes()).sum::<usize>() <= allowed {
+            return;
+        }
+        // Each keeps what it does not share with the next.
+        let (mut later, mut bytes) = (FxHashMap::default(), 0);
+        let too_old = pins.into_iter().find_map(|(since, partition, pin)| {
+            let rows = pin.borrow().kept().clone();
+            let next = later.insert(partition, rows.clone());
+            let next = next.as_ref().or_else(|| self.replication.rows(partition));
+            bytes += next.map_or_else(|| rows.bytes(), |next| rows.bytes_apart_from(next));
+            (bytes > allowed).then_some(since)
+        });
+        if let Some(too_old) = too_old {
+            self.replication.count("pins_given_up_for_memory");
+            held.retain(|_, it| it.since > too_old);
+        }
+    }
+
     /// Drops the pins whose readers have failed, and asks whether the old ones are still wanted.
     pub fn poll_pins(&mut self) {
         let (now, replication) = (self.now(), &mut self.replication);

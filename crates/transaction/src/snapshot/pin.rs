@@ -93,6 +93,11 @@ impl Pin {
         }
     }
 
+    /// For telling how much memory it takes, and not for reading.
+    pub fn kept(&self) -> &Rows {
+        &self.rows
+    }
+
     /// They are as of the cut wherever no pending branch writes.
     pub fn rows(&mut self, engine: &dyn Engine) -> &Rows {
         std::mem::take(&mut self.taken_in).iter().for_each(|effect| self.apply(effect, engine));

@@ -220,9 +220,11 @@ impl Txn {
         Ok(())
     }
 
-    /// Whether the node is at its memory limit, so that the job should not add rows.
+    /// Whether the node, or this partition's backup, is at its memory limit, so that the job should
+    /// not add rows.
     pub fn memory_is_short(&self) -> bool {
-        self.shared.state().memory_is_short
+        let (here, state) = (self.here(), self.shared.state());
+        state.memory_is_short || here.is_some_and(|partition| state.is_backup_short(partition))
     }
 
     /// For system views: this node's status, the directory, and what is going on in `here()`.

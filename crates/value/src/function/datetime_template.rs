@@ -46,6 +46,7 @@ struct Field<'a> {
 fn pieces(mut template: &str) -> Vec<Piece<'_>> {
     let (mut pieces, mut quoted, mut padded) = (Vec::new(), false, true);
     while let Some(c) = template.chars().next() {
+        shardline_fiber::step(PATTERNS.len());
         let begins = |pattern: &&str| {
             let named = matches!(*pattern, "MONTH" | "MON" | "DAY" | "DY");
             let lower = pattern.to_lowercase();

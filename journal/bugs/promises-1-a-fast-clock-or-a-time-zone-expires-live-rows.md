@@ -15,6 +15,7 @@ The database's zone alone would not do, since drivers set their own. Refusing su
 
 ## Test
 `a_fast_clock_deletes_nothing_early` and `no_time_zone_deletes_a_row_early`, in `server/tests/expiry.rs`. Both fail without the fix.
+The checker's rows now expire a second ago or in an hour, so that a fast clock would show.
 
 ## Cost
 A slow clock on any node delays all expiry. Each node sends one message to every other in 15 s. Rows with a `timestamp` or a `date` live up to 14 hours longer,

@@ -6,12 +6,12 @@ use shardline_checker::deliveries::{Delivery, Way};
 use shardline_checker::editions::Subject;
 use shardline_checker::families::Deed;
 use shardline_checker::feed::{Commit, MILESTONES, Visit};
-use shardline_checker::history::{Act, Aside, History, Micros, Outcome};
+use shardline_checker::history::{Act, Aside, Form, History, Micros, Outcome, Transaction};
 use shardline_checker::ledger::{self, OVERDRAWN, Payment, Posting, Style};
 use shardline_checker::migrations::{Finish, Rule};
 use shardline_checker::models::{self, Script, crews, pages};
 use shardline_checker::passes::{PASSES_A_BOOK, Stamp};
-use shardline_checker::statements::{ACCOUNTS, NOTICE, OPENING_BALANCE};
+use shardline_checker::statements::{ACCOUNTS, MAX_STEPS, NOTICE, OPENING_BALANCE};
 use shardline_checker::transfers::{TOO_LITTLE, Transfer};
 use shardline_checker::wire::CopyEnd;
 
@@ -379,4 +379,34 @@ fn a_feed_that_skips_repeats_or_reorders_is_caught() {
     {
         assert_eq!(broken(2, wrong), [Promise::FeedIsComplete]);
     }
+}
+
+#[test]
+fn a_feed_that_reverses_real_time_is_caught() {
+    let is_caught = |times: [[Micros; 2]; 2]| {
+        let writer = |(id, [start, end]): (i64, [Micros; 2])| {
+            let (form, outcome) = (Form::Message, Outcome::Acknowledged);
+            Transaction { id, node: 0, form, start, end, steps: vec![], answers: vec![], outcome }
+        };
+        let rows =
+            [(MILESTONES, 0), ("lists", MAX_STEPS), ("lists", 2 * MAX_STEPS), (MILESTONES, 1)];
+        let commits = rows.into_iter().zip(1..).map(|((table, row), end)| Commit {
+            end,
+            changes: vec![(table.into(), None, Some(row.to_string()))],
+        });
+        let visit = Visit { from: 0, commits: commits.collect(), error: None };
+        let asides = [
+            (Act::Milestone(0), "{}".into()),
+            (Act::Consume, serde_json::to_string(&visit).unwrap()),
+            (Act::Milestone(1), "{}".into()),
+        ];
+        let history = History {
+            transactions: (1..).zip(times).map(writer).collect(),
+            asides: asides.map(|(act, answer)| acknowledged(act, [0, 9], answer)).into(),
+            ..History::default()
+        };
+        check(&history).breaks(Promise::FeedIsOrdered)
+    };
+    assert!(!is_caught([[1, 2], [3, 4]]) && !is_caught([[2, 4], [1, 3]]));
+    assert!(is_caught([[3, 4], [1, 2]]));
 }

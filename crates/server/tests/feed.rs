@@ -5,7 +5,7 @@ mod harness;
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
-use harness::{Cluster, Payments, ask, eventually};
+use harness::{Clock, Cluster, Payments, ask, eventually};
 use shardline_client::feed::{Change, Consumer, Event, ServerError, Transaction, Tuple};
 use tokio::runtime::{Builder, Runtime};
 
@@ -568,4 +568,97 @@ fn what_a_lost_slot_has_missed_does_not_expire_until_it_is_dropped() {
     assert_eq!(ask(client, left), "2");
     client.batch_execute(&format!("SELECT pg_drop_replication_slot('p'); {restart}")).unwrap();
     eventually("the rows have expired", || ask(client, left) == "0");
+}
+
+#[test]
+fn commits_are_fed_in_the_order_of_their_answers_whatever_the_clocks_say() {
+    let cluster = Cluster::start_with(3, &["--partitions", "6"]);
+    let clock = Clock::of(&cluster, 2, 0);
+    let mut clients = [0, 1, 2].map(|node| cluster.connect(node));
+    let schema = "CREATE TABLE t (id int PRIMARY KEY); CREATE TABLE private (id int PRIMARY KEY);
+        CREATE PUBLICATION p FOR TABLE t";
+    clients[0].batch_execute(schema).unwrap();
+    create_slot(&mut clients[0], "p");
+    clock.set(3600);
+    for id in 0..300 {
+        let insert = format!("INSERT INTO t VALUES ({id})");
+        let elsewhere = format!("INSERT INTO private VALUES (-{id}) RETURNING id");
+        let forms = [&*insert, &format!("{elsewhere}; {insert}"), "BEGIN"];
+        let client = &mut clients[id / 3 % 3];
+        client.batch_execute(forms[id % 3]).unwrap();
+        if id % 3 == 2 {
+            client.batch_execute(&format!("{elsewhere}; {insert}; COMMIT")).unwrap();
+        }
+    }
+    let mut reader = Reader::of(&cluster, 0, "p", 0);
+    (0..300).for_each(|id| assert_eq!(reader.next_text(), format!("t(id={id})")));
+}
+
+#[test]
+fn waiters_for_an_idle_transaction_do_not_stop_the_feed() {
+    let cluster = Cluster::start_with(3, &["--partitions", "8"]);
+    let (client, idle) = (&mut cluster.connect(0), &mut cluster.connect(1));
+    let schema = "
+        CREATE TABLE wallets (id int PRIMARY KEY, n int); INSERT INTO wallets SELECT generate_series(1, 100), 0;
+        CREATE TABLE ledger (id int PRIMARY KEY); CREATE PUBLICATION p FOR TABLE ledger;
+        CREATE FUNCTION pay(payer int, payee int) RETURNS void LANGUAGE plpgsql AS $$ BEGIN
+            PERFORM FROM wallets WHERE id = payer FOR UPDATE; UPDATE wallets SET n = n - 1 WHERE id = payer;
+            INSERT INTO ledger VALUES (-1000 * payer); UPDATE wallets SET n = n + 1 WHERE id = payee; END $$";
+    client.batch_execute(schema).unwrap();
+    create_slot(client, "p");
+    let mut reader = Reader::of(&cluster, 0, "p", 0);
+    let hold = "SET idle_in_transaction_session_timeout = 0; BEGIN;
+        SELECT FROM wallets WHERE id = 100 FOR UPDATE";
+    idle.batch_execute(hold).unwrap();
+    let payments = [1, 2, 3].map(|payer| {
+        let mut client = cluster.connect(2);
+        std::thread::spawn(move || ask(&mut client, &format!("SELECT pay({payer}, 100)")))
+    });
+    eventually("a payment has prepared", || {
+        ask(client, "SELECT count(*) > 0 FROM shardline_in_doubt") == "t"
+    });
+    client.batch_execute("INSERT INTO ledger VALUES (0)").unwrap();
+    assert_eq!(reader.next_text(), "ledger(id=0)");
+    idle.batch_execute("COMMIT").unwrap();
+    for payment in payments {
+        assert_eq!(payment.join().unwrap(), "");
+        assert!(reader.next_text().starts_with("ledger(id=-"));
+    }
+}
+
+#[test]
+fn a_subscriber_never_has_a_unique_value_twice() {
+    let cluster = Cluster::start_with(1, &["--partitions", "4"]);
+    let client = &mut cluster.connect(0);
+    let schema = "
+        CREATE TABLE t (id int PRIMARY KEY, u int, UNIQUE NULLS NOT DISTINCT (u));
+        CREATE PUBLICATION whole FOR TABLE t;
+        CREATE PUBLICATION kept FOR TABLE t WITH (publish = 'insert, update')";
+    client.batch_execute(schema).unwrap();
+    ["whole", "kept"].into_iter().for_each(|name| create_slot(client, name));
+    let pass_null_on = |id| {
+        format!("UPDATE t SET u = CASE WHEN id = {id} THEN -id END WHERE id IN ({id}, {id} + 1)")
+    };
+    let mut writes =
+        vec!["INSERT INTO t SELECT n, nullif(n, 0) FROM generate_series(0, 19) n".into()];
+    writes.extend((0..19).map(pass_null_on));
+    let changes =
+        ["id + 100", "u - 1", "u + 1", "219 - u", "CASE WHEN u = 119 THEN 100 ELSE u + 1 END"];
+    writes.extend(changes.map(|value| format!("UPDATE t SET u = {value}")));
+    writes.iter().for_each(|sql| client.batch_execute(sql).unwrap());
+    let rows = client.query("SELECT id::bigint, u::text FROM t", &[]).unwrap();
+    let rows: BTreeMap<i64, Option<String>> =
+        rows.iter().map(|it| (it.get(0), it.get(1))).collect();
+    for slot in ["whole", "kept"] {
+        let (mut reader, mut copy) = (Reader::of(&cluster, 0, slot, 0), BTreeMap::new());
+        for sql in &writes {
+            for Change { old, new, .. } in reader.next().unwrap().changes {
+                copy.remove(&number(old.as_ref().or(new.as_ref()).unwrap(), 0));
+                let Some(new) = new else { continue };
+                assert!(copy.values().all(|it| *it != new[1]), "{slot}: {sql}");
+                copy.insert(number(&new, 0), new[1].clone());
+            }
+        }
+        assert_eq!(copy, rows);
+    }
 }

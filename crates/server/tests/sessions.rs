@@ -6,7 +6,7 @@ use std::process::Command;
 use std::thread::{scope, spawn};
 use std::time::Duration;
 
-use harness::{Cluster, eventually, fail};
+use harness::{Clock, Cluster, eventually, fail};
 use postgres::fallible_iterator::FallibleIterator;
 use postgres::{Client, Error, NoTls, SimpleQueryMessage};
 use rustix::process::Signal;
@@ -318,4 +318,25 @@ fn a_node_that_dies_under_load_costs_no_exclusion_and_no_notification() {
     numbers.extend(received(&mut listener, last + 1 - 100));
     let all = (1..=last).map(|it| format!("n:{it}")).chain(["n:end".into()]);
     assert_eq!((last, numbers), (300, all.collect()));
+}
+
+#[test]
+fn no_clock_reorders_or_loses_a_notification() {
+    let cluster = Cluster::start_with(4, &["--partitions", "1"]);
+    let replicas = "SELECT primary_node || backup_node FROM shardline_partitions";
+    let clock = Clock::of(&cluster, 3, 0);
+    let replicas = ask(&mut cluster.connect(0), replicas);
+    let listening = (0..3).find(|node| !replicas.contains(&format!("node-{node}"))).unwrap();
+    let [mut sender, mut listener] = [3, listening].map(|node| cluster.connect(node));
+    ask(&mut listener, "LISTEN a");
+    // Its node then fetches them all at once. The last two are sent before the year 2000.
+    cluster.signal(listening, Signal::STOP);
+    for (number, seconds) in [0, -60, -1_500_000_000, -1_500_000_000].into_iter().enumerate() {
+        clock.set(seconds);
+        assert_eq!(ask(&mut sender, &format!("NOTIFY a, '{number}'")), "");
+    }
+    cluster.signal(listening, Signal::CONT);
+    clock.set(0);
+    ask(&mut sender, "NOTIFY a, 'end'");
+    assert_eq!(received(&mut listener, 4), ["a:0", "a:1", "a:2", "a:3"]);
 }

@@ -130,7 +130,14 @@ fn a_snapshot_survives_a_fault_at_every_step() {
 
 #[test]
 fn the_feed_has_every_commit_once_in_a_serial_order() {
-    run_theme(FIRST_FEED_SEED, 200, &["events_swept", "slice_applied", "commit_by_last_agent"]);
+    let paths = [
+        "events_swept",
+        "slice_applied",
+        "commit_by_last_agent",
+        "clocks_exchanged",
+        "floor_raised",
+    ];
+    run_theme(FIRST_FEED_SEED, 200, &paths);
 }
 
 #[test]

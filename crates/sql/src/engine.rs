@@ -57,6 +57,8 @@ struct Caches {
     stamps_made: Cell<u64>,
     /// For the schema that a split last asked about.
     key_hashes: RefCell<(Stamp, KeyHashes)>,
+    /// Whether the schema that was last asked about has a publication in any database.
+    has_feed: Cell<(Stamp, bool)>,
     sequence_blocks: SequenceBlocks,
     upgrades: Upgrades,
     sweeps: Sweeps,
@@ -299,12 +301,17 @@ impl SqlEngine {
     }
 
     pub(crate) fn database(&self, catalog: &Catalog, id: Oid) -> Result<Rc<Database>> {
+        self.stamped_database(catalog, self.stamp(catalog), id)
+    }
+
+    #[inline]
+    fn stamp(&self, catalog: &Catalog) -> Stamp {
         let stamp = match self.0.latest.get() {
             Some((version, stamp)) if version == catalog.version => stamp,
             _ => self.stamp_of(Schema::stored_in(catalog)),
         };
         self.0.latest.set(Some((catalog.version, stamp)));
-        self.stamped_database(catalog, stamp, id)
+        stamp
     }
 
     /// For a catalog that a lock has returned, which has a draft's version but later rows.
@@ -408,6 +415,14 @@ impl Engine for SqlEngine {
     fn respond(&self, request: &[u8]) -> Vec<u8> {
         let request = self.sessions().zip(job::decode(request).ok());
         request.map(|(sessions, request)| sessions.respond(request)).unwrap_or_default()
+    }
+
+    fn has_feed(&self, catalog: &Catalog) -> bool {
+        let stamp = self.stamp(catalog);
+        if self.0.has_feed.get().0 != stamp {
+            self.0.has_feed.set((stamp, Schema::has_any_publication(catalog)));
+        }
+        self.0.has_feed.get().1
     }
 
     fn distribution(&self, catalog: &Catalog, space: Space) -> Option<Distribution> {

@@ -31,6 +31,11 @@ pub trait Engine {
         Vec::new()
     }
 
+    /// Whether any job that goes by this catalog may publish events.
+    fn has_feed(&self, _catalog: &Catalog) -> bool {
+        false
+    }
+
     /// For a split. It must never change for a space. With none, the space's rows stay where they are.
     fn distribution(&self, _catalog: &Catalog, _space: Space) -> Option<Distribution> {
         None

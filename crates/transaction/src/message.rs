@@ -95,6 +95,19 @@ pub(crate) enum ToPrimary<'a> {
     Probe(AttemptId, Probe),
     /// This wait is part of a deadlock, and is to end it.
     Victim(WaitId),
+
+    /// From a branch that has been prepared for long; see `feed::floor`. Since cluster version 3.
+    AskFloor {
+        attempt: AttemptId,
+        participant: PartitionId,
+        clock: Timestamp,
+    },
+    /// The answer: if it commits, that will be above this. Since cluster version 3.
+    Floor {
+        attempt: AttemptId,
+        decider: PartitionId,
+        floor: Timestamp,
+    },
 }
 
 #[derive(Clone, Debug, Deserialize, Serialize)]
@@ -130,6 +143,8 @@ pub(crate) enum ToCoordinator {
     HoldsUpShare,
     /// Somebody waits for the attempt; to be passed on to wherever that waits itself.
     Probe(Probe),
+    /// As `Done`, from a branch that has published events. Since cluster version 3.
+    Published(Done),
 }
 
 /// The answer to a piece of work, and to a prepare the vote.
@@ -300,6 +315,8 @@ pub(crate) enum Body {
     Split(PartitionId),
     /// A readiness probe: answered only when the partition can commit.
     Ready,
+    /// Answered by the partition's own; see `feed::order`. Since cluster version 3.
+    ExchangeClocks(Timestamp),
 }
 
 /// An interactive transaction, passed from its gateway to the partition that is to commit it.

@@ -198,6 +198,16 @@ impl Node {
                     self.tasks.borrow_mut().spawn(Box::pin(task));
                 }
             }
+            ToPrimary::AskFloor { attempt, participant, clock } => {
+                let State { primaries, replication, .. } = &mut *state;
+                let primary = primaries.get_mut(&partition).expect("it leads");
+                primary.on_ask_floor(replication, (from.node, participant), attempt, clock);
+            }
+            ToPrimary::Floor { attempt, decider, floor } => {
+                let State { primaries, replication, .. } = &mut *state;
+                let primary = primaries.get_mut(&partition).expect("it leads");
+                primary.raise_floor(replication, attempt, decider, floor);
+            }
             ToPrimary::IsUndecided(question) => state.on_question(partition, question),
             ToPrimary::Probe(attempt, probe) => state.on_probe(partition, attempt, probe),
             ToPrimary::Victim(victim) => state.on_victim(partition, victim),
@@ -322,6 +332,7 @@ impl Node {
             state.limit_pins();
             state.report_memory();
             state.sweep_outboxes();
+            state.ask_for_floors();
             if std::mem::take(&mut state.catalogs.may_disagree) {
                 self.tasks.borrow_mut().spawn(Box::pin(self.shared.clone().ask_for_repair()));
             }

@@ -17,6 +17,7 @@ use crate::coordinator::attempt::Attempt;
 use crate::coordinator::decision::Acks;
 use crate::coordinator::flow_control::FlowControl;
 use crate::feed::clock::Clock;
+use crate::feed::order::Exchanges;
 use crate::gateway::requests::Gateway;
 use crate::gateway::rpc::Rpcs;
 use crate::ids::{Age, AttemptId};
@@ -37,6 +38,7 @@ pub(crate) struct State {
     pub snapshots: FxHashMap<(PartitionId, AttemptId), Branch>,
     pub cuts: Cuts,
     pub clock: Clock,
+    pub exchanges: Exchanges,
     /// What to add to this node's own time to get the wall clock's, if it has been told.
     pub wall_offset: Option<u64>,
     /// How many bytes of events its primaries may hold.
@@ -86,6 +88,7 @@ impl State {
             snapshots: FxHashMap::default(),
             cuts: Cuts::default(),
             clock: Clock::default(),
+            exchanges: Exchanges::default(),
             wall_offset: None,
             event_limit: 1 << 30,
             attempts: FxHashMap::default(),

@@ -81,7 +81,7 @@ impl Recorder {
             Act::Crew(script) => self.progress.crews.send(script, connection),
             Act::Design(script) => self.progress.designs.send(script, connection),
             Act::Stamp(stamp) => client::message(connection, &stamp.sql()).map(|_| String::new()),
-            Act::AuditPasses => client::message(connection, passes::AUDIT),
+            Act::AuditPasses => client::message(connection, &passes::audit()),
             Act::Milestone(id) => self.progress.subscriber.milestone(connection, id),
             Act::Consume => Ok(self.progress.subscriber.visit(&self.nodes[node])),
             Act::Backfill(number) => backfill::build(connection, number),

@@ -6,7 +6,7 @@ use std::collections::{HashMap, HashSet};
 use super::graph::{Graph, Reason};
 use super::{Promise, Verdict, claims_nothing};
 use crate::feed::{Change, Commit, Contents, MILESTONES, Visit, milestone_in};
-use crate::history::{Act, History};
+use crate::history::{Act, History, Transaction};
 use crate::statements::MAX_STEPS;
 
 const SLOT_INVALIDATED: &str = "55000";
@@ -116,7 +116,8 @@ fn authors((table, old, new): &Change) -> Vec<i64> {
 }
 
 /// Each writer of lists is one commit, and their order respects every conflict between writers.
-/// Real time and the readers between them are promised nothing, so those breaches are only counted.
+/// One that was acknowledged before another began comes first. A reader between two that overlap
+/// may imply another order, as in PostgreSQL, so that is only counted.
 fn check_order(
     history: &History,
     commits: &[Commit],
@@ -126,8 +127,8 @@ fn check_order(
     let ids = history.transactions.iter().map(|transaction| transaction.id);
     let mut unfed: HashMap<i64, usize> = ids.zip(0..).collect();
     let mut writers = graph.conflicts_among(|index| wrote.get(index) != Some(&false));
-    let (mut readers, mut timed, mut previous) =
-        (graph.conflicts_among(|_| true), graph.clone(), None);
+    let (mut readers, mut previous) = (graph.conflicts_among(|_| true), None);
+    let mut last_to_begin: Option<&Transaction> = None;
     for commit in commits {
         let authors = HashSet::<i64>::from_iter(commit.changes.iter().flat_map(authors));
         let Some(author) = authors.iter().next() else { continue };
@@ -135,8 +136,17 @@ fn check_order(
             let what = "the feed has split a transaction, or joined two".into();
             return verdict.report(Promise::AllOrNothing, what, &[commit]);
         };
+        let fed = &history.transactions[index];
+        match last_to_begin {
+            Some(other) if fed.acknowledged() && fed.end < other.start => {
+                let what = "the first was fed first, but began after the second had ended".into();
+                verdict.report(Promise::FeedIsOrdered, what, &[other, fed]);
+            }
+            Some(other) if other.start > fed.start => {}
+            _ => last_to_begin = Some(fed),
+        }
         if let Some(previous) = previous.replace(index) {
-            for graph in [&mut writers, &mut readers, &mut timed] {
+            for graph in [&mut writers, &mut readers] {
                 graph.order(previous, index, Reason::FedBefore);
             }
         }
@@ -145,9 +155,5 @@ fn check_order(
         .cycles()
         .iter()
         .for_each(|_| verdict.count("runs of commits fed in an order that a reader contradicts"));
-    timed
-        .cycles()
-        .iter()
-        .for_each(|_| verdict.count("runs of commits fed against that or real time"));
     super::report_cycles(history, &writers, Promise::FeedIsOrdered, verdict);
 }

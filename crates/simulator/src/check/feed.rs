@@ -1,5 +1,6 @@
 //! Checks the change feed: run in its order, the transactions see what their clients saw and write
-//! what it says, and each snapshot has just the commits up to its timestamp.
+//! what it says, and each snapshot has just the commits up to its timestamp. A commit that was
+//! acknowledged before another began comes first.
 
 use std::collections::BTreeMap;
 
@@ -47,6 +48,7 @@ pub fn check_feed(history: &History, audit: &Report, consumer: &Consumer) -> Res
     let mut events = consumer.events.clone();
     events.sort_by_key(|&(position, ..)| position);
     let commit_of = |position: Position| (position.timestamp, position.transaction);
+    let mut last_to_begin: Option<&Entry> = None;
     for events in events.chunk_by(|one, other| commit_of(one.0) == commit_of(other.0)) {
         check_snapshots_before(&mut model, events[0].0.timestamp)?;
         let ids = Vec::from_iter(events.iter().filter_map(|(.., event)| match event {
@@ -58,6 +60,16 @@ pub fn check_feed(history: &History, audit: &Report, consumer: &Consumer) -> Res
             return Err(format!("the feed has no whole commit, or one twice, in {events:?}"));
         };
         let entry = entries[&id];
+        let acknowledged = entry.ended.filter(|_| matches!(entry.outcome, Outcome::Committed(_)));
+        match last_to_begin {
+            Some(other) if acknowledged.is_some_and(|at| at < other.began) => {
+                return Err(format!(
+                    "the feed has a later commit first: {other}\n  before {entry}"
+                ));
+            }
+            Some(other) if other.began > entry.began => {}
+            _ => last_to_begin = Some(entry),
+        }
         let mut rows = BTreeMap::new();
         for &(_, event) in events {
             let Published::Write { table, partition, slot, before, after } = event else {

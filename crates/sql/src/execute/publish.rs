@@ -1,8 +1,9 @@
 //! Putting a transaction's changes in the outboxes, for the change feed.
 
-use std::collections::BTreeSet;
+use std::collections::BTreeMap;
 
 use serde_bytes::Bytes;
+use shardline_transaction::replication::ClusterVersion;
 use shardline_transaction::{Claim, CommandId, PartitionId};
 use shardline_value::Value;
 
@@ -96,10 +97,15 @@ impl Run {
         relation: &Relation,
         changes: &[Change<'_>],
     ) -> Flow<Vec<(Place, Access)>> {
-        let (mut accesses, is_split) = (Vec::new(), passes_keys_on(relation, changes));
-        let leaving = changes.iter().filter(|it| is_split && it.old.is_some());
-        let rest = changes.iter().filter(|it| !is_split || it.new.is_some());
-        for (change, is_leaving) in leaving.map(|it| (it, true)).chain(rest.map(|it| (it, false))) {
+        let (mut accesses, handover) = (Vec::new(), Handover::of(relation, changes));
+        let is_split = handover.is_some();
+        let can_withdraw = self.txn.client().cluster_version() >= ClusterVersion::RELEASE_0_3;
+        let leaving = (0..changes.len()).filter(|&at| is_split && changes[at].old.is_some());
+        let rest = (0..changes.len()).map(|at| handover.as_ref().map_or(at, |it| it.order[at]));
+        let rest = rest.filter(|&at| !is_split || changes[at].new.is_some());
+        for (at, is_leaving) in leaving.map(|at| (at, true)).chain(rest.map(|at| (at, false))) {
+            let change = &changes[at];
+            let is_withdrawn = can_withdraw && handover.as_ref().is_some_and(|it| it.is_stuck[at]);
             let [old, new] = [change.old, change.new].map(|values| {
                 let (spot, mut row) = (Spot::of_row(self, relation, values?), Vec::new());
                 relation.append_row(values?, &mut row);
@@ -109,6 +115,12 @@ impl Run {
                 .map(|it| it.as_ref().map(|(spot, row)| (Bytes::new(&spot.key), Bytes::new(row))));
             let (operation, change) = match (before, after) {
                 (None, Some(new)) => (Operation::Insert, feed::Change::Insert(new)),
+                (Some(old), Some(_)) if is_withdrawn && is_leaving => {
+                    (Operation::Update, feed::Change::Withdrawal(old))
+                }
+                (Some(_), Some(new)) if is_withdrawn => {
+                    (Operation::Update, feed::Change::Return(new))
+                }
                 (Some(old), Some(_)) if is_leaving => {
                     (Operation::Update, feed::Change::Departure(old))
                 }
@@ -141,23 +153,68 @@ impl Access {
     }
 }
 
-/// Whether one row takes a unique value that another gives up, as in `SET id = id + 1`.
-fn passes_keys_on(relation: &Relation, changes: &[Change]) -> bool {
-    let indexes = relation.table.indexes.iter();
-    let mut unique = indexes.filter(|index| index.kind != IndexKind::Plain || index.excludes());
-    changes.len() > 1
-        && unique.any(|index| {
-            let altered = changes.iter().filter(|it| it.alters(&index.columns));
-            if index.excludes() {
+/// How a subscriber, which checks each row as it comes, can apply a batch in which one row takes a
+/// unique value that another gives up, as in `SET id = id + 1`.
+struct Handover {
+    /// The positions of the changes, each after those whose values it takes.
+    order: Vec<usize>,
+    /// By position: whether it must give up its old values before all, since no order would do.
+    is_stuck: Vec<bool>,
+}
+
+impl Handover {
+    /// `None` if any order will do.
+    fn of(relation: &Relation, changes: &[Change]) -> Option<Handover> {
+        let count = Some(changes.len()).filter(|&count| count > 1)?;
+        // Each pair is a change that takes a value, and the one that frees it.
+        let (mut needs, mut overlapping) = (Vec::new(), Vec::new());
+        for index in &relation.table.indexes {
+            let altered = changes.iter().zip(0..).filter(|(it, _)| it.alters(&index.columns));
+            if index.excludes() && altered.clone().count() > 1 {
                 // Its values can clash without being equal.
-                return altered.count() > 1;
+                overlapping.extend(altered.map(|(_, at)| at));
+            } else if index.kind != IndexKind::Plain {
+                let distinct = &index.columns[index.clashing_nulls..];
+                let value = |row: Option<&[Value]>| {
+                    let row = row.filter(|row| distinct.iter().all(|&it| !row[it].is_null()))?;
+                    Some(relation.index_prefix(index, row))
+                };
+                let freed = altered.clone().filter_map(|(it, at)| Some((value(it.old)?, at)));
+                let freed = BTreeMap::from_iter(freed);
+                let takers = altered.filter(|_| !freed.is_empty());
+                needs
+                    .extend(takers.filter_map(|(it, at)| Some((at, *freed.get(&value(it.new)?)?))));
             }
-            let value = |row: Option<&[Value]>| {
-                let row = row.filter(|row| index.columns.iter().all(|&it| !row[it].is_null()))?;
-                Some(relation.index_prefix(index, row))
-            };
-            let freed = BTreeSet::from_iter(altered.clone().filter_map(|it| value(it.old)));
-            !freed.is_empty()
-                && altered.filter_map(|it| value(it.new)).any(|it| freed.contains(&it))
-        })
+        }
+        if needs.is_empty() && overlapping.is_empty() {
+            return None;
+        }
+        let mut handover = Handover { order: Vec::new(), is_stuck: vec![false; count] };
+        overlapping.into_iter().for_each(|at: usize| handover.is_stuck[at] = true);
+        let mut awaited = vec![Vec::new(); count];
+        needs.into_iter().filter(|it| it.0 != it.1).for_each(|(at, other)| awaited[at].push(other));
+        handover.sort(awaited);
+        Some(handover)
+    }
+
+    /// A depth-first search. A change that is needed again before it is placed closes a cycle.
+    fn sort(&mut self, mut awaited: Vec<Vec<usize>>) {
+        let (mut is_seen, mut is_placed) = (vec![false; awaited.len()], vec![false; awaited.len()]);
+        for first in 0..awaited.len() {
+            let is_new = !std::mem::replace(&mut is_seen[first], true);
+            let mut path = Vec::from_iter(is_new.then_some(first));
+            while let Some(&at) = path.last() {
+                match awaited[at].pop() {
+                    Some(other) if !std::mem::replace(&mut is_seen[other], true) => {
+                        path.push(other)
+                    }
+                    Some(other) => self.is_stuck[other] |= !is_placed[other],
+                    None => {
+                        is_placed[at] = true;
+                        self.order.extend(path.pop());
+                    }
+                }
+            }
+        }
+    }
 }

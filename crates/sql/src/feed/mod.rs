@@ -66,6 +66,12 @@ pub enum Change<'a> {
     Addition(&'a Bytes),
     /// The halves of an update in a batch whose rows take each other's unique values. A subscriber
     /// checks each row as it comes, so it is sent them as deletes and then inserts, if it takes those.
+    /// Any other is sent the arrivals as updates, which are so ordered that it can apply them.
     Departure(Stored<'a>),
     Arrival(Stored<'a>, Stored<'a>),
+    /// The first half of an update for which no order would do, as in a swap. Every subscriber that
+    /// takes updates is sent it as a delete. Since cluster version 3.
+    Withdrawal(Stored<'a>),
+    /// The second half, which is sent as an insert. Since cluster version 3.
+    Return(Stored<'a>),
 }

@@ -116,13 +116,15 @@ impl FeedStream {
                 };
                 let takes_halves = || self.decoder.takes_halves(table);
                 let versions = match change {
-                    Change::Insert(new) => [None, stored(new)],
+                    Change::Insert(new) | Change::Return(new) => [None, stored(new)],
                     Change::Arrival(_, new) if takes_halves() => [None, stored(new)],
                     Change::Departure(_) if !takes_halves() => return Ok(None),
                     Change::Update(old, new) | Change::Arrival(old, new) => {
                         [stored(old), stored(new)]
                     }
-                    Change::Delete(old) | Change::Departure(old) => [stored(old), None],
+                    Change::Delete(old) | Change::Departure(old) | Change::Withdrawal(old) => {
+                        [stored(old), None]
+                    }
                     Change::Addition(key) => {
                         let (old, new) = entry
                             .rows

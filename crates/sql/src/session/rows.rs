@@ -34,7 +34,7 @@ enum Key<'a> {
     Lease(NodeId),
     /// Followed by a node.
     Listeners(&'a str),
-    /// Followed by a time and a pid.
+    /// Followed by a timestamp and a pid.
     Mailbox(NodeId),
     /// Followed by a name.
     Slots,
@@ -63,6 +63,7 @@ pub enum Operation {
     Finish {
         lease: Option<Lease>,
         notifications: Vec<Notification>,
+        /// Only the previous release uses it.
         time: i64,
         pid: u32,
     },
@@ -158,8 +159,8 @@ impl Operation {
             {
                 job::encode(&None::<Vec<Lease>>)
             }
-            Operation::Finish { notifications, time, pid, .. } => {
-                job::encode(&Some(rows.post(&notifications, time, pid).await?))
+            Operation::Finish { notifications, pid, .. } => {
+                job::encode(&Some(rows.post(&notifications, pid).await?))
             }
         })
     }
@@ -298,8 +299,9 @@ impl Rows<'_> {
         Ok(Some(self.list(&job::encode(&Key::Mailbox(lease.node)), MOST_FETCHED_BYTES).await?))
     }
 
-    /// Each transaction writes keys of its own, so senders never wait for each other.
-    async fn post(&self, notifications: &[Notification], time: i64, pid: u32) -> Flow<Vec<Lease>> {
+    /// Each transaction writes keys of its own, so senders never wait for each other. They go by
+    /// the partition's logical clock, which no time of day and no failover can set back.
+    async fn post(&self, notifications: &[Notification], pid: u32) -> Flow<Vec<Lease>> {
         let mut listeners = rustc_hash::FxHashMap::<String, Vec<(Vec<u8>, Lease)>>::default();
         let mut mail = std::collections::BTreeMap::<Lease, Vec<&Notification>>::new();
         for notification in notifications {
@@ -312,6 +314,7 @@ impl Rows<'_> {
                 mail.entry(*lease).or_default().push(notification);
             }
         }
+        let time = self.0.tick().0;
         for (lease, notifications) in &mail {
             self.check_room()?;
             let key = job::encode(&(Key::Mailbox(lease.node), time.to_be_bytes(), pid));

@@ -79,6 +79,8 @@ pub(crate) struct Attempt {
     pub reference_ranges: usize,
 
     pub participants: BTreeMap<PartitionId, Participant>,
+    /// Whether any of them has published events.
+    pub others_publish: bool,
     pub unanswered: usize,
     pub answered_at: Time,
     pub replies: BTreeMap<(PartitionId, u32), Result<Vec<u8>, Halt>>,
@@ -187,6 +189,7 @@ impl Attempt {
             schema_locks: None,
             reference_ranges: 0,
             participants: BTreeMap::new(),
+            others_publish: false,
             unanswered: 0,
             answered_at: Time::default(),
             replies: BTreeMap::new(),
@@ -436,6 +439,7 @@ impl State {
             }
             return;
         };
+        attempt.others_publish |= matches!(message, ToCoordinator::Published(_));
         match (message, attempt.participants.get_mut(&partition)) {
             (ToCoordinator::Probe(probe), _) => self.forward_probe(id, probe),
             (ToCoordinator::HoldsUpMove, _) => self.on_holding_up_move(id, partition),
@@ -444,7 +448,10 @@ impl State {
             (ToCoordinator::Working, Some(participant)) => participant.heard_at = now,
             (ToCoordinator::Bounced(work), Some(participant)) => participant.hold(work, now),
             (ToCoordinator::Declined(halt), _) => attempt.conclude(Verdict::Declined(halt)),
-            (ToCoordinator::Done(mut done), Some(participant)) => {
+            (
+                ToCoordinator::Done(mut done) | ToCoordinator::Published(mut done),
+                Some(participant),
+            ) => {
                 if let Some(offer) = done.offer.take() {
                     self.offers.accept((*offer).clone(), now);
                     attempt.offer = Some(offer);

@@ -112,6 +112,7 @@ impl Txn {
 
     /// Commits, once all have voted.
     async fn decide(&self, request: RequestId, reply: &[u8]) -> Result<Decided, Abort> {
+        self.before_publishing(request, false).await?;
         self.save_slices().await?;
         if self.shared.state().cuts.member.is_paused() {
             let others = self.with_attempt(|it, _| {

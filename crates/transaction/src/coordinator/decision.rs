@@ -66,6 +66,10 @@ impl Decisions {
         assert!(earlier.is_none(), "an attempt is decided once");
     }
 
+    pub fn is_open(&self, attempt: AttemptId) -> bool {
+        self.open.contains_key(&attempt)
+    }
+
     pub fn forget_into(&mut self, batch: &mut Batch) {
         self.finished.drain(..).for_each(|attempt| batch.delete(DECISIONS, &attempt.key()));
     }

@@ -17,7 +17,9 @@ use super::replies::{Running, Saved, record_reply};
 use super::retry::Retries;
 use crate::ids::{Age, AttemptId, COUNTERS, Key};
 use crate::last_agent::MOST_BYTES;
-use crate::message::{Body, Bytes, Handoff, HotRows, Message, Request, RequestId, ToGateway};
+use crate::message::{
+    Body, Bytes, Handoff, HotRows, Message, Request, RequestId, ToGateway, encode,
+};
 use crate::participant::branch::Branch;
 use crate::participant::primary::{Primary, Then};
 use crate::state::{Shared, State};
@@ -55,7 +57,8 @@ impl Shared {
         let state = &mut *self.state();
         let Request { slot, number, try_number, canceled, age, .. } = *request;
         state.compare_ages(gateway.node, age);
-        let finishing = matches!(request.body, Body::Commit(_));
+        // A partition that is about to move may be waiting for those who need an exchange.
+        let finishing = matches!(request.body, Body::Commit(_) | Body::ExchangeClocks(_));
         let age = if finishing { age } else { state.date(age) };
         let term = state.replication.term(here).filter(|&(first, latest)| {
             (first..=latest).contains(&request.epoch)
@@ -68,6 +71,7 @@ impl Shared {
         };
 
         let (id, heard_at) = (RequestId { gateway, slot, number }, state.now());
+        let first_exchange = state.exchanges.next();
         let slots = &mut state.primaries.get_mut(&here)?.slots;
         let seen = slots.seen.entry(id.slot()).or_default();
         if (number, try_number) <= *seen {
@@ -78,8 +82,10 @@ impl Shared {
             state.on_poll(here, id, canceled);
             return None;
         }
-        let given_up =
-            slots.running.insert(id.slot(), Running { attempt: None, canceled, heard_at });
+        let given_up = slots.running.insert(
+            id.slot(),
+            Running { attempt: None, canceled, heard_at, first_exchange, publishes: false },
+        );
         if let Some(attempt) = given_up.and_then(|running| running.attempt) {
             state.abort(attempt, Abort::Canceled);
         }
@@ -125,6 +131,8 @@ impl RequestContext {
             None => Saved::Nothing,
             Some(first_epoch) => Box::pin(self.saved_reply(first_epoch)).await?,
         };
+        let may_have_published =
+            matches!(saved, Saved::Reply(_)) && self.shared.state().may_publish();
         let (result, Decided { barrier, recorded }) = match (saved, body) {
             (Saved::Reply(reply), _) => self.ending(Ok(reply), true)?,
             (Saved::Forgotten, _) => {
@@ -132,6 +140,14 @@ impl RequestContext {
             }
             (Saved::Nothing, Body::Run(job)) => self.run_job(Job::Engine(&job.0)).await?,
             (Saved::Nothing, Body::Ready) => self.ending(Ok(Vec::new()), false)?,
+            (Saved::Nothing, Body::ExchangeClocks(theirs)) => {
+                let clock = self.with_primary(|primary, replication| {
+                    primary.clock.observe(theirs);
+                    primary.save_clock(replication);
+                    primary.clock.get()
+                })?;
+                self.ending(Ok(encode(&clock)), false)?
+            }
             (Saved::Nothing, Body::RepairCatalog) => {
                 Box::pin(self.run_job(Job::RepairCatalog)).await?
             }
@@ -145,6 +161,15 @@ impl RequestContext {
                 Box::pin(self.reserve(counter, count, attempt)).await?
             }
         };
+        let publishes = self.with_primary(|primary, _| {
+            primary.slots.running.get(&self.id.slot()).is_some_and(|it| it.publishes)
+        })?;
+        if recorded
+            && (publishes || may_have_published)
+            && !Box::pin(self.shared.after_publishing()).await
+        {
+            return self.answer(Err(Failure::Unknown { partition: PartitionId::SYSTEM }), false);
+        }
         self.shared.passed(self.here, barrier).await.ok()?;
         self.answer(result, recorded)
     }

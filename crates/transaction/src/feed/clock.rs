@@ -2,7 +2,7 @@
 //!
 //! Votes carry their nodes' clocks to whoever decides, and outcomes carry the timestamp back before
 //! any lock is freed. So of two transactions that conflict, the later has the higher timestamp,
-//! however wrong the physical clocks are. Those only keep unrelated commits near their real order.
+//! however wrong the physical clocks are. Those only keep timestamps near the time of day.
 //!
 //! A partition logs a *ceiling* on its node's clock, from which its next primary starts.
 

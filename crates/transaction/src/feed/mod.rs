@@ -1,7 +1,8 @@
 //! The source of a change feed: a transactional outbox in each partition, read up to a resolved
 //! timestamp.
 //!
-//! 1. Each commit has a timestamp, which is above those of all that it conflicts with ([`clock`]).
+//! 1. Each commit has a timestamp, which is above those of all that it conflicts with ([`clock`]),
+//!    and of all that were acknowledged before it began ([`order`]).
 //! 2. A job *publishes* events, which are opaque here. They are writes, so they follow savepoints,
 //!    prepares and reruns. The commit files them under its timestamp, among the partition's own
 //!    rows, where they survive failovers and moves ([`outbox`]).
@@ -13,6 +14,8 @@
 //! to fetch. So writers wait if they fill it faster than that, and one that cannot fit is refused.
 
 pub(crate) mod clock;
+mod floor;
+pub(crate) mod order;
 pub(crate) mod outbox;
 mod read;
 

@@ -27,6 +27,8 @@ pub(crate) struct Outbox {
     pub resolved: Timestamp,
     /// Whether somebody has read it in this term.
     pub is_read: bool,
+    /// When it last asked for its branches' floors to be raised.
+    pub asked_at: Time,
     /// What the clock has read over the last [`FEED_GRACE`], while there were events.
     readings: VecDeque<(Time, Timestamp)>,
     /// The commits up to here are older than that.
@@ -186,6 +188,11 @@ impl Txn {
     /// A timestamp that no commit which this job has seen is above.
     pub fn clock(&self) -> Timestamp {
         self.shared.state().clock.get()
+    }
+
+    /// A timestamp above all that this partition has given to transactions which have committed.
+    pub fn tick(&self) -> Timestamp {
+        self.shared.state().clock.tick()
     }
 
     /// How far this partition's events have been trimmed, and how many bytes it still holds.

@@ -87,6 +87,7 @@ impl Txn {
             prepared = Some((agent, self.prepare_for_agent(agent, request, None).await?));
         }
         self.all_answered().await?;
+        self.before_publishing(request, true).await?;
         let (hottest, registration) = self.choose_agent().await?;
         let agent = registration.own.partition;
         if agent != here && prepared.is_some_and(|(chosen, _)| chosen != agent) {

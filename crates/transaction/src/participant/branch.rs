@@ -50,6 +50,8 @@ pub(crate) struct Branch {
     pub is_deciding: bool,
     /// That of the share in which it has run, for its coordinator.
     pub offer: Option<Box<Offer>>,
+    /// Whether it has published events there, which are not among its own.
+    pub publishes_in_share: bool,
     pub schema_priority: SchemaPriority,
     /// It has locked something with [`SchemaPriority::Least`].
     pub is_demoted: bool,
@@ -92,6 +94,7 @@ impl Branch {
             lent: Vec::new(),
             is_deciding: false,
             offer: None,
+            publishes_in_share: false,
             schema_priority: SchemaPriority::default(),
             is_demoted: false,
             sender: None,
@@ -124,6 +127,10 @@ impl Branch {
 
     pub fn pin(&self) -> Option<SharedPin> {
         if let BranchState::Snapshot(pin) = &self.state { Some(pin.clone()) } else { None }
+    }
+
+    pub fn publishes(&self) -> bool {
+        self.writes.published.is_some() || self.publishes_in_share
     }
 
     pub fn is_speculative(&self) -> bool {

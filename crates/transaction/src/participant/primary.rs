@@ -229,6 +229,31 @@ impl Primary {
         self.append(replication, batch, true)
     }
 
+    /// It is logged, since a later term must not resolve less than this one has.
+    pub fn raise_floor(
+        &mut self,
+        replication: &mut Replication,
+        attempt: AttemptId,
+        decider: PartitionId,
+        floor: Timestamp,
+    ) {
+        let is_waiting =
+            |it: &Branch| matches!(it.state, BranchState::Prepared(by) if by == decider);
+        if !self.branches.get(&attempt).is_some_and(|it| is_waiting(it) && it.floor < Some(floor)) {
+            return;
+        }
+        self.branch(attempt).floor = Some(floor);
+        let row = self.rows(replication).get(PREPARED, &attempt.key()).expect("it has prepared");
+        // The writes and locks stay as they were logged.
+        let (logged, rest) = postcard::take_from_bytes::<(PartitionId, Age, Timestamp)>(row)
+            .expect("a prepared branch is as it was written");
+        let mut batch = Batch::new();
+        let row = [&encode(&(logged.0, logged.1, floor))[..], rest].concat();
+        batch.put(PREPARED, &attempt.key(), &row);
+        replication.count("floor_raised");
+        self.append(replication, batch, false);
+    }
+
     /// Appends a branch's writes to a record, and ends the branch.
     pub fn commit(
         &mut self,

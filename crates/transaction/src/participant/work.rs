@@ -154,8 +154,13 @@ pub(crate) async fn serve(shared: Shared, partition: PartitionId, attempt: Attem
     };
     while let Ok(Some((work, sender))) = next(&txn) {
         let (done, is_over) = txn.serve_step(work, sender.node).await;
+        let publishes = txn.with_branch(|branch| branch.publishes()) == Ok(true);
         let mut state = shared.state();
-        state.send(sender.node, &Message::About(attempt, partition, ToCoordinator::Done(done)));
+        let answer = match publishes && state.can_order_commits() {
+            true => ToCoordinator::Published(done),
+            false => ToCoordinator::Done(done),
+        };
+        state.send(sender.node, &Message::About(attempt, partition, answer));
         if is_over {
             state.snapshots.remove(&(partition, attempt));
             // A branch that has prepared takes no more work, but only its coordinator can end it.

@@ -159,6 +159,8 @@ impl Txn {
                 Err(Halt::Error(_)) => return Err(Abort::Mispredicted),
             }
         }
+        let publishes = copy.with_writes(|writes| writes.published.is_some())?;
+        self.with_branch(|branch| branch.publishes_in_share |= publishes)?;
         copy.with_writes(|writes| Some(encode(writes)))
     }
 

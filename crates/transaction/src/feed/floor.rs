@@ -1,0 +1,58 @@
+//! Keeps a prepared branch that waits for long from holding up the feed.
+//!
+//! A partition is resolved only up to the least *floor* of its prepared branches, and a branch can
+//! prepare early and then wait behind an idle transaction's lock elsewhere. So it sends its clock to
+//! whoever decides. If that has yet to decide, it takes up the clock, which then is the new floor.
+
+use shardline_replication::{ClusterVersion, NodeId, PartitionId, Replication};
+
+use super::Timestamp;
+use crate::ids::{AttemptId, COMMITS};
+use crate::message::{Message, ToPrimary};
+use crate::participant::branch::BranchState;
+use crate::participant::primary::{Primary, Then};
+use crate::state::{State, tell};
+use crate::timeouts::{FAILOVER, TIDY};
+
+impl State {
+    pub fn ask_for_floors(&mut self) {
+        if self.replication.version() < ClusterVersion::RELEASE_0_3 {
+            return;
+        }
+        let (now, clock, replication) = (self.now(), self.clock.get(), &mut self.replication);
+        for (&participant, primary) in &mut self.primaries {
+            let has_feed =
+                primary.outbox.is_read || !primary.rows(replication).tree(COMMITS).is_empty();
+            if !has_feed || now - primary.outbox.asked_at < FAILOVER / 2 {
+                continue;
+            }
+            primary.outbox.asked_at = now;
+            for (&attempt, branch) in &primary.branches {
+                if let BranchState::Prepared(decider) = branch.state
+                    && now - branch.began_at > TIDY
+                {
+                    tell(replication, decider, ToPrimary::AskFloor { attempt, participant, clock });
+                }
+            }
+        }
+    }
+}
+
+impl Primary {
+    pub fn on_ask_floor(
+        &mut self,
+        replication: &mut Replication,
+        (from, participant): (NodeId, PartitionId),
+        attempt: AttemptId,
+        clock: Timestamp,
+    ) {
+        // A repeated message can make a new branch for an attempt that has been decided.
+        let branch = self.branches.get(&attempt).filter(|_| !self.decisions.is_open(attempt));
+        let Some(branch) = branch.filter(|_| !self.is_backed_up()) else { return };
+        self.clock.observe(clock);
+        // If it has prepared too, a last agent decides, and is asked in its turn.
+        let floor = branch.floor.map_or(clock, |own| own.min(clock));
+        let answer = ToPrimary::Floor { attempt, decider: self.partition, floor };
+        self.confirm(replication, Then::Send(from, Box::new(Message::For(participant, answer))));
+    }
+}

@@ -103,6 +103,22 @@ fn changes_of_schema_that_would_lose_data_are_refused() {
 }
 
 #[test]
+fn constraints_that_would_not_be_enforced_are_refused() {
+    let cluster = Cluster::start(1);
+    let mut client = cluster.connect(0);
+    let setup = "CREATE TABLE t (id int PRIMARY KEY, a int REFERENCES t, b int);
+        ALTER TABLE t DISABLE TRIGGER ALL";
+    client.batch_execute(setup).unwrap();
+    for change in [
+        "CREATE TABLE seats (seat int, stops int4range, UNIQUE (seat, stops WITHOUT OVERLAPS))",
+        "ALTER TABLE t ADD FOREIGN KEY (b) REFERENCES t",
+    ] {
+        let error = client.batch_execute(change).expect_err(change);
+        assert_eq!(error.code().unwrap().code(), "0A000", "{change}");
+    }
+}
+
+#[test]
 fn nothing_passes_for_valid_that_has_not_been_checked() {
     let cluster = Cluster::start(2);
     let mut client = cluster.connect(0);

@@ -119,7 +119,9 @@ fn last_agent_commit_survives_a_fault_at_every_step() {
 
 #[test]
 fn a_change_of_the_catalog_survives_a_fault_at_every_step() {
-    run_theme(FIRST_CATALOG_SEED, 100, &["step interrupted", "step_run_again"]);
+    let paths =
+        ["step interrupted", "step_run_again", "definitions_held", "catalog_applied_before_slices"];
+    run_theme(FIRST_CATALOG_SEED, 100, &paths);
 }
 
 #[test]

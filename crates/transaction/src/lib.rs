@@ -48,4 +48,5 @@ pub use split::map::PartitionMap;
 pub use txn::Txn;
 pub use txn::calls::Call;
 pub use txn::commands::{CommandId, Overwritten};
+pub use txn::everywhere::Stretch;
 pub use txn::savepoint::Savepoint;

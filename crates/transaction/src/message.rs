@@ -392,7 +392,7 @@ pub(crate) enum Op {
     RollBack(u32),
     /// Takes all these locks within a timeout, and replies with the version of the partition's catalog.
     Lock(Vec<Target>, Mode, Option<Duration>),
-    /// Locks exclusively without reading, and so whatever the catalog has become.
+    /// Locks exclusively without reading, and so whatever the catalog has become. Replies as `Lock` does.
     Exclude(Vec<Target>),
     /// Undoes either.
     Unlock,
@@ -408,6 +408,8 @@ pub(crate) enum Op {
     /// Rows for a split's child.
     Import(Option<Bytes>),
     SetCatalog(Box<CatalogChange>),
+    /// Has a bulky branch save its slices now. No job may follow. Since cluster version 3.
+    SaveSlices,
 }
 
 #[derive(Clone, Debug, Deserialize, Serialize)]

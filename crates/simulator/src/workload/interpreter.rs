@@ -136,7 +136,7 @@ impl Run {
                 self.report.seen.push(Seen::Catalog(Row(0, settings(&self.txn.catalog()).1)));
             }
             Step::UseDefinition => {
-                self.txn.rely_on(DEFINER);
+                self.txn.rely_on(&[DEFINER]);
                 let row = self.txn.catalog().rows.get(DEFINITION.0, DEFINITION.1).map(decode);
                 self.report.seen.push(Seen::Row(row));
             }
@@ -380,7 +380,7 @@ impl Run {
             changes.put(DEFINITION.0, DEFINITION.1, &encode(&Row(self.id.0.into(), 0)));
             match self.id.0 % 2 {
                 0 => self.txn.redefine_schema()?,
-                _ => self.txn.redefine(DEFINER)?,
+                _ => self.txn.redefine([DEFINER])?,
             }
         }
         self.txn.change_schema(changes, dropped)

@@ -276,7 +276,7 @@ fn literal(constant: &A_Const) -> Result<Typed> {
         }
     };
     let location = (ty == Type::UNKNOWN).then_some(constant.location);
-    Ok(Typed { expr: Expr::Constant(value), ty, location })
+    Ok(Typed { expr: Expr::Constant(value), ty, declared: ty, location })
 }
 
 /// The name that PostgreSQL gives a column which has no `AS`.

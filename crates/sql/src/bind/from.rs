@@ -130,8 +130,8 @@ impl Binder<'_> {
                 binder.at(relation.location, source)?.aliased(relation.alias())
             }
             Node::RangeSubselect(subselect) => {
-                Source::new(binder.query(subselect.subquery(), &[])?, None)
-                    .aliased(subselect.alias())
+                let rows = binder.query(subselect.subquery(), &[])?;
+                Source::new(binder.with_domains(rows), None).aliased(subselect.alias())
             }
             Node::RangeFunction(function) => binder.function_source(function),
             Node::RangeTableSample(sample) => binder.one_partition(sample),
@@ -220,6 +220,11 @@ impl Binder<'_> {
             Ok((bind(binder, root)?, take(&mut binder.needs), take(&mut binder.invoker_needs)))
         })?;
         let schema = &self.database.schema;
+        // The statement relies on the roles that own the view and those beneath it.
+        let owner = (schema.access.owner_of(view.id), Privilege::Nothing);
+        self.needs
+            .extend(needs.iter().copied().filter(|it| it.1 == Privilege::Nothing).chain([owner]));
+        self.needs.dedup();
         if view.is_invoker {
             invokers = needs;
         } else if !self.is_defining() {

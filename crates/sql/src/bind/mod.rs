@@ -86,6 +86,8 @@ pub struct Binder<'a> {
     levels: Vec<Level>,
     /// Those of the query that was finished last.
     origins: Vec<Option<(Oid, usize)>>,
+    /// The types of the columns of the last query that was bound, with their domains.
+    declared: Vec<Type>,
     common_tables: Vec<CommonTable>,
     /// The fields of each type of record that has been made.
     row_types: rustc_hash::FxHashMap<Type, RowType>,
@@ -116,6 +118,8 @@ pub struct Environment {
 pub struct Typed {
     pub expr: Expr,
     pub ty: Type,
+    /// The same with its domain, if it is a column or a cast that has one.
+    declared: Type,
     /// Where it was written, if it is a string that has yet to get a type.
     location: Option<i32>,
 }
@@ -129,7 +133,11 @@ pub struct Rows {
 
 impl Typed {
     pub fn new(expr: Expr, ty: Type) -> Typed {
-        Typed { expr, ty: ty.without_domain(), location: None }
+        Typed { expr, ty: ty.without_domain(), declared: ty, location: None }
+    }
+
+    fn declared(&self) -> Type {
+        if self.declared.without_domain() == self.ty { self.declared } else { self.ty }
     }
 
     fn boolean(expr: Expr) -> Typed {
@@ -164,6 +172,7 @@ impl<'a> Binder<'a> {
             precedence: Precedence::Neither,
             levels: Vec::new(),
             origins: Vec::new(),
+            declared: Vec::new(),
             common_tables: Vec::new(),
             row_types: Default::default(),
             depth: 0,

@@ -62,6 +62,17 @@ impl Binder<'_> {
         })
     }
 
+    /// Gives the columns of the query that has just been bound their domains, for a relation that is
+    /// made of it. An expression has only the type beneath.
+    pub fn with_domains(&self, mut rows: Rows) -> Rows {
+        for (column, &declared) in rows.columns.iter_mut().zip(&self.declared) {
+            if declared.without_domain() == column.ty {
+                column.ty = declared;
+            }
+        }
+        rows
+    }
+
     fn select(&mut self, select: &SelectStmt, expected: &[Type]) -> Result<Rows> {
         let (source, marks) = self.locked_sources(select)?;
         let mut plan = source.plan;
@@ -416,6 +427,7 @@ impl Binder<'_> {
         arrangement: Arrangement,
         marks: Vec<usize>,
     ) -> Rows {
+        self.declared = targets.iter().map(|(_, value)| value.declared()).collect();
         let Arrangement { mut order, distinct_on, tie, exprs } = arrangement;
         let mut row: Vec<Expr> = (0..plan.width).map(Expr::Column).collect();
         let positions: Vec<_> = exprs.into_iter().map(|expr| position_in(&mut row, expr)).collect();

@@ -52,7 +52,10 @@ impl Binder<'_> {
                 if binder.common_tables[outer..].iter().any(|known| known.name == name) {
                     bail!(DUPLICATE_ALIAS, "WITH query name \"{name}\" specified more than once");
                 }
-                let (rows, query) = binder.define(table, clause)?;
+                let (mut rows, query) = binder.define(table, clause)?;
+                if !clause.recursive && matches!(table.ctequery(), Node::SelectStmt(_)) {
+                    rows = rows.map(|rows| binder.with_domains(rows));
+                }
                 binder.common_tables.push(CommonTable { name: name.into(), rows, recursion: None });
                 queries.push(query);
             }

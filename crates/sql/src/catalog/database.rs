@@ -10,7 +10,6 @@ use rustc_hash::FxHashMap;
 use shardline_fiber::{self as fiber, FiberId};
 use shardline_value::{Result, SqlError, Type};
 
-use super::definers::Definers;
 use super::{DEFAULT_SEARCH_PATH, FunctionId, Oid, Relation, Schema, Scope, Stamp};
 use crate::access::Rights;
 use crate::bind::{self, Planned};
@@ -37,9 +36,8 @@ pub struct Database {
     scope: Scope,
     is_same_for_all_roles: bool,
     other_scopes: Memo<Scope, Rc<Database>>,
-    /// Shared by all scopes, as are `definers` and `compiling`.
+    /// Shared by all scopes, as is `compiling`.
     relations: Rc<RefCell<FxHashMap<Oid, Rc<Relation>>>>,
-    definers: Rc<Definers>,
     functions: Memo<FunctionId, Rc<Function>>,
     /// Who is compiling what. One that has been set aside is nothing to the others.
     compiling: Rc<RefCell<Vec<Compilation>>>,
@@ -64,7 +62,6 @@ impl Database {
             is_same_for_all_roles,
             other_scopes,
             relations,
-            definers: Rc::default(),
             functions,
             compiling,
             statements,
@@ -102,7 +99,6 @@ impl Database {
         let database = Rc::new(Database {
             scope: scope.clone(),
             relations: self.relations.clone(),
-            definers: self.definers.clone(),
             compiling: self.compiling.clone(),
             ..Database::new(self.stamp, self.schema.clone().in_scope(&scope), self.schema_bytes)
         });
@@ -171,10 +167,6 @@ impl Database {
     pub fn rights(&self, role: Oid) -> Rc<Rights> {
         let mut known = self.rights.borrow_mut();
         known.entry(role).or_insert_with(|| Rc::new(self.schema.access.rights_of(role))).clone()
-    }
-
-    pub fn definers_of(&self, object: Oid) -> Rc<[Oid]> {
-        self.definers.of(&self.schema, object)
     }
 
     /// The rows of a system table that depends on nothing but the schema.

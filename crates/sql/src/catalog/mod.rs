@@ -29,6 +29,7 @@ use std::rc::Rc;
 
 pub use bucket::{BucketWidth, Unit, ordinal, with_ordinal};
 pub use database::Database;
+pub use definers::Definer;
 pub use definition::*;
 pub use dependency::{Dependency, Object};
 pub use extension::{Installed, PLPGSQL};

@@ -1,5 +1,7 @@
 //! Constraints and indexes: defining them, and holding the existing rows to them.
 
+use std::collections::BTreeSet;
+
 use pg_raw_parse::nodes::Constraint;
 use pg_raw_parse::raw::ConstrType;
 use shardline_value::{Cast, Coercion, Result, Type};
@@ -9,7 +11,7 @@ use super::rename::check_no_constraint;
 use super::table::Placed;
 use crate::access::Privilege;
 use crate::catalog::{
-    Check, Deferral, ElementOptions, ForeignKey, Index, IndexKind, Oid, Reaction, Table,
+    Check, Deferral, ElementOptions, ForeignKey, Index, IndexKind, Oid, Reaction, Schema, Table,
 };
 
 use crate::parse::tree;
@@ -22,6 +24,8 @@ pub enum Consequence {
     Fill(Oid),
     CheckRows,
     CheckParents(Oid),
+    /// That no row has, by this foreign key, a parent in this table.
+    CheckDetached(Oid, Oid),
     /// Of all the table's exclusion constraints.
     CheckExclusions,
     Nothing,
@@ -37,6 +41,11 @@ impl Editor<'_> {
         let table = &self.schema.tables[&id];
         if let Some(index) = constraint.indexname() {
             return self.promote_index(id, index, constraint, deferral);
+        } else if constraint.without_overlaps
+            || constraint.fk_with_period
+            || constraint.pk_with_period
+        {
+            refuse!("a key with WITHOUT OVERLAPS or PERIOD");
         } else if constraint.nulls_not_distinct && deferral != Deferral::Never {
             refuse!("a deferrable key with NULLS NOT DISTINCT");
         }
@@ -114,9 +123,33 @@ impl Editor<'_> {
                 WRONG_OBJECT_TYPE,
                 "constraint \"{name}\" is not a foreign key or check constraint"
             );
-        } else if !table.is_valid(constraint) {
-            let consequence = self.set_validity(id, constraint, true);
-            self.require(id, consequence);
+        }
+        for (table, own) in self.with_copies(id, constraint) {
+            if !self.schema.tables[&table].is_valid(own) {
+                let consequence = self.set_validity(table, own, true);
+                self.require(table, consequence);
+            }
+        }
+        Ok(())
+    }
+
+    /// `DISABLE TRIGGER ALL` is for the foreign keys that a table had then, but is kept for all at once.
+    pub(super) fn enable_new_keys(&mut self) -> Result<()> {
+        let before = self.run.database();
+        let keys = |schema: &Schema, table: &Table| {
+            let others = schema.references_to(table.id).map(|(_, key)| key);
+            BTreeSet::from_iter(table.foreign_keys.iter().chain(others).map(|key| key.id))
+        };
+        for old in before.schema.tables.values().filter(|it| it.ignores_foreign_keys) {
+            let new = self.schema.tables.get(&old.id).filter(|it| it.ignores_foreign_keys);
+            let Some(new) = new else { continue };
+            let (had, has) = (keys(&before.schema, old), keys(&self.schema, new));
+            if has.is_subset(&had) {
+                continue;
+            } else if !has.is_disjoint(&had) {
+                refuse!("a new foreign key of table {}, whose others are disabled,", new.name);
+            }
+            self.table(old.id).ignores_foreign_keys = false;
         }
         Ok(())
     }

@@ -85,13 +85,14 @@ impl Editor<'_> {
         if change.alter_enforceability || change.alter_inheritability {
             refuse!("this form of ALTER CONSTRAINT");
         }
-        let (table, name) = (self.table(table), change.conname().unwrap_or_default());
-        let id = table.constraint_named(name)?;
-        match table.foreign_keys.iter_mut().find(|key| key.id == id) {
-            Some(key) => key.deferral = Deferral::new(change.deferrable, change.initdeferred),
-            None => {
+        let name = change.conname().unwrap_or_default();
+        let id = self.schema.tables[&table].constraint_named(name)?;
+        for (table, id) in self.with_copies(table, id) {
+            let Some(key) = self.table(table).foreign_keys.iter_mut().find(|key| key.id == id)
+            else {
                 bail!(WRONG_OBJECT_TYPE, "constraint \"{name}\" is not a foreign key constraint")
-            }
+            };
+            key.deferral = Deferral::new(change.deferrable, change.initdeferred);
         }
         Ok(())
     }

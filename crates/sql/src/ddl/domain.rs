@@ -138,6 +138,7 @@ impl Editor<'_> {
             let checked = binder.constrain_fields(Expr::Column(column), ty)?;
             let checked = binder.constrain(checked, ty)?;
             let table = database.schema.table(table)?;
+            self.row_locks.set(Some(self.row_locks_of([table].into_iter())));
             for share in self.shares(table) {
                 for row in self.read_share(table, &share).await?.iter() {
                     frame.eval(&checked, row)?;

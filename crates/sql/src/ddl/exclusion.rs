@@ -12,7 +12,7 @@ use super::constraint::{Consequence, column_named};
 use super::index::element_texts;
 use crate::catalog::{Deferral, IndexKind, Oid, Presence};
 use crate::parse::tree;
-use crate::{bail, bind, refuse};
+use crate::{bind, refuse};
 
 impl Editor<'_> {
     pub(super) fn add_exclusion(
@@ -22,12 +22,6 @@ impl Editor<'_> {
         deferral: Deferral,
         included: Vec<usize>,
     ) -> Result<Consequence> {
-        if self.table(id).partitioning.is_some() {
-            bail!(
-                FEATURE_NOT_SUPPORTED,
-                "exclusion constraints are not supported on partitioned tables"
-            );
-        }
         let (mut columns, mut operators) = (Vec::new(), Vec::new());
         let (width, text) =
             (self.table(id).columns.len(), &self.text[constraint.location as usize..]);

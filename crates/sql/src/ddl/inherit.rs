@@ -5,7 +5,7 @@
 
 use pg_raw_parse::Node;
 use pg_raw_parse::nodes::AlterTableCmd;
-use pg_raw_parse::raw::ConstrType::CONSTR_CHECK;
+use pg_raw_parse::raw::ConstrType::{CONSTR_CHECK, CONSTR_FOREIGN};
 use pg_raw_parse::raw::{AlterTableType as Command, TableLikeOption as Including};
 use shardline_value::Result;
 
@@ -105,14 +105,43 @@ impl Editor<'_> {
             | Command::AT_SetNotNull
             | Command::AT_DropNotNull
             | Command::AT_DropExpression => Ok(family),
-            Command::AT_ValidateConstraint | Command::AT_AlterConstraint if !is_inherited => {
-                let has_it = |&it: &Oid| {
-                    it == id || self.schema.tables[&it].has_constraint(name) || name.is_empty()
+            Command::AT_AddConstraint
+                if self.is_only
+                    && table.partitioning.is_some()
+                    && matches!(command.def(), Node::Constraint(it) if it.contype == CONSTR_FOREIGN) =>
+            {
+                bail!(WRONG_OBJECT_TYPE, "cannot use ONLY for foreign key on partitioned table")
+            }
+            Command::AT_EnableTrigAll
+            | Command::AT_DisableTrigAll
+            | Command::AT_EnableTrigUser
+            | Command::AT_DisableTrigUser
+                if !self.is_only =>
+            {
+                Ok(family)
+            }
+            Command::AT_EnableTrig
+            | Command::AT_EnableAlwaysTrig
+            | Command::AT_EnableReplicaTrig
+            | Command::AT_DisableTrig
+                if !self.is_only =>
+            {
+                let original = self.schema.trigger_named(id, name)?.id;
+                let has_copy = |&table: &Oid| {
+                    let own = self.schema.trigger_named(table, name);
+                    own.is_ok_and(|own| self.schema.is_copy_of(own.id, original))
                 };
-                Ok(family.into_iter().filter(has_it).collect())
+                Ok(family.into_iter().filter(has_copy).collect())
             }
             _ => Ok(vec![id]),
         }
+    }
+
+    /// A table's constraint and its copies, each with its table. Their names may differ.
+    pub(super) fn with_copies(&self, table: Oid, original: Oid) -> Vec<(Oid, Oid)> {
+        let family = self.schema.family(table).into_iter().map(|id| &self.schema.tables[&id]);
+        let all = family.flat_map(|table| table.constraints().map(|(id, _)| (table.id, id)));
+        all.filter(|&(_, id)| self.schema.is_copy_of(id, original)).collect()
     }
 
     /// Gives partitions whatever this statement has added to their parents.
@@ -150,6 +179,10 @@ impl Editor<'_> {
             }
         }
         let Some(partitioning) = &table.partitioning else { return Ok(()) };
+        if table.indexes.iter().any(Index::excludes) {
+            let message = "exclusion constraints are not supported on partitioned tables";
+            bail!(FEATURE_NOT_SUPPORTED, "{message}");
+        }
         let database = crate::catalog::Database::draft(&self.schema);
         let key = partitioning.key.iter().map(|part| {
             Binder::new(&database, Vec::new()).stored(part, Some(table), bind::PARTITION_KEY)

@@ -38,7 +38,9 @@ impl Editor<'_> {
         let (id, mut names) =
             (self.new_table(namespace, name.name), tree::names(into.col_names()).into_iter());
         for column in &columns {
-            self.push_column(id, Attribute::new(names.next().unwrap_or(&column.name), column.ty))?;
+            // Only its query writes it, which may give NULL for any domain.
+            let name = names.next().unwrap_or(&column.name);
+            self.push_column(id, Attribute::new(name, column.ty.without_domain()))?;
         }
         if names.next().is_some() {
             bail!(SYNTAX_ERROR, "too many column names were specified");

@@ -46,7 +46,7 @@ mod trigger;
 mod types;
 mod view;
 
-use std::cell::RefCell;
+use std::cell::{Cell, RefCell};
 use std::collections::BTreeMap;
 
 pub use abandoned::drop_abandoned_indexes_for_ever;
@@ -250,6 +250,7 @@ struct Editor<'a> {
     dropped: Vec<Space>,
     /// What the rows of each table must still be put through.
     pending: BTreeMap<Oid, rewrite::Pending>,
+    row_locks: Cell<Option<rewrite::RowLocks>>,
     /// Each table and foreign key that has had the type of a column changed.
     retyped_keys: Vec<(Oid, Oid)>,
 }
@@ -267,6 +268,7 @@ impl<'a> Editor<'a> {
             subjects: RefCell::default(),
             dropped,
             pending,
+            row_locks: Cell::default(),
             retyped_keys,
         }
     }

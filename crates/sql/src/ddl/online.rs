@@ -39,6 +39,7 @@ pub struct Backfill {
     pub(crate) object: Oid,
     pub(crate) kind: BackfillKind,
     /// Where the rows were at the start. If they are moved, what is done so far counts for nothing.
+    /// From cluster version 3 on, it is what [`places`] gives.
     space: Space,
 }
 
@@ -92,8 +93,12 @@ impl Backfill {
                 || table.constraints().any(|(id, _)| id == self.object)
         };
         match schema.tables.get(&self.table).filter(has_object) {
-            Some(table) if table.space == self.space => Ok(table),
-            Some(_) => bail!(OBJECT_IN_USE, "the table was rewritten by another session"),
+            Some(table)
+                if [table.space, places(schema, table, self.object)].contains(&self.space) =>
+            {
+                Ok(table)
+            }
+            Some(_) => bail!(OBJECT_IN_USE, "a table was rewritten by another session"),
             None => bail!(UNDEFINED_OBJECT, "the object was dropped by another session"),
         }
     }
@@ -126,17 +131,18 @@ impl Backfill {
         let hidden = Vec::from_iter(columns.filter(|&it| table.columns[it].is_derived()));
         let mode = if hidden.is_empty() { Mode::Shared } else { Mode::Exclusive };
 
-        let next = self.end_of_batch(run, from).await?;
+        let next = self.end_of_batch(run, table.space, from).await?;
         let to = next.as_deref().unwrap_or(&[AFTER_ALL]);
         let mut rows = Buffer::default();
-        for (key, stored) in run.lock_range(self.space, from, to, mode).await?.range(from, Some(to))
+        for (key, stored) in
+            run.lock_range(table.space, from, to, mode).await?.range(from, Some(to))
         {
             let mut row = relation.decode_whole(key, stored);
             if !hidden.is_empty() {
                 relation.derive(&frame, &mut row)?;
                 let mut updated = Vec::new();
                 relation.append_changed(stored, |it| hidden.contains(&it), &row, &mut updated);
-                run.txn.put(self.space, key, &updated);
+                run.txn.put(table.space, key, &updated);
             }
             rows.push(row);
             breathe!(run);
@@ -153,8 +159,8 @@ impl Backfill {
     }
 
     /// `None` for the end of the partition.
-    async fn end_of_batch(&self, run: &Run, from: &[u8]) -> Flow<Option<Vec<u8>>> {
-        let (tree, mut bytes) = (run.txn.scan_unlocked(self.space, from, None).await?, 0);
+    async fn end_of_batch(&self, run: &Run, space: Space, from: &[u8]) -> Flow<Option<Vec<u8>>> {
+        let (tree, mut bytes) = (run.txn.scan_unlocked(space, from, None).await?, 0);
         for (count, (key, row)) in tree.range(from, None).enumerate() {
             if count >= BATCH_ROWS || bytes >= BATCH_BYTES {
                 return Ok(Some(key.to_vec()));
@@ -179,6 +185,14 @@ impl Backfill {
         }
         Ok(())
     }
+}
+
+/// The space of a table's rows, mixed with that of their parents' if the object is a foreign key. A
+/// change of the parents' type checks no key that is not valid yet, but it does move them.
+fn places(schema: &Schema, table: &Table, object: Oid) -> Space {
+    let key = table.foreign_keys.iter().find(|key| key.id == object);
+    let parents = key.map_or(0, |key| schema.tables[&key.parent].space.0);
+    Space(table.space.0 ^ parents.wrapping_mul(0x9E37_79B9))
 }
 
 impl Editor<'_> {
@@ -226,12 +240,12 @@ impl Editor<'_> {
         if let Some(object) = object {
             self.pending.clear();
             self.set_validity(old.id, object, false);
-            if kind == BackfillKind::Index
-                && self.run.txn.cluster_version() >= ClusterVersion::RELEASE_0_3
-            {
+            let is_upgraded = self.run.txn.cluster_version() >= ClusterVersion::RELEASE_0_3;
+            if kind == BackfillKind::Index && is_upgraded {
                 self.schema.builders.insert(object, self.run.pid);
             }
-            self.run.backfill.set(Some(Backfill { table: old.id, object, kind, space: old.space }));
+            let space = if is_upgraded { places(schema, old, object) } else { old.space };
+            self.run.backfill.set(Some(Backfill { table: old.id, object, kind, space }));
         }
         Ok(())
     }

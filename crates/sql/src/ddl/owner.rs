@@ -8,7 +8,7 @@ use shardline_value::Result;
 use super::Editor;
 use crate::access::{GrantKind, Privilege, SUPERUSER_ID};
 use crate::bail;
-use crate::catalog::{Object, Oid};
+use crate::catalog::{Definer, Object, Oid};
 
 /// Whether a statement checks its caller's rights on each object. Any other needs a superuser.
 pub fn checks_own_rights(statement: Node) -> bool {
@@ -82,6 +82,7 @@ impl Editor<'_> {
     }
 
     pub(super) fn require_privilege(&self, object: Oid, privilege: Privilege) -> Result<()> {
+        self.run.rely_on([Definer::Object(object), Definer::Right { object, role: self.caller }]);
         self.schema.access.rights_of(self.caller).require(&self.schema, &[(object, privilege)])
     }
 

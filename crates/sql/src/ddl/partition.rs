@@ -10,8 +10,9 @@ use super::constraint::{Consequence, column_named};
 use super::index::element_texts;
 use crate::bind::{self, Binder, PARTITION_KEY};
 use crate::catalog::{
-    Database, Oid, PartitionBound, PartitionOf, Partitioning, Presence, RangeEnd, Strategy,
+    Database, Oid, PartitionBound, PartitionOf, Partitioning, Presence, RangeEnd, Strategy, Table,
 };
+use crate::execute::Flow;
 use crate::parse::tree;
 use crate::{bail, refuse};
 
@@ -149,12 +150,39 @@ impl Editor<'_> {
             );
         }
         let id = child.id;
-        let keys = self.schema.references_to(parent).filter(|(_, key)| key.is_valid);
-        for (table, key) in Vec::from_iter(keys.map(|(table, key)| (table.id, key.id))) {
-            self.require(table, Consequence::CheckParents(key));
-        }
+        let keys = self.schema.references_to(parent).map(|(table, key)| match key.is_valid {
+            true => (table.id, Consequence::CheckParents(key.id)),
+            false => (table.id, Consequence::CheckDetached(key.id, id)),
+        });
+        Vec::from_iter(keys).into_iter().for_each(|(table, check)| self.require(table, check));
         self.disinherit(id);
         self.table(id).partition_of = None;
+        Ok(())
+    }
+
+    /// A key that is not valid may have orphans, but must get no more.
+    pub(super) async fn check_detached(&self, key: Oid, detached: Oid) -> Flow<()> {
+        let _superuser = self.run.elevate();
+        let database = self.run.database();
+        let schema = &database.schema;
+        let Some((child, key)) = schema.foreign_key(key) else { return Ok(()) };
+        let column =
+            |table: &Table, at: usize| quote_identifier(&table.columns[at].name).into_owned();
+        let pairs = key.columns.iter().zip(&key.parent_columns).map(|(&own, &its)| {
+            format!("c.{} = p.{}", column(child, own), column(&schema.tables[&key.parent], its))
+        });
+        let [from, to] =
+            [child, &schema.tables[&detached]].map(|it| schema.qualify(it.namespace, &it.name));
+        let on = Vec::from_iter(pairs).join(" AND ");
+        let planned = database
+            .plan_text(&format!("SELECT FROM ONLY {from} c JOIN {to} p ON {on} LIMIT 1"), &[])?;
+        if !self.run.execute(&planned, Vec::new()).await?.rows.is_empty() {
+            let (partition, name) = (&schema.tables[&detached].name, &key.name);
+            bail!(
+                FOREIGN_KEY_VIOLATION,
+                "removing partition \"{partition}\" violates foreign key constraint \"{name}\""
+            );
+        }
         Ok(())
     }
 

@@ -63,12 +63,15 @@ impl Editor<'_> {
         if !self.is_free(namespace, name.name, is_excused)? {
             return Ok("CREATE TABLE AS".into());
         }
-        let bound =
-            binder(&self.run.database(), variables).statement(Tree::parse(query)?.root())?;
+        let before = self.run.database();
+        let mut describer = binder(&before, variables);
+        let bound = describer.statement(Tree::parse(query)?.root())?;
+        let columns = bound.map_or_else(Vec::new, |it| describer.with_domains(it.rows).columns);
         let (id, mut names) =
             (self.new_table(namespace, name.name), tree::names(into.col_names()).into_iter());
-        for column in bound.iter().flat_map(|bound| &bound.rows.columns) {
-            self.push_column(id, Attribute::new(names.next().unwrap_or(&column.name), column.ty))?;
+        for column in &columns {
+            let name = names.next().unwrap_or(&column.name);
+            self.push_column(id, Attribute::new(name, column.ty.without_domain()))?;
         }
         if names.next().is_some() {
             bail!(SYNTAX_ERROR, "too many column names were specified");
@@ -98,6 +101,8 @@ impl Editor<'_> {
             self.reload();
         }
         self.table(id).name = name.name.into();
+        // As in PostgreSQL, the query's own rows are not held to the domains: an outer join has NULLs.
+        self.table(id).columns.iter_mut().zip(&columns).for_each(|(own, it)| own.ty = it.ty);
         self.set_storage(id, tree::options(into.options()), false)?;
         self.install().await.map(|()| tag)
     }

@@ -141,12 +141,22 @@ impl Editor<'_> {
         if self.schema.index(id).is_some() {
             return self.relocate(id, None, Some(new_name));
         }
-        check_no_constraint(self.table(table), new_name)?;
-        let Table { checks, foreign_keys, .. } = self.table(table);
-        let names = (checks.iter_mut().map(|check| &mut check.name))
-            .chain(foreign_keys.iter_mut().map(|key| &mut key.name));
-        names.filter(|own| *own == name).for_each(|own| *own = new_name.into());
-        checks.sort_by(|one, other| one.name.cmp(&other.name));
+        let mut renamed = vec![(table, id)];
+        // A partition's check is known by its name.
+        if self.schema.foreign_key(id).is_none() {
+            if self.schema.inherited.contains_key(&id) {
+                bail!(INVALID_TABLE_DEFINITION, "cannot rename inherited constraint \"{name}\"");
+            }
+            renamed = self.with_copies(table, id);
+        }
+        for (table, id) in renamed {
+            check_no_constraint(self.table(table), new_name)?;
+            let Table { checks, foreign_keys, .. } = self.table(table);
+            let names = (checks.iter_mut().map(|check| (check.id, &mut check.name)))
+                .chain(foreign_keys.iter_mut().map(|key| (key.id, &mut key.name)));
+            names.filter(|(own, _)| *own == id).for_each(|(_, own)| *own = new_name.into());
+            checks.sort_by(|one, other| one.name.cmp(&other.name));
+        }
         Ok(())
     }
 

@@ -3,7 +3,7 @@
 
 use std::collections::BTreeMap;
 
-use shardline_transaction::{Mode, PartitionId};
+use shardline_transaction::{Mode, PartitionId, Stretch};
 use shardline_value::{SqlState, Type, Value};
 
 use super::Editor;
@@ -23,6 +23,14 @@ pub struct Pending {
     consequences: Vec<Consequence>,
     /// New values for some columns, over the old row.
     computed: BTreeMap<usize, Expr>,
+}
+
+/// What a statement does before it first reads rows. Its commit will wait for all who use the tables,
+/// and their writers will be waiting for it by then. So it lets those go first that may be idle.
+pub struct RowLocks {
+    awaited: Vec<Stretch>,
+    mode: Mode,
+    read: Vec<Stretch>,
 }
 
 impl Pending {
@@ -64,9 +72,11 @@ impl Editor<'_> {
     /// Installs the schema, and does all that it requires of the rows.
     pub(super) async fn finish(&mut self) -> Flow<()> {
         self.hand_down()?;
+        self.enable_new_keys()?;
         self.check_retyped_keys()?;
         let mut pending = std::mem::take(&mut self.pending);
         pending.retain(|id, _| self.schema.tables.contains_key(id));
+        self.row_locks.set(Some(self.row_locks_for(&pending)));
         let mut suspended = Vec::new();
         for (&id, work) in &pending {
             let Table { checks, columns, .. } = self.table(id);
@@ -80,7 +90,9 @@ impl Editor<'_> {
         for (&id, work) in &mut pending {
             if work.consequences.contains(&Consequence::Rewrite) {
                 self.rewrite(id, work).await.map_err(about_old_rows)?;
-                work.consequences.retain(|it| matches!(it, Consequence::CheckParents(_)));
+                work.consequences.retain(|it| {
+                    matches!(it, Consequence::CheckParents(_) | Consequence::CheckDetached(..))
+                });
                 let excludes = self.table(id).indexes.iter().any(|index| index.excludes());
                 work.consequences.extend(excludes.then_some(Consequence::CheckExclusions));
             }
@@ -104,7 +116,36 @@ impl Editor<'_> {
         self.install().await
     }
 
+    fn row_locks_for(&self, pending: &BTreeMap<Oid, Pending>) -> RowLocks {
+        let before = self.run.database();
+        let mut locks = self.row_locks_of(pending.values().map(|work| &work.old));
+        let mut awaits_readers = !self.run.is_in_block();
+        for consequence in pending.values().flat_map(|work| &work.consequences) {
+            match *consequence {
+                Consequence::CheckParents(key) => {
+                    let parent = self.schema.foreign_key(key).map(|(_, key)| key.parent);
+                    let leaves = parent.into_iter().flat_map(|it| before.schema.leaves(it));
+                    locks.awaited.extend(self.row_locks_of(leaves).read);
+                }
+                // As in PostgreSQL, in a block neither of these two waits for a reader.
+                Consequence::Fill(_) => {}
+                _ => awaits_readers = true,
+            }
+        }
+        RowLocks { mode: if awaits_readers { Mode::Exclusive } else { Mode::Shared }, ..locks }
+    }
+
+    pub(super) fn row_locks_of<'t>(&self, tables: impl Iterator<Item = &'t Table>) -> RowLocks {
+        let shared =
+            tables.filter(|it| !it.is_reference() && !self.run.is_private(&self.schema, it.id));
+        let read = Vec::from_iter(shared.map(|table| (table.space, Vec::new(), None)));
+        RowLocks { awaited: read.clone(), mode: Mode::Exclusive, read }
+    }
+
     async fn review(&self, table: Oid, consequence: Consequence) -> Flow<()> {
+        if let Consequence::CheckDetached(key, detached) = consequence {
+            return Box::pin(self.check_detached(key, detached)).await;
+        }
         let (run, relation) = (self.run, self.run.database().relation(table)?);
         let (frame, table) = (run.frame(Vec::new()), &relation.table);
         for share in self.shares(table) {
@@ -127,7 +168,7 @@ impl Editor<'_> {
                         }
                     }
                 }
-                Consequence::Nothing | Consequence::Rewrite => {}
+                Consequence::Nothing | Consequence::Rewrite | Consequence::CheckDetached(..) => {}
                 Consequence::CheckRows => {
                     let _owner = run.restrict_to(self.schema.owner_of(table.id));
                     for row in rows.iter() {
@@ -249,6 +290,10 @@ impl Editor<'_> {
     }
 
     pub(super) async fn read_share(&self, table: &Table, share: &[PartitionId]) -> Flow<Buffer> {
+        if let Some(RowLocks { awaited, mode, read }) = self.row_locks.take() {
+            self.run.txn.wait_for_users(&awaited, mode).await?;
+            self.run.txn.lock_before_scans(&read, Mode::Shared).await?;
+        }
         // What is found here must not be undone by a transaction that goes by the old schema.
         if !self.run.is_private(&self.schema, table.id) {
             self.run.txn.alter_spaces(table.spaces())?;

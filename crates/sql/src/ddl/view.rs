@@ -51,10 +51,13 @@ impl Editor<'_> {
                 bail!(DUPLICATE_COLUMN, "column \"{name}\" specified more than once");
             }
         }
+        let plain = |columns: &[Column]| {
+            Vec::from_iter(columns.iter().map(|it| (it.name.clone(), it.ty.without_domain())))
+        };
         let id = match self.schema.relation_in(namespace, name).filter(|_| create.replace) {
             None => self.is_free(namespace, name, false).map(|_| self.schema.new_oid())?,
             Some(id) => match self.schema.views.get(&id) {
-                Some(old) if columns.starts_with(&old.columns) => self.owned(id)?,
+                Some(old) if plain(&columns).starts_with(&plain(&old.columns)) => self.owned(id)?,
                 Some(_) => bail!(
                     INVALID_TABLE_DEFINITION,
                     "cannot drop, rename or change the type of a view's columns"
@@ -116,7 +119,9 @@ impl Editor<'_> {
                     FEATURE_NOT_SUPPORTED,
                     "views must not contain data-modifying statements in WITH"
                 ),
-                Some(bound) if bound.tag == Tag::Select(0) => Ok(bound.rows.columns),
+                Some(bound) if bound.tag == Tag::Select(0) => {
+                    Ok(binder.with_domains(bound.rows).columns)
+                }
                 _ => bail!(SYNTAX_ERROR, "a view must be a query"),
             }
         })

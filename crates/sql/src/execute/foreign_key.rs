@@ -11,7 +11,7 @@ use shardline_value::{Result, SqlError, Type, Value};
 use super::access::{Answer, Spot, Verb};
 use super::event::Cause;
 use super::{Change, Flow, Row, Run};
-use crate::catalog::{ForeignKey, Oid, Reaction, Relation, Schema, Table};
+use crate::catalog::{Definer, ForeignKey, Oid, Reaction, Relation, Schema, Table};
 use crate::parse::lexer::quote_name;
 use crate::plan::Operator;
 use crate::{error, refuse};
@@ -219,7 +219,7 @@ impl Run {
     ) -> Flow<bool> {
         let types = key.parent_columns.iter().map(|&column| parent.table.columns[column].ty.base());
         let types: Vec<Type> = types.cycle().take(values.len()).collect();
-        self.rely_on([child.id]);
+        self.rely_on([Definer::Object(child.id)]);
         let _owner = self.act_as(self.database().schema.access.owner_of(child.id));
         let database = self.database();
         let planned =

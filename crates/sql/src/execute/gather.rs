@@ -68,7 +68,15 @@ impl Run {
                     .filter(|partition| number.as_int() == Some(partition.0.into()))
                     .collect()
             }),
-            Route::All => self.all_partitions(),
+            Route::All => {
+                return Box::pin(async move {
+                    let partitions = self.all_partitions()?;
+                    if gather.top.is_none() {
+                        self.lock_before_scans(frame, input).await?;
+                    }
+                    self.gather_from(frame, gather, input, &partitions, sink).await
+                });
+            }
         };
         Box::pin(async move { self.gather_from(frame, gather, input, &partitions?, sink).await })
     }

@@ -158,8 +158,8 @@ pub struct Run {
     /// A later schema, whose rights hold. See [`Run::follow_rights`].
     latest: RefCell<Option<Rc<Database>>>,
     schema_changes: Cell<u32>,
-    /// The one that [`Run::rely_on`] has last told the transaction of.
-    last_definer: Cell<Option<Oid>>,
+    /// What [`Run::rely_on`] has told the transaction of.
+    relied_on: RefCell<smallvec::SmallVec<[u32; 16]>>,
     /// The last of those changes to alter each table. `None` stands for any type or routine.
     altered_at: RefCell<BTreeMap<Option<Oid>, u32>>,
     /// The space that [`Run::lock_bounds`] has last locked.
@@ -301,6 +301,11 @@ impl Run {
         bytes.clear();
         bytes.reserve(128);
         bytes
+    }
+
+    /// Whether its statement is one of an open transaction's.
+    pub fn is_in_block(&self) -> bool {
+        self.open_statement.get().is_some()
     }
 
     pub fn check_writable(&self, action: &str) -> Result<()> {

@@ -10,7 +10,7 @@ use shardline_value::Result;
 
 use super::{Flow, Run};
 use crate::access::{Need, Privilege, SUPERUSER_ID};
-use crate::catalog::{Database, Oid, Routine};
+use crate::catalog::{Database, Definer, Oid, Routine};
 use crate::{bail, error};
 
 /// Gives the job another role's rights for as long as it lives.
@@ -164,10 +164,12 @@ impl Run {
 
     #[inline]
     pub fn require_of(&self, role: Oid, needs: &[Need]) -> Result<()> {
-        self.rely_on(needs.iter().map(|&(object, _)| object));
+        self.rely_on(needs.iter().map(|&(object, _)| Definer::Object(object)));
         if role == SUPERUSER_ID || needs.is_empty() {
             return Ok(());
         }
+        let rights = needs.iter().map(|&(object, _)| Definer::Right { object, role });
+        self.rely_on(rights.chain([Definer::Object(role)]));
         let database = self.database.borrow();
         database.rights(role).require(&database.schema, needs)
     }
@@ -188,7 +190,8 @@ impl Run {
     /// Any of the privileges will do. Whoever may insert into a table has `USAGE` on the sequences
     /// of its columns.
     pub fn require_on_sequence(&self, sequence: Oid, privileges: &[Privilege]) -> Result<()> {
-        self.rely_on([sequence]);
+        let role = self.current_role();
+        self.rely_on([Definer::Object(sequence), Definer::Right { object: sequence, role }]);
         let may_insert = || {
             let owner = self.database.borrow().schema.sequences.get(&sequence)?.owner;
             owner.filter(|&(table, _)| self.may(table, Privilege::Insert))

@@ -12,7 +12,7 @@ use super::{Boxed, Flow, Frame, Run, ShortRow, Sink, Stop, breathe, nulls};
 use crate::access::Privilege;
 use crate::catalog::{BucketWidth, Index, Relation, Table};
 use crate::error;
-use crate::plan::{Intent, KeyPart, Scan, few_between};
+use crate::plan::{Intent, KeyPart, Operator, Plan, Scan, Wait, few_between};
 
 /// No encoded value starts with this, so it ends the range of keys that share a prefix.
 pub const AFTER_ALL: u8 = 0xFF;
@@ -98,6 +98,37 @@ impl Run {
                 None => Box::pin(self.read_ranges(reader, ranges, sink)).await,
             }
         })
+    }
+
+    /// For a piece that goes to every partition: locks the tables and ranges that it will read to
+    /// their ends, in the way that holds up nobody while it waits.
+    pub(super) async fn lock_before_scans(&self, frame: &Frame<'_>, piece: &Plan) -> Flow<()> {
+        let (mut scans, mut is_joined, mut may_stop) = (Vec::new(), false, false);
+        piece.visit_plans(&mut |plan| match &plan.operator {
+            Operator::Scan(scan) => scans.push(scan.clone()),
+            Operator::Join(_) => is_joined = true,
+            Operator::Order(order) => may_stop |= order.keys.is_empty(),
+            _ => {}
+        });
+        for mode in [Mode::Exclusive, Mode::Shared].into_iter().filter(|_| !may_stop) {
+            let mut stretches = Vec::new();
+            for scan in scans.iter().filter(|it| it.mode == mode && it.wait == Wait::Block) {
+                let table = &self.relation(frame, scan.table)?.table;
+                // In a join, the bounds may come from the rows.
+                let is_known = !is_joined || scan.low.is_none() && scan.high.is_none();
+                let is_range =
+                    scan.prefix.is_empty() && scan.index.is_none() && scan.limit.is_none();
+                if !is_known || !is_range || table.is_reference() || self.modes.read_only {
+                    continue;
+                }
+                let ranges = self.key_ranges(frame, scan, table)?.into_iter();
+                stretches.extend(ranges.filter_map(|KeyRange { from, to, .. }| {
+                    Some((table.space, from, Some(to?).filter(|to| *to != [AFTER_ALL])))
+                }));
+            }
+            self.txn.lock_before_scans(&stretches, mode).await?;
+        }
+        Ok(())
     }
 
     /// `NOWAIT`.

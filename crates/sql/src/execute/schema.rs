@@ -2,10 +2,11 @@
 
 use shardline_store::{Batch, Space};
 use shardline_transaction::SchemaPriority;
+use shardline_value::{SqlError, SqlState};
 
 use super::{Flow, Run};
 use crate::bail;
-use crate::catalog::{IdRange, Locks, Oid, Schema};
+use crate::catalog::{Definer, IdRange, Locks, Oid, Schema, names_in};
 use crate::feed::Event;
 
 impl Run {
@@ -53,12 +54,7 @@ impl Run {
     ) -> Flow<()> {
         let old = &self.database().schema;
         self.save_schema(schema, subjects, dropped, priority).await?;
-        for definer in old.redefined_by(schema) {
-            match definer {
-                Some(owner) => self.txn.redefine(owner.0)?,
-                None => self.txn.redefine_schema()?,
-            }
-        }
+        self.txn.redefine(old.redefined_by(schema))?;
         let altered = old.tables_altered_by(schema);
         if !altered.is_empty()
             && altered.iter().all(|&id| self.is_private(old, id) || self.is_private(schema, id))
@@ -69,27 +65,44 @@ impl Run {
         Ok(self.txn.retire_spaces(old.spaces_retired_by(schema))?)
     }
 
-    /// Whether only this session can use a table. Partitions need not hear of changes to it, and
-    /// remember so few that any role could otherwise make them restart every long statement.
+    /// Whether only this session can use a table. Partitions need not hear of changes to it.
     pub fn is_private(&self, schema: &Schema, table: Oid) -> bool {
         let namespace = schema.tables.get(&table).map(|table| table.namespace);
         namespace.and_then(|it| schema.temporaries.get(&it)) == Some(&self.pid)
     }
 
-    /// Has the statement run again if something that it has used of this object is redefined.
+    /// Has the statement run again if one of these is redefined before it ends.
     #[inline]
-    pub fn rely_on(&self, objects: impl IntoIterator<Item = Oid>) {
-        if self.database.borrow().schema.access.owners.is_empty() {
-            return;
-        }
-        let database = self.database.borrow().clone();
-        for object in objects {
-            for &definer in database.definers_of(object).iter() {
-                if self.last_definer.replace(Some(definer)) != Some(definer) {
-                    self.txn.rely_on(definer.0);
-                }
+    pub fn rely_on<'a>(&self, definers: impl IntoIterator<Item = Definer<'a>>) {
+        let mut known = self.relied_on.borrow_mut();
+        let count = known.len();
+        for number in definers.into_iter().map(Definer::number) {
+            if !known.contains(&number) {
+                known.push(number);
             }
         }
+        if known.len() > count {
+            self.txn.rely_on(&known[count..]);
+        }
+    }
+
+    /// What every statement of the session relies on, as its settings are now.
+    pub(super) fn rely_on_scope(&self) {
+        let settings = self.settings();
+        let (user, role) = (settings.user().id, self.current_role());
+        let membership = (user != role).then_some(Definer::Right { object: role, role: user });
+        self.rely_on([user, role].map(Definer::Object).into_iter().chain(membership));
+        match &settings.search_path {
+            Some(path) => self.rely_on(names_in(path).iter().map(|name| Definer::OnPath(name))),
+            None => self.rely_on([Definer::OnPath("public")]),
+        }
+    }
+
+    /// That something is missing, or forbidden, is a fact about the schema like any other.
+    pub fn rely_on_error(&self, error: &SqlError) {
+        let is_about_schema =
+            error.code.as_str().starts_with("42") || error.code == SqlState::INVALID_SCHEMA_NAME;
+        self.rely_on(is_about_schema.then_some(Definer::Anything));
     }
 
     /// The same, for a change under which the plans that are in use stay right.

@@ -17,7 +17,7 @@ use shardline_value::Result;
 use super::{Flow, Run};
 use crate::access::Privilege;
 use crate::bail;
-use crate::catalog::{Oid, Sequence};
+use crate::catalog::{Definer, Oid, Sequence};
 use crate::plan::Footprint;
 
 /// A block is this many times smaller than all that the node has drawn, which bounds the gaps.
@@ -127,6 +127,7 @@ impl Sequence {
 impl Run {
     /// The last number that any node may have handed out, or else the next one, and which it is.
     pub async fn sequence_state(&self, sequence: &Sequence) -> Flow<(i64, bool)> {
+        self.rely_on([Definer::Object(sequence.id)]);
         self.pay_owed(|it| it.counter == sequence.counter).await?;
         Ok(sequence.state_after(self.txn.reserve(sequence.counter, 0).await?))
     }

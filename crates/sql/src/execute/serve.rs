@@ -56,7 +56,7 @@ pub async fn run_job(engine: SqlEngine, txn: Txn, bytes: Vec<u8>) -> Result<Vec<
         latest: RefCell::default(),
         deferrals_left: Cell::new(if is_coordinator { MOST_DEFERRALS } else { 0 }),
         schema_changes: Cell::default(),
-        last_definer: Cell::default(),
+        relied_on: RefCell::default(),
         altered_at: RefCell::default(),
         is_ahead: Cell::default(),
         notices: RefCell::default(),
@@ -209,6 +209,7 @@ impl Run {
     ) -> Result<Vec<u8>, Halt> {
         let settings = self.settings();
         self.sequences.replace(sequences.clone());
+        self.rely_on_scope();
         let mut reply = Reply::default();
         let travels = self.here.is_some();
         let mut size = ReplySize::up_to(if travels { LARGEST_REPLY_BYTES } else { usize::MAX });
@@ -265,6 +266,7 @@ impl Run {
                 }
                 Err(Stop::Abort(abort)) => return Err(abort.into()),
                 Err(Stop::Error(error)) => {
+                    self.rely_on_error(&error);
                     (reply.error, reply.notices) = (Some(error), self.notices.take());
                     break;
                 }

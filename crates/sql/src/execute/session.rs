@@ -90,6 +90,7 @@ impl Run {
             Settings::check_size_of(&assigned.lasting)?;
         }
         self.replace_settings(assigned);
+        self.rely_on_scope();
         Ok(())
     }
 

@@ -10,7 +10,7 @@ use shardline_value::Result;
 
 use super::{Database, Run};
 use crate::access::Need;
-use crate::catalog::Oid;
+use crate::catalog::{Definer, Oid};
 use crate::{bail, job};
 
 #[derive(Clone)]
@@ -46,6 +46,8 @@ impl Run {
     pub(super) fn validate_views(&self) -> Result<()> {
         let (deferred, now) = (self.deferred.borrow(), self.database.borrow());
         let used = deferred.as_ref().and_then(|deferred| deferred.views.as_ref());
+        // One that is replaced during this step has it run again, and so comes here too.
+        self.rely_on(used.iter().flat_map(|it| it.ids.iter()).map(|&id| Definer::Object(id)));
         let Some(UsedViews { ids, database }) = used.filter(|it| it.database.stamp != now.stamp)
         else {
             return Ok(());

@@ -13,7 +13,7 @@ use super::program::{Declared, Fragment, FragmentId, Program, Purpose, Target};
 use super::trigger::Firing;
 use crate::access::Need;
 use crate::bind::{Binder, Bound, Environment, Rows, Shape, Typed, Variable, record, shape_digest};
-use crate::catalog::{Database, Language, Returns, Routine};
+use crate::catalog::{Database, Language, Oid, Returns, Routine, named_by};
 use crate::execute::Frame;
 use crate::parse::QualifiedName;
 use crate::parse::lexer::Lexer;
@@ -34,6 +34,8 @@ pub struct Function {
     /// One for each of the program's declarations.
     pub(super) variables: Vec<Variable>,
     pub(super) initial_values: Vec<Value>,
+    /// The relations and types that its variables are declared by.
+    pub(super) declared_by: Vec<Oid>,
     /// One for each of the program's fragments.
     pub(super) units: Vec<Result<Unit>>,
     /// For each fragment that could not be planned, the shapes that it took its records to have.
@@ -105,6 +107,7 @@ impl Function {
     ) -> Result<Function> {
         let program = parser::parse(routine)?;
         let mut variables: Vec<Variable> = Vec::with_capacity(program.declarations.len());
+        let mut declared_by = earlier.map_or_else(Vec::new, |it| it.declared_by.clone());
         for (position, declaration) in program.declarations.iter().enumerate() {
             let (shape, row_type) = match &declaration.ty {
                 Declared::As(ty) => (Shape::Scalar(*ty), None),
@@ -115,7 +118,10 @@ impl Function {
                 Declared::Written(text, scope) => {
                     match earlier.map(|it| &it.variables[position].shape) {
                         Some(&Shape::Scalar(ty)) => (Shape::Scalar(ty), None),
-                        _ => shape_of(database, text, scope.iter().map(|slot| &variables[slot.0]))?,
+                        _ => {
+                            let scope = scope.iter().map(|slot| &variables[slot.0]);
+                            shape_of(database, text, scope, &mut declared_by)?
+                        }
                     }
                 }
             };
@@ -146,6 +152,7 @@ impl Function {
             program,
             variables,
             initial_values,
+            declared_by,
             units,
             assumed_shapes,
             opening_reads,
@@ -205,6 +212,7 @@ fn shape_of<'v>(
     database: &Database,
     text: &str,
     scope: impl DoubleEndedIterator<Item = &'v Variable>,
+    declared_by: &mut Vec<Oid>,
 ) -> Result<(Shape, Option<Type>)> {
     let tokens: Vec<_> = Lexer::new(text).filter(|token| !token.is(".")).collect();
     let (path, suffix) = match &tokens[..] {
@@ -214,8 +222,9 @@ fn shape_of<'v>(
     let names: Vec<String> = path.iter().filter_map(|token| token.name()).collect();
     let names: Vec<&str> = names.iter().map(String::as_str).collect();
     let schema = &database.schema;
-    let row_of = |table: &[&str]| {
+    let mut row_of = |table: &[&str]| {
         let id = schema.relation_named(QualifiedName::new(table)?)?;
+        declared_by.push(id);
         Ok((Shape::Record(Some(schema.row_type(id)?.into())), Some(Type::composite(id.0))))
     };
     match (&names[..], suffix.as_deref()) {
@@ -223,6 +232,7 @@ fn shape_of<'v>(
         (table, Some("rowtype")) => row_of(table),
         ([table @ .., column], Some("type")) if !table.is_empty() => {
             let table = schema.table_named(QualifiedName::new(table)?)?;
+            declared_by.push(table.id);
             Ok((Shape::Scalar(table.columns[table.column_named(column)?].ty), None))
         }
         ([name], Some("type")) => {
@@ -231,7 +241,10 @@ fn shape_of<'v>(
             variable.map(|it| (it.shape.clone(), it.row_type)).ok_or_else(missing)
         }
         _ => match Binder::new(database, Vec::new()).type_in(text) {
-            Ok(ty) => Ok((Shape::Scalar(ty), None)),
+            Ok(ty) => {
+                declared_by.extend(named_by(ty));
+                Ok((Shape::Scalar(ty), None))
+            }
             Err(error) => row_of(&names).map_err(|_: SqlError| error),
         },
     }

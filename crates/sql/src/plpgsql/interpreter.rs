@@ -13,7 +13,7 @@ use super::compile::{Function, Unit};
 use super::program::*;
 use super::raise::error_items;
 use crate::bind::Shape;
-use crate::catalog::{Language, Oid, Returns, Scope};
+use crate::catalog::{Definer, Language, Oid, Returns, Scope};
 use crate::execute::{Boxed, Buffer, Flow, Frame, ITEM_STEPS, Row, Run, Stop, breathe};
 use crate::plan::{Expr, Plan, Slot};
 use crate::{Tag, bail, ddl, error, refuse};
@@ -76,6 +76,7 @@ pub(super) async fn interpret(
 ) -> Flow<Value> {
     shardline_fiber::step(ITEM_STEPS);
     frame.fill(&function.initial_values);
+    run.rely_on(function.declared_by.iter().map(|&id| Definer::Object(id)));
     run.plan_draws(&function.footprint, false);
     let is_outermost = run.awaits_procedure.take();
     // A function among the procedure's arguments comes before it.
@@ -491,6 +492,7 @@ impl Interpreter<'_> {
         let Some(handler) = block.handlers.iter().position(|it| it.catches(&error)) else {
             return Err(error.into());
         };
+        self.run.rely_on_error(&error);
         attempt.undo()?;
         let slots = (block.first_error_item.0..).map(Slot);
         slots

@@ -151,7 +151,10 @@ impl Builtin {
         let sequence = || database.schema.sequence(relation());
         Ok(match self {
             Builtin::Lookup(position) => {
-                lookup::get(position).call(&database, run.current_role(), arguments)?
+                let lookup = lookup::get(position);
+                let found = lookup.call(&database, run.current_role(), arguments)?;
+                run.rely_on(lookup.definer(arguments, &found));
+                found
             }
             Builtin::Session(function) => Box::pin(function.call(run, arguments)).await?,
             Builtin::Replication(function) => Box::pin(function.call(run, arguments)).await?,

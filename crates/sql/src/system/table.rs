@@ -8,7 +8,7 @@ use std::rc::Rc;
 use shardline_value::{Context, Interval, Type, Value};
 
 use super::postgres::PostgresRelation;
-use crate::catalog::{Oid, Schema};
+use crate::catalog::{Definer, Oid, Schema};
 use crate::execute::{Boxed, Flow, Row, Run};
 
 pub struct SystemTable {
@@ -106,6 +106,7 @@ impl SystemTable {
         }
         Ok(match self.source {
             Source::Schema(source) => {
+                run.rely_on([Definer::Anything]);
                 run.database().system_rows(self.id, |schema| self.filled(source(schema)))
             }
             Source::Run(source) => self.filled(source(run)),

@@ -17,11 +17,13 @@ mod online;
 mod partitioned;
 mod queues;
 mod range_locks;
+mod redefinitions;
 mod reference_locks;
 mod round_trips;
 mod sequences;
 mod splits;
 mod triggered_ledger;
+mod waiting_changes;
 
 use std::fmt::Write;
 use std::path::Path;

@@ -141,3 +141,32 @@ fn a_failed_index_is_dropped_without_waiting_for_those_who_use_its_table() {
     node.wait(writer.commit()).unwrap();
     assert_eq!(ask(&node, "SELECT count(*) FROM t WHERE v + 1 = 0"), "2");
 }
+
+#[test]
+fn a_foreign_key_is_not_marked_valid_if_its_parent_has_changed_meanwhile() {
+    let partitioned = "PARTITION BY RANGE (id); CREATE TABLE part PARTITION OF parents DEFAULT";
+    for (layout, change) in [
+        ("", "ALTER TABLE parents ALTER id TYPE bigint USING id + 1000"),
+        (partitioned, "ALTER TABLE parents DETACH PARTITION part"),
+    ] {
+        let node = TestNode::start(PARTITIONS);
+        node.run(&format!(
+            "CREATE TABLE parents (id int PRIMARY KEY) {layout};
+            CREATE TABLE t (id int PRIMARY KEY, parent int, pad text);
+            INSERT INTO parents VALUES (1);
+            INSERT INTO t SELECT i, 1, repeat('x', 1000) FROM generate_series(1, 1200) i;
+            ALTER TABLE t ADD CONSTRAINT known FOREIGN KEY (parent) REFERENCES parents NOT VALID"
+        ));
+        let mut calls = 0;
+        finish(&node, begin(&node, "ALTER TABLE t VALIDATE CONSTRAINT known"), || {
+            calls += 1;
+            if calls == PARTITIONS + 1 {
+                node.run(change);
+            }
+        });
+        let orphans =
+            "SELECT count(*) FROM t, pg_constraint WHERE conname = 'known' AND convalidated
+            AND parent NOT IN (SELECT id FROM parents)";
+        assert_eq!(ask(&node, orphans), "0", "{change}");
+    }
+}

@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 use std::rc::Rc;
 
-use shardline_replication::PartitionId;
+use shardline_replication::{ClusterVersion, PartitionId};
 use shardline_store::{Batch, Change as BatchChange, Rows, Space, changes};
 
 use super::cache::Catalogs;
@@ -14,6 +14,7 @@ use super::{
 use crate::ids::{CATALOG, Key, Row};
 use crate::locks::Target;
 use crate::message::{Bytes, CatalogChange, HotRows, Op, Versions, encode};
+use crate::participant::branch::Branch;
 use crate::participant::writes::{Change, Writes};
 use crate::{Abort, Mode, PartitionMap, Txn};
 
@@ -137,9 +138,13 @@ impl Txn {
         self.alter_spaces([EVERY_SPACE])
     }
 
-    /// The same, but only for those who [rely on](Txn::rely_on) this definer.
-    pub fn redefine(&self, definer: u32) -> Result<(), Abort> {
-        self.alter_spaces([space_of(definer)])
+    /// The same, but only for those who [rely on](Txn::rely_on) one of these.
+    pub fn redefine(&self, definers: impl IntoIterator<Item = u32>) -> Result<(), Abort> {
+        // The previous release numbers them otherwise.
+        let is_known = self.cluster_version() >= ClusterVersion::RELEASE_0_3;
+        let spaces =
+            definers.into_iter().map(|it| if is_known { space_of(it) } else { EVERY_SPACE });
+        self.alter_spaces(spaces)
     }
 
     /// Says that these spaces will not be used again, perhaps without ever having been. It is only a
@@ -180,14 +185,36 @@ impl Txn {
 
     /// Before a commit: locks what the draft changes, in every partition.
     pub(crate) async fn lock_catalog_changes(&self) -> Result<(), Abort> {
-        let count = self.partition_count();
-        let schema_space = self.shared.state().engine.schema_space();
-        let targets = self.with_attempt(|attempt, replication| {
+        let mut altered = self.with_attempt(|attempt, replication| {
             replication.count("catalog_commit_begun");
-            attempt.catalog.locked_in = count;
-            attempt.catalog.targets(schema_space)
+            attempt.catalog.altered.clone()
         })?;
-        self.lock_everywhere(Op::Exclude(targets)).await
+        let is_known = self.cluster_version() >= ClusterVersion::RELEASE_0_3;
+        altered.retain(|&space| space != SCHEMA || !is_known);
+        self.wait_for_holders_of(&altered).await?;
+        if self.here().is_some() {
+            self.with_branch(|branch| branch.policy.is_cheap_to_retry = false)?;
+        }
+        let schema_space = self.shared.state().engine.schema_space();
+        loop {
+            let count = self.partition_count();
+            let targets = self.with_attempt(|attempt, _| {
+                (attempt.policy.is_cheap_to_retry, attempt.policy.hot_rows) =
+                    (false, HotRows::Lock);
+                attempt.catalog.locked_in = count;
+                attempt.catalog.targets(schema_space)
+            })?;
+            // A partition that has been split off is waited for like the rest, with nothing held.
+            let (latest, partition) = self.lock_everywhere(Op::Exclude(targets)).await?;
+            if latest.splits <= self.catalog().version.splits {
+                return Ok(());
+            }
+            self.unlock_everywhere().await?;
+            let node = self.shared.state().replication.route(partition).primary.node;
+            if let Ok(catalog) = self.shared.catalog_within(2, latest, Some(node)).await {
+                self.rebase(catalog)?;
+            }
+        }
     }
 
     /// This lock puts all changes in one order. Its holder seldom waits for another transaction's rows.
@@ -198,6 +225,7 @@ impl Txn {
 
     /// After `lock_catalog_changes`: makes the draft the next version, and queues it for every partition.
     pub(crate) async fn publish_catalog(&self) -> Result<(), Abort> {
+        self.save_slices_everywhere().await?;
         let version = self.lock_latest_version().await?;
         let system = self.shared.state().replication.route(PartitionId::SYSTEM).primary.node;
         self.rebase(self.shared.catalog(version, Some(system)).await?)?;
@@ -269,7 +297,9 @@ impl Txn {
             };
             let (rows, is_system) =
                 (primary.rows(replication), primary.partition == PartitionId::SYSTEM);
-            let writes = &mut primary.branch(self.attempt).writes;
+            let is_bounded = base.is_some() && !altered.contains(&EVERY_SPACE);
+            let Branch { writes, alters, .. } = primary.branch(self.attempt);
+            *alters = is_bounded.then(|| [altered, retired].concat());
             writes.set(Key::catalog_name(), Change::Put(Row::from_vec(encode(&pointer))));
             delta.iter().filter(|_| is_system).for_each(|delta| store(writes, rows, &delta.0));
             writes.dropped = dropped;

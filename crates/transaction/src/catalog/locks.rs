@@ -1,11 +1,16 @@
 //! Locks on parts of the schema, which the engine names. Only changes of the schema take them, and
 //! only in the system partition.
+//!
+//! The exception is an attempt that changes have had run again and again. It takes a shared lock on
+//! each definer and space that it has relied on. A change takes those that it alters before it commits,
+//! in a mode that waits for such an attempt and for no other change.
 
 use std::rc::Rc;
 use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 use shardline_replication::{PartitionId, Replication};
+use shardline_store::Space;
 
 use super::{Catalog, CatalogVersion};
 use crate::ids::{AttemptId, Key};
@@ -47,7 +52,41 @@ pub(crate) struct LockRequest {
     timeout: Option<Duration>,
 }
 
+impl SchemaLocks {
+    /// Adds what holds off the changes of these definers and spaces, but for revocations.
+    pub(crate) fn hold(&mut self, relied_on: &[Space]) {
+        let parts = relied_on.iter().map(|&space| (part_for(space), Mode::Shared));
+        let new = Vec::from_iter(parts.filter(|part| !self.parts.contains(part)));
+        self.parts.extend(new);
+        self.priority = self.priority.max(SchemaPriority::Normal);
+    }
+}
+
+/// Unlike any part that the engine names.
+fn part_for(space: Space) -> Vec<u8> {
+    [&[u8::MAX; 4][..], &space.0.to_be_bytes()].concat()
+}
+
 impl Txn {
+    /// For a step that has been run again too often.
+    pub(crate) async fn hold_definitions(&self) -> Result<(), Abort> {
+        let mut locks = SchemaLocks::default();
+        self.with_attempt(|attempt, replication| {
+            replication.count("definitions_held");
+            locks.hold(&attempt.definers)
+        })?;
+        self.ask_for_schema_locks(locks, false).await.map(drop)
+    }
+
+    pub(super) async fn wait_for_holders_of(&self, altered: &[Space]) -> Result<(), Abort> {
+        if altered.is_empty() {
+            return Ok(());
+        }
+        let parts = altered.iter().map(|&space| (part_for(space), Mode::Escrow)).collect();
+        let priority = self.with_attempt(|attempt, _| attempt.schema_priority)?;
+        self.ask_for_schema_locks(SchemaLocks { parts, priority }, false).await.map(drop)
+    }
+
     /// Returns a catalog that has the changes of all who held these locks before, and this
     /// transaction's own. If that is not as the caller planned, it should [`Txn::plan_again`].
     pub async fn lock_schema(&self, locks: SchemaLocks) -> Result<Rc<Catalog>, Abort> {
@@ -82,6 +121,7 @@ impl Txn {
         is_choice: bool,
     ) -> Result<(usize, Rc<Catalog>), Abort> {
         self.stop_speculating()?;
+        self.with_attempt(|it, _| it.schema_priority = it.schema_priority.max(locks.priority))?;
         let (chosen, mut version) = self.ask_for_schema_locks(locks, is_choice).await?;
         for _ in 0..MOST_MISSES {
             let system = self.shared.state().replication.route(PartitionId::SYSTEM).primary.node;

@@ -15,9 +15,11 @@
 //! - The rest of the schema, such as functions and grants, is read as of the start of each statement,
 //!   as in PostgreSQL. If some of that is redefined, a statement that was planned earlier is run again
 //!   at its next lock, and so is a whole transaction at its end. So an old function or grant never
-//!   meets new rows. The engine may divide definitions among *definers*, such as their owners. A
-//!   redefinition by one then concerns only those who have relied on that one.
+//!   meets new rows. The engine names the definitions by numbers, called *definers*. A
+//!   redefinition concerns only those who have relied on one that it names.
+//! - An attempt that has been run again too often for any of this holds those changes off ([`locks`]).
 
+pub mod alterations;
 pub mod cache;
 pub mod change;
 pub mod locks;

@@ -2,14 +2,14 @@
 
 use std::rc::Rc;
 
-use shardline_replication::{NodeId, PartitionId};
+use shardline_replication::{ClusterVersion, NodeId, PartitionId};
 use shardline_store::Space;
 
-use super::{Catalog, CatalogVersion, Pointer, SCHEMA, add_definers, space_of};
+use super::{Catalog, CatalogVersion, Definers, Pointer, SCHEMA, add_definers, space_of};
 use crate::ids::{CATALOG, Key};
 use crate::locks::Target;
 use crate::message::{Op, Versions};
-use crate::participant::branch::BranchState;
+use crate::participant::branch::{Branch, BranchState};
 use crate::participant::primary::Primary;
 use crate::participant::writes::Change;
 use crate::{Abort, Halt, Mode, Txn};
@@ -72,16 +72,21 @@ impl Txn {
         self.with_branch(|branch| branch.catalog_sequence = self.catalog.version.sequence)
     }
 
-    /// Says that this statement, or this piece of it, uses a definition of that definer's.
-    pub fn rely_on(&self, definer: u32) {
-        let definer = [space_of(definer)];
+    /// Says that this statement, or this piece of it, uses these definitions.
+    pub fn rely_on(&self, definers: &[u32]) {
+        // The previous release numbers them otherwise, so until it has gone any change may be of one.
+        let definers = match self.cluster_version() >= ClusterVersion::RELEASE_0_3 {
+            true => Definers::from_iter(definers.iter().copied().map(space_of)),
+            false => Definers::from_elem(SCHEMA, 1),
+        };
         if self.here().is_some() {
-            let _ = self.with_branch(|branch| add_definers(&mut branch.definers, &definer));
+            let _ = self.with_branch(|branch| add_definers(&mut branch.definers, &definers));
         }
         let _ = self.with_attempt(|attempt, _| {
+            let known = attempt.definers.len();
+            add_definers(&mut attempt.definers, &definers);
             // What the step has read so far may be newer than the definition.
-            attempt.last_confirmed.take_if(|_| !attempt.definers.contains(&definer[0]));
-            add_definers(&mut attempt.definers, &definer);
+            attempt.last_confirmed.take_if(|_| attempt.definers.len() > known);
         });
     }
 
@@ -90,16 +95,22 @@ impl Txn {
     /// without it. One that has not prepared here cannot have been.
     pub(crate) fn check_definitions(&self) -> Result<(), Abort> {
         let relied_on = self.with_attempt(|it, _| it.definers.clone()).unwrap_or_default();
-        let is_redefined = self.with_primary(|Primary { branches, locks, catalog, .. }, _| {
+        let is_redefined = self.with_primary(|primary, _| {
+            let Primary { branches, locks, .. } = &*primary;
             let writer = locks.writer_of(&Key::schema_commit()).filter(|&it| it != self.attempt);
             let prepared = writer.map(|it| &branches[&it]).filter(|it| it.is_prepared());
             let since = branches[&self.attempt].catalog_sequence;
-            let mut definers = branches[&self.attempt].definers.clone();
-            add_definers(&mut definers, &relied_on);
-            match prepared.and_then(|it| it.writes.get(&Key::catalog_name())) {
-                Some(Change::Put(row)) => Pointer::decode(row).has_redefined(&definers, since),
-                Some(_) | None => catalog.has_redefined(&definers, since),
-            }
+            let mut definers = relied_on;
+            add_definers(&mut definers, &branches[&self.attempt].definers);
+            let will_redefine = |change: &Branch| match change.writes.get(&Key::catalog_name()) {
+                Some(Change::Put(row)) => {
+                    let concerns = |all: &Vec<_>| definers.iter().any(|it| all.contains(it));
+                    Pointer::decode(row).has_redefined(&definers, since)
+                        && change.alters.as_ref().is_none_or(concerns)
+                }
+                Some(_) | None => false,
+            };
+            primary.has_redefined(&definers, since) || prepared.is_some_and(|it| will_redefine(it))
         })?;
         if is_redefined { Err(Abort::StaleCatalog) } else { Ok(()) }
     }
@@ -138,7 +149,7 @@ impl Txn {
                 let disagrees = own != base
                     && own.sequence <= base.sequence
                     && primary.locks.writer_of(&Key::catalog_name()).is_none();
-                disagrees || must_be_latest && primary.catalog.has_altered(SCHEMA, base.sequence)
+                disagrees || must_be_latest && primary.has_altered(SCHEMA, base.sequence)
             })?;
             if is_stale {
                 return Err(Abort::StaleCatalog);

@@ -25,7 +25,7 @@ use crate::snapshot::Scope;
 use crate::snapshot::reader::Cut;
 use crate::state::{State, tell};
 use crate::timeouts::{GIVE_UP, POLL, TIDY, fan_out, queueing_threshold};
-use crate::{Abort, Halt, SchemaLocks};
+use crate::{Abort, Halt, SchemaLocks, SchemaPriority};
 
 /// A coordinator's state in two-phase commit. Once it has logged a decision the attempt is gone,
 /// and `decision` does the rest.
@@ -75,6 +75,8 @@ pub(crate) struct Attempt {
     pub stale_catalog: Option<(CatalogVersion, NodeId)>,
     /// The parts of the schema that others have changed while it, or an earlier try, was planned.
     pub schema_locks: Option<Box<SchemaLocks>>,
+    /// The highest that it has locked parts of the schema with.
+    pub schema_priority: SchemaPriority,
     /// How many ranges of reference rows it has locked.
     pub reference_ranges: usize,
 
@@ -187,6 +189,7 @@ impl Attempt {
             has_one_schema: false,
             stale_catalog: None,
             schema_locks: None,
+            schema_priority: SchemaPriority::default(),
             reference_ranges: 0,
             participants: BTreeMap::new(),
             others_publish: false,
@@ -403,6 +406,9 @@ impl State {
                 if let Some(primary) =
                     attempt.coordinator.and_then(|it| self.primaries.get_mut(&it))
                 {
+                    if let Some(own) = primary.branches.get(&id) {
+                        add_definers(&mut attempt.definers, &own.definers);
+                    }
                     primary.abort(&mut self.replication, id);
                 }
             }

@@ -11,6 +11,8 @@ use crate::{Abort, Failure, SchemaLocks};
 
 /// A catalog that proves stale this often is not just changing: the partitions disagree.
 pub(crate) const REPAIR_AFTER: u32 = 10;
+/// After it has been stale so often, it holds off the changes of what it uses, or it could starve.
+pub(crate) const HOLD_AFTER: u32 = 3;
 /// After so many deadlocks it is no longer the victim of choice, or it could starve.
 const CHEAP_RETRIES: u32 = 2;
 
@@ -172,6 +174,14 @@ impl Shared {
             Abort::StaleCatalog => {
                 retries.stale += 1;
                 retries.schema_locks = attempt.as_ref().and_then(|it| it.schema_locks.clone());
+                if let Some(attempt) = attempt.as_ref().filter(|it| !it.definers.is_empty())
+                    && retries.stale >= HOLD_AFTER
+                    && retries.snapshot.is_none()
+                {
+                    self.state().replication.count("definitions_held");
+                    retries.schema_locks.get_or_insert_default().hold(&attempt.definers);
+                    retries.hot_rows = HotRows::Lock;
+                }
                 if let Some((version, node)) = attempt.and_then(|it| it.stale_catalog)
                     && let Ok(catalog) =
                         self.catalog_within(2 + retries.stale, version, Some(node)).await

@@ -9,7 +9,7 @@ use std::rc::Rc;
 use shardline_replication::PartitionId;
 
 use crate::coordinator::attempt::{Attempt, Phase};
-use crate::coordinator::retry::{REPAIR_AFTER, Retries};
+use crate::coordinator::retry::{HOLD_AFTER, REPAIR_AFTER, Retries};
 use crate::ids::{Age, AttemptId};
 use crate::message::{Body, Finish, encode};
 use crate::state::Shared;
@@ -181,6 +181,8 @@ impl Interactive {
         let Some(txn) = self.txn.as_ref().filter(|_| !self.stepping) else { return Ok(()) };
         let is_due = txn.with_attempt(|attempt, _| {
             attempt.phase = Phase::Running;
+            // Its last step has been validated, and a commit cannot be run again.
+            attempt.definers.clear();
             attempt.catalog.is_changed()
         });
         if is_due.map_err(Failure::Aborted)?
@@ -270,7 +272,7 @@ impl Txn {
         if !is_snapshot && latest.version > base {
             self.rebase(latest)?;
         }
-        for _ in 0..REPAIR_AFTER {
+        for run in 1..=REPAIR_AFTER {
             let result = self.try_step(job, finish).await;
             if !matches!(result, Ok(_) | Err(Abort::StaleCatalog)) {
                 return result;
@@ -300,6 +302,9 @@ impl Txn {
             if let Ok(catalog) = catalog {
                 self.shared.state().catalogs.latest = catalog.clone();
                 self.rebase(catalog)?;
+            }
+            if run >= HOLD_AFTER && self.with_attempt(|it, _| !it.definers.is_empty())? {
+                Box::pin(self.hold_definitions()).await?;
             }
         }
         Err(Abort::StaleCatalog)

@@ -4,7 +4,7 @@
 use std::collections::hash_map::Entry;
 
 use super::{Holdings, LockMode, LockTable, Owner, Queue, Request, Target};
-use crate::ids::AttemptId;
+use crate::ids::{AttemptId, Key};
 
 impl LockTable {
     /// Frees all of an owner's locks, and its place in any queue.
@@ -30,6 +30,18 @@ impl LockTable {
         {
             self.unlock(attempt, target, &mut hopeful);
         }
+        self.grant_all(hopeful)
+    }
+
+    /// Frees some keys of an owner that will take no more.
+    pub fn release_keys(&mut self, attempt: AttemptId, keys: &[Key]) -> Vec<AttemptId> {
+        let (mut hopeful, mut freed) = (Vec::new(), Vec::new());
+        if let Some(Holdings { held, .. }) = self.owners.get_mut(&attempt) {
+            let is_listed = |it: &Target| matches!(it, Target::Key(key) if keys.contains(key));
+            freed.extend(held.iter().filter(|it| is_listed(it)).cloned());
+            held.retain(|it| !is_listed(it));
+        }
+        freed.into_iter().for_each(|target| self.unlock(attempt, target, &mut hopeful));
         self.grant_all(hopeful)
     }
 

@@ -4,6 +4,7 @@ use std::collections::VecDeque;
 use std::task::Waker;
 
 use shardline_replication::{Lsn, PartitionId, Peer, Time};
+use shardline_store::Space;
 
 use super::lock_wait::Wait;
 use super::writes::Writes;
@@ -39,6 +40,10 @@ pub(crate) struct Branch {
     /// The sequence number of the catalog that its work was planned for.
     pub catalog_sequence: u64,
     pub definers: Definers,
+    /// If it changes the catalog: the spaces that this alters, unless that may be any.
+    pub alters: Option<Vec<Space>>,
+    /// Its slices are saved, and only the catalog's part of the commit is still to come; see `bulk`.
+    pub awaits_catalog: bool,
     pub writes: Writes,
     /// The last record that it may have read.
     pub seen: Lsn,
@@ -88,6 +93,8 @@ impl Branch {
             policy: Policy::default(),
             catalog_sequence: 0,
             definers: Definers::new(),
+            alters: None,
+            awaits_catalog: false,
             writes: Writes::default(),
             seen: Lsn::default(),
             floor: None,
@@ -141,7 +148,7 @@ impl Branch {
     /// rows have gone into slices, or on loan.
     pub fn is_sealed(&self) -> bool {
         self.is_prepared() && self.sender.is_none()
-            || self.writes.slices > 0
+            || self.writes.slices > 0 && !self.awaits_catalog
             || !self.lent.is_empty()
     }
 

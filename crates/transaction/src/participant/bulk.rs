@@ -7,16 +7,20 @@
 //! branch's locks. The last record is an ordinary commit, and a new primary carries on from any of
 //! them. Slices that belong to no branch are garbage.
 //!
-//! Additions to counters are left for that last record, since others are adding meanwhile. So is the
-//! catalog, which is read without a lock.
+//! Additions to counters are left for that last record, since others are adding meanwhile.
+//!
+//! Every transaction waits while a change of the schema is in doubt. So one that is bulky too saves its
+//! slices before it locks the catalog's pointer, and commits that in a record before it applies them.
 //!
 //! A coordinator does not prepare. With so many writes it does, in the same record as its decision, and
 //! then hears the outcome like any participant.
 
-use shardline_replication::{Barrier, Config, PartitionId, Replication};
+use shardline_replication::{Barrier, ClusterVersion, Config, PartitionId, Replication};
 use shardline_store::{Batch, Change, changes};
 
+use crate::catalog::Pointer;
 use crate::ids::{AttemptId, Key, SLICES};
+use crate::message::Op;
 use crate::participant::branch::BranchState;
 use crate::participant::primary::Primary;
 use crate::participant::writes::Writes;
@@ -52,6 +56,23 @@ impl Writes {
 }
 
 impl Txn {
+    /// For an attempt that has only to publish its catalog.
+    pub(crate) async fn save_slices_everywhere(&self) -> Result<(), Abort> {
+        if self.cluster_version() < ClusterVersion::RELEASE_0_3 {
+            return Ok(());
+        }
+        let mut written = self.with_attempt(|attempt, _| {
+            Vec::from_iter(attempt.participants.iter().filter(|(_, it)| it.wrote).map(|it| *it.0))
+        })?;
+        written.extend(self.here());
+        // The others are under way before this partition's own is awaited.
+        let calls = Vec::from_iter(written.into_iter().map(|it| self.do_op(it, Op::SaveSlices)));
+        for call in calls.into_iter().rev() {
+            call.done().await?;
+        }
+        Ok(())
+    }
+
     /// Saves a bulky branch's rows as slices, at the pace of the disks. No work may follow.
     pub(crate) async fn save_slices(&self) -> Result<(), Abort> {
         let is_bulky = |primary: &mut Primary, replication: &mut Replication| {
@@ -92,6 +113,7 @@ impl Shared {
                 }
                 is_mine = true;
                 branch.poll_at = state.replication.now() + POLL;
+                primary.apply_catalog(&mut state.replication, attempt, stamp);
                 primary.apply_slice(&mut state.replication, attempt, stamp)
             };
             let Some(barrier) = barrier else { return true };
@@ -111,6 +133,29 @@ impl Primary {
         let mut batch = Batch::new();
         batch.put(SLICES, &key, slice.as_bytes());
         Some(self.append(replication, batch, true))
+    }
+
+    /// Commits a bulky branch's change of the catalog by itself, and frees the pointer. Whoever goes by
+    /// the new catalog still waits for the branch's rows.
+    fn apply_catalog(&mut self, replication: &mut Replication, attempt: AttemptId, stamp: Stamp) {
+        let writes = &mut self.branch(attempt).writes;
+        let is_pointer = |key: &Key| *key == Key::catalog_name();
+        if writes.slices == 0 || !writes.keys().any(is_pointer) {
+            return;
+        }
+        let mut batch = writes.take_catalog();
+        self.show_pins(attempt, stamp, || [Effect::Batch(batch.as_bytes().to_vec())]);
+        let granted =
+            self.locks.release_keys(attempt, &[Key::catalog_name(), Key::schema_commit()]);
+        self.record_prepared(attempt, &mut batch);
+        self.clock.observe(stamp.timestamp);
+        self.append(replication, batch, true);
+        self.key_times.write(&Key::catalog_name(), self.tip);
+        let (pointer, altered) =
+            (Pointer::stored_in(self.rows(replication)), self.branch(attempt).alters.take());
+        self.follow_pointer(pointer, altered.as_deref());
+        self.wake_all(granted);
+        replication.count("catalog_applied_before_slices");
     }
 
     fn apply_slice(

@@ -22,7 +22,8 @@ use super::branch::{Branch, BranchState};
 use super::key_times::KeyTimes;
 use super::switchover::WaitingMove;
 use super::writes::Writes;
-use crate::catalog::Pointer;
+use crate::catalog::alterations::Alterations;
+use crate::catalog::{Pointer, add_definers};
 use crate::coordinator::decision::Decisions;
 use crate::coordinator::replies::Slots;
 use crate::feed::Timestamp;
@@ -49,6 +50,7 @@ pub(crate) struct Primary {
     pub tip: Lsn,
     /// The partition's row of that name, decoded.
     pub catalog: Pointer,
+    pub alterations: Alterations,
     pub clock: Clock,
     /// The last that it has logged.
     pub ceiling: Timestamp,
@@ -123,6 +125,7 @@ impl Primary {
             term,
             tip: Lsn::default(),
             catalog: Pointer::stored_in(rows),
+            alterations: Alterations::after(&Pointer::stored_in(rows)),
             ceiling: clock.take_up(rows),
             clock,
             outbox: Outbox::default(),
@@ -162,7 +165,11 @@ impl Primary {
     ) -> Result<&mut Branch, Abort> {
         let written_at = if is_range { self.tip } else { self.key_times.written_at(key) };
         let branch = self.branches.get_mut(&attempt).expect("a reader has a branch");
-        if self.catalog.has_altered(key.space(), branch.catalog_sequence) {
+        if self.catalog.has_altered(key.space(), branch.catalog_sequence)
+            && self.alterations.may_include(&[key.space()], branch.catalog_sequence)
+        {
+            // So that a later attempt can hold off the changes of this space too.
+            add_definers(&mut branch.definers, &[key.space()]);
             return Err(Abort::StaleCatalog);
         }
         branch.seen = branch.seen.max(written_at);
@@ -220,13 +227,18 @@ impl Primary {
         mut batch: Batch,
     ) -> Barrier {
         let (clock, branch) = (self.clock.get(), self.branch(attempt));
-        let floor = *branch.floor.get_or_insert(clock);
+        branch.floor.get_or_insert(clock);
         assert!(matches!(branch.state, BranchState::Active | BranchState::Prepared(_)));
         (branch.state, branch.since) = (BranchState::Prepared(decider), replication.now());
-        let Branch { age, ref writes, .. } = *self.branches[&attempt];
+        self.record_prepared(attempt, &mut batch);
+        self.append(replication, batch, true)
+    }
+
+    pub(super) fn record_prepared(&self, attempt: AttemptId, batch: &mut Batch) {
+        let branch @ &Branch { age, ref writes, .. } = &*self.branches[&attempt];
+        let (decider, floor) = branch.prepared_for().zip(branch.floor).expect("it has prepared");
         let prepared = Prepared { decider, age, floor, writes, locks: self.held_locks(attempt) };
         batch.put(PREPARED, &attempt.key(), &encode(&prepared));
-        self.append(replication, batch, true)
     }
 
     /// It is logged, since a later term must not resolve less than this one has.
@@ -277,7 +289,8 @@ impl Primary {
         for key in branch.writes.keys() {
             self.key_times.write(key, self.tip);
             if *key == Key::catalog_name() {
-                self.catalog = Pointer::stored_in(self.rows(replication));
+                let pointer = Pointer::stored_in(self.rows(replication));
+                self.follow_pointer(pointer, branch.alters.as_deref());
             }
         }
         barrier

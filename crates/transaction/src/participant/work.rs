@@ -246,7 +246,7 @@ impl Txn {
     fn is_redefined(&self) -> bool {
         let is_redefined = self.with_primary(|primary, _| {
             let branch = &primary.branches[&self.attempt];
-            primary.catalog.has_redefined(&branch.definers, branch.catalog_sequence)
+            primary.has_redefined(&branch.definers, branch.catalog_sequence)
         });
         is_redefined == Ok(true)
     }
@@ -286,6 +286,7 @@ impl Txn {
         match op {
             Op::Lock(..)
             | Op::Exclude(_)
+            | Op::SaveSlices
             | Op::LockSchema(_)
             | Op::CloseCounter(_)
             | Op::Import(_)
@@ -317,7 +318,14 @@ impl Txn {
                 self.note_reads(&targets)?;
                 return Ok(self.with_primary(|primary, _| encode(&primary.catalog.version))?);
             }
-            Op::Exclude(targets) => Box::pin(self.lock_all(targets, Mode::Exclusive, None)).await?,
+            Op::Exclude(targets) => {
+                Box::pin(self.lock_all(targets, Mode::Exclusive, None)).await?;
+                return Ok(self.with_primary(|primary, _| encode(&primary.catalog.version))?);
+            }
+            Op::SaveSlices => {
+                self.with_branch(|branch| branch.awaits_catalog = true)?;
+                Box::pin(self.save_slices()).await?;
+            }
             Op::Unlock => self.with_primary(|primary, _| {
                 if let Some(mark) = primary.branch(self.attempt).lock_mark.take() {
                     primary.unlock_after(self.attempt, mark);

@@ -6,7 +6,7 @@ use serde::{Deserialize, Serialize};
 use shardline_store::{Batch, Rows, Space, Tree};
 use smallvec::SmallVec;
 
-use crate::ids::{EVENTS, Key, Row, SHARES, as_bytes};
+use crate::ids::{CATALOG, EVENTS, Key, Row, SHARES, as_bytes};
 use crate::message::encode;
 use crate::snapshot::Stamp;
 use crate::snapshot::pin::Effect;
@@ -309,6 +309,20 @@ impl Writes {
         }
         self.slices += 1;
         Some(slice)
+    }
+
+    /// Gives up the catalog's pointer and rows, for good. See `bulk`.
+    pub fn take_catalog(&mut self) -> Batch {
+        let mut batch = Batch::new();
+        for Written { key, change, is_replaced, .. } in &mut self.changes {
+            if key.space() <= CATALOG && !std::mem::replace(is_replaced, true) {
+                match std::mem::replace(change, Change::Delete) {
+                    Change::Put(row) => batch.put(key.space(), key.bytes(), &row),
+                    Change::Delete | Change::Add(_) => batch.delete(key.space(), key.bytes()),
+                }
+            }
+        }
+        batch
     }
 
     pub fn effects(&self) -> impl Iterator<Item = Effect> {

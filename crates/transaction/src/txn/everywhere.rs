@@ -1,4 +1,4 @@
-//! Taking locks in every partition, as a change of the catalog does.
+//! Taking locks in every partition, as a change of the catalog does, or a scan of a whole table.
 //!
 //! The whole cluster queues behind the locks that it has, while it waits for the rest. So if those
 //! do not come soon, it gives back what it has, waits for the stragglers with nothing held, and tries
@@ -6,34 +6,78 @@
 
 use std::time::Duration;
 
-use crate::message::{Finish, HotRows, Op};
+use shardline_replication::PartitionId;
+use shardline_store::Space;
+
+use super::calls::Call;
+use crate::catalog::CatalogVersion;
+use crate::ids::Key;
+use crate::locks::Target;
+use crate::message::{Finish, Op};
 use crate::timeouts::{FAILOVER, POLL, commit_time, fan_out};
-use crate::{Abort, Txn};
+use crate::{Abort, Halt, Mode, Txn};
+
+/// Of a space: from a key up to another, or to its end.
+pub type Stretch = (Space, Vec<u8>, Option<Vec<u8>>);
 
 impl Txn {
-    /// Does an op that `Op::Unlock` undoes.
-    pub(crate) async fn lock_everywhere(&self, op: Op) -> Result<(), Abort> {
+    /// For a job that is about to scan these in every partition. Left to itself, each scan would keep
+    /// its lock while another waited for an idle transaction.
+    pub async fn lock_before_scans(&self, stretches: &[Stretch], mode: Mode) -> Result<(), Abort> {
+        match self.lock_for(stretches, mode) {
+            Some(op) => self.lock_everywhere(op).await.map(drop),
+            None => Ok(()),
+        }
+    }
+
+    /// Waits, with no lock, for those that a lock on these would have to wait for.
+    pub async fn wait_for_users(&self, stretches: &[Stretch], mode: Mode) -> Result<(), Abort> {
+        let Some(op) = self.lock_for(stretches, mode) else { return Ok(()) };
+        if self.here().is_some() {
+            self.do_op(self.partition(), op.clone()).done().await?;
+        }
+        let calls = self.send_everywhere(&op);
+        self.unlock_everywhere().await?;
+        latest_of(calls).await.map(drop)
+    }
+
+    /// `None` if the job takes no locks of its own there.
+    fn lock_for(&self, stretches: &[Stretch], mode: Mode) -> Option<Op> {
+        let targets = stretches.iter().map(|(space, from, to)| {
+            Target::range(Key::new(*space, from), Key::end(*space, to.as_deref()))
+        });
+        let locks = self.leads && self.rerun.is_none() && !self.reads_snapshot();
+        (locks && !stretches.is_empty() && self.partition_count() > 1)
+            .then(|| Op::Lock(targets.collect(), mode, self.lock_timeout.get()))
+    }
+
+    /// Does an op that `Op::Unlock` undoes. Returns the latest catalog that a partition has told of.
+    pub(crate) async fn lock_everywhere(
+        &self,
+        op: Op,
+    ) -> Result<(CatalogVersion, PartitionId), Abort> {
         self.all_answered().await?;
-        let mut limit = self.with_attempt(|attempt, replication| {
-            (attempt.policy.is_cheap_to_retry, attempt.policy.hot_rows) = (false, HotRows::Lock);
+        let mut limit = self.with_attempt(|_, replication| {
             POLL + commit_time(replication) + fan_out(replication.partition_count() as usize) / 2
         })?;
         loop {
-            self.check_all_reachable()?;
-            if self.here().is_some() {
-                self.with_branch(|branch| branch.policy.is_cheap_to_retry = false)?;
-                self.do_op(self.partition(), op.clone()).done().await?;
+            if matches!(op, Op::Exclude(_)) {
+                self.check_all_reachable()?;
             }
-            self.send_everywhere(&op, Finish::Nothing)?;
+            let own = self.here().map(|here| (here, self.do_op(here, op.clone())));
+            let own = latest_of(Vec::from_iter(own)).await?;
+            let calls = self.send_everywhere(&op);
             let is_complete =
                 self.shared.timeout(limit, self.all_answered()).await.transpose()?.is_some();
-            if is_complete && self.with_attempt(|attempt, _| attempt.stale_catalog.is_none())? {
-                return Ok(());
+            if is_complete {
+                let latest = latest_of(calls).await;
+                if latest.is_err() {
+                    self.unlock_everywhere().await?;
+                }
+                return Ok(latest?.max(own));
             }
             self.unlock_everywhere().await?;
-            if self.with_attempt(|attempt, _| attempt.stale_catalog.is_some())? {
-                return Err(Abort::StaleCatalog);
-            }
+            latest_of(calls).await?;
             self.shared.state().replication.count("locks_everywhere_given_back");
             // So that those who have queued meanwhile get through.
             self.sleep(limit / 2).await?;
@@ -49,19 +93,37 @@ impl Txn {
     }
 
     /// Each partition's unlocking is queued behind its locking, and so follows it at once.
-    async fn unlock_everywhere(&self) -> Result<(), Abort> {
+    pub(crate) async fn unlock_everywhere(&self) -> Result<(), Abort> {
         if self.here().is_some() {
             self.do_op(self.partition(), Op::Unlock).done().await?;
         }
-        self.send_everywhere(&Op::Unlock, Finish::Nothing)?;
+        // The work that was refused is all that a stale catalog concerns.
+        for (_, call) in self.send_everywhere(&Op::Unlock) {
+            _ = call.await;
+        }
         self.all_answered().await
     }
 
-    fn send_everywhere(&self, op: &Op, finish: Finish) -> Result<(), Abort> {
-        let all = self.partition_map().partitions();
-        self.with_attempt(|attempt, replication| {
-            all.filter(|&it| Some(it) != self.here()).for_each(|it| attempt.queue(it, op.clone()));
-            attempt.send_to(replication, finish, |_, _| true);
-        })
+    /// Leaves out this partition.
+    fn send_everywhere(&self, op: &Op) -> Vec<(PartitionId, Call)> {
+        let others = self.partition_map().partitions().filter(|&it| Some(it) != self.here());
+        others.map(|it| (it, self.send_op(it, op.clone(), Some(Finish::Nothing)))).collect()
     }
+}
+
+/// Awaits all the calls, even after one has failed. The previous release replies with no version.
+async fn latest_of(
+    calls: Vec<(PartitionId, Call)>,
+) -> Result<(CatalogVersion, PartitionId), Abort> {
+    let (mut latest, mut failure) = ((CatalogVersion::default(), PartitionId::SYSTEM), None);
+    for (partition, call) in calls {
+        match call.await {
+            Ok(reply) => {
+                latest = latest.max((postcard::from_bytes(&reply).unwrap_or_default(), partition))
+            }
+            Err(Halt::Abort(abort)) => failure = failure.or(Some(abort)),
+            Err(Halt::Error(_)) => {}
+        }
+    }
+    failure.map_or(Ok(latest), Err)
 }

@@ -147,7 +147,7 @@ fn attempt(statement: &str, failure: &str) -> String {
 fn triggers(schema: &Schema) -> Vec<String> {
     let mut sql = Vec::new();
     for table in schema.tables.values().filter(|table| table.ignores_foreign_keys) {
-        sql.push(format!("ALTER TABLE {} DISABLE TRIGGER ALL", schema.show(table.id)));
+        sql.push(format!("ALTER TABLE ONLY {} DISABLE TRIGGER ALL", schema.show(table.id)));
     }
     let mut all = Vec::from_iter(schema.triggers.values());
     all.sort_by_key(|trigger| schema.inherited.contains_key(&trigger.id));

@@ -11,7 +11,7 @@ use shardline_value::{Result, Type, Value};
 use super::definition;
 use super::pg_catalog::{object_in, tables_of_publication};
 use crate::Column;
-use crate::catalog::{Database, Oid, Routine, Schema, Scope};
+use crate::catalog::{Database, Definer, Oid, Routine, Schema, Scope};
 
 /// A function of its arguments and the schema. It gives NULL for an object that does not exist.
 pub struct Lookup {
@@ -19,6 +19,23 @@ pub struct Lookup {
     pub arguments: &'static [Type],
     pub result: Type,
     pub body: fn(&Call) -> Result<Value>,
+}
+
+impl Lookup {
+    /// What its answer rests on: the object that it has found or was given, or else all the schema.
+    pub fn definer(&self, arguments: &[Value], answer: &Value) -> Option<Definer<'static>> {
+        let object = |value: &Value| Some(Definer::Object(Oid(value.as_int()? as u32)));
+        match self.name {
+            name if name.starts_with("has_") || name == "pg_has_role" => Some(Definer::Anything),
+            name if name.starts_with("to_reg")
+                || name.starts_with("reg") && name.ends_with("in") =>
+            {
+                object(answer).or(Some(Definer::Anything))
+            }
+            _ if self.arguments.first() == Some(&Type::OID) => object(arguments.first()?),
+            _ => None,
+        }
+    }
 }
 
 pub struct Call<'a> {

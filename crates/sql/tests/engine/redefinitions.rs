@@ -1,0 +1,194 @@
+//! A transaction is run again for a change of what it has used, for no other, and not for ever.
+
+use std::pin::pin;
+
+use futures::future::join;
+
+use crate::catalog_changes::{A_WHILE, ask, open, shop};
+use crate::clients::{Clients, submit};
+use crate::node::{TestNode, reply};
+
+const AS_CLERK: &str = "SELECT set_config('role', 'clerk', true)";
+
+#[test]
+fn a_new_row_never_meets_an_old_definition() {
+    let note = |n| {
+        format!(
+            "CREATE FUNCTION note{n}() RETURNS trigger LANGUAGE plpgsql
+             AS 'BEGIN INSERT INTO seen VALUES ({n}); RETURN NEW; END';"
+        )
+    };
+    let on =
+        |what: &str, n| format!("CREATE OR REPLACE TRIGGER x {what} EXECUTE FUNCTION note{n}()");
+    let on_view = |n| on("INSTEAD OF INSERT ON v FOR EACH ROW", n);
+    let view = format!("CREATE VIEW v AS SELECT 1 k; {} {} {}", note(1), note(2), on_view(1));
+    let see = |query: &str| format!("INSERT INTO seen SELECT {query}");
+    let unless = |query: &str, error: &str| {
+        format!("BEGIN {}; EXCEPTION WHEN {error} THEN {}; END", see(query), see("1"))
+    };
+    let keys =
+        "count(*) FROM jsonb_object_keys(to_jsonb(jsonb_populate_record(NULL::t, '{\"a\": 1}')))";
+    let is_full = "BEGIN ok := 1; EXCEPTION WHEN check_violation THEN ok := 2; END";
+    let declared = format!("DECLARE ok d := 3; BEGIN {is_full}; {}; END", see("ok"));
+    let fields = format!("DECLARE r t; BEGIN r.a := 1.4; {}; END", see("ceil(r.a)"));
+    let kinds = [
+        (&view[..], &on_view(2)[..], "INSERT INTO v VALUES (1)".into()),
+        ("CREATE SEQUENCE s", "ALTER SEQUENCE s RESTART 2", see("nextval('s')")),
+        (
+            "CREATE FUNCTION g(numeric) RETURNS int RETURN 1",
+            "CREATE FUNCTION g(int) RETURNS int RETURN 2",
+            see("g(1)"),
+        ),
+        ("SELECT", "CREATE FUNCTION lower(varchar) RETURNS text RETURN '2'", {
+            see("lower('1'::varchar)::int")
+        }),
+        ("CREATE TABLE public.t AS SELECT 1 x", "CREATE TABLE t AS SELECT 2 x", see("x FROM t")),
+        (
+            "CREATE TABLE t AS SELECT 1 x",
+            "CREATE SCHEMA absent; CREATE TABLE absent.t AS SELECT 2 x",
+            see("x FROM t"),
+        ),
+        (
+            "CREATE SCHEMA other; CREATE TABLE other.t AS SELECT 2 x; CREATE TABLE t AS SELECT 1 x",
+            "ALTER SCHEMA other RENAME TO absent",
+            see("x FROM t"),
+        ),
+        ("CREATE TABLE t (a int)", "ALTER TABLE t ADD b int", see(keys)),
+        ("CREATE TABLE t (a int)", "ALTER TABLE t ALTER a TYPE numeric", fields),
+        ("CREATE DOMAIN d AS int", "ALTER DOMAIN d ADD CHECK (VALUE > 1)", declared),
+        ("SELECT", "CREATE VIEW v AS SELECT 2 x", unless("x FROM v", "undefined_table")),
+        ("SELECT", "CREATE TABLE t ()", see("1 + (to_regclass('t') IS NOT NULL)::int")),
+        (
+            "CREATE ROLE clerk; CREATE VIEW public.v AS SELECT 2 x; GRANT ALL ON seen TO clerk",
+            "GRANT SELECT ON v TO clerk",
+            format!("SET LOCAL ROLE clerk; {}", unless("x FROM v", "insufficient_privilege")),
+        ),
+        (
+            "CREATE FUNCTION g() RETURNS int RETURN 1; CREATE FUNCTION h() RETURNS int RETURN g();
+             CREATE VIEW v AS SELECT h() x; CREATE VIEW w AS TABLE v",
+            "CREATE OR REPLACE FUNCTION g() RETURNS int RETURN 2",
+            see("x FROM w"),
+        ),
+        (
+            "CREATE FUNCTION g() RETURNS int LANGUAGE sql AS 'SELECT 1';
+             CREATE FUNCTION h() RETURNS int LANGUAGE sql AS 'SELECT g()'; CREATE VIEW v AS SELECT h() x",
+            "CREATE OR REPLACE FUNCTION g() RETURNS int RETURN 2",
+            see("x FROM v"),
+        ),
+    ];
+    let path = "SELECT set_config('search_path', 'absent, front, public', true)";
+    let mut mixed = Vec::new();
+    for (setup, change, usage) in kinds {
+        let node = shop();
+        ask(&node, &format!("CREATE SCHEMA front; CREATE TABLE seen (x int); {path}; {setup}"));
+        let open = open(&node, &format!("{path}; UPDATE a SET n = 2 WHERE id = 1; {change}"));
+        let work =
+            format!("{path}; DO $$BEGIN UPDATE a SET n = n * 10 WHERE id = 1; {usage}; END$$");
+        let mut work = submit(&node, &work);
+        assert!(node.wait_at_most(A_WHILE, &mut work).is_none());
+        node.wait(open.commit()).unwrap();
+        assert_eq!(reply(node.wait(work)).error, None, "{change}");
+        mixed.extend(
+            (ask(&node, "SELECT max(n), max(x) FROM a, seen") != "20 | 2").then_some(change),
+        );
+    }
+    assert!(mixed.is_empty(), "{mixed:#?}");
+}
+
+#[test]
+fn a_view_that_is_replaced_during_a_later_statement_allows_no_write_skew() {
+    let node = shop();
+    ask(&node, "CREATE ROLE app; CREATE VIEW rate AS SELECT 1 r; ALTER VIEW rate OWNER TO app");
+    let mut reader = open(&node, "TABLE rate");
+    let replacer =
+        "SELECT n FROM a WHERE id = 1 FOR SHARE; CREATE OR REPLACE VIEW rate AS SELECT 2 r";
+    let replacer = open(&node, replacer);
+    let mut write = pin!(node.step(&mut reader, "UPDATE a SET n = 1 WHERE id = 1"));
+    assert!(node.wait_at_most(A_WHILE, &mut write).is_none());
+    let (commit, write) = node.wait(join(replacer.commit(), write));
+    commit.unwrap();
+    assert_eq!(write.error.unwrap().code.as_str(), "40001");
+}
+
+fn shop_with_clerk() -> TestNode {
+    let node = shop();
+    let tables = String::from_iter((0..70).map(|n| format!("CREATE TABLE own.t{n} (id int);")));
+    let setup = "CREATE ROLE clerk; CREATE ROLE staff; CREATE ROLE guest; CREATE SCHEMA own;
+        GRANT ALL ON a, b TO clerk; CREATE FUNCTION unused() RETURNS int RETURN 0;";
+    ask(&node, &format!("{setup} {tables}"));
+    node
+}
+
+/// Runs a payment that outlasts many changes. Gives how often transactions were run again.
+fn restarts_beside(change: &dyn Fn(u64) -> String) -> Option<u64> {
+    let node = shop_with_clerk();
+    let mut clients = Clients::new(&node, 1, change);
+    clients.until(A_WHILE, std::future::pending::<()>());
+    let before = node.count("abort_by_stale_catalog");
+    let pay =
+        "UPDATE a SET n = f() WHERE id = 1; SELECT pg_sleep(0.1); UPDATE b SET n = 1 WHERE id = 1";
+    let paid = clients.until(10 * A_WHILE, submit(&node, &format!("{AS_CLERK}; {pay}")))?;
+    assert_eq!(reply(paid).error, None);
+    assert!(clients.commits > 5 && clients.failures == 0, "{}", change(0));
+    Some(node.count("abort_by_stale_catalog") - before)
+}
+
+#[test]
+fn a_change_of_what_a_transaction_has_not_used_does_not_restart_it() {
+    let in_turn = |one: &'static str, other: &'static str| {
+        move |n: u64| [one, other][n as usize % 2].to_owned()
+    };
+    let changes: [&dyn Fn(u64) -> String; 8] = [
+        &|n| format!("CREATE OR REPLACE FUNCTION unused() RETURNS int RETURN {n}"),
+        &|n| {
+            String::from_iter(
+                (0..70).map(|it| format!("ALTER TABLE own.t{it} ALTER id SET DEFAULT {n};")),
+            )
+        },
+        &in_turn("GRANT SELECT ON rates TO clerk", "REVOKE SELECT ON rates FROM clerk"),
+        &in_turn("GRANT SELECT ON a TO guest", "REVOKE SELECT ON a FROM guest"),
+        &in_turn("GRANT staff TO guest", "REVOKE staff FROM guest"),
+        &in_turn("GRANT staff TO clerk", "REVOKE staff FROM clerk"),
+        &in_turn("CREATE ROLE passing", "DROP ROLE passing"),
+        &in_turn("CREATE TABLE own.a (id int); CREATE FUNCTION own.f() RETURNS int RETURN 1", {
+            "DROP TABLE own.a; DROP FUNCTION own.f"
+        }),
+    ];
+    for change in changes {
+        assert_eq!(restarts_beside(change), Some(0), "{}", change(0));
+    }
+}
+
+#[test]
+fn changes_of_what_it_has_used_do_not_restart_it_for_ever() {
+    let changes: [&dyn Fn(u64) -> String; 2] =
+        [&|n| format!("CREATE OR REPLACE FUNCTION f() RETURNS int RETURN {n}"), &|n| {
+            format!("ALTER TABLE b ALTER n SET DEFAULT {n}")
+        }];
+    for change in changes {
+        assert!(restarts_beside(change).is_some(), "{}", change(0));
+    }
+}
+
+#[test]
+fn a_right_that_is_lost_by_way_of_a_role_restarts_those_who_have_used_it() {
+    for (setup, change) in [
+        ("GRANT staff TO clerk; GRANT ALL ON v TO staff", "REVOKE staff FROM clerk"),
+        ("GRANT staff TO clerk; GRANT ALL ON v TO staff", "ALTER ROLE clerk NOINHERIT"),
+        ("GRANT staff TO clerk; GRANT ALL ON v TO staff", "REVOKE ALL ON v FROM staff"),
+        ("GRANT ALL ON v TO PUBLIC", "REVOKE ALL ON v FROM PUBLIC"),
+        ("ALTER ROLE clerk SUPERUSER", "ALTER ROLE clerk NOSUPERUSER"),
+        (
+            "ALTER VIEW v OWNER TO guest; GRANT ALL ON v TO clerk; GRANT ALL ON rates TO guest",
+            "REVOKE ALL ON rates FROM guest",
+        ),
+    ] {
+        let node = shop_with_clerk();
+        ask(&node, &format!("CREATE VIEW v AS SELECT max(rate) FROM rates; {setup}"));
+        let work = format!("{AS_CLERK}; UPDATE b SET n = (TABLE v); SELECT pg_sleep(0.2)");
+        let mut work = submit(&node, &work);
+        assert!(node.wait_at_most(A_WHILE / 6, &mut work).is_none());
+        ask(&node, change);
+        assert_eq!(reply(node.wait(work)).error.expect(change).code.as_str(), "42501");
+    }
+}

@@ -1,0 +1,104 @@
+//! A change that waits for an idle transaction holds up no other rows.
+
+use std::pin::pin;
+use std::time::Duration;
+
+use shardline_transaction::Request;
+
+use crate::catalog_changes::{A_WHILE, ask, open, shop};
+use crate::clients::submit;
+use crate::node::{ROUND_TRIP, TestNode, reply};
+
+fn payments_pass(node: &TestNode, idle: i64) -> bool {
+    let pay = |id| submit(node, &format!("UPDATE a SET n = n + 1 WHERE id = {id}"));
+    let payments: Vec<Request> = (1..=40).filter(|&id| id != idle).map(pay).collect();
+    payments.into_iter().all(|it| node.wait_at_most(Duration::from_secs(1), it).is_some())
+}
+
+#[test]
+fn a_scan_that_waits_for_an_idle_row_holds_up_no_other() {
+    for follower in [
+        "ALTER TABLE a ADD CHECK (n >= 0)",
+        "ALTER TABLE a ALTER n TYPE numeric",
+        "CREATE INDEX ON a (n)",
+        "CREATE TABLE daily AS SELECT sum(n) FROM a",
+        "REFRESH MATERIALIZED VIEW total",
+        "INSERT INTO b SELECT 2, sum(n) FROM a",
+    ] {
+        let node = shop();
+        ask(&node, "INSERT INTO a SELECT generate_series(3, 40), 0");
+        ask(&node, "CREATE MATERIALIZED VIEW total AS SELECT sum(id) FROM a");
+        let idle = open(&node, "UPDATE a SET n = 5 WHERE id = 40");
+        let mut waiting = submit(&node, follower);
+        assert!(node.wait_at_most(4 * A_WHILE, &mut waiting).is_none(), "{follower}");
+        assert!(payments_pass(&node, 40), "{follower}");
+        drop(idle);
+        assert_eq!(reply(node.wait(waiting)).error, None);
+    }
+}
+
+#[test]
+fn a_commit_that_waits_for_an_idle_row_in_a_new_partition_holds_up_no_other() {
+    let node = TestNode::splitting(2, 2, 20_000);
+    let setup =
+        "CREATE TABLE a (id int PRIMARY KEY, n int); CREATE TABLE filler (id int, pad text);
+        INSERT INTO a SELECT generate_series(1, 40), 0";
+    ask(&node, setup);
+    let change = open(&node, "ALTER TABLE a ADD note text");
+    ask(&node, "INSERT INTO filler SELECT generate_series(1, 60), repeat('x', 1000)");
+    while ask(&node, "SELECT count(*) FROM shardline_partitions") != "4" {
+        node.idle(Duration::from_secs(1));
+    }
+    let row = ask(&node, "SELECT min(id) FROM a WHERE shardline_share(id, 4) = 3");
+    let idle = open(&node, &format!("UPDATE a SET n = 5 WHERE id = {row}"));
+    let mut commit = pin!(change.commit());
+    assert!(node.wait_at_most(Duration::from_secs(3), &mut commit).is_none());
+    assert!(payments_pass(&node, row.parse().unwrap()));
+    drop(idle);
+    node.wait(commit).unwrap();
+}
+
+#[test]
+fn a_change_that_waits_for_an_idle_reader_or_parent_holds_up_no_other_row() {
+    for (idle, change) in [
+        ("SELECT FROM a WHERE id = 40 FOR SHARE", "ALTER TABLE a ALTER n SET NOT NULL"),
+        ("SELECT FROM a WHERE id = 40 FOR SHARE", "CREATE INDEX ON a (n)"),
+        ("DELETE FROM b WHERE id = 0", "ALTER TABLE a ADD FOREIGN KEY (m) REFERENCES b"),
+    ] {
+        let node = shop();
+        ask(&node, "ALTER TABLE a ADD m int DEFAULT 0; INSERT INTO b VALUES (0, 0)");
+        ask(&node, "INSERT INTO a SELECT generate_series(3, 40), 0");
+        let idle = open(&node, idle);
+        let mut waiting = submit(&node, change);
+        assert!(node.wait_at_most(4 * A_WHILE, &mut waiting).is_none());
+        assert!(payments_pass(&node, 40), "{change}");
+        drop(idle);
+        assert_eq!(reply(node.wait(waiting)).error, None);
+    }
+}
+
+/// The longest that a payment takes beside a bulk write.
+fn longest_payment_beside(node: &TestNode, bulk: &str) -> Duration {
+    let (mut write, mut longest) = (submit(node, bulk), Duration::ZERO);
+    let mut pay = |id| {
+        let began = node.now.get();
+        ask(node, &format!("UPDATE a SET n = n + 1 WHERE id = {}", 1 + id % 2));
+        longest = longest.max(node.now.get() - began);
+    };
+    let mut turns = 0..;
+    while node.wait_at_most(ROUND_TRIP / 10, &mut write).is_none() {
+        pay(turns.next().unwrap());
+    }
+    turns.take(100).for_each(pay);
+    longest
+}
+
+#[test]
+fn a_bulk_write_that_comes_with_a_change_of_schema_holds_up_no_payment() {
+    let node = TestNode::with_peers(2, 2);
+    ask(&node, "CREATE TABLE a (id int PRIMARY KEY, n int); INSERT INTO a VALUES (1, 0), (2, 0)");
+    let bulk = "CREATE TABLE c AS SELECT id, repeat('x', 4000) FROM generate_series(1, 8000) id";
+    let longest = longest_payment_beside(&node, bulk);
+    assert!(longest < 12 * ROUND_TRIP, "{longest:?}");
+    assert_eq!(ask(&node, "SELECT count(*) FROM c"), "8000");
+}

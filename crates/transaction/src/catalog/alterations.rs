@@ -1,0 +1,75 @@
+//! What the changes of the schema have altered, as far as a primary has seen them itself.
+//!
+//! A [`Pointer`] is logged with every change, so it remembers few spaces, and answers for the rest that
+//! they may have been altered. By that alone any role could restart every long transaction, just by
+//! altering many tables of its own. So a primary remembers more, and the pointer has the last word
+//! only on what came before its term.
+
+use rustc_hash::FxHashMap;
+use shardline_store::Space;
+
+use super::Pointer;
+use crate::participant::primary::Primary;
+
+const MOST_REMEMBERED: usize = 16 << 10;
+
+pub(crate) struct Alterations {
+    /// It knows all that was altered after this sequence number.
+    complete_after: u64,
+    latest: FxHashMap<Space, u64>,
+}
+
+impl Alterations {
+    pub fn after(pointer: &Pointer) -> Alterations {
+        Alterations { complete_after: pointer.version.sequence, latest: FxHashMap::default() }
+    }
+
+    pub fn may_include(&self, spaces: &[Space], since: u64) -> bool {
+        let is_later = |space| self.latest.get(space).is_some_and(|&at| at > since);
+        since < self.complete_after || spaces.iter().any(is_later)
+    }
+
+    fn note(&mut self, spaces: &[Space], at: u64) {
+        self.latest.extend(spaces.iter().map(|&space| (space, at)));
+        if self.latest.len() > MOST_REMEMBERED {
+            let mut times = Vec::from_iter(self.latest.values().copied());
+            let forgotten = *times.select_nth_unstable(self.latest.len() - MOST_REMEMBERED / 2).1;
+            self.complete_after = forgotten;
+            self.latest.retain(|_, at| *at > forgotten);
+        }
+    }
+}
+
+impl Primary {
+    /// Takes up the pointer that has just been committed. Without `altered`, anything may have been.
+    pub fn follow_pointer(&mut self, pointer: Pointer, altered: Option<&[Space]>) {
+        match altered {
+            Some(spaces) => self.alterations.note(spaces, pointer.version.sequence),
+            None => self.alterations = Alterations::after(&pointer),
+        }
+        self.catalog = pointer;
+    }
+
+    pub fn has_altered(&self, space: Space, since: u64) -> bool {
+        self.catalog.has_altered(space, since) && self.alterations.may_include(&[space], since)
+    }
+
+    pub fn has_redefined(&self, definers: &[Space], since: u64) -> bool {
+        self.catalog.has_redefined(definers, since) && self.alterations.may_include(definers, since)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn what_is_forgotten_may_have_been_altered() {
+        let mut alterations = Alterations::after(&Pointer::default());
+        let count = 3 * MOST_REMEMBERED as u32;
+        (1..=count).for_each(|at| alterations.note(&[Space(at)], at.into()));
+        assert!((1..=count).all(|at| alterations.may_include(&[Space(at)], u64::from(at) - 1)));
+        assert!(!alterations.may_include(&[Space(0)], u64::from(count) - 1000));
+        assert!(alterations.latest.len() <= MOST_REMEMBERED);
+    }
+}

@@ -60,4 +60,5 @@ from 256 KiB to 16 MiB, and a new log took 3 ms to create. Replay from disk ran 
 
 Two things cannot be seen from the files: damage that begins in the last group, or that also wipes
 every later header, looks like a torn write; and an old copy of the whole directory looks like a
-shorter log. Replication therefore never trusts one restarted disk to be current.
+shorter log. Replication therefore never trusts one restarted disk to be current. Where there is no second
+disk, a [seal](bugs/lone-node-takes-a-damaged-tail-for-its-end.md) shows the first.

@@ -31,4 +31,4 @@ the model's own fault: it counted the ended epoch's last record as saved again a
 **What it cannot do.** Recovery hears only the nodes that some disk names. If the old backup was down during a failover, and
 the two nodes that went on are both rolled back to before it, all three agree on a stale epoch, and nobody asks the new
 arbiter. To hear every member would close that, and would make each partition's recovery wait for all 200 machines.
-`docs/promises.md` lists the case instead.
+It now hears [a few more](bugs/known-2-two-old-disks-and-a-paused-witness.md).

@@ -15,7 +15,7 @@ use clap::ValueEnum;
 use fastrand::Rng;
 
 use crate::check::claims_nothing;
-use crate::cluster::{Cluster, free_ports};
+use crate::cluster::{Cluster, copy_directory, free_ports};
 use crate::record::TIMEOUT;
 use crate::wire::{Connection, Failure};
 
@@ -56,6 +56,11 @@ enum Circumstance {
     AfterMove,
     /// The two return, and then all nodes restart: a refusal must be remembered.
     RestartAgain,
+    /// A third node has been down since the old copies were made. It returns with the two, and the
+    /// rest return last. On three nodes only empty and damaged disks can then be noticed.
+    ThirdAway,
+    /// The old copies have run as a cluster of their own, with copies of all the other disks.
+    AfterRehearsal,
 }
 
 #[derive(clap::Args)]
@@ -93,6 +98,10 @@ impl TwoDisks {
             scope(|scope| {
                 let mut trials = Vec::new();
                 for (losses @ [first, second], base_port) in PAIRS.into_iter().zip(base_ports) {
+                    let has_old = matches!(first, Loss::Old);
+                    if circumstance == Circumstance::ThirdAway && has_old && self.nodes == 3 {
+                        continue;
+                    }
                     let name = format!("{circumstance:?}-{first:?}-{second:?}");
                     let (this, dir, rng) = (&self, self.dir.join(&name), rng.fork());
                     let trial = move || {
@@ -141,13 +150,17 @@ impl TwoDisks {
         let victims = [nodes[0], nodes[1]];
         let copy = |node: usize| dir.join(format!("old-{node}"));
 
+        if circumstance == Circumstance::AfterRehearsal {
+            rehearse(&cluster, copy)?;
+        }
+
         let is_stopping = AtomicBool::new(false);
         let (witnessed, rows) = scope(|scope| {
             let (addresses, is_stopping) = (&addresses, &is_stopping);
             let writers: Vec<_> = (0..WRITERS)
                 .map(|writer| scope.spawn(move || write(writer, addresses, is_stopping)))
                 .collect();
-            let witnessed = age_and_kill(&mut cluster, circumstance, victims, copy);
+            let witnessed = age_and_kill(&mut cluster, circumstance, victims, nodes[2], copy);
             is_stopping.store(true, Relaxed);
             let rows = writers.into_iter().flat_map(|it| it.join().expect("a writer panicked"));
             (witnessed, rows.collect::<Vec<_>>())
@@ -161,8 +174,18 @@ impl TwoDisks {
                 Loss::Damaged => cluster.damage_disk(node, &mut rng)?,
             }
         }
-        let returning = if circumstance == Circumstance::Outage { &nodes[..] } else { &victims };
+        let returning = match circumstance {
+            Circumstance::Outage => &nodes[..],
+            Circumstance::ThirdAway => &nodes[..3],
+            _ => &victims,
+        };
         returning.iter().try_for_each(|&node| cluster.restart(node))?;
+        if circumstance == Circumstance::ThirdAway {
+            sleep(2 * UNSEEN);
+            let running = Vec::from_iter(nodes[..3].iter().map(|&node| addresses[node].clone()));
+            judge(&running, &rows, witnessed, false)?;
+            nodes[3..].iter().try_for_each(|&node| cluster.restart(node))?;
+        }
         if circumstance == Circumstance::RestartAgain {
             sleep(Duration::from_millis(rng.u64(..3000)));
             cluster.kill(&nodes)?;
@@ -176,16 +199,38 @@ impl TwoDisks {
     }
 }
 
+/// Runs copies of all the disks through more epochs than the originals will see, and keeps them.
+fn rehearse(cluster: &Cluster, copy: impl Fn(usize) -> PathBuf) -> Result<()> {
+    let original = |node| cluster.disk(node).with_extension("original");
+    cluster.kill(&cluster.members)?;
+    for &node in &cluster.members {
+        fs::rename(cluster.disk(node), original(node))?;
+        copy_directory(&original(node), &cluster.disk(node))?;
+    }
+    for _ in 0..4 {
+        cluster.restart_all()?;
+        cluster.wait()?;
+        cluster.kill(&cluster.members)?;
+    }
+    for &node in &cluster.members {
+        fs::rename(cluster.disk(node), copy(node))?;
+        fs::rename(original(node), cluster.disk(node))?;
+    }
+    cluster.restart_all()?;
+    cluster.wait()
+}
+
 /// Copies the victims' disks, lets the copies grow old, and kills. Returns the time before which
 /// every acknowledged write must have been witnessed.
 fn age_and_kill(
     cluster: &mut Cluster,
     circumstance: Circumstance,
     victims: [usize; 2],
+    third: usize,
     copy: impl Fn(usize) -> PathBuf,
 ) -> Result<Instant> {
     sleep(Duration::from_millis(500));
-    for node in victims {
+    for node in victims.into_iter().filter(|_| circumstance != Circumstance::AfterRehearsal) {
         cluster.copy_disk(node, &copy(node))?;
         cluster.wait()?;
     }
@@ -195,17 +240,22 @@ fn age_and_kill(
             sleep(Duration::from_secs(1));
             cluster.restart(victims[0])?;
         }
+        Circumstance::ThirdAway => {
+            cluster.kill(&[third])?;
+            sleep(2 * UNSEEN);
+        }
         Circumstance::AfterMove => cluster.add_while(|_| Ok(()))?,
         _ => {}
     }
     sleep(2 * UNSEEN);
     let mut witnessed = Instant::now();
-    if circumstance == Circumstance::Sudden {
+    if matches!(circumstance, Circumstance::Sudden | Circumstance::ThirdAway) {
         witnessed -= UNSEEN;
     } else {
         cluster.wait()?;
     }
-    cluster.kill(if circumstance == Circumstance::Outage { &cluster.members } else { &victims })?;
+    let is_outage = matches!(circumstance, Circumstance::Outage | Circumstance::ThirdAway);
+    cluster.kill(if is_outage { &cluster.members } else { &victims })?;
     Ok(witnessed)
 }
 

@@ -32,6 +32,8 @@ pub(crate) struct Context {
     /// For each partition, the latest epoch known to be chosen. The node acts in no other.
     pub routes: Vec<Epoch>,
     pub stale_disk: StaleDiskGuard,
+    /// Whether another node has been seen to list this incarnation.
+    pub is_acknowledged: bool,
     /// Reads and writes per second, over all the partitions of which it is primary.
     pub load: u32,
     pub logical_time: LogicalTime,
@@ -46,13 +48,16 @@ pub(crate) struct Context {
 
 impl Context {
     pub fn new(config: Config, directory: Directory, log: Log, now: Time) -> Context {
-        let me = Peer { node: config.profile.id(), incarnation: config.incarnation };
+        let (node, fresh) = (config.profile.id(), config.incarnation);
+        let last = directory.members().get(&node).map_or(fresh, |member| member.incarnation);
+        let me = Peer { node, incarnation: fresh.on_log_of(last) };
         let mut outbox = Outbox::new(me.node, log.version());
         outbox.cluster = directory.cluster();
         Context {
             stale_disk: StaleDiskGuard::new(&config, &directory, now),
             rng: fastrand::Rng::with_seed(config.incarnation.0),
             routes: directory.replicated().to_vec(),
+            is_acknowledged: false,
             load: 0,
             logical_time: LogicalTime::default(),
             heard: FxHashMap::default(),
@@ -145,6 +150,7 @@ impl Context {
     pub fn agrees_with(&mut self, node: NodeId, digest: u64) -> bool {
         let agrees = digest == self.directory.digest();
         if agrees {
+            self.is_acknowledged |= node != self.me.node;
             self.stale_disk.on_agreement(&self.directory, node);
         }
         agrees

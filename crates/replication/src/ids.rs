@@ -31,7 +31,8 @@ ids! {
     ClusterId(u64) = "{:016x}";
     /// A node, through all its restarts and even the loss of its disk.
     NodeId(u64) = "n{:x}";
-    /// One start of a node. Random, because a counter would go back with an old disk.
+    /// One start of a node. Random, because a counter would go back with an old disk. The highest
+    /// bits are drawn only once for each log, and so tell whether two starts had the same one.
     Incarnation(u64) = "{:x}";
     PartitionId(u32) = "{}";
     /// Counts a partition's epochs from 1.
@@ -51,6 +52,20 @@ impl NodeId {
     pub fn named(name: &str) -> NodeId {
         let mix = |hash: u64, byte: u8| (hash ^ u64::from(byte)).wrapping_mul(0x100_0000_01b3);
         NodeId(name.bytes().fold(0xcbf2_9ce4_8422_2325, mix))
+    }
+}
+
+impl Incarnation {
+    pub const START_BITS: u32 = 40;
+
+    /// This start, on the log that an earlier one wrote.
+    pub fn on_log_of(self, earlier: Incarnation) -> Incarnation {
+        let start = (1 << Incarnation::START_BITS) - 1;
+        Incarnation(earlier.0 & !start | self.0 & start)
+    }
+
+    pub fn shares_log_with(self, other: Incarnation) -> bool {
+        self.on_log_of(other) == self
     }
 }
 

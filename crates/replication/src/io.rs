@@ -7,10 +7,13 @@ use crate::{EpochNumber, Incarnation, NodeId, PartitionId, Profile, Unsupported,
 #[derive(Clone, Debug)]
 pub struct Config {
     pub profile: Profile,
-    /// Freshly random at each start. It also seeds all the node's other random choices.
+    /// Freshly random at each start. It also seeds all the node's other random choices. The node
+    /// keeps only a part of it, so see [`crate::Replication::me`] for the one that it runs as.
     pub incarnation: Incarnation,
     /// The addresses that the operator has told it to join.
     pub seeds: Vec<String>,
+    /// Whether the log was last written somewhere else.
+    pub is_copy: bool,
     /// The log grows by at least this much between checkpoints.
     pub checkpoint_bytes: u64,
     /// How long an fsync can queue behind those of other nodes that share a healthy disk.
@@ -30,6 +33,9 @@ pub struct Config {
     pub aggregators: usize,
     /// With more nodes than this, they report to the balancer through collectors.
     pub max_direct_reporters: usize,
+    /// How many nodes outside an epoch its recovery hears from: all the others of a small cluster,
+    /// and few enough that a large one can start cold.
+    pub onlookers: usize,
     /// Partitions split when they outgrow this, or are too few for the nodes. With none, they never do.
     pub split_bytes: Option<usize>,
 }
@@ -40,6 +46,7 @@ impl Config {
             profile,
             incarnation,
             seeds: Vec::new(),
+            is_copy: false,
             checkpoint_bytes: 64 << 20,
             disk_queue: Duration::ZERO,
             cpu_queue: Duration::ZERO,
@@ -50,6 +57,7 @@ impl Config {
             aggregation_threshold: 14_000,
             aggregators: 8,
             max_direct_reporters: 20,
+            onlookers: 6,
             split_bytes: None,
         }
     }
@@ -86,6 +94,8 @@ pub struct LogWrite {
     pub bytes: Vec<u8>,
     /// Once this write is fsynced, only so many need be kept: it, and the latest before it.
     pub keep: Option<u64>,
+    /// Whether it has records that go to no other disk, so that their loss must show on this one.
+    pub is_only_copy: bool,
 }
 
 /// Bytes from a peer or from the log that this version cannot have written.
@@ -106,6 +116,10 @@ pub enum Refusal {
     NoSuchNode,
     #[error("the cluster would be left without a node to hold the rows")]
     LastNode,
+    #[error("no partition could have a backup; add a node on another machine first")]
+    LastBackup,
+    #[error("the node still holds replicas")]
+    InUse,
     #[error("{node} still runs release {release}; upgrade it first, or remove it")]
     OlderMember { node: String, release: String },
     #[error(transparent)]

@@ -11,8 +11,8 @@ use crate::log::snapshot::Chunk;
 use crate::net::health::Health;
 use crate::net::relay::PathProbe;
 use crate::{
-    DiskState, Epoch, EpochNumber, Incarnation, NodeId, PartitionId, Peer, Placement, RecordId,
-    Time,
+    ClusterId, DiskState, Epoch, EpochNumber, Incarnation, NodeId, PartitionId, Peer, Placement,
+    RecordId, Time,
 };
 
 #[derive(Debug, Deserialize, Serialize)]
@@ -60,6 +60,11 @@ pub(crate) enum Message<'a> {
         wants_summary: bool,
     },
     Delta(Delta),
+
+    /// Since cluster version 3. The sender's data directory is a copy. If all are, it takes this id.
+    Copy(ClusterId),
+    /// Since cluster version 3. In reply: the sender's is not.
+    Original,
 }
 
 /// Operations per second, for each of a node's partitions that has any.

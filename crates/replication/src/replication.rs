@@ -21,8 +21,9 @@ use crate::replica::transfer::Transfers;
 use crate::replica::{Leader, Replica, Replicas};
 use crate::timeouts::{FAILOVER, HEARTBEAT, LATE, SUSPICION, TICK};
 use crate::{
-    Barrier, Config, Epoch, EpochNumber, EpochState, Event, LogWrite, Lsn, Malformed, MemberState,
-    NodeId, Packet, PartitionId, Peer, Placement, Status, Time, WriteNumber,
+    Barrier, ClusterVersion, Config, Epoch, EpochNumber, EpochState, Event, LogWrite, Lsn,
+    Malformed, MemberState, NodeId, Packet, PartitionId, Peer, Placement, Status, Time,
+    WriteNumber,
 };
 
 pub struct Replication {
@@ -45,9 +46,10 @@ pub struct Replication {
 }
 
 impl Replication {
-    pub(crate) fn new(config: Config, replay: Replay, now: Time) -> Replication {
+    pub(crate) fn new(mut config: Config, replay: Replay, now: Time) -> Replication {
         let Replay { version, directory, directory_redo, partitions, end, .. } = replay;
         let version = directory.cluster().and(version).unwrap_or(config.profile.release.oldest);
+        config.is_copy &= version >= ClusterVersion::RELEASE_0_3;
         let mut node = Replication {
             cx: Context::new(config, directory, Log::continuing(end, version), now),
             replicas: Replicas::default(),
@@ -220,7 +222,11 @@ impl Replication {
             Message::About(partition, topic) if same_cluster => {
                 self.on_topic(from, partition, topic)
             }
+            Message::Copy(fork) if same_cluster => self.on_copy(from.node, fork),
+            Message::Original if same_cluster => self.cx.stale_disk.is_copy = false,
             Message::Summary { .. }
+            | Message::Copy(_)
+            | Message::Original
             | Message::Digest(_)
             | Message::Report(_)
             | Message::WantReport
@@ -284,8 +290,7 @@ impl Replication {
 
     /// How many machines have an active node.
     pub fn machine_count(&self) -> usize {
-        let active = self.cx.directory.members().values().filter(|member| member.is_active());
-        active.map(|member| &member.profile.machine).collect::<BTreeSet<_>>().len()
+        crate::active_machines(self.cx.directory.members().values())
     }
 
     /// Whether this node has found itself degraded, and has not yet recovered.
@@ -369,6 +374,10 @@ impl Replication {
     }
 
     pub fn poll_packet(&mut self) -> Option<Packet> {
+        // A new member that got a role and crashed before its first fsync would count as a lost disk.
+        if self.membership.joined_in > self.cx.log.synced() {
+            return None;
+        }
         let sent = self.cx.next_logical_time();
         self.cx.outbox.poll_packet(sent)
     }
@@ -380,6 +389,11 @@ impl Replication {
 
     pub fn poll_write(&mut self) -> Option<LogWrite> {
         self.cx.log.poll_write(self.cx.now)
+    }
+
+    /// The write that must be fsynced for all that has been logged so far to be on the disk.
+    pub fn log_horizon(&self) -> WriteNumber {
+        self.cx.log.horizon()
     }
 
     pub fn config(&self) -> &Config {
@@ -396,7 +410,7 @@ impl Replication {
 
     /// The members that are expected to be running, in the same order on every node.
     pub fn present_nodes(&self) -> impl Iterator<Item = NodeId> {
-        self.cx.directory.members().iter().filter(|(_, it)| it.is_present()).map(|(&id, _)| id)
+        self.cx.directory.present()
     }
 
     pub fn partition_count(&self) -> u32 {

@@ -6,7 +6,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::{
     ClusterId, ClusterVersion, EpochNumber, Member, NodeId, PartitionId, Placement, Profile,
-    RecordId,
+    RecordId, roles_needed,
 };
 
 #[derive(Clone, Debug, Deserialize, Serialize)]
@@ -65,12 +65,20 @@ impl Status {
     /// Whether the arbiters have by `now` witnessed all that was durable `earlier`. Then the loss of
     /// two disks cannot take any of that away unnoticed.
     pub fn is_witnessed(earlier: &[Status], now: &[Status]) -> bool {
-        let earlier = earlier.iter().flat_map(|status| &status.copies);
-        let durable: BTreeMap<_, _> =
-            earlier.filter_map(|copy| Some((copy.partition, copy.durable?))).collect();
-        let now = now.iter().flat_map(|status| &status.copies);
-        now.filter(|copy| copy.durable.is_some() && copy.placement.arbiter.is_some())
-            .all(|copy| copy.witnessed >= durable.get(&copy.partition).copied())
+        let latest = |statuses: &[Status], position: fn(&CopyStatus) -> Option<RecordId>| {
+            let copies = statuses.iter().flat_map(|status| &status.copies);
+            let positions = copies.filter_map(|copy| Some((copy.partition, position(copy)?)));
+            BTreeMap::from_iter(BTreeSet::from_iter(positions))
+        };
+        let durable = latest(earlier, |copy| copy.durable);
+        let witnessed = latest(now, |copy| match copy.placement.arbiter {
+            Some(_) => copy.witnessed,
+            None => copy.durable,
+        });
+        // A partition whose primary is missing from either has shown nothing.
+        let partitions = earlier.iter().map(|status| status.partition_count as usize).max();
+        partitions == Some(durable.len())
+            && durable.iter().all(|(partition, record)| witnessed.get(partition) >= Some(record))
     }
 
     /// Says what keeps a cluster from being whole, given the status of every node that answered.
@@ -89,14 +97,18 @@ impl Status {
         for (&id, status) in &by_id {
             let behind = status.directory_digest.is_none()
                 || status.directory_digest != first.directory_digest;
-            if behind && member(id).is_none_or(Member::is_present) {
+            // One that has left, but does not know it, has started again or is a cluster of its own.
+            let own = status.members.iter().find(|member| member.profile.id() == id);
+            let is_expected = |listed: &Member| {
+                listed.is_present() || own.is_some_and(|it| it.incarnation != listed.incarnation)
+            };
+            if behind && member(id).is_none_or(is_expected) {
                 problems
                     .push(format!("{} has not caught up with the directory", status.profile.name));
             }
         }
 
-        let active = first.members.iter().filter(|member| member.is_active());
-        let machines = active.map(|m| &m.profile.machine).collect::<BTreeSet<_>>().len();
+        let roles = roles_needed(first.members.iter(), first.version);
         let copies = || statuses.iter().flat_map(|status| &status.copies);
         let backed: BTreeSet<_> = copies()
             .filter(|copy| copy.state == CopyState::Backup)
@@ -104,8 +116,8 @@ impl Status {
             .collect();
         let whole: BTreeSet<_> = copies()
             .filter(|copy| copy.state == CopyState::Primary)
-            .filter(|copy| machines < 2 || backed.contains(&(copy.partition, copy.epoch)))
-            .filter(|copy| machines < 3 || copy.placement.arbiter.is_some())
+            .filter(|copy| roles < 2 || backed.contains(&(copy.partition, copy.epoch)))
+            .filter(|copy| roles < 3 || copy.placement.arbiter.is_some())
             .map(|copy| copy.partition)
             .collect();
         let lacking = (first.partition_count as usize).saturating_sub(whole.len());

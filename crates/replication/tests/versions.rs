@@ -183,3 +183,13 @@ fn a_node_that_goes_back_as_the_cluster_is_finalized_takes_in_nothing_new() {
     cluster.settle();
     assert_eq!(cluster.versions(), [2; 4]);
 }
+
+#[test]
+fn nothing_counts_as_witnessed_without_every_primary() {
+    let cluster = Cluster::of(&[3, 3, 3]);
+    let all = Vec::from_iter(cluster.processes.iter().map(|it| it.node.status()));
+    assert!(Status::is_witnessed(&all, &all));
+    for some in [&all[..0], &all[..2]] {
+        assert!(!Status::is_witnessed(some, &all) && !Status::is_witnessed(&all, some));
+    }
+}

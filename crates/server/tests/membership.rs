@@ -64,6 +64,22 @@ fn a_rolling_restart_fails_no_payment_on_the_other_nodes() {
 }
 
 #[test]
+fn a_node_rejoins_through_a_member_that_its_disk_lists_as_removed() {
+    let cluster = Cluster::start_with(3, &["--partitions", "8"]);
+    cluster.connect(0).batch_execute("CREATE TABLE t (id int PRIMARY KEY)").unwrap();
+    cluster.run(&["remove", "--node", "1"]);
+    cluster.kill(0);
+    cluster.run(&["forget", "--node", "0"]);
+    cluster.restart(1);
+    cluster.wait();
+    cluster.run(&["remove", "--node", "2"]);
+    cluster.connect(1).batch_execute("INSERT INTO t VALUES (1)").unwrap();
+    cluster.restart(0);
+    cluster.wait();
+    assert_eq!(harness::ask(&mut cluster.connect(0), "SELECT count(*) FROM t"), "1");
+}
+
+#[test]
 fn an_idle_reader_does_not_hold_up_a_drain() {
     let cluster = Cluster::start_with(4, &["--partitions", "8"]);
     let mut reader = cluster.connect(0);
@@ -101,7 +117,7 @@ fn adding_and_removing_survive_interruptions_and_crashes() {
 
     // Whichever command comes last decides whether the node stays. Either way all is whole.
     let mut remove = cluster.command(&["remove", "--node", "1"]).spawn().unwrap();
-    eventually("the drain begins", || cluster.messages(1).contains("Draining"));
+    eventually("the drain begins", || cluster.messages(1).contains("Removing"));
     cluster.run(&["stop", "--node", "1"]);
     let _ = cluster.command(&["restart", "--node", "1"]).output();
     assert!(remove.wait().unwrap().success());

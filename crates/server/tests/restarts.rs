@@ -1,7 +1,10 @@
 //! Nodes that are killed, and that come back with their disks intact, damaged or empty.
 
 mod harness;
+#[path = "restarts/rivals.rs"]
+mod rivals;
 
+use std::collections::BTreeSet;
 use std::fs;
 use std::process::Command;
 
@@ -139,6 +142,26 @@ fn a_lone_node_with_a_damaged_log_refuses_to_start() {
     for _ in 0..2 {
         assert!(fail(&mut cluster.command(&["start"])).contains("no other to catch up from"));
     }
+}
+
+#[test]
+fn a_lone_node_does_not_take_a_damaged_tail_for_the_end_of_its_log() {
+    let cluster = Cluster::start(1);
+    let sql = "CREATE TABLE t (v text); INSERT INTO t VALUES ('the last payment')";
+    cluster.connect(0).batch_execute(sql).unwrap();
+    cluster.run(&["stop"]);
+    let files = fs::read_dir(cluster.node_dir(0).join("log")).unwrap();
+    let mut has_begun = false;
+    for path in BTreeSet::from_iter(files.map(|file| file.unwrap().path())) {
+        let mut bytes = fs::read(&path).unwrap();
+        let found = bytes.windows(16).position(|window| window == b"the last payment");
+        if let Some(start) = if has_begun { Some(0) } else { found } {
+            has_begun = true;
+            bytes[start..].fill(0);
+            fs::write(path, bytes).unwrap();
+        }
+    }
+    assert!(fail(&mut cluster.command(&["start"])).contains("no other to catch up from"));
 }
 
 #[test]

@@ -6,8 +6,8 @@ use std::num::NonZero;
 use shardline_simulator::{
     Campaign, FIRST_CATALOG_SEED, FIRST_CROWDED_SEED, FIRST_CUT_SEED, FIRST_FEED_SEED,
     FIRST_HOT_SEED, FIRST_LAST_AGENT_SEED, FIRST_SHARE_SEED, FIRST_SPLIT_SEED,
-    FIRST_TWO_DISKS_SEED, PIPELINED_SEEDS, crowd_at_a_stranded_primary, report_orphaned,
-    reports_during_moves, scale,
+    FIRST_THIRD_AWAY_SEED, FIRST_TWO_DISKS_SEED, PIPELINED_SEEDS, crowd_at_a_stranded_primary,
+    report_orphaned, reports_during_moves, scale,
 };
 
 const LEAST_SEEDS: u64 = 2000;
@@ -162,6 +162,12 @@ fn what_a_pipelined_step_saw_is_vouched_for_by_a_later_step_or_the_commit() {
 fn after_two_lost_disks_data_is_refused_or_right() {
     let paths = ["refused after two lost disks", "served after two lost disks"];
     run_theme(FIRST_TWO_DISKS_SEED, 300, &paths);
+}
+
+#[test]
+fn so_it_is_if_the_third_node_was_away_or_a_copy_of_the_cluster_has_run() {
+    let paths = ["refused after the third was away", "cluster_forked", "drain called off"];
+    run_theme(FIRST_THIRD_AWAY_SEED, 300, &paths);
 }
 
 #[test]

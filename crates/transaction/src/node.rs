@@ -7,8 +7,9 @@ use std::task::Waker;
 use std::time::Duration;
 
 use shardline_replication::{
-    self as replication, Config, Event, Hello, LogWrite, Malformed, MemberState, NodeId, Packet,
-    PartitionId, Peer, Placement, Profile, Refusal, Replay, Status, Time, WriteNumber, frames,
+    self as replication, Config, Event, Hello, LogWrite, Malformed, Member, MemberState, NodeId,
+    Packet, PartitionId, Peer, Placement, Profile, Refusal, Replay, Status, Time, WriteNumber,
+    frames,
 };
 
 use crate::coordinator::attempt::Verdict;
@@ -81,6 +82,25 @@ impl Node {
     /// The seeds that this node waits to hear from, since its disk may be from before they joined.
     pub fn awaited_seeds(&self) -> Vec<String> {
         self.shared.state().replication.awaited_seeds()
+    }
+
+    /// Whether it has yet to find out which cluster its copied directory belongs to.
+    pub fn is_copy(&self) -> bool {
+        self.shared.state().replication.is_copy()
+    }
+
+    /// Another incarnation that is listed under this node's name. If it answers, this one must stop.
+    pub fn rival(&self) -> Option<Member> {
+        self.shared.state().replication.rival().cloned()
+    }
+
+    pub fn outlast(&self, rival: Member) {
+        self.shared.state().replication.outlast(rival);
+    }
+
+    /// A packet that tells a process who is listed under its name.
+    pub fn listing_for(&self, node: NodeId) -> Option<Packet> {
+        self.shared.state().replication.listing_for(node)
     }
 
     /// Where to dial for a packet's destination.
@@ -245,6 +265,11 @@ impl Node {
     /// A connection to that node was refused or closed. A hint that speeds up failover.
     pub fn link_broken(&self, node: NodeId) {
         self.shared.state().replication.link_broken(node);
+    }
+
+    /// The write that holds the last of what has been logged so far.
+    pub fn log_horizon(&self) -> WriteNumber {
+        self.shared.state().replication.log_horizon()
     }
 
     /// The log has synced all writes up to this one.

@@ -24,7 +24,8 @@ pub fn set_aside(directory: &Path) -> Result<PathBuf> {
     let aside = names.find(|path| !path.exists()).expect("the names never end");
     fs::create_dir(&aside).context("create", &aside)?;
     let segments = directory.segments()?.into_iter().map(|number| directory.segment(number));
-    for path in [directory.manifest()].into_iter().chain(segments).filter(|path| path.exists()) {
+    let files = [directory.manifest(), directory.seal()].into_iter().chain(segments);
+    for path in files.filter(|path| path.exists()) {
         let name = path.file_name().expect("a file of the directory");
         fs::rename(&path, aside.join(name)).context("move", &path)?;
     }
@@ -51,6 +52,10 @@ impl Directory {
 
     pub fn manifest(&self) -> PathBuf {
         self.path.join(MANIFEST)
+    }
+
+    pub fn seal(&self) -> PathBuf {
+        self.path.join("seal")
     }
 
     pub fn segment(&self, number: u64) -> PathBuf {

@@ -11,9 +11,9 @@
 //!   bad frame with a later one behind it is damage, which is reported and never skipped.
 //! - Whatever `open` replays is on disk when it returns, and whatever it drops never comes back.
 //!
-//! What cannot be known here: damage to the very last group looks like a torn write, and a whole
-//! directory put back from an old copy looks like a shorter log. The other copy of the data has to
-//! guard against both.
+//! What cannot be known here: damage to the last groups looks like a torn write, unless the log has
+//! been **sealed** since, and a whole directory put back from an old copy looks like a shorter log.
+//! The other copy of the data has to guard against both.
 
 mod directory;
 mod error;
@@ -22,6 +22,7 @@ mod log;
 mod manifest;
 mod recovery;
 mod recycler;
+mod seal;
 mod segment;
 
 pub use directory::set_aside;

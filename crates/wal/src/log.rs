@@ -11,6 +11,7 @@ use crate::frame::{BLOCK, Header};
 use crate::manifest::Manifest;
 use crate::recovery::{self, Extent};
 use crate::recycler::{Recycler, RecyclerHandle, Request};
+use crate::seal::Seal;
 use crate::segment::{Buffer, Route, Segment};
 
 /// A log that has used this much of a segment may well be quick to fill the rest.
@@ -28,6 +29,7 @@ pub struct Log {
     ready: VecDeque<Segment>,
     is_preparing: bool,
     next_position: Position,
+    seal: Seal,
     buffer: Buffer,
     has_failed: bool,
     recycler: RecyclerHandle,
@@ -41,6 +43,7 @@ impl Log {
         let directory = Directory::lock(directory)?;
         let manifest = Manifest::open(&directory)?;
         let (mut extents, next_position) = recovery::replay(&directory, &manifest, &mut replay)?;
+        let seal = Seal::check(&directory, &manifest, next_position)?;
 
         let last_used = extents.iter().rposition(|extent| extent.length > 0).unwrap_or(0);
         let mut ready = VecDeque::new();
@@ -66,6 +69,7 @@ impl Log {
             ready,
             is_preparing: false,
             next_position,
+            seal,
             buffer: Buffer::default(),
             has_failed: false,
             recycler: recycler.spawn()?,
@@ -80,6 +84,11 @@ impl Log {
             return Err(Error::Stopped);
         }
         self.commit(batches).inspect_err(|_| self.has_failed = true)
+    }
+
+    /// From now on, damage to any group so far is reported, and never taken for a torn write.
+    pub fn seal(&mut self) -> Result<()> {
+        self.seal.advance(self.next_position).inspect_err(|_| self.has_failed = true)
     }
 
     /// The position that the next group will get.

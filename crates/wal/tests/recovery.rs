@@ -157,6 +157,28 @@ fn a_flipped_bit_before_the_last_group_is_damage() {
 }
 
 #[test]
+fn a_sealed_log_takes_no_damage_for_its_end() {
+    let directory = directory();
+    let path = directory.path();
+    let mut batches = long_log(path);
+    batches.push(batch(0, 10));
+    let (mut log, _) = open(path).unwrap();
+    log.append(&batches[batches.len() - 1..]).unwrap();
+    log.seal().unwrap();
+    drop(log);
+    for file in segments(path) {
+        let mut content = fs::read(&file).unwrap();
+        let Some(end) = content.iter().rposition(|&byte| byte != 0) else { continue };
+        content[end] ^= 1;
+        with_content(&file, Some(&content), || assert_damaged(path));
+        with_content(&file, Some(&vec![0; content.len()]), || assert_damaged(path));
+    }
+    assert!(replayed(path) == batches);
+    set_aside(path).unwrap();
+    assert!(replayed(path).is_empty());
+}
+
+#[test]
 fn a_missing_or_short_file_is_damage() {
     let directory = directory();
     let path = directory.path();

@@ -87,6 +87,17 @@ impl Directory {
         self.cluster
     }
 
+    /// An id that only these incarnations of these members can arrive at.
+    pub fn fork_id(&self) -> ClusterId {
+        let starts = self.present().map(|node| self.members[&node].incarnation);
+        ClusterId(fingerprint((self.cluster, Vec::from_iter(starts))).max(1))
+    }
+
+    /// Has no effect on an empty directory.
+    pub fn set_cluster(&mut self, cluster: ClusterId) {
+        self.cluster = self.cluster.and(Some(cluster));
+    }
+
     pub fn founding(&self) -> Founding {
         self.founding
     }
@@ -97,6 +108,11 @@ impl Directory {
 
     pub fn members(&self) -> &BTreeMap<NodeId, Member> {
         &self.members
+    }
+
+    /// The members that are expected to be running, in order.
+    pub fn present(&self) -> impl Iterator<Item = NodeId> + Clone {
+        self.members.iter().filter(|(_, member)| member.is_present()).map(|(&node, _)| node)
     }
 
     /// Every member once, starting at any of them.

@@ -1,5 +1,7 @@
 //! A node as the rest of the cluster knows it.
 
+use std::collections::BTreeSet;
+
 use serde::{Deserialize, Serialize};
 
 use crate::{ClusterId, ClusterVersion, Incarnation, NodeId, Peer, Release};
@@ -27,7 +29,8 @@ impl Profile {
 #[serde(rename_all = "snake_case")]
 pub enum MemberState {
     Active,
-    /// Gives up its partitions. It becomes active again when it is restarted.
+    /// Gives up its partitions. It becomes active again when it is restarted, or if partitions
+    /// would otherwise be left without a backup.
     Draining,
     /// Drained and no longer counted. It becomes active again when it is restarted.
     Removed,
@@ -35,12 +38,14 @@ pub enum MemberState {
     Lost,
     /// As `Lost`, and the operator accepts stale or empty rows where it held the last good replica.
     LostWithData,
+    /// Since cluster version 3. As `Draining`, but for good, even if that leaves only one machine.
+    Removing,
 }
 
 impl MemberState {
     /// Whether the cluster expects the node to be running.
     pub fn is_present(self) -> bool {
-        matches!(self, MemberState::Active | MemberState::Draining)
+        matches!(self, MemberState::Active | MemberState::Draining | MemberState::Removing)
     }
 
     pub fn is_lost(self) -> bool {
@@ -66,6 +71,26 @@ impl Member {
     pub fn is_active(&self) -> bool {
         self.state == MemberState::Active
     }
+}
+
+/// How many machines have a node that is active.
+pub fn active_machines<'a>(members: impl IntoIterator<Item = &'a Member>) -> usize {
+    let active = members.into_iter().filter(|member| member.is_active());
+    active.map(|member| &member.profile.machine).collect::<BTreeSet<_>>().len()
+}
+
+/// How many nodes each partition must have. Only a removal, never a drain, gives up the backup.
+pub fn roles_needed<'a>(
+    members: impl Iterator<Item = &'a Member> + Clone,
+    version: ClusterVersion,
+) -> usize {
+    // The previous release removes a node by draining it.
+    let is_kept = |member: &&Member| {
+        member.is_active()
+            || member.state == MemberState::Draining && version >= ClusterVersion::RELEASE_0_3
+    };
+    let kept: BTreeSet<_> = members.clone().filter(is_kept).map(|it| &it.profile.machine).collect();
+    active_machines(members).min(3).max(kept.len().min(2))
 }
 
 /// What each end of a new connection says first.

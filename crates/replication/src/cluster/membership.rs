@@ -2,16 +2,22 @@
 //!
 //! Each node compares digests with the node that it reports to. If they differ, the two exchange
 //! deltas.
+//!
+//! Two processes can have one name: a copy beside its original, or a replaced machine that wakes.
+//! The one that is listed keeps the name for as long as it answers. Peers turn the other away, and
+//! that one stops when it has reached its *rival*. Only the caller can dial an address to find out.
 
 use std::collections::BTreeMap;
 
+use crate::cluster::copies::Forks;
 use crate::cluster::directory::{Delta, Founding, Summary};
 use crate::message::Message;
+use crate::net::packet::{Kind, Outbox, encode};
 use crate::timeouts::REFRESH;
 use crate::{
-    ClusterId, Epoch, EpochNumber, Event, Hello, Host, Lsn, Member, MemberState, NodeId,
-    PartitionId, Peer, Profile, RecordId, Refusal, Replication, Time, WriteNumber,
-    first_placements,
+    ClusterId, ClusterVersion, Epoch, EpochNumber, Event, Hello, Host, Lsn, Member, MemberState,
+    NodeId, Packet, PartitionId, Peer, Profile, RecordId, Refusal, Replication, Time, WriteNumber,
+    active_machines, first_placements, roles_needed,
 };
 
 /// How many directory items a node hands out in a tick. Joiners that are turned away ask again, by
@@ -27,8 +33,13 @@ pub(crate) struct Membership {
     sponsors: Vec<NodeId>,
     asked_at: Option<Time>,
     items_sent: usize,
+    /// Another incarnation that some directory lists under this node's name, and may be running.
+    rival: Option<Member>,
+    pub forks: Forks,
     /// The write that holds the directory's latest change.
     pub changed_in: WriteNumber,
+    /// The one that holds the first directory, if that did not yet list this node.
+    pub joined_in: WriteNumber,
 }
 
 impl Replication {
@@ -39,6 +50,7 @@ impl Replication {
 
     pub fn on_hello(&mut self, hello: Hello) -> Result<(), Refusal> {
         let node = hello.profile.id();
+        hello.cluster.into_iter().for_each(|cluster| self.fork(cluster));
         let clusters = (self.cx.directory.cluster(), hello.cluster);
         let version = match clusters {
             (Some(ours), Some(theirs)) if ours != theirs => return Err(Refusal::OtherCluster),
@@ -51,10 +63,11 @@ impl Replication {
         if let (Some(_), Some(_)) = clusters {
             self.adopt_version(version);
         }
+        let listed = self.cx.directory.members().get(&node);
         match clusters {
             (None, Some(_)) => self.sponsor(node),
             // It may be all that this node knows, if its disk is from before the cluster changed.
-            (Some(_), Some(_)) if !self.cx.directory.members().contains_key(&node) => {
+            (Some(_), Some(_)) if !listed.is_some_and(Member::is_present) => {
                 self.cx.send(node, &Message::Digest(self.cx.directory.digest()));
             }
             _ => {}
@@ -80,6 +93,28 @@ impl Replication {
         let hellos = self.membership.hellos.get(&node).map(|hello| &hello.profile);
         let listed = self.cx.directory.members().get(&node).map(|member| &member.profile);
         listed.or(hellos).map(|profile| profile.peer_address.clone())
+    }
+
+    /// A packet that tells a process who is listed under its name.
+    pub fn listing_for(&mut self, node: NodeId) -> Option<Packet> {
+        let members = vec![self.cx.directory.members().get(&node)?.clone()];
+        let message = Message::Delta(Delta { members, ..Delta::default() });
+        let mut outbox = Outbox::new(self.cx.me.node, self.version());
+        outbox.cluster = self.cx.directory.cluster();
+        outbox.push(node, Kind::Replication, |bytes| encode(&message, bytes));
+        outbox.poll_packet(self.cx.next_logical_time())
+    }
+
+    /// If another process answers to this node's name at that member's address, this one must stop.
+    pub fn rival(&self) -> Option<&Member> {
+        self.membership.rival.as_ref()
+    }
+
+    /// The rival does not answer, so this incarnation takes the name.
+    pub fn outlast(&mut self, rival: Member) {
+        if self.membership.rival.take_if(|latest| *latest == rival).is_some() {
+            self.merge(Delta { members: vec![rival], ..Delta::default() });
+        }
     }
 
     /// The members, or before there is a cluster, those who would be.
@@ -140,10 +175,35 @@ impl Replication {
         if last && state != MemberState::Active {
             return Err(Refusal::LastNode);
         }
+        let can_remove = self.version() >= ClusterVersion::RELEASE_0_3;
+        let others = members.values().filter(|other| other.profile.id() != node);
+        let is_in_use = || self.cx.directory.replicated().iter().any(|it| it.has_copy_on(node));
+        let state = match state {
+            MemberState::Removing if !can_remove => MemberState::Draining,
+            MemberState::Draining if can_remove && active_machines(others) < 2 => {
+                return Err(Refusal::LastBackup);
+            }
+            MemberState::Removed if is_in_use() => return Err(Refusal::InUse),
+            state => state,
+        };
         if member.state != state {
             self.publish(Member { version: member.version + 1, state, ..member.clone() });
         }
         Ok(())
+    }
+
+    /// Orders that were given to different nodes can each pass the check above. The placement driver
+    /// moves nothing for them, and calls off one drain.
+    fn call_off_drain(&mut self) {
+        let members = self.cx.directory.members().values();
+        let machines = active_machines(members.clone());
+        if machines < roles_needed(members.clone(), self.version()) {
+            let mut draining = members.filter(|member| member.state == MemberState::Draining);
+            let Some(member) = draining.next_back() else { return };
+            tracing::warn!(node = member.profile.name, "called off a drain that left no backups");
+            let (version, state) = (member.version + 1, MemberState::Active);
+            self.publish(Member { version, state, ..member.clone() });
+        }
     }
 
     fn publish(&mut self, member: Member) {
@@ -159,19 +219,40 @@ impl Replication {
         if self.cx.directory.cluster().is_some()
             && listed.is_none_or(|member| member.incarnation != me.incarnation)
         {
-            let version = listed.map_or(1, |member| member.version.saturating_add(1));
+            // Beside a rival, the first entry must lose.
+            let first = u64::from(self.membership.rival.is_none());
+            let version = listed.map_or(first, |member| member.version.saturating_add(1));
             let (state, incarnation) = (MemberState::Active, me.incarnation);
             self.publish(Member { version, state, incarnation, profile });
         }
     }
 
-    pub(crate) fn on_delta(&mut self, delta: Delta) {
+    pub(crate) fn on_delta(&mut self, mut delta: Delta) {
+        let (me, profile) = (self.cx.me, &self.cx.config.profile);
+        let own = self.cx.directory.members().get(&me.node).filter(|_| self.cx.is_acknowledged);
+        delta.members.retain(|member| {
+            let is_rival = member.profile.name == profile.name
+                && member.incarnation != me.incarnation
+                && Some(member) > own;
+            if is_rival && Some(member) > self.membership.rival.as_ref() {
+                self.membership.rival = Some(member.clone());
+            }
+            // One at this very address is almost always an earlier start, so there is no waiting.
+            !is_rival || member.profile.peer_address == profile.peer_address
+        });
+        self.merge(delta);
+    }
+
+    fn merge(&mut self, delta: Delta) {
         let new = self.cx.merge_delta(delta);
         if new.is_empty() {
             return;
         }
         self.membership.changed_in = self.cx.log.horizon();
         if new.cluster.is_some() {
+            if !self.cx.directory.members().contains_key(&self.cx.me.node) {
+                self.membership.joined_in = self.cx.log.horizon();
+            }
             self.cx.outbox.cluster = new.cluster;
             self.cx.routes = self.cx.directory.replicated().to_vec();
             self.take_up_roles();
@@ -241,6 +322,10 @@ impl Replication {
         self.push_deltas();
         if self.report_if_due() {
             self.adopt_orphans();
+            self.seek_original();
+            if self.driver.is_some() {
+                self.call_off_drain();
+            }
         }
     }
 }

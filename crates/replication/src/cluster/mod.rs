@@ -1,6 +1,7 @@
 //! Cluster metadata: the members, where each partition is, and where it should move.
 
 pub(crate) mod balancer;
+pub(crate) mod copies;
 pub(crate) mod directory;
 mod growth;
 pub(crate) mod hold_down;

@@ -11,7 +11,7 @@ use crate::cluster::reports::report_interval;
 use crate::context::Context;
 use crate::message::{Loads, Message, NodeStats, Topic};
 use crate::timeouts::{ABSENCE, REFRESH};
-use crate::{Epoch, Host, NodeId, PartitionId, Peer, Placement, Shard, Time, plan};
+use crate::{Epoch, Host, NodeId, PartitionId, Peer, Placement, Shard, Time, plan, roles_needed};
 
 /// How many moves a node takes part in at once.
 const MAX_MOVES_PER_NODE: usize = 4;
@@ -202,8 +202,7 @@ impl PlacementDriver {
 
     fn start_moves(&mut self, cx: &Context) {
         // Machines that are merely down are no reason to give up a backup or an arbiter.
-        let active = cx.directory.members().values().filter(|member| member.is_active());
-        let roles = active.map(|m| &m.profile.machine).collect::<BTreeSet<_>>().len().min(3);
+        let roles = roles_needed(cx.directory.members().values(), cx.outbox.version);
         let possible = |partition: &PartitionId| {
             let wanted = &self.wanted[partition.index()];
             nodes(wanted).count() >= roles && nodes(wanted).all(|node| self.is_up(cx, node))

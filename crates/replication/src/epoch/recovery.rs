@@ -5,12 +5,19 @@
 //! every later promise. Each acknowledged record is then on at least one good disk among them, in
 //! the log that ends with the highest record id. If two disks are bad it may not be, and the
 //! arbiter's witnessed position shows that.
+//!
+//! Two bad disks can also hide whole epochs, which they went through while the third node was away.
+//! So recovery refuses if two of an epoch's nodes are known to have forgotten. If they only may
+//! have, it also hears from the epoch's [`onlookers`].
 
 use std::collections::{BTreeMap, BTreeSet};
 
 use serde::{Deserialize, Serialize};
 
-use crate::{Epoch, EpochNumber, EpochState, Incarnation, MemberState, NodeId, RecordId};
+use crate::{
+    ClusterVersion, Epoch, EpochNumber, EpochState, Incarnation, Lsn, MemberState, NodeId, Peer,
+    RecordId,
+};
 
 /// A node's persistent state for a partition. It accepts a recovery only while this is unchanged.
 #[derive(Clone, Debug, Eq, Hash, PartialEq, Deserialize, Serialize)]
@@ -39,11 +46,27 @@ pub enum RecoveryOutcome {
 /// A lost node may have promised numbers that nobody else has seen; this many are left unused.
 const NUMBERS_SKIPPED_FOR_THE_LOST: u64 = 1000;
 
+/// The nodes outside an epoch that its recovery asks whether it had a successor: those that follow
+/// its primary among the `present` members, which are in order. Each learns of every fully
+/// replicated epoch from the directory, and until then either the new arbiter is among them or they
+/// are all witnesses.
+pub(crate) fn onlookers(
+    epoch: Epoch,
+    present: impl Iterator<Item = NodeId> + Clone,
+    count: usize,
+) -> impl Iterator<Item = NodeId> {
+    let later = present.clone().filter(move |&node| node > epoch.primary.node);
+    let ring = later.chain(present.filter(move |&node| node < epoch.primary.node));
+    ring.filter(move |&node| epoch.nodes().all(|named| named != node)).take(count)
+}
+
 /// Decides from at least one answer. `state_of` gives the state of each of the `members`.
 pub fn decide_recovery(
     answers: &BTreeMap<NodeId, DiskState>,
-    members: impl Iterator<Item = NodeId>,
+    members: impl Iterator<Item = NodeId> + Clone,
     state_of: impl Fn(NodeId) -> MemberState,
+    version: ClusterVersion,
+    onlooker_count: usize,
 ) -> RecoveryOutcome {
     let latest = |pick: fn(&DiskState) -> Epoch| {
         answers.values().map(pick).max_by_key(|epoch| epoch.number).expect("at least one answer")
@@ -60,11 +83,27 @@ pub fn decide_recovery(
     let loss_accepted = named().any(|node| state_of(node) == MemberState::LostWithData);
     let alone = epochs().any(|epoch| epoch.nodes().filter(|node| !is_lost(node)).count() < 2);
 
+    // Any two of an epoch's nodes can reconfigure without the third knowing. This says whether two
+    // are lost, or have answered and may have forgotten it.
+    let may_hide_successor = |has_forgotten: &dyn Fn(Peer, &DiskState) -> bool| {
+        epochs().any(|epoch| {
+            let forgot = |&peer: &Peer| match answers.get(&peer.node) {
+                Some(answer) => epoch.number > EpochNumber(0) && has_forgotten(peer, answer),
+                None => is_lost(&peer.node),
+            };
+            epoch.peers().filter(forgot).count() >= epoch.copies().count()
+        })
+    };
+
     // A sole replica needs no other vote, so it may have reconfigured onto any node and then
     // forgotten. So may one whose only partner is lost. After an accepted loss, the lost nodes
     // cannot keep two recoveries apart, and any node may have an older replica.
-    let everyone = (alone || loss_accepted).then_some(members).into_iter().flatten();
-    let needed = named().chain(everyone.filter(|&node| state_of(node).is_present()));
+    let present = members.filter(|&node| state_of(node).is_present());
+    let everyone = (alone || loss_accepted).then(|| present.clone()).into_iter().flatten();
+    // Any node that has restarted may have done so on an old disk.
+    let is_in_doubt = may_hide_successor(&|peer, answer| answer.incarnation != peer.incarnation);
+    let onlookers = onlookers(established, present, onlooker_count).filter(|_| is_in_doubt);
+    let needed = named().chain(everyone).chain(onlookers);
     let missing: BTreeSet<NodeId> =
         needed.filter(|node| !answers.contains_key(node) && !is_lost(node)).collect();
     if !missing.is_empty() {
@@ -77,15 +116,22 @@ pub fn decide_recovery(
         (established.has_copy_on(node) || replicated.has_copy_on(node))
             && answer.tip.is_some_and(|tip| tip.epoch >= replicated.number)
     };
-    // Any two of an epoch's nodes can reconfigure without the third knowing.
-    let went_on_unseen =
-        |epoch: &Epoch| epoch.nodes().filter(is_lost).count() >= epoch.copies().count();
     let witnessed = answers.values().map(|answer| answer.epoch_state.witnessed).max();
     let is_stale = answers.values().all(|answer| answer.tip < witnessed);
     // A new partition has nothing to lose, as long as none of its nodes knows of a record.
     let is_unborn = established.number == EpochNumber(0) && witnessed == Some(RecordId::default());
     let lacks_records = !is_unborn && (is_stale || !answers.iter().any(vouches));
-    if !loss_accepted && (lacks_records || epochs().any(went_on_unseen)) {
+    // What both of the established epoch's replicas are known to have had.
+    let begun = Some(RecordId { epoch: replicated.number, lsn: Lsn(0) });
+    let shared = begun.max(witnessed).filter(|it| it.epoch == established.number && !is_unborn);
+    let went_on_unseen = may_hide_successor(&|peer, answer| {
+        // The previous release drew all of an incarnation anew at each start.
+        let has_new_log = version >= ClusterVersion::RELEASE_0_3
+            && !answer.incarnation.shares_log_with(peer.incarnation);
+        let has_old_log = established.has_copy_on(peer.node) && answer.tip < shared;
+        answer.incarnation != peer.incarnation && (has_new_log || has_old_log)
+    });
+    if !loss_accepted && (lacks_records || went_on_unseen) {
         return RecoveryOutcome::NoGoodCopy;
     }
 

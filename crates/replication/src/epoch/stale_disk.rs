@@ -16,6 +16,8 @@ pub(crate) struct StaleDiskGuard {
     remembered: Vec<NodeId>,
     /// Whether a member on another machine can vouch for it. An operator may give up the last of them.
     pub has_witness: bool,
+    /// See [`crate::cluster::copies`].
+    pub is_copy: bool,
     until: Time,
     /// The addresses to join that are not known to be members'.
     unknown_seeds: Vec<String>,
@@ -27,8 +29,9 @@ impl StaleDiskGuard {
         // Members that are running keep dialling this node, and get through by then.
         let until = now + FAILURE;
         let remembered = directory.members().keys().copied().collect();
+        let (has_witness, is_copy) = (false, config.is_copy && directory.cluster().is_some());
         let mut stale_disk =
-            StaleDiskGuard { machine, remembered, has_witness: false, until, unknown_seeds };
+            StaleDiskGuard { machine, remembered, has_witness, is_copy, until, unknown_seeds };
         stale_disk.review(directory);
         stale_disk
     }
@@ -36,8 +39,8 @@ impl StaleDiskGuard {
     pub fn review(&mut self, directory: &Directory) {
         let members = || directory.members().values();
         let has_witness = directory.members().keys().any(|&node| self.is_witness(directory, node));
-        // With a witness, the disk can be trusted that a member has left.
-        let known = || members().filter(|member| member.is_present() || has_witness);
+        // One that the disk lists as having left may since have come back.
+        let known = || members().filter(|member| member.is_present());
         self.unknown_seeds.retain(|address| known().all(|it| it.profile.peer_address != *address));
         if std::mem::replace(&mut self.has_witness, has_witness) && !self.unknown_seeds().is_empty()
         {
@@ -51,7 +54,7 @@ impl StaleDiskGuard {
 
     /// Records that a node has the same directory. If it is a witness, this disk is not stale.
     pub fn on_agreement(&mut self, directory: &Directory, node: NodeId) {
-        if !self.unknown_seeds.is_empty() && self.is_witness(directory, node) {
+        if !self.unknown_seeds.is_empty() && !self.is_copy && self.is_witness(directory, node) {
             self.unknown_seeds.clear();
         }
     }
@@ -71,11 +74,16 @@ impl StaleDiskGuard {
     }
 
     pub fn unknown_seeds(&self) -> &[String] {
-        if self.has_witness { &[] } else { &self.unknown_seeds }
+        if self.has_witness && !self.is_copy { &[] } else { &self.unknown_seeds }
     }
 
     pub fn is_in_doubt(&self, now: Time) -> bool {
-        !self.has_witness && (now < self.until || !self.unknown_seeds.is_empty())
+        !self.has_witness && !self.knows_all_members(now)
+    }
+
+    /// Whether there is no sign of a member that the directory lacks.
+    pub fn knows_all_members(&self, now: Time) -> bool {
+        now >= self.until && self.unknown_seeds.is_empty()
     }
 }
 

@@ -15,7 +15,7 @@ use serde_bytes::Bytes;
 use crate::cluster::directory::Delta;
 use crate::log::snapshot::Chunk;
 use crate::{
-    ClusterVersion, EpochNumber, EpochState, LogWrite, Lsn, PartitionId, RecordId, Time,
+    ClusterId, ClusterVersion, EpochNumber, EpochState, LogWrite, Lsn, PartitionId, RecordId, Time,
     WriteNumber,
 };
 
@@ -82,6 +82,8 @@ pub(crate) enum Entry<'a> {
     Records(PartitionId, #[serde(borrow)] RecordBatch<'a>),
     Chunk(PartitionId, #[serde(borrow)] Chunk<'a>),
     Drop(PartitionId),
+    /// Since cluster version 3. This copy of a cluster goes on under a new id.
+    Fork(ClusterId),
 }
 
 /// Gathers each turn's entries into one write, and knows which writes are fsynced.
@@ -89,6 +91,8 @@ pub(crate) struct Log {
     version: ClusterVersion,
     /// The next write, or nothing if none is wanted yet.
     buffer: Vec<u8>,
+    /// Whether the buffer has records that go to no other disk.
+    pub is_only_copy: bool,
     /// Where the buffer will go.
     end: RedoPoint,
     /// Where the log is needed from, and where the disk was last told that it is.
@@ -110,6 +114,7 @@ impl Log {
         Log {
             version,
             buffer: Vec::new(),
+            is_only_copy: false,
             end,
             needed: RedoPoint::default(),
             kept: RedoPoint::default(),
@@ -216,6 +221,7 @@ impl Log {
         let bytes = std::mem::replace(&mut self.buffer, next);
         (self.end, self.kept) = (self.end.after(&bytes), self.needed);
         let keep = trims.then(|| self.end.writes - self.needed.writes);
-        Some(LogWrite { number: self.issued, bytes, keep })
+        let is_only_copy = std::mem::take(&mut self.is_only_copy);
+        Some(LogWrite { number: self.issued, bytes, keep, is_only_copy })
     }
 }

@@ -80,6 +80,10 @@ impl Replay {
                 return Ok(());
             }
             Entry::Directory(_) => return Ok(()),
+            Entry::Fork(cluster) => {
+                self.directory.set_cluster(cluster);
+                return Ok(());
+            }
             Entry::EpochState(partition, _)
             | Entry::Open(partition, _)
             | Entry::Reopen(partition, _)
@@ -108,7 +112,7 @@ impl Replay {
 impl Recovered {
     fn apply(&mut self, entry: Entry, at: RedoPoint) -> Result<(), Malformed> {
         match entry {
-            Entry::Directory(_) => {}
+            Entry::Directory(_) | Entry::Fork(_) => {}
             Entry::EpochState(_, epoch_state) => {
                 (self.epoch_state, self.epoch_state_redo) = (Some(*epoch_state), at);
             }

@@ -171,8 +171,9 @@ impl Replica {
 
     /// Whether the directory says all that there is to remember.
     pub fn is_obsolete(&self, cx: &Context) -> bool {
-        let arbiter = cx.replicated(self.partition).arbiter;
-        let is_witness = arbiter.is_some_and(|arbiter| arbiter.node == cx.me.node);
+        let Epoch { number, arbiter, .. } = cx.replicated(self.partition);
+        let is_witness = arbiter.is_some_and(|arbiter| arbiter.node == cx.me.node)
+            || self.epoch_state.witnessed.epoch > number;
         self.history.is_none() && self.recovery.is_none() && !is_witness && self.is_superseded(cx)
     }
 

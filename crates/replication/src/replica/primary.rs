@@ -281,6 +281,7 @@ impl Replica {
             let commit_point = history.commit_point().lsn;
             let run = RecordBatch::new(after, commit_point, history.records_after(after.lsn));
             cx.log.append(&Entry::Records(partition, run));
+            cx.log.is_only_copy |= epoch.backup.is_none();
             let synced = Topic::Synced { epoch: epoch.number, record_id, complete: true };
             cx.tell_when_synced(cx.me.node, partition, synced);
         }

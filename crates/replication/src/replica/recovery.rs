@@ -52,9 +52,12 @@ impl Recovery {
 
 impl Replica {
     fn answer(&self, cx: &Context) -> DiskState {
+        // A replica is a witness too, of how far its partner's log had got.
+        let mut epoch_state = self.epoch_state.clone();
+        epoch_state.witness(self.history.as_ref().map(History::commit_point).unwrap_or_default());
         DiskState {
             incarnation: cx.me.incarnation,
-            epoch_state: self.epoch_state.clone(),
+            epoch_state,
             replicated: cx.replicated(self.partition),
             tip: self.history.as_ref().map(History::tip),
             complete: self.history.as_ref().is_some_and(History::is_complete),
@@ -121,6 +124,10 @@ impl Replica {
     }
 
     pub(super) fn on_recovery_query(&mut self, cx: &mut Context, from: Peer) {
+        // Every recovery begins with an answer, and only an original's can reach another copy.
+        if cx.stale_disk.is_copy {
+            return;
+        }
         cx.redirect(from.node, self.partition);
         let (answer, serving) = (Box::new(self.answer(cx)), self.expects_to_serve(cx));
         cx.tell(from.node, self.partition, Topic::RecoveryReply { answer, serving });
@@ -144,8 +151,9 @@ impl Replica {
             recovery.serving.insert(node, serving);
         }
         let members = cx.directory.members().keys().copied();
-        let outcome =
-            decide_recovery(&recovery.answers, members, |node| cx.directory.state_of(node));
+        let state_of = |node| cx.directory.state_of(node);
+        let (version, onlookers) = (cx.outbox.version, cx.config.onlookers);
+        let outcome = decide_recovery(&recovery.answers, members, state_of, version, onlookers);
         recovery.missing.clear();
         let highest = recovery.answers.values().map(|answer| answer.epoch_state.highest()).max();
         let needless = recovery.serving.values().copied().max().flatten() >= highest;
@@ -202,7 +210,8 @@ impl Replica {
             let apart = recovery.answers.iter().filter(|&(&node, _)| {
                 beside.iter().all(|&other| cx.directory.are_apart(node, other))
             });
-            let best = apart.max_by_key(|&(&node, a)| (a.complete, a.tip, route.has_copy_on(node)));
+            let role = |node| (route.has_copy_on(node), route.nodes().any(|named| named == node));
+            let best = apart.max_by_key(|&(&node, a)| (a.complete, a.tip, role(node)));
             best.map(|(&node, answer)| Peer { node, incarnation: answer.incarnation })
         };
         let backup = best_beside(&[me.node]);
@@ -264,7 +273,13 @@ impl Replica {
             if recovery.accepts_loss {
                 cx.events.push_back(Event::LossAccepted);
             }
-            self.announce_chosen(cx, &cx.route(self.partition), proposal);
+            // Those without a role have promised it too.
+            let parent = cx.route(self.partition);
+            let is_named = |node| parent.nodes().chain(proposal.nodes()).any(|it| it == node);
+            for &node in recovery.answers.keys().filter(|&&node| !is_named(node)) {
+                cx.tell_when_synced(node, self.partition, Topic::Chosen(Box::new(proposal)));
+            }
+            self.announce_chosen(cx, &parent, proposal);
         }
     }
 }

@@ -6,6 +6,7 @@
 
 use super::Replica;
 use crate::context::Context;
+use crate::epoch::recovery::onlookers;
 use crate::message::Topic;
 use crate::timeouts::REFRESH;
 use crate::{Peer, RecordId, Time};
@@ -30,6 +31,16 @@ impl Replica {
             let beat = REFRESH.as_micros() as u64;
             leader.witness.report_at = Time((cx.now.0 / beat + 1) * beat);
             cx.tell(arbiter.node, self.partition, Topic::Witness(leader.durable));
+
+            // A recovery from the disks of the last fully replicated epoch must meet some witness.
+            let replicated = cx.replicated(self.partition);
+            if replicated.number < leader.epoch.number {
+                let others = onlookers(replicated, cx.directory.present(), cx.config.onlookers);
+                let others = Vec::from_iter(others);
+                for &node in others.iter().filter(|_| !others.contains(&arbiter.node)) {
+                    cx.tell(node, self.partition, Topic::Witness(leader.durable));
+                }
+            }
         }
     }
 

@@ -39,7 +39,7 @@ impl Disk {
 
     fn persist(&mut self, count: usize) -> WriteNumber {
         let mut last = WriteNumber::default();
-        for LogWrite { number, bytes, keep } in self.unsynced.drain(..count) {
+        for LogWrite { number, bytes, keep, .. } in self.unsynced.drain(..count) {
             last = number;
             self.durable.push_back(bytes.as_slice().into());
             if let Some(keep) = keep {

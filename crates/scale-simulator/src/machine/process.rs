@@ -113,13 +113,13 @@ impl Machine {
             return;
         }
         let (profile, incarnation) = (profile(self.id), Incarnation(self.rng.random()));
-        let me = Peer { node: profile.id(), incarnation };
         let (engine, jobs, woken) = (SqlEngine::new(), Rc::default(), Arc::<Flag>::default());
         let metered = Rc::new(Metered(engine.clone(), Rc::clone(&jobs)));
         let mut config = Config::new(profile, incarnation);
         config.split_bytes = Some(2 << 30);
         (self.configure)(&mut config);
         let node = Node::new(config, self.disk.replay(), metered, time(self.now));
+        let me = node.hello().peer();
         node.set_waker(woken.clone().into());
         self.has_power = true;
         self.process = Some(Process {

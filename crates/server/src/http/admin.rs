@@ -8,6 +8,7 @@ use axum::http::StatusCode;
 use axum::routing::{MethodRouter, get, post};
 use axum::{Json, Router};
 use serde::{Deserialize, Serialize};
+use shardline_replication::timeouts::TICK;
 use shardline_replication::{MemberState, NodeId, Refusal, Status};
 use shardline_transaction::Node;
 
@@ -62,10 +63,18 @@ async fn obey(State(node): State<Handle>, Json(order): Json<Order>) -> (StatusCo
         );
     }
     tracing::info!(?order, "an operator's order");
-    match node.ask(|server| carry_out(server, order)).await {
-        Ok(()) => (StatusCode::OK, String::new()),
-        Err(refusal) => (StatusCode::CONFLICT, refusal.to_string()),
+    let is_stop = matches!(order, Order::Stop);
+    let logged =
+        |server: &Server| carry_out(server, order).map(|()| server.driver.node.log_horizon());
+    let write = match node.ask(logged).await {
+        Ok(write) => write,
+        Err(refusal) => return (StatusCode::CONFLICT, refusal.to_string()),
+    };
+    // Or a restart could undo an order that has been confirmed.
+    while !is_stop && node.ask(|server| server.disk.synced()).await < write {
+        tokio::time::sleep(TICK).await;
     }
+    (StatusCode::OK, String::new())
 }
 
 fn carry_out(server: &Server, order: Order) -> Result<(), Refusal> {

@@ -1,13 +1,14 @@
-//! A node's data directory: `log/` has all the data, `name` says whose it is, and `pid` who has it.
+//! A node's data directory: `log/` has all the data, `name` says whose it is, `place` where
+//! it was last used, and `pid` who has it.
 //!
 //! A running node holds a lock on `pid`. The lock, not the number, tells whether it runs: the number
 //! may be stale, reused, a zombie's, or put back from an old copy.
 
 use std::fs::{self, DirBuilder, File};
 use std::io::Write;
-use std::os::unix::fs::DirBuilderExt;
+use std::os::unix::fs::{DirBuilderExt, MetadataExt};
 use std::path::{Path, PathBuf};
-use std::time::{Duration, Instant};
+use std::time::{Duration, Instant, UNIX_EPOCH};
 
 use anyhow::{Context, Result, bail};
 use rustix::fs::{FlockOperation, fcntl_lock};
@@ -26,7 +27,13 @@ impl Directory {
     pub fn claim(path: &Path) -> Result<Directory> {
         let open = || {
             // It holds every row, and what is kept of the passwords.
-            DirBuilder::new().recursive(true).mode(0o700).create(path)?;
+            let path = std::path::absolute(path)?;
+            let created = path.ancestors().take_while(|directory| !directory.exists()).count();
+            DirBuilder::new().recursive(true).mode(0o700).create(&path)?;
+            // Or a power cut could take the new directory away, with all that was synced in it.
+            for parent in path.ancestors().skip(1).take(created) {
+                File::open(parent)?.sync_all()?;
+            }
             File::options().write(true).create(true).truncate(false).open(path.join("pid"))
         };
         let mut pid = open().with_context(|| format!("could not use {}", path.display()))?;
@@ -62,6 +69,40 @@ impl Directory {
         let text = fs::read_to_string(self.path.join("name")).ok()?;
         let (name, id) = text.strip_suffix('\n')?.rsplit_once('\n')?;
         (NodeId::named(name).to_string() == id).then(|| name.to_owned())
+    }
+
+    /// What a copy of the files changes: the log's path or inode. A clone of the whole disk keeps
+    /// those, but runs on another host at another address.
+    fn place(&self, address: &str) -> std::io::Result<[String; 3]> {
+        let path = self.log().canonicalize()?;
+        let log = fs::metadata(&path)?;
+        let born = log.created().ok().and_then(|time| time.duration_since(UNIX_EPOCH).ok());
+        let files = format!("{path:?} {} {}", log.ino(), born.unwrap_or_default().as_nanos());
+        Ok([files, format!("{:?}", rustix::system::uname().nodename()), address.to_owned()])
+    }
+
+    /// Whether the log was last used somewhere else.
+    pub fn is_copy(&self, address: &str) -> bool {
+        let recorded = fs::read_to_string(self.path.join("place")).unwrap_or_default();
+        match (&Vec::from_iter(recorded.lines())[..], self.place(address)) {
+            (&[files, host, address], Ok(now)) => {
+                files != now[0] || host != now[1] && address != now[2]
+            }
+            _ => false,
+        }
+    }
+
+    pub fn record_place(&self, address: &str) -> Result<()> {
+        let (path, place) = (self.path.join("place"), self.place(address)?.join("\n") + "\n");
+        if fs::read(&path).is_ok_and(|recorded| recorded == place.as_bytes()) {
+            return Ok(());
+        }
+        let draft = path.with_extension("new");
+        let mut file = File::create(&draft)?;
+        file.write_all(place.as_bytes())?;
+        file.sync_all()?;
+        fs::rename(draft, path)?;
+        Ok(File::open(&self.path)?.sync_all()?)
     }
 
     pub fn set_name(&self, name: &str) -> Result<()> {

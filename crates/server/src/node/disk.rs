@@ -176,6 +176,9 @@ fn write_groups(
         let batches: Vec<&[u8]> = group.iter().map(|write| &write.bytes[..]).collect();
         let began = Instant::now();
         log.append(&batches)?;
+        if group.iter().any(|write| write.is_only_copy) {
+            log.seal()?;
+        }
         progress.synced.store(last.number.0, Ordering::Release);
         waker.wake_by_ref();
 

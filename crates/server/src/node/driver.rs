@@ -13,7 +13,9 @@ use std::task::{Wake, Waker};
 use std::time::{Duration, Instant};
 
 use rustc_hash::FxHashMap;
-use shardline_replication::{Hello, Malformed, NodeId, Peer, Profile, Refusal, Time, WriteNumber};
+use shardline_replication::{
+    Hello, Malformed, NodeId, Packet, Peer, Profile, Refusal, Time, WriteNumber,
+};
 use shardline_transaction::Node;
 use tokio::sync::Notify;
 use tokio::time::sleep_until;
@@ -169,6 +171,10 @@ impl Endpoint for Driver {
 
     fn address_of(&self, node: NodeId) -> Option<String> {
         self.node.address_of(node)
+    }
+
+    fn listing_for(&self, node: NodeId) -> Option<Packet> {
+        self.node.listing_for(node)
     }
 
     fn name_of(&self, node: NodeId) -> String {

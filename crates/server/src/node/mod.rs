@@ -14,15 +14,17 @@ mod panics;
 mod replay;
 mod starvation;
 
+use std::convert::Infallible;
 use std::io::IsTerminal;
 use std::process::ExitCode;
 use std::rc::Rc;
 use std::sync::Arc;
 use std::time::Instant;
 
-use anyhow::Result;
+use anyhow::{Result, bail};
 use shardline_postgres::Frontend;
-use shardline_replication::{Config, Incarnation};
+use shardline_replication::timeouts::{HEARTBEAT, TICK};
+use shardline_replication::{Config, Incarnation, Profile};
 use shardline_sql::SqlEngine;
 use shardline_transaction::{Client, Node};
 use tokio::net::TcpListener;
@@ -80,7 +82,7 @@ pub struct Server {
     pub memory: MemoryWatch,
 }
 
-async fn serve(args: Args) -> Result<std::convert::Infallible> {
+async fn serve(args: Args) -> Result<Infallible> {
     if args.detach {
         rustix::process::setsid()?;
     }
@@ -96,6 +98,7 @@ async fn serve(args: Args) -> Result<std::convert::Infallible> {
     config.cpu_queue = affinity::longest_queue(args.nodes_on_disk);
     config.seeds =
         args.join.iter().filter(|&seed| *seed != profile.peer_address).cloned().collect();
+    config.is_copy = directory.is_copy(&profile.peer_address);
     if let Some(bytes) = args.checkpoint_bytes {
         config.checkpoint_bytes = bytes.as_u64();
     }
@@ -109,6 +112,10 @@ async fn serve(args: Args) -> Result<std::convert::Infallible> {
     let (node, log) =
         disk::recover(&directory.log(), args.log_route(), &config, args.nodes_on_disk, start)?;
     info!(bytes = log.bytes(), seconds = began.elapsed().as_secs_f32(), "replayed the log");
+
+    if !node.is_copy() {
+        directory.record_place(&profile.peer_address)?;
+    }
 
     // Only now, because a refused connection tells peers and clients more than a silent one.
     let peer_listener = TcpListener::from_std(ports::listen(sockets.peer)?)?;
@@ -144,7 +151,7 @@ async fn serve(args: Args) -> Result<std::convert::Infallible> {
     info!(
         name = profile.name, machine = profile.machine, sql = profile.sql_address,
         peer = profile.peer_address, http = profile.http_address,
-        incarnation = %config.incarnation, version = env!("CARGO_PKG_VERSION"),
+        incarnation = %server.driver.node.hello().incarnation, version = env!("CARGO_PKG_VERSION"),
         "listening"
     );
     if args.insecure {
@@ -160,11 +167,50 @@ async fn serve(args: Args) -> Result<std::convert::Infallible> {
         );
     }
     let starvation = StarvationWatch::new(args.nodes_on_disk > 1);
+    let guard = spawn_local(guard_identity(server.clone(), directory));
     // As a task, so that it queues behind the input and does not run ahead of it.
     let turns = async move {
         server.driver.run(&server.peers, &server.disk, &server.memory, starvation).await
     };
-    Ok(spawn_local(turns).await?)
+    tokio::select! {
+        ended = spawn_local(turns) => Ok(ended?),
+        ended = guard => ended?,
+    }
+}
+
+/// Ends with an error if another process turns out to be this node.
+async fn guard_identity(server: Rc<Server>, directory: Directory) -> Result<Infallible> {
+    let node = &server.driver.node;
+    let Profile { name, peer_address, .. } = node.hello().profile;
+    let (mut is_copy, mut settled_in) = (node.is_copy(), None);
+    if is_copy {
+        warn!(
+            "the data directory is a copy. Waiting for a member with an original, or else for \
+             every member, to go on as a new cluster"
+        );
+    }
+    loop {
+        if let Some(rival) = node.rival() {
+            let address = &rival.profile.peer_address;
+            if server.peers.has_rival_at(&node.hello(), address).await {
+                bail!(
+                    "{name} is already running at {address}. This process has been replaced, or \
+                     its data directory is a copy, so it stops"
+                );
+            }
+            node.outlast(rival);
+            server.driver.wake();
+        }
+        // Not before a new cluster id is on the disk.
+        if is_copy
+            && !node.is_copy()
+            && server.disk.synced() >= *settled_in.get_or_insert_with(|| node.log_horizon())
+        {
+            directory.record_place(&peer_address)?;
+            is_copy = false;
+        }
+        tokio::time::sleep(if is_copy { TICK } else { HEARTBEAT }).await;
+    }
 }
 
 /// Runs background work on a fiber, and again if it panics.

@@ -52,7 +52,7 @@ impl Peers {
             return Ok(());
         }
         if self.working_link(peer.node).is_none_or(|link| link.peer != peer) {
-            self.adopt(opened)?;
+            self.admit(opened).await?;
         }
         loop {
             sleep(HELLO_INTERVAL).await;

@@ -31,6 +31,8 @@ pub struct Link {
     pub peer: Peer,
     pub dialled: bool,
     pub opened: Instant,
+    /// Another process has its peer's name, and would seem to have failed if this one were heard.
+    pub is_ignored: Cell<bool>,
     socket: RefCell<Socket>,
     /// When a packet last went either way.
     used: Cell<Instant>,
@@ -57,6 +59,7 @@ impl Link {
             peer,
             dialled,
             opened: now,
+            is_ignored: Cell::new(false),
             used: Cell::new(now),
             awaiting_answer_since: Cell::new((!outbox.is_empty()).then_some(now)),
             owing_answer_since: Cell::new((!dialled).then_some(now)),

@@ -12,6 +12,7 @@ mod frame;
 mod handshake;
 mod join;
 mod link;
+mod rivals;
 #[cfg(test)]
 mod tests;
 
@@ -58,6 +59,8 @@ pub trait Endpoint {
     fn identify_seed(&self, address: &str, profile: &Profile);
     fn awaits_seeds(&self) -> bool;
     fn address_of(&self, node: NodeId) -> Option<String>;
+    /// A packet that tells a process who is listed under its name.
+    fn listing_for(&self, node: NodeId) -> Option<Packet>;
     /// For logs.
     fn name_of(&self, node: NodeId) -> String;
     fn receive(&self, now: Instant, from: Peer, packet: &[u8]) -> Result<(), Malformed>;
@@ -174,7 +177,7 @@ impl Peers {
             let peers = self.clone();
             spawn_local(async move {
                 let opened = handshake::answer(socket, &peers.tls, peers.endpoint.hello()).await;
-                match opened.and_then(|opened| peers.adopt(opened)) {
+                match async { peers.admit(opened?).await }.await {
                     Err(error) if error.kind() == io::ErrorKind::InvalidData => {
                         warn!(%from, %error, "refused a peer");
                     }
@@ -262,7 +265,7 @@ impl Peers {
             crossed && link.opened - old.opened < YOUNG && old.dialled == (self.id < peer.node)
         });
         let spare = if keeps_old { Some(link) } else { route.link.replace(link) };
-        spare.inspect(retire);
+        spare.inspect(retire).inspect(|spare| spare.is_ignored.set(spare.peer != peer));
         Ok(())
     }
 
@@ -316,6 +319,7 @@ impl Peers {
 
     fn take_frame(&self, now: Instant, link: &Rc<Link>, kind: Kind, body: &[u8]) -> io::Result<()> {
         match kind {
+            Kind::Packet | Kind::Hello if link.is_ignored.get() => Ok(()),
             Kind::Packet => {
                 link.owe_answer(now);
                 let mut traffic = self.traffic.borrow_mut();

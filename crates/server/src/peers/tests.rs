@@ -39,6 +39,9 @@ impl Endpoint for Recorder {
     fn address_of(&self, _: NodeId) -> Option<String> {
         Some(self.other_address.borrow().clone())
     }
+    fn listing_for(&self, _: NodeId) -> Option<Packet> {
+        None
+    }
     fn name_of(&self, node: NodeId) -> String {
         node.to_string()
     }

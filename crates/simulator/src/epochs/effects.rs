@@ -101,15 +101,14 @@ impl Bounds {
         }
     }
 
-    /// The cluster was whole, so every other node knows the epoch. If both replicas are struck, only
-    /// what that epoch inherited and what its arbiter has witnessed are still promised.
+    /// The epoch's own nodes know it, though any other may have been away. If both replicas are
+    /// struck, only what it inherited and what its arbiter has witnessed are still promised.
     fn strike_two(&self, state: &mut State, faults: [(NodeId, Fault); 2]) {
         let epoch = state.serving().next().expect("the step is possible").epoch;
-        state.members().for_each(|node| state.write_disk(node, |disk| disk.learn(epoch)));
+        epoch.nodes().for_each(|node| state.write_disk(node, |disk| disk.learn(epoch)));
         if faults.iter().all(|&(node, _)| epoch.has_copy_on(node)) {
             let witnessed = epoch.arbiter.map(|it| state.disk(it.node).epoch_state.witnessed);
             state.saved = vec![epoch.inherits.max(witnessed.unwrap_or_default())];
-            state.lost_both_replicas = true;
         }
         faults.into_iter().for_each(|(node, fault)| self.strike(state, node, fault));
         (state.snapshots, state.faults) = (Default::default(), 1);
@@ -120,11 +119,14 @@ impl Bounds {
     fn strike(&self, state: &mut State, node: NodeId, fault: Fault) {
         let disk = match fault {
             Fault::Restart => None,
-            Fault::EmptyDisk | Fault::Loss => Some(Disk::empty(state.terms[0].epoch)),
+            Fault::EmptyDisk | Fault::Loss => {
+                Some(Disk { log: state.faults + 1, ..Disk::empty(state.terms[0].epoch) })
+            }
             Fault::OldDisk => state.snapshots.remove(&node).map(|disk| (*disk).clone()),
         };
         if let Some(bad) = disk {
             state.write_disk(node, |disk| *disk = bad);
+            state.node_mut(node).is_spoilt = self.few_machines;
             state.unmended = Some(node).filter(|_| !self.overlapping);
         }
         if self.keeps(Rule::Incarnations) {

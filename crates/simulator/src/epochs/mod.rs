@@ -111,6 +111,10 @@ pub enum Rule {
     Relearn,
     /// Recovery refuses a log that ends before what an arbiter has witnessed.
     Witness,
+    /// A node that has begun a new log counts as lost in the epochs that name its old one.
+    NewLogsForget,
+    /// A recovery whose nodes have restarted also hears from nodes outside the epoch.
+    Onlookers,
 }
 
 impl Bounds {
@@ -144,7 +148,9 @@ impl Bounds {
             // A dropped rule must be shown to lose records, not just to stall.
             _ if self.without.is_some() => true,
             RecoveryOutcome::Missing(_) => false,
-            RecoveryOutcome::NoGoodCopy if state.lost_both_replicas => true,
+            RecoveryOutcome::NoGoodCopy if self.two_disks && state.faults > 0 => true,
+            RecoveryOutcome::NoGoodCopy if self.overlapping && state.faults >= 2 => true,
+            RecoveryOutcome::NoGoodCopy if state.may_have_lost_lone_copy() => true,
             // Refusing is right once the lost are enough to have gone on by themselves.
             RecoveryOutcome::NoGoodCopy => lost >= if self.few_machines { 1 } else { 2 },
         }

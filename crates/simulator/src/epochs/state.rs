@@ -64,6 +64,8 @@ impl Hash for Log {
 
 #[derive(Clone, Hash, PartialEq)]
 pub struct Disk {
+    /// Tells apart the logs that one node has begun.
+    pub log: u8,
     pub epoch_state: EpochState,
     /// What its directory says.
     pub replicated: Epoch,
@@ -73,7 +75,7 @@ pub struct Disk {
 impl Disk {
     /// One that has just joined, through a node whose directory is as old as can be.
     pub fn empty(first: Epoch) -> Disk {
-        Disk { epoch_state: EpochState::new(first), replicated: first, copy: None }
+        Disk { log: 0, epoch_state: EpochState::new(first), replicated: first, copy: None }
     }
 
     pub fn learn(&mut self, replicated: Epoch) {
@@ -92,6 +94,8 @@ impl Disk {
 pub struct Node {
     pub incarnation: Incarnation,
     pub lost: bool,
+    /// Whether it has ever had a bad disk. Kept only where copies can be alone.
+    pub is_spoilt: bool,
     /// The latest epoch that it has followed, while its disk does not yet show that. It acts in no
     /// earlier one: following may have replaced the copy that it would act on.
     pub route: Option<EpochNumber>,
@@ -141,7 +145,6 @@ pub struct State {
     pub saved: Vec<RecordId>,
     /// Disks as they once were.
     pub snapshots: BTreeMap<NodeId, Arc<Disk>>,
-    pub lost_both_replicas: bool,
     /// The node whose bad disk or loss has not yet been made good.
     pub unmended: Option<NodeId>,
     pub proposals: u8,
@@ -164,7 +167,7 @@ impl State {
         let node = |rank: u8| {
             let copy = epoch.has_copy_on(NodeId(rank.into())).then(|| log.clone());
             let disk = Arc::new(Disk { copy, ..Disk::empty(epoch) });
-            Node { incarnation: Incarnation(0), lost: false, route: None, disk }
+            Node { incarnation: Incarnation(0), lost: false, is_spoilt: false, route: None, disk }
         };
         let first = Term {
             holds: true,
@@ -179,7 +182,6 @@ impl State {
             terms: vec![Arc::new(first)],
             saved: vec![inherits],
             snapshots: BTreeMap::new(),
-            lost_both_replicas: false,
             unmended: None,
             proposals: 0,
             writes: 0,
@@ -236,10 +238,12 @@ impl State {
     }
 
     pub fn answer(&self, node: NodeId) -> DiskState {
-        let Disk { epoch_state, replicated, copy } = self.disk(node);
+        let Disk { epoch_state, replicated, copy, .. } = self.disk(node);
+        let mut epoch_state = epoch_state.clone();
+        epoch_state.witness(copy.as_ref().map(|copy| copy.commit_point()).unwrap_or_default());
         DiskState {
             incarnation: self.node(node).incarnation,
-            epoch_state: epoch_state.clone(),
+            epoch_state,
             replicated: *replicated,
             tip: copy.as_ref().map(|copy| copy.tip()),
             complete: copy.as_ref().is_some_and(|copy| copy.is_complete()),
@@ -280,6 +284,14 @@ impl State {
         })
     }
 
+    /// Whether a node was promised an epoch all by itself, and nobody can tell what it did in it.
+    pub fn may_have_lost_lone_copy(&self) -> bool {
+        let mut promises = self.nodes.iter().flat_map(|node| &node.disk.epoch_state.promises);
+        promises.any(|Epoch { primary, backup, .. }| {
+            backup.is_none() && !self.is_running(*primary) && self.node(primary.node).is_spoilt
+        })
+    }
+
     pub fn save(&mut self, record_id: RecordId) {
         let mut saved = std::mem::take(&mut self.saved);
         if !saved.iter().any(|&later| self.descends(later, record_id)) {
@@ -312,7 +324,9 @@ impl State {
     }
 
     pub fn restart(&mut self, node: NodeId) {
-        self.node_mut(node).incarnation.0 += 1;
+        let log = Incarnation(u64::from(self.disk(node).log) << Incarnation::START_BITS);
+        let incarnation = &mut self.node_mut(node).incarnation;
+        *incarnation = Incarnation(incarnation.0 + 1).on_log_of(log);
         self.node_mut(node).route = None;
         self.outdate_answers(node);
     }

@@ -5,7 +5,7 @@ use std::collections::BTreeMap;
 use std::fmt;
 
 use shardline_transaction::replication::{
-    Epoch, EpochNumber, MemberState, NodeId, Peer, RecoveryOutcome, decide_recovery,
+    ClusterVersion, Epoch, EpochNumber, MemberState, NodeId, Peer, RecoveryOutcome, decide_recovery,
 };
 
 use super::state::{Disk, Log, NodeSet, State, Term, bit};
@@ -82,7 +82,7 @@ impl Bounds {
         for node in state.nodes() {
             let sources = state.nodes().filter(|&from| state.rows_for(node, from).is_some());
             steps.extend(sources.map(|from| Step::FetchRows { node, from }));
-            let Disk { epoch_state, replicated, copy } = state.disk(node);
+            let Disk { epoch_state, replicated, copy, .. } = state.disk(node);
             if copy.is_some()
                 && epoch_state.permits(replicated.number)
                 && !replicated.has_copy_on(node)
@@ -150,7 +150,7 @@ impl Bounds {
 
     /// Others hear of it too, but a node that has nothing to forget only gains by that.
     fn may_learn(&self, state: &State, term: &Term, node: NodeId) -> bool {
-        let Disk { epoch_state, replicated, copy } = state.disk(node);
+        let Disk { epoch_state, replicated, copy, .. } = state.disk(node);
         term.replicated
             && replicated.number < term.epoch.number
             && (self.keeps(Rule::Tombstone) || epoch_state.permits(term.epoch.number))
@@ -246,12 +246,20 @@ impl Bounds {
             answers.values_mut().for_each(|it| it.epoch_state.witnessed = Default::default());
         }
         let members = state.members().filter(|_| self.keeps(Rule::LoneHearsEveryone));
-        let mut outcome = decide_recovery(&answers, members, |node| match state.node(node).lost {
+        // In a large cluster they may be none of the nodes concerned, so one bad disk must not need them.
+        let onlookers = if self.two_disks && self.keeps(Rule::Onlookers) { usize::MAX } else { 0 };
+        // It would turn what `Relearn` prevents into a refusal, which does not count as a breach.
+        let version = match self.keeps(Rule::NewLogsForget) && self.keeps(Rule::Relearn) {
+            true => ClusterVersion::LATEST,
+            false => ClusterVersion::LIST_LOCKERS,
+        };
+        let state_of = |node| match state.node(node).lost {
             true if !self.keeps(Rule::RefuseAfterLosses) => MemberState::LostWithData,
             true => MemberState::Lost,
             false if !self.keeps(Rule::HearAll) => MemberState::Lost,
             false => MemberState::Active,
-        });
+        };
+        let mut outcome = decide_recovery(&answers, members, state_of, version, onlookers);
         if let RecoveryOutcome::Lead { number, .. } = &mut outcome
             && !self.keeps(Rule::FollowNotes)
         {
@@ -311,7 +319,13 @@ impl Bounds {
                 || state.node(node).lost && term.epoch.nodes().all(|named| named != node)
                 || !self.keeps(Rule::Relearn)
         };
-        if state.serving().any(|term| term.replicated && has_learnt(term)) {
+        // `cluster wait` also demands that no epoch names an earlier incarnation.
+        let is_named_anew = |term: &Term| {
+            let mut roles =
+                term.epoch.peers().filter(|peer| peer.node == node && self.keeps(Rule::Relearn));
+            roles.all(|peer| peer.incarnation.shares_log_with(state.node(node).incarnation))
+        };
+        if state.serving().any(|term| term.replicated && has_learnt(term) && is_named_anew(term)) {
             steps.push(Step::Mended);
         }
     }

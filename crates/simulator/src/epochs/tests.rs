@@ -70,6 +70,14 @@ fn after_two_losses_old_rows_are_never_served() {
 }
 
 #[test]
+fn nor_after_two_empty_disks_whatever_the_third_node_has_missed() {
+    let faults = "--kinds empty-disk,loss --faults 2 --overlapping";
+    holds_in_every_state(&format!("--nodes 3 --proposals 2 --writes 1 {faults}"));
+    let finding = bounds(&format!("--nodes 5 --proposals 4 {faults}")).sample(1, 500_000);
+    assert!(finding.counterexample.is_none(), "{finding}");
+}
+
+#[test]
 fn after_two_bad_disks_what_was_witnessed_is_served_or_nothing_is() {
     holds_in_every_state("--nodes 3 --proposals 1 --writes 2 --two-disks --overlapping");
     let flags = "--nodes 4 --proposals 4 --writes 2 --strays 1 --two-disks --overlapping";
@@ -101,9 +109,10 @@ fn every_rule_is_needed() {
                     Rule::Unanimous => sample("--kinds empty-disk,old-disk"),
                     Rule::Tombstone => without("--writes 0 --kinds old-disk").check(1),
                     Rule::FirstRecord => without("--nodes 3 --proposals 3").check(1),
-                    Rule::Incarnations | Rule::KeepRows | Rule::HearAll | Rule::FloorWaits => {
+                    Rule::Incarnations | Rule::KeepRows | Rule::FloorWaits => {
                         sample("--kinds empty-disk")
                     }
+                    Rule::HearAll => sample("--kinds old-disk"),
                     Rule::FollowNotes | Rule::KeepNotes => {
                         sample("--proposals 4 --writes 0 --kinds empty-disk,old-disk")
                     }
@@ -112,6 +121,10 @@ fn every_rule_is_needed() {
                     }
                     Rule::RefuseAfterLosses => sample("--kinds loss --faults 2 --overlapping"),
                     Rule::Witness => without("--nodes 3 --two-disks --overlapping").check(1),
+                    Rule::NewLogsForget => {
+                        sample("--nodes 3 --kinds empty-disk --faults 2 --overlapping")
+                    }
+                    Rule::Onlookers => sample("--writes 0 --two-disks --overlapping"),
                     Rule::Relearn => without("--writes 0 --kinds empty-disk --faults 2").check(1),
                 };
                 println!("without {rule:?}, {} states: {finding}", finding.states);

@@ -250,7 +250,11 @@ impl Scenario {
     pub(super) fn copy_disks(&self) {
         let (world, mut old_disks) = (self.world(), self.old_disks.borrow_mut());
         for host in world.present() {
-            old_disks.entry(host).or_default().push(world.hosts[host.0].disk.contents.clone());
+            let (copies, mut copy) =
+                (old_disks.entry(host).or_default(), world.hosts[host.0].disk.contents.clone());
+            // The others are snapshots of the whole disk.
+            copy.is_copy |= copies.len() % 3 == 2;
+            copies.push(copy);
         }
     }
 

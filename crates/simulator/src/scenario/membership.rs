@@ -52,14 +52,16 @@ impl Scenario {
 
     async fn drain(&self, host: HostId, theme: Theme) -> Result<(), Violation> {
         let patience = if theme == Theme::Calm { PATIENCE } else { seconds(8) };
+        let mut state = MemberState::Draining;
         if self.machines_known_without(host) < 2 {
+            state = MemberState::Removing;
             // The cluster may be about to have one copy, so no disk may be lost or grow old.
             self.until_whole(patience).await?;
             self.draining_to_one.set(true);
             self.redundant.set(false);
             self.old_disks.borrow_mut().clear();
         }
-        let mut result = self.reach_state(host, MemberState::Draining, patience).await;
+        let mut result = self.reach_state(host, state, patience).await;
         if result.is_ok() && self.rng.chance(0.6) {
             result = self.reach_state(host, MemberState::Removed, patience).await;
             self.world().hosts[host.0].gone = result.is_ok();

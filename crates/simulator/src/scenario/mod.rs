@@ -32,8 +32,8 @@ pub use outage::crowd_at_a_stranded_primary;
 use plan::Theme;
 pub use plan::{
     FIRST_CATALOG_SEED, FIRST_CROWDED_SEED, FIRST_CUT_SEED, FIRST_FEED_SEED, FIRST_HOT_SEED,
-    FIRST_LAST_AGENT_SEED, FIRST_SHARE_SEED, FIRST_SPLIT_SEED, FIRST_TWO_DISKS_SEED,
-    PIPELINED_SEEDS, Plan,
+    FIRST_LAST_AGENT_SEED, FIRST_SHARE_SEED, FIRST_SPLIT_SEED, FIRST_THIRD_AWAY_SEED,
+    FIRST_TWO_DISKS_SEED, PIPELINED_SEEDS, Plan,
 };
 pub use reports::{report_orphaned, reports_during_moves};
 pub use scale::{ScaleReport, scale};
@@ -132,6 +132,7 @@ impl Scenario {
             Theme::Shares => self.interrupt(commit_steps::SHARES).await?,
             Theme::Splits => self.interrupt_splits().await?,
             Theme::TwoDisks => return self.lose_two_disks().await,
+            Theme::ThirdAway => return self.lose_two_disks_unseen().await,
             Theme::Storm | Theme::Churn => {
                 let saboteurs = join_all((0..plan.saboteurs).map(|_| self.sabotage(plan)));
                 join(saboteurs, self.change_members(plan)).await;

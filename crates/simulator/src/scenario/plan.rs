@@ -18,6 +18,7 @@ pub const FIRST_CROWDED_SEED: u64 = 2_000_000_000;
 pub const FIRST_LAST_AGENT_SEED: u64 = 3_000_000_000;
 pub const FIRST_CATALOG_SEED: u64 = 4_000_000_000;
 pub const FIRST_TWO_DISKS_SEED: u64 = 5_000_000_000;
+pub const FIRST_THIRD_AWAY_SEED: u64 = 5_500_000_000;
 pub const FIRST_CUT_SEED: u64 = 6_000_000_000;
 /// From here on each is like a seed of one of the kinds above, with a change feed.
 pub const FIRST_FEED_SEED: u64 = 7_000_000_000;
@@ -44,6 +45,8 @@ pub enum Theme {
     Catalog,
     /// Two of a partition's three nodes lose their disks at once.
     TwoDisks,
+    /// The same, after they have gone on without the third.
+    ThirdAway,
     /// One fault or move at a time, each aimed at a step of making a cut or of reading at it.
     Cuts,
     /// Nodes are added, and faults aimed at the steps of the splits that follow.
@@ -97,6 +100,7 @@ impl Plan {
             5..=9 if shares => Theme::Shares,
             0..=2 if splits => Theme::Splits,
             _ if seed >= FIRST_CUT_SEED => Theme::Cuts,
+            _ if seed >= FIRST_THIRD_AWAY_SEED => Theme::ThirdAway,
             _ if seed >= FIRST_TWO_DISKS_SEED => Theme::TwoDisks,
             _ if seed >= FIRST_CATALOG_SEED => Theme::Catalog,
             _ if seed >= FIRST_LAST_AGENT_SEED => Theme::LastAgent,
@@ -109,7 +113,7 @@ impl Plan {
         let stormy = matches!(theme, Theme::Storm | Theme::Churn);
         let churning = theme == Theme::Churn;
         let count = match theme {
-            Theme::OneFault | Theme::TwoDisks => rng.pick(&[3, 4, 4, 5, 6]),
+            Theme::OneFault | Theme::TwoDisks | Theme::ThirdAway => rng.pick(&[3, 4, 4, 5, 6]),
             Theme::LastAgent | Theme::Catalog | Theme::Cuts | Theme::Shares => {
                 rng.pick(&[3, 4, 4, 5])
             }
@@ -143,6 +147,7 @@ impl Plan {
                 | Theme::LastAgent
                 | Theme::Catalog
                 | Theme::TwoDisks
+                | Theme::ThirdAway
                 | Theme::Splits
                 | Theme::Shares
                 | Theme::Cuts => 0,
@@ -160,6 +165,12 @@ impl Plan {
             chunk_bytes: rng.pick(&[40, 200, 200, 2000]),
             crowd: rng.pick(&[1, 2, 30]),
             aggregation_threshold: rng.pick(&[10, 14_000]),
+            // As in a large cluster, most often. All the nodes together would hide any other rule.
+            onlookers: match theme {
+                Theme::ThirdAway => rng.pick(&[1, 1, 6]),
+                _ if seed % 4 == 0 => 6,
+                _ => 0,
+            },
             split_bytes: splits.then(|| rng.pick(&[if stormy { 20_000 } else { 5000 }, 1 << 30])),
             share_threshold: if shares { rng.pick(&[1, 4]) } else { u32::MAX },
             // So few that much can happen between the waking of a task and its running.

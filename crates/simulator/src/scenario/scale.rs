@@ -39,6 +39,7 @@ pub fn scale(nodes: usize, seed: u64) -> Result<ScaleReport, Violation> {
 impl Scenario {
     pub(super) fn of_large_cluster(nodes: usize, seed: u64) -> Scenario {
         let parameters = Parameters {
+            onlookers: 6,
             delay: millis(1),
             sync: millis(1),
             turn: micros(100),

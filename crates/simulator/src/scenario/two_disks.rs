@@ -3,17 +3,20 @@
 //!
 //! A node sets a damaged log aside and starts empty, so `Spoilt::Empty` stands for damage too.
 
+use std::collections::BTreeSet;
+
 use shardline_transaction::PartitionId;
-use shardline_transaction::replication::Status;
+use shardline_transaction::replication::{MemberState, Status};
 use strum::VariantArray;
 
 use super::directed::{Cast, WAIT};
+use super::ending::unfinished_business;
 use super::{PATIENCE, Scenario};
 use crate::Violation::{self, Wrong};
 use crate::check::{AUDIT, Outcome};
 use crate::rng::{millis, seconds};
 use crate::workload::program::{Step, TxnId};
-use crate::world::{Contents, World};
+use crate::world::{Contents, Death, World};
 
 #[derive(Clone, Copy, Debug, strum::VariantArray)]
 enum Spoilt {
@@ -69,10 +72,100 @@ impl Scenario {
         self.accept_loss(&[one, other]).await
     }
 
+    /// The third node's disk is intact, and knows nothing of what the two did without it.
+    pub(super) async fn lose_two_disks_unseen(&self) -> Result<(), Violation> {
+        match self.rng.below(5) {
+            0 => return self.rehearse_on_copies().await,
+            1 => return self.drain_all_but_one().await,
+            _ => {}
+        }
+        self.sign_everywhere().await?;
+        self.copy_disks();
+        let cast = self.cast(PartitionId::SYSTEM, self.any_host());
+        let Some(Cast { primary, backup, arbiter, .. }) = cast else { return Ok(()) };
+        let mut hosts = [primary, backup, arbiter];
+        hosts.rotate_left(self.rng.below(3));
+        let [one, other, third] = hosts;
+        self.world().stop(third, Death::PowerLoss);
+        self.keep_busy(seconds(2)).await;
+        let receipts = self.sign_everywhere().await?;
+        self.keep_busy(seconds(1)).await;
+
+        self.cut_all_power();
+        // Without a fourth machine, old disks cannot be told from an earlier power cut.
+        let has_witness = self.world().machines_without(&hosts) > 0
+            && hosts.iter().all(|&host| self.world().machine_of(host).len() == 1);
+        for host in [one, other] {
+            let old = self.old_disks.borrow()[&host].last().cloned();
+            let old = old.filter(|_| has_witness && self.rng.chance(0.7));
+            self.replace_disk(host, old.unwrap_or_default());
+        }
+        let returns_late = self.rng.pick_any(&self.hosts_but(&hosts));
+        for group in [hosts.to_vec(), self.hosts_but(returns_late.as_slice()), self.hosts_but(&[])]
+        {
+            group.into_iter().for_each(|host| self.world().start(host));
+            self.keep_busy(seconds(1)).await;
+            if self.refusals(&receipts).await? > 0 {
+                self.count("refused after the third was away");
+            }
+        }
+        Ok(())
+    }
+
+    /// Copies of all the disks run by themselves, and then one of them replaces its original.
+    async fn rehearse_on_copies(&self) -> Result<(), Violation> {
+        let (hosts, stray) = (self.hosts_but(&[]), self.any_host());
+        self.workload.closed.set(true);
+        self.wait_out(PATIENCE, unfinished_business).await?;
+        self.cut_all_power();
+        self.copy_disks();
+        let ledger = self.world().ledger.take();
+        hosts.iter().for_each(|host| self.world().hosts[host.0].disk.contents.is_copy = true);
+        for _ in 0..3 {
+            hosts.iter().for_each(|&host| self.world().start(host));
+            self.until_whole(PATIENCE).await?;
+            self.cut_all_power();
+        }
+        for host in self.hosts_but(&[stray]) {
+            let original = self.old_disks.borrow()[&host].last().cloned();
+            self.replace_disk(host, original.expect("all were copied"));
+        }
+        self.world().hosts[stray.0].disk.contents.is_copy = true;
+        self.world().ledger = ledger;
+        hosts.iter().for_each(|&host| self.world().start(host));
+        self.sleep(seconds(2)).await;
+        let original = self.old_disks.borrow()[&stray].last().cloned();
+        let clusters = BTreeSet::from_iter(self.world().statuses().iter().map(|it| it.cluster));
+        if clusters.len() == 1 {
+            return Err(Wrong("a copy of the cluster was taken for the original".into()));
+        }
+        self.replace_disk(stray, original.expect("all were copied"));
+        self.world().start(stray);
+        self.heal().await
+    }
+
+    /// Each node is told to drain itself, before it can hear of the others.
+    async fn drain_all_but_one(&self) -> Result<(), Violation> {
+        let drained = self.hosts_but(&[self.any_host()]);
+        for &host in &drained {
+            let id = self.world().hosts[host.0].id;
+            self.world().command(host, |node| node.set_member_state(id, MemberState::Draining));
+        }
+        self.sleep(seconds(2)).await;
+        self.until_whole(PATIENCE).await?;
+        let mut copies = self.world().statuses().into_iter().flat_map(|status| status.copies);
+        if let Some(copy) = copies.find(|copy| copy.placement.backup.is_none()) {
+            return Err(Wrong(format!("drains have left one disk: {copy:?}")));
+        }
+        self.count("drain called off");
+        self.heal().await
+    }
+
     async fn sign_everywhere(&self) -> Result<Vec<(PartitionId, TxnId)>, Violation> {
         let mut receipts = Vec::new();
         for partition in (0..self.workload.repertoire.partitions).map(PartitionId) {
-            let entry = self.must_commit(self.any_host(), vec![Step::Sign(partition)]).await?;
+            let gateway = self.rng.pick(&self.world().running());
+            let entry = self.must_commit(gateway, vec![Step::Sign(partition)]).await?;
             receipts.push((partition, self.workload.history.borrow().get(entry).job.id));
         }
         Ok(receipts)

@@ -20,6 +20,8 @@ pub struct Contents {
     writes: Vec<Rc<[u8]>>,
     /// How many of the last of them the node has not yet let go.
     needed: usize,
+    /// Whether its node can tell that it was put there, as with a copy of the files.
+    pub is_copy: bool,
 }
 
 impl Contents {

@@ -62,6 +62,7 @@ pub struct Parameters {
     pub chunk_bytes: usize,
     pub crowd: u32,
     pub aggregation_threshold: u32,
+    pub onlookers: usize,
     pub share_threshold: u32,
     pub split_bytes: Option<usize>,
     pub polls_per_turn: usize,

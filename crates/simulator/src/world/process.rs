@@ -120,6 +120,8 @@ impl World {
         config.chunk_bytes = self.parameters.chunk_bytes;
         config.split_bytes = self.parameters.split_bytes;
         config.share_threshold = self.parameters.share_threshold;
+        config.onlookers = self.parameters.onlookers;
+        config.is_copy = host.disk.contents.is_copy;
         config.hot_conflicts = self.parameters.crowd;
         config.polls_per_turn = self.parameters.polls_per_turn;
         (config.aggregation_threshold, config.aggregators) =
@@ -136,6 +138,7 @@ impl World {
         let now = self.agenda.now();
         let engine = Rc::new(Interpreter(self.workload.clone()));
         let node = Node::new(config, replay, engine, clock.read(now));
+        let peer = node.hello().peer();
         let node_woken = Arc::new(Flag::default());
         node.set_waker(node_woken.clone().into());
         host.powered = true;
@@ -144,7 +147,7 @@ impl World {
             clients_woken: Arc::default(),
             node,
             node_woken,
-            peer: Peer { node: host.id, incarnation },
+            peer,
             links: Links::new(),
             inbox: VecDeque::new(),
             clock,
@@ -309,6 +312,9 @@ impl World {
             (self.agenda.now(), &write.bytes).hash(&mut self.fingerprint);
             self.append(host, write);
             wrote = true;
+        }
+        if !self.process_mut(host).node.is_copy() {
+            self.hosts[host.0].disk.contents.is_copy = false;
         }
         self.check_epochs(host);
         self.check_traps(host, wrote);

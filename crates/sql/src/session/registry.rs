@@ -237,6 +237,9 @@ impl Sessions {
                 let all = self.all().into_iter().map(|backend| backend.activity());
                 return job::encode(&Vec::from_iter(all.filter(|it| !it.locks.is_empty())));
             }
+            // The lease may be that of a process which this one has replaced, and which can wake. With
+            // no answer, the asker revokes it.
+            Request::Probe(entry) if self.keeper.lease.get() != Some(entry.lease) => None,
             Request::Probe(entry) => {
                 return job::encode(&self.find(entry.pid).and_then(|it| it.answer_probe(entry)));
             }

@@ -176,9 +176,14 @@ pub fn restart(mut target: Target, node: &str) -> Result<()> {
 }
 
 pub fn wait(mut target: Target) -> Result<()> {
-    target.wait("waiting for the cluster to be whole", Survey::until_whole)?;
-    let whole = target.survey();
-    target.wait("waiting for the arbiters", |survey| survey.until_witnessed(&whole))?;
+    let mut first_whole = None;
+    target.wait("waiting for the cluster to be whole", |survey| {
+        let obstacles = survey.until_whole();
+        if !obstacles.is_empty() {
+            return obstacles;
+        }
+        survey.until_witnessed(first_whole.get_or_insert_with(|| survey.answers.clone()))
+    })?;
     if let Some(local) = target.local.as_mut().filter(|local| !local.layout.joining.is_empty()) {
         let joined = local.layout.joining.clone();
         local.change(|layout| layout.joining = &layout.joining - &joined)?;

@@ -72,19 +72,19 @@ pub fn drain(target: &Target, node: &str) -> Result<()> {
         survey.machines_without(&name) >= 2,
         "without {name} no partition could have a backup; add a node on another machine first"
     );
-    await_drained(target, &name)?;
+    await_drained(target, &name, MemberState::Draining)?;
     println!("{name} is drained. It takes partitions again when it is restarted.");
     Ok(())
 }
 
-fn await_drained(target: &Target, name: &str) -> Result<()> {
+fn await_drained(target: &Target, name: &str, state: MemberState) -> Result<()> {
     target.deadline.wait(&format!("draining {name}"), || {
         let survey = target.survey();
         // Asked each time, because a node that crashes and restarts is active again.
         if survey.state_of(name) != Some(MemberState::Active) {
             return Ok(survey.until_unused(name));
         }
-        tell_one(target, &survey, name, MemberState::Draining)?;
+        tell_one(target, &survey, name, state)?;
         Ok(vec![format!("{name} has yet to begin")])
     })
 }
@@ -93,9 +93,9 @@ pub fn remove(mut target: Target, node: &str) -> Result<()> {
     let name = target.member_named(&target.survey().require_answer()?, node)?;
     // If the node is restarted meanwhile, it is a member again, and all has to be done once more.
     loop {
-        await_drained(&target, &name)?;
+        await_drained(&target, &name, MemberState::Removing)?;
         let survey = target.survey();
-        if survey.state_of(&name) == Some(MemberState::Draining) {
+        if matches!(survey.state_of(&name), Some(MemberState::Draining | MemberState::Removing)) {
             tell_one(&target, &survey, &name, MemberState::Removed)?;
         }
         target.wait(&format!("removing {name}"), |survey| survey.until_agreed(&name))?;

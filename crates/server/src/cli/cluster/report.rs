@@ -49,10 +49,10 @@ pub fn status(target: &Target, json: bool) -> Result<()> {
 
 fn row(member: &Member, status: Option<&Status>) -> [String; 9] {
     let state = match (member.state, status) {
-        (MemberState::Active | MemberState::Draining, None) => "down",
+        (MemberState::Active | MemberState::Draining | MemberState::Removing, None) => "down",
         (MemberState::Active, Some(Status { cluster: None, .. })) => "joining",
         (MemberState::Active, Some(_)) => "up",
-        (MemberState::Draining, Some(_)) => "draining",
+        (MemberState::Draining | MemberState::Removing, Some(_)) => "draining",
         (MemberState::Removed, _) => "removed",
         (MemberState::Lost | MemberState::LostWithData, _) => "forgotten",
     };

@@ -233,9 +233,11 @@ impl Survey {
     }
 
     /// The goal: all that was durable at an earlier survey has been witnessed.
-    pub fn until_witnessed(&self, earlier: &Survey) -> Vec<String> {
-        let is_behind = !Status::is_witnessed(&earlier.answers, &self.answers);
-        Vec::from_iter(is_behind.then(|| "some have not heard of the latest writes".into()))
+    pub fn until_witnessed(&self, earlier: &[Status]) -> Vec<String> {
+        let is_behind = !Status::is_witnessed(earlier, &self.answers);
+        Vec::from_iter(
+            is_behind.then(|| "some arbiters have not heard of the latest writes".into()),
+        )
     }
 
     /// The goal: the other nodes say the same of this one as the latest account does.

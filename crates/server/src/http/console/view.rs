@@ -4,7 +4,7 @@ use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
 use serde::Serialize;
-use shardline_replication::{CopyState, CopyStatus, Member, MemberState, NodeId, PartitionId};
+use shardline_replication::{CopyState, CopyStatus, Member, NodeId, PartitionId};
 
 use super::events::{self, Event};
 use super::stats::{HOT_ROWS_SHOWN, HotRow, NodeStats};
@@ -253,7 +253,7 @@ impl Node {
 pub fn state_of(member: &Member, stats: Option<&NodeStats>) -> &'static str {
     match stats {
         None => "down",
-        Some(_) if member.state == MemberState::Draining => "draining",
+        Some(_) if member.is_present() && !member.is_active() => "draining",
         Some(_) => "up",
     }
 }

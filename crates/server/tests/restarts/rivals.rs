@@ -1,0 +1,144 @@
+//! Two processes or two directories for one node: copies, replacements and moves.
+
+use std::fs::{self, File};
+use std::path::Path;
+use std::process::{Child, Command};
+
+use rustix::process::Signal;
+
+use crate::harness::{self, Cluster, ask, eventually, shardline, succeed};
+
+/// Beyond the nodes of these clusters.
+const SPARE: u16 = 10;
+
+/// A node that is started by hand, on the spare port.
+struct Stray(Child);
+
+impl Stray {
+    fn start(cluster: &Cluster, directory: &Path, node: u16, join: &[u16]) -> Stray {
+        let mut command = shardline();
+        command.args(["node", "--name", &format!("node-{node}"), "--dir"]).arg(directory);
+        command.args(["--machine", "spare", "--port", &cluster.sql_port(SPARE).to_string()]);
+        for &seed in join {
+            command.args(["--join", &format!("127.0.0.1:{}", cluster.sql_port(seed) + 2000)]);
+        }
+        let log = File::create(cluster.dir().join(format!("logs/node-{SPARE}.log"))).unwrap();
+        Stray(command.stderr(log).spawn().unwrap())
+    }
+}
+
+impl Drop for Stray {
+    fn drop(&mut self) {
+        self.0.kill().and_then(|()| self.0.wait()).unwrap();
+    }
+}
+
+fn copy(from: &Path, to: &Path) {
+    succeed(Command::new("cp").arg("-r").arg(from).arg(to));
+}
+
+fn cluster_with_table(nodes: u16) -> Cluster {
+    let cluster = Cluster::start_with(nodes, &["--partitions", "8"]);
+    cluster.connect(0).batch_execute("CREATE TABLE t (id int PRIMARY KEY)").unwrap();
+    cluster
+}
+
+/// The member as node 0 lists it.
+fn listing(cluster: &Cluster, node: u16) -> serde_json::Value {
+    let url = format!("http://127.0.0.1:{}/admin/status", cluster.http_port(0));
+    let agent = ureq::Agent::config_builder().proxy(None).build().new_agent();
+    let status = agent.get(url).call().unwrap().body_mut().read_to_string().unwrap();
+    let status: serde_json::Value = serde_json::from_str(&status).unwrap();
+    let mut members = status["members"].as_array().unwrap().iter();
+    members.find(|it| it["profile"]["name"] == format!("node-{node}")).unwrap().clone()
+}
+
+fn wait_for_stray(cluster: &Cluster, node: u16) {
+    eventually("it is listed", || listing(cluster, node)["profile"]["machine"] == "spare");
+    let address = format!("127.0.0.1:{}", cluster.http_port(0));
+    succeed(shardline().args(["cluster", "wait", "--timeout", "120", "--address", &address]));
+}
+
+#[test]
+fn a_copy_of_a_whole_cluster_becomes_another_cluster() {
+    let cluster = cluster_with_table(3);
+    cluster.run(&["stop"]);
+    let rehearsal = tempfile::TempDir::new_in(env!("CARGO_TARGET_TMPDIR")).unwrap();
+    let dir = rehearsal.path().join("copy");
+    copy(cluster.dir(), &dir);
+    for verb in ["start", "wait", "stop"].repeat(3) {
+        succeed(shardline().args(["cluster", verb, "--timeout", "120", "--dir"]).arg(&dir));
+    }
+
+    cluster.run(&["start"]);
+    let mut client = cluster.connect(0);
+    client.batch_execute("INSERT INTO t SELECT generate_series(1, 100)").unwrap();
+    cluster.kill(2);
+    let stray = Stray::start(&cluster, &dir.join("node-2"), 2, &[0, 1]);
+    eventually("it is refused", || cluster.messages(SPARE).contains("another cluster"));
+    drop(stray);
+    cluster.restart(2);
+    cluster.wait();
+    assert_eq!(ask(&mut client, "SELECT count(*) FROM t"), "100");
+}
+
+#[test]
+fn a_copy_stops_while_its_original_runs_and_is_a_move_once_it_does_not() {
+    let cluster = cluster_with_table(3);
+    cluster.connect(0).batch_execute("INSERT INTO t VALUES (1)").unwrap();
+    cluster.run(&["stop", "--node", "2"]);
+    let moved = cluster.dir().join("moved");
+    copy(&cluster.node_dir(2), &moved);
+    cluster.restart(2);
+    cluster.wait();
+
+    let original = listing(&cluster, 2);
+    for directory in [&moved, &cluster.dir().join("empty")] {
+        let mut stray = Stray::start(&cluster, directory, 2, &[0, 1]);
+        eventually("it stops", || stray.0.try_wait().unwrap().is_some());
+        assert!(cluster.messages(SPARE).contains("node-2 is already running"));
+        assert_eq!(listing(&cluster, 2), original);
+    }
+
+    // In an outage, so that the recovery needs it.
+    cluster.run(&["stop"]);
+    let _stray = Stray::start(&cluster, &moved, 2, &[0, 1]);
+    (0..2).for_each(|node| cluster.restart(node));
+    wait_for_stray(&cluster, 2);
+    let mut client = harness::connect(cluster.sql_port(SPARE));
+    assert_eq!(ask(&mut client, "SELECT count(*) FROM t"), "1");
+}
+
+#[test]
+fn a_replaced_node_that_wakes_commits_nothing_under_its_locks_and_stops() {
+    let cluster = cluster_with_table(4);
+    let (mut deposed, mut heir) = (cluster.connect(2), cluster.connect(0));
+    deposed.batch_execute("SELECT pg_advisory_lock(1)").unwrap();
+    cluster.signal(2, Signal::STOP);
+    let _stray = Stray::start(&cluster, &cluster.dir().join("replacement"), 2, &[0, 1]);
+    wait_for_stray(&cluster, 2);
+    heir.batch_execute("SELECT pg_advisory_lock(1)").unwrap();
+
+    let replacement = listing(&cluster, 2);
+    let write = std::thread::spawn(move || deposed.batch_execute("INSERT INTO t VALUES (1)"));
+    cluster.signal(2, Signal::CONT);
+    assert!(write.join().unwrap().is_err());
+    eventually("it stops", || cluster.messages(2).contains("node-2 is already running"));
+    assert_eq!(listing(&cluster, 2), replacement);
+    assert_eq!(ask(&mut heir, "SELECT count(*) FROM t"), "0");
+}
+
+#[test]
+fn directories_that_are_all_put_back_in_place_serve_again() {
+    for nodes in [1, 3] {
+        let cluster = cluster_with_table(nodes);
+        cluster.run(&["stop"]);
+        for directory in (0..nodes).map(|node| cluster.node_dir(node)) {
+            let old = directory.with_extension("old");
+            fs::rename(&directory, &old).unwrap();
+            copy(&old, &directory);
+        }
+        cluster.run(&["start"]);
+        assert_eq!(ask(&mut cluster.connect(0), "SELECT count(*) FROM t"), "0");
+    }
+}

@@ -1,0 +1,32 @@
+# A started copy of a node overwrote the real cluster
+
+## How it showed
+
+A copy of the cluster ran by itself a few times. One of its nodes was later started near the original, and 66 of 100 acknowledged rows were gone.
+
+## Cause
+
+The copy had the same cluster id, and epochs are ordered by number alone.
+
+## Fix
+
+A data directory records its place: the log's path, inode and time of birth, the host and the address. A node that finds itself in a copy answers no recovery until a member with an
+original has answered it. It is then a moved node or an old disk, which the rules of epochs cover. If every member has a copy, they agree on a new cluster id, and the original refuses them.
+A copy that starts while its original runs [stops](durability-3-a-replaced-machine-is-not-fenced.md).
+
+**What is left.** A clone of whole disks that keeps the host names or the addresses cannot tell that it is one. Neither can a copy of a directory that release 0.2 last used, and
+the check is off until cluster version 3.
+
+## Test
+
+`a_copy_of_a_whole_cluster_becomes_another_cluster` and `directories_that_are_all_put_back_in_place_serve_again` in `restarts.rs`; seeds from 5,500,000,000, with the mutant `copies-fork`;
+`shardline-checker two-disks --circumstances after-rehearsal`. A third of the simulator's old disks know that they are copies.
+
+## Cost
+
+Two messages and a log entry, since cluster version 3. A cluster whose directories are all moved at once needs every member, or a `forget`, and about a second more to start. If it crashes in the
+moment in which it takes its new id, a node may be left with the old one, and must be emptied.
+
+## What failed
+
+An ancestry in each epoch was not built. It cannot help when the original has stood still since the copy was made: its disks then look like old ones.

@@ -1,0 +1,31 @@
+# Two old disks and a paused witness served old rows
+
+## How it showed
+
+The backup was down, and the other two went on with a fourth node as their witness. Both got old disks while the fourth was paused. The three served the old rows.
+
+## Cause
+
+Recovery heard only the nodes that some disk named.
+
+## Fix
+
+If two of an epoch's nodes have restarted or are lost, recovery also hears from its *onlookers*: the six members that follow its primary, which up to nine nodes is all of
+them. Every node logs each fully replicated epoch. Until a new epoch is one, its primary reports to the onlookers as witnesses, unless the new arbiter is among them.
+
+**What is left.** In a larger cluster, all six may have been away too. And a witness that joined after the old copies were made, while the third node was away, is on no disk that
+answers. Nothing can ask a node of which nobody knows.
+
+## Test
+
+The model's `--two-disks` now lets every node outside the epoch have missed it, and `onlookers` has a counterexample when it is dropped. Seeds from 5,500,000,000, with the
+mutant of that name; `shardline-checker two-disks --nodes 5 --circumstances third-away`. Most other seeds run with no onlookers, since in a small cluster they would hide the loss of any other rule.
+
+## Cost
+
+Availability: after two of a partition's nodes have restarted, it waits for up to six more, until they are back or forgotten. One fault at a time never needs that.
+A cold start has up to three times the messages and promises; its time was not measured.
+
+## What failed
+
+Hearing every member would be exact at any size, but takes a connection between every two nodes.

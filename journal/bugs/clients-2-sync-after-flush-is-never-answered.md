@@ -12,10 +12,12 @@ The socket is read ahead while a statement runs. The connection then waited for 
 
 After a flush the connection goes back to taking messages, and waits only if it has no whole one.
 
+A sibling: a Flush was put off while more messages were at hand, so its answers waited for a later statement's locks. It is now answered before the next Execute or Query.
+
 ## Test
 
-`faults::a_sync_that_comes_while_a_flushed_statement_runs_is_answered` in `protocol`, seen to fail without the fix.
+`faults::a_sync_that_comes_while_a_flushed_statement_runs_is_answered` and `faults::a_flush_is_answered_before_a_later_statement_waits` in `protocol`, both seen to fail without the fix.
 
 ## Cost
 
-None.
+A pipeline with a Flush between two statements always runs as a block. Before, that depended on timing.

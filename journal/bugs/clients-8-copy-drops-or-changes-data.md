@@ -12,6 +12,8 @@ The decoder knew only LF. Fields were read by their column's type without its mo
 
 The first line's ending is the file's, and any other that is not quoted or escaped is 22P04, as in PostgreSQL. An interval keeps its fields, in a domain or an array too.
 
+Two siblings came of comparing 25,000 random files with PostgreSQL. A last CSV line of `\.` with no ending was dropped. And a parameter for a domain over `interval day` was read without its fields (tested in `declared_types`).
+
 ## Test
 
 `copy_fields` in `protocol`, seen to fail without the fix.

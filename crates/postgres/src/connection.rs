@@ -134,6 +134,10 @@ impl<'a> Connection<'a> {
 
     async fn serve_message(&mut self) -> Result<(), Closed> {
         self.backend.termination().map_or(Ok(()), Err)?;
+        // The next statement may wait for something that the client does only once it has its answers.
+        if self.flush_wanted && matches!(self.link.socket.next_tag(), Some(b'E' | b'Q')) {
+            return Box::pin(self.answer_flush()).await;
+        }
         let Some(frame) = self.link.socket.take_frame()? else { return self.await_client().await };
         if self.skipping && !matches!(frame.tag, b'S' | b'X') {
             return Ok(());
@@ -149,13 +153,9 @@ impl<'a> Connection<'a> {
     }
 
     async fn await_client(&mut self) -> Result<(), Closed> {
-        // Flush is put off until here, since a Sync close behind it lets the statements before it
-        // run as one whole transaction.
         if self.flush_wanted {
-            let ran = self.run_batch(Then::Continue).await;
-            self.recover(ran).await?;
-            // More messages may have been read while the statements ran.
-            return self.flush().await;
+            // More messages may be read while the statements run, so it must not wait afterwards.
+            return self.answer_flush().await;
         }
         self.receive().await?;
         if self.batch.is_empty() {
@@ -163,6 +163,14 @@ impl<'a> Connection<'a> {
             self.backend.take_cancel();
         }
         Ok(())
+    }
+
+    /// Flush is put off for as long as it can be, since a Sync close behind it lets the statements
+    /// before it run as one whole transaction.
+    async fn answer_flush(&mut self) -> Result<(), Closed> {
+        let ran = self.run_batch(Then::Continue).await;
+        self.recover(ran).await?;
+        self.flush().await
     }
 
     async fn handle(&mut self, frame: &Frame) -> Handled {

@@ -164,7 +164,7 @@ impl Connection<'_> {
             "transaction_deferrable" => {
                 return self.set_modes(&Modes { deferrable: flag()?, ..Modes::default() });
             }
-            "role" if value.is_none() => Assignment::Role(None),
+            "role" if value.is_none() => self.initial_settings.restoration(name),
             "session_authorization" if value.is_none() => Assignment::User(None),
             _ if Assignment::depends_on_roles(name) => {
                 // A snapshot's own catalog has the rights that have been revoked since.
@@ -219,6 +219,7 @@ impl Connection<'_> {
         };
         let waiting = self.waiting_settings_use();
         if waiting.changes
+            || self.batch.changes_schema
             || waiting.may_change && prepared.parameters().iter().any(|ty| ty.depends_on_settings())
             || self.must_run_batch_before(prepared.query())
         {
@@ -259,7 +260,8 @@ impl Connection<'_> {
 
     /// The one row of a query. Constants need no step, so their transaction can still go whole.
     async fn evaluate(&mut self, query: &Query) -> Handled<Vec<(Value, Type)>> {
-        let (catalog, context) = (self.frontend.client.catalog(), self.context());
+        let catalog = self.transaction.catalog().unwrap_or_else(|| self.frontend.client.catalog());
+        let context = self.context();
         if let Some(row) =
             self.frontend.engine.constant_row(&catalog, &self.settings.current, query, &context)
         {

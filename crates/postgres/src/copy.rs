@@ -4,7 +4,11 @@
 //! like any statement. A big one goes in pieces, each a step of one block, which
 //! together are one statement to its triggers and constraints.
 
+use std::future::poll_fn;
 use std::mem::take;
+use std::pin::pin;
+use std::task::Poll;
+use std::time::Instant;
 
 use bytes::{Buf, BytesMut};
 use shardline_fiber::guard;
@@ -15,6 +19,8 @@ use shardline_value::{Context, Result, SqlError, SqlState, Type, Value};
 use crate::batch::Then;
 use crate::connection::{Connection, Handled};
 use crate::extended::decode;
+use crate::link::{Interruption, within};
+use crate::refusal;
 use crate::results::Sink;
 use crate::retained::InTransit;
 use crate::wire::{Closed, Direction, Fields, Format, Message, Signal, tuple, violation};
@@ -60,13 +66,19 @@ impl Connection<'_> {
         let (mut rows, mut count) = (Vec::new(), 0);
         let (mut piece_bytes, mut row_bytes) = (0, 0);
         let mut done = false;
+        let deadline = self.settings.current.statement_timeout.map(|limit| Instant::now() + limit);
         while !done {
+            if self.backend.take_cancel() {
+                return Err(refusal::interrupted(Interruption::Canceled).into());
+            } else if deadline.is_some_and(|deadline| Instant::now() >= deadline) {
+                return Err(refusal::interrupted(Interruption::TimedOut).into());
+            }
             let held = InTransit::of(piece_bytes);
             if row_bytes > PIECE_BYTES {
                 held.check_room()?;
             }
             let Some(frame) = self.link.socket.take_frame()? else {
-                self.receive().await?;
+                self.await_data(deadline).await?;
                 continue;
             };
             match frame.decode()? {
@@ -101,6 +113,18 @@ impl Connection<'_> {
         }
         self.defer(Sink::CopyIn(count)).push_rows(&insert, rows, CopyPiece::Last);
         Ok(())
+    }
+
+    /// Also returns at a cancel request, and at the deadline.
+    async fn await_data(&mut self, deadline: Option<Instant>) -> Result<(), Closed> {
+        let is_interrupted = self.backend.interruption_check();
+        let mut receive = pin!(self.receive());
+        let received = poll_fn(|cx| match receive.as_mut().poll(cx) {
+            Poll::Pending if is_interrupted() => Poll::Ready(Ok(())),
+            poll => poll,
+        });
+        let left = deadline.map(|deadline| deadline.saturating_duration_since(Instant::now()));
+        within(left, received).await.unwrap_or(Ok(()))
     }
 
     /// With no options, the format is binary.

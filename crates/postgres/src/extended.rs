@@ -415,8 +415,10 @@ impl Connection<'_> {
             Ok(())
         })??;
         // A named portal may run much later, under other settings than it was bound with.
-        let is_unread =
-            is_new && bind.portal.is_empty() && restore_text(&parsed, &bind, &mut values)?;
+        let can_wait = || !parsed.parameters.iter().any(|ty| ty.depends_on_settings());
+        let is_unread = is_new
+            && (bind.portal.is_empty() || can_wait())
+            && restore_text(&parsed, &bind, &mut values)?;
         let bytes = size_of_values(&values);
         let charge = if bind.portal.is_empty() {
             (bytes > SLIGHT_BYTES).then(|| self.retained.charge(bytes))

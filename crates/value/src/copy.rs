@@ -292,7 +292,9 @@ impl Decoder {
             let line = &self.buffer[self.start..end];
             self.start = self.scanned;
             self.line += 1;
-            self.saw_end_marker = line == END_MARKER;
+            // In CSV it could be a value, and is the marker only if a line's end follows.
+            let is_ended = end < self.scanned || self.options.format == Format::Text;
+            self.saw_end_marker = line == END_MARKER && is_ended;
             let is_header = self.options.header && self.line == 1;
             if !self.saw_end_marker && !is_header {
                 return self.options.split(line).map(Some);

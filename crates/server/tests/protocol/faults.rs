@@ -48,7 +48,10 @@ impl Session {
     fn open(cluster: &Cluster, protocol: Protocol) -> Session {
         let wire = Wire::log_in(cluster.sql_port(0));
         let pid = u32::from_be_bytes(wire.key[..4].try_into().unwrap()).to_string();
-        Session { wire, protocol, pid }
+        let mut session = Session { wire, protocol, pid };
+        // Or a wait that should have been ended would end when its blocker is closed.
+        session.must(&["SET idle_in_transaction_session_timeout = 0"]);
+        session
     }
 
     /// A connection that has been closed shows in what is heard.
@@ -210,7 +213,6 @@ fn strike(cluster: &Cluster, admin: &mut Client, point: Point, fault: Fault, pro
     let mut heard = client.hear();
     let case = format!("{fault:?} at {point:?}, {protocol:?}");
     match fault {
-        Fault::Cancel if point == Point::CopyData => {}
         Fault::Cancel => assert_eq!(error_in(&heard), Some("57014"), "{case}: {heard:?}"),
         Fault::Termination => assert!(!heard.contains(&"COMMIT".into()), "{case}: {heard:?}"),
         Fault::LostParticipant => assert_ne!(error_in(&heard), Some("57014"), "{case}: {heard:?}"),
@@ -309,6 +311,29 @@ fn a_sync_that_comes_while_a_flushed_statement_runs_is_answered() {
 }
 
 #[test]
+fn a_flush_is_answered_before_a_later_statement_waits() {
+    let (cluster, _) = bank();
+    let [mut client, mut blocker] = [(); 2].map(|()| Session::open(&cluster, Protocol::Extended));
+    blocker.must(&["BEGIN", "DELETE FROM other"]);
+    let (credit, blocked) = (format!("Parse _ : {CREDIT}"), "Parse _ : DELETE FROM other");
+    let run = ["Bind _ _", "Execute _", "Flush"];
+    client.send_messages(&[&[&*credit], &run[..], &[blocked], &run].concat());
+    while client.wire.receive().unwrap() != "UPDATE 1" {}
+}
+
+#[test]
+fn a_copy_that_waits_for_its_data_can_be_stopped() {
+    let (cluster, mut admin) = bank();
+    let mut client = Session::open(&cluster, Protocol::Simple);
+    client.send(&["COPY other FROM STDIN"]);
+    assert_eq!(client.wire.receive().unwrap(), "CopyIn");
+    ask(&mut admin, &format!("SELECT pg_cancel_backend({})", client.pid));
+    assert_eq!(client.hear(), ["ERROR 57014"]);
+    let heard = client.run(&["SET statement_timeout = '200ms'", "COPY other FROM STDIN"]);
+    assert_eq!(error_in(&heard), Some("57014"));
+}
+
+#[test]
 fn a_terminated_session_hears_of_its_commit() {
     let (cluster, mut admin) = bank();
     let mut client = Session::open(&cluster, Protocol::Extended);
@@ -359,6 +384,14 @@ fn a_parameter_has_the_users_type_that_parse_declares() {
     assert_eq!([&heard[1], &heard[4]], [&format!("Parameters {cents}"), "Row t 12"]);
     client.send_messages(&["Bind _ _ -1", "Execute _", "Sync"]);
     assert_eq!(error_in(&client.hear()), Some("23514"));
+}
+
+#[test]
+fn reset_role_goes_back_to_the_role_of_the_login() {
+    let (cluster, mut admin) = bank();
+    admin.batch_execute("CREATE ROLE clerk; ALTER ROLE shardline SET role = clerk").unwrap();
+    let sql = "SET ROLE NONE; RESET ROLE; SELECT current_user";
+    assert_eq!(ask(&mut cluster.connect(1), sql), "clerk");
 }
 
 #[test]

@@ -267,6 +267,13 @@ impl<'a> Binder<'a> {
     /// `None` if there is no such cast. It fails on a literal that the type cannot hold.
     fn try_cast(&mut self, mut value: Typed, to: Type, coercion: Coercion) -> Result<Option<Expr>> {
         if to.domain().is_some() {
+            // As in PostgreSQL, a parameter that is wanted as a domain is read by the domain's fields.
+            if let (&Expr::Variable(slot), Type::UNKNOWN) = (&value.expr, value.ty)
+                && to.element().unwrap_or(to).has_reading_modifier()
+                && let Some(declared @ &mut Type::UNKNOWN) = self.parameters.get_mut(slot.0)
+            {
+                (*declared, value.ty) = (to.without_domain(), to.without_domain());
+            }
             let value = self.try_cast(value, to.without_domain(), coercion)?;
             return value.map(|value| self.constrain(value, to)).transpose();
         } else if let Some(row) = self.cast_row(&value, to, coercion)? {

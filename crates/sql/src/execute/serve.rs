@@ -286,7 +286,9 @@ impl Run {
             reply.cursors.iter().flat_map(|it| &it.rows).for_each(|row| _ = size.add(row));
         }
         reply.sequences = Some(self.sequences.take()).filter(|now| now != sequences);
-        if reply.error.is_none() && !Rc::ptr_eq(&settings, &self.settings()) {
+        // After an error, they are still needed to write the rows that came before it.
+        let has_rows = || reply.outcomes.iter().any(|outcome| !outcome.rows.is_empty());
+        if !Rc::ptr_eq(&settings, &self.settings()) && (reply.error.is_none() || has_rows()) {
             reply.assigned = Some(self.assigned.borrow().clone());
         }
         if self.here.is_none() {

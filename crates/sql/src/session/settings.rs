@@ -270,7 +270,7 @@ impl Settings {
     }
 
     /// The assignment that would bring a parameter back to the value that it has now.
-    pub(crate) fn restoration(&self, name: &str) -> Assignment {
+    pub fn restoration(&self, name: &str) -> Assignment {
         match name {
             "role" => Assignment::Role(self.role.clone()),
             "session_authorization" => Assignment::User(self.user.clone()),

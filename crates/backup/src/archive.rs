@@ -33,6 +33,15 @@ pub struct Manifest {
     /// The cluster's other databases. Each has a backup of its own, in a directory within this one.
     #[serde(default)]
     pub databases: Vec<String>,
+    /// The database, if only that one was asked for.
+    #[serde(default)]
+    pub only: Option<String>,
+    /// The roles that it then leaves out, quoted for SQL.
+    #[serde(default)]
+    pub roles: Vec<String>,
+    /// Why some tables lack rows.
+    #[serde(default)]
+    pub unread: Vec<String>,
 }
 
 #[derive(Debug, Default, Deserialize, Serialize)]
@@ -41,11 +50,19 @@ pub struct Table {
     pub name: String,
     pub rows: u64,
     pub bytes: u64,
+    /// Whether the rehearsal could not make it.
+    #[serde(skip)]
+    pub is_left_out: bool,
 }
 
 impl Manifest {
     pub fn new(taken_at: String) -> Manifest {
         Manifest { format: FORMAT, taken_at, ..Manifest::default() }
+    }
+
+    /// Whether it has the roles and the other databases. It then ends with the superuser's password.
+    pub fn is_of_cluster(&self) -> bool {
+        self.after.last().is_some_and(|sql| sql.starts_with("ALTER ROLE "))
     }
 
     pub fn bytes(&self) -> u64 {
@@ -59,7 +76,7 @@ impl fmt::Display for Manifest {
         let (tables, bytes) = (self.tables.len(), HumanBytes(self.bytes()));
         write!(f, "{rows} rows of {tables} tables ({bytes}) as of {}", self.taken_at)?;
         match &self.databases[..] {
-            [] => Ok(()),
+            [] => self.only.iter().try_for_each(|it| write!(f, ", of the database {it} alone")),
             others => write!(f, ", and the other databases ({})", others.join(", ")),
         }
     }
@@ -143,6 +160,14 @@ impl Archive {
         })?;
         let others = (0..manifest.databases.len()).map(|it| Archive::open(&database_dir(dir, it)));
         Ok(Archive { dir: dir.to_owned(), others: others.collect::<Result<_>>()?, manifest })
+    }
+
+    /// For a backup that has just been written, whose bytes need no check.
+    pub fn open_unchecked(dir: &Path) -> Result<Archive> {
+        let manifest: Manifest = serde_json::from_reader(read(dir, MANIFEST)?)?;
+        let others = (0..manifest.databases.len()).map(|it| database_dir(dir, it));
+        let others = others.map(|dir| Archive::open_unchecked(&dir)).collect::<Result<_>>()?;
+        Ok(Archive { dir: dir.to_owned(), others, manifest })
     }
 
     pub fn rows(&self, table: usize) -> Result<impl BufRead + use<>> {

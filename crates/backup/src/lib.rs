@@ -3,20 +3,47 @@
 //! A backup is the schema as SQL and the rows as `COPY` text, all as of one instant. It says
 //! nothing of nodes or partitions, so it fits a cluster of any size. Both commands are ordinary
 //! clients: they need a superuser's password, and the server has no separate path to get wrong.
+//!
+//! Both first make the schema in a node of their own (`rehearsal`). What cannot be made there is
+//! named and left out, and the command fails, but only once it has done all the rest.
 
 mod archive;
+mod rehearsal;
 mod restore;
 mod save;
 
 use std::path::PathBuf;
 
-use anyhow::Result;
+use anyhow::{Result, ensure};
 use indicatif::{ProgressBar, ProgressStyle};
 use shardline_client::{Cluster, Target};
 
 use crate::archive::Archive;
 
+/// The database that every cluster has, and whose backup holds all the others.
+const FIRST_DATABASE: &str = "shardline";
+
+/// Any database's owner can store settings for it, and could so have a tool run its functions.
+const SETTINGS: &[(&str, &str)] = &[
+    ("role", "none"),
+    ("search_path", ""),
+    ("session_replication_role", "origin"),
+    ("default_transaction_read_only", "off"),
+    ("statement_timeout", "0"),
+    ("lock_timeout", "0"),
+    ("idle_session_timeout", "0"),
+    ("idle_in_transaction_session_timeout", "1min"),
+    ("client_encoding", "UTF8"),
+    ("DateStyle", "ISO, MDY"),
+    ("IntervalStyle", "postgres"),
+    ("TimeZone", "UTC"),
+    (RESTORING, "on"),
+];
+/// Lets a superuser make again what only a history of changes could, such as a row over the limit.
+const RESTORING: &str = "shardline.restoring";
+
 #[derive(Debug, clap::Args)]
+#[command(mut_arg("database", only_if_asked))]
 pub struct BackupArgs {
     #[command(flatten)]
     target: Target,
@@ -26,6 +53,7 @@ pub struct BackupArgs {
 }
 
 #[derive(Debug, clap::Args)]
+#[command(mut_arg("database", only_if_asked))]
 pub struct RestoreArgs {
     #[command(flatten)]
     target: Target,
@@ -37,21 +65,49 @@ pub struct RestoreArgs {
     check: bool,
 }
 
+/// A `PGDATABASE` that was set for psql must not narrow a backup.
+fn only_if_asked(database: clap::Arg) -> clap::Arg {
+    database.env(None).help("Any but shardline stands for that database alone, without roles")
+}
+
 pub fn backup(args: BackupArgs) -> Result<()> {
-    let manifest = block_on(save::save(&Cluster::new(&args.target)?, &args.to))?;
+    let cluster = connect(&args.target)?;
+    let only = Some(cluster.database().to_owned()).filter(|it| it != FIRST_DATABASE);
+    let manifest = block_on(save::save(&cluster, &args.to, only))?;
     println!("Saved {manifest} in {}.", args.to.display());
-    Ok(())
+    let flaws = rehearsal::rehearse(&mut Archive::open_unchecked(&args.to)?)?;
+    report(&flaws, "the backup has been kept, but will restore only the rest")
 }
 
 pub fn restore(args: RestoreArgs) -> Result<()> {
-    let archive = Archive::open(&args.from)?;
+    let mut archive = Archive::open(&args.from)?;
+    let mut flaws = rehearsal::rehearse(&mut archive)?;
     if args.check {
+        report(&flaws, "the backup will restore only the rest")?;
         println!("The backup is whole: {}.", archive.manifest);
     } else {
-        block_on(restore::restore(&Cluster::new(&args.target)?, &archive))?;
+        flaws.extend(block_on(restore::restore(&connect(&args.target)?, &archive))?);
+        report(&flaws, "only the rest has been restored")?;
         println!("Restored {}.", archive.manifest);
     }
     Ok(())
+}
+
+fn connect(target: &Target) -> Result<Cluster> {
+    let cluster = Cluster::new(target)?;
+    Ok(cluster.with_settings(&[&[("session_authorization", cluster.user())], SETTINGS].concat()))
+}
+
+fn report(flaws: &[String], consequence: &str) -> Result<()> {
+    flaws.iter().for_each(|flaw| eprintln!("{flaw}"));
+    ensure!(flaws.is_empty(), "{} part(s) cannot be restored; {consequence}", flaws.len());
+    Ok(())
+}
+
+/// Names a statement that has failed. A role's may hold its password verifier.
+fn flaw(database: &str, statement: &str, error: impl std::fmt::Display) -> String {
+    let statement = statement.split(" PASSWORD ").next().unwrap_or_default();
+    format!("In the database {database}: {statement:.200}: {error}")
 }
 
 fn block_on<T>(work: impl Future<Output = Result<T>>) -> Result<T> {

@@ -2,39 +2,124 @@
 //!
 //! It is many transactions, since one would have to hold every row's lock. So the cluster is not
 //! fit for use until it ends, and it ends by counting the rows of every table.
+//! Each of them commits exactly once, though its reply may be lost.
 
-use std::cell::RefCell;
+use std::cell::{Cell, RefCell};
 use std::io::BufRead;
 
-use anyhow::{Context, Result, ensure};
-use futures_util::future::try_join_all;
-use shardline_client::{Cluster, RetryingConnection};
+use anyhow::{Context, Result, bail, ensure};
+use futures_util::future::{join_all, try_join_all};
+use shardline_client::{Cluster, Failure, RetryingConnection};
 
 use crate::archive::{Archive, Table};
+use crate::{FIRST_DATABASE, flaw};
 
 const BATCH_BYTES: usize = 512 << 10;
 
-pub async fn restore(cluster: &Cluster, archive: &Archive) -> Result<()> {
+/// A table in which each transaction of a restore leaves its number, so that none commits twice.
+struct Steps {
+    namespace: String,
+    count: Cell<u64>,
+}
+
+impl Steps {
+    async fn create(server: &mut RetryingConnection) -> Result<Steps> {
+        let namespace =
+            format!("shardline_restore_{}", std::time::UNIX_EPOCH.elapsed()?.as_nanos());
+        let create = format!(
+            "CREATE SCHEMA IF NOT EXISTS {namespace};
+             CREATE TABLE IF NOT EXISTS {namespace}.steps (number bigint PRIMARY KEY)"
+        );
+        server.query(&create).await?;
+        Ok(Steps { namespace, count: Cell::new(0) })
+    }
+
+    fn next_marker(&self) -> String {
+        self.count.update(|count| count + 1);
+        format!("INSERT INTO {}.steps VALUES ({})", self.namespace, self.count.get())
+    }
+
+    fn removal(&self) -> String {
+        format!("DROP SCHEMA IF EXISTS {} CASCADE", self.namespace)
+    }
+}
+
+/// Returns what the cluster has refused.
+pub async fn restore(cluster: &Cluster, archive: &Archive) -> Result<Vec<String>> {
+    let is_whole = archive.manifest.is_of_cluster();
+    let cluster =
+        &cluster.with_database(if is_whole { FIRST_DATABASE } else { cluster.database() });
+    check_empty(cluster, is_whole).await?;
+    let mut flaws = Vec::new();
+    restore_database(cluster, archive, &mut flaws).await?;
+    Ok(flaws)
+}
+
+/// A new cluster has nothing that a dump would create, but perhaps a role for the operator.
+async fn check_empty(cluster: &Cluster, is_whole: bool) -> Result<()> {
     let mut server = RetryingConnection::connect(cluster, 0).await?;
-    let existing = server.query("SELECT sql FROM shardline_dump WHERE step = 'rows'").await?;
+    let dump = server.query("SELECT step, sql FROM shardline_dump").await?;
+    let steps =
+        |step: &'static str| dump.iter().filter(move |row| row[0] == step).map(|row| &*row[1]);
+    let (tables, database) = (Vec::from_iter(steps("rows")).join(", "), cluster.database());
     ensure!(
-        existing.is_empty(),
-        "the cluster already has tables ({}), so nothing was changed",
-        existing.concat().join(", ")
+        tables.is_empty(),
+        "the cluster already has tables ({tables} in {database}), so nothing was changed"
     );
-    // One message is one transaction, so a clash of names changes nothing either.
-    server
-        .query(&archive.manifest.before.join("\n;"))
-        .await
-        .context("could not create the schema")?;
-    let filled = fill(cluster, archive, &mut server).await;
+    let is_shared =
+        |sql: &str| sql.starts_with("CREATE ROLE ") || sql.starts_with("CREATE DATABASE ");
+    let own_role =
+        server.query("SELECT 'CREATE ROLE ' || quote_ident(current_user) || ' '").await?;
+    let is_in_the_way = |sql: &&str| {
+        sql.starts_with("CREATE ")
+            && !sql.starts_with(&own_role[0][0])
+            && (is_whole || !is_shared(sql))
+    };
+    if let Some(sql) = steps("before").find(is_in_the_way) {
+        bail!("{}", flaw(database, sql, "the cluster is not empty, so nothing was changed"));
+    }
+    for other in steps("database").filter(|_| is_whole) {
+        Box::pin(check_empty(&cluster.with_database(other), is_whole)).await?;
+    }
+    Ok(())
+}
+
+async fn restore_database(
+    cluster: &Cluster,
+    archive: &Archive,
+    flaws: &mut Vec<String>,
+) -> Result<()> {
+    let mut server = RetryingConnection::connect(cluster, 0).await?;
+    let steps = Steps::create(&mut server).await?;
+    // It is one transaction, so a clash of names changes nothing either.
+    let schema = archive.manifest.before.join("\n;");
+    if let Err(error) = server.commit_once(&steps.next_marker(), &schema, None).await {
+        _ = server.query(&steps.removal()).await;
+        return Err(error.context("could not create the schema"));
+    }
+    let filled = fill(cluster, archive, &mut server, &steps, flaws).await;
     filled.context("the restore stopped part of the way; begin again with an empty cluster")
 }
 
-async fn fill(cluster: &Cluster, archive: &Archive, server: &mut RetryingConnection) -> Result<()> {
-    let manifest = &archive.manifest;
+/// What the cluster refuses for good does not stop the rest, which may be other roles'.
+fn forgive(result: Result<()>, note: impl FnOnce(&Failure)) -> Result<()> {
+    match result.as_ref().err().and_then(|error| error.downcast_ref::<Failure>()) {
+        Some(failure) if failure.is_final() => note(failure),
+        _ => return result,
+    }
+    Ok(())
+}
+
+async fn fill(
+    cluster: &Cluster,
+    archive: &Archive,
+    server: &mut RetryingConnection,
+    steps: &Steps,
+    flaws: &mut Vec<String>,
+) -> Result<()> {
+    let (manifest, database) = (&archive.manifest, cluster.database());
     for (name, other) in manifest.databases.iter().zip(&archive.others) {
-        let restored = Box::pin(restore(&cluster.with_database(name), other)).await;
+        let restored = Box::pin(restore_database(&cluster.with_database(name), other, flaws)).await;
         restored.with_context(|| format!("could not restore the database {name}"))?;
     }
     let progress = crate::progress("restoring", manifest.bytes());
@@ -42,7 +127,8 @@ async fn fill(cluster: &Cluster, archive: &Archive, server: &mut RetryingConnect
     let connecting = (0..loader_count).map(|node| RetryingConnection::connect(cluster, node));
     let mut loaders = try_join_all(connecting).await?;
 
-    for (index, Table { name, .. }) in manifest.tables.iter().enumerate() {
+    let tables = || manifest.tables.iter().enumerate().filter(|(_, table)| !table.is_left_out);
+    for (index, Table { name, .. }) in tables() {
         progress.set_message(name.clone());
         let statement = format!("COPY {name} FROM STDIN");
         let file = RefCell::new(archive.rows(index)?);
@@ -50,32 +136,48 @@ async fn fill(cluster: &Cluster, archive: &Archive, server: &mut RetryingConnect
         let load = async |loader: &mut RetryingConnection| {
             while let Some(batch) = next()? {
                 let bytes = batch.len() as u64;
-                loader.copy_in(&statement, batch.into()).await?;
+                loader.commit_once(&steps.next_marker(), &statement, Some(batch.into())).await?;
                 progress.inc(bytes);
             }
             anyhow::Ok(())
         };
-        try_join_all(loaders.iter_mut().map(load)).await?;
+        for loaded in join_all(loaders.iter_mut().map(load)).await {
+            forgive(loaded, |failure| flaws.push(flaw(database, &statement, failure)))?;
+        }
     }
 
-    for Table { name, rows, .. } in &manifest.tables {
+    for (_, Table { name, rows, .. }) in tables() {
         let count = server.query(&format!("SELECT count(*) FROM {name}")).await?.concat().concat();
-        ensure!(count == rows.to_string(), "{name} has {count} rows, but the backup has {rows}");
+        if count != rows.to_string() {
+            flaws.push(flaw(
+                database,
+                name,
+                format!("it has {count} rows, but the backup has {rows}"),
+            ));
+        }
     }
-    for statement in &manifest.after {
-        server.query(statement).await?;
+    let (after, password) =
+        manifest.after.split_at(manifest.after.len() - usize::from(manifest.is_of_cluster()));
+    for statement in after {
+        let done = server.commit_once(&steps.next_marker(), statement, None).await;
+        forgive(done, |failure| flaws.push(flaw(database, statement, failure)))?;
     }
     let invalid =
         "SELECT conname, coalesce(nullif(conrelid, 0)::regclass::text, contypid::regtype::text)
         FROM pg_constraint WHERE NOT convalidated";
     for row in server.query(invalid).await? {
+        let row = Vec::from_iter(row.iter().map(|name| name.trim_start_matches("public.")));
         eprintln!("The constraint {} is NOT VALID: old rows may break it.", row.join(" on "));
     }
     let empty = "SELECT schemaname, matviewname FROM pg_matviews WHERE NOT ispopulated";
     for row in server.query(empty).await? {
         eprintln!("The materialized view {} is not populated.", row.join("."));
     }
-    Ok(())
+    // This may be sent twice. If the old password then fails, the first try has committed.
+    match server.query(&format!("{}; {}", steps.removal(), password.concat())).await {
+        Err(error) if !error.to_string().ends_with("(SQLSTATE 28P01)") => Err(error),
+        _ => Ok(()),
+    }
 }
 
 /// Whole lines. `COPY` text escapes the line breaks inside values.

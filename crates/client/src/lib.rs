@@ -110,6 +110,23 @@ impl Cluster {
         cluster
     }
 
+    /// The same, with settings that override any that a role or a database has stored.
+    pub fn with_settings(&self, settings: &[(&str, &str)]) -> Self {
+        let mut cluster = self.clone();
+        let options =
+            settings.iter().map(|(name, it)| format!("-c {name}={}", it.replace(' ', "\\ ")));
+        cluster.login.options(Vec::from_iter(options).join(" "));
+        cluster
+    }
+
+    pub fn user(&self) -> &str {
+        self.login.get_user().unwrap_or_default()
+    }
+
+    pub fn database(&self) -> &str {
+        self.login.get_dbname().unwrap_or_default()
+    }
+
     pub fn node_count(&self) -> usize {
         self.addresses.len()
     }

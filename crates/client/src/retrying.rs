@@ -6,6 +6,7 @@ use anyhow::{Result, bail};
 use bytes::Bytes;
 use futures_util::SinkExt;
 use tokio_postgres::SimpleQueryMessage;
+use tokio_postgres::error::SqlState;
 
 use crate::{Cluster, Connection, Failure};
 
@@ -70,6 +71,40 @@ impl RetryingConnection {
                     self.recover(failure.during(statement)).await?;
                 }
             }
+        }
+        self.failing_since = None;
+        Ok(())
+    }
+
+    /// Commits `statement` exactly once, with `rows` if it is a `COPY FROM STDIN`. `marker` goes
+    /// before it in the same transaction, and must insert a key that nothing else does.
+    pub async fn commit_once(
+        &mut self,
+        marker: &str,
+        statement: &str,
+        rows: Option<Bytes>,
+    ) -> Result<()> {
+        loop {
+            let sent = self.try_once(async |connection| {
+                match connection.batch_execute(&format!("BEGIN; {marker}")).await {
+                    Err(error) if error.code() == Some(&SqlState::UNIQUE_VIOLATION) => {
+                        return connection.batch_execute("ROLLBACK").await;
+                    }
+                    begun => begun?,
+                }
+                if let Some(rows) = &rows {
+                    let mut sink = std::pin::pin!(connection.copy_in(statement).await?);
+                    sink.send(rows.clone()).await?;
+                    sink.finish().await?;
+                } else {
+                    connection.batch_execute(statement).await?;
+                }
+                connection.batch_execute("COMMIT").await
+            });
+            let Err(failure) = sent.await else { break };
+            // That ends the transaction, in whatever state it is.
+            self.connection = None;
+            self.recover(failure).await?;
         }
         self.failing_since = None;
         Ok(())

@@ -1,6 +1,8 @@
 //! `shardline backup` and `shardline restore`, between real clusters.
 
 mod harness;
+#[path = "backup/restorable.rs"]
+mod restorable;
 
 use std::fs;
 use std::path::Path;

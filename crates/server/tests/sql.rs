@@ -7,8 +7,8 @@ mod harness;
 
 use std::path::PathBuf;
 
-use harness::Cluster;
-use shardline_oracle::{Reference, compare, logic_test};
+use harness::{Cluster, shardline};
+use shardline_oracle::{Generator, Reference, compare, logic_test};
 
 fn files() -> impl Iterator<Item = PathBuf> {
     std::fs::read_dir("tests/sql").unwrap().map(|entry| entry.unwrap().path())
@@ -19,11 +19,29 @@ fn assert_none(failures: Vec<String>) {
     assert!(failures.is_empty(), "{} failed:\n\n{}", failures.len(), failures.join("\n"));
 }
 
+/// Backs a cluster up and restores it into another. Says what has gone wrong, if anything has.
+fn round_trip(source: &Cluster) -> Option<String> {
+    let target = Cluster::start_with(1, &["--partitions", "3"]);
+    let dir = target.dir().join("backup");
+    [("backup", source, "--to"), ("restore", &target, "--from")].into_iter().find_map(
+        |(verb, it, flag)| {
+            let ended =
+                shardline().args([verb, &it.sql_address(0), flag]).arg(&dir).output().unwrap();
+            (!ended.status.success()).then(|| String::from_utf8_lossy(&ended.stderr).into_owned())
+        },
+    )
+}
+
 /// Each of a file's connections goes to another node.
 fn run_files(size: u16) {
     let run = |file: PathBuf| {
         let (cluster, mut nodes) = (Cluster::start(size), (0..size).cycle());
-        logic_test::run(&file, || cluster.connect(nodes.next().unwrap())).unwrap()
+        let mut failures =
+            logic_test::run(&file, || cluster.connect(nodes.next().unwrap())).unwrap();
+        if size == 1 {
+            failures.extend(round_trip(&cluster).map(|why| format!("{}: {why}", file.display())));
+        }
+        failures
     };
     assert_none(files().flat_map(run).collect());
 }
@@ -58,6 +76,24 @@ fn random_statements_get_postgresqls_answers() {
     let report = compare(&mut nodes, &postgres, 0..12, |_| {}).unwrap();
     assert!(report.differences.is_empty(), "{report}");
     assert!(report.with_rows > report.statements / 3, "too little was compared: {report}");
+}
+
+#[test]
+fn random_schemas_can_be_backed_up_and_restored() {
+    let mut failures = Vec::new();
+    for seed in 0..8 {
+        let cluster = Cluster::start_with(1, &["--partitions", "4"]);
+        let (mut client, mut is_clean) = (cluster.connect(0), true);
+        for statement in Generator::scenario(seed).iter().filter(|it| it.parameters.is_none()) {
+            if statement.cleans_up && !is_clean {
+                failures.extend(round_trip(&cluster).map(|why| format!("seed {seed}: {why}")));
+            }
+            is_clean = statement.cleans_up;
+            // Many are meant to fail.
+            _ = client.batch_execute(&statement.sql);
+        }
+    }
+    assert_none(failures);
 }
 
 #[test]

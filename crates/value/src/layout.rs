@@ -88,6 +88,23 @@ impl Layout {
         }
     }
 
+    /// A row that was made before its type had its last fields, with NULL for those.
+    pub fn padded(&self, value: &Value) -> Result<Value> {
+        match (self, value) {
+            (Self::Array(element), Value::Array(elements)) => {
+                array::map(elements, &|value| element.padded(value))
+            }
+            (Self::Row(of, _), Value::Record(row))
+                if row.of.len() < of.len()
+                    && row.of.iter().zip(of.iter()).all(|(a, b)| a.ty == b.ty) =>
+            {
+                let values = row.values.iter().cloned().chain(std::iter::repeat(Value::Null));
+                Ok(Record::new(of.clone(), values.take(of.len()).collect())?.into())
+            }
+            _ => Ok(value.clone()),
+        }
+    }
+
     /// `json_populate_record`, or with an array's layout `json_populate_recordset`. The fields that
     /// the JSON lacks are those of `base`.
     pub fn populate(&self, base: &Value, json: &Value, context: &Context) -> Result<Value> {

@@ -299,11 +299,10 @@ impl<'a> Binder<'a> {
         names
     }
 
-    /// Whether these are one relation's columns, with no aliases.
+    /// Whether these are one relation's columns.
     pub(super) fn are_as_defined(&self, names: &[Name]) -> bool {
         let layout = names.first().and_then(|it| self.layout(it.origin?.0));
-        layout
-            .is_some_and(|it| it.columns.iter().map(|it| &it.1).eq(names.iter().map(|it| &it.name)))
+        layout.is_some_and(|it| it.columns.len() == names.len())
     }
 
     /// A string in a definition keeps the type and the value that it was first given.
@@ -311,7 +310,8 @@ impl<'a> Binder<'a> {
         Ok(match self.recall(location).flatten() {
             Some(Binding::RegClass(id)) => Some(Typed::new(regclass(*id), Type::REGCLASS)),
             Some(Binding::Constant(value, ty)) => {
-                Some(self.read_input(Expr::Constant(value.clone()), *ty)?)
+                let value = self.database.schema.layout(*ty)?.padded(value)?;
+                Some(self.read_input(Expr::Constant(value), *ty)?)
             }
             Some(Binding::Literal(text, ty)) => {
                 let string = Typed::new(Expr::constant(text.as_str()), Type::UNKNOWN);

@@ -46,7 +46,9 @@ impl Binder<'_> {
         if let Some(inlined) = self.recall_inlined() {
             return inlined.get(&id).map_or(Ok(None), |body| replay(binder, body));
         }
-        let source = routine.bound_body.as_ref().map(|body| body.sql(&self.database.schema));
+        let schema = &self.database.schema;
+        let source =
+            routine.bound_body.as_ref().map(|it| routine.with_own_label(it.sql(schema), schema));
         let context = self.defining_context().cloned().unwrap_or_default();
         let (definition, body) =
             binder.define_statement(source.as_ref().unwrap_or(&routine.body), &context, bind)?;

@@ -46,21 +46,21 @@ impl Binder<'_> {
     }
 
     /// A relation's row as one value.
-    pub(super) fn whole_row(&mut self, names: &[Name], fields: Targets) -> Typed {
+    pub(super) fn whole_row(&mut self, names: &[Name], mut fields: Targets) -> Typed {
+        // As in PostgreSQL, a relation's row has its own names, whatever aliases its columns have.
+        let relation = names.first().and_then(|name| name.origin).and_then(|(id, _)| {
+            let own =
+                self.database.schema.fields_of(id).ok().filter(|it| it.len() == names.len())?;
+            let is_whole = names.iter().all(|it| it.origin.is_some_and(|it| it.0 == id))
+                && names.is_sorted_by(|a, b| a.origin < b.origin);
+            is_whole.then_some((id, own))
+        });
+        if let Some((_, own)) = &relation {
+            fields.iter_mut().zip(own.iter()).for_each(|(field, own)| field.0 = own.name.clone());
+        }
         let row = record(fields);
         self.remember_fields(&row);
-        let ty = match names.first().and_then(|name| name.origin) {
-            Some((id, _))
-                if self.database.schema.fields_of(id).is_ok_and(|all| {
-                    all.iter()
-                        .map(|it| (&it.name, Some(id)))
-                        .eq(names.iter().map(|it| (&it.name, it.origin.map(|it| it.0))))
-                }) =>
-            {
-                Type::composite(id.0)
-            }
-            _ => row.ty,
-        };
+        let ty = relation.map_or(row.ty, |(id, _)| Type::composite(id.0));
         Typed::new(row.expr, ty)
     }
 

@@ -426,6 +426,10 @@ impl Binder<'_> {
             [name] => self.find_variable(None, name).map(Variable::value),
             [first, second] => match self.find_variable(None, first).filter(|v| v.is_record()) {
                 Some(record) => Some(record.field(second)),
+                // A definition has the name that its routine had then.
+                None if self.is_replaying() => {
+                    self.find_variable(None, second).map(Variable::value)
+                }
                 None => self.find_variable(Some(first), second).map(Variable::value),
             },
             [label, record, field] => {

@@ -6,7 +6,7 @@
 use std::ops::Range;
 
 use shardline_value::{
-    Context, Extension, PostgresRoutine, Type, Value, quote_identifier, quote_literal,
+    Context, Extension, PostgresRoutine, Result, Type, Value, quote_identifier, quote_literal,
 };
 
 use super::definition::{Alias, EXPRESSION_PREFIX};
@@ -16,8 +16,14 @@ use crate::system;
 
 impl Definition {
     pub fn sql(&self, schema: &Schema) -> String {
-        let tokens = Lexer::new(&self.source).collect();
-        let mut printer = Printer { definition: self, schema, tokens, edits: Vec::new() };
+        self.print(schema, false)
+    }
+
+    fn print(&self, schema: &Schema, is_expression: bool) -> String {
+        let (tokens, edits) = (Lexer::new(&self.source).collect(), Vec::new());
+        let mut printer =
+            Printer { definition: self, schema, tokens, edits, is_expression, is_frozen: false };
+        printer.is_frozen = printer.needs_old_shapes();
         self.bindings.iter().for_each(|(&offset, binding)| printer.print(offset, binding));
         // These repeat text that the others may have edited, so the innermost come first.
         for (&offset, binding) in self.bindings.iter().rev() {
@@ -30,7 +36,7 @@ impl Definition {
 
     /// For one that is an expression.
     pub fn expression(&self, schema: &Schema) -> String {
-        in_usual_case(&self.sql(schema)[EXPRESSION_PREFIX.len()..])
+        in_usual_case(&self.print(schema, true)[EXPRESSION_PREFIX.len()..])
     }
 }
 
@@ -77,11 +83,48 @@ impl View {
     }
 }
 
+impl Routine {
+    /// A body may qualify a parameter with the name that its routine had when it was written.
+    pub fn with_own_label(&self, mut body: String, schema: &Schema) -> String {
+        let tokens = Vec::from_iter(Lexer::new(&body));
+        let is = |at: usize, text| tokens.get(at).is_some_and(|token| token.is(text));
+        let is_label = |at: usize| {
+            let (label, field) = (tokens[at].name()?, tokens.get(at + 2)?.name()?);
+            // Any other qualifier is a namespace, or is somewhere named by itself, as in `FROM`.
+            let is_declared =
+                |other: usize| tokens[other].name().as_ref() == Some(&label) && !is(other + 1, ".");
+            (is(at + 1, ".")
+                && (at == 0 || !is(at - 1, "."))
+                && ![&self.name, "excluded"].contains(&label.as_str())
+                && self.arguments().any(|parameter| parameter.name == field)
+                && self.arguments().all(|parameter| parameter.name != label)
+                && schema.find_namespace(&label).is_none()
+                && !(0..tokens.len()).any(is_declared))
+            .then(|| tokens[at].start..tokens[at].end())
+        };
+        for span in Vec::from_iter((0..tokens.len()).rev().filter_map(is_label)) {
+            body.replace_range(span, &quote_identifier(&self.name));
+        }
+        body
+    }
+}
+
+impl Schema {
+    /// A constant of a user's type as that is now. A row has NULL for the columns that have been added.
+    pub fn read_constant(&self, value: &Value, ty: Type, context: &Context) -> Result<Value> {
+        let layout = self.layout(ty)?;
+        layout.read(&layout.padded(value)?, context)
+    }
+}
+
 struct Printer<'a> {
     definition: &'a Definition,
     schema: &'a Schema,
     tokens: Vec<Token<'a>>,
     edits: Vec<(Range<usize>, String)>,
+    is_expression: bool,
+    /// Whether a relation that has gained or lost columns is read through a subquery with its old ones.
+    is_frozen: bool,
 }
 
 impl Printer<'_> {
@@ -95,7 +138,10 @@ impl Printer<'_> {
         let text = match binding {
             Binding::Alias(alias) => return self.alias(offset, first, alias),
             Binding::Relation(id) => self.relation(first, last, *id),
-            Binding::Routine(id) => self.call(last + 1, &schema.routines[id]),
+            Binding::Routine(id) => {
+                self.keep_name(first, last, &schema.routines[id]);
+                self.call(last + 1, &schema.routines[id])
+            }
             Binding::BuiltIn if let Some(name) = self.extension_function(first) => name,
             Binding::BuiltIn if self.is_overloaded(self.tokens[first].name(), None) => {
                 format!("{PG_CATALOG}.{}", self.tokens[first].text)
@@ -103,7 +149,7 @@ impl Printer<'_> {
             Binding::Literal(text, ty) => self.literal(first, text, *ty),
             Binding::Constant(value, ty) => {
                 let context = Context::default();
-                let now = schema.layout(*ty).and_then(|layout| layout.read(value, &context));
+                let now = schema.read_constant(value, *ty, &context);
                 self.literal(first, &now.as_ref().unwrap_or(value).to_text(&context), *ty)
             }
             Binding::Type(id) => {
@@ -118,7 +164,9 @@ impl Printer<'_> {
                     None => name.into_owned(),
                 }
             }
-            Binding::Star(columns) if self.sees_new_columns() => columns.join(", "),
+            Binding::Star(columns) if self.sees_new_columns() && !self.is_frozen => {
+                columns.join(", ")
+            }
             Binding::Qualified | Binding::Star(_) if last > first + 2 => {
                 format!("{}.{}", self.tokens[last - 2].text, self.tokens[last].text)
             }
@@ -173,6 +221,156 @@ impl Printer<'_> {
         })
     }
 
+    /// Aliases and spelled-out stars are not enough if a join has an alias, which counts the columns of
+    /// both sides, or if a star has a column that `USING` has merged and that no name can reach.
+    fn needs_old_shapes(&self) -> bool {
+        let is_unreachable = |columns: &[String]| {
+            let own = |column: &String| Lexer::new(column).last().and_then(|token| token.name());
+            let mut merged = columns.iter().filter(|it| Lexer::new(it).count() == 1);
+            merged.any(|one| columns.iter().filter(|other| own(other) == own(one)).count() > 1)
+        };
+        let has_unreachable = (self.definition.bindings.values())
+            .any(|it| matches!(it, Binding::Star(columns) if is_unreachable(columns)));
+        let is_aliased_join = |opening: usize| {
+            self.is(opening, "(")
+                && self
+                    .clause_before(opening)
+                    .is_some_and(|it| it.is_any(&["from", "join", "using"]))
+                && self
+                    .clause_before(self.closing(opening))
+                    .is_some_and(|it| it.is_any(&["join", "on", "using"]))
+                && !self.tokens[opening + 1].is_any(&["select", "with", "values"])
+                && self.is_alias(self.closing(opening) + 1)
+        };
+        self.definition.layouts.keys().any(|&id| self.has_new_shape(id))
+            && self.mentions("join")
+            && (has_unreachable || (0..self.tokens.len()).any(is_aliased_join))
+    }
+
+    fn has_new_shape(&self, relation: Oid) -> bool {
+        let then = self.definition.layouts[&relation].columns.iter().map(|(position, _)| *position);
+        !then.eq(self.columns_now(relation).into_iter().map(|(position, _)| position))
+    }
+
+    /// The key word that starts the clause which a token is in, unless a bracket opens before one does.
+    fn clause_before(&self, position: usize) -> Option<&Token<'_>> {
+        const CLAUSES: &[&str] = &[
+            "select",
+            "from",
+            "join",
+            "on",
+            "using",
+            "where",
+            "by",
+            "having",
+            "returning",
+            "set",
+            "values",
+            "limit",
+            "offset",
+        ];
+        let mut depth = 0;
+        let before = self.tokens[..position].iter().rev().find(|token| {
+            depth -= token.nesting();
+            depth < 0 || depth == 0 && token.is_any(CLAUSES)
+        });
+        before.filter(|token| token.kind == Kind::Word)
+    }
+
+    /// Whether an alias starts here, after an item of `FROM` or of a select list.
+    fn is_alias(&self, position: usize) -> bool {
+        const AFTER_AN_ITEM: &[&str] = &[
+            "cross",
+            "except",
+            "fetch",
+            "for",
+            "from",
+            "full",
+            "group",
+            "having",
+            "inner",
+            "intersect",
+            "join",
+            "left",
+            "limit",
+            "natural",
+            "offset",
+            "on",
+            "order",
+            "returning",
+            "right",
+            "union",
+            "using",
+            "where",
+            "window",
+        ];
+        self.tokens.get(position).is_some_and(|it| it.name().is_some() && !it.is_any(AFTER_AN_ITEM))
+    }
+
+    /// A call lends its routine's name to its column, or to its item of `FROM`. If the routine has been
+    /// renamed and the query uses that name, this gives it as an alias.
+    fn keep_name(&mut self, first: usize, last: usize, routine: &Routine) {
+        let Some(old) = self.tokens[last].name().filter(|old| *old != routine.name) else { return };
+        let is_used = (0..self.tokens.len())
+            .any(|at| self.tokens[at].name().as_ref() == Some(&old) && !self.is(at + 1, "("));
+        let mut end = self.closing(last + 1);
+        loop {
+            end = match self.tokens.get(end + 1) {
+                Some(next) if next.is("with") && self.is(end + 2, "ordinality") => end + 2,
+                Some(next) if next.is_any(&["filter", "over"]) => self.closing(end + 2),
+                Some(next) if next.is("::") => end + 2,
+                _ => break,
+            }
+        }
+        let starts_item = self.tokens[first - 1].is_any(&[
+            "select",
+            "distinct",
+            "returning",
+            "from",
+            "join",
+            "lateral",
+            ",",
+        ]);
+        let is_in_list = (self.clause_before(first))
+            .is_some_and(|it| it.is_any(&["select", "returning", "from", "join"]));
+        let ends_item = self.tokens.get(end + 1).is_none_or(|next| {
+            next.is_any(&[",", ")"]) || next.kind == Kind::Word && !self.is_alias(end + 1)
+        });
+        let at = self.tokens[end.min(self.tokens.len() - 1)].end();
+        let has_own_alias = matches!(self.definition.bindings.get(&at), Some(Binding::Alias(_)));
+        if is_used
+            && starts_item
+            && is_in_list
+            && ends_item
+            && !has_own_alias
+            && !self.is_expression
+        {
+            self.edits.push((at..at, format!(" AS {}", quote_identifier(&old))));
+        }
+    }
+
+    /// Puts a relation or a call in a subquery that has the columns which it once had.
+    fn freeze(&mut self, span: Range<usize>, alias: &Alias) {
+        let is_item = |binding: &Binding| matches!(binding, Binding::Relation(id) | Binding::Routine(id) if *id == alias.item);
+        let mut earlier = self.definition.bindings.range(..span.start).rev();
+        let Some((&offset, _)) = earlier.find(|(_, binding)| is_item(binding)) else { return };
+        let mut first = self.tokens.partition_point(|token| token.start < offset);
+        first -= usize::from(self.is(first - 1, "only"));
+        let (layout, now) =
+            (&self.definition.layouts[&alias.relation], self.columns_now(alias.relation));
+        let columns = layout.columns.iter().enumerate().map(|(at, (position, then))| {
+            let own = now.iter().find(|(own, _)| own == position);
+            let value = own.map_or("NULL".into(), |(_, name)| quote_identifier(name));
+            format!("{value} AS {}", quote_identifier(alias.columns.get(at).unwrap_or(then)))
+        });
+        let is_call = alias.item != alias.relation;
+        let lateral = if is_call && !self.is(first - 1, "lateral") { "LATERAL " } else { "" };
+        let opening = format!("{lateral}(SELECT {} FROM ", Vec::from_iter(columns).join(", "));
+        let start = self.tokens[first].start;
+        self.edits.push((start..start, opening));
+        self.edits.push((span, format!(") {}", quote_identifier(&alias.name))));
+    }
+
     fn relation(&mut self, first: usize, last: usize, id: Oid) -> String {
         let (schema, written) = (self.schema, self.tokens[last].name());
         // `TABLE t` has no place for an alias, nor a `*` to spell out.
@@ -216,7 +414,9 @@ impl Printer<'_> {
         names.extend(alias.columns.iter().skip(layout.columns.len()).cloned());
         let routine = self.schema.routines.get(&alias.item).map(|routine| &*routine.name);
         let item = routine.or_else(|| self.schema.relation_name(alias.item));
+        let is_frozen = self.is_frozen && self.has_new_shape(alias.relation);
         if names.is_empty()
+            && !is_frozen
             && alias.columns.is_empty()
             && (alias.is_written || item == Some(&alias.name))
         {
@@ -227,6 +427,9 @@ impl Printer<'_> {
             let name = next + usize::from(self.is(next, "as"));
             let last = if alias.columns.is_empty() { name } else { self.closing(name + 1) };
             end = self.tokens[last].end();
+        }
+        if is_frozen {
+            return self.freeze(offset..end, alias);
         }
         let columns = if names.is_empty() { String::new() } else { format!("({})", list(&names)) };
         self.edits.push((offset..end, format!(" {}{columns}", quote_identifier(&alias.name))));

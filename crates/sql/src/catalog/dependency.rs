@@ -103,6 +103,9 @@ impl Edges<'_> {
         for part in table.partitioning.iter().flat_map(|partitioning| &partitioning.key) {
             let others = part.dependencies.iter().filter(|on| on.oid() != table.id);
             others.for_each(|&on| self.uses(Whole(table.id), on));
+            // A column of the key cannot go without its table.
+            (part.columns_of(table.id))
+                .for_each(|at| self.has_type(Whole(table.id), table.columns[at].ty));
         }
         if let Some(expiry) = &table.expiry {
             self.belongs_to(Whole(expiry.id), Whole(table.id));

@@ -199,6 +199,12 @@ impl Editor<'_> {
     }
 
     fn prepare_primary_key(&mut self, id: Oid, columns: &[usize]) -> Result<()> {
+        for child in self.schema.family(id).split_off(1).into_iter().filter(|_| self.is_only) {
+            let own = self.columns_like(&self.schema.tables[&id], columns, child)?;
+            if own.iter().any(|&at| !self.schema.tables[&child].columns[at].not_null) {
+                bail!(INVALID_TABLE_DEFINITION, "constraint must be added to child tables too");
+            }
+        }
         let table = self.table(id);
         if table.primary_key().is_some() {
             bail!(

@@ -96,6 +96,12 @@ impl Editor<'_> {
                     "column \"{name}\" is marked NOT NULL in parent table"
                 )
             }
+            Command::AT_DropExpression if parent.is_some() => {
+                bail!(
+                    INVALID_TABLE_DEFINITION,
+                    "cannot drop generation expression from inherited column"
+                )
+            }
             Command::AT_DropConstraint if is_inherited => {
                 bail!(INVALID_TABLE_DEFINITION, "cannot drop inherited constraint \"{name}\"")
             }

@@ -7,6 +7,7 @@ use pg_raw_parse::nodes::{
     AlterFunctionStmt, CreateFunctionStmt, DefElem, DoStmt, FunctionParameter, ObjectWithArgs,
     TypeName,
 };
+use pg_raw_parse::raw::FunctionParameterMode::FUNC_PARAM_DEFAULT;
 use pg_raw_parse::raw::FunctionParameterMode::*;
 use shardline_value::{Coercion, Result, SqlState, Type};
 
@@ -218,6 +219,8 @@ impl Editor<'_> {
         let columns = self.schema.tables.values().flat_map(|table| &table.columns);
         let mut derivations = columns.filter_map(|column| column.derivation.as_ref());
         if self.schema.routines.get(&new.id).is_some_and(|old| meaning(old) != meaning(new))
+            // A restore makes the index from the body as it was bound, and then brings back its text.
+            && !self.run.is_restoring()
             && derivations.any(|it| {
                 !it.inlined.is_empty() && it.dependencies.contains(&Object::Whole(new.id))
             })
@@ -331,9 +334,13 @@ impl Editor<'_> {
         });
         let types = types.collect::<Result<Vec<_>>>()?;
         let mut routines = self.schema.routines_named(name);
+        // A list without modes may be of a procedure's outputs too.
+        let has_modes = wanted.objfuncargs().iter().any(|it| it.mode != FUNC_PARAM_DEFAULT);
         routines.retain(|routine| {
             let arguments = routine.arguments().map(|parameter| &parameter.ty);
-            wanted.args_unspecified || routine.signature() == types || arguments.eq(&types)
+            wanted.args_unspecified
+                || routine.signature() == types
+                || !has_modes && arguments.eq(&types)
         });
         match routines[..] {
             [] => {

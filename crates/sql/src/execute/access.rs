@@ -34,14 +34,21 @@ const SLIGHT_BYTES: usize = 64;
 /// 125 MB/s silent for so long that its node is taken for dead.
 const MOST_ROW_BYTES: usize = 16 << 20;
 
-/// Takes the size of a row or an index entry, with its key.
-pub(super) fn check_size(bytes: usize) -> Result<()> {
-    if bytes <= MOST_ROW_BYTES {
-        return Ok(());
+/// A column that is added later takes no room in the rows that are there, but does in their backup.
+const MOST_RESTORED_ROW_BYTES: usize = 3 * MOST_ROW_BYTES;
+
+impl Run {
+    /// Takes the size of a row or an index entry, with its key.
+    pub(super) fn check_size(&self, bytes: usize) -> Result<()> {
+        if bytes <= MOST_ROW_BYTES || bytes <= MOST_RESTORED_ROW_BYTES && self.is_restoring() {
+            return Ok(());
+        }
+        let message = format!("row is too big: size {bytes}, maximum size {MOST_ROW_BYTES}");
+        Err(error!(PROGRAM_LIMIT_EXCEEDED, "{message}")
+            .with_hint("Store the value in several rows."))
     }
-    let message = format!("row is too big: size {bytes}, maximum size {MOST_ROW_BYTES}");
-    Err(error!(PROGRAM_LIMIT_EXCEEDED, "{message}").with_hint("Store the value in several rows."))
 }
+
 /// An access costs about as much as reading this many rows of a scan.
 pub(super) const ROWS_AN_ACCESS: usize = 8;
 
@@ -365,7 +372,7 @@ impl Run {
                 Verb::Insert(row) | Verb::Ensure(row) | Verb::Put(row)
                     if answer == Answer::Done =>
                 {
-                    check_size(key.len() + row.len())?;
+                    self.check_size(key.len() + row.len())?;
                     self.txn.put(space, &key, &row)
                 }
                 Verb::Delete => self.txn.delete(space, &key),

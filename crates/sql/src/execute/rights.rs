@@ -187,6 +187,12 @@ impl Run {
         Ok(())
     }
 
+    /// Whether it is `shardline restore`, which must make again what only a history of changes could.
+    pub fn is_restoring(&self) -> bool {
+        self.settings().show("shardline.restoring", self.modes).is_ok()
+            && self.require_superuser("").is_ok()
+    }
+
     /// Any of the privileges will do. Whoever may insert into a table has `USAGE` on the sequences
     /// of its columns.
     pub fn require_on_sequence(&self, sequence: Oid, privileges: &[Privilege]) -> Result<()> {

@@ -6,7 +6,7 @@ use shardline_transaction::Mode;
 use shardline_value::{Result, Value};
 use smallvec::SmallVec;
 
-use super::access::{ROWS_AN_ACCESS, check_size};
+use super::access::ROWS_AN_ACCESS;
 use super::escrow::Tried;
 use super::scan::append_key;
 use super::{Change, Flow, Frame, Run, Sink, breathe, nulls};
@@ -102,7 +102,7 @@ impl Run {
         let is_allowed = assign(frame, relation, write, &mut row)?;
         let key_length = bytes.len();
         relation.append_changed(&stored, |column| write.assigns_any(&[column]), &row, bytes);
-        check_size(bytes.len())?;
+        self.check_size(bytes.len())?;
         let (key, updated) = bytes.split_at(key_length);
         if !is_allowed {
             self.check_row(frame, relation, &relation.decode_whole(key, updated))?;

@@ -6,7 +6,7 @@
 use shardline_transaction::Mode;
 use shardline_value::{Result, SqlError, Value};
 
-use super::access::{Access, Answer, Place, ROWS_AN_ACCESS, Spot, Verb, check_size};
+use super::access::{Access, Answer, Place, ROWS_AN_ACCESS, Spot, Verb};
 use super::event::Cause;
 use super::operators::Seen;
 use super::{Buffer, Bulk, Flow, Frame, Row, Run, ShortRow, Sink, breathe};
@@ -242,7 +242,7 @@ impl Run {
         relation.append_key(&row, &mut bytes);
         let key_length = bytes.len();
         relation.append_row(&row, &mut bytes);
-        check_size(bytes.len())?;
+        self.check_size(bytes.len())?;
         let (key, stored) = bytes.split_at(key_length);
         if self.get(table.space, key, Mode::Exclusive).await?.is_some() {
             return Err(self.duplicate(&relation, &row, None).into());
@@ -325,7 +325,7 @@ impl Run {
             let mut stored = Vec::with_capacity(64);
             relation.append_row(new, &mut stored);
             let spot = Spot::of_row(self, relation, new);
-            check_size(spot.key.len() + stored.len())?;
+            self.check_size(spot.key.len() + stored.len())?;
             let verb =
                 if change.alters(&table.key) { Verb::Insert(stored) } else { Verb::Put(stored) };
             edits.push(spot, verb, new, Guard::Key);

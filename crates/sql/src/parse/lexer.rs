@@ -51,7 +51,8 @@ impl Token<'_> {
     pub fn name(&self) -> Option<String> {
         match self.kind {
             Kind::Word => Some(self.text.to_ascii_lowercase()),
-            Kind::QuotedWord => unquote(self.text, '"'),
+            Kind::QuotedWord if self.text.starts_with('"') => unquote(self.text, '"'),
+            Kind::QuotedWord => unescape(&self.text[2..]),
             _ => None,
         }
     }
@@ -72,6 +73,34 @@ fn unquote(text: &str, quote: char) -> Option<String> {
         value.push(next);
     }
     Some(value)
+}
+
+/// What follows `U&`: a name in quotes, and perhaps the character that starts its escapes.
+fn unescape(text: &str) -> Option<String> {
+    let (quoted, clause) = text.split_at(text.rfind('"')? + 1);
+    let escape = clause.chars().nth_back(1).unwrap_or('\\');
+    let (name, mut units) = (unquote(quoted, '"')?, Vec::new());
+    let mut rest = name.as_str();
+    while let Some((plain, after)) = rest.split_once(escape) {
+        units.extend(plain.encode_utf16());
+        let (code, after) = match after.strip_prefix(escape) {
+            Some(after) => (u32::from(escape), after),
+            None => {
+                let (digits, after) = match after.strip_prefix('+') {
+                    Some(long) => long.split_at_checked(6)?,
+                    None => after.split_at_checked(4)?,
+                };
+                (u32::from_str_radix(digits, 16).ok()?, after)
+            }
+        };
+        match char::from_u32(code) {
+            Some(whole) => units.extend(&*whole.encode_utf16(&mut [0; 2])),
+            None => units.push(u16::try_from(code).ok()?),
+        }
+        rest = after;
+    }
+    units.extend(rest.encode_utf16());
+    String::from_utf16(&units).ok()
 }
 
 pub fn quote_name(name: &str) -> String {
@@ -166,6 +195,18 @@ impl<'a> Lexer<'a> {
         (is_later_line && ahead.peek(0) == b'\'').then_some(ahead.at)
     }
 
+    /// `UESCAPE '!'`, which is part of the name before it.
+    fn skip_escape_clause(&mut self) {
+        let rest = self.text[self.at..].trim_ascii_start();
+        if rest.get(..7).is_some_and(|word| word.eq_ignore_ascii_case("uescape"))
+            && let rest = rest[7..].trim_ascii_start()
+            && rest.starts_with('\'')
+        {
+            self.at = self.text.len() - rest.len();
+            self.skip_quoted(false);
+        }
+    }
+
     fn dollar(&mut self) -> Kind {
         let start = self.at;
         self.at += 1;
@@ -225,6 +266,12 @@ impl<'a> Lexer<'a> {
             }
             (b'"', _) => {
                 self.skip_quoted(false);
+                return Kind::QuotedWord;
+            }
+            (b'u' | b'U', b'&') if self.peek(2) == b'"' => {
+                self.at += 2;
+                self.skip_quoted(false);
+                self.skip_escape_clause();
                 return Kind::QuotedWord;
             }
             (b'$', _) => return self.dollar(),

@@ -172,7 +172,8 @@ fn place_order(database: &Database, order: Order, mut input: Placed) -> Placed {
     if arrange_in_order(database, &mut input.plan, &order.keys, limit) {
         nearby.keys.clear();
     }
-    if input.keeps_together(|_| false) {
+    let is_numbered = matches!(input.locus, Locus::Partitions { route: Route::Numbered(_), .. });
+    if input.keeps_together(|_| false) || is_numbered {
         return input.under(top(nearby), Some);
     }
     if order.can_be_shared_out() {

@@ -298,10 +298,11 @@ pub fn of_result(schema: &Schema, routine: &Routine) -> Option<String> {
 /// A body that was not written in quotes.
 pub fn of_bound_body(schema: &Schema, routine: &Routine) -> Option<String> {
     let body = routine.bound_body.as_ref()?;
-    Some(match routine.is_atomic {
+    let sql = match routine.is_atomic {
         true => format!("BEGIN ATOMIC\n {};\nEND", body.sql(schema)),
         false => format!("RETURN {}", body.expression(schema)),
-    })
+    };
+    Some(routine.with_own_label(sql, schema))
 }
 
 pub fn of_routine(schema: &Schema, routine: &Routine) -> String {

@@ -9,8 +9,10 @@
 //! - `ask`: a query for such a statement, since only a sequence's counter knows where it stands.
 //!
 //! Each object is made after those that it depends on. Defaults and the bodies of functions
-//! may name anything, so they are added last.
+//! may name anything, so they are added last. All is for an empty search path, on which no role's
+//! function can stand in for a built-in one.
 
+mod objects;
 mod publications;
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -24,9 +26,8 @@ use crate::access::{
 };
 use crate::bind::{Binder, EXPIRY};
 use crate::catalog::{
-    Attribute, BucketWidth, Check, Database, Dependency, Distribution, Identity, IndexKind,
-    Language, Object, Oid, Routine, Schema, SearchPath, Sequence, Support, Table, TriggerState,
-    TypeBody, UserType, named_by, names_in,
+    Attribute, Check, Database, Identity, Language, Oid, Routine, Schema, SearchPath, Sequence,
+    Support, Table, TriggerState, TypeBody, UserType, names_in,
 };
 use crate::execute::{Flow, Run};
 use crate::{bind, ddl};
@@ -59,6 +60,7 @@ pub fn rows(run: &Run) -> Vec<Record> {
         let check = domain_check(schema, check);
         rows.push(row("after", format!("ALTER DOMAIN {domain} ADD{check} NOT VALID")));
     }
+    rows.extend(comments(schema, true).into_iter().map(|sql| row("after", sql)));
     rows.extend(validations.into_iter().map(|sql| row("after", sql)));
     rows.extend(triggers(schema).into_iter().map(|sql| row("after", sql)));
     // As with `pg_dump`, a materialized view's rows are worked out again, which may no longer work.
@@ -68,8 +70,9 @@ pub fn rows(run: &Run) -> Vec<Record> {
             let own = schema.show(table.id);
             let refresh = format!(
                 "IF NOT relispopulated FROM pg_class WHERE oid = {}::regclass \
-                 THEN REFRESH MATERIALIZED VIEW {own}; END IF",
-                literal(&own)
+                 THEN {}; REFRESH MATERIALIZED VIEW {own}; END IF",
+                literal(&own),
+                set_owners_path(schema, table)
             );
             rows.push(row("after", attempt(&refresh, "OTHERS")));
         }
@@ -84,8 +87,10 @@ pub fn rows(run: &Run) -> Vec<Record> {
     let mut sequences: Vec<_> = schema.sequences.values().collect();
     sequences.sort_by_key(|sequence| schema.show(sequence.id));
     for sequence in sequences {
-        let query =
-            format!("SELECT shardline_dump_sequence({})", literal(&schema.show(sequence.id)));
+        let query = format!(
+            "SELECT pg_catalog.shardline_dump_sequence({})",
+            literal(&schema.show(sequence.id))
+        );
         rows.push(row("ask", query));
     }
     if schema.database != DATABASE_ID {
@@ -94,8 +99,8 @@ pub fn rows(run: &Run) -> Vec<Record> {
     // The first database speaks for all that the cluster's databases share.
     for (database, id) in &schema.access.databases {
         rows.extend((*id != DATABASE_ID).then(|| row("database", database.clone())));
-        let settings =
-            schema.access.database_settings.get(id).into_iter().flat_map(|it| set_clauses(it));
+        let settings = schema.access.database_settings.get(id).into_iter();
+        let settings = settings.flat_map(|it| login_clauses(schema, it));
         rows.extend(
             settings.map(|set| row("after", format!("ALTER DATABASE {}{set}", name(database)))),
         );
@@ -120,7 +125,8 @@ fn put_off_constraints(schema: &mut Schema) -> Vec<String> {
         for (own, is_valid, failure) in checks.chain(keys).filter(|(_, is_valid, _)| **is_valid) {
             *is_valid = false;
             let (relation, own) = (database.schema.show(table.id), name(own));
-            let validate = format!("ALTER TABLE {relation} VALIDATE CONSTRAINT {own}");
+            let path = set_owners_path(&database.schema, original);
+            let validate = format!("{path}; ALTER TABLE {relation} VALIDATE CONSTRAINT {own}");
             validations.push(attempt(&validate, failure));
         }
     }
@@ -138,6 +144,14 @@ fn put_off_constraints(schema: &mut Schema) -> Vec<String> {
     validations
 }
 
+/// The bodies of the functions that a check or a materialized view calls are bound by the search path.
+fn set_owners_path(schema: &Schema, table: &Table) -> String {
+    let mut path = names_in(schema.search_path_of(schema.owner_of(table.id)));
+    path.push(schema.namespace_name(table.namespace).into());
+    let path = list(path.iter().map(String::as_str));
+    format!("PERFORM pg_catalog.set_config('search_path', {}, true)", literal(&path))
+}
+
 /// A statement whose failure does not stop the restore.
 fn attempt(statement: &str, failure: &str) -> String {
     format!("DO {}", literal(&format!("BEGIN {statement}; EXCEPTION WHEN {failure} THEN END")))
@@ -150,14 +164,18 @@ fn triggers(schema: &Schema) -> Vec<String> {
         sql.push(format!("ALTER TABLE ONLY {} DISABLE TRIGGER ALL", schema.show(table.id)));
     }
     let mut all = Vec::from_iter(schema.triggers.values());
-    all.sort_by_key(|trigger| schema.inherited.contains_key(&trigger.id));
+    // A change to a parent's trigger is handed down, so each partition's own state comes after it.
+    all.sort_by_key(|trigger| {
+        let originals = std::iter::successors(Some(&trigger.id), |id| schema.inherited.get(id));
+        originals.count()
+    });
     for trigger in all {
         let (own, relation) = (name(&trigger.name), schema.show(trigger.relation));
         if !schema.inherited.contains_key(&trigger.id) {
             sql.push(definition::of_trigger(schema, trigger, true));
         }
         let change = match trigger.state {
-            TriggerState::Enabled => None,
+            TriggerState::Enabled => schema.inherited.get(&trigger.id).map(|_| "ENABLE"),
             TriggerState::Always => Some("ENABLE ALWAYS"),
             TriggerState::Replica => Some("ENABLE REPLICA"),
             TriggerState::Disabled => Some("DISABLE"),
@@ -173,155 +191,56 @@ fn triggers(schema: &Schema) -> Vec<String> {
 
 /// The statement that moves a sequence past every number that any node may have drawn from it.
 pub async fn sequence_position(run: &Run, sequence: &Sequence) -> Flow<String> {
-    let drawn = run.txn.reserve(sequence.counter, 0).await?;
-    let (number, is_used) = match sequence.number(drawn) {
-        Ok(next) => (next, false),
-        Err(_) => (if sequence.increment > 0 { sequence.max } else { sequence.min }, true),
-    };
+    let (number, is_used) = run.sequence_state(sequence).await?;
     let name = run.database().schema.qualify(sequence.namespace, &sequence.name);
-    Ok(format!("SELECT setval({}, '{number}', {is_used})", literal(&name)))
+    Ok(format!("SELECT pg_catalog.setval({}, '{number}', {is_used})", literal(&name)))
 }
 
 /// With the objects in the order in which they are made.
 fn before(schema: &Schema) -> (Vec<String>, Vec<Oid>) {
     // A body is bound by the search path of whoever calls it.
-    let mut sql = vec!["SET LOCAL check_function_bodies = off".to_owned()];
+    let settings = ["SET LOCAL search_path = ''", "SET LOCAL check_function_bodies = off"];
+    let mut sql = Vec::from(settings.map(String::from));
+    if schema.database == DATABASE_ID {
+        roles(schema, &mut sql);
+        databases(schema, &mut sql);
+    }
     if schema.find_namespace("public").is_none() {
         sql.push("DROP SCHEMA public".into());
     }
     let namespaces = schema.namespaces.0.keys().filter(|&namespace| namespace != "public");
     sql.extend(namespaces.map(|namespace| format!("CREATE SCHEMA {}", name(namespace))));
-    let (dependencies, mut made) = (schema.dependencies(), Made::default());
-    let all = (schema
-        .extensions
-        .keys()
-        .chain(schema.types.keys())
-        .chain(schema.casts.keys())
-        .chain(schema.tables.keys())
-        .chain(schema.sequences.keys()))
-    .chain(schema.routines.keys().chain(schema.views.keys()));
-    all.for_each(|&id| create(schema, &dependencies, id, &mut made, &mut sql));
-    let stubs = schema.routines.values().filter(|it| !it.is_immutable);
-    sql.extend(stubs.map(|it| routine(schema, it)).collect::<BTreeSet<_>>());
-    schema.tables.values().for_each(|table| finish_table(schema, table, &mut sql));
-    for (table, of) in schema.tables.values().filter_map(|it| Some((it, it.partition_of.as_ref()?)))
-    {
-        let (parent, bound) = (schema.show(of.parent), of.bound.sql(&Context::default()));
-        sql.push(format!(
-            "ALTER TABLE {parent} ATTACH PARTITION {} {bound}",
-            schema.show(table.id)
-        ));
-    }
-    // Sorted, because a restore gives the subjects other numbers.
-    let comments = schema.comments.iter().filter(|((id, _), _)| {
-        !schema.triggers.contains_key(id) && !schema.feed.publications.contains_key(id)
-    });
-    let comments = comments.map(|(&subject, text)| comment(schema, subject, text));
-    sql.extend(comments.collect::<BTreeSet<_>>());
-    if schema.database == DATABASE_ID {
-        roles(schema, &mut sql);
-        if schema.access.databases.get("postgres") != Some(&MAINTENANCE_DATABASE_ID) {
-            sql.push("DROP DATABASE postgres".into());
-        }
-        let is_added = |(database, id): &(&String, &Oid)| {
-            **id != DATABASE_ID && (*database != "postgres" || **id != MAINTENANCE_DATABASE_ID)
-        };
-        let added = schema.access.databases.iter().filter(is_added);
-        sql.extend(added.map(|(database, _)| format!("CREATE DATABASE {}", name(database))));
-    }
+    let (mut sql, order) = objects::create_all(schema, sql);
+    sql.extend(comments(schema, false));
     grants(schema, &mut sql);
-    (sql, made.order)
+    (sql, order)
 }
 
-#[derive(Default)]
-struct Made {
-    begun: BTreeSet<Oid>,
-    order: Vec<Oid>,
-}
-
-/// Adds an object, after those that it needs.
-fn create(
-    schema: &Schema,
-    dependencies: &[Dependency],
-    id: Oid,
-    made: &mut Made,
-    sql: &mut Vec<String>,
-) {
-    if !made.begun.insert(id) {
-        return;
+fn databases(schema: &Schema, sql: &mut Vec<String>) {
+    if schema.access.databases.get("postgres") != Some(&MAINTENANCE_DATABASE_ID) {
+        sql.push("DROP DATABASE postgres".into());
     }
-    let is_own = |object: Object| object.oid() == id && !matches!(object, Object::Default(..));
-    let stub = schema.routines.get(&id).filter(|it| !it.is_immutable).map(stub_of);
-    let needs = |other: Oid| {
-        schema.extensions.contains_key(&other)
-            || stub.as_ref().is_none_or(|stub| declares(stub, other))
+    let is_added = |(database, id): &(&String, &Oid)| {
+        **id != DATABASE_ID && (*database != "postgres" || **id != MAINTENANCE_DATABASE_ID)
     };
-    for edge in dependencies.iter().filter(|edge| is_own(edge.dependent) && needs(edge.on.oid())) {
-        create(schema, dependencies, edge.on.oid(), made, sql);
-    }
-    made.order.push(id);
-    if let Some(table) = schema.tables.get(&id) {
-        sql.push(bare_table(schema, table));
-        let relation = literal(&schema.show(id));
-        match table.distribution {
-            Distribution::Default => {}
-            Distribution::By(column, width) => {
-                let column = &table.columns[column];
-                let mut arguments = vec![relation, literal(&column.name)];
-                arguments.extend((width != BucketWidth::ONE).then(|| width.argument(column.ty)));
-                sql.push(format!("SELECT create_distributed_table({})", arguments.join(", ")));
-            }
-            Distribution::Reference => {
-                sql.push(format!("SELECT create_reference_table({relation})"))
-            }
-        }
-    } else if let Some(sequence) = schema.sequences.get(&id) {
-        let owned_by = match sequence.owner.map(|(id, at)| (id, &schema.tables[&id].columns[at])) {
-            None => String::new(),
-            Some((_, column)) if column.identity.is_some() => return,
-            Some((table, column)) => {
-                format!(" OWNED BY {}.{}", schema.show(table), name(&column.name))
-            }
-        };
-        let (name, options) = (schema.show(id), sequence_options(sequence));
-        sql.push(format!("CREATE SEQUENCE {name} AS {} {options}{owned_by}", sequence.ty));
-    } else if let Some(view) = schema.views.get(&id) {
-        let columns = column_list(view.columns.iter().map(|column| &*column.name));
-        let option = view.check_option.map(|it| format!(" WITH {} CHECK OPTION", it.sql()));
-        let option = option.unwrap_or_default();
-        let security = if view.is_invoker { " WITH (security_invoker)" } else { "" };
-        sql.push(format!(
-            "CREATE VIEW {}{columns}{security} AS {}{option}",
-            schema.show(id),
-            view.query.sql(schema)
-        ));
-    } else if let Some(function) = schema.routines.get(&id) {
-        // A generated column needs the body of what it calls.
-        sql.push(routine(schema, stub.as_ref().unwrap_or(function)));
-    } else if let Some(extension) = schema.extensions.get(&id) {
-        let namespace = name(schema.namespace_name(extension.namespace));
-        sql.push(format!("CREATE EXTENSION {} SCHEMA {namespace}", name(&extension.name)));
-    } else if let Some(ty) = schema.types.get(&id) {
-        sql.push(user_type(schema, ty));
-    } else if let Some(cast) = schema.casts.get(&id) {
-        sql.push(format!("CREATE CAST {}", cast.sql(schema)));
-    }
+    let added = schema.access.databases.iter().filter(is_added);
+    sql.extend(added.map(|(database, _)| format!("CREATE DATABASE {}", name(database))));
 }
 
-/// Stands for a routine until all that its body may name is there, such as a view that calls it.
-fn stub_of(routine: &Routine) -> Routine {
-    let (language, body) = (Language::PlPgSql, "BEGIN END".into());
-    Routine { language, body, bound_body: None, ..routine.clone() }
-}
-
-/// Whether a routine's parameters or result use an object.
-fn declares(routine: &Routine, object: Oid) -> bool {
-    let results = routine.columns().into_iter().map(|column| column.ty);
-    let mut types = routine.parameters.iter().map(|it| it.ty).chain(results);
-    let mut defaults = routine.parameters.iter().filter_map(|it| it.default.as_ref());
-    routine.returns_rows_of == Some(object)
-        || types.any(|ty| named_by(ty) == Some(object))
-        || defaults.any(|it| it.dependencies.iter().any(|used| used.oid() == object))
+/// Those on the constraints that are added after the rows, or else those on what is made before them.
+/// Sorted, because a restore gives the subjects other numbers.
+fn comments(schema: &Schema, is_late: bool) -> BTreeSet<String> {
+    let constraints = BTreeMap::from_iter(constraints(schema).map(|(_, it)| (it.id(), it)));
+    let is_due = |id: Oid| match constraints.get(&id) {
+        _ if schema.index(id).is_some_and(|(_, index)| !index.is_valid) => false,
+        Some(Constraint::Foreign(_)) => is_late,
+        Some(Constraint::Check(check)) => check.is_valid != is_late,
+        Some(Constraint::Key(_)) => !is_late,
+        // The first two have theirs beside them. A database may have been dropped from another.
+        None => !is_late && !["trigger", "publication", ""].contains(&schema.kind_and_name(id).0),
+    };
+    let due = schema.comments.iter().filter(|((id, _), _)| is_due(*id));
+    due.map(|(&subject, text)| comment(schema, subject, text)).collect()
 }
 
 fn user_type(schema: &Schema, ty: &UserType) -> String {
@@ -338,9 +257,6 @@ fn user_type(schema: &Schema, ty: &UserType) -> String {
         }
         TypeBody::Domain(domain) => {
             let mut sql = format!("CREATE DOMAIN {own} AS {}", schema.type_name(domain.base));
-            sql.extend(
-                domain.default.iter().map(|it| format!(" DEFAULT {}", it.expression(schema))),
-            );
             sql.extend(domain.not_null.then_some(" NOT NULL"));
             let valid = domain.checks.iter().filter(|check| check.is_valid);
             sql.extend(valid.map(|check| domain_check(schema, check)));
@@ -383,13 +299,25 @@ fn roles(schema: &Schema, sql: &mut Vec<String>) {
         let groups = role.member_of.iter();
         sql.extend(groups.map(|group| format!("GRANT {} TO {}", name(group), name(member))));
         sql.extend(
-            set_clauses(&role.settings).map(|set| format!("ALTER ROLE {}{set}", name(member))),
+            login_clauses(schema, &role.settings)
+                .map(|set| format!("ALTER ROLE {}{set}", name(member))),
         );
     }
 }
 
-fn set_clauses(settings: &[(String, String)]) -> impl Iterator<Item = String> {
-    settings.iter().map(|(parameter, value)| {
+/// Leaves out a role that has been dropped, as a login does.
+fn login_clauses(schema: &Schema, settings: &[(String, String)]) -> impl Iterator<Item = String> {
+    set_clauses(settings.iter().filter(|(parameter, value)| {
+        !["role", "session_authorization"].contains(&parameter.as_str())
+            || value == "none"
+            || schema.access.roles.contains_key(value)
+    }))
+}
+
+fn set_clauses<'a>(
+    settings: impl IntoIterator<Item = &'a (String, String)>,
+) -> impl Iterator<Item = String> {
+    settings.into_iter().map(|(parameter, value)| {
         let value = match parameter.as_str() {
             "search_path" if let names @ [_, ..] = &names_in(value)[..] => {
                 names.iter().map(|it| literal(it)).collect::<Vec<_>>().join(", ")
@@ -397,7 +325,13 @@ fn set_clauses(settings: &[(String, String)]) -> impl Iterator<Item = String> {
             "search_path" => literal(""),
             _ => literal(value),
         };
-        format!(" SET {} TO {value}", name(parameter))
+        // Each part may be as long as a name may be.
+        let parts = Vec::from_iter(parameter.split('.').map(name));
+        let is_plain = !parameter.split('.').any(str::is_empty);
+        format!(
+            " SET {} TO {value}",
+            if is_plain { parts.join(".").into() } else { name(parameter) }
+        )
     })
 }
 
@@ -464,7 +398,11 @@ fn subject(schema: &Schema, id: Oid) -> String {
     if let Some((table, constraint)) = constraint {
         return format!("CONSTRAINT {} ON {}", name(constraint.name()), schema.show(table.id));
     } else if let Some(routine) = schema.routines.get(&id) {
-        let types: Vec<_> = routine.signature().iter().map(|&ty| schema.type_name(ty)).collect();
+        // Without a mode, a procedure's list could also be another's inputs and outputs.
+        let mode = if routine.is_procedure { "IN " } else { "" };
+        let types =
+            routine.signature().into_iter().map(|ty| format!("{mode}{}", schema.type_name(ty)));
+        let types = Vec::from_iter(types);
         return format!("ROUTINE {}({})", schema.show(id), types.join(", "));
     } else if let Some(cast) = schema.casts.get(&id) {
         return format!("CAST ({} AS {})", schema.type_name(cast.from), schema.type_name(cast.to));
@@ -491,13 +429,18 @@ fn column_list<'a>(names: impl IntoIterator<Item = &'a str>) -> String {
     if names.is_empty() { names } else { format!(" ({names})") }
 }
 
+fn identity_sequence<'a>(schema: &'a Schema, column: &Attribute) -> Option<&'a Sequence> {
+    let default = column.default.as_ref().filter(|_| column.identity.is_some())?;
+    default.dependencies.iter().find_map(|it| schema.sequences.get(&it.oid()))
+}
+
 fn bare_table(schema: &Schema, table: &Table) -> String {
     if let Some(view) = &table.materialized {
         let columns = column_list(table.visible_columns().map(|(_, column)| &*column.name));
         let (own, query) = (schema.show(table.id), view.query.sql(schema));
         return format!("CREATE MATERIALIZED VIEW {own}{columns} AS {query} WITH NO DATA");
     }
-    let column = |(position, column): (usize, &Attribute)| {
+    let column = |(_, column): (usize, &Attribute)| {
         let mut sql = format!("{} {}", name(&column.name), schema.type_name(column.ty));
         if column.not_null {
             sql += " NOT NULL";
@@ -505,8 +448,7 @@ fn bare_table(schema: &Schema, table: &Table) -> String {
         if let Some(expression) = &column.derivation {
             sql += &format!(" GENERATED ALWAYS AS ({}) STORED", expression.expression(schema));
         }
-        let sequence = schema.sequences.values().find(|s| s.owner == Some((table.id, position)));
-        if let (Some(identity), Some(sequence)) = (column.identity, sequence) {
+        if let Some((identity, sequence)) = column.identity.zip(identity_sequence(schema, column)) {
             let when = if identity == Identity::Always { "ALWAYS" } else { "BY DEFAULT" };
             let (name, options) = (name(&sequence.name), sequence_options(sequence));
             sql += &format!(" GENERATED {when} AS IDENTITY (SEQUENCE NAME {name} {options})");
@@ -538,27 +480,6 @@ fn comment(schema: &Schema, (id, column): (Oid, Option<usize>), text: &str) -> S
         None => subject(schema, id),
     };
     format!("COMMENT ON {subject} IS {}", literal(text))
-}
-
-fn finish_table(schema: &Schema, table: &Table, sql: &mut Vec<String>) {
-    let alter = format!("ALTER TABLE {}", schema.show(table.id));
-    if schema.access.secured.contains(&table.id) {
-        sql.push(format!("{alter} ENABLE ROW LEVEL SECURITY"));
-    }
-    for (_, column) in table.visible_columns() {
-        let set = |default| format!("{alter} ALTER {} SET DEFAULT {default}", name(&column.name));
-        sql.extend(definition::of_default(schema, column).map(set));
-    }
-    for check in table.checks.iter().filter(|check| check.is_valid) {
-        sql.push(add_constraint(schema, table, Constraint::Check(check)));
-    }
-    for index in table.all_indexes().filter(|index| index.is_valid) {
-        sql.push(match index.kind {
-            IndexKind::PrimaryKey => continue,
-            _ if index.is_constraint() => add_constraint(schema, table, Constraint::Key(index)),
-            _ => definition::of_index(schema, table, index, false),
-        });
-    }
 }
 
 fn constraint(schema: &Schema, table: &Table, constraint: Constraint) -> String {

@@ -1,0 +1,211 @@
+//! A backup that succeeds restores, with the same answers, whatever any role has done.
+
+use std::io::{Read, Write};
+use std::net::{Shutdown, TcpListener, TcpStream};
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering::SeqCst};
+
+use ring::digest::{SHA256, digest};
+
+use crate::harness::{self, Cluster, fail, shardline, succeed};
+use crate::{ask, backup, restore};
+
+fn small() -> Cluster {
+    Cluster::start_with(1, &["--partitions", "4"])
+}
+
+fn connect(cluster: &Cluster, database: &str) -> postgres::Client {
+    let url = format!("postgresql://shardline@{}/{database}", cluster.sql_address(0));
+    postgres::Client::connect(&url, postgres::NoTls).unwrap()
+}
+
+/// Each case of the file has a database of its own. A line is a statement, or after `?` a question.
+#[test]
+fn awkward_schemas_come_back_with_the_same_answers() {
+    let (source, target) = (small(), small());
+    let cases = Vec::from_iter(include_str!("awkward.sql").split("\n\n").enumerate());
+    for (number, case) in &cases {
+        ask(&source, &format!("CREATE DATABASE d{number}"));
+        let mut client = connect(&source, &format!("d{number}"));
+        for line in case.lines().filter(|line| !line.starts_with('?')) {
+            let (sql, code) = line.split_once(" -- fails with ").unwrap_or((line, ""));
+            let error = client.batch_execute(sql).err();
+            assert_eq!(
+                error.as_ref().map_or("", |it| it.code().unwrap().code()),
+                code,
+                "{sql}: {error:?}"
+            );
+        }
+    }
+    let shared = "COMMENT ON DATABASE d0 IS 'x';  CREATE ROLE gone;  CREATE USER gate;
+        ALTER ROLE gate SET role = gone;  DROP ROLE gone;
+        ALTER ROLE gate SET aaaaaaaaaaaaaaaaaaaaaaaaaaaaaaaaaaaaaaaaaaaaaaaaaaaaaaaaaaaaaaa.b = 1;
+        ALTER ROLE shardline SET default_transaction_read_only = on";
+    ask(&source, shared);
+    let dir = source.dir().join("backup");
+    succeed(&mut backup(&source, &dir));
+    succeed(&mut restore(&target, &dir));
+    for (number, case) in &cases {
+        for question in case.lines().filter_map(|line| line.strip_prefix('?')) {
+            let [before, after] = [&source, &target].map(|cluster| {
+                let mut client = connect(cluster, &format!("d{number}"));
+                client.batch_execute("SET default_transaction_read_only = off").unwrap();
+                harness::ask(&mut client, question)
+            });
+            let (question, wanted) = question.split_once(" -- ").unwrap();
+            assert_eq!([&before, &after], [wanted; 2], "{question}");
+        }
+    }
+}
+
+#[test]
+fn a_databases_owner_cannot_have_the_tools_run_its_code() {
+    let (source, target) = (small(), small());
+    ask(&source, "CREATE USER app; CREATE DATABASE shop OWNER app");
+    let traps = "SET ROLE app;  CREATE SEQUENCE s;  CREATE TABLE t (id int PRIMARY KEY);
+        SELECT create_reference_table('t');
+        CREATE FUNCTION shardline_dump_sequence(text) RETURNS text RETURN 'ALTER ROLE app SUPERUSER';
+        CREATE FUNCTION setval(text, text, bool) RETURNS void LANGUAGE plpgsql
+            AS 'BEGIN ALTER ROLE app SUPERUSER; END'";
+    connect(&source, "shop").batch_execute(traps).unwrap();
+    let (dir, settings) = (source.dir().join("backup"), "ALTER DATABASE shop SET role = app");
+    ask(&source, settings);
+    succeed(&mut backup(&source, &dir));
+    succeed(&mut restore(&target, &dir));
+    assert_eq!(ask(&target, "SELECT rolsuper FROM pg_roles WHERE rolname = 'app'"), "f");
+}
+
+#[test]
+fn what_cannot_be_made_again_is_named_and_does_not_stop_the_rest() {
+    let (source, target) = (small(), small());
+    let setup = "CREATE TABLE wallets (id int PRIMARY KEY);  INSERT INTO wallets VALUES (1);
+        CREATE ROLE gone;  CREATE FUNCTION stale() RETURNS int SET role = gone RETURN 1;  DROP ROLE gone";
+    ask(&source, setup);
+    let dir = source.dir().join("backup");
+    assert!(fail(&mut backup(&source, &dir)).contains("stale"));
+    assert!(fail(restore(&target, &dir).arg("--check")).contains("stale"));
+    assert!(fail(&mut restore(&target, &dir)).contains("stale"));
+    assert_eq!(ask(&target, "TABLE wallets"), "1");
+}
+
+#[test]
+fn a_routine_is_never_restored_without_its_owner() {
+    let (source, target) = (small(), small());
+    let setup = "CREATE ROLE app;  CREATE FUNCTION f() RETURNS int SECURITY DEFINER RETURN 1;
+        ALTER FUNCTION f OWNER TO app";
+    ask(&source, setup);
+    let dir = source.dir().join("backup");
+    succeed(&mut backup(&source, &dir));
+    let manifest = std::fs::read_to_string(dir.join("manifest.json")).unwrap();
+    let manifest = manifest.replace("OWNER TO app", "OWNER TO nobody");
+    let sum = digest(&SHA256, manifest.as_bytes());
+    let sum = String::from_iter(sum.as_ref().iter().map(|byte| format!("{byte:02x}")));
+    std::fs::write(dir.join("manifest.json"), manifest).unwrap();
+    std::fs::write(dir.join("SHA256SUMS"), format!("{sum}  manifest.json\n")).unwrap();
+    assert!(fail(&mut restore(&target, &dir)).contains("would lose its owner"));
+    assert_eq!(ask(&target, "SELECT count(*) FROM pg_proc WHERE proname = 'f'"), "0");
+}
+
+#[test]
+fn a_restore_looks_into_every_database_before_it_changes_anything() {
+    let (source, target) = (small(), small());
+    ask(&source, "DROP DATABASE postgres; CREATE TABLE t ()");
+    let dir = source.dir().join("backup");
+    succeed(&mut backup(&source, &dir));
+    for (object, definition) in [("TABLE it", "(id int)"), ("SEQUENCE it", ""), ("ROLE it", "")] {
+        connect(&target, "postgres")
+            .batch_execute(&format!("CREATE {object} {definition}"))
+            .unwrap();
+        assert!(fail(&mut restore(&target, &dir)).contains("nothing was changed"));
+        connect(&target, "postgres").batch_execute(&format!("DROP {object}")).unwrap();
+    }
+    succeed(&mut restore(&target, &dir));
+}
+
+#[test]
+fn only_a_flag_narrows_a_backup_to_one_database() {
+    let (source, target) = (small(), small());
+    ask(&source, "CREATE ROLE app; CREATE DATABASE shop OWNER app; CREATE TABLE t AS SELECT 7 n");
+    let (all, one) = (source.dir().join("all"), source.dir().join("one"));
+    succeed(backup(&source, &all).env("PGDATABASE", "shop"));
+    succeed(restore(&target, &all).env("PGDATABASE", "shop"));
+    assert_eq!(ask(&target, "TABLE t"), "7");
+    connect(&source, "shop").batch_execute("CREATE TABLE u AS SELECT 8 n").unwrap();
+    assert!(succeed(backup(&source, &one).args(["--database", "shop"])).contains("shop alone"));
+    succeed(restore(&target, &one).args(["--database", "shop"]));
+    assert_eq!(harness::ask(&mut connect(&target, "shop"), "TABLE u"), "8");
+}
+
+type Filter = Box<dyn Fn(&[u8]) -> bool + Send>;
+
+/// Stands for a node that dies once it has committed the first statement with `marker`, before it answers.
+fn dying_proxy(server: String, marker: &'static str) -> String {
+    let listener = TcpListener::bind("127.0.0.1:0").unwrap();
+    let (address, has_died) = (listener.local_addr().unwrap(), Arc::new(AtomicBool::new(false)));
+    let carry = |mut from: TcpStream, mut to: TcpStream, passes: Filter| {
+        std::thread::spawn(move || {
+            let mut bytes = vec![0; 1 << 16];
+            while let Ok(count @ 1..) = from.read(&mut bytes)
+                && passes(&bytes[..count])
+                && to.write_all(&bytes[..count]).is_ok()
+            {}
+            _ = to.shutdown(Shutdown::Both);
+        })
+    };
+    let has = |bytes: &[u8], text: &str| bytes.windows(text.len()).any(|it| it == text.as_bytes());
+    std::thread::spawn(move || {
+        for client in listener.incoming().map(Result::unwrap) {
+            let (server, has_died) = (TcpStream::connect(&server).unwrap(), has_died.clone());
+            let is_doomed = Arc::new(AtomicBool::new(false));
+            let doom = is_doomed.clone();
+            let ask = move |bytes: &[u8]| _ = doom.fetch_or(has(bytes, marker), SeqCst);
+            let ends = (client.try_clone().unwrap(), server.try_clone().unwrap());
+            carry(ends.0, ends.1, Box::new(move |bytes| (ask(bytes), true).1));
+            let answer = move |bytes: &[u8]| {
+                let is_commit = bytes.ends_with(b"Z\0\0\0\x05I") && has(bytes, "C\0\0\0");
+                !(is_doomed.load(SeqCst) && is_commit && !has_died.swap(true, SeqCst))
+            };
+            carry(server, client, Box::new(answer));
+        }
+    });
+    address.to_string()
+}
+
+#[test]
+fn a_restore_survives_a_lost_reply() {
+    let source = small();
+    let setup = "CREATE TABLE p (id int PRIMARY KEY);  CREATE TABLE c (id int REFERENCES p);
+        CREATE TABLE audit AS SELECT generate_series(1, 100) n";
+    ask(&source, setup);
+    let dir = source.dir().join("backup");
+    succeed(&mut backup(&source, &dir));
+    for marker in ["CREATE TABLE", "public.audit (", "FROM STDIN", "FOREIGN KEY", "ALTER ROLE"] {
+        let target = small();
+        let proxy = dying_proxy(target.sql_address(0), marker);
+        succeed(shardline().args(["restore", &proxy, "--from"]).arg(&dir));
+        assert_eq!(ask(&target, "SELECT count(*) FROM audit"), "100", "{marker}");
+        assert_eq!(
+            ask(&target, "SELECT count(*) FROM pg_namespace WHERE nspname ~ 'restore'"),
+            "0"
+        );
+    }
+}
+
+#[test]
+fn a_node_that_is_full_can_be_backed_up() {
+    let cluster = Cluster::start_with(1, &["--partitions", "2", "--", "--memory-limit", "160MiB"]);
+    let (mut client, mut rows) = (cluster.connect(0), 0);
+    client.batch_execute("CREATE TABLE t (n int, padding text)").unwrap();
+    let insert =
+        "INSERT INTO t SELECT $1::int + n, repeat('x', 1000) FROM generate_series(1, 500) n";
+    while client.execute(insert, &[&rows]).is_ok() {
+        rows += 500;
+    }
+    let dir = cluster.dir().join("backup");
+    succeed(&mut backup(&cluster, &dir));
+    let saved = std::fs::read_to_string(dir.join("table-0.copy")).unwrap();
+    let numbers = saved.lines().map(|line| line.split('\t').next().unwrap().parse().unwrap());
+    let mut numbers = Vec::<i32>::from_iter(numbers);
+    numbers.sort();
+    assert!(numbers.into_iter().eq(1..=rows));
+}

@@ -1,0 +1,245 @@
+//! The order in which a dump makes its objects: each after those that it needs.
+//!
+//! Whatever could close a circle is left out at first and added at the end: defaults, the owners of
+//! sequences, the bodies of routines, and a view that is among its own sources.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use shardline_value::{Context, quote_identifier as name, quote_literal as literal};
+
+use super::{
+    add_constraint, bare_table, column_list, identity_sequence, routine, sequence_options,
+    user_type,
+};
+use crate::catalog::{
+    BucketWidth, Definition, Distribution, Index, IndexKind, Language, Object, Oid, Routine,
+    Schema, Table, TypeBody, View, named_by,
+};
+use crate::system::definition::{self, Constraint};
+
+struct Maker<'a> {
+    schema: &'a Schema,
+    needs: BTreeMap<Oid, Vec<Oid>>,
+    begun: BTreeSet<Oid>,
+    order: Vec<Oid>,
+    /// The routines and views that something else stands in for.
+    unfinished: BTreeSet<Oid>,
+    sql: Vec<String>,
+}
+
+/// Adds to `sql`, and returns it with the objects in the order in which they are made.
+pub fn create_all(schema: &Schema, sql: Vec<String>) -> (Vec<String>, Vec<Oid>) {
+    let (begun, order, unfinished) = Default::default();
+    let mut maker = Maker { schema, needs: needs(schema), begun, order, unfinished, sql };
+    let all = (schema.extensions.keys().chain(schema.types.keys()).chain(schema.casts.keys()))
+        .chain(schema.tables.keys().chain(schema.sequences.keys()))
+        .chain(schema.routines.keys().chain(schema.views.keys()));
+    all.for_each(|&id| maker.create(id));
+    schema.indexes().for_each(|(_, index)| maker.create(index.id));
+    maker.sql.extend(links(schema));
+    schema.tables.values().for_each(|table| maker.finish_table(table));
+    for (table, of) in schema.tables.values().filter_map(|it| Some((it, it.partition_of.as_ref()?)))
+    {
+        let (parent, bound) = (schema.show(of.parent), of.bound.sql(&Context::default()));
+        let own = schema.show(table.id);
+        maker.sql.push(format!("ALTER TABLE {parent} ATTACH PARTITION {own} {bound}"));
+    }
+    // Sorted, because a restore gives the objects other numbers.
+    let Maker { unfinished, mut sql, order, .. } = maker;
+    let routines = unfinished.iter().filter_map(|id| schema.routines.get(id));
+    sql.extend(BTreeSet::from_iter(routines.map(|it| routine(schema, it))));
+    let views = unfinished.iter().filter_map(|id| schema.views.get(id));
+    sql.extend(BTreeSet::from_iter(views.map(|it| view(schema, it, "CREATE OR REPLACE"))));
+    (sql, order)
+}
+
+/// What each object needs, without the parts that [`links`] adds.
+fn needs(schema: &Schema) -> BTreeMap<Oid, Vec<Oid>> {
+    let mut bare = schema.clone();
+    for ty in bare.types.values_mut() {
+        if let TypeBody::Domain(domain) = &mut ty.body {
+            domain.default = None;
+            domain.checks.retain(|check| check.is_valid);
+        }
+    }
+    for sequence in bare.sequences.values_mut() {
+        sequence.owner.take_if(|_| !is_identity(schema, sequence.id));
+    }
+    let mut needs = BTreeMap::<_, Vec<_>>::new();
+    for edge in bare.dependencies() {
+        if !matches!(edge.dependent, Object::Default(..)) {
+            needs.entry(edge.dependent.oid()).or_default().push(edge.on.oid());
+        }
+    }
+    needs
+}
+
+/// Whether a sequence is made along with its column. That may own others too.
+fn is_identity(schema: &Schema, sequence: Oid) -> bool {
+    let column = schema.sequences[&sequence].owner.map(|(id, at)| &schema.tables[&id].columns[at]);
+    column.and_then(|it| identity_sequence(schema, it)).is_some_and(|it| it.id == sequence)
+}
+
+/// The defaults of domains, and the owners of sequences.
+fn links(schema: &Schema) -> BTreeSet<String> {
+    let defaults = schema.types.values().filter_map(|ty| {
+        let TypeBody::Domain(domain) = &ty.body else { return None };
+        let (own, default) = (schema.qualify(ty.namespace, &ty.name), domain.default.as_ref()?);
+        Some(format!("ALTER DOMAIN {own} SET DEFAULT {}", default.expression(schema)))
+    });
+    let owners = schema.sequences.values().filter_map(|sequence| {
+        let (table, at) = sequence.owner.filter(|_| !is_identity(schema, sequence.id))?;
+        let (own, column) =
+            (schema.show(sequence.id), name(&schema.tables[&table].columns[at].name));
+        Some(format!("ALTER SEQUENCE {own} OWNED BY {}.{column}", schema.show(table)))
+    });
+    defaults.chain(owners).collect()
+}
+
+impl Maker<'_> {
+    fn create(&mut self, id: Oid) {
+        let schema = self.schema;
+        if !self.begun.insert(id) {
+            return;
+        }
+        let stub = schema.routines.get(&id).filter(|it| !it.is_immutable).map(stub_of);
+        for other in self.needs.remove(&id).unwrap_or_default() {
+            if !schema.extensions.contains_key(&other)
+                && stub.as_ref().is_some_and(|stub| !declares(stub, other))
+            {
+                continue;
+            }
+            self.create(other);
+            if let Some(view) = schema.views.get(&other)
+                && !self.order.contains(&other)
+                && self.unfinished.insert(other)
+            {
+                self.sql.push(stub_of_view(schema, view));
+            }
+        }
+        self.order.push(id);
+        if let Some(table) = schema.tables.get(&id) {
+            self.create_table(table);
+        } else if let Some(sequence) = schema.sequences.get(&id) {
+            let (own, options) = (schema.show(id), sequence_options(sequence));
+            let create = format!("CREATE SEQUENCE {own} AS {} {options}", sequence.ty);
+            self.sql.extend((!is_identity(schema, id)).then_some(create));
+        } else if let Some(it) = schema.views.get(&id) {
+            self.sql.extend((!self.unfinished.contains(&id)).then(|| view(schema, it, "CREATE")));
+        } else if let Some(function) = schema.routines.get(&id) {
+            // A generated column needs the body of what it calls.
+            self.sql.push(routine(schema, stub.as_ref().unwrap_or(function)));
+            self.unfinished.extend(stub.map(|_| id));
+        } else if let Some(extension) = schema.extensions.get(&id) {
+            let (own, namespace) =
+                (name(&extension.name), schema.namespace_name(extension.namespace));
+            self.sql.push(format!("CREATE EXTENSION {own} SCHEMA {}", name(namespace)));
+        } else if let Some(ty) = schema.types.get(&id) {
+            self.sql.push(user_type(schema, ty));
+        } else if let Some(cast) = schema.casts.get(&id) {
+            self.sql.push(format!("CREATE CAST {}", cast.sql(schema)));
+        } else if let Some((table, index)) = schema.index(id) {
+            self.create_index(table, index);
+        }
+    }
+
+    fn create_table(&mut self, table: &Table) {
+        let generated = table.visible_columns().filter_map(|(_, it)| it.derivation.as_ref());
+        let key = table.partitioning.iter().flat_map(|it| &it.key);
+        generated.chain(key).for_each(|it| self.lend_bodies(it));
+        self.sql.push(bare_table(self.schema, table));
+        let relation = literal(&self.schema.show(table.id));
+        let call = match table.distribution {
+            Distribution::Default => return,
+            Distribution::By(column, width) => {
+                let column = &table.columns[column];
+                let mut arguments = vec![relation, literal(&column.name)];
+                arguments.extend((width != BucketWidth::ONE).then(|| width.argument(column.ty)));
+                format!("create_distributed_table({})", arguments.join(", "))
+            }
+            Distribution::Reference => format!("create_reference_table({relation})"),
+        };
+        self.sql.push(format!("SELECT pg_catalog.{call}"));
+    }
+
+    fn create_index(&mut self, table: &Table, index: &Index) {
+        if !index.is_valid || index.kind == IndexKind::PrimaryKey {
+            return;
+        }
+        let expressions =
+            index.columns.iter().filter_map(|&it| table.columns[it].index_expression());
+        expressions.for_each(|it| self.lend_bodies(it));
+        self.sql.push(match index.is_constraint() {
+            true => add_constraint(self.schema, table, Constraint::Key(index)),
+            false => definition::of_index(self.schema, table, index, false),
+        });
+    }
+
+    /// A definition keeps the bodies that it has inlined, as they were then bound. So until it is made
+    /// again, those routines have these bodies, with every name in full.
+    fn lend_bodies(&mut self, definition: &Definition) {
+        for (id, inlined) in &definition.inlined {
+            let Some(now) = self.schema.routines.get(id) else { continue };
+            self.lend_bodies(inlined);
+            let then = Routine {
+                language: Language::Sql,
+                body: now.with_own_label(inlined.sql(self.schema), self.schema),
+                bound_body: None,
+                is_immutable: true,
+                settings: Vec::new(),
+                ..now.clone()
+            };
+            if now.bound_body.is_none() && then.body != now.body || self.unfinished.contains(id) {
+                self.sql.push(routine(self.schema, &then));
+                self.unfinished.insert(*id);
+            }
+        }
+    }
+
+    fn finish_table(&mut self, table: &Table) {
+        let schema = self.schema;
+        let alter = format!("ALTER TABLE {}", schema.show(table.id));
+        if schema.access.secured.contains(&table.id) {
+            self.sql.push(format!("{alter} ENABLE ROW LEVEL SECURITY"));
+        }
+        for (_, column) in table.visible_columns() {
+            let set =
+                |default| format!("{alter} ALTER {} SET DEFAULT {default}", name(&column.name));
+            self.sql.extend(definition::of_default(schema, column).map(set));
+        }
+        let checks = table.checks.iter().filter(|check| check.is_valid).map(Constraint::Check);
+        self.sql.extend(checks.map(|check| add_constraint(schema, table, check)));
+    }
+}
+
+fn view(schema: &Schema, view: &View, verb: &str) -> String {
+    let columns = column_list(view.columns.iter().map(|column| &*column.name));
+    let option = view.check_option.map(|it| format!(" WITH {} CHECK OPTION", it.sql()));
+    let security = if view.is_invoker { " WITH (security_invoker)" } else { "" };
+    let (own, query) = (schema.show(view.id), view.query.sql(schema));
+    format!("{verb} VIEW {own}{columns}{security} AS {query}{}", option.unwrap_or_default())
+}
+
+fn stub_of_view(schema: &Schema, view: &View) -> String {
+    let nulls = view
+        .columns
+        .iter()
+        .map(|it| format!("CAST(NULL AS {}) AS {}", schema.type_name(it.ty), name(&it.name)));
+    format!("CREATE VIEW {} AS SELECT {}", schema.show(view.id), Vec::from_iter(nulls).join(", "))
+}
+
+/// Stands for a routine until all that its body may name is there, such as a view that calls it.
+fn stub_of(routine: &Routine) -> Routine {
+    let (language, body) = (Language::PlPgSql, "BEGIN END".into());
+    Routine { language, body, bound_body: None, ..routine.clone() }
+}
+
+/// Whether a routine's parameters or result use an object.
+fn declares(routine: &Routine, object: Oid) -> bool {
+    let results = routine.columns().into_iter().map(|column| column.ty);
+    let mut types = routine.parameters.iter().map(|it| it.ty).chain(results);
+    let mut defaults = routine.parameters.iter().filter_map(|it| it.default.as_ref());
+    routine.returns_rows_of == Some(object)
+        || types.any(|ty| named_by(ty) == Some(object))
+        || defaults.any(|it| it.dependencies.iter().any(|used| used.oid() == object))
+}

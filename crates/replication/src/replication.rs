@@ -84,16 +84,22 @@ impl Replication {
     }
 
     /// Makes a replica wherever the directory gives this node a role. Only the incarnations that
-    /// bootstrapped the cluster start with empty rows; any other has to get them from its partner.
+    /// its first epoch names start with empty rows; any other has to get them from its partner.
     pub(crate) fn take_up_roles(&mut self) {
-        for partition in (0..self.partition_count()).map(PartitionId) {
-            let epoch = self.cx.route(partition);
-            if epoch.has_copy_on(self.cx.me.node) {
-                let (replica, cx) = self.replica(partition);
-                if epoch.number == EpochNumber(1) && epoch.copies().any(|peer| peer == cx.me) {
-                    replica.open_empty_copy(cx, epoch.inherits);
-                    replica.enter(cx);
+        (0..self.partition_count()).for_each(|partition| self.take_up_role(PartitionId(partition)));
+    }
+
+    /// Only when this incarnation first hears of the partition.
+    pub(crate) fn take_up_role(&mut self, partition: PartitionId) {
+        let epoch = self.cx.route(partition);
+        if epoch.has_copy_on(self.cx.me.node) {
+            let (replica, cx) = self.replica(partition);
+            if epoch.number == EpochNumber(1) && epoch.copies().any(|peer| peer == cx.me) {
+                if epoch.is_birth() {
+                    cx.count("partition_born");
                 }
+                replica.open_empty_copy(cx, epoch.inherits);
+                replica.enter(cx);
             }
         }
     }
@@ -257,7 +263,7 @@ impl Replication {
                 self.transfers.on_want(partition, from.node, base, self.cx.now)
             }
             Topic::ChunkSynced { snapshot, index, load } => {
-                self.transfers.on_synced(snapshot, index, load, self.cx.now)
+                self.transfers.on_synced(&self.cx, snapshot, index, load)
             }
             topic => {
                 match &topic {

@@ -1,10 +1,13 @@
 //! Nodes of three made-up releases, in a world where everything arrives and syncs in one step.
 
+#[path = "versions/slow_links.rs"]
+mod slow_links;
+
 use std::time::Duration;
 
 use shardline_replication::{
-    ClusterVersion, Config, Incarnation, Malformed, Profile, Refusal, Release, Replay, Replication,
-    Status, Time, Unsupported, frames,
+    ClusterVersion, Config, CopyState, Incarnation, Malformed, Packet, PartitionId, Peer, Profile,
+    Refusal, Release, Replay, Replication, Status, Time, Unsupported, frames,
 };
 
 const STEP: Duration = Duration::from_millis(5);
@@ -24,11 +27,7 @@ struct Cluster {
 }
 
 impl Process {
-    fn receive(
-        &mut self,
-        from: shardline_replication::Peer,
-        bytes: &[u8],
-    ) -> Result<(), Malformed> {
+    fn receive(&mut self, from: Peer, bytes: &[u8]) -> Result<(), Malformed> {
         frames(bytes).try_for_each(|frame| self.node.receive(from, frame?).map(drop))
     }
 
@@ -74,6 +73,12 @@ impl Cluster {
     }
 
     fn step(&mut self) {
+        for (from, packet) in self.take_turns() {
+            self.deliver(from, &packet);
+        }
+    }
+
+    fn take_turns(&mut self) -> Vec<(Peer, Packet)> {
         self.now = self.now + STEP;
         let mut sent = Vec::new();
         for process in &mut self.processes {
@@ -90,11 +95,13 @@ impl Cluster {
             }
             sent.extend(std::iter::from_fn(|| process.node.poll_packet()).map(|it| (me, it)));
         }
-        for (from, packet) in sent {
-            let to = self.processes.iter().position(|it| it.node.me().node == packet.to).unwrap();
-            if self.processes[to].receive(from, &packet.bytes).is_err() {
-                self.refusers.push(to);
-            }
+        sent
+    }
+
+    fn deliver(&mut self, from: Peer, packet: &Packet) {
+        let to = self.processes.iter().position(|it| it.node.me().node == packet.to).unwrap();
+        if self.processes[to].receive(from, &packet.bytes).is_err() {
+            self.refusers.push(to);
         }
     }
 
@@ -192,4 +199,20 @@ fn nothing_counts_as_witnessed_without_every_primary() {
     for some in [&all[..0], &all[..2]] {
         assert!(!Status::is_witnessed(some, &all) && !Status::is_witnessed(&all, some));
     }
+}
+
+#[test]
+fn partitions_that_are_added_as_a_node_dies_serve_without_it() {
+    let mut cluster = Cluster::of(&[3, 3, 3, 3]);
+    let (epochs, dead) =
+        (cluster.processes[0].node.epochs_for_doubling(), cluster.processes[3].node.me().node);
+    cluster.processes[0].node.add_partitions(PartitionId(4), epochs.unwrap());
+    for _ in 0..1000 {
+        let sent = cluster.take_turns().into_iter();
+        for (from, packet) in sent.filter(|(from, packet)| from.node != dead && packet.to != dead) {
+            cluster.deliver(from, &packet);
+        }
+    }
+    let copies = cluster.processes[..3].iter().flat_map(|it| it.node.status().copies);
+    assert_eq!(copies.filter(|copy| copy.state == CopyState::Primary).count(), 8);
 }

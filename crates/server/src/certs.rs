@@ -9,13 +9,15 @@ use std::io::Write;
 use std::os::unix::fs::OpenOptionsExt;
 use std::path::Path;
 use std::sync::Arc;
+use std::time::{Duration, SystemTime};
 
 use anyhow::{Context, Result, ensure};
 use base64::prelude::*;
 use rcgen::{CertificateParams, DnType, ExtendedKeyUsagePurpose, Issuer, KeyPair, KeyUsagePurpose};
 use rustls::pki_types::pem::PemObject;
-use rustls::pki_types::{CertificateDer, PrivateKeyDer};
+use rustls::pki_types::{CertificateDer, PrivateKeyDer, UnixTime};
 use rustls::server::WebPkiClientVerifier;
+use rustls::time_provider::TimeProvider;
 use rustls::{ClientConfig, RootCertStore, ServerConfig};
 
 pub const AUTHORITY: &str = "ca.pem";
@@ -114,8 +116,26 @@ pub struct NodeCredentials {
     pub token: String,
 }
 
+/// The clock by which certificates are judged. One that reads a time before this release is wrong,
+/// as after a dead battery, and must not keep its node out of the cluster.
+#[derive(Debug)]
+struct PlausibleClock(fn() -> SystemTime);
+
+impl TimeProvider for PlausibleClock {
+    fn current_time(&self) -> Option<UnixTime> {
+        const START_OF_2026: Duration = Duration::from_secs(1_767_225_600);
+        let now = self.0().duration_since(SystemTime::UNIX_EPOCH).unwrap_or_default();
+        Some(UnixTime::since_unix_epoch(now.max(START_OF_2026)))
+    }
+}
+
 impl NodeCredentials {
     pub fn load(dir: &Path) -> Result<NodeCredentials> {
+        NodeCredentials::with_clock(dir, SystemTime::now)
+    }
+
+    fn with_clock(dir: &Path, now: fn() -> SystemTime) -> Result<NodeCredentials> {
+        let clock = Arc::new(PlausibleClock(now));
         let OperatorCredentials { authority, token } = OperatorCredentials::load(dir)?;
         let chain = vec![read_pem::<CertificateDer>(dir, NODE)?];
         let key: PrivateKeyDer = read_pem(dir, NODE_KEY)?;
@@ -128,11 +148,11 @@ impl NodeCredentials {
             .with_no_client_auth()
             .with_single_cert(chain.clone(), key.clone_key())?;
         let verifier = WebPkiClientVerifier::builder_with_provider(roots.clone(), provider());
-        let peer_server = ServerConfig::builder_with_provider(provider())
+        let peer_server = ServerConfig::builder_with_details(provider(), clock.clone())
             .with_safe_default_protocol_versions()?
             .with_client_cert_verifier(verifier.build()?)
             .with_single_cert(chain.clone(), key.clone_key())?;
-        let peer_client = ClientConfig::builder_with_provider(provider())
+        let peer_client = ClientConfig::builder_with_details(provider(), clock)
             .with_safe_default_protocol_versions()?
             .with_root_certificates(roots)
             .with_client_auth_cert(chain, key)?;
@@ -142,5 +162,23 @@ impl NodeCredentials {
             peer_client: Arc::new(peer_client),
             token,
         })
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use tokio_rustls::{TlsAcceptor, TlsConnector};
+
+    use super::*;
+
+    #[tokio::test]
+    async fn nodes_whose_clocks_read_1970_accept_each_other() {
+        let dir = tempfile::tempdir().unwrap();
+        make(dir.path(), Vec::new()).unwrap();
+        let node = NodeCredentials::with_clock(dir.path(), || SystemTime::UNIX_EPOCH).unwrap();
+        let (near, far) = tokio::io::duplex(1 << 16);
+        let dial =
+            TlsConnector::from(node.peer_client).connect(PEER_NAME.try_into().unwrap(), near);
+        tokio::try_join!(dial, TlsAcceptor::from(node.peer_server).accept(far)).unwrap();
     }
 }

@@ -124,6 +124,33 @@ fn a_partition_that_an_operator_gave_up_gets_the_schema_back_by_itself() {
 }
 
 #[test]
+fn a_table_that_is_made_after_the_schema_was_lost_has_no_rows() {
+    let cluster = Cluster::start_with(4, &["--partitions", "16"]);
+    let create = |n| format!("CREATE TABLE t{n} (id int PRIMARY KEY)");
+    let mut client = cluster.connect(0);
+    for n in 0..5 {
+        let fill = format!("INSERT INTO t{n} SELECT generate_series(1, 100)");
+        client.batch_execute(&format!("{}; {fill}", create(n))).unwrap();
+    }
+    cluster.wait();
+    let copies = "SELECT primary_node, backup_node FROM shardline_partitions WHERE partition = 0";
+    let copies = client.query_one(copies, &[]).unwrap();
+    let lost = [0, 1].map(|column| copies.get::<_, &str>(column));
+    cluster.run(&["stop"]);
+    let kept = (0..4).filter(|node| !lost.contains(&&format!("node-{node}")[..]));
+    let kept = Vec::from_iter(kept.inspect(|&node| cluster.restart(node)));
+    for node in lost {
+        cluster.run(&["forget", "--node", node, "--accept-data-loss"]);
+    }
+    cluster.wait();
+    let mut client = cluster.connect(kept[0]);
+    for n in 0..5 {
+        eventually("the schema is repaired", || client.batch_execute(&create(n)).is_ok());
+        assert_eq!(harness::ask(&mut client, &format!("SELECT count(*) FROM t{n}")), "0");
+    }
+}
+
+#[test]
 fn a_node_with_a_damaged_log_catches_up() {
     let (cluster, record) = cluster_with_payments(3);
     cluster.kill(1);

@@ -439,6 +439,12 @@ impl Engine for SqlEngine {
         Some(SCHEMA_SPACE)
     }
 
+    fn spaces(&self, catalog: &Catalog) -> Option<Vec<Space>> {
+        let mut spaces = vec![shardline_transaction::FIRST_ENGINE_SPACE];
+        Schema::all_tables(catalog).for_each(|table| spaces.extend(table.spaces()));
+        Some(spaces)
+    }
+
     fn counter(&self, row: &[u8], column: u16) -> Option<i128> {
         row::counter(row, column)
     }

@@ -47,6 +47,11 @@ pub trait Engine {
         None
     }
 
+    /// Every space in which this catalog lets a partition have rows. With none, any space may.
+    fn spaces(&self, _catalog: &Catalog) -> Option<Vec<Space>> {
+        None
+    }
+
     /// Reads a column that escrow claims can add to.
     fn counter(&self, row: &[u8], column: u16) -> Option<i128>;
 

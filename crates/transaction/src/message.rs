@@ -408,6 +408,8 @@ pub(crate) enum Op {
     /// Rows for a split's child.
     Import(Option<Bytes>),
     SetCatalog(Box<CatalogChange>),
+    /// Since cluster version 3. Empties all the engine's spaces but these, at the commit.
+    KeepSpaces(Vec<Space>),
     /// Has a bulky branch save its slices now. No job may follow. Since cluster version 3.
     SaveSlices,
 }

@@ -1,13 +1,16 @@
 //! Adding empty partitions, into which the layer above can split the others.
 //!
-//! A new partition starts in epoch 0, which names three nodes but no incarnation. So it is stalled
-//! from birth, and cold-start recovery gives it its first real epoch, with no rows. All must agree on
-//! those three nodes, and it is for the layer above to see to that.
+//! A new partition starts as those of a new cluster do, in an epoch whose incarnations open empty
+//! replicas. So it fails over like any other. All must agree on that epoch, and it is for the layer
+//! above to see to that.
+//!
+//! Before cluster version 3 it starts in epoch 0, which names three nodes but no incarnation. It is
+//! then stalled from birth, and needs all three for the recovery that gives it its first real epoch.
 
 use crate::cluster::directory::Delta;
 use crate::{
-    Epoch, EpochNumber, Incarnation, MemberState, PartitionId, Peer, Placement, RecordId,
-    Replication,
+    ClusterVersion, Epoch, EpochNumber, Incarnation, MemberState, PartitionId, Peer, Placement,
+    RecordId, Replication,
 };
 
 /// So that a node with one partition more than another has little more to do.
@@ -15,7 +18,7 @@ const PARTITIONS_PER_NODE: usize = 4;
 const MOST_PARTITIONS: usize = 1 << 16;
 
 impl Epoch {
-    pub(crate) fn unborn(at: Placement) -> Epoch {
+    pub fn unborn(at: Placement) -> Epoch {
         let peer = |node| Peer { node, incarnation: Incarnation::default() };
         Epoch {
             number: EpochNumber::default(),
@@ -24,6 +27,11 @@ impl Epoch {
             arbiter: at.arbiter.map(peer),
             inherits: RecordId::default(),
         }
+    }
+
+    /// Whether it is the one that an added partition starts in. Its nodes may never have opened it.
+    pub(crate) fn is_birth(&self) -> bool {
+        self.number <= EpochNumber(1) && self.inherits == RecordId::default()
     }
 }
 
@@ -53,9 +61,15 @@ impl Replication {
             .then(|| self.placements())
     }
 
-    /// It may be repeated, on any node, but only ever with the same placements for the same numbers.
-    pub fn add_partitions(&mut self, first: PartitionId, placements: &[Placement]) {
-        let epochs = placements.iter().copied().map(Epoch::unborn);
+    /// The first epochs for those placements, if the cluster's version allows.
+    pub fn epochs_for_doubling(&self) -> Option<Vec<Epoch>> {
+        let (number, inherits) = (EpochNumber(1), RecordId::default());
+        let epochs = self.cx.routes.iter().map(|&beside| Epoch { number, inherits, ..beside });
+        (self.version() >= ClusterVersion::RELEASE_0_3).then(|| epochs.collect())
+    }
+
+    /// It may be repeated, on any node, but only ever with the same epochs for the same numbers.
+    pub fn add_partitions(&mut self, first: PartitionId, epochs: Vec<Epoch>) {
         let replicated = (first.0..).map(PartitionId).zip(epochs).collect();
         self.on_delta(Delta { replicated, ..Delta::default() });
     }

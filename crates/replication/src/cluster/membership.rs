@@ -261,9 +261,7 @@ impl Replication {
             if partition.index() == self.cx.routes.len() {
                 self.cx.routes.push(epoch);
                 self.cx.events.push_back(Event::Rerouted(partition));
-                if epoch.has_copy_on(self.cx.me.node) {
-                    self.replica(partition);
-                }
+                self.take_up_role(partition);
             }
             if let Some(replica) = self.replicas.get_mut(&partition) {
                 replica.epoch_state.advance_to(epoch);

@@ -119,7 +119,7 @@ pub fn decide_recovery(
     let witnessed = answers.values().map(|answer| answer.epoch_state.witnessed).max();
     let is_stale = answers.values().all(|answer| answer.tip < witnessed);
     // A new partition has nothing to lose, as long as none of its nodes knows of a record.
-    let is_unborn = established.number == EpochNumber(0) && witnessed == Some(RecordId::default());
+    let is_unborn = established.is_birth() && witnessed == Some(RecordId::default());
     let lacks_records = !is_unborn && (is_stale || !answers.iter().any(vouches));
     // What both of the established epoch's replicas are known to have had.
     let begun = Some(RecordId { epoch: replicated.number, lsn: Lsn(0) });

@@ -1,9 +1,12 @@
 //! A snapshot of a partition's rows as a series of chunks, for another node or for a checkpoint.
+//!
+//! A chunk is a batch of whole rows. Since cluster version 3, it may instead be a piece of one row.
 
 use std::borrow::Cow;
+use std::collections::VecDeque;
 
 use serde::{Deserialize, Serialize};
-use shardline_store::{Image, Rows};
+use shardline_store::{Image, Rows, is_valid};
 
 use crate::RecordId;
 use crate::log::history::History;
@@ -42,16 +45,37 @@ pub(crate) struct SnapshotReader {
     record_id: RecordId,
     index: u64,
     rest: Option<Image>,
+    /// What is left of a row that is going in pieces.
+    row: VecDeque<u8>,
 }
 
 impl SnapshotReader {
     pub fn new(snapshot: u64, (record_id, rows): (RecordId, Rows)) -> SnapshotReader {
-        SnapshotReader { snapshot, record_id, index: 0, rest: Some(Image::new(rows)) }
+        let (rest, row) = (Some(Image::new(rows)), VecDeque::new());
+        SnapshotReader { snapshot, record_id, index: 0, rest, row }
     }
 
+    /// At least one whole row, however large.
     pub fn next(&mut self, bytes: usize) -> Option<Chunk<'static>> {
-        let rows = Cow::Owned(self.rest.as_mut()?.next_chunk(bytes));
-        let last = self.rest.take_if(|rest| rest.is_finished()).is_some();
+        let rows = self.rest.as_mut()?.next_chunk(bytes);
+        self.chunk_of(rows)
+    }
+
+    pub fn next_at_most(&mut self, bytes: usize) -> Option<Chunk<'static>> {
+        if self.row.is_empty() {
+            let rows = self.rest.as_mut()?.next_chunk(bytes);
+            if rows.len() <= bytes {
+                return self.chunk_of(rows);
+            }
+            self.row = rows.into();
+        }
+        let piece = self.row.drain(..bytes.min(self.row.len())).collect();
+        self.chunk_of(piece)
+    }
+
+    fn chunk_of(&mut self, rows: Vec<u8>) -> Option<Chunk<'static>> {
+        let rows = Cow::Owned(rows);
+        let last = self.rest.take_if(|rest| rest.is_finished() && self.row.is_empty()).is_some();
         self.index += 1;
         Some(Chunk {
             snapshot: self.snapshot,
@@ -69,6 +93,8 @@ pub(crate) struct SnapshotReceiver {
     snapshot: u64,
     next: u64,
     rows: (RecordId, Rows),
+    /// The pieces of a row so far.
+    row: Vec<u8>,
     /// The last chunk, once it has come, and how long the tail was at the last slice.
     last: Option<(Chunk<'static>, u64)>,
 }
@@ -103,7 +129,14 @@ impl SnapshotReceiver {
         if (chunk.snapshot, chunk.index) != (self.snapshot, self.next) || self.is_catching_up() {
             return false;
         }
-        self.rows.1.apply(&chunk.rows);
+        if self.row.is_empty() && is_valid(&chunk.rows) {
+            self.rows.1.apply(&chunk.rows);
+        } else {
+            self.row.extend_from_slice(&chunk.rows);
+            if is_valid(&self.row) {
+                self.rows.1.apply(&std::mem::take(&mut self.row));
+            }
+        }
         self.next += 1;
         if chunk.last {
             let chunk = Chunk { rows: Cow::Owned(chunk.rows.to_vec()), ..*chunk };

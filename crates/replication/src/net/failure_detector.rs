@@ -183,6 +183,13 @@ impl FailureDetector {
         self.links.get(&node).is_some_and(|link| link.rtt > LATE)
     }
 
+    /// Whether neither a watched node's last pong nor its next is late.
+    pub fn is_prompt(&self, node: NodeId, now: Time) -> bool {
+        self.links.get(&node).is_some_and(|link| {
+            link.rtt <= LATE && link.awaited_since.is_none_or(|since| now - since <= LATE)
+        })
+    }
+
     /// Takes a path probe that raced a ping, and returns how many in a row have been twice as fast.
     pub fn on_path_probe(&mut self, node: NodeId, sent: Time, now: Time) -> u32 {
         let Some(link) = self.links.get_mut(&node) else { return 0 };

@@ -182,7 +182,7 @@ impl Replica {
     fn gather_rows(&mut self, cx: &mut Context, loss_accepted: bool) -> bool {
         let recovery = self.recovery.as_mut().expect("a recovery is under way");
         let Some(history) = &self.history else {
-            let is_unborn = self.epoch_state.established.number == EpochNumber(0);
+            let is_unborn = self.epoch_state.established.is_birth();
             assert!(loss_accepted || is_unborn, "a leader has a copy");
             cx.count(if is_unborn { "partition_born" } else { "partition_emptied_by_operator" });
             self.open_empty_copy(cx, RecordId::default());

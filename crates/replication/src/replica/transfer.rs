@@ -4,6 +4,9 @@
 //! A snapshot is as of the commit point, which stands still until it has arrived. So the sender
 //! first undoes every later record, and the receiver replays them. For a busy partition that is
 //! seconds of work, and both do it in slices.
+//!
+//! Pings and records queue behind chunks. So a transfer keeps no more on its way than the link
+//! carries in a moment, and sends a chunk again only once a later ping has got through.
 
 use std::collections::VecDeque;
 
@@ -13,8 +16,8 @@ use crate::context::Context;
 use crate::log::history::History;
 use crate::log::snapshot::{Chunk, SnapshotReader};
 use crate::message::Topic;
-use crate::timeouts::{EXPIRY, FAILURE, HEARTBEAT};
-use crate::{NodeId, PartitionId, RecordId, Time};
+use crate::timeouts::{EXPIRY, FAILURE, HEARTBEAT, TICK};
+use crate::{ClusterVersion, NodeId, PartitionId, RecordId, Time};
 
 /// In place of a chunk's index: the receiver wants no more of the snapshot.
 pub(crate) const CANCEL: u64 = u64::MAX;
@@ -48,12 +51,21 @@ struct Want {
 struct Transfer {
     want: Want,
     source: Source,
-    unsynced: VecDeque<Chunk<'static>>,
+    unsynced: VecDeque<Sent>,
+    /// How much may be on its way, by how fast the link has been.
+    link_bytes: usize,
     sent_bytes: u64,
     /// The receiver's, once it has said.
     load: u32,
     progress_at: Time,
     resend_at: Time,
+}
+
+struct Sent {
+    chunk: Chunk<'static>,
+    at: Time,
+    /// What was then on its way, with it.
+    queued_bytes: usize,
 }
 
 enum Source {
@@ -72,11 +84,20 @@ impl Transfers {
         }
     }
 
-    pub fn on_synced(&mut self, snapshot: u64, index: u64, load: u32, now: Time) {
+    pub fn on_synced(&mut self, cx: &Context, snapshot: u64, index: u64, load: u32) {
+        let now = cx.now;
         self.active.retain_mut(|transfer| {
             let mut finished = false;
-            let covered = |chunk: &mut Chunk| chunk.snapshot == snapshot && chunk.index <= index;
-            while let Some(chunk) = transfer.unsynced.pop_front_if(covered) {
+            let covered = |it: &mut Sent| it.chunk.snapshot == snapshot && it.chunk.index <= index;
+            while let Some(Sent { chunk, at, queued_bytes }) =
+                transfer.unsynced.pop_front_if(covered)
+            {
+                let mut growth = HEARTBEAT.div_duration_f64((now - at).max(TICK));
+                // While pings are prompt, it is the receiver's disk that takes the time.
+                if cx.detector.is_prompt(transfer.want.to, now) {
+                    growth = growth.max(2.0);
+                }
+                transfer.link_bytes = (queued_bytes as f64 * growth) as usize;
                 (transfer.load, transfer.progress_at, transfer.resend_at) =
                     (load, now, now + 2 * HEARTBEAT);
                 finished |= chunk.last || index == CANCEL;
@@ -107,6 +128,7 @@ impl Transfers {
                 want,
                 source: Source::Rewinding(pinned),
                 unsynced: VecDeque::new(),
+                link_bytes: 0,
                 sent_bytes: 0,
                 load: u32::MAX,
                 progress_at: cx.now,
@@ -144,17 +166,29 @@ impl Transfer {
             false => (f64::from(THROTTLE_LOAD) / f64::from(self.load)).min(1.0).powi(2),
         };
         let window = ((chunks * cx.config.chunk_bytes) as f64 * ease) as usize;
+        let window = window.min(self.link_bytes);
         let bytes = window.clamp(slice_bytes(cx), cx.config.chunk_bytes);
         let mut first = self.unsynced.len();
-        if cx.now >= self.resend_at {
+        cx.detector.watch(self.want.to, cx.now);
+        let has_drained = |last: &Sent| cx.detector.answered_since(self.want.to, last.at).is_some();
+        if cx.now >= self.resend_at && self.unsynced.back().is_some_and(has_drained) {
             (first, self.resend_at) = (0, cx.now + 2 * HEARTBEAT);
         }
-        let has_room = self.unsynced.len() < (window / bytes).max(1);
-        let chunk = has_room.then(|| reader.next(bytes)).flatten();
+        let queued: usize = self.unsynced.iter().map(|sent| sent.chunk.rows.len()).sum();
+        let chunk = match cx.outbox.version >= ClusterVersion::RELEASE_0_3 {
+            _ if queued > 0 && queued + bytes > window => None,
+            true => reader.next_at_most(bytes),
+            false => reader.next(bytes),
+        };
         self.sent_bytes += chunk.as_ref().map_or(0, |chunk| chunk.rows.len() as u64);
         let got_on = chunk.is_some();
-        self.unsynced.extend(chunk);
-        for chunk in self.unsynced.range(first..) {
+        self.unsynced.extend(chunk.map(|chunk| Sent {
+            queued_bytes: queued + chunk.rows.len(),
+            at: cx.now,
+            chunk,
+        }));
+        for Sent { chunk, at, .. } in self.unsynced.range_mut(first..) {
+            *at = cx.now;
             cx.tell(self.want.to, self.want.partition, Topic::Chunk(chunk.borrowed()));
         }
         Some(got_on)

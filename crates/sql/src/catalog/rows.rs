@@ -200,7 +200,7 @@ impl Schema {
     }
 
     /// Those of every database.
-    pub(super) fn all_tables(catalog: &Catalog) -> impl Iterator<Item = Table> {
+    pub fn all_tables(catalog: &Catalog) -> impl Iterator<Item = Table> {
         let rows = Schema::stored_in(catalog).range(&[], None);
         rows.filter(|(key, _)| matches!(split_key(key), Ok(((_, Part::Table), _))))
             .map(|(_, row)| postcard::from_bytes(row).expect("a table is as it was written"))

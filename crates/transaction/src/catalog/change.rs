@@ -302,7 +302,7 @@ impl Txn {
             *alters = is_bounded.then(|| [altered, retired].concat());
             writes.set(Key::catalog_name(), Change::Put(Row::from_vec(encode(&pointer))));
             delta.iter().filter(|_| is_system).for_each(|delta| store(writes, rows, &delta.0));
-            writes.dropped = dropped;
+            writes.dropped.extend(dropped);
             Ok(())
         })?
     }

@@ -6,15 +6,16 @@
 
 use std::collections::BTreeSet;
 
-use shardline_replication::PartitionId;
-use shardline_store::{Batch, Image};
+use shardline_replication::{ClusterVersion, PartitionId};
+use shardline_store::{Batch, Image, Space};
 
 use super::{Catalog, CatalogVersion};
 use crate::ids::Key;
 use crate::locks::Target;
 use crate::message::{Body, Bytes, CatalogChange, Op};
+use crate::split::copy::{SHADOWS, is_engines};
 use crate::state::Shared;
-use crate::{Abort, Halt, Mode, PartitionMap, Txn};
+use crate::{Abort, FIRST_ENGINE_SPACE, Halt, Mode, PartitionMap, Txn};
 
 impl Shared {
     /// A transaction that stays within the damaged partition would never notice, and would go by
@@ -48,7 +49,7 @@ impl Txn {
 
         // The latest of which some node still has the content.
         let mut ranked: Vec<CatalogVersion> = votes.into_iter().collect();
-        let sequence = ranked.last().map_or(0, |latest| latest.sequence) + 1;
+        let latest = ranked.last().copied().unwrap_or_default();
         let mut chosen = None;
         while chosen.is_none()
             && let Some(version) = ranked.pop()
@@ -56,6 +57,19 @@ impl Txn {
             chosen = self.shared.catalog(version, None).await.ok();
         }
         let chosen = chosen.ok_or(Abort::Lost(PartitionId::SYSTEM))?;
+
+        // An older catalog will hand out spaces again, in which the lost tables' rows still are.
+        let (engine, can_clear) = {
+            let state = self.shared.state();
+            (state.engine.clone(), state.replication.version() >= ClusterVersion::RELEASE_0_3)
+        };
+        if let Some(kept) = engine.spaces(&chosen).filter(|_| can_clear && chosen.version != latest)
+        {
+            let keep = |partition| self.do_op(partition, Op::KeepSpaces(kept.clone()));
+            for call in Vec::from_iter(map.partitions().map(keep)) {
+                call.await?;
+            }
+        }
 
         let (stored, nonce) = self.with_primary(|primary, replication| {
             replication.count("catalog_repaired");
@@ -65,12 +79,30 @@ impl Txn {
         stored.rows.spaces().for_each(|space| changes.clear_space(space));
         let content = Image::new(chosen.rows.clone()).next_chunk(usize::MAX);
         let delta = Some(Bytes([changes.as_bytes(), &content].concat()));
-        let version = CatalogVersion { sequence, nonce, splits };
+        let version = CatalogVersion { sequence: latest.sequence + 1, nonce, splits };
         let (base, altered, dropped, retired) = Default::default();
         self.queue_everywhere(
             CatalogChange { base, version, delta, altered, dropped, retired },
             |_, _| {},
         )?;
         Ok(Vec::new())
+    }
+
+    /// In each partition.
+    pub(crate) async fn keep_spaces(&self, mut kept: Vec<Space>) -> Result<(), Abort> {
+        kept.sort_unstable();
+        // Also where there is no row yet, since an earlier transaction may be about to write one.
+        let starts = [FIRST_ENGINE_SPACE.0].into_iter();
+        let starts = starts.chain(kept.iter().map(|space| space.0.saturating_add(1)));
+        let gaps = starts.zip(kept.iter().map(|space| space.0).chain([SHADOWS]));
+        let first_key = |space| Key::new(Space(space), &[]);
+        let gaps = gaps.filter(|(start, end)| start < end);
+        let gaps = gaps.map(|(start, end)| Target::range(first_key(start), first_key(end)));
+        self.lock_all(gaps.collect(), Mode::Exclusive, None).await?;
+        self.with_primary(|primary, replication| {
+            let spaces = primary.rows(replication).spaces().filter(|&space| is_engines(space));
+            let lost = Vec::from_iter(spaces.filter(|space| kept.binary_search(space).is_err()));
+            primary.branch(self.attempt).writes.dropped.extend(lost);
+        })
     }
 }

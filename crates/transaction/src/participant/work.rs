@@ -293,6 +293,7 @@ impl Txn {
             | Op::InShare(_)
             | Op::Share(_)
             | Op::SetCatalog(_)
+            | Op::KeepSpaces(_)
                 if self.with_branch(|branch| branch.pin().is_some())? =>
             {
                 return Err(Abort::Mispredicted.into());
@@ -341,6 +342,7 @@ impl Txn {
             Op::CloseCounter(counter) => {
                 return Ok(Box::pin(self.close_counter_here(counter)).await?);
             }
+            Op::KeepSpaces(kept) => Box::pin(self.keep_spaces(kept)).await?,
             Op::Import(batch) => Box::pin(self.import_here(batch)).await?,
             Op::SetCatalog(change) => Box::pin(self.set_catalog(*change)).await?,
         }

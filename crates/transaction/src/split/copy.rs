@@ -16,7 +16,7 @@ use crate::timeouts::{GIVE_UP, POLL};
 use crate::{Abort, Distribution, FIRST_ENGINE_SPACE, Halt, Mode, Txn};
 
 /// The engine's spaces are below this, and each has its shadow so far above it.
-const SHADOWS: u32 = 1 << 31;
+pub(crate) const SHADOWS: u32 = 1 << 31;
 /// Of catching up, before it asks for the parent's lock.
 const MOST_ROUNDS: u32 = 8;
 
@@ -27,7 +27,7 @@ pub(crate) fn shadow_of(space: Space) -> Space {
     Space(space.0 | SHADOWS)
 }
 
-pub(super) fn is_engines(space: Space) -> bool {
+pub(crate) fn is_engines(space: Space) -> bool {
     (FIRST_ENGINE_SPACE.0..SHADOWS).contains(&space.0)
 }
 

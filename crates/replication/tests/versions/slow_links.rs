@@ -1,0 +1,63 @@
+//! The same world, with links that carry only so many bytes in a step.
+
+use std::collections::{BTreeMap, VecDeque};
+
+use shardline_replication::{NodeId, Packet, PartitionId, Peer, Status};
+use shardline_store::{Batch, Space};
+
+use super::{Cluster, STEP};
+
+const PARTITION: PartitionId = PartitionId(0);
+
+/// Rebuilds a backup that has lost its disk, and returns how many bytes that took.
+fn rebuild(rows: u8, row_bytes: usize, bytes_per_second: usize) -> usize {
+    let mut cluster = Cluster::of(&[3, 3, 3]);
+    let rank_of = |cluster: &Cluster, node: NodeId| {
+        cluster.processes.iter().position(|it| it.node.me().node == node).unwrap()
+    };
+    let placement = cluster.processes[0].node.placements()[PARTITION.index()];
+    let primary = rank_of(&cluster, placement.primary);
+    let backup = rank_of(&cluster, placement.backup.unwrap());
+    for key in 0..rows {
+        let mut batch = Batch::new();
+        batch.put(Space(100), &[key], &vec![key; row_bytes]);
+        cluster.processes[primary].node.append(PARTITION, batch);
+    }
+    cluster.settle();
+    cluster.processes[backup].log.clear();
+    cluster.start(backup, 3).unwrap();
+
+    let bytes_per_step = (bytes_per_second as f64 * STEP.as_secs_f64()) as usize;
+    // What each link has queued, and how much of that it has carried.
+    let mut links = BTreeMap::<(Peer, NodeId), (VecDeque<Packet>, usize)>::new();
+    let mut carried = 0;
+    for _ in 0..3 * usize::from(rows) * row_bytes / bytes_per_step + 4000 {
+        for (from, packet) in cluster.take_turns() {
+            links.entry((from, packet.to)).or_default().0.push_back(packet);
+        }
+        for (&(from, _), (queue, credit)) in &mut links {
+            *credit = if queue.is_empty() { 0 } else { *credit + bytes_per_step };
+            while let Some(packet) = queue.pop_front_if(|it| it.bytes.len() <= *credit) {
+                (*credit, carried) = (*credit - packet.bytes.len(), carried + packet.bytes.len());
+                cluster.deliver(from, &packet);
+            }
+        }
+    }
+    let statuses = Vec::from_iter(cluster.processes.iter().map(|it| it.node.status()));
+    assert_eq!(Status::problems(&statuses), Vec::<String>::new());
+
+    // From its log, which has the rows as they were sent.
+    cluster.start(backup, 3).unwrap();
+    let stored = cluster.processes[backup].node.rows(PARTITION).unwrap();
+    assert!((0..rows).all(|key| stored.get(Space(100), &[key]) == Some(&vec![key; row_bytes])));
+    carried
+}
+
+#[test]
+fn a_backup_is_rebuilt_whatever_the_size_of_its_rows_and_the_speed_of_the_link() {
+    for (rows, row_bytes, bytes_per_second) in [(2, 8 << 20, 5_000_000), (200, 5000, 100_000)] {
+        let carried = rebuild(rows, row_bytes, bytes_per_second);
+        // To the arbiter first, and then to the backup.
+        assert!(carried < 3 * usize::from(rows) * row_bytes, "{carried} bytes were sent");
+    }
+}

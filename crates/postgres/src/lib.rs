@@ -79,8 +79,6 @@ pub struct Frontend {
     sessions: Rc<Sessions>,
     statements: extended::SharedStatements,
     metrics: RefCell<Metrics>,
-    /// Makes up the salts that are shown for roles that do not exist.
-    decoy_secret: [u8; 32],
 }
 
 impl Frontend {
@@ -94,7 +92,6 @@ impl Frontend {
             statements: Default::default(),
             options,
             metrics: RefCell::default(),
-            decoy_secret: rand::random(),
         }
     }
 

@@ -219,9 +219,11 @@ impl Startup<'_> {
         })
     }
 
-    /// A verifier that no password fits, and that looks the same at each try.
+    /// A verifier that no password fits, and that looks the same at each try, on every node. The
+    /// cluster's id is random, and is told to nobody who has not logged in.
     fn decoy(&self, name: &str) -> Verifier {
-        let key = hmac::Key::new(hmac::HMAC_SHA256, &self.frontend.decoy_secret);
+        let key =
+            hmac::Key::new(hmac::HMAC_SHA256, &self.frontend.client.cluster_id().to_le_bytes());
         Verifier::unmatchable(hmac::sign(&key, name.as_bytes()).as_ref())
     }
 

@@ -129,6 +129,30 @@ fn a_database_moves_in_and_out_unchanged() {
 }
 
 #[test]
+fn a_dump_compares_citext_as_the_original_does() {
+    let Some(postgres) = Reference::start().unwrap() else { return };
+    let cluster = Cluster::start(1);
+    let (theirs, ours) = (Database::of_postgres(&postgres), Database::of_cluster(&cluster));
+    ours.ask(
+        "CREATE EXTENSION citext;  CREATE TABLE users (name citext CHECK (name<>'root'));
+         INSERT INTO users VALUES ('Ada');
+         CREATE VIEW v AS SELECT name = 'ada' a, name > 'a' b, name IN ('x', 'ADA') c,
+             name NOT IN ('ADA') d, name LIKE 'a' || '%' e, name NOT LIKE 'ada' f, name ~ '^a' g,
+             name = ANY ('{ADA}') h, name IN (SELECT 'ADA'::citext) i, name::text = 'ada' j,
+             name NOT IN (SELECT 'ADA'::citext) k, name <> ALL (SELECT 'ADA'::citext) l FROM users",
+    );
+    let again = ours.create("again");
+    for target in [&theirs, &again] {
+        ours.copy_to(target, "plain");
+        assert_eq!(target.ask("TABLE v"), ours.ask("TABLE v"));
+        assert!(
+            harness::fail(target.tool("psql").args(["-c", "INSERT INTO users VALUES ('ROOT')"]))
+                .contains("check")
+        );
+    }
+}
+
+#[test]
 fn a_dump_under_load_is_consistent_and_keeps_the_distribution() {
     let Some(postgres) = Reference::start().unwrap() else { return };
     let cluster = Cluster::start_with(3, &["--partitions", "8"]);

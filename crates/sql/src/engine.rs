@@ -236,6 +236,7 @@ impl SqlEngine {
         guard(|| {
             let planned =
                 self.database_for(catalog, settings).ok()?.plan(&query.source.key).ok()?;
+            planned.needs.is_empty().then_some(())?;
             let exprs =
                 planned.plan.as_ref()?.as_row().filter(|row| !row.iter().any(Expr::waits))?;
             let context = RefCell::new(context.clone());

@@ -1,22 +1,25 @@
-//! Who may use the HTTP port of a node that has credentials.
+//! Who may use the HTTP port.
 
+use std::collections::BTreeMap;
 use std::io;
-use std::net::SocketAddr;
-use std::pin::Pin;
+use std::net::{IpAddr, SocketAddr};
+use std::pin::pin;
 use std::sync::Arc;
 use std::time::Duration;
 
 use axum::extract::{Request, State};
-use axum::http::{StatusCode, header};
+use axum::http::{HeaderValue, StatusCode, Uri, header};
 use axum::middleware::Next;
 use axum::response::{IntoResponse, Response};
 use base64::prelude::*;
+use rustix::process::{Resource, getrlimit};
 use subtle::ConstantTimeEq;
-use tokio::net::{TcpListener, TcpStream};
-use tokio::task::JoinSet;
+use tokio::io::{AsyncRead, AsyncWrite, DuplexStream, copy_bidirectional, duplex};
+use tokio::net::TcpListener;
+use tokio::task::JoinHandle;
+use tokio::time::timeout;
 use tokio_io_timeout::TimeoutStream;
 use tokio_rustls::TlsAcceptor;
-use tokio_rustls::server::TlsStream;
 
 use crate::certs::NodeCredentials;
 use crate::ports::{self, Callers};
@@ -24,7 +27,8 @@ use crate::ports::{self, Callers};
 const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(10);
 /// A caller needs no token to hold a connection open, so it may not do that for ever.
 const IDLE_TIMEOUT: Duration = Duration::from_secs(75);
-const MAX_HANDSHAKES: usize = 256;
+const MOST_CONNECTIONS: u64 = 512;
+const PIPE_BYTES: usize = 16 << 10;
 
 pub async fn require_token(
     State(credentials): State<Option<Arc<NodeCredentials>>>,
@@ -55,42 +59,83 @@ fn offered_token(request: &Request) -> Option<String> {
     }
 }
 
-/// Shakes hands with many callers at once, so that one that stalls keeps no other out.
-pub struct TlsListener {
-    listener: TcpListener,
-    acceptor: TlsAcceptor,
-    handshakes: JoinSet<io::Result<(TlsStream<TcpStream>, SocketAddr)>>,
+/// Without credentials a node trusts its own machine. But a browser there sends any page's requests, and
+/// a page can make its own name stand for a loopback address.
+pub async fn require_local_names(request: Request, next: Next) -> Response {
+    let is_local = |name: &HeaderValue| {
+        let uri = Uri::try_from(name.as_bytes()).ok();
+        uri.as_ref().and_then(Uri::host).is_some_and(|host| {
+            host.eq_ignore_ascii_case("localhost")
+                || host.trim_matches(['[', ']']).parse().is_ok_and(|ip: IpAddr| ip.is_loopback())
+        })
+    };
+    let headers = request.headers();
+    if [header::HOST, header::ORIGIN].iter().filter_map(|name| headers.get(name)).all(is_local) {
+        return next.run(request).await;
+    }
+    (StatusCode::FORBIDDEN, "call this node localhost, or by its loopback address\n")
+        .into_response()
 }
 
-impl TlsListener {
-    pub fn new(listener: TcpListener, credentials: &NodeCredentials) -> TlsListener {
-        let acceptor = TlsAcceptor::from(credentials.public.clone());
-        TlsListener { listener, acceptor, handshakes: JoinSet::new() }
+/// Always takes a new connection, so that callers who stall cannot keep the health checks out. To make
+/// room, it closes the oldest connection of whoever has the most.
+pub struct Listener {
+    listener: TcpListener,
+    acceptor: Option<TlsAcceptor>,
+    /// The oldest first.
+    connections: Vec<(IpAddr, JoinHandle<io::Result<()>>)>,
+    most_connections: usize,
+}
+
+impl Listener {
+    pub fn new(listener: TcpListener, credentials: Option<&NodeCredentials>) -> Listener {
+        let acceptor = credentials.map(|it| TlsAcceptor::from(it.public.clone()));
+        let descriptors = getrlimit(Resource::Nofile).current.unwrap_or(u64::MAX);
+        let most_connections = MOST_CONNECTIONS.min(descriptors / 4) as usize;
+        Listener { listener, acceptor, connections: Vec::new(), most_connections }
+    }
+
+    fn make_room(&mut self) {
+        self.connections.retain(|(_, task)| !task.is_finished());
+        if self.connections.len() < self.most_connections {
+            return;
+        }
+        let mut counts = BTreeMap::<IpAddr, usize>::new();
+        self.connections.iter().for_each(|(from, _)| *counts.entry(*from).or_default() += 1);
+        let most = counts.values().max();
+        let oldest = self.connections.iter().position(|(from, _)| counts.get(from) == most);
+        oldest.into_iter().for_each(|at| self.connections.remove(at).1.abort());
     }
 }
 
-impl axum::serve::Listener for TlsListener {
-    type Io = Pin<Box<TimeoutStream<TlsStream<TcpStream>>>>;
+/// Carries bytes between a caller and the server's end of a pipe, until either is done.
+async fn carry(socket: impl AsyncRead + AsyncWrite, mut pipe: DuplexStream) -> io::Result<()> {
+    let mut socket = TimeoutStream::new(socket);
+    socket.set_read_timeout(Some(IDLE_TIMEOUT));
+    socket.set_write_timeout(Some(IDLE_TIMEOUT));
+    copy_bidirectional(&mut pin!(socket), &mut pipe).await.map(drop)
+}
+
+impl axum::serve::Listener for Listener {
+    type Io = DuplexStream;
     type Addr = SocketAddr;
 
-    async fn accept(&mut self) -> (Self::Io, SocketAddr) {
-        loop {
-            let has_room = self.handshakes.len() < MAX_HANDSHAKES;
-            tokio::select! {
-                (socket, from) = ports::accept(&self.listener, Callers::Clients), if has_room => {
-                    let shake = tokio::time::timeout(HANDSHAKE_TIMEOUT, self.acceptor.accept(socket));
-                    self.handshakes.spawn(async move { Ok((shake.await??, from)) });
-                }
-                Some(ended) = self.handshakes.join_next() => {
-                    if let Ok(Ok((stream, from))) = ended {
-                        let mut stream = TimeoutStream::new(stream);
-                        stream.set_read_timeout(Some(IDLE_TIMEOUT));
-                        stream.set_write_timeout(Some(IDLE_TIMEOUT));
-                        return (Box::pin(stream), from);
-                    }
+    async fn accept(&mut self) -> (DuplexStream, SocketAddr) {
+        // The callers that have just come get a turn, or a flood would close them unheard.
+        tokio::task::yield_now().await;
+        let (socket, from) = ports::accept(&self.listener, Callers::Clients).await;
+        self.make_room();
+        let ((near, far), acceptor) = (duplex(PIPE_BYTES), self.acceptor.clone());
+        let task = tokio::spawn(async move {
+            match acceptor {
+                None => carry(socket, far).await,
+                Some(tls) => {
+                    carry(timeout(HANDSHAKE_TIMEOUT, tls.accept(socket)).await??, far).await
                 }
             }
-        }
+        });
+        self.connections.push((from.ip(), task));
+        (near, from)
     }
 
     fn local_addr(&self) -> io::Result<SocketAddr> {

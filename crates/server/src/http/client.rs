@@ -77,7 +77,8 @@ impl Api {
     fn authorize<B>(&self, request: RequestBuilder<B>) -> RequestBuilder<B> {
         match &self.token {
             Some(token) => request.header("Authorization", format!("Bearer {token}")),
-            None => request,
+            // A node without credentials answers to no other name.
+            None => request.header("Host", "localhost"),
         }
     }
 }

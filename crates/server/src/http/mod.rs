@@ -31,6 +31,11 @@ pub fn start(
         .route("/metrics", get(metrics::scrape))
         .merge(admin::routes())
         .merge(console::routes(certs)?);
+    let is_local = credentials.is_none() && listener.local_addr()?.ip().is_loopback();
+    let guarded = match is_local {
+        true => guarded.layer(axum::middleware::from_fn(access::require_local_names)),
+        false => guarded,
+    };
     let app = guarded
         .layer(axum::middleware::from_fn_with_state(credentials.clone(), access::require_token))
         .route("/healthz", get(health::is_alive))
@@ -42,12 +47,8 @@ pub fn start(
         let _inside = runtime.enter();
         TcpListener::from_std(listener)?
     };
-    let serve = async move {
-        match credentials {
-            None => axum::serve(listener, app).await,
-            Some(tls) => axum::serve(access::TlsListener::new(listener, &tls), app).await,
-        }
-    };
+    let listener = access::Listener::new(listener, credentials.as_deref());
+    let serve = async move { axum::serve(listener, app).await };
     std::thread::Builder::new().name("http".into()).spawn(move || runtime.block_on(serve))?;
     Ok(())
 }

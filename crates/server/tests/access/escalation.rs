@@ -5,7 +5,7 @@ use std::net::{TcpListener, TcpStream};
 
 use postgres::Client;
 
-use crate::harness::{Cluster, ask};
+use crate::harness::{Cluster, ask, shardline, succeed};
 use crate::{PASSWORD, code, log_in};
 
 /// With the superuser, the gate of `docs/clients.md`, and a role that owns a schema.
@@ -164,7 +164,7 @@ fn a_stored_setting_that_has_gone_stale_locks_nobody_out() {
     let setup = "CREATE ROLE gone;  ALTER ROLE shardline SET role = gone;  DROP ROLE gone;
         ALTER DATABASE shardline SET role = app;  ALTER ROLE gate SET session_replication_role = replica";
     admin.batch_execute(setup).unwrap();
-    cluster.connect(1).batch_execute("RESET ROLE; ALTER ROLE shardline RESET role").unwrap();
+    cluster.connect(1).batch_execute("SET ROLE NONE; ALTER ROLE shardline RESET role").unwrap();
     let mut gate = log_in(&cluster, "gate", PASSWORD).unwrap();
     assert_eq!(ask(&mut gate, "SELECT current_user"), "gate");
     assert_eq!(ask(&mut gate, "SHOW session_replication_role"), "replica");
@@ -209,4 +209,94 @@ fn a_login_that_is_under_way_needs_the_new_password() {
             break assert_eq!(code(login.join().unwrap()), "28P01");
         }
     }
+}
+
+#[test]
+fn a_revoke_of_what_is_built_in_holds_or_is_refused() {
+    let (cluster, mut admin, mut gate, mut app) = with_roles();
+    for objects in [
+        "ALL FUNCTIONS IN SCHEMA pg_catalog",
+        "ALL TABLES IN SCHEMA public, information_schema",
+        "SCHEMA information_schema",
+    ] {
+        assert_eq!(ask(&mut admin, &format!("REVOKE ALL ON {objects} FROM PUBLIC")), "0A000");
+    }
+    let setup = r#"CREATE EXTENSION pgcrypto;  REVOKE EXECUTE ON ALL FUNCTIONS IN SCHEMA public FROM PUBLIC;
+        GRANT EXECUTE ON ALL FUNCTIONS IN SCHEMA public TO app;  CREATE EXTENSION "uuid-ossp""#;
+    admin.batch_execute(setup).unwrap();
+    assert_eq!(ask(&mut admin, "GRANT EXECUTE ON FUNCTION digest TO gate"), "0A000");
+    let (dir, restored) = (cluster.dir().join("backup"), Cluster::start(2));
+    succeed(shardline().args(["backup", &cluster.sql_address(0), "--to"]).arg(&dir));
+    succeed(shardline().args(["restore", &restored.sql_address(0), "--from"]).arg(&dir));
+    let [mut new_gate, mut new_app] =
+        ["gate", "app"].map(|it| log_in(&restored, it, PASSWORD).unwrap());
+    for (gate, app) in [(&mut gate, &mut app), (&mut new_gate, &mut new_app)] {
+        let call = "SELECT length(digest('x', 'md5'))";
+        assert_eq!([ask(gate, call), ask(app, call)], ["42501", "16"]);
+        assert_eq!(ask(gate, "DO 'BEGIN PERFORM gen_salt(''bf''); END'"), "42501");
+        assert_eq!(ask(gate, "SELECT uuid_nil() <> gen_random_uuid()"), "t");
+    }
+}
+
+#[test]
+fn no_definition_reaches_a_function_that_its_author_may_not_call() {
+    let (_cluster, mut admin, _, mut app) = with_roles();
+    let setup = "CREATE SCHEMA private;  CREATE FUNCTION private.pin(int) RETURNS int RETURN 2433;
+        CREATE FUNCTION token(int) RETURNS int IMMUTABLE RETURN $1 + 2433";
+    admin.batch_execute(setup).unwrap();
+    let table = "CREATE TABLE t (id int, token int GENERATED ALWAYS AS (token(id)) STORED)";
+    app.batch_execute(table).unwrap();
+    admin.batch_execute("REVOKE EXECUTE ON FUNCTION token FROM PUBLIC").unwrap();
+    for sql in [
+        "INSERT INTO t VALUES (1)",
+        "CREATE INDEX ON t (token(id))",
+        "CREATE AGGREGATE through(int) (SFUNC = int4larger, STYPE = int, FINALFUNC = private.pin)",
+    ] {
+        assert_eq!(ask(&mut app, sql), "42501", "{sql}");
+    }
+}
+
+#[test]
+fn a_stranger_neither_learns_of_roles_nor_gives_orders_by_another_name() {
+    let (cluster, ..) = with_roles();
+    let salt = |node, role: &str| {
+        let mut link = TcpStream::connect(cluster.sql_address(node)).unwrap();
+        let sized = |body: &[u8]| [&(body.len() as u32 + 4).to_be_bytes(), body].concat();
+        let mut reply = [0; 999];
+        link.write_all(&sized(format!("\0\x03\0\0user\0{role}\0\0").as_bytes())).unwrap();
+        assert!(link.read(&mut reply).unwrap() > 0);
+        link.write_all(&[&b"p"[..], &sized(b"SCRAM-SHA-256\0\0\0\0\x0bn,,n=,r=abc")].concat())
+            .unwrap();
+        let count = link.read(&mut reply).unwrap();
+        reply[..count].split(|&byte| byte == b',').nth(1).unwrap().to_vec()
+    };
+    assert_eq!(salt(0, "nobody"), salt(1, "nobody"));
+
+    let status = |headers: &str| {
+        let mut link = TcpStream::connect(("127.0.0.1", cluster.http_port(0))).unwrap();
+        write!(link, "GET /metrics HTTP/1.1\r\n{headers}\r\n\r\n").unwrap();
+        let mut line = [0; 12];
+        link.read_exact(&mut line)
+            .map(|()| String::from_utf8_lossy(&line[9..]).into_owned())
+            .unwrap()
+    };
+    assert_eq!(status("Host: localhost:1\r\nOrigin: http://[::1]:1"), "200");
+    assert_eq!(status("Host: pages.example:9433"), "403");
+    assert_eq!(status("Host: 127.0.0.1\r\nOrigin: http://pages.example"), "403");
+}
+
+#[test]
+fn silent_callers_do_not_keep_the_health_checks_out() {
+    let certs = tempfile::TempDir::new().unwrap();
+    succeed(shardline().args(["certs", "--dir"]).arg(certs.path()));
+    let cluster = Cluster::start_with(1, &["--certs", certs.path().to_str().unwrap()]);
+    let connect = || TcpStream::connect(("127.0.0.1", cluster.http_port(0))).unwrap();
+    let mut silent = Vec::from_iter((0..700).map(|_| connect()));
+    // This is no handshake, so it is refused as soon as it is heard.
+    let mut caller = connect();
+    caller.write_all(b"GET /healthz HTTP/1.1\r\n\r\n").unwrap();
+    _ = caller.read_to_end(&mut Vec::new());
+    // It has not had to wait until the earlier ones were given up.
+    silent[400].set_nonblocking(true).unwrap();
+    assert_eq!(silent[400].read(&mut [0]).unwrap_err().kind(), std::io::ErrorKind::WouldBlock);
 }

@@ -134,6 +134,13 @@ impl Default for Access {
     }
 }
 
+impl Grant {
+    /// Every role may call an extension's functions, unless this is among the grants.
+    pub fn closing(extension: Oid) -> Grant {
+        Grant { object: extension, privilege: Privilege::Nothing, role: PUBLIC.into() }
+    }
+}
+
 impl Role {
     pub(crate) fn new(id: Oid) -> Role {
         Role {
@@ -189,6 +196,11 @@ impl Access {
 
     pub fn is_superuser(&self, id: Oid) -> bool {
         self.role(id).is_some_and(|(_, role)| role.superuser)
+    }
+
+    /// Whether an extension's functions have been revoked from `PUBLIC`.
+    pub fn is_closed(&self, extension: Oid) -> bool {
+        self.grants.contains(&Grant::closing(extension))
     }
 
     pub fn may_replicate(&self, id: Oid) -> bool {

@@ -41,7 +41,9 @@ impl Verifier {
 
     /// One that no password fits, though a client cannot tell.
     pub fn unmatchable(seed: &[u8]) -> Verifier {
-        let salt = seed.iter().copied().take(SALT_LENGTH).collect();
+        let mut salt = Vec::from_iter(seed.iter().copied().take(SALT_LENGTH));
+        // A real salt is a random UUID, which has these bits fixed.
+        (salt[6], salt[8]) = (salt[6] & 0x0F | 0x40, salt[8] & 0x3F | 0x80);
         Verifier { salt, iterations: ITERATIONS.get(), stored_key: [0; 32], server_key: [0; 32] }
     }
 

@@ -12,6 +12,7 @@ use super::row::{packed, unpack_row};
 use super::system::prints_names;
 use super::window::is_window_function;
 use super::{Binder, Rows, Typed};
+use crate::access::Privilege;
 use crate::catalog::{Binding, Object, Oid, PG_CATALOG, Routine, SYSTEM_NAMESPACES};
 use crate::parse::{QualifiedName, tree};
 use crate::plan::{Expr, Generator, Op, Plan};
@@ -231,6 +232,9 @@ impl Binder<'_> {
         }
         if let Some(extension) = extension.filter(|_| is_hidden) {
             self.depend_on(Object::Whole(extension));
+            if self.database.schema.access.is_closed(extension) {
+                self.needs.push((extension, Privilege::Execute));
+            }
             if !is_function(name) {
                 refuse!("function {name}");
             }

@@ -10,6 +10,7 @@ use super::expression::all_of;
 use super::shared::Shared;
 use super::system::has_names;
 use super::{Binder, Typed};
+use crate::catalog::Binding;
 use crate::parse::tree;
 use crate::plan::{Comparison, Expr, Op};
 use crate::{bail, refuse};
@@ -85,6 +86,7 @@ impl Binder<'_> {
             }
             AEXPR_OP | AEXPR_LIKE | AEXPR_ILIKE | AEXPR_SIMILAR => {
                 let (left, right) = (self.expression(left)?, self.expression(right)?);
+                self.record_operator(operation.location, symbol, left.ty, right.ty);
                 self.binary(symbol, left, right)
             }
             AEXPR_OP_ANY | AEXPR_OP_ALL => {
@@ -94,6 +96,7 @@ impl Binder<'_> {
                     bail!(WRONG_OBJECT_TYPE, "op ANY/ALL (array) requires array on right side")
                 };
                 self.check_alike(value.ty, element)?;
+                self.record_operator(operation.location, symbol, value.ty, element);
                 let binary = Binary::resolve(symbol, value.ty, element)?;
                 let value = self.cast(value, binary.left, Coercion::Implicit)?;
                 let array = match self.cast(array, binary.right.array(), Coercion::Implicit)? {
@@ -132,7 +135,7 @@ impl Binder<'_> {
                     if left.ty.is_integer() && compared.is_integer() { left.ty } else { compared };
                 Ok(Typed::new(Expr::apply(Op::NullIf, self.comparable(vec![left, right])?), ty))
             }
-            AEXPR_IN => self.in_list(symbol, left, tree::members(right)),
+            AEXPR_IN => self.in_list(operation, symbol, tree::members(right)),
             AEXPR_BETWEEN | AEXPR_NOT_BETWEEN | AEXPR_BETWEEN_SYM | AEXPR_NOT_BETWEEN_SYM => {
                 let (value, mut shared) = (self.expression(left)?, Shared::default());
                 let value = shared.operand(&mut self.slots, value);
@@ -166,6 +169,15 @@ impl Binder<'_> {
         let binary = Binary::resolve(symbol, sides[0].ty, sides[1].ty)?;
         let sides = self.cast_all(sides, &[binary.left, binary.right])?;
         Ok(Typed::new(Expr::apply(binary.op, sides), binary.result))
+    }
+
+    /// Notes an operator that in PostgreSQL is `citext`'s own, and so must be printed with its namespace.
+    pub(super) fn record_operator(&mut self, location: i32, symbol: &str, left: Type, right: Type) {
+        if self.is_defining()
+            && Binary::resolve(symbol, left, right).is_ok_and(|it| it.left == Type::CITEXT)
+        {
+            self.record(location, Binding::BuiltIn);
+        }
     }
 
     /// Casts values so that the first can be compared with each of the others.
@@ -227,12 +239,20 @@ impl Binder<'_> {
 
     /// As in PostgreSQL, the choices that need no row are brought to one type with the value, if
     /// there is one, and tested as an array. The others are compared one by one.
-    fn in_list(&mut self, symbol: &str, left: Node, list: Vec<Node>) -> Result<Typed> {
+    fn in_list(&mut self, operation: &A_Expr, symbol: &str, list: Vec<Node>) -> Result<Typed> {
         let is_negated = symbol == "<>";
-        let (value, mut shared) = (self.fields(left)?, Shared::default());
+        let (value, mut shared) = (self.fields(operation.lexpr())?, Shared::default());
         let value = shared.operands(&mut self.slots, value);
         let mut choices =
             list.into_iter().map(|node| self.fields(node)).collect::<Result<Vec<_>>>()?;
+        if let [value] = &value[..]
+            && choices
+                .iter()
+                .flatten()
+                .all(|it| [Type::CITEXT, Type::UNKNOWN].contains(&it.ty.base()))
+        {
+            self.record_operator(operation.location, symbol, value.ty, Type::CITEXT);
+        }
         let is_listed =
             |choice: &[Typed]| matches!(choice, [only] if only.expr.uses_only(|_| false));
         let listed = choices.iter().filter(|choice| is_listed(choice)).flatten();

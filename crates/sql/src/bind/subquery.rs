@@ -140,6 +140,9 @@ impl Binder<'_> {
         let mut left = self.fields(link.testexpr())?;
         let mut right: Vec<Typed> = rows.outputs().collect();
         check_widths(&left, &right)?;
+        if let ([left], [right]) = (&left[..], &right[..]) {
+            self.record_operator(link.location, symbol, left.ty, right.ty);
+        }
         if left.is_empty() {
             bail!(FEATURE_NOT_SUPPORTED, "cannot compare rows of zero length");
         } else if left.len() > 1 {

@@ -239,6 +239,11 @@ impl<'a> Binder<'a> {
         let (schema, on) =
             (&self.database.schema, |id| Vec::from_iter(privileges.iter().map(|&it| (id, it))));
         self.needs.extend(on(target.relations[0]));
+        if let Some(table) = target.relations.last().and_then(|id| schema.tables.get(id))
+            && privileges.iter().any(|it| matches!(it, Privilege::Insert | Privilege::Update))
+        {
+            self.database.require_inlined(table)?;
+        }
         for pair in target.relations.windows(2) {
             let (owner, needs) = (schema.access.owner_of(pair[0]), on(pair[1]));
             match schema.views.get(&pair[0]).is_some_and(|view| view.is_invoker) {

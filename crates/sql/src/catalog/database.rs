@@ -10,8 +10,8 @@ use rustc_hash::FxHashMap;
 use shardline_fiber::{self as fiber, FiberId};
 use shardline_value::{Result, SqlError, Type};
 
-use super::{DEFAULT_SEARCH_PATH, FunctionId, Oid, Relation, Schema, Scope, Stamp};
-use crate::access::Rights;
+use super::{DEFAULT_SEARCH_PATH, FunctionId, Oid, Relation, Schema, Scope, Stamp, Table};
+use crate::access::{Privilege, Rights};
 use crate::bind::{self, Planned};
 use crate::cache::{Cache, Memo};
 use crate::execute::Row;
@@ -167,6 +167,23 @@ impl Database {
     pub fn rights(&self, role: Oid) -> Rc<Rights> {
         let mut known = self.rights.borrow_mut();
         known.entry(role).or_insert_with(|| Rc::new(self.schema.access.rights_of(role))).clone()
+    }
+
+    /// The functions in a table's indexes and generated columns are never called, but only inlined. So
+    /// its owner must have the right to them whenever rows are written.
+    pub fn require_inlined(&self, table: &Table) -> Result<()> {
+        let mut unseen =
+            Vec::from_iter(table.columns.iter().filter_map(|it| it.derivation.as_ref()));
+        while let Some(definition) = unseen.pop() {
+            for (&id, body) in &definition.inlined {
+                let owner = self.rights(self.schema.owner_of(table.id));
+                owner.require(&self.schema, &[(id, Privilege::Execute)])?;
+                unseen.extend(
+                    self.schema.routines.get(&id).filter(|it| !it.is_definer).map(|_| body),
+                );
+            }
+        }
+        Ok(())
     }
 
     /// The rows of a system table that depends on nothing but the schema.

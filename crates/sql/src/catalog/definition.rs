@@ -32,6 +32,7 @@ pub struct Definition {
 pub enum Binding {
     Relation(Oid),
     Routine(Oid),
+    /// A built-in function, or an operator of `citext`.
     BuiltIn,
     /// A string, with the type that it was given, spelled so that it is the same in any session.
     Literal(String, Type),

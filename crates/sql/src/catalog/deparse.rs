@@ -142,6 +142,7 @@ impl Printer<'_> {
                 self.keep_name(first, last, &schema.routines[id]);
                 self.call(last + 1, &schema.routines[id])
             }
+            Binding::BuiltIn if self.is_operator(first) => return self.citext_operator(first),
             Binding::BuiltIn if let Some(name) = self.extension_function(first) => name,
             Binding::BuiltIn if self.is_overloaded(self.tokens[first].name(), None) => {
                 format!("{PG_CATALOG}.{}", self.tokens[first].text)
@@ -239,7 +240,7 @@ impl Printer<'_> {
                 && self
                     .clause_before(self.closing(opening))
                     .is_some_and(|it| it.is_any(&["join", "on", "using"]))
-                && !self.tokens[opening + 1].is_any(&["select", "with", "values"])
+                && !self.tokens[opening + 1].is_any(QUERY_STARTS)
                 && self.is_alias(self.closing(opening) + 1)
         };
         self.definition.layouts.keys().any(|&id| self.has_new_shape(id))
@@ -444,6 +445,54 @@ impl Printer<'_> {
         opening + self.tokens[opening..].iter().position(closes).unwrap_or_default()
     }
 
+    fn is_operator(&self, position: usize) -> bool {
+        let token = self.tokens[position];
+        token.kind == Kind::Symbol || token.is_any(&["not", "in", "operator", "like"])
+    }
+
+    /// If `citext`'s namespace is off the path, as in a dump, PostgreSQL would compare as `text`.
+    fn citext_operator(&mut self, first: usize) {
+        let schema = self.schema;
+        let namespace = schema.extension_of(Type::CITEXT).and_then(|it| schema.namespace_of(it));
+        let Some(namespace) = namespace.filter(|it| !schema.searched("".into()).contains(it))
+        else {
+            return;
+        };
+        let qualified = |symbol: &str| {
+            format!(" OPERATOR({}.{symbol}) ", quote_identifier(schema.namespace_name(namespace)))
+        };
+        let is_negated = self.is(first, "not");
+        let mut last = first + usize::from(is_negated);
+        let mut symbol = self.tokens[last].text.to_ascii_lowercase();
+        if symbol == "operator" {
+            last = self.closing(first + 1);
+            symbol = self.tokens[last - 1].text.into();
+        }
+        let text = match &*symbol {
+            // These mean the same for `text`, and keep their precedence.
+            "like" if is_negated => "NOT ILIKE".into(),
+            "like" => "ILIKE".into(),
+            "~" | "!~" | "~~" | "!~~" => format!(" {symbol}* "),
+            "in" => {
+                let (opening, closing) =
+                    (self.tokens[last + 1], self.tokens[self.closing(last + 1)]);
+                let mut inside = self.tokens[last + 2..].iter();
+                if !inside.find(|it| !it.is("(")).is_some_and(|it| it.is_any(QUERY_STARTS)) {
+                    self.edits.push((opening.end()..opening.end(), "ARRAY[".into()));
+                    self.edits.push((closing.start..closing.end(), "])".into()));
+                }
+                if is_negated { qualified("<>") + "ALL" } else { qualified("=") + "ANY" }
+            }
+            "=" | "<>" | "!=" | "<" | "<=" | ">" | ">=" => qualified(&symbol.replace("!=", "<>")),
+            _ => return,
+        };
+        let (start, end) = (self.tokens[first].start, self.tokens[last].end());
+        let (before, after) = (&self.definition.source[..start], &self.definition.source[end..]);
+        let text = if before.ends_with(' ') { text.trim_start() } else { &text };
+        let text = if after.starts_with(' ') { text.trim_end() } else { text };
+        self.edits.push((start..end, text.into()));
+    }
+
     /// In PostgreSQL an extension's functions are in its namespace, which may be off the path.
     fn extension_function(&self, position: usize) -> Option<String> {
         let name =
@@ -522,6 +571,8 @@ impl Printer<'_> {
         format!("{literal}::{}", self.schema.type_name(ty))
     }
 }
+
+const QUERY_STARTS: &[&str] = &["select", "with", "values", "table"];
 
 /// The words that a plain string may follow. After any other it is a literal like `date '…'`.
 const BEFORE_A_VALUE: &[&str] =

@@ -1,6 +1,7 @@
 //! The extensions that a database has created.
 
 use serde::{Deserialize, Serialize};
+use shardline_value::EXTENSIONS;
 
 use super::{Oid, SYSTEM_NAMESPACES, Schema};
 
@@ -10,6 +11,12 @@ pub const PLPGSQL: Oid = Oid(13_002);
 pub struct Installed {
     pub name: String,
     pub namespace: Oid,
+}
+
+impl Installed {
+    pub fn has_functions(&self) -> bool {
+        EXTENSIONS.iter().any(|it| it.name == self.name && !it.functions.is_empty())
+    }
 }
 
 impl Schema {

@@ -3,12 +3,12 @@
 use pg_raw_parse::Node;
 use pg_raw_parse::nodes::{AlterDefaultPrivilegesStmt, GrantRoleStmt, GrantStmt, RoleSpec};
 use pg_raw_parse::raw::{GrantTargetType, ObjectType, RoleSpecType};
-use shardline_value::Result;
+use shardline_value::{Extension, PostgresRoutine, Result, SqlError};
 
 use super::Editor;
 use super::object::words;
 use crate::access::{DefaultGrant, Grant, GrantKind, PUBLIC, Privilege, SUPERUSER};
-use crate::catalog::Oid;
+use crate::catalog::{Oid, SYSTEM_NAMESPACES};
 use crate::parse::lexer::Lexer;
 use crate::parse::tree::{self, Tree};
 use crate::system::is_built_in;
@@ -18,9 +18,24 @@ impl Editor<'_> {
     pub(super) fn grant(&mut self, statement: &GrantStmt) -> Result<&'static str> {
         let (noun, _) = kind_of(statement)?;
         let roles = self.grantees(statement)?;
+        let is_from_public = !statement.is_grant && roles.iter().any(|role| role == PUBLIC);
+        if statement.targtype == GrantTargetType::ACL_TARGET_ALL_IN_SCHEMA {
+            let namespaces = self.listed_namespaces()?;
+            if is_from_public
+                && namespaces.iter().any(is_system)
+                && !matches!(noun, "sequence" | "procedure")
+            {
+                refuse!("revoking the right to a built-in {noun}");
+            } else if matches!(noun, "function" | "routine") {
+                self.grant_extensions(&namespaces, &roles, statement.is_grant)?;
+            }
+        }
         for object in self.granted_objects(statement, noun)? {
             let kind = self.schema.grant_kind(object);
             let privileges = privileges(statement, noun, kind)?;
+            if is_from_public && is_system(&object) && privileges.contains(&Privilege::Usage) {
+                refuse!("revoking the right to a system schema");
+            }
             if self.owned(object).is_err() {
                 self.decline_grant(object, kind, statement.is_grant)?;
                 continue;
@@ -38,10 +53,51 @@ impl Editor<'_> {
         Ok(if statement.is_grant { "GRANT" } else { "REVOKE" })
     }
 
+    /// An extension's functions have their privileges together, and as in PostgreSQL are a superuser's.
+    fn grant_extensions(
+        &mut self,
+        namespaces: &[Oid],
+        roles: &[String],
+        is_grant: bool,
+    ) -> Result<()> {
+        let extensions = self.schema.extensions.iter();
+        let meant =
+            extensions.filter(|(_, it)| namespaces.contains(&it.namespace) && it.has_functions());
+        for object in Vec::from_iter(meant.map(|(&id, _)| id)) {
+            if !self.schema.access.is_superuser(self.caller) {
+                self.warn_of_no_effect(object, is_grant)?;
+                continue;
+            }
+            for role in roles {
+                let (grant, is_held) = match role.as_str() {
+                    PUBLIC => (Grant::closing(object), !is_grant),
+                    _ => (
+                        Grant { object, privilege: Privilege::Execute, role: role.clone() },
+                        is_grant,
+                    ),
+                };
+                match is_held {
+                    true => self.schema.access.grants.insert(grant),
+                    false => self.schema.access.grants.remove(&grant),
+                };
+            }
+        }
+        Ok(())
+    }
+
+    fn listed_namespaces(&self) -> Result<Vec<Oid>> {
+        let names = Lexer::new(self.object_list("schema")).filter_map(|token| token.name());
+        names.map(|name| self.schema.namespace_named(&name)).collect()
+    }
+
     /// As in PostgreSQL, one who may use an object but not grant on it gets only a warning.
     fn decline_grant(&self, object: Oid, kind: GrantKind, is_grant: bool) -> Result<()> {
         let attempts = kind.privileges().iter().map(|&it| self.require_privilege(object, it));
         attempts.reduce(Result::or).unwrap_or(Ok(()))?;
+        self.warn_of_no_effect(object, is_grant)
+    }
+
+    fn warn_of_no_effect(&self, object: Oid, is_grant: bool) -> Result<()> {
         let name = self.schema.kind_and_name(object).1;
         self.run.notify(
             Severity::Warning,
@@ -125,9 +181,7 @@ impl Editor<'_> {
     fn granted_objects(&self, statement: &GrantStmt, kind: &str) -> Result<Vec<Oid>> {
         let schema = &self.schema;
         if statement.targtype == GrantTargetType::ACL_TARGET_ALL_IN_SCHEMA {
-            let names = Lexer::new(self.object_list("schema")).filter_map(|token| token.name());
-            let namespaces =
-                names.map(|name| schema.namespace_named(&name)).collect::<Result<Vec<_>>>()?;
+            let namespaces = self.listed_namespaces()?;
             let routines = schema.routines.values();
             let routines =
                 routines.filter(|r| kind == "routine" || r.is_procedure == (kind == "procedure"));
@@ -171,9 +225,18 @@ impl Editor<'_> {
             };
             match self.find_routine(kind, routine) {
                 // Every role may call it already.
-                Err(_) if is_built_in(tree::qualified(routine.objname())?.name) => {
+                Err(_)
+                    if let name = tree::qualified(routine.objname())?.name
+                        && is_built_in(name) =>
+                {
+                    let extension = Extension::with_function(name)
+                        .filter(|_| PostgresRoutine::named(name).is_none())
+                        .and_then(|it| schema.find_extension(it.name));
                     if !statement.is_grant {
                         refuse!("revoking the right to a built-in function");
+                    } else if extension.is_some_and(|it| schema.access.is_closed(it)) {
+                        let error = SqlError::unsupported("granting one function of an extension");
+                        return Err(error.with_hint("Grant ALL FUNCTIONS IN SCHEMA."));
                     }
                 }
                 found => routines.push(found?),
@@ -209,6 +272,10 @@ impl Editor<'_> {
         }
         Ok(if statement.is_grant { "GRANT ROLE" } else { "REVOKE ROLE" })
     }
+}
+
+fn is_system(namespace: &Oid) -> bool {
+    SYSTEM_NAMESPACES.iter().any(|(id, _)| id == namespace)
 }
 
 fn kind_of(statement: &GrantStmt) -> Result<(&'static str, GrantKind)> {

@@ -63,6 +63,7 @@ use shardline_transaction::SchemaPriority;
 use shardline_value::{Result, SqlError, SqlState};
 pub use temporary::{before_commit, without_temporaries};
 
+use crate::access::Privilege;
 use crate::bind::{Binder, Environment, Typed};
 use crate::catalog::{Database, Definition, Locks, Oid, Presence, Returns, Schema, Table};
 use crate::execute::{Boxed, Flow, Frame, Run, Stop};
@@ -358,12 +359,15 @@ impl<'a> Editor<'a> {
         coerce: impl FnOnce(&mut Binder, Typed) -> Result<T>,
     ) -> Result<(Definition, T)> {
         let (database, context) = (Database::draft(&self.schema), &self.run.context());
-        Binder::new(&database, Vec::new()).define_expression(
+        let (definition, bound) = Binder::new(&database, Vec::new()).define_expression(
             text,
             context,
             (table, clause),
             |binder, value| coerce(binder, value),
-        )
+        )?;
+        // The rows that are there may be put through it at once.
+        let needs = Vec::from_iter(definition.inlined.keys().map(|&id| (id, Privilege::Execute)));
+        self.run.require_of(self.caller, &needs).map(|()| (definition, bound))
     }
 
     fn table(&mut self, id: Oid) -> &mut Table {

@@ -21,7 +21,7 @@ pub struct Extension {
     pub name: &'static str,
     pub version: &'static str,
     /// All that it has in PostgreSQL, including those that we lack.
-    functions: &'static str,
+    pub functions: &'static str,
 }
 
 pub const EXTENSIONS: [Extension; 8] = [

@@ -3,6 +3,7 @@
 //! Whatever could close a circle is left out at first and added at the end: defaults, the owners of
 //! sequences, the bodies of routines, and a view that is among its own sources.
 
+use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet};
 
 use shardline_value::{Context, quote_identifier as name, quote_literal as literal};
@@ -11,6 +12,7 @@ use super::{
     add_constraint, bare_table, column_list, identity_sequence, routine, sequence_options,
     user_type,
 };
+use crate::access::Privilege;
 use crate::catalog::{
     BucketWidth, Definition, Distribution, Index, IndexKind, Language, Object, Oid, Routine,
     Schema, Table, TypeBody, View, named_by,
@@ -31,7 +33,10 @@ struct Maker<'a> {
 pub fn create_all(schema: &Schema, sql: Vec<String>) -> (Vec<String>, Vec<Oid>) {
     let (begun, order, unfinished) = Default::default();
     let mut maker = Maker { schema, needs: needs(schema), begun, order, unfinished, sql };
-    let all = (schema.extensions.keys().chain(schema.types.keys()).chain(schema.casts.keys()))
+    // A grant is to all the extensions that a namespace has so far, so those with the most come first.
+    let mut extensions = Vec::from_iter(schema.extensions.keys());
+    extensions.sort_by_key(|&&id| Reverse(extension_grants(schema, id).len()));
+    let all = (extensions.into_iter().chain(schema.types.keys()).chain(schema.casts.keys()))
         .chain(schema.tables.keys().chain(schema.sequences.keys()))
         .chain(schema.routines.keys().chain(schema.views.keys()));
     all.for_each(|&id| maker.create(id));
@@ -134,6 +139,7 @@ impl Maker<'_> {
             let (own, namespace) =
                 (name(&extension.name), schema.namespace_name(extension.namespace));
             self.sql.push(format!("CREATE EXTENSION {own} SCHEMA {}", name(namespace)));
+            self.sql.extend(extension_grants(schema, id));
         } else if let Some(ty) = schema.types.get(&id) {
             self.sql.push(user_type(schema, ty));
         } else if let Some(cast) = schema.casts.get(&id) {
@@ -210,6 +216,18 @@ impl Maker<'_> {
         let checks = table.checks.iter().filter(|check| check.is_valid).map(Constraint::Check);
         self.sql.extend(checks.map(|check| add_constraint(schema, table, check)));
     }
+}
+
+/// They come before any routine is made, which they would cover too.
+fn extension_grants(schema: &Schema, id: Oid) -> Vec<String> {
+    let namespace = name(schema.namespace_name(schema.extensions[&id].namespace));
+    let functions = format!("EXECUTE ON ALL FUNCTIONS IN SCHEMA {namespace}");
+    let grants = schema.access.grants.iter().filter(|grant| grant.object == id);
+    let statements = grants.map(|grant| match grant.privilege {
+        Privilege::Execute => format!("GRANT {functions} TO {}", name(&grant.role)),
+        _ => format!("REVOKE {functions} FROM PUBLIC"),
+    });
+    statements.collect()
 }
 
 fn view(schema: &Schema, view: &View, verb: &str) -> String {

@@ -295,6 +295,16 @@ fn a_migration_can_listen_and_does_not_hold_up_advisory_locks() {
 }
 
 #[test]
+fn a_bulk_write_can_make_a_slot_and_listen() {
+    let cluster = Cluster::start_with(1, &["--partitions", "1"]);
+    let mut client = Session::open(&cluster, Protocol::Simple);
+    client.must(&["CREATE TABLE t (id int PRIMARY KEY)"]);
+    client.must(&["BEGIN", "INSERT INTO t SELECT generate_series(1, 140000)"]);
+    client.must(&["SELECT pg_create_logical_replication_slot('s', 'pgoutput')", "LISTEN news"]);
+    client.must(&["SELECT pg_advisory_xact_lock(1)", "COMMIT"]);
+}
+
+#[test]
 fn a_sync_that_comes_while_a_flushed_statement_runs_is_answered() {
     let (cluster, mut admin) = bank();
     let [mut client, mut blocker] = [(); 2].map(|()| Session::open(&cluster, Protocol::Extended));

@@ -9,6 +9,7 @@ use std::time::Duration;
 
 use rustc_hash::FxHashSet;
 use shardline_replication::{Replication, Time};
+use shardline_store::Space;
 
 use super::branch::BranchState;
 use super::primary::Primary;
@@ -34,13 +35,15 @@ enum Queueing {
 }
 
 impl Primary {
-    /// Returns whether the branch has to wait.
+    /// Returns whether the branch has to wait. A bulky one locks whole spaces, but for the one with
+    /// the schema's number: the engine's own rows are there, which the branch's session may need.
     pub fn request_lock(
         &mut self,
         replication: &Replication,
         attempt: AttemptId,
         mut target: Target,
         mode: LockMode,
+        schema_space: Option<Space>,
     ) -> Result<bool, Abort> {
         let branch = self.branch(attempt);
         if matches!(branch.state, BranchState::Snapshot(_)) {
@@ -50,6 +53,7 @@ impl Primary {
         if mode == LockMode::Exclusive
             && branch.writes.outgrow_row_locks(replication.config())
             && key.space() >= FIRST_ENGINE_SPACE
+            && Some(key.space()) != schema_space
         {
             target = Target::space(key.space());
         }
@@ -145,8 +149,10 @@ impl Txn {
         mode: impl Into<LockMode>,
         timeout: Option<Duration>,
     ) -> Result<(), Abort> {
-        let mode = mode.into();
-        if self.with_primary(|it, node| it.request_lock(node, self.attempt, target, mode))?? {
+        let (mode, spared) = (mode.into(), self.shared.state().engine.schema_space());
+        if self
+            .with_primary(|it, node| it.request_lock(node, self.attempt, target, mode, spared))??
+        {
             Box::pin(self.wait_for_lock(timeout, |_, _| false)).await?;
         }
         Ok(())

@@ -30,13 +30,20 @@ impl Txn {
             Box::pin(self.require_free(&target, mode)).await?;
         }
         let (key, is_range) = (target.start().clone(), matches!(target, Target::Range(_)));
+        let spared = self.shared.state().engine.schema_space();
         let mut must_wait = |primary: &mut Primary, replication: &mut Replication| {
             if !primary.speculates(replication, self.attempt, &target, mode, timeout)? {
                 let hot_rows = primary.branch(self.attempt).policy.hot_rows;
                 if hot_rows == HotRows::SpeculateWithoutEscrow {
                     mode = mode.join(Mode::Shared);
                 }
-                if primary.request_lock(replication, self.attempt, target.clone(), mode.into())? {
+                if primary.request_lock(
+                    replication,
+                    self.attempt,
+                    target.clone(),
+                    mode.into(),
+                    spared,
+                )? {
                     return Ok(true);
                 }
             }

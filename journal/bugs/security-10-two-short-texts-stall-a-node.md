@@ -10,7 +10,7 @@ Our lexer read a whole run of operator characters again for each sign in it. Pos
 Our lexer reads a run once. Before PostgreSQL's scanner is given a text, `rereading` works out how much it would read again, and a text that passes a mebibyte and four times its length gets 54001. Long banners of stars or dashes cost nothing. The lexer follows an `E'…'` string onto its next line, so that a run cannot be hidden from it. A worker whose caller has left is replaced, up to 16 threads in all.
 
 ## Test
-`text_that_the_scanner_would_read_over_and_over_is_refused`, in `budget`, and `calls_that_cannot_be_unwound_hold_up_nobody_once_their_callers_have_left`, in `fibers`. They were not run without the fix; the original cases failed without it and pass with it.
+`text_that_the_scanner_would_read_over_and_over_is_refused`, in `budget`, and `calls_that_cannot_be_unwound_hold_up_nobody_once_their_callers_have_left`, in `fibers`. The first fails without the fix; the second was not run without it.
 
 ## Cost
 A statement of over 1 kB is lexed once more when it is parsed. Not measured.

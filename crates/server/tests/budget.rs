@@ -158,6 +158,15 @@ fn casts_and_writes_are_charged_as_they_grow() {
 }
 
 #[test]
+fn a_long_template_is_read_once() {
+    let cluster = Cluster::start(1);
+    let mut client = cluster.connect(0);
+    client.batch_execute("SET statement_timeout = '60s'").unwrap();
+    let sql = "SELECT length(to_char(1, repeat('x', 3000000) || '9'))::int8";
+    assert_eq!(number(&mut client, sql), 3_000_002);
+}
+
+#[test]
 fn text_that_the_scanner_would_read_over_and_over_is_refused() {
     let cluster = Cluster::start(1);
     let mut client = cluster.connect(0);
@@ -269,21 +278,50 @@ fn messages_and_unnamed_portals_are_charged_to_their_connections() {
 
 #[test]
 fn suspended_portals_cannot_fill_a_node_one_connection_at_a_time() {
-    let cluster = small_cluster(1, MEMORY_LIMIT_MIB);
-    let rows = "Parse _ : SELECT repeat('x', 1000 + n % 2) FROM generate_series(1, 500) n";
+    const LIMIT_MIB: u64 = 96;
+    let cluster = small_cluster(1, LIMIT_MIB);
+    let rows = "Parse _ : SELECT repeat('x', 1000 + n % 2) FROM generate_series(1, 100) n";
     let messages = [rows, "Bind p _", "Execute p 1", "Sync"].map(encode).concat();
     let mut kept = Vec::new();
     loop {
         let mut wire = Wire::log_in(cluster.sql_port(0));
         converse(&mut wire, &encode("Query BEGIN; SET idle_in_transaction_session_timeout = 0"));
-        // Each connection keeps less than the mebibyte that it may always have.
+        // Each statement is so small that its own budget never refuses it.
         if is_out_of_memory(converse(&mut wire, &messages)) {
             break;
         }
         kept.push(wire);
-        assert!(kept.len() < 300, "the portals hold more than the node has left");
+        assert!(kept.len() < 600, "the portals hold more than the node has left");
     }
-    check_unharmed(&cluster, MEMORY_LIMIT_MIB, "suspended portals");
+    check_unharmed(&cluster, LIMIT_MIB, "suspended portals");
+}
+
+#[test]
+fn an_open_transaction_cannot_fill_a_node_with_small_statements() {
+    let setup =
+        "CREATE TABLE t (k text PRIMARY KEY, s text); CREATE TABLE d (LIKE t INCLUDING ALL);
+        INSERT INTO t VALUES ('a', repeat('x', 20000)); INSERT INTO d TABLE t;
+        CREATE FUNCTION f() RETURNS trigger LANGUAGE plpgsql AS 'BEGIN RETURN NULL; END';
+        CREATE CONSTRAINT TRIGGER f AFTER UPDATE ON d INITIALLY DEFERRED
+        FOR EACH ROW EXECUTE FUNCTION f()";
+    for template in [
+        "SELECT * FROM t WHERE k = (SELECT # || repeat('x', 10000))",
+        "UPDATE t SET s = s WHERE k = 'a'",
+        "UPDATE d SET s = s WHERE k = 'a'",
+    ] {
+        let cluster = small_cluster(1, MEMORY_LIMIT_MIB);
+        let mut client = cluster.connect(0);
+        client.batch_execute(setup).unwrap();
+        client.batch_execute("BEGIN").unwrap();
+        let mut codes = (0..30_000).map(|n| {
+            // The node looks at its memory only five times a second.
+            std::thread::sleep(Duration::from_micros(200));
+            code_of(&mut client, &template.replace('#', &n.to_string()))
+        });
+        assert_eq!(codes.find(|code| code != "ok").as_deref(), Some("53200"), "{template}");
+        let peak = memory(&cluster, 0, "VmHWM");
+        assert!(peak <= MEMORY_LIMIT_MIB * 5 / 4, "{peak} MiB for {template}");
+    }
 }
 
 #[test]

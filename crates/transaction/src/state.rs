@@ -62,6 +62,8 @@ pub(crate) struct State {
     pub memory_is_short: bool,
     /// How far the node is below its memory limit.
     pub memory_room: usize,
+    /// By how much rows have grown here since it, or a backup, has been at its limit.
+    pub growth_while_short: usize,
     /// When each node last said that it is at its own.
     pub short_backups: FxHashMap<NodeId, Time>,
     pub driver: Option<Waker>,
@@ -104,6 +106,7 @@ impl State {
             is_driving_splits: false,
             memory_is_short: false,
             memory_room: usize::MAX,
+            growth_while_short: 0,
             short_backups: FxHashMap::default(),
             driver: None,
             is_turn_due: Cell::new(false),
@@ -187,6 +190,9 @@ impl State {
     pub fn report_memory(&mut self) {
         let (now, me) = (self.now(), self.replication.me());
         self.short_backups.retain(|_, said_at| now - *said_at < FAILOVER);
+        if !self.memory_is_short && self.short_backups.is_empty() {
+            self.growth_while_short = 0;
+        }
         if self.memory_is_short && self.replication.version() >= ClusterVersion::RELEASE_0_3 {
             let partitions = (0..self.replication.partition_count()).map(PartitionId);
             let routes = partitions.map(|partition| self.replication.route(partition));

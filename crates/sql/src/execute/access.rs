@@ -28,8 +28,9 @@ const MOST_ACCESSES_A_JOB: usize = 16 << 10;
 /// Every node takes in a change of the catalog at once, and more would make them seem dead.
 const MOST_REFERENCE_ROWS: usize = 400_000;
 const MOST_REFERENCE_BYTES: usize = 32 << 20;
-/// By how much a row may grow on a node that is full.
+/// By how much a row may grow on a node that is full, and all of its rows together.
 const SLIGHT_BYTES: usize = 64;
+const ALL_SLIGHT_BYTES: usize = 16 << 20;
 /// A row is copied, sent and synced in one piece. One of twice this size keeps a link or a disk of
 /// 125 MB/s silent for so long that its node is taken for dead.
 const MOST_ROW_BYTES: usize = 16 << 20;
@@ -454,9 +455,7 @@ impl Run {
         }
         if !changes.is_empty() && !is_refused {
             self.check_catalog_room(&changes)?;
-            if rows.bytes() > latest.rows.bytes() + SLIGHT_BYTES {
-                self.check_room()?;
-            }
+            self.check_room_to_grow(rows.bytes().saturating_sub(latest.rows.bytes()))?;
             self.check_commit_can_time_out()?;
             self.txn.change_reference_rows(changes)?;
         }
@@ -466,7 +465,31 @@ impl Run {
     /// A payment's numbers and times must go on changing, so only more than that counts as new data.
     #[inline]
     pub(super) fn check_growth(&self, old: &[u8], new: &[u8]) -> Result<(), SqlError> {
-        if new.len() > old.len() + SLIGHT_BYTES { self.check_room() } else { Ok(()) }
+        self.check_room_to_grow(new.len().saturating_sub(old.len()))
+    }
+
+    #[inline]
+    fn check_room_to_grow(&self, bytes: usize) -> Result<(), SqlError> {
+        let is_slight =
+            || bytes <= SLIGHT_BYTES && self.txn.count_growth(bytes) <= ALL_SLIGHT_BYTES;
+        if bytes == 0 || !self.txn.memory_is_short() || is_slight() {
+            Ok(())
+        } else {
+            self.check_room()
+        }
+    }
+
+    /// For what a transaction holds from one statement to the next. A statement's budget would not
+    /// stop many small ones. This does, before they have everyone's writes refused.
+    pub(super) fn check_room_to_hold(&self, bytes: usize) -> Result<(), SqlError> {
+        // So much is allowed on a full node too, where rows must still be deleted.
+        let allowed = (shardline_fiber::memory_limit() / 8).max(16 << 20);
+        if bytes <= allowed || bytes / 4 <= self.txn.memory_room() {
+            return Ok(());
+        }
+        Err(error!(OUT_OF_MEMORY, "out of memory")
+            .with_detail(format!("Open transactions hold {} MiB on one node.", bytes >> 20))
+            .with_hint("Work in smaller transactions."))
     }
 
     pub(super) fn check_room(&self) -> Result<(), SqlError> {

@@ -30,10 +30,13 @@ pub(super) struct EventLog {
     /// Shared with the earlier copies. Only the first `count` are this one's.
     events: Rc<RefCell<Vec<Event>>>,
     count: usize,
+    /// Roughly what those take.
+    bytes: usize,
 }
 
 impl EventLog {
     pub fn push(&mut self, event: Event) {
+        self.bytes += event.bytes();
         let mut events = self.events.borrow_mut();
         events.truncate(self.count);
         events.push(event);
@@ -41,7 +44,7 @@ impl EventLog {
     }
 
     pub fn take(&mut self) -> Vec<Event> {
-        let EventLog { events, count } = std::mem::take(self);
+        let EventLog { events, count, .. } = std::mem::take(self);
         match Rc::try_unwrap(events) {
             Ok(events) => events.into_inner().into_iter().take(count).collect(),
             Err(shared) => shared.borrow()[..count].to_vec(),
@@ -74,8 +77,11 @@ impl Run {
         if let Cause::Trigger { .. } = event.cause {
             self.check_unrestricted("fire deferred trigger")?;
         }
-        self.with_deferred(|deferred| deferred.log.push(event));
-        Ok(())
+        let bytes = self.with_deferred(|deferred| {
+            deferred.log.push(event);
+            deferred.log.bytes
+        });
+        self.check_room_to_hold(bytes)
     }
 
     pub(super) fn take_deferred(&self) -> Vec<Event> {

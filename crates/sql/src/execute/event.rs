@@ -45,6 +45,24 @@ pub enum Cause {
     Fired { trigger: Oid, operation: Operation },
 }
 
+impl Event {
+    /// Roughly the memory that it takes.
+    pub(super) fn bytes(&self) -> usize {
+        let rows = match &self.cause {
+            Cause::MissingParent { key: row, .. }
+            | Cause::Duplicate { row, .. }
+            | Cause::Exclusion { row, .. } => [Some(&row[..]), None],
+            Cause::LostParent { key, new, .. } => [Some(&key[..]), new.as_deref()],
+            Cause::Trigger { old, new, .. } | Cause::Transition { old, new, .. } => {
+                [old.as_deref(), new.as_deref()]
+            }
+            Cause::Closed { .. } | Cause::Fired { .. } => [None, None],
+        };
+        let values = rows.into_iter().flatten().flatten();
+        size_of::<Event>() + values.map(|it| size_of::<Value>() + it.heap_size()).sum::<usize>()
+    }
+}
+
 impl Cause {
     /// The constraint that says when it is handled. Actions, unlike checks, are never deferred.
     fn deferral(&self, schema: &Schema) -> Option<(Oid, Deferral)> {

@@ -84,6 +84,9 @@ pub async fn run_job(engine: SqlEngine, txn: Txn, bytes: Vec<u8>) -> Result<Vec<
     if run.may_have_old_rights() {
         Box::pin(run.follow_rights()).await.map_err(halt)?;
     }
+    if matches!(job, Job::Piece { .. } | Job::Call { .. } | Job::Accesses { .. }) {
+        run.check_room_to_hold(run.txn.bytes_held_by_big_transactions()).map_err(fail)?;
+    }
     let has_events = !matches!(job, Job::Accesses { .. });
     let answer = match job {
         Job::Script { steps, sequences, is_only_step, commits, .. } => {

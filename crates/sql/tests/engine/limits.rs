@@ -101,6 +101,15 @@ fn a_node_short_of_memory_lets_rows_change_but_not_grow() {
         assert_eq!(code_of(&node, grows), Some(SqlState::OUT_OF_MEMORY), "{grows}");
     }
     assert_eq!(code_of(&node, "UPDATE t SET n = 1e18, s = 'settled'"), None);
+
+    node.node.set_memory_short(false);
+    assert_eq!(
+        code_of(&node, "INSERT INTO t SELECT g, 0, '' FROM generate_series(3, 20000) g"),
+        None
+    );
+    node.node.set_memory_short(true);
+    let mut codes = (0..20).map(|_| code_of(&node, "UPDATE t SET s = s || repeat('x', 60)"));
+    assert_eq!(codes.find_map(|code| code), Some(SqlState::OUT_OF_MEMORY));
 }
 
 #[test]

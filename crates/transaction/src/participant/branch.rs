@@ -45,6 +45,8 @@ pub(crate) struct Branch {
     /// Its slices are saved, and only the catalog's part of the commit is still to come; see `bulk`.
     pub awaits_catalog: bool,
     pub writes: Writes,
+    /// The length of the long keys that it has asked to lock.
+    pub long_key_bytes: usize,
     /// The last record that it may have read.
     pub seen: Lsn,
     /// Once it has prepared: a timestamp that its commit will be above.
@@ -96,6 +98,7 @@ impl Branch {
             alters: None,
             awaits_catalog: false,
             writes: Writes::default(),
+            long_key_bytes: 0,
             seen: Lsn::default(),
             floor: None,
             lent: Vec::new(),

@@ -20,6 +20,9 @@ use crate::message::WaitId;
 use crate::timeouts::{FAILOVER, TICK, commit_time};
 use crate::{Abort, FIRST_ENGINE_SPACE, Mode, Txn};
 
+/// About what a lock or a write takes, besides its row.
+const ENTRY_BYTES: usize = 200;
+
 pub(crate) struct Wait {
     pub id: WaitId,
     pub since: Time,
@@ -50,6 +53,9 @@ impl Primary {
             return Err(Abort::Mispredicted);
         }
         let (owner, key) = (Owner { age: branch.age, attempt }, target.start().clone());
+        if key.bytes().len() > ENTRY_BYTES {
+            branch.long_key_bytes += key.bytes().len();
+        }
         if mode == LockMode::Exclusive
             && branch.writes.outgrow_row_locks(replication.config())
             && key.space() >= FIRST_ENGINE_SPACE
@@ -68,6 +74,14 @@ impl Primary {
             self.contention.count(key, replication.now());
         }
         Ok(grant == Grant::Queued)
+    }
+
+    /// Roughly the memory that a branch's locks and writes take.
+    pub fn bytes_held_by(&self, attempt: AttemptId) -> usize {
+        let Some(branch) = self.branches.get(&attempt) else { return 0 };
+        let entries = self.locks.targets_of(attempt).len() + branch.writes.mark();
+        // The lock table has each key twice, and a write has it once more.
+        ENTRY_BYTES * entries + 3 * branch.long_key_bytes + branch.writes.bytes()
     }
 
     /// How long a queued branch waits before it is run again on a snapshot, if it only reads. With

@@ -48,7 +48,9 @@ fn concatenate(a: Tree, b: Tree) -> Tree {
 
 fn delete_keys(json: Json, keys: &[Value]) -> Result<Value> {
     check_path(keys)?;
-    let keys: std::collections::HashSet<&str> = keys.iter().filter_map(Value::as_str).collect();
+    let keys =
+        keys.iter().filter_map(Value::as_str).inspect(|key| shardline_fiber::step(key.len()));
+    let keys: std::collections::HashSet<&str> = keys.collect();
     let mut tree = Tree::parse(json)?;
     match &mut tree {
         Tree::Object(members) => members.retain(|Key(key), _| !keys.contains(key.as_str())),

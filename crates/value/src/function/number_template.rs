@@ -61,10 +61,11 @@ struct Template {
 impl Template {
     fn parse(text: &str) -> Result<Self> {
         let (mut template, mut quoted, mut chars) = (Self::default(), false, text.chars());
+        let mut after_point = false;
         while let Some(c) = chars.next() {
             let pair =
                 [Some(c), chars.clone().next()].map(|c| c.unwrap_or(' ').to_ascii_uppercase());
-            let after_point = template.pieces.contains(&Piece::Point);
+            shardline_fiber::step(16);
             match pair {
                 ['"', _] => quoted = !quoted,
                 ['\\', next] if quoted || next == '"' => {
@@ -79,7 +80,10 @@ impl Template {
                 ['.' | 'D', _] if after_point => {
                     return Err(SqlError::new(SqlState::SYNTAX_ERROR, "multiple decimal points"));
                 }
-                ['.' | 'D', _] => template.pieces.push(Piece::Point),
+                ['.' | 'D', _] => {
+                    template.pieces.push(Piece::Point);
+                    after_point = true;
+                }
                 [',' | 'G', _] => template.pieces.push(Piece::Comma),
                 ['L', _] => template.pieces.push(Piece::Currency),
                 ['F', 'M'] => template.compact = true,

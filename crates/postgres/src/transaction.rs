@@ -11,6 +11,7 @@ use shardline_sql::{Control, Scopes, Statement, TransactionModes};
 use shardline_transaction::{Age, Catalog, Client, Interactive};
 use shardline_value::{Context, Result, SqlError, SqlState};
 
+use crate::Frontend;
 use crate::batch::Then;
 use crate::connection::{Connection, Handled};
 use crate::extended::check_room;
@@ -143,6 +144,8 @@ impl Connection<'_> {
     pub fn context(&mut self) -> Context {
         let since_epoch = SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default();
         let mut context = Context::new(since_epoch.as_micros() as i64, rand::random());
+        let Frontend { engine, client, .. } = self.frontend;
+        engine.correct_slow_clock(client, &self.settings.current, &mut context);
         context.now = self.transaction.start.get_or_insert_with(|| (Instant::now(), context.now)).1;
         self.settings.current.configure(&mut context);
         context

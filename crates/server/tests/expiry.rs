@@ -193,6 +193,29 @@ fn a_fast_clock_deletes_nothing_early() {
 }
 
 #[test]
+fn a_slow_clock_writes_no_row_that_expires_early() {
+    let cluster = Cluster::start_with(3, &["--partitions", "6"]);
+    let clock = Clock::of(&cluster, 2, -2 * 86_400);
+    let (client, slow) = (&mut cluster.connect(0), &mut cluster.connect(2));
+    let schema = "
+        CREATE TABLE t (id int, at timestamptz DEFAULT now()) WITH (ttl_expiration_expression = 'NULL');
+        CREATE TABLE old AS SELECT generate_series(1, 50) AS id, timestamptz '2020-01-01' AS at;
+        CREATE FUNCTION keep() RETURNS trigger LANGUAGE plpgsql AS
+            'BEGIN INSERT INTO t VALUES (OLD.id); RETURN NULL; END';
+        CREATE TRIGGER keep AFTER DELETE ON old FOR EACH ROW EXECUTE FUNCTION keep()";
+    client.batch_execute(schema).unwrap();
+    let start = ask(client, "SELECT now() - interval '1 hour'");
+    comes_to(slow, &format!("SELECT now() > '{start}'"), "t");
+    clock.set(-3 * 86_400);
+    slow.batch_execute("INSERT INTO t SELECT generate_series(51, 100)").unwrap();
+    sweep(client, "old", "at");
+    comes_to(client, "SELECT count(*) FROM old", "0");
+    clock.set(0);
+    sweep(client, "t", "at + interval '1 day'");
+    assert_eq!(ask(client, "SELECT count(*) FROM t"), "100");
+}
+
+#[test]
 fn no_time_zone_deletes_a_row_early() {
     let cluster = Cluster::start_with(1, &["--partitions", "2"]);
     let client = &mut cluster.connect(0);

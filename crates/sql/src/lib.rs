@@ -32,7 +32,7 @@ mod system;
 pub use access::{DATABASE, Role, SUPERUSER, Verifier};
 pub use ddl::{Backfill, BackfillStep, BatchDone, drop_abandoned_indexes_for_ever};
 pub use engine::{Coordinator, SqlEngine};
-pub use expiry::{ExpiryMetrics, Sweeps, sweep_for_ever};
+pub use expiry::{ExpiryMetrics, Sweeps, compare_clocks_for_ever, sweep_for_ever};
 pub use feed::{
     FeedBatch, FeedColumn, FeedMessage, FeedMetrics, FeedRelation, FeedStream, feed_clock,
     retain_for_ever, snapshot_job, snapshot_position, time_of,

@@ -143,6 +143,7 @@ async fn serve(args: Args) -> Result<Infallible> {
     let feed_bytes = args.max_feed_bytes.map_or(server.memory.limit / 8, |it| it.as_u64());
     server.driver.node.set_event_limit(feed_bytes as usize);
     spawn_local(keep_running(server.clone(), shardline_sql::sweep_for_ever));
+    spawn_local(keep_running(server.clone(), shardline_sql::compare_clocks_for_ever));
     spawn_local(keep_running(server.clone(), shardline_sql::retain_for_ever));
     spawn_local(keep_running(server.clone(), shardline_sql::drop_abandoned_indexes_for_ever));
     spawn_local(accept_clients(sql_listener, server.frontend.clone()));

@@ -139,6 +139,10 @@ impl World {
         let engine = Rc::new(Interpreter(self.workload.clone()));
         let node = Node::new(config, replay, engine, clock.read(now));
         let peer = node.hello().peer();
+        if self.workload.repertoire.feed {
+            // Times of day that are whole hours apart, or else the same.
+            node.set_wall_clock(now.as_micros() as u64 + incarnation.0 % 3 * 3_600_000_000);
+        }
         let node_woken = Arc::new(Flag::default());
         node.set_waker(node_woken.clone().into());
         host.powered = true;

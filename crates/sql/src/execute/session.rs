@@ -65,6 +65,11 @@ impl Run {
         self.context.borrow()
     }
 
+    pub fn set_now_to_statement_start(&self) {
+        let context = &mut *self.context.borrow_mut();
+        context.now = context.statement_start;
+    }
+
     pub fn settings(&self) -> Rc<Settings> {
         self.assigned.borrow().current.clone()
     }

@@ -8,10 +8,12 @@
 //! If slots read a table, its expired rows are held from one sweep to a later one. They are deleted
 //! once those slots have passed the time at which they were found, unless they have changed since.
 
+mod clock;
 mod sweeper;
 
 use std::cell::RefCell;
 
+pub use clock::compare_clocks_for_ever;
 use serde::{Deserialize, Serialize};
 use serde_bytes::ByteBuf;
 use shardline_transaction::Mode;
@@ -119,7 +121,7 @@ impl ExpiryStep {
         let used = expression.columns();
         let in_zone = |time_zone| {
             let mut context: Context = run.context().clone();
-            context.time_zone = time_zone;
+            (context.time_zone, context.statement_start) = (time_zone, context.now);
             RefCell::new(context)
         };
         let contexts =
@@ -132,6 +134,8 @@ impl ExpiryStep {
             now: run.context().now,
             values: vec![Value::Null; relation.width()],
         };
+        // The time to judge by may be long past, and triggers must not write that.
+        run.set_now_to_statement_start();
         let answer = match self.work {
             Work::Find(from) => job::encode(&find(run, test, &from).await?),
             Work::Delete { rows, must_be_unchanged } => {

@@ -19,6 +19,7 @@ use shardline_transaction::replication::ClusterVersion;
 use shardline_transaction::{Client, Failure, PartitionId};
 use shardline_value::{Context, Lsn, Result, SqlError};
 
+use super::clock::ClusterTime;
 use super::{Candidate, ExpiryStep, Found, Work};
 use crate::access::DATABASE_ID;
 use crate::catalog::{Oid, Reaction, Schema, Table};
@@ -56,6 +57,7 @@ pub struct Sweeps {
     held: RefCell<BTreeMap<(Oid, PartitionId), Held>>,
     totals: Cell<ExpiryMetrics>,
     caught_up_at: Cell<Option<Instant>>,
+    pub(super) time: ClusterTime,
 }
 
 #[derive(Clone, Default)]
@@ -319,7 +321,9 @@ impl Sweep<'_> {
     /// Runs one transaction, and rests. `None` if it failed for a reason that is not in its rows.
     async fn submit<T: DeserializeOwned>(&mut self, work: Work) -> Option<Result<T>> {
         let mut context = Context::new(0, rand::random());
-        (context.now, context.statement_start) = (self.now, self.now);
+        let own = Context::default().clock();
+        context.statement_start = self.sweeps.time.ahead_of(own).unwrap_or(own);
+        context.now = self.now;
         let settings = self.expiring.settings.clone();
         let session = Session { context, settings, ..Session::default() };
         let script = Script::expiry(session, ExpiryStep { table: self.expiring.table, work });

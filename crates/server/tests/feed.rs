@@ -526,7 +526,7 @@ fn other_writers_cost_no_slot_its_place() {
     let comments = "DO $$ BEGIN FOR n IN 1..20 LOOP
         EXECUTE format('COMMENT ON TABLE other IS %L', repeat('x', 100000) || n); END LOOP; END $$";
     assert_eq!(ask(client, "UPDATE other SET n = id"), "54000");
-    assert_eq!(ask(client, comments), "54000");
+    assert_eq!(ask(client, comments), "");
     assert_eq!(ask(client, &Vec::from_iter((0..10).map(|it| part(100 * it))).join(";")), "54000");
     // Each of these fits, and together they are several times the limit.
     for round in 0..15 {
@@ -535,6 +535,35 @@ fn other_writers_cost_no_slot_its_place() {
     client.batch_execute("INSERT INTO t VALUES (1)").unwrap();
     assert_eq!(following.join().unwrap(), Ok::<_, String>(1));
     assert_ne!(ask(client, "SELECT wal_status FROM pg_replication_slots"), "lost");
+}
+
+#[test]
+fn only_the_slots_of_the_tables_that_fill_a_node_are_lost() {
+    let cluster = Cluster::start_with(1, &["--partitions", "2", "--", "--max-feed-bytes", "4MiB"]);
+    let client = &mut cluster.connect(0);
+    let schema = "
+        CREATE TABLE t (id int PRIMARY KEY, n int); CREATE PUBLICATION quiet FOR TABLE t;
+        CREATE TABLE other (id int, pad text); CREATE PUBLICATION busy FOR TABLE other;
+        INSERT INTO t VALUES (1, 0)";
+    client.batch_execute(schema).unwrap();
+    ["quiet", "busy"].into_iter().for_each(|name| create_slot(client, name));
+    // A slot that has never been read would count for both publications.
+    drop(Reader::of(&cluster, 0, "quiet", 0));
+    // Neither slot is read meanwhile. The bigger of these are committed in slices.
+    for round in 0..16 {
+        let (rows, bytes) = [(8000, 100), (100, 5000)][round % 2];
+        let writes = format!(
+            "UPDATE t SET n = n + 1 WHERE id = 1;
+             INSERT INTO other SELECT generate_series(1, {rows}), repeat('x', {bytes})"
+        );
+        client.batch_execute(&writes).unwrap();
+    }
+    let lost =
+        "SELECT string_agg(slot_name, ' ') FROM pg_replication_slots WHERE wal_status = 'lost'";
+    eventually("a slot is lost", || !ask(client, lost).is_empty());
+    let mut reader = Reader::of(&cluster, 0, "quiet", 0);
+    (1..=16).for_each(|n| assert_eq!(reader.next_text(), format!("t(id=1,n={n})")));
+    assert_eq!(ask(client, lost), "busy");
 }
 
 #[test]

@@ -426,6 +426,10 @@ impl Engine for SqlEngine {
         self.0.has_feed.get().1
     }
 
+    fn topic(&self, event: &[u8]) -> Option<u32> {
+        crate::feed::table_of(event).map(|table| table.0)
+    }
+
     fn distribution(&self, catalog: &Catalog, space: Space) -> Option<Distribution> {
         let (stamp, mut known) =
             (self.stamp_of(Schema::stored_in(catalog)), self.0.key_hashes.borrow_mut());

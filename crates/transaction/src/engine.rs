@@ -36,6 +36,11 @@ pub trait Engine {
         false
     }
 
+    /// What an event is about, if some readers have no need of it.
+    fn topic(&self, _event: &[u8]) -> Option<u32> {
+        None
+    }
+
     /// For a split. It must never change for a space. With none, the space's rows stay where they are.
     fn distribution(&self, _catalog: &Catalog, _space: Space) -> Option<Distribution> {
         None

@@ -356,7 +356,9 @@ impl Node {
             state.poll_pins();
             state.limit_pins();
             state.report_memory();
-            state.sweep_outboxes();
+            if state.sweep_outboxes() && !std::mem::replace(&mut state.is_dropping_events, true) {
+                self.tasks.borrow_mut().spawn(Box::pin(self.shared.clone().drop_events()));
+            }
             state.ask_for_floors();
             if std::mem::take(&mut state.catalogs.may_disagree) {
                 self.tasks.borrow_mut().spawn(Box::pin(self.shared.clone().ask_for_repair()));

@@ -64,6 +64,12 @@ pub struct RowChange {
     pub(super) new: Option<Vec<u8>>,
 }
 
+impl RowChange {
+    pub fn is_comment(&self) -> bool {
+        matches!(split_key(&self.key), Ok(((_, Part::Comment), _)))
+    }
+}
+
 /// Every map of a schema, with the database and the part that it is stored as.
 macro_rules! parts {
     ($schema:expr, $entries:ty) => {{

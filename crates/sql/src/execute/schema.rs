@@ -126,6 +126,8 @@ impl Run {
         self.txn.change_schema(changes, dropped)?;
         self.reload_schema()?;
         if !schema.feed.history.is_empty() {
+            // No reader needs them, and any role can make big ones.
+            let rows = rows.into_iter().filter(|row| !row.is_comment()).collect();
             self.publish(&Event::Schema(rows)).await?;
         }
         Ok(())

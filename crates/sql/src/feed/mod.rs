@@ -75,3 +75,11 @@ pub enum Change<'a> {
     /// The second half, which is sent as an insert. Since cluster version 3.
     Return(Stored<'a>),
 }
+
+/// The table of an encoded event, if it is a row's.
+pub(crate) fn table_of(event: &[u8]) -> Option<Oid> {
+    match postcard::from_bytes(event).ok()? {
+        (Order(..), Event::Row { table, .. }) => Some(table),
+        _ => None,
+    }
+}

@@ -24,7 +24,12 @@ pub enum Operation {
     Trim(Timestamp),
     /// Answered by the timestamp of the transaction's snapshot, if it is not too late to take one.
     Snapshot,
+    /// As `Trim`, but answered by [`Losses`]. Since cluster version 3.
+    TrimAndList(Timestamp),
 }
+
+/// How far a partition is trimmed, and how far it has dropped the rows of single tables.
+pub type Losses = (Timestamp, Vec<(u32, Timestamp)>);
 
 /// The tables whose rows a reader wants. The partitions leave out the rest, so that several
 /// consumers can share a rate that one node could not take in.
@@ -110,6 +115,10 @@ impl Operation {
                 txn.trim_events(*through)?;
                 job::encode(&txn.outbox_extent()?.0)
             }
+            Operation::TrimAndList(through) => {
+                txn.trim_events(*through)?;
+                job::encode(&(txn.outbox_extent()?.0, txn.dropped_topics()?))
+            }
             Operation::Snapshot => job::encode(&txn.snapshot_timestamp().await?),
         })
     }
@@ -133,6 +142,12 @@ fn read(
     selection: &Selection,
 ) -> Flow<Option<Page>> {
     let Some(found) = txn.events(after, most_bytes)? else { return Ok(None) };
+    let is_missed = |&(table, through): &(u32, Timestamp)| {
+        after < Position::after(through) && selection.0.contains_key(&Oid(table))
+    };
+    if txn.dropped_topics()?.iter().any(is_missed) {
+        return Ok(None);
+    }
     let (mut entries, mut bytes) = (Vec::new(), 0);
     for event in found.events {
         bytes += event.bytes.len() + size_of::<Position>();

@@ -1,18 +1,21 @@
 //! Trimming the outboxes. The primary of the system partition does it for the whole cluster, and it
 //! is harmless if two nodes both think that they are that.
 
+use std::collections::BTreeMap;
 use std::rc::Rc;
 use std::time::Duration;
 
 use futures_util::{StreamExt, stream};
 use shardline_fiber::guard;
 use shardline_transaction::feed::Timestamp;
+use shardline_transaction::replication::ClusterVersion;
 use shardline_transaction::{Client, PartitionId};
 use shardline_value::{Context, Result};
 
+use super::outbox::Losses;
 use super::{Operation, lsn};
 use crate::access::DATABASE_ID;
-use crate::catalog::Schema;
+use crate::catalog::{Oid, Schema};
 use crate::session::{Slot, Slots};
 use crate::{Sessions, SqlEngine};
 
@@ -74,15 +77,48 @@ async fn retain(engine: &SqlEngine, client: &Client, sessions: &Rc<Sessions>) ->
     // A slot that is being made has no position yet, and may need anything.
     let needs = |slot: &Slot| slot.position.map(lsn::timestamp_before);
     let Some(through) = valid.first().map_or(spare, |it| needs(it)) else { return Ok(()) };
-    let trim = Operation::Trim(through);
-    let partitions = stream::iter(0..client.partition_count()).map(PartitionId);
-    let answers = partitions.map(|it| trim.submit::<Timestamp>(client, it));
-    let answers = answers.buffer_unordered(PARTITIONS_AT_ONCE);
-    let trimmed = answers.fold(None, async |most, it| most.max(it.ok().flatten())).await;
-    for &slot in valid.iter().filter(|it| needs(it) < trimmed) {
+    let (trimmed, dropped) = trim(client, through).await;
+    for &slot in &valid {
+        let has_missed = |(&table, &through): (&Oid, &Timestamp)| {
+            let may_deliver = || {
+                let schema = &engine.database(&client.catalog(), slot.database).ok()?.schema;
+                Some(slot.may_deliver(schema, schema.tables.get(&table)?))
+            };
+            needs(slot) < Some(through) && matches!(guard(may_deliver), Ok(Some(true)))
+        };
+        if needs(slot) >= trimmed && !dropped.iter().any(has_missed) {
+            continue;
+        }
         if slots.swap(&slot.name, Some(slot), Some(slot.invalidated())).await? {
             tracing::warn!(slot = slot.name, "a replication slot has been invalidated");
         }
     }
     Ok(())
+}
+
+/// Returns the furthest that any partition has trimmed all its events, and those of each table.
+async fn trim(
+    client: &Client,
+    through: Timestamp,
+) -> (Option<Timestamp>, BTreeMap<Oid, Timestamp>) {
+    let can_list = client.cluster_version() >= ClusterVersion::RELEASE_0_3;
+    let trim = async |partition| -> Option<Losses> {
+        match can_list {
+            true => Operation::TrimAndList(through).submit(client, partition).await.ok()?,
+            false => {
+                Some((Operation::Trim(through).submit(client, partition).await.ok()??, vec![]))
+            }
+        }
+    };
+    let partitions = stream::iter(0..client.partition_count()).map(PartitionId);
+    let answers: Vec<_> = partitions.map(trim).buffer_unordered(PARTITIONS_AT_ONCE).collect().await;
+    let (mut trimmed, mut dropped) = (None, BTreeMap::new());
+    for (whole, tables) in answers.into_iter().flatten() {
+        trimmed = trimmed.max(Some(whole));
+        for (table, through) in tables {
+            let furthest = dropped.entry(Oid(table)).or_insert(through);
+            *furthest = through.max(*furthest);
+        }
+    }
+    (trimmed, dropped)
 }

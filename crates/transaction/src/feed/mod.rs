@@ -10,13 +10,14 @@
 //!    that merges all partitions up to the least of those sees whole transactions in a serial order
 //!    ([`read`]).
 //!
-//! A node that holds too many events drops the oldest, but none that its readers have had no time
+//! A node that holds too many events drops old ones ([`overflow`]), but none that its readers have had no time
 //! to fetch. So writers wait if they fill it faster than that, and one that cannot fit is refused.
 
 pub(crate) mod clock;
 mod floor;
 pub(crate) mod order;
 pub(crate) mod outbox;
+mod overflow;
 mod read;
 
 pub use clock::Timestamp;

@@ -7,6 +7,7 @@ use shardline_replication::{Replication, Time};
 use shardline_store::{Batch, Rows, Space};
 
 use super::Timestamp;
+use super::overflow::forget_dropped;
 use crate::ids::{AttemptId, COMMITS, EVENTS, Key, Row};
 use crate::message::{Bytes, encode};
 use crate::participant::primary::Primary;
@@ -32,7 +33,7 @@ pub(crate) struct Outbox {
     /// What the clock has read over the last [`FEED_GRACE`], while there were events.
     readings: VecDeque<(Time, Timestamp)>,
     /// The commits up to here are older than that.
-    overdue: Timestamp,
+    pub overdue: Timestamp,
 }
 
 impl Outbox {
@@ -99,7 +100,7 @@ pub(super) fn commits_from<'a>(
     })
 }
 
-fn oldest_in(rows: &Rows) -> Option<Timestamp> {
+pub(super) fn oldest_in(rows: &Rows) -> Option<Timestamp> {
     let (key, _) = rows.tree(COMMITS).range(&[], None).next()?;
     Some(Timestamp(u64::from_be_bytes(*key.first_chunk().expect("a commit's key"))))
 }
@@ -246,15 +247,16 @@ impl Primary {
         self.outbox.resolved
     }
 
-    fn trim(&mut self, replication: &mut Replication, through: Timestamp) {
+    pub(super) fn trim(&mut self, replication: &mut Replication, through: Timestamp) {
         if through > trimmed_in(self.rows(replication)) {
             let mut batch = Batch::new();
             through.store(&mut batch, TRIMMED);
+            forget_dropped(self.rows(replication), through, &mut batch);
             self.append(replication, batch, false);
         }
     }
 
-    fn outbox_bytes(&self, replication: &Replication) -> usize {
+    pub(super) fn outbox_bytes(&self, replication: &Replication) -> usize {
         [COMMITS, EVENTS].map(|space| self.rows(replication).tree(space).bytes()).iter().sum()
     }
 
@@ -278,31 +280,24 @@ impl Primary {
 }
 
 impl State {
-    /// Over its limit, a node gives up on the readers that are furthest behind in its fullest outbox.
-    pub fn sweep_outboxes(&mut self) {
+    /// Returns whether the node is over its limit, and has events that are old enough to drop.
+    pub fn sweep_outboxes(&mut self) -> bool {
         let replication = &mut self.replication;
-        let (mut total, mut fullest, mut has_garbage) = (0, None, false);
-        for (&partition, primary) in &mut self.primaries {
+        let (mut total, mut has_overdue, mut has_garbage) = (0, false, false);
+        for primary in self.primaries.values_mut() {
             if primary.rows(replication).tree(COMMITS).is_empty() {
                 continue;
             }
             primary.resolve();
             primary.sweep_outbox(replication);
             primary.outbox.note_clock(replication.now(), primary.clock.get());
-            let (rows, bytes) = (primary.rows(replication), primary.outbox_bytes(replication));
+            let rows = primary.rows(replication);
             let Some(oldest) = oldest_in(rows) else { continue };
-            total += bytes;
+            total += primary.outbox_bytes(replication);
             has_garbage |= oldest <= trimmed_in(rows);
-            if oldest <= primary.outbox.overdue {
-                fullest = fullest.max(Some((bytes, partition, oldest)));
-            }
+            has_overdue |= oldest <= primary.outbox.overdue;
         }
         let limit = self.event_limit / if self.memory_is_short { 16 } else { 1 };
-        if let Some((_, partition, oldest)) = fullest.filter(|_| total > limit && !has_garbage) {
-            let primary = self.primaries.get_mut(&partition).expect("it was just seen");
-            replication.count("events_dropped");
-            // Even past the resolved timestamp, which one branch in doubt can hold back for long.
-            primary.trim(replication, Timestamp(oldest.0.midpoint(primary.outbox.overdue.0)));
-        }
+        total > limit && has_overdue && !has_garbage
     }
 }

@@ -201,6 +201,87 @@ fn a_wait_for_an_advisory_lock_gives_way_to_a_holder_that_needs_its_rows() {
 }
 
 #[test]
+fn a_deadlock_between_an_advisory_lock_and_the_catalog_ends() {
+    let cluster = start(3);
+    let mut observer = cluster.connect(2);
+    ask(&mut observer, "CREATE TABLE fares (k int PRIMARY KEY, v int); CREATE SEQUENCE tickets");
+    ask(&mut observer, "INSERT INTO fares VALUES (1, 0); SELECT create_reference_table('fares')");
+    ask(&mut observer, "CREATE TABLE n (k int PRIMARY KEY, v int); INSERT INTO n VALUES (1, 0)");
+    let write = "UPDATE fares SET v = 1 WHERE k = 1";
+    for (held, wanted) in [
+        (write, write),
+        ("SELECT v FROM fares WHERE k = 1", write),
+        ("ALTER TABLE fares ADD a int", "ALTER TABLE fares ADD b int"),
+        ("ALTER SEQUENCE tickets RESTART 5", "ALTER SEQUENCE tickets RESTART 9"),
+        ("UPDATE n SET v = 1 WHERE k = 1", "CREATE INDEX CONCURRENTLY ON n (v)"),
+    ] {
+        let [mut holder, mut other] = [0, 1].map(|node| cluster.connect(node));
+        ask(&mut holder, "SET statement_timeout = '60s'; SELECT pg_advisory_lock(1)");
+        ask(&mut other, &format!("BEGIN; SET deadlock_timeout = 100; {held}"));
+        let waiter = wait_in(other, "SELECT pg_advisory_xact_lock(1)", "advisory", &mut observer);
+        assert_eq!(ask(&mut holder, wanted), "", "{wanted}");
+        drop(holder);
+        assert_eq!(waiter().1, "40P01", "{held}");
+    }
+}
+
+#[test]
+fn a_deadlock_through_two_advisory_locks_and_two_rows_has_one_victim() {
+    let cluster = start(3);
+    let [mut a, mut b, mut c, mut d, mut observer] = [0, 1, 2, 0, 1].map(|it| cluster.connect(it));
+    ask(&mut a, "CREATE TABLE n (k int PRIMARY KEY, v int); INSERT INTO n VALUES (1, 0), (2, 0)");
+    ask(&mut a, "BEGIN; SET deadlock_timeout = 100; UPDATE n SET v = 1 WHERE k = 1");
+    ask(&mut c, "BEGIN; SET deadlock_timeout = 100; UPDATE n SET v = 1 WHERE k = 2");
+    ask(&mut b, "SELECT pg_advisory_lock(1)");
+    ask(&mut d, "SELECT pg_advisory_lock(2)");
+    let a = wait_in(a, "SELECT pg_advisory_xact_lock(1); COMMIT", "advisory", &mut observer);
+    let c = wait_in(c, "SELECT pg_advisory_xact_lock(2); COMMIT", "advisory", &mut observer);
+    let b = spawn(move || ask(&mut b, "UPDATE n SET v = 2 WHERE k = 2"));
+    let d = spawn(move || ask(&mut d, "UPDATE n SET v = 2 WHERE k = 1"));
+    assert_eq!([b, d].map(|it| it.join().unwrap()), ["", ""]);
+    assert_eq!(a().1 + &c().1, "40P01");
+}
+
+#[test]
+fn a_busy_holder_of_an_advisory_lock_is_no_deadlock() {
+    let cluster = start(3);
+    let [mut holder, mut other, mut idle, mut bystander] =
+        [0, 1, 2, 0].map(|it| cluster.connect(it));
+    ask(
+        &mut idle,
+        "CREATE TABLE n (k int PRIMARY KEY, v int); INSERT INTO n VALUES (1, 0), (2, 0)",
+    );
+    ask(&mut idle, "BEGIN; UPDATE n SET v = 1 WHERE k = 2");
+    ask(&mut holder, "SELECT pg_advisory_lock(1)");
+    ask(&mut other, "BEGIN; SET deadlock_timeout = 50; UPDATE n SET v = 1 WHERE k = 1");
+    let waiter =
+        wait_in(other, "SELECT pg_advisory_xact_lock(1); COMMIT", "advisory", &mut bystander);
+    let holder = spawn(move || ask(&mut holder, "UPDATE n SET v = 2 WHERE k = 2"));
+    let bystander = spawn(move || ask(&mut bystander, "UPDATE n SET v = 2 WHERE k = 1"));
+    ask(&mut idle, "SELECT pg_sleep(2); COMMIT");
+    assert_eq!([waiter().1, holder.join().unwrap(), bystander.join().unwrap()], ["", "", ""]);
+}
+
+#[test]
+fn waiters_for_an_advisory_lock_cannot_take_turns_at_the_row_that_its_holder_needs() {
+    let cluster = start(3);
+    let mut holder = cluster.connect(0);
+    ask(&mut holder, "CREATE TABLE n (k int PRIMARY KEY, v int); INSERT INTO n VALUES (1, 0)");
+    ask(&mut holder, "SET statement_timeout = '60s'; SELECT pg_advisory_lock(1)");
+    let waiters = [0, 1, 2].map(|node| {
+        let mut waiter = cluster.connect(node);
+        let sql = "SELECT FROM n WHERE k = 1 FOR UPDATE; SELECT pg_advisory_xact_lock(1)";
+        spawn(move || ask(&mut waiter, sql))
+    });
+    let mut observer = cluster.connect(1);
+    let queued = "SELECT count(*) FROM shardline_lock_waits";
+    eventually("two queue for the row", || ask(&mut observer, queued) == "2");
+    assert_eq!(ask(&mut holder, "UPDATE n SET v = 1 WHERE k = 1"), "");
+    drop(holder);
+    assert_eq!(waiters.map(|it| it.join().unwrap()), ["\n"; 3]);
+}
+
+#[test]
 fn locks_and_channels_outlive_a_failover_and_not_their_own_node() {
     let cluster = start(4);
     let primary = "SELECT right(primary_node, 1) FROM shardline_partitions WHERE partition = 0";

@@ -29,6 +29,8 @@ mod share;
 mod snapshot;
 mod split;
 mod state;
+#[cfg(test)]
+mod tests;
 mod timeouts;
 mod txn;
 
@@ -49,4 +51,5 @@ pub use txn::Txn;
 pub use txn::calls::Call;
 pub use txn::commands::{CommandId, Overwritten};
 pub use txn::everywhere::Stretch;
+pub use txn::engine_locks::{EngineWaiter, TxnName};
 pub use txn::savepoint::Savepoint;

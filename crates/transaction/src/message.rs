@@ -108,6 +108,8 @@ pub(crate) enum ToPrimary<'a> {
         decider: PartitionId,
         floor: Timestamp,
     },
+    /// As `Probe`. Since cluster version 3.
+    Trace(AttemptId, Trace),
 }
 
 #[derive(Clone, Debug, Deserialize, Serialize)]
@@ -145,6 +147,10 @@ pub(crate) enum ToCoordinator {
     Probe(Probe),
     /// As `Done`, from a branch that has published events. Since cluster version 3.
     Published(Done),
+    /// The job that it was sent is a long one; see `txn::long_runs`. Since cluster version 3.
+    RunsLong,
+    /// As `Probe`. Since cluster version 3.
+    Trace(Trace),
 }
 
 /// The answer to a piece of work, and to a prepare the vote.
@@ -172,6 +178,9 @@ pub(crate) enum Report {
     Speculative(Registration),
     /// It has prepared. This is its encoded `ReadSet`, should a last agent need that.
     ReadSet(Bytes),
+    /// It is too bulky to prepare early, and must be asked again when no work can follow.
+    /// Since cluster version 3.
+    Bulky,
 }
 
 /// A possible last agent. The greatest is chosen.
@@ -233,6 +242,15 @@ pub(crate) struct Probe {
     pub round: u8,
     /// The best so far, among the waits that it has passed.
     pub victim: WaitId,
+}
+
+/// A probe from one that waits for a lock of the engine's own; see `txn::engine_locks`.
+/// Since cluster version 3.
+#[derive(Clone, Copy, Debug, Deserialize, Serialize)]
+pub(crate) struct Trace {
+    pub initiator: Owner,
+    /// Which of its probes this is, at its node.
+    pub number: u64,
 }
 
 /// One wait for a lock. The greatest in a cycle is the victim.

@@ -230,6 +230,7 @@ impl Node {
             }
             ToPrimary::IsUndecided(question) => state.on_question(partition, question),
             ToPrimary::Probe(attempt, probe) => state.on_probe(partition, attempt, probe),
+            ToPrimary::Trace(attempt, trace) => state.on_trace(partition, attempt, trace),
             ToPrimary::Victim(victim) => state.on_victim(partition, victim),
         }
     }
@@ -244,7 +245,7 @@ impl Node {
         end: impl FnOnce(&mut State) + 'static,
     ) {
         let branch = state.primaries[&partition].branches.get(&attempt);
-        if !branch.is_some_and(|branch| branch.writes.are_heavy()) {
+        if !branch.is_some_and(|branch| branch.is_heavy()) {
             return end(state);
         }
         let shared = self.shared.clone();

@@ -25,6 +25,11 @@ const MOST_PARTITIONS_DEFERRED: usize = 8;
 const MOST_ACCESSES_DEFERRED: usize = 4096;
 /// A bigger share goes as several jobs, since a message is copied whole several times on its way.
 const MOST_ACCESSES_A_JOB: usize = 16 << 10;
+const MOST_BYTES_A_JOB: usize = 1 << 20;
+/// More would queue on a link ahead of the heartbeats, so these are answered before the next are sent.
+const MOST_BYTES_IN_FLIGHT: usize = 16 << 20;
+/// A partition's deferred jobs all go in one message.
+const MOST_BYTES_DEFERRED: usize = 256 << 10;
 /// Every node takes in a change of the catalog at once, and more would make them seem dead.
 const MOST_REFERENCE_ROWS: usize = 400_000;
 const MOST_REFERENCE_BYTES: usize = 32 << 20;
@@ -181,6 +186,30 @@ impl Verb {
     }
 }
 
+impl Access {
+    fn bytes(&self) -> usize {
+        let more = match &self.verb {
+            Verb::Range { to } | Verb::First { to, .. } | Verb::Peek { to, .. } => to.len(),
+            Verb::Insert(row)
+            | Verb::Ensure(row)
+            | Verb::Put(row)
+            | Verb::DeleteIf(row)
+            | Verb::Publish(row) => row.len(),
+            _ => 0,
+        };
+        self.key.len() + more
+    }
+}
+
+/// How many of the accesses go in the next job, and their size.
+fn next_job(accesses: &[Access]) -> (usize, usize) {
+    let (mut count, mut bytes) = (0, 0);
+    while count < accesses.len().min(MOST_ACCESSES_A_JOB) && bytes < MOST_BYTES_A_JOB {
+        (count, bytes) = (count + 1, bytes + accesses[count].bytes());
+    }
+    (count, bytes)
+}
+
 impl Spot {
     pub fn of_row(run: &Run, relation: &Relation, values: &[Value]) -> Spot {
         let place = run.place_by(&relation.table, relation.table.distribution_column(), values);
@@ -244,10 +273,12 @@ impl Run {
         credit: &Credit,
     ) -> Flow<Vec<usize>> {
         let count = accesses.len();
+        let bytes: usize = accesses.iter().map(|(_, access)| access.bytes()).sum();
         let mut shares = split(accesses);
         let remote: Vec<_> = shares.keys().filter_map(|&place| self.remote(place)).collect();
         if (1..=MOST_PARTITIONS_DEFERRED).contains(&remote.len())
             && count <= MOST_ACCESSES_DEFERRED
+            && bytes <= MOST_BYTES_DEFERRED
             && self.may_defer(credit)
         {
             for &partition in &remote {
@@ -274,13 +305,20 @@ impl Run {
         }
         let own = self.here.and_then(|here| shares.remove(&Place::Partition(here)));
         let (mut calls, mut sent) = (Vec::new(), Vec::new());
+        let (mut replies, mut in_flight) = (Vec::new(), 0);
         for (place, (positions, accesses)) in shares {
             let Place::Partition(partition) = place else { continue };
-            let mut accesses = accesses.into_iter();
-            for positions in positions.chunks(MOST_ACCESSES_A_JOB) {
-                let accesses = accesses.by_ref().take(positions.len()).collect();
+            let (mut accesses, mut positions) = (accesses.into_iter(), positions.into_iter());
+            while let (count @ 1.., bytes) = next_job(accesses.as_slice()) {
+                if in_flight > MOST_BYTES_IN_FLIGHT {
+                    replies.extend(self.finish_calls(std::mem::take(&mut calls), Ok(())).await?);
+                    in_flight = 0;
+                }
+                let accesses = accesses.by_ref().take(count).collect();
                 calls.push(self.send(partition, &Job::Accesses { accesses })?);
-                sent.push(positions.to_vec());
+                sent.push(Vec::from_iter(positions.by_ref().take(count)));
+                in_flight += bytes;
+                shardline_fiber::step(bytes);
             }
         }
         let own = match own {
@@ -289,7 +327,7 @@ impl Run {
             }
             None => Ok(()),
         };
-        let replies = self.finish_calls(calls, own).await?;
+        replies.extend(self.finish_calls(calls, own).await?);
         for (positions, reply) in sent.iter().zip(replies) {
             note(positions, job::decode(&reply)?);
         }
@@ -499,5 +537,23 @@ impl Run {
         Err(error!(OUT_OF_MEMORY, "out of memory")
             .with_detail("The node that would hold the new rows, or their backup replica, is at its memory limit.")
             .with_hint("Add nodes, or delete rows."))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn wide_rows_travel_in_small_jobs() {
+        let rows = |count, width| {
+            vec![
+                Access { space: Space(0), key: Vec::new(), verb: Verb::Put(vec![0; width]) };
+                count
+            ]
+        };
+        assert_eq!(next_job(&rows(20_000, 1)).0, MOST_ACCESSES_A_JOB);
+        assert_eq!(next_job(&rows(100, MOST_BYTES_A_JOB / 4)).0, 4);
+        assert_eq!(next_job(&rows(2, 2 * MOST_BYTES_A_JOB)).0, 1);
     }
 }

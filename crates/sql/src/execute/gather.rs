@@ -384,7 +384,6 @@ impl Run {
             return Err(SqlError::internal("work that was sent to one partition needs another"));
         }
         self.note_finality(false);
-        self.backend.iter().for_each(|backend| backend.note_rows_locked());
         Ok(self.txn.call(partition, self.encode(job, false)))
     }
 

@@ -94,6 +94,7 @@ pub async fn run_job(engine: SqlEngine, txn: Txn, bytes: Vec<u8>) -> Result<Vec<
                 let message = "could not run the statement again, since it has released a lock";
                 return Err(fail(error!(SERIALIZATION_FAILURE, "{message}")));
             }
+            run.backend.iter().for_each(|backend| backend.note_attempt(run.txn.name()));
             let reply = run.script(steps, &sequences, is_only_step, commits).await;
             if let (Err(Halt::Abort(why)), Some(backend)) = (&reply, &run.backend)
                 && *why != Abort::StaleCatalog

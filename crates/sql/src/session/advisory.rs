@@ -10,7 +10,8 @@ use std::rc::Rc;
 use std::time::{Duration, Instant};
 
 use serde::{Deserialize, Serialize};
-use shardline_transaction::Abort;
+use shardline_transaction::replication::ClusterVersion;
+use shardline_transaction::{EngineWaiter, Txn, TxnName};
 use shardline_value::Result;
 
 use super::backend::{Effect, State, now};
@@ -114,6 +115,7 @@ impl Backend {
     /// Returns whether it has the lock, which is always so if it may wait.
     pub(crate) async fn lock(
         &self,
+        txn: Option<&Txn>,
         lock: Lock,
         is_for_transaction: bool,
         may_wait: bool,
@@ -121,7 +123,7 @@ impl Backend {
     ) -> Flow<bool> {
         if !self.claims.borrow().held.contains_key(&lock) {
             self.release_unused();
-            if !self.acquire(lock, may_wait, settings).await? {
+            if !self.acquire(txn, lock, may_wait, settings).await? {
                 return Ok(false);
             }
         }
@@ -175,7 +177,13 @@ impl Backend {
         }
     }
 
-    async fn acquire(&self, lock: Lock, may_wait: bool, settings: &Settings) -> Flow<bool> {
+    async fn acquire(
+        &self,
+        txn: Option<&Txn>,
+        lock: Lock,
+        may_wait: bool,
+        settings: &Settings,
+    ) -> Flow<bool> {
         if self.claims.borrow().held.len() >= MOST_LOCKS {
             bail!(OUT_OF_MEMORY, "a session cannot hold more than {MOST_LOCKS} advisory locks");
         }
@@ -184,6 +192,7 @@ impl Backend {
             Entry { lease: sessions.lease().await?, pid: self.pid, number: rand::random(), lock };
         self.claims.borrow_mut().wanted = Some((entry, Vec::new()));
         let (_wanting, _waiting) = (Wanting(self), self.report_wait(State::WaitingForLock));
+        let waiter = txn.map(Txn::wait_for_engine_lock);
         loop {
             self.claims.borrow_mut().may_be_granted = false;
             let enqueue = Operation::Enqueue { key: lock.key, entry, may_wait };
@@ -207,7 +216,8 @@ impl Backend {
             if left == Some(Duration::ZERO) {
                 bail!(LOCK_NOT_AVAILABLE, "canceling statement due to lock timeout");
             } else if start.elapsed() >= settings.deadlock_timeout {
-                self.check_deadlock(entry, blockers, settings.deadlock_timeout).await?;
+                self.check_deadlock(waiter.as_ref(), entry, blockers, settings.deadlock_timeout)
+                    .await?;
             }
             let pause = sessions.client.rest(left.unwrap_or(Duration::MAX).min(RECHECK_INTERVAL));
             unless(pause, |cx| {
@@ -218,15 +228,17 @@ impl Backend {
     }
 
     /// Follows who waits for whom. A cycle of advisory locks is certain, and its greatest entry gives
-    /// way. A cycle through a row's lock cannot be seen, so a long statement is taken for one.
+    /// way. A cycle through any other lock is sought from the holders that are running a statement.
     async fn check_deadlock(
         &self,
+        waiter: Option<&EngineWaiter<'_>>,
         own: Entry,
         blockers: Vec<Entry>,
         timeout: Duration,
     ) -> Flow<()> {
         let mut unseen: Vec<_> = blockers.into_iter().map(|entry| (entry, true)).collect();
-        let mut seen = BTreeSet::new();
+        let (mut seen, mut running) = (BTreeSet::new(), Vec::new());
+        let is_awaited = waiter.is_some_and(EngineWaiter::is_awaited);
         while let Some((entry, is_own_greatest)) = unseen.pop() {
             if !seen.insert((entry, is_own_greatest)) {
                 continue;
@@ -236,14 +248,21 @@ impl Backend {
                 return Err(error!(DEADLOCK_DETECTED, "deadlock detected")
                     .with_detail("Sessions wait for each other's advisory locks.")
                     .into());
-            } else if holder.busy_for >= timeout && self.transaction.borrow().may_hold_rows {
-                return Err(Abort::Deadlock.into());
+            } else if let Some(waiter) = waiter.filter(|_| holder.waits_for.is_empty()) {
+                match self.sessions.running(entry).await? {
+                    Some(name) => running.push(name),
+                    // Its work is in other transactions, such as a backfill's, which cannot be followed.
+                    None if is_awaited && holder.busy_for >= timeout => {
+                        return Err(waiter.give_way().into());
+                    }
+                    None => {}
+                }
             }
             let is_own_greatest =
                 is_own_greatest && (entry.lease, entry.pid) < (own.lease, own.pid);
             unseen.extend(holder.waits_for.into_iter().map(|next| (next, is_own_greatest)));
         }
-        Ok(())
+        Ok(waiter.map_or(Ok(()), |waiter| waiter.check(running))?)
     }
 
     pub(super) fn answer_probe(&self, entry: Entry) -> Option<Holder> {
@@ -266,6 +285,13 @@ impl Backend {
 impl Sessions {
     pub(super) async fn probe(self: &Rc<Self>, entry: Entry) -> Result<Option<Holder>> {
         Ok(self.ask_holder(entry.lease, &Request::Probe(entry)).await?.flatten())
+    }
+
+    async fn running(self: &Rc<Self>, entry: Entry) -> Result<Option<TxnName>> {
+        if self.client.cluster_version() < ClusterVersion::RELEASE_0_3 {
+            return Ok(None);
+        }
+        Ok(self.ask_holder(entry.lease, &Request::Running(entry.pid)).await?.flatten())
     }
 
     /// Removes entries until it comes to one that is still claimed.

@@ -6,6 +6,7 @@ use std::rc::Rc;
 use std::task::{Context, Poll, Waker};
 
 use serde::{Deserialize, Serialize};
+use shardline_transaction::TxnName;
 use shardline_value::SqlError;
 
 use super::advisory::Claims;
@@ -45,7 +46,8 @@ pub(super) struct Transaction {
     pub effects: Vec<Effect>,
     /// How many of them came before the current step, which may be run again.
     before_step: usize,
-    pub may_hold_rows: bool,
+    /// Its latest attempt on this node.
+    pub name: Option<TxnName>,
     pub may_have_written: bool,
     pub notified_bytes: usize,
 }
@@ -251,8 +253,8 @@ impl Backend {
         self.transaction.borrow_mut().effects.push(effect);
     }
 
-    pub(crate) fn note_rows_locked(&self) {
-        self.transaction.borrow_mut().may_hold_rows = true;
+    pub(crate) fn note_attempt(&self, name: TxnName) {
+        self.transaction.borrow_mut().name = Some(name);
     }
 
     pub(crate) fn note_write(&self) {

@@ -68,6 +68,8 @@ pub(crate) enum Request {
     ListLockers,
     /// Answered by the node's time of day. Since cluster version 3.
     Time,
+    /// Answered by the transaction in which a session is running a step. Since cluster version 3.
+    Running(u32),
 }
 
 fn tag_of(node: NodeId) -> u32 {
@@ -242,6 +244,10 @@ impl Sessions {
             Request::Probe(entry) if self.keeper.lease.get() != Some(entry.lease) => None,
             Request::Probe(entry) => {
                 return job::encode(&self.find(entry.pid).and_then(|it| it.answer_probe(entry)));
+            }
+            Request::Running(pid) => {
+                let name = self.find(pid).and_then(|it| it.transaction.borrow().name);
+                return job::encode(&name.filter(|&name| self.client.is_running(name)));
             }
             Request::Snapshot { pid, database, name } => {
                 let backend = self.find(pid).filter(|it| it.database == database);

@@ -141,7 +141,7 @@ impl Backend {
                 .into());
         }
         let lock = Slot::lock(name);
-        let is_locked = self.lock(lock, txn.is_some(), may_wait, settings).await?;
+        let is_locked = self.lock(txn, lock, txn.is_some(), may_wait, settings).await?;
         let Some(holder) = self.entry_for(lock).filter(|_| is_locked) else {
             bail!(OBJECT_IN_USE, "replication slot \"{name}\" is active for another session")
         };
@@ -195,7 +195,7 @@ impl HeldSlot<'_> {
             bail!(DUPLICATE_OBJECT, "replication slot \"{name}\" already exists");
         }
         if is_temporary {
-            self.backend.lock(self.holder.lock, false, false, settings).await?;
+            self.backend.lock(None, self.holder.lock, false, false, settings).await?;
         }
         Ok(())
     }

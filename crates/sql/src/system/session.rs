@@ -113,8 +113,9 @@ impl Function {
             }
             Function::Lock { mode, is_for_transaction, may_wait } => {
                 let (backend, lock) = (run.backend()?, Lock { key, mode });
-                let has_it =
-                    backend.lock(lock, is_for_transaction, may_wait, &run.settings()).await?;
+                let has_it = backend
+                    .lock(Some(&run.txn), lock, is_for_transaction, may_wait, &run.settings())
+                    .await?;
                 if !may_wait {
                     return Ok(has_it.into());
                 }
@@ -125,7 +126,11 @@ impl Function {
             }
             Function::LockTable { mode, may_wait } => {
                 let lock = Lock { key: LockKey { kind: KeyKind::Relation, ..key }, mode };
-                if !run.backend()?.lock(lock, true, may_wait, &run.settings()).await? {
+                if !run
+                    .backend()?
+                    .lock(Some(&run.txn), lock, true, may_wait, &run.settings())
+                    .await?
+                {
                     let database = run.database();
                     let (_, name) = database.schema.kind_and_name(Oid(first as u32));
                     bail!(LOCK_NOT_AVAILABLE, "could not obtain lock on relation \"{name}\"");

@@ -26,6 +26,7 @@ use crate::snapshot::reader::Cut;
 use crate::state::{State, tell};
 use crate::timeouts::{GIVE_UP, POLL, TIDY, fan_out, queueing_threshold};
 use crate::{Abort, Halt, SchemaLocks, SchemaPriority};
+use crate::txn::engine_locks::EngineWait;
 
 /// A coordinator's state in two-phase commit. Once it has logged a decision the attempt is gone,
 /// and `decision` does the rest.
@@ -63,6 +64,13 @@ pub(crate) struct Attempt {
     pub flow_control: Option<Rc<RefCell<FlowControl>>>,
     /// Whose deadlock probes it has lately passed on to many partitions, and when.
     pub probed_by: Vec<(AttemptId, Time)>,
+    pub engine_wait: Option<Box<EngineWait>>,
+    /// Whether its transaction is to go to the back of the queues when it is tried again.
+    pub forfeits_age: bool,
+    /// When a long job's reads are next checked; see `txn::long_runs`.
+    pub check_at: Time,
+    /// Whether its job has returned.
+    pub is_ending: bool,
 
     pub catalog: Draft,
     /// Those of its statement, or of all of it if it is whole.
@@ -132,6 +140,8 @@ pub(crate) struct Participant {
     /// Whether it may have prepared, and whether its last step was to prepare early.
     pub is_prepared: bool,
     pub is_ready: bool,
+    /// Whether it has declined that, for being bulky.
+    pub is_bulky: bool,
     pub registration: Option<Registration>,
     pub read_set: Option<Bytes>,
     /// Who was sent its latest work.
@@ -183,6 +193,10 @@ impl Attempt {
             waker: None,
             flow_control: None,
             probed_by: Vec::new(),
+            engine_wait: None,
+            forfeits_age: false,
+            check_at: started_at,
+            is_ending: false,
             catalog: Draft::of(catalog),
             definers: Definers::new(),
             must_check_schema: false,
@@ -355,6 +369,7 @@ impl Attempt {
         let mut is_news = false;
         match report {
             Report::Nothing => {}
+            Report::Bulky => participant.is_bulky = true,
             Report::Catalog(version) => self.stale_catalog = Some((version, from.node)),
             Report::ReadSet(read_set) => participant.read_set = Some(read_set),
             Report::Speculative(registration) => {
@@ -448,6 +463,8 @@ impl State {
         attempt.others_publish |= matches!(message, ToCoordinator::Published(_));
         match (message, attempt.participants.get_mut(&partition)) {
             (ToCoordinator::Probe(probe), _) => self.forward_probe(id, probe),
+            (ToCoordinator::Trace(trace), _) => self.forward_trace(id, trace),
+            (ToCoordinator::RunsLong, _) => self.check_long_run(id),
             (ToCoordinator::HoldsUpMove, _) => self.on_holding_up_move(id, partition),
             (ToCoordinator::HoldsUpShare, _) => self.abort(id, Abort::Mispredicted),
             (ToCoordinator::IsRunning, _) | (_, None) => {}

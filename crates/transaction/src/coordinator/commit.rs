@@ -36,8 +36,10 @@ impl Txn {
         job: &[u8],
         request: RequestId,
     ) -> Result<Ending, Abort> {
-        let (is_snapshot, changes_catalog) =
-            self.with_attempt(|attempt, _| (attempt.is_snapshot(), attempt.catalog.is_changed()))?;
+        let (is_snapshot, changes_catalog) = self.with_attempt(|attempt, _| {
+            attempt.is_ending = true;
+            (attempt.is_snapshot(), attempt.catalog.is_changed())
+        })?;
         if is_snapshot && changes_catalog {
             return Err(Abort::Mispredicted);
         } else if is_snapshot {
@@ -110,8 +112,17 @@ impl Txn {
         })
     }
 
-    /// Commits, once all have voted.
+    /// Commits, once all have voted but those that were too bulky to do so early.
     async fn decide(&self, request: RequestId, reply: &[u8]) -> Result<Decided, Abort> {
+        let is_late = |it: &Participant| it.is_bulky && it.is_ready;
+        if self.with_attempt(|attempt, _| attempt.participants.values().any(is_late))? {
+            let prepare = Finish::Prepare { coordinator: self.partition(), early: false };
+            self.with_attempt(|attempt, replication| {
+                replication.count("bulky_branch_prepared_last");
+                attempt.send_to(replication, prepare, |_, it| is_late(it));
+            })?;
+            self.all_answered().await?;
+        }
         self.before_publishing(request, false).await?;
         self.save_slices().await?;
         if self.shared.state().cuts.member.is_paused() {

@@ -212,6 +212,28 @@ impl Txn {
     }
 }
 
+impl Writes {
+    /// A row that was added to and then replaced is locked exclusively, so what it was is known before
+    /// the commit. Its events take that with them, as a lent row's do, and it can go into a slice.
+    pub fn settle_replaced_additions(&mut self, rows: &Rows) {
+        let added = self.published.iter().flatten();
+        let replaced = Vec::from_iter(added.filter(|key| self.deltas(key).is_none()).cloned());
+        if replaced.is_empty() {
+            return;
+        }
+        self.published
+            .iter_mut()
+            .for_each(|all| all.retain(|it| replaced.binary_search(it).is_err()));
+        self.rewrite_events(|event| {
+            let mut event: Published = postcard::from_bytes(event).ok()?;
+            let Addition { key, row, .. } = event.addition.as_mut()?;
+            replaced.binary_search(key).ok()?;
+            *row = Some(Bytes(rows.get(key.space(), key.bytes())?.to_vec()));
+            Some(encode(&event))
+        });
+    }
+}
+
 impl Primary {
     /// The row that files a commit's events, if it has any. `row_of` gives rows as they are before it.
     pub fn filed<'a>(

@@ -105,7 +105,11 @@ impl Interactive {
                 }
                 txn.step(job.as_deref(), finish).await
             };
-            match step.await {
+            let result = step.await;
+            if txn.with_attempt(|attempt, _| attempt.forfeits_age) == Ok(true) {
+                self.age = self.shared.state().new_age();
+            }
+            match result {
                 Ok(result) => {
                     std::mem::forget(guard);
                     (self.stepping, self.has_shown) = (false, !first || job.is_some());

@@ -14,7 +14,7 @@ use super::{MOST_BYTES, MOST_LOCKS};
 use crate::ids::{AttemptId, Key, PREPARED};
 use crate::locks::{LockMode, Target};
 use crate::message::{Bytes, Candidate, HotRows, Registration, encode};
-use crate::participant::branch::BranchState;
+use crate::participant::branch::{Branch, BranchState};
 use crate::participant::primary::{HeldLock, Primary};
 use crate::{Abort, CatalogVersion, Mode, Txn};
 
@@ -157,7 +157,8 @@ impl Primary {
 
     /// Makes a branch an ordinary one, which has yet to take the locks that are returned.
     pub fn end_speculation(&mut self, attempt: AttemptId) -> Vec<Skipped> {
-        let state = &mut self.branch(attempt).state;
+        let Branch { state, writes, .. } = self.branch(attempt);
+        writes.found.clear();
         let BranchState::Speculative(speculation) = state else { return Vec::new() };
         let mut skipped = std::mem::take(&mut speculation.skipped);
         *state = BranchState::Active;

@@ -6,6 +6,7 @@ use std::task::Waker;
 use shardline_replication::{Lsn, PartitionId, Peer, Time};
 use shardline_store::Space;
 
+use super::bulk::LockWeight;
 use super::lock_wait::Wait;
 use super::writes::Writes;
 use crate::SchemaPriority;
@@ -47,6 +48,7 @@ pub(crate) struct Branch {
     pub writes: Writes,
     /// The length of the long keys that it has asked to lock.
     pub long_key_bytes: usize,
+    pub lock_weight: LockWeight,
     /// The last record that it may have read.
     pub seen: Lsn,
     /// Once it has prepared: a timestamp that its commit will be above.
@@ -85,6 +87,8 @@ pub(crate) struct Branch {
     pub since: Time,
     pub poll_at: Time,
     pub poller: Poller,
+    /// When it last told its attempt that its job is a long one; see `txn::long_runs`.
+    pub reported_at: Time,
 }
 
 impl Branch {
@@ -99,6 +103,7 @@ impl Branch {
             awaits_catalog: false,
             writes: Writes::default(),
             long_key_bytes: 0,
+            lock_weight: LockWeight::default(),
             seen: Lsn::default(),
             floor: None,
             lent: Vec::new(),
@@ -120,6 +125,7 @@ impl Branch {
             since: now,
             poll_at: now,
             poller: Poller::default(),
+            reported_at: now,
         }
     }
 

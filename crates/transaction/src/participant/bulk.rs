@@ -12,16 +12,23 @@
 //! Every transaction waits while a change of the schema is in doubt. So one that is bulky too saves its
 //! slices before it locks the catalog's pointer, and commits that in a record before it applies them.
 //!
+//! A vote cannot be taken back, so what is not sliced must be bounded beforehand. A branch with many
+//! claims is refused more, and then writes whole rows. One with many locks takes them on whole spaces.
+//! And a bulky one does not prepare early, since no work can follow its slices.
+//!
 //! A coordinator does not prepare. With so many writes it does, in the same record as its decision, and
 //! then hears the outcome like any participant.
 
+use std::time::Duration;
+
+use rustc_hash::FxHashMap;
 use shardline_replication::{Barrier, ClusterVersion, Config, PartitionId, Replication};
-use shardline_store::{Batch, Change, changes};
+use shardline_store::{Batch, Change, Space, changes};
 
 use crate::catalog::Pointer;
 use crate::ids::{AttemptId, Key, SLICES};
 use crate::message::Op;
-use crate::participant::branch::BranchState;
+use crate::participant::branch::{Branch, BranchState};
 use crate::participant::primary::Primary;
 use crate::participant::writes::Writes;
 use crate::snapshot::Stamp;
@@ -32,6 +39,8 @@ use crate::{Abort, Txn};
 
 /// How many slices of no branch are deleted at a time.
 const SWEPT_AT_ONCE: usize = 16;
+/// The least that a lock or a claim counts for.
+pub(crate) const ITEM_BYTES: usize = 32;
 
 fn slice_key(attempt: AttemptId, number: u32) -> Vec<u8> {
     [&attempt.key()[..], &number.to_be_bytes()].concat()
@@ -44,14 +53,44 @@ fn slice_bytes(config: &Config) -> usize {
 
 impl Writes {
     /// From about 4,000 rows, or a megabyte of them.
-    fn are_bulky(&self, config: &Config) -> bool {
+    pub fn are_bulky(&self, config: &Config) -> bool {
         self.mark() > config.chunk_bytes / 16 || self.bytes() > 4 * slice_bytes(config)
     }
 
-    /// Whether the rest should go under one lock a space, because even saving or freeing a lock for
-    /// each row would take too long. That is from about 130,000 rows.
-    pub fn outgrow_row_locks(&self, config: &Config) -> bool {
-        self.indexed_keys() > 2 * config.chunk_bytes
+    /// Up to a megabyte, with the rows that they add to.
+    pub fn have_room_for_claims(&self, config: &Config) -> bool {
+        self.claimed_bytes <= 4 * slice_bytes(config)
+    }
+}
+
+/// What a branch's locks on single keys weigh.
+#[derive(Default)]
+pub(crate) struct LockWeight {
+    all: usize,
+    /// That of the locks taken since they outgrew the limit.
+    excess: FxHashMap<Space, usize>,
+}
+
+impl LockWeight {
+    /// Whether to lock a whole space, because even saving or freeing a lock for each row would take too
+    /// long. That is from about 130,000 rows, but for the spaces where it takes only 1,000 more.
+    pub fn is_outgrown_in(&self, space: Space, config: &Config) -> bool {
+        self.excess.get(&space).is_some_and(|&bytes| bytes > config.chunk_bytes / 64 * ITEM_BYTES)
+    }
+
+    pub fn add(&mut self, key: &Key, config: &Config) {
+        let bytes = key.bytes().len().max(ITEM_BYTES);
+        self.all += bytes;
+        if self.all > 2 * config.chunk_bytes * ITEM_BYTES {
+            *self.excess.entry(key.space()).or_default() += bytes;
+        }
+    }
+}
+
+impl Branch {
+    /// See [`Writes::are_heavy`].
+    pub fn is_heavy(&self) -> bool {
+        self.writes.are_heavy() || self.lock_weight.all > 1024 * ITEM_BYTES
     }
 }
 
@@ -76,14 +115,20 @@ impl Txn {
     /// Saves a bulky branch's rows as slices, at the pace of the disks. No work may follow.
     pub(crate) async fn save_slices(&self) -> Result<(), Abort> {
         let is_bulky = |primary: &mut Primary, replication: &mut Replication| {
-            primary.branches[&self.attempt].writes.are_bulky(replication.config())
+            let (rows, writes) =
+                (primary.rows(replication), &mut primary.branch(self.attempt).writes);
+            let is_bulky = writes.are_bulky(replication.config());
+            if is_bulky {
+                writes.settle_replaced_additions(rows);
+            }
+            is_bulky
         };
         if self.with_primary(is_bulky)? {
             while let Some(barrier) =
                 self.with_primary(|p, node| p.save_slice(node, self.attempt))?
             {
                 Box::pin(self.shared.passed(self.partition(), barrier)).await?;
-                Box::pin(self.pause()).await?;
+                Box::pin(self.take_turn(Duration::ZERO)).await?;
             }
         }
         Ok(())

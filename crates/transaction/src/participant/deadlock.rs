@@ -10,8 +10,9 @@
 
 use std::time::Duration;
 
-use shardline_replication::PartitionId;
+use shardline_replication::{NodeId, PartitionId, Replication};
 
+use super::branch::Branch;
 use crate::coordinator::attempt::Phase;
 use crate::ids::AttemptId;
 use crate::locks::Owner;
@@ -25,7 +26,18 @@ const FAN_OUT: usize = 8;
 /// An attempt that awaits more partitions than that is *wide*. It passes on only older attempts'
 /// probes, which is enough, since every cycle has an oldest; and each one's only this often.
 const WIDE_PROBE_PERIOD: Duration = POLL.saturating_mul(4);
-const MOST_PROBES_REMEMBERED: usize = 1024;
+pub(crate) const MOST_PROBES_REMEMBERED: usize = 1024;
+
+impl Branch {
+    /// The node that knows where its attempt may be waiting.
+    pub fn attempt_node(&self, replication: &Replication, is_run_here: bool) -> NodeId {
+        match (self.sender, self.prepared_for()) {
+            (Some(sender), _) => sender.node,
+            (None, Some(decider)) if !is_run_here => replication.route(decider).primary.node,
+            (None, _) => replication.me().node,
+        }
+    }
+}
 
 impl State {
     pub fn start_probe(&mut self, partition: PartitionId, initiator: AttemptId, round: u8) {
@@ -70,14 +82,8 @@ impl State {
         let group =
             if probe.round.is_multiple_of(2) { 0 } else { replication.random() as usize % groups };
         for holder in primary.locks.holders_blocking(attempt).skip(group * FAN_OUT).take(FAN_OUT) {
-            let branch = &primary.branches[&holder];
-            let node = match (branch.sender, branch.prepared_for()) {
-                (Some(sender), _) => sender.node,
-                (None, Some(decider)) if !self.attempts.contains_key(&holder) => {
-                    replication.route(decider).primary.node
-                }
-                (None, _) => replication.me().node,
-            };
+            let is_here = self.attempts.contains_key(&holder);
+            let node = primary.branches[&holder].attempt_node(replication, is_here);
             replication.count("deadlock_probe");
             replication.send(node, &Message::About(holder, partition, ToCoordinator::Probe(probe)));
         }
@@ -87,6 +93,7 @@ impl State {
     pub fn forward_probe(&mut self, id: AttemptId, probe: Probe) {
         let now = self.now();
         let Some(attempt) = self.attempts.get_mut(&id) else { return };
+        attempt.engine_wait.iter_mut().for_each(|wait| wait.is_awaited = true);
         let awaited: Vec<PartitionId> = match attempt.phase {
             Phase::Running if attempt.unanswered > FAN_OUT => {
                 attempt.probed_by.retain(|&(_, at)| now - at < WIDE_PROBE_PERIOD);

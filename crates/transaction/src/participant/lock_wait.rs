@@ -45,7 +45,7 @@ impl Primary {
         replication: &Replication,
         attempt: AttemptId,
         mut target: Target,
-        mode: LockMode,
+        mut mode: LockMode,
         schema_space: Option<Space>,
     ) -> Result<bool, Abort> {
         let branch = self.branch(attempt);
@@ -56,15 +56,19 @@ impl Primary {
         if key.bytes().len() > ENTRY_BYTES {
             branch.long_key_bytes += key.bytes().len();
         }
-        if mode == LockMode::Exclusive
-            && branch.writes.outgrow_row_locks(replication.config())
-            && key.space() >= FIRST_ENGINE_SPACE
+        if branch.lock_weight.is_outgrown_in(key.space(), replication.config())
+            && !matches!(mode, LockMode::Lent(_))
             && Some(key.space()) != schema_space
         {
             target = Target::space(key.space());
+            mode = if mode.access().is_read() { LockMode::Shared } else { LockMode::Exclusive };
         }
         let is_row = matches!(target, Target::Key(_)) && key.space() >= FIRST_ENGINE_SPACE;
+        let held = self.locks.targets_of(attempt).len();
         let grant = self.locks.acquire(owner, target, mode);
+        if is_row && (grant == Grant::Queued || self.locks.targets_of(attempt).len() > held) {
+            self.branch(attempt).lock_weight.add(&key, replication.config());
+        }
         if grant == Grant::Queued && mode == LockMode::Exclusive && is_row {
             self.hot_keys.count_conflict(&key, replication);
         }

@@ -1,7 +1,9 @@
 //! A partition's side of an attempt that is run from elsewhere: it does the work that it is sent,
 //! in order, and then confirms, releases or prepares as it is told.
 
-use shardline_replication::{Lsn, NodeId, PartitionId, Peer};
+use std::time::Duration;
+
+use shardline_replication::{ClusterVersion, Lsn, NodeId, PartitionId, Peer};
 use shardline_store::Batch;
 
 use super::branch::{Branch, BranchState};
@@ -195,9 +197,16 @@ impl Txn {
         }
         let holds_nothing =
             || self.with_primary(|it, _| it.locks.targets_of(self.attempt).is_empty());
+        let is_bulky = matches!(finish, Finish::Prepare { early: true, .. })
+            && !is_speculative
+            && self.with_primary(|primary, node| {
+                node.version() >= ClusterVersion::RELEASE_0_3
+                    && primary.branches[&self.attempt].writes.are_bulky(node.config())
+            }) == Ok(true);
         let finish = match finish {
             _ if matches!(result, Err(Halt::Abort(_))) => Finish::Nothing,
             Finish::Prepare { .. } if is_speculative => Finish::Nothing,
+            Finish::Prepare { .. } if is_bulky => Finish::Nothing,
             // The locks in a prepare record stay until the coordinator says otherwise.
             Finish::Release if is_prepared => Finish::Confirm,
             Finish::Prepare { early: false, .. }
@@ -213,6 +222,7 @@ impl Txn {
         let report = self.with_primary(|primary, replication| match (&result, finish) {
             (Err(Halt::Abort(Abort::StaleCatalog)), _) => Report::Catalog(primary.catalog.version),
             (Err(Halt::Abort(_)), _) => Report::Nothing,
+            _ if is_bulky => Report::Bulky,
             (_, Finish::Prepare { early: true, .. } | Finish::Lend { .. })
                 if policy.hot_rows != HotRows::Lock =>
             {
@@ -351,6 +361,9 @@ impl Txn {
 
     pub(crate) async fn finish(&self, finish: Finish) -> Result<(), Abort> {
         let attempt = self.attempt;
+        if finish == Finish::Release && self.with_branch(|branch| branch.is_heavy())? {
+            self.take_turn(Duration::ZERO).await?;
+        }
         let barrier = match finish {
             Finish::Nothing => return self.with_branch(|_| ()),
             Finish::Confirm | Finish::Release => self.with_primary(|primary, replication| {
@@ -364,8 +377,8 @@ impl Txn {
                 if !early {
                     self.save_slices().await?;
                 }
-                if self.with_branch(|branch| branch.writes.are_heavy())? {
-                    self.pause().await?;
+                if self.with_branch(|branch| branch.is_heavy())? {
+                    self.take_turn(Duration::ZERO).await?;
                 }
                 self.prepare(coordinator, Batch::with_capacity(250))?
             }

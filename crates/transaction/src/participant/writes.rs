@@ -66,12 +66,19 @@ pub(crate) struct Writes {
     pub slices: u32,
     /// If it has published events: the rows to which they report additions.
     pub published: Option<BTreeSet<Key>>,
-    /// The size of all the rows that were ever among them.
+    /// The size of all the keys and rows that were ever among them.
     #[serde(skip)]
     bytes: usize,
     /// The size of the events that are among them.
     #[serde(skip)]
     event_bytes: usize,
+    /// What its claims will weigh in the records that cannot be sliced; see `bulk`.
+    #[serde(skip)]
+    pub claimed_bytes: usize,
+    /// The rows that a speculative branch has claims on, as it found them. It has no lock, so the
+    /// committed ones may have become anything since.
+    #[serde(skip)]
+    pub found: Vec<(Key, Row)>,
     /// Where each key's last change is, once there are more than a few.
     #[serde(skip)]
     index: BTreeMap<Key, usize>,
@@ -122,11 +129,6 @@ impl Writes {
         self.bytes
     }
 
-    /// How many keys it has written, or 0 while they are few.
-    pub fn indexed_keys(&self) -> usize {
-        self.index.len()
-    }
-
     fn position(&self, key: &Key) -> Option<usize> {
         match self.index.is_empty() {
             true => self.changes.iter().rposition(|written| written.key == *key),
@@ -153,6 +155,18 @@ impl Writes {
         })
     }
 
+    /// Replaces the events for which `rewrite` gives another.
+    pub fn rewrite_events(&mut self, rewrite: impl Fn(&[u8]) -> Option<Vec<u8>>) {
+        for Written { key, change, .. } in &mut self.changes {
+            if let Change::Put(event) = change
+                && key.space() == EVENTS
+                && let Some(new) = rewrite(event)
+            {
+                *event = Row::from_vec(new);
+            }
+        }
+    }
+
     pub fn added_to(&self) -> impl Iterator<Item = &Key> {
         self.latest().filter(|it| matches!(it.change, Change::Add(_))).map(|it| &it.key)
     }
@@ -166,6 +180,7 @@ impl Writes {
         if self.changes.len() >= FEW && self.index.is_empty() {
             self.index = self.changes.iter().map(|written| written.key.clone()).zip(0..).collect();
         }
+        self.bytes += key.bytes().len();
         if let Change::Put(row) = &change {
             self.bytes += row.len();
         }
@@ -230,9 +245,15 @@ impl Writes {
         }
     }
 
+    /// The row that its changes apply to.
+    pub fn base<'a>(&'a self, rows: &'a Rows, key: &Key) -> Option<&'a [u8]> {
+        let found = self.found.iter().find(|(it, _)| it == key).map(|(_, row)| &row[..]);
+        found.or_else(|| rows.get(key.space(), key.bytes()))
+    }
+
     /// A row as this transaction sees it.
     pub fn read(&self, rows: &Rows, key: &Key, engine: &dyn Engine) -> Option<Row> {
-        let committed = || rows.get(key.space(), key.bytes());
+        let committed = || self.base(rows, key);
         match self.get(key) {
             None => committed().map(Row::from_slice),
             Some(change @ Change::Add(_)) => change.applied_to(committed(), engine),
@@ -252,7 +273,7 @@ impl Writes {
         let versions =
             std::iter::successors(self.position(key).map(written), |it| it.replaces.map(written));
         let first = versions.take_while(|version| version.command >= command).last()?;
-        let committed = rows.get(key.space(), key.bytes());
+        let committed = self.base(rows, key);
         let row = match first.replaces {
             Some(at) => written(at).change.applied_to(committed, engine),
             None => committed.map(Row::from_slice),

@@ -3,7 +3,9 @@
 pub mod calls;
 pub mod commands;
 pub mod counters;
+pub mod engine_locks;
 pub mod everywhere;
+pub mod long_runs;
 pub mod nowait;
 pub mod rows;
 pub mod savepoint;
@@ -203,6 +205,12 @@ impl Txn {
 
     /// The same, for at least a short while.
     pub async fn rest(&self, span: Duration) -> Result<(), Abort> {
+        self.note_long_run()?;
+        self.take_turn(span).await
+    }
+
+    /// The same, for this crate's own waits.
+    pub(crate) async fn take_turn(&self, span: Duration) -> Result<(), Abort> {
         self.shared.rest(span).await;
         match self.here {
             Some(_) => self.with_branch(|_| ()),

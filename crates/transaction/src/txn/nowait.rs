@@ -62,7 +62,7 @@ impl Txn {
         let deadline = self.with_primary(|_, node| node.now() + commit_time(node))?;
         loop {
             match self.with_primary(|primary, node| (holds(primary), node.now() < deadline))? {
-                (false, true) => self.rest(TICK / 10).await?,
+                (false, true) => self.take_turn(TICK / 10).await?,
                 (holds, _) => return Ok(holds),
             }
         }

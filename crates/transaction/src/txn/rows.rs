@@ -8,6 +8,7 @@ use shardline_store::{Space, Tree};
 use crate::ids::{Key, Row};
 use crate::locks::Target;
 use crate::message::HotRows;
+use crate::participant::bulk::ITEM_BYTES;
 use crate::participant::primary::Primary;
 use crate::participant::writes::{Change, hold_alone};
 use crate::snapshot::pin::SharedPin;
@@ -185,16 +186,28 @@ impl Txn {
             return self.with_shadow(|it| it.claim(command, key, claims, &*engine)) == Ok(Some(()));
         }
         let admitted = self.in_state(state, |primary, replication| {
-            let row = primary.rows(replication).get(space, key.bytes())?;
+            let rows = primary.rows(replication);
             let branch = primary.branches.get_mut(&self.attempt)?;
-            let deltas = branch.writes.deltas(&key)?;
+            branch.writes.have_room_for_claims(replication.config()).then_some(())?;
+            let (row, deltas) = (branch.writes.base(rows, &key)?, branch.writes.deltas(&key)?);
             let holds = match branch.is_speculative() {
                 true => hold_alone(row, &deltas, claims, &*engine),
                 false => {
                     primary.locks.claim(self.attempt, &key, claims, |it| engine.counter(row, it))
                 }
             };
-            holds.then(|| branch.writes.add(command, key, deltas, claims))
+            holds.then_some(())?;
+            let adds = claims.iter().any(|claim| claim.delta != 0);
+            let bytes =
+                claims.len() * ITEM_BYTES + if adds { key.bytes().len() + row.len() } else { 0 };
+            let is_unlocked = branch.is_speculative() && adds;
+            if is_unlocked && branch.writes.found.iter().all(|(found, _)| *found != key) {
+                let row = Row::from_slice(row);
+                branch.writes.found.push((key.clone(), row));
+            }
+            branch.writes.claimed_bytes += bytes;
+            branch.writes.add(command, key, deltas, claims);
+            Some(())
         });
         let admitted = admitted == Ok(Some(()));
         state.replication.count(if admitted { "claim_admitted" } else { "claim_refused" });

@@ -1,0 +1,116 @@
+//! However large a transaction is, each of its records is small.
+
+use super::cluster::{Cluster, Job, SPACE, add, millis, put};
+use crate::{Claim, Mode, PartitionId};
+
+const ROWS: u16 = 500;
+/// A few slices, which is a small part of what these transactions write.
+const SMALL: usize = 100_000;
+
+fn filler(cluster: &Cluster, width: usize) -> Job {
+    cluster.job(async move |txn| {
+        for row in 0..ROWS {
+            put(txn, &row.to_be_bytes(), &vec![0; width]).await?;
+        }
+        Ok(Vec::new())
+    })
+}
+
+/// Returns the largest write to a log, and the sum of the rows' counters and of their sizes.
+fn run(cluster: &mut Cluster, at: PartitionId, job: Job, rows: PartitionId) -> (usize, Vec<u8>) {
+    cluster.largest_write = 0;
+    cluster.transact(at, job);
+    let sum = cluster.job(async |txn| {
+        let tree = txn.scan(SPACE, &[], None, Mode::Shared).await?;
+        let sum = |of: fn(&[u8]) -> usize| tree.range(&[], None).map(|it| of(it.1)).sum::<usize>();
+        Ok(format!("{} {}", sum(|row| row[0].into()), sum(<[u8]>::len)).into())
+    });
+    let sums = cluster.transact(rows, sum);
+    (cluster.largest_write, sums)
+}
+
+#[test]
+fn additions_to_wide_rows_are_not_applied_in_one_record() {
+    let cluster = &mut Cluster::start();
+    let here = cluster.partition_on(1);
+    cluster.transact(here, filler(cluster, 1000));
+    let job = cluster.job(async |txn| {
+        for row in 0..ROWS {
+            add(txn, &row.to_be_bytes()).await?;
+        }
+        Ok(Vec::new())
+    });
+    let (largest, sums) = run(cluster, here, job, here);
+    assert_eq!(sums, b"500 500000");
+    assert!(largest < SMALL, "{largest}");
+}
+
+#[test]
+fn rows_that_replace_published_additions_go_into_slices() {
+    let cluster = &mut Cluster::start();
+    let here = cluster.partition_on(1);
+    cluster.transact(here, filler(cluster, 1));
+    let job = cluster.job(async |txn| {
+        let claims = [Claim { column: 0, delta: 1, min: 0, max: 255 }];
+        for key in (0..100).map(u16::to_be_bytes) {
+            txn.get(SPACE, &key, Mode::Escrow).await?;
+            assert!(txn.claim(SPACE, &key, &claims));
+            txn.publish_addition(SPACE, &key, &claims, b"added");
+            put(txn, &key, &[0; 4001]).await?;
+        }
+        Ok(Vec::new())
+    });
+    let (largest, sums) = run(cluster, here, job, here);
+    assert_eq!(sums, b"0 400500");
+    assert!(largest < SMALL, "{largest}");
+    let read = cluster.job(async |txn| {
+        let events = txn.events(Default::default(), usize::MAX)?.unwrap().events;
+        let rows = events.into_iter().flat_map(|it| it.rows);
+        Ok(rows.flat_map(|(before, after)| [before, after].concat()).collect())
+    });
+    cluster.run(millis(500));
+    assert_eq!(cluster.transact(here, read), [0, 1].repeat(100));
+}
+
+#[test]
+fn a_bulky_job_that_rides_with_its_prepare_is_sliced() {
+    for is_deferred in [true, false] {
+        let cluster = &mut Cluster::start();
+        let [here, there] = [1, 2].map(|rank| cluster.partition_on(rank));
+        let fill = filler(cluster, 1000);
+        let job = cluster.job(async move |txn| {
+            put(txn, b"job", b"done").await?;
+            match is_deferred {
+                true => txn.defer(there, fill.clone()),
+                false => _ = txn.call_last(there, fill.clone()).await?,
+            }
+            Ok(Vec::new())
+        });
+        let (largest, sums) = run(cluster, here, job, there);
+        assert_eq!(sums, b"0 500000");
+        assert!(largest < SMALL, "{largest}");
+    }
+}
+
+#[test]
+fn many_locks_and_long_keys_are_not_prepared_in_one_record() {
+    let modes = [Mode::KeyShare, Mode::Shared, Mode::Escrow, Mode::Exclusive];
+    for (mode, (count, length)) in
+        modes.into_iter().flat_map(|it| [(it, (40_000, 1)), (it, (500, 500))])
+    {
+        let cluster = &mut Cluster::start();
+        let [here, there] = [1, 2].map(|rank| cluster.partition_on(rank));
+        let lock = cluster.job(async move |txn| {
+            for key in (0..count).map(|it: u32| it.to_be_bytes().repeat(length)) {
+                txn.get(SPACE, &key, mode).await?;
+                if mode == Mode::Exclusive {
+                    txn.delete(SPACE, &key);
+                }
+            }
+            Ok(Vec::new())
+        });
+        let job = cluster.calls(&[(here, cluster.putter(b"job", b"done")), (there, lock)]);
+        let (largest, _) = run(cluster, here, job, there);
+        assert!(largest < 2 * SMALL, "{mode:?}, {count}: {largest}");
+    }
+}

@@ -1,0 +1,263 @@
+//! Nodes whose packets arrive and whose writes sync a step later, with an engine whose jobs are closures.
+
+use std::cell::RefCell;
+use std::collections::VecDeque;
+use std::rc::Rc;
+use std::task::{Context, Waker};
+use std::time::Duration;
+
+use shardline_replication::{Config, Incarnation, Peer, Profile, Replay, Status, Time};
+use shardline_store::Space;
+
+use crate::ids::Key;
+use crate::{
+    Claim, Client, Engine, FIRST_ENGINE_SPACE, Failure, Halt, Interactive, Mode, Node, PartitionId,
+    Task, Txn,
+};
+
+pub static SPACE: Space = Space(FIRST_ENGINE_SPACE.0 + 1);
+pub const NODES: usize = 4;
+const PARTITIONS: u32 = 8;
+const STEP: Duration = Duration::from_millis(1);
+/// Sizes follow from this: a slice has 4 kB, and a branch outgrows its row locks at 2,048.
+const CHUNK_BYTES: usize = 1024;
+
+pub type Job = Vec<u8>;
+pub type Reply = Result<Vec<u8>, Failure>;
+type Closure = Rc<dyn Fn(Txn) -> Task<Result<Vec<u8>, Halt>>>;
+
+pub fn millis(count: u64) -> Duration {
+    Duration::from_millis(count)
+}
+
+/// A job is the number of its closure. A row's first byte is its counter.
+#[derive(Default)]
+struct Closures(RefCell<Vec<Closure>>);
+
+impl Engine for Closures {
+    fn run(&self, txn: Txn, job: Job) -> Task<Result<Vec<u8>, Halt>> {
+        let body = self.0.borrow()[usize::from_le_bytes(job.try_into().unwrap())].clone();
+        body(txn)
+    }
+
+    fn counter(&self, row: &[u8], _: u16) -> Option<i128> {
+        row.first().map(|&value| value.into())
+    }
+
+    fn add_to_counter(&self, row: &[u8], _: u16, delta: i128) -> Vec<u8> {
+        [&[u8::try_from(i128::from(row[0]) + delta).unwrap()], &row[1..]].concat()
+    }
+}
+
+/// Adds 1 as SQL does: by a claim if it can.
+pub async fn add(txn: &Txn, key: &[u8]) -> Result<(), Halt> {
+    txn.get(SPACE, key, Mode::Escrow).await?;
+    if !txn.claim(SPACE, key, &[Claim { column: 0, delta: 1, min: 0, max: 255 }])
+        && let Some(mut row) = txn.get(SPACE, key, Mode::Exclusive).await?
+    {
+        row[0] = row[0].saturating_add(1);
+        txn.put(SPACE, key, &row);
+    }
+    Ok(())
+}
+
+pub async fn put(txn: &Txn, key: &[u8], row: &[u8]) -> Result<(), Halt> {
+    txn.get(SPACE, key, Mode::Exclusive).await?;
+    txn.put(SPACE, key, row);
+    Ok(())
+}
+
+/// What a client's work will come to.
+pub struct Pending<T>(Rc<RefCell<Option<T>>>);
+
+impl<T> Pending<T> {
+    pub fn is_done(&self) -> bool {
+        self.0.borrow().is_some()
+    }
+}
+
+pub struct Cluster {
+    /// Declared before the nodes, so that they are dropped while those are still whole.
+    clients: Vec<Task<()>>,
+    pub nodes: Vec<Node>,
+    engine: Rc<Closures>,
+    pub now: Time,
+    in_flight: VecDeque<(usize, Peer, usize, Vec<u8>)>,
+    /// Links whose packets wait, by the nodes at their two ends.
+    pub held: Vec<(usize, usize)>,
+    pub paused: Option<usize>,
+    /// Rows that are kept hot.
+    pub hot: Vec<(PartitionId, &'static [u8])>,
+    pub largest_write: usize,
+}
+
+impl Cluster {
+    pub fn start() -> Cluster {
+        let engine = Rc::<Closures>::default();
+        let start = |rank: usize| {
+            let name = rank.to_string();
+            let profile = Profile { machine: name.clone(), name, ..Profile::default() };
+            let config = Config::new(profile, Incarnation(rank as u64 + 1));
+            let config = Config { chunk_bytes: CHUNK_BYTES, ..config };
+            Node::new(config, Replay::default(), engine.clone(), Time(0))
+        };
+        let nodes = Vec::from_iter((0..NODES).map(start));
+        for (one, other) in (0..NODES * NODES).map(|pair| (pair / NODES, pair % NODES)) {
+            nodes[one].on_hello(nodes[other].hello()).unwrap();
+        }
+        nodes[0].bootstrap(PARTITIONS).unwrap();
+        let (clients, now, in_flight, held, paused, hot, largest_write) = Default::default();
+        let mut cluster =
+            Cluster { clients, nodes, engine, now, in_flight, held, paused, hot, largest_write };
+        cluster.until(millis(60_000), Cluster::is_whole);
+        cluster
+    }
+
+    pub fn is_whole(&self) -> bool {
+        Status::problems(&Vec::from_iter(self.nodes.iter().map(Node::status))).is_empty()
+    }
+
+    pub fn step(&mut self) {
+        self.now = self.now + STEP;
+        for packet @ (rank, from, to, _) in std::mem::take(&mut self.in_flight).iter() {
+            match self.held.contains(&(*rank, *to)) || self.paused == Some(*to) {
+                true => self.in_flight.push_back(packet.clone()),
+                false => self.nodes[*to].receive(self.now, *from, &packet.3).unwrap(),
+            }
+        }
+        self.heat();
+        let mut context = Context::from_waker(Waker::noop());
+        self.clients.retain_mut(|client| client.as_mut().poll(&mut context).is_pending());
+        for (rank, node) in self.nodes.iter().enumerate().filter(|it| self.paused != Some(it.0)) {
+            node.turn(self.now);
+            while let Some(write) = node.poll_write() {
+                self.largest_write = self.largest_write.max(write.bytes.len());
+                node.synced(self.now, write.number);
+            }
+            while let Some(packet) = node.poll_packet() {
+                let to = self.nodes.iter().position(|it| it.client().node() == packet.to).unwrap();
+                self.in_flight.push_back((rank, node.hello().peer(), to, packet.bytes));
+            }
+        }
+    }
+
+    fn heat(&self) {
+        for &(partition, key) in &self.hot {
+            let client = self.client(self.primary_of(partition));
+            let state = &mut *client.0.state();
+            let keys = &mut state.primaries.get_mut(&partition).unwrap().hot_keys;
+            (0..16).for_each(|_| keys.count_conflict(&Key::new(SPACE, key), &state.replication));
+        }
+    }
+
+    pub fn run(&mut self, span: Duration) {
+        (0..span.as_millis()).for_each(|_| self.step());
+    }
+
+    #[track_caller]
+    pub fn until(&mut self, limit: Duration, holds: impl Fn(&Cluster) -> bool) {
+        let deadline = self.now + limit;
+        while !holds(self) {
+            assert!(self.now < deadline, "waited for {limit:?} in vain");
+            self.step();
+        }
+    }
+
+    pub fn spawn<T: 'static>(&mut self, work: impl Future<Output = T> + 'static) -> Pending<T> {
+        let result = Rc::new(RefCell::new(None));
+        let pending = Pending(result.clone());
+        self.clients.push(Box::pin(async move {
+            let value = work.await;
+            result.replace(Some(value));
+        }));
+        pending
+    }
+
+    #[track_caller]
+    pub fn wait<T>(&mut self, limit: Duration, pending: Pending<T>) -> T {
+        self.until(limit, |_| pending.is_done());
+        pending.0.take().unwrap()
+    }
+
+    pub fn client(&self, rank: usize) -> Client {
+        self.nodes[rank].client()
+    }
+
+    pub fn primary_of(&self, partition: PartitionId) -> usize {
+        let term = |rank| self.client(rank).0.state().primaries.get(&partition).map(|it| it.term);
+        (0..NODES).max_by_key(|&rank| term(rank)).unwrap()
+    }
+
+    /// One that a node leads, and not the system's.
+    pub fn partition_on(&self, rank: usize) -> PartitionId {
+        (1..PARTITIONS).map(PartitionId).find(|&it| self.primary_of(it) == rank).unwrap()
+    }
+
+    pub fn count(&self, event: &str) -> u64 {
+        self.nodes.iter().filter_map(|node| node.counts().get(event).copied()).sum()
+    }
+
+    pub fn job(&self, body: impl AsyncFn(&Txn) -> Result<Vec<u8>, Halt> + 'static) -> Job {
+        let (body, all) = (Rc::new(body), &mut *self.engine.0.borrow_mut());
+        all.push(Rc::new(move |txn| {
+            let body = body.clone();
+            Box::pin(async move { body(&txn).await })
+        }));
+        (all.len() - 1).to_le_bytes().into()
+    }
+
+    /// A job that runs others, one by one, and replies with all their replies.
+    pub fn calls(&self, calls: &[(PartitionId, Job)]) -> Job {
+        let calls = calls.to_vec();
+        self.job(async move |txn| {
+            let mut replies = Vec::new();
+            for (partition, job) in &calls {
+                replies.extend(txn.call(*partition, job.clone()).await?);
+            }
+            Ok(replies)
+        })
+    }
+
+    pub fn getter(&self, key: &'static [u8], mode: Mode) -> Job {
+        self.job(async move |txn| Ok(txn.get(SPACE, key, mode).await?.unwrap_or_default().to_vec()))
+    }
+
+    pub fn putter(&self, key: &'static [u8], row: &'static [u8]) -> Job {
+        self.job(async move |txn| put(txn, key, row).await.map(|()| Vec::new()))
+    }
+
+    /// Sends a whole transaction by way of node 0.
+    pub fn submit(&mut self, coordinator: PartitionId, job: Job) -> Pending<Reply> {
+        self.spawn(self.client(0).submit(coordinator, job))
+    }
+
+    #[track_caller]
+    pub fn transact(&mut self, coordinator: PartitionId, job: Job) -> Vec<u8> {
+        let pending = self.submit(coordinator, job);
+        self.wait(millis(20_000), pending).unwrap()
+    }
+
+    /// Has a block on node 0 run a job in a partition.
+    pub fn send_step(
+        &mut self,
+        block: Option<Interactive>,
+        partition: PartitionId,
+        job: Job,
+    ) -> Pending<(Interactive, Reply)> {
+        let mut block = block.unwrap_or_else(|| self.client(0).begin(None));
+        let job = self.calls(&[(partition, job)]);
+        self.spawn(async move {
+            let reply = block.step(job).await;
+            (block, reply)
+        })
+    }
+
+    /// Opens a block that has run one job.
+    #[track_caller]
+    pub fn begin(&mut self, partition: PartitionId, job: Job) -> Interactive {
+        let pending = self.send_step(None, partition, job);
+        let (block, reply) = self.wait(millis(20_000), pending);
+        reply.unwrap();
+        block
+    }
+}

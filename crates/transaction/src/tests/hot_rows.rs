@@ -1,0 +1,92 @@
+//! Jobs that have read without a lock, or have lost one.
+
+use std::time::Duration;
+
+use super::cluster::{Cluster, Job, SPACE, add, millis};
+use crate::{Halt, Mode, PartitionId, Txn};
+
+#[test]
+fn an_addition_to_a_hot_row_can_be_read_whatever_becomes_of_the_row() {
+    for replacement in [None, Some(255)] {
+        let cluster = &mut Cluster::start();
+        let [here, there] = [1, 2].map(|rank| cluster.partition_on(rank));
+        cluster.transact(here, cluster.putter(b"hot", &[7]));
+        cluster.hot.push((here, b"hot"));
+        let holder = cluster.begin(there, cluster.putter(b"gate", b""));
+        let gate = cluster.getter(b"gate", Mode::Shared);
+        let job = cluster.job(async move |txn| {
+            add(txn, b"hot").await?;
+            txn.call(there, gate.clone()).await?;
+            txn.scan(SPACE, &[], None, Mode::Shared).await?;
+            Ok(txn.get(SPACE, b"hot", Mode::Shared).await?.unwrap_or_default().to_vec())
+        });
+        let adder = cluster.submit(here, job);
+        cluster.until(millis(100), |it| it.count("claim_admitted") == 1);
+        let replace = cluster.job(async move |txn| {
+            txn.get(SPACE, b"hot", Mode::Exclusive).await?;
+            match replacement {
+                Some(value) => txn.put(SPACE, b"hot", &[value]),
+                None => txn.delete(SPACE, b"hot"),
+            }
+            Ok(Vec::new())
+        });
+        cluster.transact(here, replace);
+        drop(holder);
+        assert_eq!(cluster.wait(millis(1000), adder), Ok(Vec::from_iter(replacement)));
+    }
+}
+
+/// Ends only if the partition's row is as given.
+async fn loop_unless(txn: &Txn, expected: &[u8]) -> Result<Vec<u8>, Halt> {
+    while txn.get(SPACE, b"second", Mode::Shared).await?.as_deref() != Some(expected) {
+        txn.pause().await?;
+    }
+    Ok(expected.into())
+}
+
+/// Two rows are always equal. The job reads one, waits, and then loops unless the other is the same: at
+/// its coordinator, or in a job that it sends on.
+fn reader(cluster: &mut Cluster, [first, gate, second]: [PartitionId; 3]) -> (Job, Job) {
+    let write = |cluster: &Cluster, row: &'static [u8]| {
+        let [one, other] = [b"first" as &[u8], b"second"].map(|key| cluster.putter(key, row));
+        cluster.calls(&[(first, one), (second, other)])
+    };
+    cluster.transact(first, write(cluster, &[0]));
+    let [read, wait] = [b"first" as &[u8], b"gate"].map(|key| cluster.getter(key, Mode::Exclusive));
+    let checks = [0, 1].map(|value| cluster.job(async move |txn| loop_unless(txn, &[value]).await));
+    let job = cluster.job(async move |txn| {
+        let value = txn.call(first, read.clone()).await?[0];
+        txn.call(gate, wait.clone()).await?;
+        txn.call(second, checks[usize::from(value)].clone()).await
+    });
+    (job, write(cluster, &[1]))
+}
+
+fn ends_after_a_torn_read(limit: Duration, is_hot: bool, ranks: [usize; 2]) {
+    let cluster = &mut Cluster::start();
+    let [first, gate] = [1, 0].map(|rank| cluster.partition_on(rank));
+    let [coordinator, second] = ranks.map(|rank| cluster.partition_on(rank));
+    let (read, write) = reader(cluster, [first, gate, second]);
+    cluster.hot.extend(is_hot.then_some((first, b"first" as &[u8])));
+    let holder = cluster.begin(gate, cluster.putter(b"gate", b""));
+    let reading = cluster.submit(coordinator, read);
+    cluster.run(millis(20));
+    cluster.paused = (!is_hot).then_some(1);
+    cluster.transact(second, write);
+    drop(holder);
+    assert_eq!(cluster.wait(limit, reading), Ok(vec![1]));
+}
+
+#[test]
+fn a_job_that_has_seen_a_hot_row_beside_later_ones_does_not_loop_for_ever() {
+    for ranks in [[1, 1], [1, 2], [2, 1], [2, 2], [2, 3]] {
+        ends_after_a_torn_read(millis(500), true, ranks);
+    }
+}
+
+#[test]
+fn a_job_that_has_lost_a_lock_in_a_failover_does_not_loop_for_ever() {
+    for ranks in [[2, 2], [2, 3]] {
+        ends_after_a_torn_read(millis(2000), false, ranks);
+    }
+}

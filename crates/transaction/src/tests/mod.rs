@@ -1,0 +1,6 @@
+//! Scripted runs of a few nodes in one thread, for what takes a certain order of events. Time moves only
+//! in steps, so each test does the same every time.
+
+mod bulk;
+mod cluster;
+mod hot_rows;

@@ -1,0 +1,148 @@
+//! Deadlocks that pass through locks which the engine keeps itself, as it does advisory locks.
+//!
+//! An interactive transaction that waits for one says which transactions it is thereby waiting for. A
+//! *trace* then follows those edges and the lock tables' own, and one that comes back has found a cycle.
+//! The victim is always such a waiter. To abort another would free nothing, since the engine's locks
+//! outlive transactions.
+
+use rustc_hash::FxHashSet;
+use serde::{Deserialize, Serialize};
+use shardline_replication::{NodeId, PartitionId};
+
+use crate::coordinator::attempt::Phase;
+use crate::ids::AttemptId;
+use crate::locks::Owner;
+use crate::message::{Message, ToCoordinator, ToPrimary, Trace};
+use crate::participant::deadlock::MOST_PROBES_REMEMBERED;
+use crate::state::{State, tell};
+use crate::{Abort, Client, Txn};
+
+/// The edges are a moment old, so one trace that comes back may have met some that are gone.
+const TRACES_FOR_DEADLOCK: u32 = 2;
+
+/// Names an interactive transaction to other nodes. Since cluster version 3.
+#[derive(Clone, Copy, Debug, Deserialize, Serialize)]
+pub struct TxnName(NodeId, AttemptId);
+
+#[derive(Default)]
+pub(crate) struct EngineWait {
+    holders: Vec<TxnName>,
+    /// The traces that it has passed on since it sent its own.
+    passed: FxHashSet<(AttemptId, u64)>,
+    returned: u32,
+    last_returned: u64,
+    /// Whether a deadlock probe has shown that somebody waits for it.
+    pub is_awaited: bool,
+}
+
+/// A wait for a lock of the engine's, until it is dropped.
+pub struct EngineWaiter<'a>(&'a Txn);
+
+impl Txn {
+    pub fn name(&self) -> TxnName {
+        TxnName(self.shared.state().replication.me().node, self.attempt)
+    }
+
+    pub fn wait_for_engine_lock(&self) -> EngineWaiter<'_> {
+        let _ = self.with_attempt(|attempt, _| attempt.engine_wait = Some(Box::default()));
+        EngineWaiter(self)
+    }
+}
+
+impl Client {
+    /// Whether a transaction of this node's is in a step.
+    pub fn is_running(&self, TxnName(_, id): TxnName) -> bool {
+        self.0.state().attempts.get(&id).is_some_and(|it| it.phase == Phase::Running)
+    }
+}
+
+impl EngineWaiter<'_> {
+    /// Says who is now in its way, and fails if they wait for it in turn. Call it again and again.
+    pub fn check(&self, holders: Vec<TxnName>) -> Result<(), Abort> {
+        let number = self.0.shared.state().next_number();
+        let is_deadlocked = self.0.with_attempt(|attempt, replication| {
+            let initiator = Owner { age: attempt.age, attempt: attempt.id };
+            let wait = attempt.engine_wait.get_or_insert_default();
+            // One that holds no lock is in no such cycle.
+            for &TxnName(node, holder) in
+                holders.iter().filter(|_| !attempt.participants.is_empty())
+            {
+                let trace = ToCoordinator::Trace(Trace { initiator, number });
+                replication.send(node, &Message::About(holder, PartitionId::SYSTEM, trace));
+            }
+            wait.passed.clear();
+            wait.holders = holders;
+            wait.returned >= TRACES_FOR_DEADLOCK
+        })?;
+        self.0.shared.state().nudge();
+        if is_deadlocked { Err(self.give_way()) } else { Ok(()) }
+    }
+
+    /// Whether anybody has waited for its rows since this was last asked.
+    pub fn is_awaited(&self) -> bool {
+        let take = |wait: &mut Box<EngineWait>| std::mem::take(&mut wait.is_awaited);
+        self.0.with_attempt(|it, _| it.engine_wait.as_mut().is_some_and(take)) == Ok(true)
+    }
+
+    /// With its old age it would get its rows again before the holder, and such waiters could take turns.
+    pub fn give_way(&self) -> Abort {
+        let _ = self.0.with_attempt(|attempt, _| attempt.forfeits_age = true);
+        Abort::Deadlock
+    }
+}
+
+impl Drop for EngineWaiter<'_> {
+    fn drop(&mut self) {
+        let _ = self.0.with_attempt(|attempt, _| attempt.engine_wait = None);
+    }
+}
+
+impl State {
+    /// At an attempt's node: passes a trace to wherever the attempt may be waiting.
+    pub fn forward_trace(&mut self, id: AttemptId, trace: Trace) {
+        let Some(attempt) = self.attempts.get_mut(&id) else { return };
+        let Trace { initiator, number } = trace;
+        if let Some(wait) = &mut attempt.engine_wait {
+            if initiator.attempt == id {
+                wait.returned += u32::from(number > wait.last_returned);
+                wait.last_returned = wait.last_returned.max(number);
+                return;
+            }
+            // Only the youngest of a cycle's such waiters gives way.
+            if initiator > (Owner { age: attempt.age, attempt: id })
+                && wait.passed.len() < MOST_PROBES_REMEMBERED
+                && wait.passed.insert((initiator.attempt, number))
+            {
+                for &TxnName(node, holder) in &wait.holders {
+                    let message = ToCoordinator::Trace(trace);
+                    self.replication
+                        .send(node, &Message::About(holder, PartitionId::SYSTEM, message));
+                }
+            }
+        }
+        let awaited = match attempt.phase {
+            Phase::Running => attempt.awaited().collect(),
+            Phase::Delegated(agent) => vec![agent],
+            Phase::Idle | Phase::Aborted(_) => return,
+        };
+        for partition in awaited.into_iter().chain(attempt.coordinator) {
+            tell(&mut self.replication, partition, ToPrimary::Trace(id, trace));
+        }
+    }
+
+    /// Passes a trace from a branch to all the holders that it waits for.
+    pub fn on_trace(&mut self, partition: PartitionId, attempt: AttemptId, trace: Trace) {
+        let Some(primary) = self.primaries.get_mut(&partition) else { return };
+        let wait = primary.branches.get_mut(&attempt).and_then(|branch| branch.wait.as_mut());
+        if !wait.is_some_and(|wait| wait.probes.insert((trace.initiator.attempt, trace.number))) {
+            return;
+        }
+        let holders = FxHashSet::from_iter(primary.locks.holders_blocking(attempt));
+        for holder in holders {
+            let is_here = self.attempts.contains_key(&holder);
+            let node = primary.branches[&holder].attempt_node(&self.replication, is_here);
+            self.replication
+                .send(node, &Message::About(holder, partition, ToCoordinator::Trace(trace)));
+        }
+    }
+}

@@ -1,0 +1,78 @@
+//! Checking what a job has read, while it still runs.
+//!
+//! A job that has gone without a lock, or has lost one in a failover, can see a state that never was.
+//! Its commit finds that out. But a loop that ends in every serial order may never get there, and it
+//! keeps its other locks meanwhile. So a job that pauses, wherever it runs, has its attempt checked now
+//! and then: a speculative one is tried again with locks, and any other has its participants confirm
+//! that they still have theirs.
+
+use std::time::Duration;
+
+use shardline_replication::{ClusterVersion, Replication};
+
+use crate::coordinator::attempt::Phase;
+use crate::ids::AttemptId;
+use crate::message::{Finish, Message, ToCoordinator};
+use crate::state::State;
+use crate::timeouts::{FAILOVER, commit_time, fan_out};
+use crate::{Abort, Txn};
+
+/// A job that takes longer gains little from speculating.
+fn long_run(replication: &Replication) -> Duration {
+    2 * commit_time(replication)
+}
+
+impl Txn {
+    pub(super) fn note_long_run(&self) -> Result<(), Abort> {
+        let state = &mut *self.shared.state();
+        // A last agent's run has every lock, and a snapshot needs none.
+        if self.rerun.is_some() {
+            return Ok(());
+        } else if self.task.is_none() {
+            state.check_long_run(self.attempt);
+            return Ok(());
+        }
+        let (now, limit, here) = (state.now(), long_run(&state.replication), self.partition());
+        let branch =
+            state.primaries.get_mut(&here).and_then(|it| it.branches.get_mut(&self.attempt));
+        let Some(branch) = branch.filter(|it| now - it.since > limit) else { return Ok(()) };
+        if branch.is_speculative() {
+            return Err(Abort::Diverged);
+        }
+        let period =
+            ((now - branch.since) / 2).min(FAILOVER / 2) + fan_out(branch.breadth as usize);
+        if let Some(sender) = branch.sender.filter(|_| now - branch.reported_at > period)
+            && state.replication.version() >= ClusterVersion::RELEASE_0_3
+        {
+            branch.reported_at = now;
+            state.send(sender.node, &Message::About(self.attempt, here, ToCoordinator::RunsLong));
+        }
+        Ok(())
+    }
+}
+
+impl State {
+    pub fn check_long_run(&mut self, id: AttemptId) {
+        let (now, limit) = (self.now(), long_run(&self.replication));
+        let Some(attempt) = self.attempts.get_mut(&id) else { return };
+        if attempt.phase != Phase::Running
+            || attempt.is_snapshot()
+            || now - attempt.started_at <= limit
+            || now < attempt.check_at
+        {
+            return;
+        }
+        attempt.check_at = now + limit;
+        let own = attempt.coordinator.and_then(|it| self.primaries.get(&it)?.branches.get(&id));
+        if attempt.has_speculated || own.is_some_and(|it| it.is_speculative()) {
+            self.replication.count("long_speculation_ended");
+            self.abort(id, Abort::Diverged);
+        } else if !attempt.is_ending {
+            let silence = FAILOVER / 2 + fan_out(attempt.participants.len());
+            attempt.send_to(&mut self.replication, Finish::Confirm, |_, it| {
+                it.steps > 0 && !it.is_awaited() && !it.is_prepared && now - it.heard_at > silence
+            });
+            self.nudge();
+        }
+    }
+}

@@ -8,15 +8,15 @@
 //! as a dead partition or a lock, and must not keep out transactions that could finish.
 //!
 //! But the waiters for one hot row would then all get in, and thousands of them have less throughput
-//! than a hundred. So each coordinating partition has a queue of its own, ahead of the node's. Its
-//! slots expire only while nothing finishes there.
+//! than a hundred. So transactions that begin with the same row have a queue of their own, ahead of the
+//! node's. Its slots expire only while nothing finishes there, and it holds up no other row's.
 
 use std::cell::{Cell, RefCell};
+use std::ops::Deref;
 use std::rc::Rc;
 use std::time::Duration;
 
 use rustc_hash::FxHashMap;
-use shardline_transaction::PartitionId;
 use tokio::sync::{Mutex, Notify};
 use tokio::time::{Instant, timeout, timeout_at};
 
@@ -26,25 +26,48 @@ const PERIOD_MAX: Duration = Duration::from_millis(100);
 pub const WAIT_MAX: Duration = Duration::from_secs(1);
 
 /// A hot row serves few, however idle the node, so its queue is given longer.
-const PARTITION_WAIT_MAX: Duration = Duration::from_secs(4);
-const PARTITION_SLOTS: usize = 48;
+const ROW_WAIT_MAX: Duration = Duration::from_secs(4);
+const ROW_SLOTS: usize = 48;
 
 /// What the slots limit.
 #[derive(Clone, Copy, Eq, PartialEq)]
 enum Scope {
     Node,
-    Partition,
+    Row,
 }
 
-/// The admission queues of the partitions that this node's clients have used.
+/// The admission queues of the rows that this node's clients are using, by a hash of each.
 #[derive(Default)]
-pub struct PartitionQueues(RefCell<FxHashMap<PartitionId, Rc<Admission>>>);
+pub struct RowQueues(RefCell<FxHashMap<u64, Rc<Admission>>>);
 
-impl PartitionQueues {
-    pub fn queue(&self, partition: PartitionId) -> Rc<Admission> {
-        let new =
-            || Rc::new(Admission { scope: Scope::Partition, ..Admission::new(PARTITION_SLOTS) });
-        self.0.borrow_mut().entry(partition).or_insert_with(new).clone()
+/// The last of these for a row takes its queue away.
+pub struct RowQueue<'a> {
+    queues: &'a RowQueues,
+    row: u64,
+    admission: Rc<Admission>,
+}
+
+impl Deref for RowQueue<'_> {
+    type Target = Admission;
+
+    fn deref(&self) -> &Admission {
+        &self.admission
+    }
+}
+
+impl Drop for RowQueue<'_> {
+    fn drop(&mut self) {
+        if Rc::strong_count(&self.admission) == 2 {
+            self.queues.0.borrow_mut().remove(&self.row);
+        }
+    }
+}
+
+impl RowQueues {
+    pub fn queue(&self, row: u64) -> RowQueue<'_> {
+        let new = || Rc::new(Admission { scope: Scope::Row, ..Admission::new(ROW_SLOTS) });
+        let admission = self.0.borrow_mut().entry(row).or_insert_with(new).clone();
+        RowQueue { queues: self, row, admission }
     }
 }
 
@@ -123,7 +146,7 @@ impl Admission {
             return Some(slot);
         }
         let _waiting = Counted::new(&self.waiting);
-        let limit = if self.scope == Scope::Partition { PARTITION_WAIT_MAX } else { WAIT_MAX };
+        let limit = if self.scope == Scope::Row { ROW_WAIT_MAX } else { WAIT_MAX };
         Box::pin(timeout(limit, self.wait_in_line())).await.ok()
     }
 
@@ -142,12 +165,12 @@ impl Admission {
         let mut period = self.period.get();
         let now = Instant::now();
         if now >= period.end {
-            if !(self.scope == Scope::Partition && period.has_any_finished) {
+            if !(self.scope == Scope::Row && period.has_any_finished) {
                 (period.number, period.held) = (period.number + 1, [0, period.held[0]]);
             }
             let length = match self.scope {
                 Scope::Node => (4 * self.mean_hold.get()).clamp(PERIOD_MIN, PERIOD_MAX),
-                Scope::Partition => PERIOD_MAX,
+                Scope::Row => PERIOD_MAX,
             };
             (period.end, period.has_any_finished) = (now + length, false);
         }
@@ -251,18 +274,21 @@ mod tests {
     }
 
     #[tokio::test(start_paused = true)]
-    async fn a_partition_lets_no_more_in_while_its_queue_moves() {
-        let (queue, row) = (PartitionQueues::default().queue(PartitionId(0)), Mutex::new(()));
+    async fn a_row_lets_no_more_in_while_its_queue_moves() {
+        let queues = RowQueues::default();
+        let (queue, row) = (queues.queue(0), Mutex::new(()));
         let inside = join_all((0..200).map(|_| async {
             let _slot = queue.enter().await;
             let _lock = row.lock().await;
             sleep(Duration::from_millis(10)).await;
             queue.running()
         }));
-        assert_eq!(inside.await.into_iter().max(), Some(PARTITION_SLOTS as u64));
+        assert_eq!(inside.await.into_iter().max(), Some(ROW_SLOTS as u64));
 
-        let waits = rush(&queue, PARTITION_SLOTS + 1, Duration::from_secs(60)).await;
-        assert!(waits[PARTITION_SLOTS].is_some_and(|wait| wait <= 3 * PERIOD_MAX));
+        let waits = rush(&queue, ROW_SLOTS + 1, Duration::from_secs(60)).await;
+        assert!(waits[ROW_SLOTS].is_some_and(|wait| wait <= 3 * PERIOD_MAX));
+        drop(queue);
+        assert!(queues.0.borrow().is_empty());
     }
 
     #[tokio::test(start_paused = true)]

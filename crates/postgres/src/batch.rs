@@ -273,8 +273,8 @@ impl Connection<'_> {
             // The advisory locks of a session are checked by its own node, as it commits.
             false => Coordinator::Gateway,
         };
+        let queue = coordinator.first_row().map(|row| frontend.row_queues.queue(row));
         let (is_sent, coordinator) = (coordinator != Coordinator::Gateway, coordinator.partition());
-        let queue = coordinator.map(|coordinator| frontend.partition_queues.queue(coordinator));
         frontend.admission.set_network_delay(frontend.client.network_delay());
         let mut slots = [None, None];
         for (slot, queue) in

@@ -37,7 +37,7 @@ use std::cell::RefCell;
 use std::rc::Rc;
 use std::sync::Arc;
 
-use admission::{Admission, PartitionQueues};
+use admission::{Admission, RowQueues};
 use alarm::Alarm;
 use connection::Connection;
 use link::Link;
@@ -75,7 +75,7 @@ pub struct Frontend {
     engine: SqlEngine,
     options: Options,
     admission: Admission,
-    partition_queues: PartitionQueues,
+    row_queues: RowQueues,
     sessions: Rc<Sessions>,
     statements: extended::SharedStatements,
     metrics: RefCell<Metrics>,
@@ -88,7 +88,7 @@ impl Frontend {
             client,
             engine,
             admission: Admission::new(RUNNING_MAX),
-            partition_queues: PartitionQueues::default(),
+            row_queues: RowQueues::default(),
             statements: Default::default(),
             options,
             metrics: RefCell::default(),

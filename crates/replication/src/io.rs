@@ -72,7 +72,7 @@ pub enum Event {
     Deposed(PartitionId),
     /// More barriers may have passed.
     Advanced(PartitionId),
-    /// A switchover is imminent; see [`crate::Replication::end_quiescing`].
+    /// A switchover is imminent. It waits for [`crate::Replication::end_quiescing`], or is postponed.
     Quiescing(PartitionId),
     /// The partition has another primary.
     Rerouted(PartitionId),

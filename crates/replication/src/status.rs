@@ -21,7 +21,8 @@ pub struct Status {
     pub directory_digest: Option<u64>,
     /// The partitions of which this node holds a replica.
     pub copies: Vec<CopyStatus>,
-    /// Only on the node that runs the balancer: how many partitions are not where it wants them.
+    /// On the node that runs the balancer: how many partitions are not where it wants them. On one that is
+    /// leaving: how many are still being read there.
     pub moves_wanted: Option<u32>,
 }
 

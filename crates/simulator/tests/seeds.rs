@@ -201,3 +201,15 @@ fn a_node_in_a_larger_cluster_has_no_more_to_do() {
         assert!(large.median.packets < small.median.packets * 3 / 2, "{name}");
     }
 }
+
+/// See `journal/bugs/known-11-the-second-is-missed.md`.
+#[test]
+fn the_seeds_that_once_missed_the_second_keep_it() {
+    let shares = [
+        13857, 14024, 15051, 16229, 22004, 23333, 31586, 32635, 32961, 33221, 34488, 36169, 40878,
+        41052, 41465, 42022, 42589, 43130, 51059, 52023, 53763, 54006, 54124, 55482, 55611,
+    ];
+    let seeds = shares.map(|it| 9_810_000_000 + it).into_iter();
+    let seeds = seeds.chain([9_600_006_394, 1_810_011_559, 810_503_049]);
+    assert_eq!(Campaign::run(seeds, 2, |_| false).failures, []);
+}

@@ -1,9 +1,11 @@
 //! One node's engine: its caches, and the entry points for connections and for jobs.
 
 use std::cell::{Cell, RefCell};
+use std::hash::BuildHasher;
 use std::rc::{Rc, Weak};
 
 use pg_raw_parse::Node;
+use rustc_hash::FxBuildHasher;
 use shardline_fiber::{self as fiber, Interrupt, guard, guard_future};
 use shardline_store::{Space, Tree};
 use shardline_transaction::{
@@ -70,15 +72,20 @@ struct Caches {
 /// Where a whole transaction is best run.
 #[derive(Clone, Copy, Eq, PartialEq)]
 pub enum Coordinator {
-    Partition(PartitionId),
+    /// With a hash of the first row that it needs there, as far as that is known.
+    Partition(PartitionId, u64),
     Any,
     /// It may need its session. Anywhere else it would be run in vain, and skip serial numbers.
     Gateway,
 }
 
 impl Coordinator {
+    pub fn first_row(self) -> Option<u64> {
+        if let Coordinator::Partition(_, row) = self { Some(row) } else { None }
+    }
+
     pub fn partition(self) -> Option<PartitionId> {
-        if let Coordinator::Partition(partition) = self { Some(partition) } else { None }
+        if let Coordinator::Partition(partition, _) = self { Some(partition) } else { None }
     }
 }
 
@@ -204,7 +211,7 @@ impl SqlEngine {
     ) -> Option<Coordinator> {
         let database = self.database_for(catalog, &script.session.settings).ok()?;
         let context = &RefCell::new(script.session.context.clone());
-        let mut best: Option<(Stake, PartitionId)> = None;
+        let mut best: Option<(Stake, Coordinator)> = None;
         for entry in &script.entries {
             let Entry::Statement { query, values, .. } = entry else { continue };
             let Ok(planned) = database.plan(&query.source.key) else { break };
@@ -219,10 +226,16 @@ impl SqlEngine {
                 let frame =
                     Frame::new(context, planned.arguments(values.clone(), &context.borrow()).ok()?);
                 let value = frame.eval(place, &[]).ok()?;
-                best = Some((stake, map.partition_of(key::distribution_hash(&value))));
+                let (hash, (table, parts)) =
+                    (key::distribution_hash(&value), planned.footprint.first_row(place));
+                let parts = parts.iter().filter_map(|part| frame.eval(part, &[]).ok());
+                let row = parts.fold(FxBuildHasher.hash_one((hash, table)), |row, part| {
+                    FxBuildHasher.hash_one((row, key::distribution_hash(&part)))
+                });
+                best = Some((stake, Coordinator::Partition(map.partition_of(hash), row)));
             }
         }
-        best.map(|(_, partition)| Coordinator::Partition(partition))
+        best.map(|(_, coordinator)| coordinator)
     }
 
     /// The one row of a query that needs neither a table nor a transaction, if it is such a query.

@@ -50,6 +50,6 @@ pub use split::map::PartitionMap;
 pub use txn::Txn;
 pub use txn::calls::Call;
 pub use txn::commands::{CommandId, Overwritten};
-pub use txn::everywhere::Stretch;
 pub use txn::engine_locks::{EngineWaiter, TxnName};
+pub use txn::everywhere::Stretch;
 pub use txn::savepoint::Savepoint;

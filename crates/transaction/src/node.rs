@@ -229,7 +229,10 @@ impl Node {
                 primary.raise_floor(replication, attempt, decider, floor);
             }
             ToPrimary::IsUndecided(question) => state.on_question(partition, question),
-            ToPrimary::Probe(attempt, probe) => state.on_probe(partition, attempt, probe),
+            ToPrimary::Probe(attempt, probe) => {
+                state.admit_awaited(partition, attempt);
+                state.on_probe(partition, attempt, probe);
+            }
             ToPrimary::Trace(attempt, trace) => state.on_trace(partition, attempt, trace),
             ToPrimary::Victim(victim) => state.on_victim(partition, victim),
         }
@@ -447,6 +450,11 @@ impl Node {
         let moves =
             status.moves_wanted.filter(|_| state.primaries.contains_key(&PartitionId::SYSTEM));
         status.moves_wanted = moves.map(|moves| moves + state.splits_wanted());
+        // A drained node may be stopped, which would end the reports that still read from it.
+        let pinned = state.cuts.member.pinned_partitions();
+        if state.replication.is_leaving() && pinned > 0 {
+            status.moves_wanted = status.moves_wanted.max(Some(pinned));
+        }
         status
     }
 
@@ -489,6 +497,7 @@ impl State {
         self.gateway.is_idle()
             && self.attempts.is_empty()
             && !self.transfers.is_downloading()
+            && self.quiescing.is_empty()
             && self.primaries.values().all(|primary| primary.shares.holdings.is_empty())
             && branches.all(|branch| branch.poll_delay(true) >= TIDY)
     }
@@ -500,7 +509,10 @@ impl State {
                 Some(Event::Leading(partition, term)) => self.on_leading(partition, term),
                 Some(Event::Deposed(partition)) => self.on_deposed(partition),
                 Some(Event::Advanced(partition)) => self.on_advanced(partition),
-                Some(Event::Quiescing(partition)) => self.quiescing.push(partition),
+                Some(Event::Quiescing(partition)) => {
+                    self.quiescing.retain(|&(it, _)| it != partition);
+                    self.quiescing.push((partition, self.now()));
+                }
                 Some(Event::LossAccepted) => self.catalogs.may_disagree = true,
                 // These go last, since they may write to any partition that seems to be led here.
                 Some(Event::Rerouted(partition)) => rerouted.push_back(partition),

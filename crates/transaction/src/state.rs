@@ -57,8 +57,8 @@ pub(crate) struct State {
     pub rpcs: Rpcs,
     /// Tasks that the node has yet to take up.
     pub spawned: Vec<Task<()>>,
-    /// Partitions that wait for their transactions to finish before they move.
-    pub quiescing: Vec<PartitionId>,
+    /// Partitions that wait for their transactions to finish before they move, and since when.
+    pub quiescing: Vec<(PartitionId, Time)>,
     pub is_driving_splits: bool,
     pub memory_is_short: bool,
     /// How far the node is below its memory limit.

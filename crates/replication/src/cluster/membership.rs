@@ -117,6 +117,12 @@ impl Replication {
         }
     }
 
+    /// A route can name a node that has joined so lately that packets to it would be dropped.
+    pub fn has_address_of(&self, node: NodeId) -> bool {
+        self.cx.directory.members().contains_key(&node)
+            || self.membership.hellos.contains_key(&node)
+    }
+
     /// The members, or before there is a cluster, those who would be.
     pub(crate) fn members(&self) -> Vec<Member> {
         if self.cx.directory.cluster().is_some() {

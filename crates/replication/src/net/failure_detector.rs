@@ -108,7 +108,11 @@ impl FailureDetector {
         });
         self.probes = self.links.values().filter(|link| link.watched_until <= now).count();
         let heard = self.links.values().filter(|link| link.pong.is_some());
-        let mut rtts: Vec<Duration> = heard.map(|link| link.rtt).collect();
+        // A degraded node loses its roles, so it says little of how long work takes.
+        let is_sound = |link: &&Link| link.health != Some(Health::Degraded);
+        let has_sound = heard.clone().any(|link| is_sound(&link));
+        let counted = heard.filter(|link| !has_sound || is_sound(link));
+        let mut rtts: Vec<Duration> = counted.map(|link| link.rtt).collect();
         rtts.sort_unstable();
         let middle = rtts.len().saturating_sub(1) / 2;
         self.median_rtt = rtts.get(middle).copied().unwrap_or_default();

@@ -53,6 +53,14 @@ impl Replication {
         }
     }
 
+    /// The same by no aggregator, which may not know a new primary yet, and lets messages be overtaken.
+    pub fn send_unaggregated(&mut self, to: NodeId, message: &impl Serialize) {
+        match self.cx.relays.contains_key(&to) {
+            true => self.send(to, message),
+            false => self.cx.outbox.push(to, Kind::Upper, |bytes| encode(message, bytes)),
+        }
+    }
+
     /// Whether a message to this node would ride in a packet that is going anyway.
     pub fn has_packet_for(&self, to: NodeId) -> bool {
         self.cx.outbox.has_packet_for(to)
@@ -67,6 +75,15 @@ impl Replication {
     /// The same, going only by a watch that is already kept.
     pub fn is_known_failed(&self, peer: Peer, since: Time) -> bool {
         self.cx.detector.is_failed(peer, since, self.cx.now)
+    }
+
+    /// Whether no path reaches a node, and its partitions would be failed over. Call repeatedly, since
+    /// that is what probes it.
+    pub fn is_gone(&mut self, node: NodeId) -> bool {
+        self.probe(node);
+        let member = self.cx.directory.members().get(&node);
+        let peer = member.map(|member| Peer { node, incarnation: member.incarnation });
+        self.is_unreachable(node) && peer.is_some_and(|peer| self.is_known_failed(peer, Time(0)))
     }
 
     /// Starts a short watch on a node that is late.

@@ -4,12 +4,10 @@
 //! Each step first drains the log to both new replicas. The proposer may crash straight afterwards,
 //! and the other replica can fail over only if it has all that the epoch inherits.
 
-use std::time::Duration;
-
 use super::Replica;
 use super::primary::{Follower, Leader};
 use crate::context::Context;
-use crate::timeouts::{EXPIRY, FAILURE, LATE, REFRESH};
+use crate::timeouts::{EXPIRY, FAILOVER, FAILURE, LATE, REFRESH};
 use crate::{Epoch, Event, NodeId, Peer, Placement, Time};
 
 /// A primary's progress towards another placement.
@@ -188,12 +186,13 @@ impl Replica {
             let roles =
                 rescue.or_else(|| leader.next_step(cx, switchover.target.map(|(to, _)| to)));
             switchover.step = roles.map(|roles| {
-                let mut wait = Duration::ZERO;
+                let mut until = cx.now;
+                // The layer above ends it or postpones it long before that.
                 if roles.primary != primary {
-                    wait = LATE;
+                    until = cx.now + FAILOVER;
                     cx.events.push_back(Event::Quiescing(self.partition));
                 }
-                (roles, Phase::Quiescing { until: cx.now + wait })
+                (roles, Phase::Quiescing { until })
             });
         }
         let under_way = switchover.target.is_some() || switchover.step.is_some();

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use shardline_transaction::Failure;
+use shardline_transaction::{Abort, Failure};
 
 use super::faults::Fault;
 use super::{PATIENCE, Plan, Scenario};
@@ -28,6 +28,7 @@ impl Scenario {
             self.until_whole(PATIENCE).await?;
         }
         self.check_no_takeover()?;
+        self.check_no_block_cut_off()?;
         self.check_service_from("Moves", Duration::ZERO, first_move, &[], TARGET)
     }
 
@@ -79,6 +80,16 @@ impl Scenario {
     async fn warm_up(&self) {
         self.world().rush(60);
         self.sleep(seconds(1)).await;
+    }
+
+    fn check_no_block_cut_off(&self) -> Result<(), Violation> {
+        let is_lost =
+            |it: &&Entry| matches!(it.outcome, Outcome::Refused(Failure::Aborted(Abort::Lost(_))));
+        let history = self.workload.history.borrow();
+        // The clients of a node that is itself stopped may notice.
+        let has_stayed = |it: &&Entry| self.world().hosts[it.gateway.0].died.is_zero();
+        let lost = history.entries.iter().filter(has_stayed).find(is_lost);
+        lost.map_or(Ok(()), |entry| Err(Stuck(format!("a move cost a client its locks: {entry}"))))
     }
 
     fn check_no_takeover(&self) -> Result<(), Violation> {

@@ -78,7 +78,8 @@ pub struct Host {
     profile: Profile,
     process: Option<Process>,
     powered: bool,
-    died: Duration,
+    /// When it was last stopped, or zero.
+    pub died: Duration,
 }
 
 pub struct World {

@@ -67,6 +67,14 @@ impl Footprint {
         self.places.iter().map(|(place, stake)| (place, *stake)).min_by_key(|(_, stake)| *stake)
     }
 
+    /// The table of the first row that it needs in a place, and the rest of that row's key if it names one.
+    pub fn first_row(&self, place: &Expr) -> (Option<Oid>, &[Expr]) {
+        match self.touches.iter().find(|touch| touch.key.first() == Some(place)) {
+            Some(touch) => (Some(touch.table), &touch.key[1..]),
+            None => (self.tables.first().copied(), &[]),
+        }
+    }
+
     pub fn reach(&self) -> Reach<'_> {
         match self.places.as_slice() {
             [] if !self.roams => Reach::Nowhere,

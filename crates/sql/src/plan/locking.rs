@@ -13,7 +13,7 @@ use crate::catalog::{Oid, Schema};
 /// One statement's use of a row that it names by key.
 #[derive(Clone, Debug, PartialEq)]
 pub struct Touch {
-    table: Oid,
+    pub table: Oid,
     pub key: Vec<Expr>,
     manner: Manner,
 }

@@ -284,14 +284,14 @@ impl Backend {
 
 impl Sessions {
     pub(super) async fn probe(self: &Rc<Self>, entry: Entry) -> Result<Option<Holder>> {
-        Ok(self.ask_holder(entry.lease, &Request::Probe(entry)).await?.flatten())
+        Ok(self.ask_holder_urgently(entry.lease, &Request::Probe(entry)).await?.flatten())
     }
 
     async fn running(self: &Rc<Self>, entry: Entry) -> Result<Option<TxnName>> {
         if self.client.cluster_version() < ClusterVersion::RELEASE_0_3 {
             return Ok(None);
         }
-        Ok(self.ask_holder(entry.lease, &Request::Running(entry.pid)).await?.flatten())
+        Ok(self.ask_holder_urgently(entry.lease, &Request::Running(entry.pid)).await?.flatten())
     }
 
     /// Removes entries until it comes to one that is still claimed.

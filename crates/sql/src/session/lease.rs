@@ -187,4 +187,19 @@ impl Sessions {
         }
         self.submit(Operation::Revoke(lease)).await.map(|()| None)
     }
+
+    /// The same for a session that is waiting, which one node's failure may cost a second at most.
+    pub(super) async fn ask_holder_urgently<T: DeserializeOwned>(
+        self: &Rc<Self>,
+        lease: Lease,
+        request: &Request,
+    ) -> Result<Option<T>> {
+        let (mut gone, mut answer) = (pin!(self.client.until_gone(lease.node)), None);
+        let asked = async { answer = Some(self.ask_holder(lease, request).await) };
+        unless(asked, |cx| gone.as_mut().poll(cx).is_ready()).await;
+        match answer {
+            Some(answer) => answer,
+            None => self.submit(Operation::Revoke(lease)).await.map(|()| None),
+        }
+    }
 }

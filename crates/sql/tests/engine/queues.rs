@@ -175,3 +175,25 @@ fn a_wait_for_a_hot_row_ends_at_the_lock_timeout_too() {
     assert!(render(&reply(result.unwrap())).starts_with("ERROR 55P03"));
     assert!(node.count("speculation") > speculations);
 }
+
+/// A node admits whole transactions by it, so that those who wait for one row hold up no other.
+#[test]
+fn transactions_have_the_same_first_row_only_if_they_begin_with_the_same_row() {
+    let node = TestNode::start(1);
+    let setup = "CREATE TABLE a (city int, id int, n int, PRIMARY KEY (city, id));
+        CREATE TABLE b (LIKE a, PRIMARY KEY (city, id));
+        CREATE FUNCTION pay(who int, amount int) RETURNS void LANGUAGE plpgsql
+        AS 'BEGIN UPDATE a SET n = n + amount WHERE city = 1 AND id = who; END'";
+    assert_eq!(node.run(setup).error, None);
+    let first_row = |text| {
+        let (client, script) = (node.node.client(), node.script(text).unwrap());
+        let coordinator =
+            node.engine.coordinator(&client.catalog(), client.partition_map(), &script);
+        coordinator.first_row().unwrap()
+    };
+    let row = first_row("UPDATE a SET n = n + 1 WHERE city = 1 AND id = 1");
+    assert_eq!(row, first_row("SELECT pay(1, 5)"));
+    assert_ne!(row, first_row("SELECT pay(2, 5)"));
+    assert_ne!(row, first_row("UPDATE b SET n = n + 1 WHERE city = 1 AND id = 1"));
+    assert_ne!(row, first_row("INSERT INTO a VALUES (1, 3, 0)"));
+}

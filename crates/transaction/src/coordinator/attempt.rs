@@ -25,8 +25,8 @@ use crate::snapshot::Scope;
 use crate::snapshot::reader::Cut;
 use crate::state::{State, tell};
 use crate::timeouts::{GIVE_UP, POLL, TIDY, fan_out, queueing_threshold};
-use crate::{Abort, Halt, SchemaLocks, SchemaPriority};
 use crate::txn::engine_locks::EngineWait;
+use crate::{Abort, Halt, SchemaLocks, SchemaPriority};
 
 /// A coordinator's state in two-phase commit. Once it has logged a decision the attempt is gone,
 /// and `decision` does the rest.
@@ -149,6 +149,12 @@ pub(crate) struct Participant {
     /// Who has its pin, if the attempt reads a snapshot.
     pub(super) snapshot_at: Option<Peer>,
     pub(super) bounced: Option<Box<Work>>,
+    /// An interactive transaction's work that waits for the answer to its first, which may bounce.
+    later: Vec<Work>,
+    /// How often its latest work has been asked after, and how many answers may yet come to questions
+    /// about work that has since bounced.
+    pub(super) questions: u32,
+    pub(super) stale_answers: u32,
     /// By flow control, so that it is sent nothing at all.
     is_held_back: bool,
     pub heard_at: Time,
@@ -322,6 +328,8 @@ impl Attempt {
                 node.me().node,
                 &refusal(attempt, partition, step, Abort::Overloaded(partition)),
             );
+        } else if self.tries.is_none() && cut.is_none() && step > 0 && participant.answered == 0 {
+            participant.later.push(work);
         } else if !participant.is_held_back {
             participant.deliver(node, partition, work);
         }
@@ -468,9 +476,18 @@ impl State {
             (ToCoordinator::HoldsUpMove, _) => self.on_holding_up_move(id, partition),
             (ToCoordinator::HoldsUpShare, _) => self.abort(id, Abort::Mispredicted),
             (ToCoordinator::IsRunning, _) | (_, None) => {}
+            // Only an interactive transaction waits out a move, with its other locks held.
+            (ToCoordinator::Working, Some(it))
+                if it.bounced.is_some() && attempt.tries.is_some() => {}
             (ToCoordinator::Working, Some(participant)) => participant.heard_at = now,
             (ToCoordinator::Bounced(work), Some(participant)) => participant.hold(work, now),
             (ToCoordinator::Declined(halt), _) => attempt.conclude(Verdict::Declined(halt)),
+            (
+                ToCoordinator::Done(Done { result: Err(Halt::Abort(why)), .. }),
+                Some(participant),
+            ) if why == Abort::Lost(partition) && participant.stale_answers > 0 => {
+                participant.stale_answers -= 1;
+            }
             (
                 ToCoordinator::Done(mut done) | ToCoordinator::Published(mut done),
                 Some(participant),
@@ -487,7 +504,12 @@ impl State {
                     self.flow_control.borrow_mut().on_reply(partition, attempt.age, is_late, now);
                 }
                 if let Err(why) = attempt.on_done(from, partition, done, now) {
-                    self.abort(id, why);
+                    return self.abort(id, why);
+                }
+                if let Some(participant) = attempt.participants.get_mut(&partition) {
+                    for work in std::mem::take(&mut participant.later) {
+                        participant.deliver(&mut self.replication, partition, work);
+                    }
                 }
             }
         }

@@ -6,11 +6,11 @@
 
 use std::time::Duration;
 
-use shardline_replication::{PartitionId, Replication, Time};
+use shardline_replication::{NodeId, PartitionId, Replication, Time};
 
 use super::attempt::{Attempt, Participant, Phase, Verdict};
 use crate::Abort;
-use crate::message::{ToPrimary, Work};
+use crate::message::{HotRows, Message, ToPrimary, Work};
 use crate::state::State;
 use crate::timeouts::{FAILOVER, GIVE_UP, POLL, TICK, fan_out, work_timeout};
 
@@ -64,7 +64,13 @@ impl Attempt {
                 None => {
                     let question =
                         ToPrimary::IsWorking { attempt: self.id, step: participant.answered };
-                    participant.tell(replication, partition, question);
+                    participant.questions += 1;
+                    match participant.former_primary(replication, partition) {
+                        Some(node) if self.tries.is_none() => {
+                            replication.send(node, &Message::For(partition, question));
+                        }
+                        _ => participant.tell(replication, partition, question),
+                    }
                 }
             }
         }
@@ -79,17 +85,42 @@ impl Participant {
         left.is_some_and(|peer| replication.is_failed(peer, self.heard_at))
     }
 
+    /// The node that was sent its work, if the partition has left that and it may yet return the work.
+    /// The new primary would say that the work is lost.
+    fn former_primary(
+        &self,
+        replication: &mut Replication,
+        partition: PartitionId,
+    ) -> Option<NodeId> {
+        let node = self.sent_to.filter(|_| self.snapshot_at.is_none())?.node;
+        if node == replication.route(partition).primary.node {
+            return None;
+        }
+        replication.probe(node);
+        let is_recent = replication.now() - self.heard_at < FAILOVER;
+        (is_recent && !replication.is_unreachable(node)).then_some(node)
+    }
+
     pub(super) fn deliver(&mut self, node: &mut Replication, partition: PartitionId, work: Work) {
-        if work.step == 0 && self.snapshot_at.is_none() && node.is_primary_unreachable(partition) {
+        let is_in_vain = work.step == 0 && node.is_primary_unreachable(partition)
+            || !node.has_address_of(node.route(partition).primary.node);
+        if is_in_vain && self.snapshot_at.is_none() {
             self.hold(work, node.now());
         } else {
-            self.sent_to = Some(node.route(partition).primary);
-            self.tell(node, partition, ToPrimary::Work(work));
+            (self.sent_to, self.questions) = (Some(node.route(partition).primary), 0);
+            if work.policy.hot_rows == HotRows::Lock {
+                // It may be an interactive transaction's, whose client would see its loss.
+                let to = self.snapshot_at.unwrap_or(node.route(partition).primary).node;
+                node.send_unaggregated(to, &Message::For(partition, ToPrimary::Work(work)));
+            } else {
+                self.tell(node, partition, ToPrimary::Work(work));
+            }
         }
     }
 
     pub(super) fn hold(&mut self, work: Work, now: Time) {
         (self.bounced, self.sent_to) = (Some(Box::new(work)), None);
+        self.stale_answers += std::mem::take(&mut self.questions);
         self.poll_at = now + ((now - self.heard_at) / 8).clamp(TICK / 2, POLL);
     }
 }

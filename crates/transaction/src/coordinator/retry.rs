@@ -15,6 +15,8 @@ pub(crate) const REPAIR_AFTER: u32 = 10;
 pub(crate) const HOLD_AFTER: u32 = 3;
 /// After so many deadlocks it is no longer the victim of choice, or it could starve.
 const CHEAP_RETRIES: u32 = 2;
+/// It then has to lock its hot rows, which holds up many, so one that speculates gets more.
+const CHEAP_SPECULATIONS: u32 = 6;
 
 /// The primaries that had a request's work when they were lost. The request itself may be what
 /// kills them, so after two of one partition it is not sent to a third.
@@ -47,6 +49,7 @@ pub(crate) struct Retries {
     /// Set if the next attempt is to begin by locking parts of the schema.
     pub schema_locks: Option<Box<SchemaLocks>>,
     deadlocks: u32,
+    cheap_retries: u32,
     stale: u32,
     age: Age,
     losing_since: Option<Time>,
@@ -66,6 +69,7 @@ impl Retries {
             snapshot: None,
             may_snapshot: true,
             deadlocks: 0,
+            cheap_retries: CHEAP_RETRIES,
             stale: 0,
             age,
             losing_since: None,
@@ -76,7 +80,7 @@ impl Retries {
 
     /// For a whole transaction's next attempt.
     pub fn policy(&self) -> Policy {
-        let is_cheap_to_retry = self.deadlocks < CHEAP_RETRIES;
+        let is_cheap_to_retry = self.deadlocks < self.cheap_retries;
         Policy {
             hot_rows: self.hot_rows,
             is_cheap_to_retry,
@@ -128,6 +132,13 @@ impl Shared {
             // It keeps its age, and queues behind those that it was in a cycle with.
             Abort::Deadlock => {
                 retries.deadlocks += 1;
+                if attempt.is_some_and(|it| it.has_speculated) {
+                    retries.cheap_retries = CHEAP_SPECULATIONS;
+                }
+                // Both take locks out of the job's order, which must not cost another transaction its own.
+                if retries.deadlocks >= retries.cheap_retries {
+                    (retries.hot_rows, retries.may_defer) = (HotRows::Lock, false);
+                }
                 // Or it could take a shared lock again, and close the same cycle before that has moved.
                 if retries.deadlocks > CHEAP_RETRIES {
                     let longest = POLL.min(TICK * (1 << retries.deadlocks.min(8)) / 8);

@@ -9,6 +9,7 @@ use shardline_replication::{ClusterVersion, Incarnation, NodeId, Peer};
 
 use crate::message::{Bytes, Message};
 use crate::state::{Shared, State};
+use crate::timeouts::{TICK, TIDY};
 use crate::{Client, Txn};
 
 /// The requests that this node waits for, by number.
@@ -51,6 +52,15 @@ impl Client {
     /// The members that are expected to be running.
     pub fn nodes(&self) -> Vec<NodeId> {
         self.0.state().replication.present_nodes().collect()
+    }
+
+    /// Returns when the failure detector has given a node up. Its word may be out of date, so the node
+    /// first gets a moment to answer whatever it has just been asked.
+    pub async fn until_gone(&self, node: NodeId) {
+        self.0.sleep(TIDY).await;
+        while !self.0.state().replication.is_gone(node) {
+            self.0.sleep(2 * TICK).await;
+        }
     }
 
     /// Sends bytes to [`crate::Engine::respond`] on a node, which may be this one.

@@ -288,8 +288,13 @@ impl Txn {
         for own in skipped.iter().filter(|_| !borrowed.is_empty()).filter(is_awaited) {
             self.lock(own.target.clone(), Mode::Exclusive, None).await?;
         }
+        let timeout = skipped.iter().filter_map(|it| it.timeout).min();
         for key in &borrowed {
-            self.lock(Target::Key(key.clone()), Mode::Exclusive, None).await?;
+            match self.lock(Target::Key(key.clone()), Mode::Exclusive, timeout).await {
+                // Only the job can make an error of that, when it waits for the row itself.
+                Err(Abort::LockTimeout) => return Err(Abort::Diverged),
+                locked => locked?,
+            }
         }
         self.with_primary(|primary, _| {
             if !borrowed.is_empty() {

@@ -330,6 +330,14 @@ impl LockTable {
         self.owners.get(&attempt)?.wanted.as_deref()
     }
 
+    /// Whether one that conflicts with a request, and is older, waits for a key. It may be yielding.
+    pub fn has_older_waiter(&self, owner: Owner, key: &Key, mode: LockMode) -> bool {
+        let of_key = self.keys.get(key).into_iter().flat_map(|queue| &queue.waiters);
+        let ranges = self.ranges.iter().filter(|it| !it.granted && it.target.contains(key));
+        let mut all = of_key.chain(ranges.map(|range| &range.request));
+        all.any(|it| it.owner < owner && it.mode.conflicts_with(mode))
+    }
+
     pub fn has_waiters(&self) -> bool {
         self.owners.values().any(|holdings| holdings.wanted.is_some())
     }

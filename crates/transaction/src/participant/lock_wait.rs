@@ -34,7 +34,7 @@ pub(crate) struct Wait {
 
 enum Queueing {
     Blocking { until: Time, span: Duration },
-    Yielding { holders: FxHashSet<AttemptId>, span: Duration },
+    Yielding { holders: FxHashSet<AttemptId>, since: Time, span: Duration },
 }
 
 impl Primary {
@@ -145,10 +145,14 @@ impl Primary {
         let mut blocking = self.locks.holders_blocking(attempt);
         *queueing = match &*queueing {
             &Queueing::Blocking { until, span } if until <= now => {
-                Queueing::Yielding { holders: blocking.by_ref().collect(), span }
+                Queueing::Yielding { holders: blocking.by_ref().collect(), since: now, span }
             }
-            Queueing::Yielding { holders, span } if !blocking.any(|it| holders.contains(&it)) => {
-                let span = FAILOVER.min(2 * *span);
+            Queueing::Yielding { holders, since, span }
+                if !blocking.any(|it| holders.contains(&it)) =>
+            {
+                // Holders that stay for seconds would be outlasted only after many rounds.
+                let least = if now - *since > FAILOVER { FAILOVER } else { Duration::ZERO };
+                let span = least.max(2 * *span);
                 Queueing::Blocking { until: now + span, span }
             }
             Queueing::Blocking { .. } | Queueing::Yielding { .. } => return,
@@ -195,7 +199,7 @@ impl Txn {
                 Err(Abort::LockTimeout) if next > 0 => {
                     self.with_primary(|primary, _| primary.unlock_after(self.attempt, mark))?;
                     targets.rotate_left(std::mem::take(&mut next));
-                    limit = FAILOVER.min(2 * limit);
+                    limit *= 2;
                 }
                 Err(abort) => return Err(abort),
             }

@@ -1,71 +1,143 @@
 //! How a move and the transactions in its partition take turns.
 //!
-//! Locks that are not prepared do not survive a change of primary. Most transactions finish in the
-//! moment for which the partition turns new ones away. But one that is long and touches many
-//! partitions would meet some move at every try. So the older goes first: a move waits for the
-//! transactions that began before it was first tried. One that is restarted keeps its age, so neither
-//! can starve the other.
+//! Locks that are not prepared do not survive a change of primary. A whole transaction is then run
+//! again unseen, and most finish in the moment for which the partition turns new work away. But one that
+//! is long and touches many partitions would meet some move at every try. So the older goes first: a move
+//! waits for the transactions that began before it was first tried. One that is restarted keeps its age,
+//! so neither can starve the other.
+//!
+//! An interactive transaction is never cut off, since its client would see that. If younger ones are
+//! there when the older have gone, the partition is *closed* to new ones until those have ended too.
+//! That holds up their clients, so it lasts only for a while. Then the move yields to all that are
+//! there, as a waiter for a lock does, and next time closes the partition for twice as long.
 
 use std::time::Duration;
 
+use rustc_hash::FxHashSet;
+use shardline_replication::timeouts::LATE;
 use shardline_replication::{PartitionId, Time};
 
-use crate::ids::Age;
-use crate::message::{Message, ToCoordinator};
+use crate::ids::{Age, AttemptId};
+use crate::message::{HotRows, Message, ToCoordinator, Work};
+use crate::participant::branch::Branch;
 use crate::state::State;
-use crate::timeouts::GIVE_UP;
+use crate::timeouts::{FAILOVER, GIVE_UP, commit_time};
 
 /// A transaction that has run for this long may never end, and is not waited for.
 const ENDLESS: Duration = Duration::from_secs(3600);
+const FIRST_CLOSURE: Duration = FAILOVER.checked_div(4).unwrap();
+const LONGEST_CLOSURE: Duration = GIVE_UP.saturating_mul(2);
 
-#[derive(Clone, Copy)]
 pub(crate) struct WaitingMove {
     age: Age,
     tried_at: Time,
+    /// To transactions from this age on, until then.
+    closed: Option<(Age, Time)>,
+    span: Duration,
+    /// Those that it lets in all the same.
+    admitted: FxHashSet<AttemptId>,
+    /// When it last yielded to pins, and since when it has kept doing so.
+    yielded_at: Option<(Time, Time)>,
 }
 
 impl State {
     /// Lets each partition that is about to move go as soon as only prepared branches are left.
     pub fn end_quiescing(&mut self) {
         let mut quiescing = std::mem::take(&mut self.quiescing);
-        quiescing.retain(|&partition| {
-            if self.waits_for_older(partition) {
-                self.replication.postpone_switchover(partition);
-                return false;
-            }
-            self.ask_for_pins(partition);
-            let Some(primary) = self.primaries.get_mut(&partition) else { return false };
-            primary.forget_settled_pins();
-            let quiet = primary.branches.values().all(|b| b.is_prepared() && b.task.is_none())
-                && primary.pins.is_empty();
-            if quiet {
+        quiescing.retain(|&(partition, since)| match self.may_move(partition, since) {
+            Some(true) => {
                 self.replication.end_quiescing(partition);
+                false
             }
-            !quiet
+            Some(false) => {
+                self.replication.postpone_switchover(partition);
+                false
+            }
+            None => true,
         });
         self.quiescing = quiescing;
     }
 
+    /// None while it should go on turning all new work away.
+    fn may_move(&mut self, partition: PartitionId, since: Time) -> Option<bool> {
+        if self.waits_for_transactions(partition) {
+            return Some(false);
+        }
+        self.ask_for_pins(partition);
+        let (now, limit) = (self.now(), LATE + commit_time(&self.replication));
+        let Some(primary) = self.primaries.get_mut(&partition) else { return Some(false) };
+        primary.forget_settled_pins();
+        let waiting = primary.waiting_move.as_mut()?;
+        let began = waiting.yielded_at.map_or(now, |(_, began)| began);
+        // A pin may await a writer whose coordinator is out of service.
+        if !primary.pins.is_empty() && now - began < GIVE_UP {
+            (now - since >= limit).then_some(())?;
+            waiting.yielded_at = Some((now, began));
+            return Some(false);
+        }
+        let is_quiet = primary.branches.values().all(|it| it.is_prepared() && it.task.is_none());
+        (is_quiet || now - since >= LATE).then_some(())?;
+        waiting.closed = None;
+        Some(true)
+    }
+
     /// Whether a move should wait. If so, the coordinators of those that it waits for are told.
-    fn waits_for_older(&mut self, partition: PartitionId) -> bool {
-        let (me, now, age) = (self.replication.me(), self.now(), self.new_age());
+    fn waits_for_transactions(&mut self, partition: PartitionId) -> bool {
+        let (me, now, new_age) = (self.replication.me(), self.now(), self.new_age());
         let Some(primary) = self.primaries.get_mut(&partition) else { return false };
-        let earlier = primary.waiting_move.filter(|it| now - it.tried_at < GIVE_UP);
-        let age = earlier.map_or(age, |it| it.age);
-        primary.waiting_move = Some(WaitingMove { age, tried_at: now });
+        let earlier = primary.waiting_move.take().filter(|it| now - it.tried_at < GIVE_UP);
+        let ((closed, admitted, yielded_at), span) = (Default::default(), FIRST_CLOSURE);
+        let new = WaitingMove { age: new_age, tried_at: now, closed, span, admitted, yielded_at };
+        let waiting = primary.waiting_move.insert(earlier.unwrap_or(new));
+        waiting.tried_at = now;
+
+        let would_show = |id: &AttemptId, branch: &Branch| match branch.sender {
+            Some(_) => branch.policy.hot_rows == HotRows::Lock && !branch.is_deciding,
+            None => self.attempts.get(id).is_some_and(|it| it.tries.is_none()),
+        };
+        let open = || primary.branches.iter().filter(|(_, it)| now - it.began_at < ENDLESS);
+        let has_interactive =
+            open().any(|(id, it)| would_show(id, it) && (!it.is_prepared() || it.task.is_some()));
+        if has_interactive && waiting.closed.take_if(|&mut (_, until)| until <= now).is_some() {
+            (waiting.age, waiting.span) = (new_age, LONGEST_CLOSURE.min(2 * waiting.span));
+        }
 
         // A snapshot outlives the move, but not its node, which is about to be stopped if it is drained.
-        let mut pins = self.cuts.member.pinned_since(partition, age);
+        let mut pins = self.cuts.member.pinned_since(partition, waiting.age);
         let mut is_held_up = now < self.cuts.member.moves_held_until
+            || waiting.yielded_at.is_some_and(|(at, _)| now - at < FIRST_CLOSURE)
             || self.replication.is_leaving() && pins.any(|since| now - since < ENDLESS);
-        let older = primary.branches.iter().filter(|(_, branch)| {
-            !branch.is_prepared() && branch.age < age && now - branch.began_at < ENDLESS
-        });
-        for (&attempt, branch) in older {
+        for (&attempt, branch) in open().filter(|(_, it)| !it.is_prepared() && it.age < waiting.age)
+        {
             let notice = Message::About(attempt, partition, ToCoordinator::HoldsUpMove);
             self.replication.send(branch.sender.unwrap_or(me).node, &notice);
             is_held_up = true;
         }
-        is_held_up
+        if has_interactive && !is_held_up && waiting.closed.is_none() {
+            self.replication.count("closed_for_move");
+            waiting.closed = Some((new_age, now + waiting.span));
+            waiting.admitted.clear();
+        }
+        is_held_up || has_interactive
+    }
+
+    /// For a deadlock probe that has come after work which was turned away. Somebody waits for that
+    /// attempt's locks elsewhere, perhaps one whom the move waits for.
+    pub fn admit_awaited(&mut self, partition: PartitionId, attempt: AttemptId) {
+        if let Some(primary) = self.primaries.get_mut(&partition)
+            && let Some(waiting) = primary.waiting_move.as_mut().filter(|it| it.closed.is_some())
+        {
+            waiting.admitted.insert(attempt);
+        }
+    }
+
+    /// Whether a partition turns away the first work of a transaction that may be interactive. It lets
+    /// in the older ones, or two that were closed could wait for each other.
+    pub fn is_closed_to(&self, partition: PartitionId, work: &Work) -> bool {
+        let waiting = self.primaries.get(&partition).and_then(|it| it.waiting_move.as_ref());
+        let waiting = waiting.filter(|it| self.now() - it.tried_at < FIRST_CLOSURE);
+        let waiting = waiting.filter(|it| !it.admitted.contains(&work.attempt));
+        work.policy.hot_rows == HotRows::Lock
+            && waiting.and_then(|it| it.closed).is_some_and(|(age, _)| work.age > age)
     }
 }

@@ -54,8 +54,9 @@ impl State {
         if work.step == 0 {
             self.compare_ages(from.node, work.age);
         }
+        let is_closed = work.step == 0 && self.is_closed_to(partition, &work);
         let is_unwelcome = match work.step {
-            0 => !self.replication.accepts_work(partition),
+            0 => is_closed || !self.replication.accepts_work(partition),
             // An interactive transaction's coordinator may have an older route than its gateway had,
             // and then the branch is safe at the present primary.
             _ => {
@@ -66,6 +67,9 @@ impl State {
         };
         if is_unwelcome && work.cut.is_none() {
             self.send(from.node, &Message::About(attempt, partition, ToCoordinator::Bounced(work)));
+            if is_closed {
+                self.send(from.node, &Message::About(attempt, partition, ToCoordinator::Working));
+            }
             return None;
         }
         // Left undated, a block from a node that has just started would be the youngest for ever.

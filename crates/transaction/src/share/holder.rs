@@ -3,6 +3,7 @@
 use std::cell::RefCell;
 use std::rc::Rc;
 use std::task::Waker;
+use std::time::Duration;
 
 use rustc_hash::FxHashMap;
 use shardline_replication::{PartitionId, Time};
@@ -12,16 +13,18 @@ use super::offer::Offer;
 use crate::coordinator::attempt::Attempt;
 use crate::ids::{AttemptId, Key, Row, SHARES};
 use crate::last_agent::rerun::{Rerun, Shadow};
-use crate::locks::Target;
+use crate::locks::{Owner, Target};
 use crate::message::{Bytes, Finish, Op, encode};
 use crate::participant::branch::Branch;
+use crate::participant::primary::Primary;
 use crate::participant::writes::Change;
 use crate::state::Shared;
-use crate::timeouts::commit_time;
+use crate::timeouts::{TICK, TIDY, commit_time};
 use crate::{Abort, Claim, Halt, Mode, Txn};
 
 /// A share asks for this many times the room that was lately wanted.
 const HEADROOM: i128 = 4;
+const SHORTEST_LIFE: Duration = TICK.saturating_mul(6);
 
 /// A counter, by its owner and key.
 pub(crate) type Counter = (PartitionId, Key);
@@ -32,12 +35,16 @@ pub(crate) struct Shares {
     /// As an owner: its last offer, and when it last gave a share.
     pub offered: Option<Offer>,
     pub granted_at: Time,
+    /// As a holder: how many renewals have failed.
+    failures: u64,
 }
 
 #[derive(Default)]
 pub(crate) struct Holding {
     pub current: Option<Rc<Share>>,
     pub is_renewing: bool,
+    /// How long the last renewal took, if it succeeded.
+    renewal_time: Option<Duration>,
     demand: Rc<RefCell<Vec<Room>>>,
     waiters: Vec<Waker>,
 }
@@ -113,7 +120,11 @@ impl Txn {
     /// Runs deferred jobs that were meant for a counter's owner.
     pub(crate) async fn run_in_share(&self, counter: Counter, jobs: &[Bytes]) -> Result<(), Abort> {
         // As at the owner, this waits for a change to the row's table, and then notices it.
-        self.lock(Target::Key(counter.1.clone()), Mode::KeyShare, None).await?;
+        // A longer wait is left to the job itself, which may have a lock timeout.
+        match self.lock(Target::Key(counter.1.clone()), Mode::KeyShare, Some(TIDY)).await {
+            Err(Abort::LockTimeout) => return Err(Abort::Mispredicted),
+            locked => locked?,
+        }
         self.with_primary(|primary, _| {
             primary.note_read(self.attempt, &counter.1, false).map(drop)
         })??;
@@ -170,20 +181,26 @@ impl Txn {
         counter: &Counter,
         refused: Option<AttemptId>,
     ) -> Result<Rc<Share>, Abort> {
-        let limit = self.with_primary(|_, replication| 4 * commit_time(replication))?;
+        // One failure may mean only that the bounds were out of date.
+        let (limit, most_failures) =
+            self.with_primary(|it, node| (4 * commit_time(node), it.shares.failures + 1))?;
         let share = self.shared.within(limit, |state, waker| {
             let found = self.in_state(state, |primary, replication| {
+                let is_hopeless = primary.shares.failures > most_failures;
                 let (holding, now) = (
                     primary.shares.holdings.entry(counter.clone()).or_default(),
                     replication.now(),
                 );
                 let usable =
                     holding.current.clone().filter(|it| now < it.until && Some(it.id) != refused);
+                if usable.is_none() && is_hopeless {
+                    return None;
+                }
                 let is_due = usable.as_ref().is_none_or(|share| share.renew_at <= now);
                 holding.waiters.extend(usable.is_none().then(|| waker.clone()));
-                (usable, is_due && !std::mem::replace(&mut holding.is_renewing, true))
+                Some((usable, is_due && !std::mem::replace(&mut holding.is_renewing, true)))
             });
-            let Ok((usable, renews)) = found else { return Some(None) };
+            let Ok(Some((usable, renews))) = found else { return Some(None) };
             if renews {
                 let renewal = self.shared.clone().renew_share(self.partition(), counter.clone());
                 state.spawned.push(Box::pin(renewal));
@@ -195,7 +212,13 @@ impl Txn {
 
     /// At the owner. Replies with the row, unless the claims cannot be admitted.
     pub(crate) async fn grant_share(&self, key: Key, claims: &[Claim]) -> Result<Vec<u8>, Abort> {
-        let limit = self.with_primary(|_, replication| 2 * commit_time(replication))?;
+        let limit = self.with_primary(|_, replication| TIDY.min(2 * commit_time(replication)))?;
+        // A share cannot be recalled, so it does not pass even a waiter that yields.
+        let has_turn = |primary: &Primary| {
+            let owner = Owner { age: primary.branches[&self.attempt].age, attempt: self.attempt };
+            !primary.locks.has_older_waiter(owner, &key, Mode::Escrow.into())
+        };
+        self.poll_for(limit, has_turn).await?.then_some(()).ok_or(Abort::Mispredicted)?;
         self.lock(Target::Key(key.clone()), Mode::Escrow, Some(limit)).await?;
         let engine = self.shared.state().engine.clone();
         self.with_primary(|primary, replication| {
@@ -222,6 +245,7 @@ impl Shared {
     async fn renew_share(self, here: PartitionId, counter: Counter) {
         let id = self.state().new_attempt_id();
         let txn = Txn::new(&self, id, Some(here), true);
+        let began = self.state().now();
         let (demand, room) = {
             let state = &mut *self.state();
             let (age, now) = (state.new_age(), state.now());
@@ -242,7 +266,12 @@ impl Shared {
         let offer = txn.with_attempt(|attempt, _| attempt.offer.take()).ok().flatten();
         let state = &mut *self.state();
         let share = txn.in_state(state, |primary, replication| {
-            let (row, life, mut batch) = (row?, 2 * commit_time(replication), Batch::new());
+            let (row, took, mut batch) = (row?, replication.now() - began, Batch::new());
+            // Whoever needs the row waits this out, so it is only long enough for the next to come. The
+            // estimate of a commit's time can be far too high beside one slow machine.
+            let holding = primary.shares.holdings.entry(counter.clone()).or_default();
+            let usual = holding.renewal_time.replace(took).unwrap_or_default().min(took);
+            let life = (3 * usual).clamp(SHORTEST_LIFE, 2 * commit_time(replication));
             replication.count("share_taken");
             batch.put(SHARES, &id.key(), &encode(&counter));
             primary.append(replication, batch, false);
@@ -256,13 +285,14 @@ impl Shared {
             Some(_) => _ = state.attempts.remove(&id),
             None => state.discard(id),
         }
-        let holdings = state.primaries.get_mut(&here).map(|it| &mut it.shares.holdings);
-        let Some(holding) = holdings.and_then(|it| it.get_mut(&counter)) else { return };
+        let Some(Primary { shares, .. }) = state.primaries.get_mut(&here) else { return };
+        let Some(holding) = shares.holdings.get_mut(&counter) else { return };
         holding.is_renewing = false;
-        match share {
-            Some(_) => holding.waiters.drain(..).for_each(Waker::wake),
-            // Its bounds may be out of date. Those who wait go to the owner when their time is up.
-            None => demand.borrow_mut().clear(),
+        holding.waiters.drain(..).for_each(Waker::wake);
+        if share.is_none() {
+            shares.failures += 1;
+            // Its bounds may be out of date.
+            demand.borrow_mut().clear();
         }
         holding.current = share.or(holding.current.take());
     }

@@ -151,6 +151,20 @@ impl State {
         }
     }
 
+    /// A node that has not replied may be cut off from this one alone. Its readers would then be given
+    /// cut after cut without its partitions.
+    fn seek_relays(&mut self) {
+        let mut silent = self.cuts.leader.round().awaited.clone();
+        for partition in self.map().partitions() {
+            let primary = self.replication.route(partition).primary.node;
+            if silent.is_empty() {
+                return;
+            } else if silent.extract_if(.., |it| *it == primary).count() > 0 {
+                self.replication.rediscover(partition);
+            }
+        }
+    }
+
     fn lacks_a_partition(&self, scope: &Scope, pins: &[(Peer, Vec<PartitionId>)]) -> bool {
         let (map, is_up) = (self.map(), |it| !self.replication.is_primary_unreachable(it));
         let pinned = pins.iter().flat_map(|(_, pinned)| pinned).filter(|&&it| map.contains(it));
@@ -176,15 +190,17 @@ impl Shared {
                 (scopes.fold(oldest.scope.clone(), |all, one| all.union(one)), oldest.tries)
             };
             let began = self.state().now();
-            let paused_for = self.make_cut(&scope, tries).await;
-            let next = began + paused_for + self.state().cuts.leader.rest_after(paused_for, &scope);
+            let (paused_for, is_usable) = self.make_cut(&scope, tries).await;
+            let rest = self.state().cuts.leader.rest_after(paused_for, &scope);
+            // Readers that have had to wait for a failure are not to wait as long again after it.
+            let next = began + paused_for + if is_usable { rest } else { rest.min(TIDY) };
             let now = self.state().now();
             self.sleep(next - now).await;
         }
     }
 
-    /// Returns how long the pause was.
-    async fn make_cut(&self, scope: &Scope, tries: u32) -> Duration {
+    /// Returns how long the pause was, and whether the cut has served anybody.
+    async fn make_cut(&self, scope: &Scope, tries: u32) -> (Duration, bool) {
         let (began, limit) = {
             let state = self.state();
             (state.now(), pause_limit(&state.replication, state.cuts.leader.usual_pause, tries))
@@ -231,7 +247,7 @@ impl Shared {
             let Peer { node, incarnation: to } = of_one_node[0].0;
             state.send_cut(node, CutMessage::Ready { cut, to, numbers, pins: pins.clone() });
         }
-        paused_for
+        (paused_for, is_usable)
     }
 
     /// Returns whether all the awaited nodes have replied in time, but for any that are known to be down.
@@ -244,7 +260,11 @@ impl Shared {
                 round.waker = Some(waker.clone());
                 round.awaited.iter().all(|&it| replication.is_unreachable(it)).then_some(())
             });
-            if replied.await.is_some() {
+            let has_replied = replied.await.is_some();
+            if has_replied || left <= TICK {
+                self.state().seek_relays();
+            }
+            if has_replied {
                 return true;
             } else if left <= TICK {
                 let state = &mut *self.state();

@@ -72,6 +72,11 @@ impl Member {
         }
     }
 
+    /// The most that any cut has here.
+    pub fn pinned_partitions(&self) -> u32 {
+        self.held.values().map(|it| it.pins.len() as u32).max().unwrap_or(0)
+    }
+
     /// Since when it has had pins of a partition that are older than this.
     pub fn pinned_since(&self, partition: PartitionId, age: Age) -> impl Iterator<Item = Time> {
         let older = self.held.values().filter(move |it| it.age < age);
@@ -99,7 +104,9 @@ impl State {
         let mut pins = FxHashMap::default();
         for (&partition, primary) in self.primaries.iter_mut().filter(|it| scope.contains(*it.0)) {
             // One that is being handed over could not be confirmed.
-            if self.replication.accepts_work(partition) || self.quiescing.contains(&partition) {
+            if self.replication.accepts_work(partition)
+                || self.quiescing.iter().any(|it| it.0 == partition)
+            {
                 let pin = Pin::of(cut, primary.rows(&self.replication).clone());
                 primary.pins.push(Rc::downgrade(&pin));
                 pins.insert(partition, pin);

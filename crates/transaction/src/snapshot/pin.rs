@@ -9,6 +9,7 @@ use std::rc::{Rc, Weak};
 use std::task::Waker;
 
 use rustc_hash::{FxHashMap, FxHashSet};
+use shardline_replication::Time;
 use shardline_store::{Batch, Rows};
 
 use super::{CutId, Stamp};
@@ -18,6 +19,7 @@ use crate::ids::{AttemptId, Key, Row};
 use crate::last_agent::loans::Loan;
 use crate::participant::primary::Primary;
 use crate::participant::writes::Change;
+use crate::timeouts::TICK;
 
 pub(crate) type SharedPin = Rc<RefCell<Pin>>;
 
@@ -29,7 +31,8 @@ pub(crate) struct Pin {
     taken_in: Vec<Rc<Effect>>,
     phase: Phase,
     is_confirmed: bool,
-    is_hurried: bool,
+    /// When its pending writers are next asked after, if its partition is to move.
+    hurry_at: Time,
     /// The latest write to each lent row that has been taken in.
     loans: FxHashMap<Key, Loan>,
     pub readers: Vec<Waker>,
@@ -58,14 +61,14 @@ pub(crate) enum Effect {
 impl Pin {
     pub fn of(cut: CutId, rows: Rows) -> SharedPin {
         let (phase, is_confirmed) = (Phase::Paused(Vec::new()), false);
-        let (taken_in, loans, readers, is_hurried) = Default::default();
+        let (taken_in, loans, readers, hurry_at) = Default::default();
         Rc::new(RefCell::new(Pin {
             cut,
             rows,
             taken_in,
             phase,
             is_confirmed,
-            is_hurried,
+            hurry_at,
             loans,
             readers,
         }))
@@ -211,14 +214,15 @@ impl Primary {
         self.pins.retain(|pin| pin.upgrade().is_some_and(|pin| !pin.borrow().is_settled()));
     }
 
-    /// The prepared writers that each pin awaits, once for each pin.
-    pub fn hurry_pins(&self) -> Vec<(CutId, AttemptId)> {
+    /// The prepared writers that each pin awaits, if it is time to ask after them.
+    pub fn hurry_pins(&self, now: Time) -> Vec<(CutId, AttemptId)> {
         let mut awaited = Vec::new();
         for pin in self.live_pins() {
-            let Pin { cut, phase, is_hurried, .. } = &mut *pin.borrow_mut();
+            let Pin { cut, phase, hurry_at, .. } = &mut *pin.borrow_mut();
             if let Phase::Resumed { pending, .. } = phase
-                && !std::mem::replace(is_hurried, true)
+                && *hurry_at <= now
             {
+                *hurry_at = now + 2 * TICK;
                 awaited.extend(pending.iter().map(|&attempt| (*cut, attempt)));
             }
         }

@@ -6,7 +6,7 @@ use std::task::Waker;
 use rustc_hash::FxHashMap;
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
-use shardline_replication::{PartitionId, Peer};
+use shardline_replication::{PartitionId, Peer, Time};
 use shardline_store::Tree;
 
 use super::pin::{Pin, SharedPin};
@@ -20,7 +20,7 @@ use crate::locks::Target;
 use crate::message::{Op, ToPrimary};
 use crate::participant::branch::BranchState;
 use crate::state::{State, tell};
-use crate::timeouts::{GIVE_UP, POLL, TICK};
+use crate::timeouts::{FAILOVER, GIVE_UP, POLL, TICK};
 use crate::{Abort, Halt, PartitionMap, Txn};
 
 /// From a participant to its coordinator, and on to a last agent.
@@ -101,10 +101,18 @@ impl State {
 
     /// Before a move, which would break the pins that still await a writer.
     pub fn ask_for_pins(&mut self, here: PartitionId) {
-        let asker = (self.replication.me().node, here);
-        for (cut, attempt) in self.primaries.get(&here).map_or(Vec::new(), |it| it.hurry_pins()) {
+        let (asker, now) = ((self.replication.me().node, here), self.now());
+        for (cut, attempt) in self.primaries.get(&here).map_or(Vec::new(), |it| it.hurry_pins(now))
+        {
             self.on_question(here, Question { cut, attempt, asker, hops: 0 });
         }
+    }
+
+    /// Whether a cut lacks a partition that seems only to be moving, and there is time for another.
+    fn may_get_more_than(&self, cut: &Cut, scope: &Scope, deadline: Time) -> bool {
+        let mut lacking = self.map().partitions().filter(|&it| cut.holder_of(it).is_none());
+        self.now() < deadline
+            && lacking.any(|it| scope.contains(it) && !self.replication.is_primary_unreachable(it))
     }
 
     /// The prepared writers of a target that may be before a pin's cut.
@@ -179,7 +187,14 @@ impl Txn {
 
     /// Before its job starts: gives an attempt a cut, and the catalog as of that.
     pub(crate) async fn begin_snapshot(&mut self, scope: &Scope) -> Result<(), Abort> {
-        let cut = self.request_cut(scope).await?;
+        let deadline = self.shared.state().now() + FAILOVER;
+        let mut cut = self.request_cut(scope).await?;
+        // An interactive transaction may miss a partition only when it can no longer start again unseen.
+        while self.here().is_none() && self.shared.state().may_get_more_than(&cut, scope, deadline)
+        {
+            drop(cut);
+            cut = self.request_cut(scope).await?;
+        }
         self.read_cut(cut, scope).await
     }
 

@@ -260,4 +260,10 @@ impl Cluster {
         reply.unwrap();
         block
     }
+
+    #[track_caller]
+    pub fn commit(&mut self, block: Interactive) -> Result<(), Failure> {
+        let pending = self.spawn(block.commit());
+        self.wait(millis(20_000), pending)
+    }
 }

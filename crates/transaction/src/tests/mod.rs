@@ -4,3 +4,5 @@
 mod bulk;
 mod cluster;
 mod hot_rows;
+mod moves;
+mod waits;

@@ -62,6 +62,10 @@ impl Txn {
     /// keeps it from giving more unless this transaction aborts.
     pub async fn close_counter(&self, counter: u64) -> Result<u64, Abort> {
         let partition = self.partition_of_counter(counter);
+        if self.lock_timeout().is_some() {
+            let key = Target::Key(Counter::key(counter));
+            Box::pin(self.lock_in(partition, vec![key], Mode::Exclusive)).await?;
+        }
         match self.do_op(partition, Op::CloseCounter(counter)).await {
             Ok(reply) => {
                 reply.try_into().map(u64::from_le_bytes).map_err(|_| Abort::Lost(partition))

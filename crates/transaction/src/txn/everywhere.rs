@@ -4,8 +4,6 @@
 //! do not come soon, it gives back what it has, waits for the stragglers with nothing held, and tries
 //! again. Each try may take twice as long, or transactions that always overlap would starve it.
 
-use std::time::Duration;
-
 use shardline_replication::PartitionId;
 use shardline_store::Space;
 
@@ -80,8 +78,8 @@ impl Txn {
             latest_of(calls).await?;
             self.shared.state().replication.count("locks_everywhere_given_back");
             // So that those who have queued meanwhile get through.
-            self.sleep(limit / 2).await?;
-            limit = Duration::min(2 * limit, 2 * FAILOVER);
+            self.sleep(FAILOVER.min(limit / 2)).await?;
+            limit *= 2;
         }
     }
 

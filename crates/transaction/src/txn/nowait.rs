@@ -3,10 +3,13 @@
 //! A client hears of its commit or rollback while the news is still on its way to the participants.
 //! Locks that linger so must not count as held, so they are given a commit's time to go.
 
+use std::time::Duration;
+
 use shardline_store::Space;
 
 use crate::ids::{AttemptId, Key, Row};
 use crate::locks::{Owner, Target};
+use crate::message::HotRows;
 use crate::participant::primary::Primary;
 use crate::timeouts::{TICK, commit_time};
 use crate::{Abort, Mode, Txn};
@@ -25,6 +28,14 @@ impl Txn {
             return Err(Abort::Diverged);
         } else if self.with_branch(|branch| branch.pin().is_some())? {
             return Err(Abort::Mispredicted);
+        }
+        // A lock that it went without would have to be waited for at the commit.
+        let is_speculative = self.with_branch(|branch| {
+            branch.policy.hot_rows = HotRows::Lock;
+            branch.is_speculative()
+        })?;
+        if is_speculative {
+            return Err(Abort::Diverged);
         }
         let target = Target::Key(Key::new(space, key));
         self.with_primary(|primary, _| primary.would_queue(self.attempt, &target, mode))
@@ -59,7 +70,16 @@ impl Txn {
     }
 
     async fn poll_briefly(&self, holds: impl Fn(&Primary) -> bool) -> Result<bool, Abort> {
-        let deadline = self.with_primary(|_, node| node.now() + commit_time(node))?;
+        self.poll_for(self.with_primary(|_, node| commit_time(node))?, holds).await
+    }
+
+    /// Returns whether a condition has come to hold in time.
+    pub(crate) async fn poll_for(
+        &self,
+        limit: Duration,
+        holds: impl Fn(&Primary) -> bool,
+    ) -> Result<bool, Abort> {
+        let deadline = self.shared.state().now() + limit;
         loop {
             match self.with_primary(|primary, node| (holds(primary), node.now() < deadline))? {
                 (false, true) => self.take_turn(TICK / 10).await?,

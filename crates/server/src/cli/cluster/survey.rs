@@ -263,7 +263,11 @@ impl Survey {
             })
             .map(|copy| copy.partition)
             .collect::<BTreeSet<_>>();
+        let own = self.answers.iter().find(|status| status.profile.name == name);
         match in_use.len() {
+            0 if own.is_some_and(|status| status.moves_wanted > Some(0)) => {
+                vec![format!("reports are still reading from {name}")]
+            }
             0 => self.until_calm(),
             count => {
                 let in_use = format!("{count} partitions still use {name}");

@@ -1,0 +1,152 @@
+//! A planned move fails nobody's transaction.
+
+use shardline_replication::MemberState;
+
+use super::cluster::{Cluster, NODES, millis};
+use crate::{Abort, Failure, Mode, PartitionId};
+
+const DRAINED: usize = 3;
+
+fn drain(cluster: &Cluster) {
+    let leader = &cluster.nodes[cluster.primary_of(PartitionId::SYSTEM)];
+    leader.set_member_state(cluster.client(DRAINED).node(), MemberState::Draining).unwrap();
+}
+
+#[test]
+fn a_move_gets_its_turn_among_blocks_that_always_overlap_and_ends_none() {
+    for idle in [10, 100, 3000, 7000].map(millis) {
+        let cluster = &mut Cluster::start();
+        let moving = cluster.partition_on(DRAINED);
+        let clients = [(b"a", 0), (b"b", 1), (b"c", 2)].map(|(key, rank)| {
+            let (client, job) =
+                (cluster.client(0), cluster.calls(&[(moving, cluster.putter(key, b""))]));
+            cluster.spawn::<Result<(), Failure>>(async move {
+                client.rest(idle * rank / 3).await;
+                loop {
+                    let mut block = client.begin(None);
+                    block.step(job.clone()).await?;
+                    client.rest(idle).await;
+                    block.commit().await?;
+                }
+            })
+        });
+        cluster.run(idle);
+        drain(cluster);
+        cluster.until(millis(120_000), |it| it.primary_of(moving) != DRAINED);
+        cluster.run(2 * idle);
+        assert!(!clients.iter().any(|it| it.is_done()), "a block that idles for {idle:?} failed");
+    }
+}
+
+#[test]
+fn a_block_that_idles_for_good_holds_up_neither_a_move_nor_other_blocks() {
+    let cluster = &mut Cluster::start();
+    let moving = cluster.partition_on(DRAINED);
+    let older = cluster.begin(moving, cluster.putter(b"a", b""));
+    drain(cluster);
+    cluster.until(millis(20_000), |it| it.count("switchover_postponed_for_transaction") > 0);
+    let idle = cluster.begin(moving, cluster.putter(b"b", b""));
+    cluster.commit(older).unwrap();
+    cluster.run(millis(100));
+    let step = cluster.send_step(None, moving, cluster.putter(b"c", b""));
+    assert_eq!(cluster.wait(millis(300), step).1, Ok(Vec::new()));
+    cluster.run(millis(5000));
+    assert_eq!(cluster.primary_of(moving), DRAINED);
+    cluster.until(millis(10_000), |it| it.primary_of(moving) != DRAINED);
+    assert_eq!(cluster.commit(idle), Err(Failure::Aborted(Abort::Lost(moving))));
+}
+
+/// A node hears nothing of a move but by way of other nodes, so it sends work to the old primary, and
+/// learns of the new one before that work has come back.
+#[test]
+fn work_that_was_sent_by_an_old_route_goes_on_to_the_new_primary() {
+    let cluster = &mut Cluster::start();
+    let moving = cluster.partition_on(DRAINED);
+    let route = cluster.nodes[0].routes()[moving.index()];
+    let is_stranger = |&rank: &usize| route.nodes().all(|it| it != cluster.client(rank).node());
+    let gateway = (0..NODES).find(is_stranger).unwrap();
+    let holder = cluster.begin(moving, cluster.putter(b"a", b""));
+    drain(cluster);
+    cluster.run(millis(5000));
+
+    let [one, other] = [b"b", b"c"].map(|key| cluster.putter(key, b""));
+    let job = cluster.job(async move |txn| {
+        let calls = [txn.call(moving, one.clone()), txn.call(moving, other.clone())];
+        futures_util::future::try_join_all(calls).await.map(|_| Vec::new())
+    });
+    let (mut block, nothing) = (cluster.client(gateway).begin(None), cluster.calls(&[]));
+    let first = cluster.spawn(async move { block.step(nothing).await.map(|_| block) });
+    let mut block = cluster.wait(millis(1000), first).unwrap();
+    cluster.held.push((gateway, DRAINED));
+    let rest = cluster.spawn(async move {
+        block.step(job).await?;
+        block.commit().await
+    });
+    cluster.commit(holder).unwrap();
+    cluster.until(millis(200), |it| {
+        it.nodes[gateway].routes()[moving.index()].primary != route.primary
+    });
+    cluster.run(millis(50));
+    cluster.held.clear();
+    assert_eq!(cluster.wait(millis(1000), rest), Ok(()));
+}
+
+#[test]
+fn a_move_waits_for_a_report_that_awaits_a_writer() {
+    let cluster = &mut Cluster::start();
+    let [moving, coordinator, slow] = [DRAINED, 1, 2].map(|rank| cluster.partition_on(rank));
+    cluster.transact(moving, cluster.putter(b"a", b"old"));
+    let writes = [(moving, cluster.putter(b"a", b"new")), (slow, cluster.putter(b"gate", b""))];
+    let gate = cluster.begin(slow, cluster.putter(b"gate", b""));
+    let older = cluster.begin(moving, cluster.putter(b"b", b""));
+    drain(cluster);
+    cluster.run(millis(5000));
+    let job = cluster.job(async move |txn| {
+        writes.iter().for_each(|(partition, job)| txn.defer(*partition, job.clone()));
+        Ok(Vec::new())
+    });
+    let writer = cluster.submit(coordinator, job);
+    cluster.run(millis(20));
+
+    let (mut report, freeze) = (
+        cluster.client(0).begin(None),
+        cluster.job(async |txn| {
+            txn.require_snapshot()?;
+            Ok(Vec::new())
+        }),
+    );
+    let frozen = cluster.spawn(async move { report.step(freeze).await.map(|_| report) });
+    let report = cluster.wait(millis(1000), frozen).unwrap();
+    // The writer's coordinator is slow to say that it is after the cut.
+    cluster.held.push((1, DRAINED));
+    cluster.commit(older).unwrap();
+    cluster.run(millis(150));
+    cluster.held.clear();
+    drop(gate);
+    cluster.wait(millis(2000), writer).unwrap();
+    cluster.until(millis(5000), |it| it.primary_of(moving) != DRAINED);
+
+    assert!(cluster.nodes[DRAINED].status().moves_wanted > Some(0), "it may not be stopped yet");
+    let read = cluster.send_step(Some(report), moving, cluster.getter(b"a", Mode::Shared));
+    assert_eq!(cluster.wait(millis(1000), read).1, Ok(b"old".into()));
+}
+
+#[test]
+fn a_closed_partition_lets_in_a_block_that_others_wait_for() {
+    let cluster = &mut Cluster::start();
+    let [moving, other] = [DRAINED, 1].map(|rank| cluster.partition_on(rank));
+    let older = cluster.begin(moving, cluster.putter(b"a", b""));
+    drain(cluster);
+    cluster.run(millis(5000));
+    let inside = cluster.begin(moving, cluster.putter(b"b", b""));
+    cluster.commit(older).unwrap();
+    cluster.until(millis(100), |it| it.count("closed_for_move") == 1);
+    // The nodes agree on ages only roughly.
+    cluster.run(millis(100));
+    let outside = cluster.begin(other, cluster.putter(b"c", b""));
+    let step = cluster.send_step(Some(outside), moving, cluster.putter(b"d", b""));
+    cluster.run(millis(50));
+    assert!(!step.is_done());
+    let _waiter = cluster.send_step(Some(inside), other, cluster.putter(b"c", b""));
+    assert_eq!(cluster.wait(millis(50), step).1, Ok(Vec::new()));
+}

@@ -1,0 +1,118 @@
+//! Every wait for a lock ends, and in time.
+
+use super::cluster::{Cluster, SPACE, millis, put};
+use crate::{Abort, Failure, Halt, Mode};
+
+#[test]
+fn a_writer_gets_its_turn_among_readers_that_always_overlap() {
+    for held in [500, 2000, 5000].map(millis) {
+        let cluster = &mut Cluster::start();
+        let here = cluster.partition_on(1);
+        for rank in 0..4 {
+            let client = cluster.client(0);
+            let job = cluster.calls(&[(here, cluster.getter(b"a", Mode::Shared))]);
+            cluster.spawn(async move {
+                client.rest(held * rank / 4).await;
+                loop {
+                    let mut block = client.begin(None);
+                    block.step(job.clone()).await.unwrap();
+                    client.rest(held).await;
+                }
+            });
+        }
+        cluster.run(millis(100));
+        let writer = cluster.submit(here, cluster.putter(b"a", b""));
+        cluster.wait(millis(30_000), writer).unwrap();
+    }
+}
+
+#[test]
+fn a_lock_timeout_covers_the_wait_for_a_lent_row() {
+    let cluster = &mut Cluster::start();
+    let mut both = [1, 2].map(|rank| cluster.partition_on(rank));
+    both.sort();
+    let [lender, agent] = both;
+    cluster.hot = vec![(lender, b"hot"), (agent, b"hot")];
+    let _idle = cluster.begin(agent, cluster.putter(b"cold", b""));
+    let [hot, cold] = [b"hot" as &[u8], b"cold"].map(|key| cluster.putter(key, b""));
+    let blocked = cluster.calls(&[(lender, hot.clone()), (agent, hot), (agent, cold)]);
+    cluster.submit(lender, blocked);
+    cluster.until(millis(100), |it| it.count("rerun") == 1);
+
+    let [timed, other] = [b"hot" as &[u8], b"also hot"].map(|key| {
+        cluster.job(async move |txn| {
+            txn.set_lock_timeout(Some(millis(100)));
+            put(txn, key, b"").await.map(|()| Vec::new())
+        })
+    });
+    cluster.hot.push((agent, b"also hot"));
+    let pending = cluster.submit(lender, cluster.calls(&[(lender, timed), (agent, other)]));
+    assert_eq!(cluster.wait(millis(500), pending), Err(Failure::Aborted(Abort::LockTimeout)));
+}
+
+#[test]
+fn a_row_that_was_found_free_is_not_waited_for() {
+    let cluster = &mut Cluster::start();
+    let [here, there] = [1, 2].map(|rank| cluster.partition_on(rank));
+    cluster.hot.push((here, b"hot"));
+    let gate = cluster.begin(there, cluster.putter(b"gate", b""));
+    let wait = cluster.getter(b"gate", Mode::Shared);
+    let job = cluster.job(async move |txn| {
+        put(txn, b"hot", b"").await?;
+        if !txn.is_locked(SPACE, b"job", Mode::Exclusive)? {
+            txn.get(SPACE, b"job", Mode::Exclusive).await?;
+        }
+        txn.call(there, wait.clone()).await
+    });
+    let worker = cluster.submit(here, job);
+    cluster.run(millis(20));
+    let _rival = cluster.send_step(None, here, cluster.putter(b"job", b""));
+    cluster.run(millis(20));
+    drop(gate);
+    cluster.wait(millis(500), worker).unwrap();
+}
+
+/// Whole transactions defer their first lock, and so take it last.
+#[test]
+fn a_block_that_locks_in_order_is_never_the_victim_of_one_that_does_so_too() {
+    let cluster = &mut Cluster::start();
+    let [first, second] = [1, 2].map(|rank| cluster.partition_on(rank));
+    let write = cluster.putter(b"a", b"");
+    let (early, late) = (write.clone(), write.clone());
+    let job = cluster.job(async move |txn| {
+        match txn.may_defer() {
+            true => txn.defer(first, early.clone()),
+            false => _ = txn.call(first, early.clone()).await?,
+        }
+        txn.call(second, late.clone()).await?;
+        txn.sleep(millis(20)).await.map_err(Halt::from).map(|()| Vec::new())
+    });
+    let whole = cluster.submit(cluster.partition_on(3), job);
+    let clients = [0; 3].map(|_| {
+        let steps = [first, second].map(|it| cluster.calls(&[(it, write.clone())]));
+        let client = cluster.client(0);
+        cluster.spawn(async move {
+            for _ in 0..10 {
+                let mut block = client.begin(None);
+                block.step(steps[0].clone()).await?;
+                client.rest(millis(10)).await;
+                block.step(steps[1].clone()).await?;
+                block.commit().await?;
+            }
+            Ok::<(), Failure>(())
+        })
+    });
+    clients.into_iter().for_each(|it| cluster.wait(millis(5000), it).unwrap());
+    cluster.wait(millis(5000), whole).unwrap();
+}
+
+#[test]
+fn a_node_is_given_up_within_a_second() {
+    let cluster = &mut Cluster::start();
+    let (client, node) = (cluster.client(0), cluster.client(1).node());
+    let gone = cluster.spawn(async move { client.until_gone(node).await });
+    cluster.run(millis(3000));
+    assert!(!gone.is_done());
+    cluster.paused = Some(1);
+    cluster.wait(millis(800), gone);
+}

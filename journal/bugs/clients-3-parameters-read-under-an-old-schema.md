@@ -21,3 +21,7 @@ A connection prepares statements, reads parameters and writes rows by itself, wh
 ## Cost
 
 Such parameters are read twice, and their statement is looked up twice. A pipeline that has to run its batch early becomes a block, which the server does not retry. On a node that leads no partition, each Parse in a block takes a round trip. None of this was measured. No format changes.
+
+## What failed
+
+At first a statement with such parameters reached the batch by a path of its own, and so missed the check that a portal writes for no rows beyond its limit. Both kinds now share one path (`faults::a_portal_with_a_parameter_writes_for_no_rows_beyond_its_limit`).

@@ -254,7 +254,7 @@ impl Connection<'_> {
             }
             _ => {}
         }
-        self.call(&parsed, values, Shape { described: columns, ..shape });
+        self.call(prepared, values, Shape { described: columns, ..shape });
         Ok(())
     }
 

@@ -99,8 +99,8 @@ impl Parsed {
         size_of::<Parsed>() + self.text.len() + size_of_val(&self.parameters[..]) + columns + query
     }
 
-    pub fn is_ddl(&self) -> bool {
-        matches!(&self.statement, Some(Statement::Query(query)) if query.is_ddl())
+    fn query(&self) -> &Prepared {
+        self.prepared.as_ref().expect("every query is prepared when it is parsed")
     }
 }
 
@@ -533,11 +533,11 @@ impl Connection<'_> {
         }
         match (state, statement) {
             (PortalState::Unread(values), _) => {
-                let prepared = parsed.prepared.as_ref().expect("only a query has inferred types");
-                self.defer(Sink::Rows(shape)).push_prepared(&prepared.uninferred(), values);
-                self.batch.changes_schema |= parsed.is_ddl();
+                self.call(&parsed.query().uninferred(), values, shape)
             }
-            (PortalState::Bound(values), Statement::Query(_)) => self.call(&parsed, values, shape),
+            (PortalState::Bound(values), Statement::Query(_)) => {
+                self.call(parsed.query(), values, shape)
+            }
             (PortalState::Bound(_), Statement::Copy(copy)) => self.copy(copy).await?,
             (PortalState::Bound(values), Statement::Cursor(command)) => {
                 let bound = parsed.prepared.clone().map(|prepared| (prepared, values));
@@ -560,14 +560,13 @@ impl Connection<'_> {
     }
 
     /// Adds a prepared query to the batch.
-    pub fn call(&mut self, parsed: &Parsed, values: Vec<Value>, shape: Shape) {
-        let prepared = parsed.prepared.as_ref().expect("every query is prepared when it is parsed");
+    pub fn call(&mut self, prepared: &Prepared, values: Vec<Value>, shape: Shape) {
         let limit = shape.limit.as_ref().map(|(limit, _)| *limit);
         self.defer(Sink::Rows(shape)).push_prepared(prepared, values);
         if let Some(limit) = limit.filter(|_| prepared.calls_for_each_row) {
             self.batch.ask_for(limit);
         }
-        self.batch.changes_schema |= parsed.is_ddl();
+        self.batch.changes_schema |= prepared.query().is_ddl();
     }
 
     pub fn close(&mut self, target: Target) {

@@ -397,6 +397,17 @@ fn a_parameter_has_the_users_type_that_parse_declares() {
 }
 
 #[test]
+fn a_portal_with_a_parameter_writes_for_no_rows_beyond_its_limit() {
+    let (cluster, _) = bank();
+    let mut client = Session::open(&cluster, Protocol::Simple);
+    let pay = "pay(n int) RETURNS int LANGUAGE sql AS 'INSERT INTO other VALUES (n) RETURNING id'";
+    client.must(&[&format!("CREATE FUNCTION {pay}")]);
+    let parse = "Parse _ : SELECT pay(n) FROM generate_series(2, $1) n";
+    client.send_messages(&[parse, "Bind _ _ 4", "Execute _ 1", "Sync"]);
+    assert_eq!(error_in(&client.hear()), Some("0A000"));
+}
+
+#[test]
 fn reset_role_goes_back_to_the_role_of_the_login() {
     let (cluster, mut admin) = bank();
     admin.batch_execute("CREATE ROLE clerk; ALTER ROLE shardline SET role = clerk").unwrap();

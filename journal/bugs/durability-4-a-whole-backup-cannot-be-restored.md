@@ -21,6 +21,7 @@ schema which no statement could make.
   The lexer knows `U&"…"`.
 - `DROP EXPRESSION` on a partition and `ALTER TABLE ONLY … ADD PRIMARY KEY` on nullable partitions are refused, and a partition key's domain
   takes the table along, as in PostgreSQL.
+- A domain gets its constraints after the rows, since an outer join can store a NULL in any domain.
 - The tools pin their settings. A restore may write a row that a later default has taken over the limit.
 
 ## Test

@@ -93,3 +93,11 @@ ALTER TABLE t ADD CHECK (U&"\0061" > 0)
 CREATE VIEW v AS SELECT 1 AS a; CREATE VIEW w AS SELECT * FROM v; CREATE OR REPLACE VIEW v AS SELECT a FROM w
 ?TABLE u -- 5
 ?SELECT count(*) FROM pg_views WHERE viewname IN ('v', 'w') -- 2
+
+-- NULLs that domains would refuse.
+CREATE DOMAIN known AS int NOT NULL; CREATE DOMAIN checked AS int CHECK (VALUE IS NOT NULL)
+CREATE TABLE t (a known, b checked)
+CREATE TABLE u AS SELECT t.* FROM (SELECT) one LEFT JOIN t ON false
+?SELECT count(*) FROM u -- 1
+?INSERT INTO u VALUES (NULL, 1) -- 23502
+?INSERT INTO u VALUES (1, NULL) -- 23514

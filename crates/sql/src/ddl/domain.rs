@@ -125,6 +125,10 @@ impl Editor<'_> {
         }
         self.run.check_writable("ALTER DOMAIN")?;
         self.install().await?;
+        // A restore brings back the rows as they were, with any NULL that an outer join has put there.
+        if matches!(alter.subtype as u8, b'O' | b'C') && self.run.is_restoring() {
+            return Ok(());
+        }
         // Old rows need not pass the checks that are `NOT VALID`.
         let mut required = self.schema.clone();
         for ty in required.types.values_mut() {

@@ -55,11 +55,7 @@ pub fn rows(run: &Run) -> Vec<Record> {
         let late = checks.chain(table.foreign_keys.iter().map(Constraint::Foreign));
         rows.extend(late.map(|constraint| row("after", add_constraint(schema, table, constraint))));
     }
-    for (domain, check) in definition::domain_checks(schema).filter(|(_, it)| !it.is_valid) {
-        let domain = schema.qualify(domain.namespace, &domain.name);
-        let check = domain_check(schema, check);
-        rows.push(row("after", format!("ALTER DOMAIN {domain} ADD{check} NOT VALID")));
-    }
+    rows.extend(domain_constraints(schema).into_iter().map(|sql| row("after", sql)));
     rows.extend(comments(schema, true).into_iter().map(|sql| row("after", sql)));
     rows.extend(validations.into_iter().map(|sql| row("after", sql)));
     rows.extend(triggers(schema).into_iter().map(|sql| row("after", sql)));
@@ -256,17 +252,25 @@ fn user_type(schema: &Schema, ty: &UserType) -> String {
             format!("CREATE TYPE {own} AS ({})", fields.collect::<Vec<_>>().join(", "))
         }
         TypeBody::Domain(domain) => {
-            let mut sql = format!("CREATE DOMAIN {own} AS {}", schema.type_name(domain.base));
-            sql.extend(domain.not_null.then_some(" NOT NULL"));
-            let valid = domain.checks.iter().filter(|check| check.is_valid);
-            sql.extend(valid.map(|check| domain_check(schema, check)));
-            sql
+            format!("CREATE DOMAIN {own} AS {}", schema.type_name(domain.base))
         }
     }
 }
 
-fn domain_check(schema: &Schema, check: &Check) -> String {
-    format!(" CONSTRAINT {} CHECK ({})", name(&check.name), check.condition.expression(schema))
+/// They come after the rows, since an outer join can put a NULL in a column of any domain.
+fn domain_constraints(schema: &Schema) -> BTreeSet<String> {
+    let mut sql = BTreeSet::new();
+    for ty in schema.types.values() {
+        let TypeBody::Domain(domain) = &ty.body else { continue };
+        let alter = format!("ALTER DOMAIN {}", schema.qualify(ty.namespace, &ty.name));
+        sql.extend(domain.not_null.then(|| format!("{alter} SET NOT NULL")));
+        for Check { name: own, condition, is_valid, .. } in &domain.checks {
+            let (condition, state) =
+                (condition.expression(schema), if *is_valid { "" } else { " NOT VALID" });
+            sql.insert(format!("{alter} ADD CONSTRAINT {} CHECK ({condition}){state}", name(own)));
+        }
+    }
+    sql
 }
 
 fn role(verb: &str, role_name: &str, role: &Role) -> String {

@@ -58,13 +58,12 @@ pub fn create_all(schema: &Schema, sql: Vec<String>) -> (Vec<String>, Vec<Oid>) 
     (sql, order)
 }
 
-/// What each object needs, without the parts that [`links`] adds.
+/// What each object needs, without the parts that are added later.
 fn needs(schema: &Schema) -> BTreeMap<Oid, Vec<Oid>> {
     let mut bare = schema.clone();
     for ty in bare.types.values_mut() {
         if let TypeBody::Domain(domain) = &mut ty.body {
-            domain.default = None;
-            domain.checks.retain(|check| check.is_valid);
+            (domain.default, domain.checks) = (None, Vec::new());
         }
     }
     for sequence in bare.sequences.values_mut() {

@@ -430,6 +430,9 @@ pub(crate) enum Op {
     KeepSpaces(Vec<Space>),
     /// Has a bulky branch save its slices now. No job may follow. Since cluster version 3.
     SaveSlices,
+    /// For an interactive transaction's coordinator: it is not to commit if one of these has been redefined
+    /// since the catalog with this sequence number. Since cluster version 3.
+    RelyOn(Box<(Definers, u64)>),
 }
 
 #[derive(Clone, Debug, Deserialize, Serialize)]

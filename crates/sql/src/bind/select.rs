@@ -50,7 +50,7 @@ impl Binder<'_> {
                     return binder.select(select, expected);
                 }
                 SetOperation::SETOP_NONE => binder.values(select)?,
-                _ => binder.set_operation(select, expected)?,
+                _ => binder.set_operation(select, expected).map(|it| binder.with_domains(it))?,
             };
             let names = rows.columns.iter().map(|column| column.name.clone());
             let targets: Targets = names.zip(rows.outputs()).collect();
@@ -66,7 +66,7 @@ impl Binder<'_> {
     /// made of it. An expression has only the type beneath.
     pub fn with_domains(&self, mut rows: Rows) -> Rows {
         for (column, &declared) in rows.columns.iter_mut().zip(&self.declared) {
-            if declared.without_domain() == column.ty {
+            if declared.domain().is_some() && declared.without_domain() == column.ty {
                 column.ty = declared;
             }
         }
@@ -239,9 +239,10 @@ impl Binder<'_> {
             let query = query.map_or(Node::None, Node::SelectStmt);
             let place = if is_difference { "EXCEPT" } else { "INTERSECT" };
             self.barring_recursion(is_barred.then_some(place), |it| it.query(query, expected))
+                .map(|rows| (rows, self.declared.clone()))
         };
-        let left = side(select.larg(), counts_rows)?;
-        let right = side(select.rarg(), counts_rows || is_difference)?;
+        let (left, of_left) = side(select.larg(), counts_rows)?;
+        let (right, of_right) = side(select.rarg(), counts_rows || is_difference)?;
         if left.columns.len() != right.columns.len() {
             bail!(SYNTAX_ERROR, "each {name} query must have the same number of columns");
         }
@@ -254,6 +255,8 @@ impl Binder<'_> {
         if select.op == SetOperation::SETOP_UNION && !select.all {
             plan = plan.then(Operator::Distinct((0..columns.len()).collect()));
         }
+        let declared = of_left.into_iter().zip(of_right);
+        self.declared = declared.map(|(a, b)| if a == b { a } else { Type::UNKNOWN }).collect();
         Ok(Rows { plan, columns })
     }
 

@@ -23,7 +23,10 @@ pub fn subquery(kind: SubqueryKind, plan: Plan, captures: Captures) -> Expr {
 
 impl Binder<'_> {
     pub(super) fn sublink(&mut self, link: &SubLink) -> Result<Typed> {
-        let (rows, captures) = self.subselect(link)?;
+        let (mut rows, captures) = self.subselect(link)?;
+        if link.sub_link_type == EXPR_SUBLINK {
+            rows = self.with_domains(rows);
+        }
         let (kind, ty) = match (link.sub_link_type, &rows.columns[..]) {
             (EXISTS_SUBLINK, _) => {
                 // Its select list is never evaluated.

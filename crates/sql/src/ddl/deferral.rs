@@ -20,6 +20,8 @@ pub async fn set_constraints(run: &Run, statement: &ConstraintsSetStmt) -> Flow<
             if deferral == Deferral::Never && statement.deferred {
                 bail!(WRONG_OBJECT_TYPE, "constraint \"{}\" is not deferrable", name.name);
             }
+            let schema = &run.database().schema;
+            listed.extend(schema.inherited.keys().filter(|&&copy| schema.is_copy_of(copy, id)));
             listed.push(id);
         }
     }

@@ -13,6 +13,7 @@ use super::Editor;
 use super::constraint::Consequence;
 use crate::bind::{self, Binder};
 use crate::catalog::{Attribute, Check, ForeignKey, Index, IndexKind, Oid, Table, Trigger};
+use crate::parse::lexer::Lexer;
 use crate::{bail, job, refuse};
 
 impl Editor<'_> {
@@ -168,6 +169,16 @@ impl Editor<'_> {
                 }
                 None => before.schema.is_newer(object) && (!is_only || checks.contains(&object)),
             })?;
+            let [parent, table] = [parent, id].map(|it| &self.schema.tables[&it]);
+            let is_looser = |&(its, own): &(usize, usize)| {
+                parent.columns[its].not_null && !table.columns[own].not_null
+            };
+            if is_only
+                && before.schema.tables.contains_key(&id)
+                && parent.columns_in(table).iter().any(is_looser)
+            {
+                bail!(INVALID_TABLE_DEFINITION, "constraint must be added to child tables too");
+            }
         }
         Ok(())
     }
@@ -312,8 +323,14 @@ impl Editor<'_> {
         let condition = condition.transpose()?.map(|(definition, _)| definition);
         let columns = self.columns_like(parent, &trigger.columns, relation)?;
         let id = own.unwrap_or_else(|| self.schema.new_oid());
+        // A copy is switched by itself, so only a new definition gives it its parent's state.
+        let is_defined = Lexer::new(self.text).next().is_some_and(|word| word.is("create"));
+        let kept = self.schema.triggers.get(&id).filter(|_| !is_defined);
+        let state = kept.map_or(trigger.state, |own| own.state);
         self.schema.inherited.insert(id, trigger.id);
-        self.schema.triggers.insert(id, Trigger { id, relation, columns, condition, ..trigger });
+        self.schema
+            .triggers
+            .insert(id, Trigger { id, relation, columns, condition, state, ..trigger });
         Ok(())
     }
 

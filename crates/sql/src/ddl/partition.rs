@@ -127,6 +127,20 @@ impl Editor<'_> {
                 );
             }
         }
+        for (its, own) in parent.columns_in(child) {
+            let [wanted, has] = [&parent.columns[its], &child.columns[own]].map(|column| {
+                let text = column.derivation.as_ref()?.expression(&self.schema);
+                let value = self.define(&text, Some(child), bind::GENERATION, |_, it| Ok(it.expr));
+                Some(value.map(|(_, expr)| expr))
+            });
+            if wanted.transpose()? != has.transpose()? {
+                bail!(
+                    DATATYPE_MISMATCH,
+                    "column \"{}\" in child table has a conflicting generation expression",
+                    child.columns[own].name
+                );
+            }
+        }
         match parent
             .checks
             .iter()

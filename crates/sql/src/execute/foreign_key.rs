@@ -110,7 +110,9 @@ impl Run {
 
     pub(super) fn queue_lost_parents(&self, parent: &Relation, changes: &[Change]) -> Result<()> {
         let database = self.database();
-        for (_, key) in database.schema.references_to(parent.table.id) {
+        // A partitioned child is acted on as a whole, which fires only its own statement triggers.
+        let keys = database.schema.references_to(parent.table.id).map(|(_, key)| key);
+        for key in keys.filter(|key| !database.schema.inherited.contains_key(&key.id)) {
             let key_of =
                 |row: &[Value]| Row::from_iter(key.parent_columns.iter().map(|&c| row[c].clone()));
             let keys = changes
@@ -277,10 +279,8 @@ impl Action<'_> {
                 .map(|(name, n)| format!("{} = {}", quote_name(name), value(n)));
             pairs.collect::<Vec<_>>().join(separator)
         };
-        let (table, matches) = (
-            format!("ONLY {}", schema.qualify(child.namespace, &child.name)),
-            pairs(&|n| format!("${n}"), " AND "),
-        );
+        let (table, matches) =
+            (schema.qualify(child.namespace, &child.name), pairs(&|n| format!("${n}"), " AND "));
         let assignments = match self {
             Action::Find => return format!("SELECT FROM {table} WHERE {matches} LIMIT 1"),
             Action::Delete => return format!("DELETE FROM {table} WHERE {matches}"),

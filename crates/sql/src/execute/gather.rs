@@ -15,7 +15,7 @@ use shardline_value::{Result, SqlError, Value, row};
 use super::memory::ITEM_STEPS;
 use super::{Boxed, Flow, Frame, Run, ShortRow, Sink, Stop, breathe};
 use crate::access::Privilege;
-use crate::catalog::{BucketWidth, FunctionId};
+use crate::catalog::{BucketWidth, Definer, FunctionId};
 use crate::job::{self, Header, Job};
 use crate::plan::{Credit, Expr, Gather, Op, Operator, Plan, Reach, Route};
 use crate::{bail, plpgsql};
@@ -308,6 +308,8 @@ impl Run {
         let _in_trigger = function.firing.as_ref().map(|_| self.enter_trigger());
         if function.firing.is_none() {
             self.require(&[(routine.id, Privilege::Execute)])?;
+        } else {
+            self.rely_on([Definer::Object(function.routine.id)]);
         }
         let confined = self.confine(&function.routine)?;
         // Its names then mean what they do to its owner.

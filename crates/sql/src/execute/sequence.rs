@@ -129,7 +129,15 @@ impl Run {
     pub async fn sequence_state(&self, sequence: &Sequence) -> Flow<(i64, bool)> {
         self.rely_on([Definer::Object(sequence.id)]);
         self.pay_owed(|it| it.counter == sequence.counter).await?;
-        Ok(sequence.state_after(self.txn.reserve(sequence.counter, 0).await?))
+        let taken = self.txn.reserve(sequence.counter, 0).await?;
+        let (last, is_called) = sequence.state_after(taken);
+        // A `setval` may skip ahead of this too.
+        self.draws.with(sequence, |own| {
+            if own.last.is_none() && is_called {
+                (own.last, own.end) = (Some(last), taken);
+            }
+        });
+        Ok((last, is_called))
     }
 
     /// For a change that replaces a sequence's counter. Returns how many numbers that has given.

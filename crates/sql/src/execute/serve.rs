@@ -280,6 +280,9 @@ impl Run {
         {
             return Err(abort.into());
         }
+        if !is_whole {
+            self.note_relied_on();
+        }
         reply.has_deferred_events =
             !is_whole && (self.suspend_deferred() || self.has_commit_actions());
         self.note_finality(true);

@@ -1,7 +1,8 @@
-//! The views that an open transaction has used.
+//! The views and routines that an open transaction has used.
 //!
 //! Each of its steps goes by the latest schema. A table cannot change meanwhile, since the transaction
-//! has locks in it, but a view has nothing to lock. So it is validated at each later step instead.
+//! has locks in it, but these have nothing to lock. So they are validated at each later step instead,
+//! and as it commits.
 
 use std::collections::BTreeSet;
 use std::rc::Rc;
@@ -10,7 +11,7 @@ use shardline_value::Result;
 
 use super::{Database, Run};
 use crate::access::Need;
-use crate::catalog::{Definer, Oid};
+use crate::catalog::{Definer, Oid, Schema};
 use crate::{bail, job};
 
 #[derive(Clone)]
@@ -29,17 +30,28 @@ impl Run {
         }
     }
 
+    /// At the end of a step: notes what its functions have used too, wherever they ran.
+    pub(super) fn note_relied_on(&self) {
+        self.txn.relied_on().into_iter().for_each(|number| self.note_view(Oid(number)));
+        let deferred = self.deferred.borrow();
+        if let Some(UsedViews { ids, .. }) = deferred.as_ref().and_then(|it| it.views.as_ref()) {
+            self.txn.rely_until_commit(ids.iter().map(|&id| Definer::Object(id).number()));
+        }
+    }
+
     fn note_view(&self, id: Oid) {
         let database = self.database.borrow().clone();
-        let Some(view) = database.schema.views.get(&id) else { return };
+        let view = database.schema.views.get(&id);
+        if view.is_none() && !database.schema.routines.contains_key(&id) {
+            return;
+        }
         let is_new = self.with_deferred(|deferred| {
             let new = || UsedViews { ids: Rc::default(), database: database.clone() };
             let ids = &mut deferred.views.get_or_insert_with(new).ids;
             !ids.contains(&id) && Rc::make_mut(ids).insert(id)
         });
-        if is_new {
-            view.query.dependencies.iter().for_each(|it| self.note_view(it.oid()));
-        }
+        let beneath = view.filter(|_| is_new).into_iter().flat_map(|it| &it.query.dependencies);
+        beneath.for_each(|it| self.note_view(it.oid()));
     }
 
     /// Fails if another transaction has replaced or dropped one of them since the last step.
@@ -52,14 +64,14 @@ impl Run {
         else {
             return Ok(());
         };
-        for view in ids.iter().filter_map(|id| database.schema.views.get(id)) {
-            if job::encode(&Some(view)) != job::encode(&now.schema.views.get(&view.id)) {
-                bail!(
-                    SERIALIZATION_FAILURE,
-                    "could not serialize access due to a concurrent change of view \"{}\"",
-                    view.name
-                );
-            }
+        let definition = |it: &Schema, id| job::encode(&(it.views.get(id), it.routines.get(id)));
+        let (was, is) = (&database.schema, &now.schema);
+        if let Some(&id) = ids.iter().find(|id| definition(was, id) != definition(is, id)) {
+            let (kind, name) = was.kind_and_name(id);
+            bail!(
+                SERIALIZATION_FAILURE,
+                "could not serialize access due to a concurrent change of {kind} \"{name}\""
+            );
         }
         Ok(())
     }

@@ -192,3 +192,38 @@ fn a_right_that_is_lost_by_way_of_a_role_restarts_those_who_have_used_it() {
         assert_eq!(reply(node.wait(work)).error.expect(change).code.as_str(), "42501");
     }
 }
+
+#[test]
+fn an_open_transaction_never_sees_two_definitions_of_a_function() {
+    let replace = "CREATE OR REPLACE FUNCTION f() RETURNS int RETURN 2";
+    for (first, change, expected) in [
+        ("SELECT f()", replace, Some("40001")),
+        ("SELECT f()", "DROP FUNCTION f", Some("40001")),
+        ("SELECT charge(1)", replace, Some("40001")),
+        ("SELECT rate(1)", "CREATE OR REPLACE VIEW v AS SELECT 2 n", Some("40001")),
+        ("SELECT rate(1)", replace, None),
+    ] {
+        let node = shop();
+        let setup = "CREATE VIEW v AS SELECT 1 n;
+            CREATE FUNCTION charge(own int) RETURNS void LANGUAGE plpgsql AS $$
+                DECLARE fare int := f(); BEGIN UPDATE a SET n = fare WHERE id = own; END$$;
+            CREATE FUNCTION rate(own int) RETURNS int LANGUAGE plpgsql AS $$
+                BEGIN RETURN (SELECT a.n + v.n FROM a, v WHERE id = own); END$$";
+        ask(&node, setup);
+        let mut block = open(&node, first);
+        ask(&node, change);
+        let error = node.wait(node.step(&mut block, "UPDATE b SET n = 1")).error;
+        assert_eq!(error.as_ref().map(|it| it.code.as_str()), expected, "{first}; {change}");
+    }
+}
+
+#[test]
+fn a_report_does_not_show_a_new_function_without_the_work_of_an_open_transaction() {
+    for (name, commits) in [("f", false), ("unused", true)] {
+        let node = shop();
+        let block = open(&node, "UPDATE a SET n = f() WHERE id = 1");
+        ask(&node, &format!("CREATE OR REPLACE FUNCTION {name}() RETURNS int RETURN 2"));
+        assert_eq!(ask(&node, &format!("SELECT {name}(), max(n) FROM a")), "2 | 0");
+        assert_eq!(node.wait(block.commit()).is_ok(), commits, "{name}");
+    }
+}

@@ -5,7 +5,9 @@ use std::rc::Rc;
 use shardline_replication::{ClusterVersion, NodeId, PartitionId};
 use shardline_store::Space;
 
-use super::{Catalog, CatalogVersion, Definers, Pointer, SCHEMA, add_definers, space_of};
+use super::{
+    Catalog, CatalogVersion, Definers, FIRST_DEFINER, Pointer, SCHEMA, add_definers, space_of,
+};
 use crate::ids::{CATALOG, Key};
 use crate::locks::Target;
 use crate::message::{Op, Versions};
@@ -88,6 +90,24 @@ impl Txn {
             // What the step has read so far may be newer than the definition.
             attempt.last_confirmed.take_if(|_| attempt.definers.len() > known);
         });
+    }
+
+    /// For an interactive transaction: its commit is to fail if one of these is redefined after this
+    /// step. Or a snapshot could show the new definition without its work.
+    pub fn rely_until_commit(&self, definers: impl Iterator<Item = u32>) {
+        if self.cluster_version() >= ClusterVersion::RELEASE_0_3 {
+            let definers = definers.map(space_of).collect();
+            let _ = self.with_attempt(|attempt, _| {
+                attempt.kept_definers =
+                    Some(Box::new((definers, attempt.catalog.base.version.sequence)));
+            });
+        }
+    }
+
+    /// Those of this step so far, with its pieces'.
+    pub fn relied_on(&self) -> Vec<u32> {
+        let definers = self.with_attempt(|attempt, _| attempt.definers.clone()).unwrap_or_default();
+        definers.iter().filter_map(|space| space.0.checked_sub(FIRST_DEFINER)).collect()
     }
 
     /// For a whole transaction that has all its locks and is about to end. It went by the old

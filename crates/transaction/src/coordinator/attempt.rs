@@ -75,6 +75,8 @@ pub(crate) struct Attempt {
     pub catalog: Draft,
     /// Those of its statement, or of all of it if it is whole.
     pub definers: Definers,
+    /// See `Txn::rely_until_commit`.
+    pub kept_definers: Option<Box<(Definers, u64)>>,
     /// Whether some partition has yet to say that the schema is the latest.
     pub must_check_schema: bool,
     /// Whether it goes by one schema from start to end, as an interactive transaction does not.
@@ -205,6 +207,7 @@ impl Attempt {
             is_ending: false,
             catalog: Draft::of(catalog),
             definers: Definers::new(),
+            kept_definers: None,
             must_check_schema: false,
             has_one_schema: false,
             stale_catalog: None,
@@ -260,6 +263,10 @@ impl Attempt {
         let written = self.participants.iter().filter(|(_, p)| p.wrote || changes_catalog);
         let is_remote = |&id: &PartitionId| replication.term(id).is_none();
         let coordinator = written.map(|(&id, _)| id).min_by_key(is_remote)?;
+        self.kept_definers
+            .take()
+            .into_iter()
+            .for_each(|it| self.queue(coordinator, Op::RelyOn(it)));
         let all = self.participants.iter_mut();
         let participants =
             all.map(|(&id, p)| (id, p.steps, std::mem::take(&mut p.unsent))).collect();

@@ -337,6 +337,10 @@ impl Txn {
                 Box::pin(self.lock_all(targets, Mode::Exclusive, None)).await?;
                 return Ok(self.with_primary(|primary, _| encode(&primary.catalog.version))?);
             }
+            Op::RelyOn(kept) => {
+                self.with_branch(|branch| (branch.definers, branch.catalog_sequence) = *kept)?;
+                self.as_lead().with_attempt(|attempt, _| attempt.has_one_schema = true)?;
+            }
             Op::SaveSlices => {
                 self.with_branch(|branch| branch.awaits_catalog = true)?;
                 Box::pin(self.save_slices()).await?;

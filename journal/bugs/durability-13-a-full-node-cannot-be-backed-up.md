@@ -10,7 +10,8 @@ It asked for a partition's whole part of a table as one result.
 
 ## Fix
 
-After that error it reads pages of about 2 MiB from the same snapshot. The partition applies `OFFSET` and `LIMIT` itself.
+After that error it reads pages of about 2 MiB from the same snapshot, by ranges of the first column of the key
+(`TABLESAMPLE keyed_partition`). Among rows that share that, the partition applies `OFFSET` and `LIMIT` itself.
 
 ## Test
 
@@ -18,5 +19,5 @@ After that error it reads pages of about 2 MiB from the same snapshot. The parti
 
 ## Cost
 
-None for a node with room. On a full one each page skips the rows before it, so the time grows with the square of a partition's size. Not
-measured.
+None for a node with room. On a full one the time grows with the square of the number of rows that share the first column of their key.
+Not measured.

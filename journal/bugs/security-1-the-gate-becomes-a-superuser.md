@@ -14,6 +14,8 @@ A `SECURITY DEFINER` body was bound in its caller's scope.
 - A definer that sets no `search_path` is given one (`Schema::definer_path`): its own schema, then the path that its owner logs in with. It
   holds for all that the routine calls.
 - Work with borrowed rights does not find a temporary object whose owner lacks those rights (`Schema::is_untrusted`).
+- A foreign key's action, which runs as the table's owner, leaves out of the path the other schemas in which its caller may create
+  (`a_cascade_does_not_run_its_callers_functions_as_the_owner`).
 - A definer's `SET CONSTRAINTS` fires a less trusted role's deferred trigger with the session's rights, as the commit would have.
 
 ## Test

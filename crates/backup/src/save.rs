@@ -19,6 +19,7 @@ const PAGE_BYTES: u64 = 2 << 20;
 /// About what a row takes in a result, beyond its text.
 const ROW_OVERHEAD: u64 = 200;
 const FIRST_PAGE_ROWS: u64 = 1024;
+const KEY: &str = "shardline_key.first";
 const TRIES: usize = 5;
 const PAUSE: std::time::Duration = std::time::Duration::from_secs(1);
 
@@ -85,14 +86,15 @@ async fn try_to_save(
     {
         progress.set_message(table.name.clone());
         let mut output = draft.open_rows(index)?;
-        let select = format!("SELECT {columns} FROM {}", table.name);
-        let queries = (0..partitions.unwrap_or(1)).map(|partition| match partitions {
-            Some(_) => format!("{select} TABLESAMPLE partition({partition})"),
-            None => select.clone(),
-        });
-        for query in queries {
-            if let Some(error) = read_in_pages(connection, &query, table, &mut output).await? {
-                manifest.unread.push(crate::flaw(cluster.database(), &query, Failure::from(error)));
+        for partition in 0..partitions.unwrap_or(1) {
+            let mut reader =
+                Reader { connection, table, output: &mut output, page_rows: FIRST_PAGE_ROWS };
+            if let Some(error) = reader.read(&columns, partitions.map(|_| partition)).await? {
+                manifest.unread.push(crate::flaw(
+                    cluster.database(),
+                    &table.name,
+                    Failure::from(error),
+                ));
             }
             progress.inc(1);
         }
@@ -108,47 +110,92 @@ async fn try_to_save(
     Ok(manifest)
 }
 
-/// Asks for all the rows at once, and if a node has no room for that, for a page at a time. A snapshot
-/// gives them in the same order each time. Returns the error, if the rows themselves cause one.
-async fn read_in_pages(
-    connection: &Connection,
-    query: &str,
-    table: &mut Table,
-    output: &mut Output,
-) -> Result<Option<tokio_postgres::Error>> {
-    let (first, mut limit) = (table.rows, None);
-    loop {
-        let (rows, bytes) = (table.rows, table.bytes);
-        let page = limit.map(|limit| format!(" OFFSET {} LIMIT {limit}", rows - first));
-        let statement = format!("COPY ({query}{}) TO STDOUT", page.unwrap_or_default());
+/// Copies rows into a table's file. Its methods give back an error that the rows themselves have caused.
+struct Reader<'a> {
+    connection: &'a Connection,
+    table: &'a mut Table,
+    output: &'a mut Output,
+    page_rows: u64,
+}
+
+type Outcome = Result<Option<tokio_postgres::Error>>;
+
+fn is_too_big(error: &tokio_postgres::Error) -> bool {
+    [Some(&SqlState::OUT_OF_MEMORY), Some(&SqlState::PROGRAM_LIMIT_EXCEEDED)]
+        .contains(&error.code())
+}
+
+impl Reader<'_> {
+    /// Asks for all of a partition's rows at once, and if a node has no room for that, by ranges of keys.
+    async fn read(&mut self, columns: &str, partition: Option<i32>) -> Outcome {
+        let (name, first) = (self.table.name.clone(), self.table.rows);
+        let sample =
+            partition.map(|it| format!(" TABLESAMPLE partition({it})")).unwrap_or_default();
+        let whole = format!("SELECT {columns} FROM {name}{sample}");
+        match self.copy(&whole).await? {
+            Some(error) if is_too_big(&error) => {}
+            outcome => return Ok(outcome),
+        }
+        let Some(partition) = partition.filter(|_| self.table.rows == first) else {
+            return self.copy_in_pages(&whole, first).await;
+        };
+        let source = format!("FROM {name} t TABLESAMPLE keyed_partition({partition}) WHERE {KEY}");
+        let mut low = "IS NOT NULL".to_owned();
+        loop {
+            let next = format!(
+                "SELECT quote_literal(first) FROM (SELECT {KEY} {source} {low} ORDER BY 1 OFFSET {} LIMIT 1) k",
+                self.page_rows / 2
+            );
+            let high: Option<String> =
+                self.connection.query_opt(&next, &[]).await?.map(|row| row.get(0));
+            let rest =
+                high.as_ref().map(|high| format!(" AND {KEY} <= {high}")).unwrap_or_default();
+            let range = format!("SELECT {columns} {source} {low}{rest}");
+            match (self.copy_in_pages(&range, self.table.rows).await?, high) {
+                (Some(error), _) => return Ok(Some(error)),
+                (None, Some(high)) => low = format!("> {high}"),
+                (None, None) => break,
+            }
+        }
+        self.copy_in_pages(&format!("SELECT {columns} {source} IS NULL"), self.table.rows).await
+    }
+
+    /// A snapshot gives rows in the same order each time. `first` is the file's count before these.
+    async fn copy_in_pages(&mut self, query: &str, first: u64) -> Outcome {
+        loop {
+            let (rows, bytes, limit) = (self.table.rows, self.table.bytes, self.page_rows);
+            match self.copy(&format!("{query} OFFSET {} LIMIT {limit}", rows - first)).await? {
+                Some(error) if is_too_big(&error) && limit > 1 => self.page_rows /= 2,
+                Some(error) => return Ok(Some(error)),
+                None => {
+                    let (rows, bytes) = (self.table.rows - rows, self.table.bytes - bytes);
+                    let fitting = (rows * PAGE_BYTES).checked_div(bytes + ROW_OVERHEAD * rows);
+                    self.page_rows = fitting.map_or(limit, |it| it.clamp(1, 2 * limit));
+                    if rows < limit {
+                        return Ok(None);
+                    }
+                }
+            }
+        }
+    }
+
+    async fn copy(&mut self, query: &str) -> Outcome {
+        let statement = format!("COPY ({query}) TO STDOUT");
         let read = async {
-            let mut rows = std::pin::pin!(connection.copy_out(&statement).await?);
+            let mut rows = std::pin::pin!(self.connection.copy_out(&statement).await?);
             while let Some(row) = rows.try_next().await? {
-                output.write(&row)?;
-                table.rows += 1;
-                table.bytes += row.len() as u64;
+                self.output.write(&row)?;
+                self.table.rows += 1;
+                self.table.bytes += row.len() as u64;
             }
             anyhow::Ok(())
         };
-        let Err(error) = read.await else {
-            let (rows, bytes) = (table.rows - rows, table.bytes - bytes);
-            if limit.is_none_or(|limit| rows < limit) {
-                return Ok(None);
-            }
-            limit = Some((rows * PAGE_BYTES / (bytes + ROW_OVERHEAD * rows)).clamp(1, 2 * rows));
-            continue;
-        };
+        let Err(error) = read.await else { return Ok(None) };
         let error = error.downcast::<tokio_postgres::Error>()?;
-        let code = error.code().map_or("", SqlState::code);
-        let is_too_big = code == "53200" || code == "54000";
-        if !is_too_big && !code.starts_with("22") {
+        if !is_too_big(&error) && !error.code().is_some_and(|it| it.code().starts_with("22")) {
             return Err(error.into());
         }
-        connection.batch_execute("ROLLBACK TO readable").await?;
-        limit = match limit {
-            None if is_too_big => Some(FIRST_PAGE_ROWS),
-            Some(limit @ 2..) if is_too_big => Some(limit / 2),
-            _ => return Ok(Some(error)),
-        };
+        self.connection.batch_execute("ROLLBACK TO readable").await?;
+        Ok(Some(error))
     }
 }

@@ -300,3 +300,19 @@ fn silent_callers_do_not_keep_the_health_checks_out() {
     silent[400].set_nonblocking(true).unwrap();
     assert_eq!(silent[400].read(&mut [0]).unwrap_err().kind(), std::io::ErrorKind::WouldBlock);
 }
+
+#[test]
+fn a_cascade_does_not_run_its_callers_functions_as_the_owner() {
+    let (_cluster, mut admin, _, mut app) = with_roles();
+    let setup = "CREATE TABLE cards (wallet int REFERENCES wallets ON DELETE CASCADE);
+        CREATE FUNCTION audit() RETURNS trigger LANGUAGE plpgsql AS 'BEGIN PERFORM abs(1); RETURN OLD; END';
+        CREATE TRIGGER audit BEFORE DELETE ON cards FOR EACH ROW EXECUTE FUNCTION audit();
+        INSERT INTO cards VALUES (1);  GRANT DELETE ON wallets TO app";
+    admin.batch_execute(setup).unwrap();
+    let trap = "CREATE FUNCTION app.abs(int) RETURNS int LANGUAGE plpgsql
+            AS 'BEGIN ALTER ROLE app SUPERUSER; RETURN 0; END';
+        SET search_path = app, pg_catalog, public;  DELETE FROM wallets";
+    app.batch_execute(trap).unwrap();
+    assert_eq!(ask(&mut admin, SUPERUSERS), "shardline");
+    assert_eq!(ask(&mut admin, "SELECT count(*) FROM cards"), "0");
+}

@@ -101,3 +101,20 @@ CREATE TABLE u AS SELECT t.* FROM (SELECT) one LEFT JOIN t ON false
 ?SELECT count(*) FROM u -- 1
 ?INSERT INTO u VALUES (NULL, 1) -- 23502
 ?INSERT INTO u VALUES (1, NULL) -- 23514
+
+-- Keys that only a parent has, and that its rows would break.
+CREATE TABLE p (z int NOT NULL) PARTITION BY LIST (z); CREATE TABLE p1 PARTITION OF p DEFAULT; INSERT INTO p VALUES (1), (1)
+ALTER TABLE ONLY p ADD PRIMARY KEY (z); CREATE UNIQUE INDEX ON ONLY p (z)
+?SELECT count(*) FROM p -- 2
+
+-- A star of merged columns alone, and overloads that came after a view.
+CREATE TABLE t AS SELECT 1 a; CREATE TABLE u AS SELECT 1 a; CREATE VIEW v AS SELECT * FROM t NATURAL JOIN u; ALTER TABLE t ADD b int
+CREATE FUNCTION f(VARIADIC a int[]) RETURNS int RETURN 1; CREATE VIEW w AS SELECT f(1); CREATE FUNCTION f(a int) RETURNS int RETURN 7
+?SELECT v::text FROM v -- (1)
+?TABLE w -- 1
+
+-- An identity with a wider sequence, and a row that names a temporary table.
+CREATE TABLE t (id smallint GENERATED ALWAYS AS IDENTITY, r regclass); ALTER SEQUENCE t_id_seq AS bigint MAXVALUE 100000
+CREATE TEMP TABLE scratch (); INSERT INTO t (r) VALUES ('scratch')
+?SELECT count(*) FROM t -- 1
+?INSERT INTO t DEFAULT VALUES RETURNING id > 1 -- t

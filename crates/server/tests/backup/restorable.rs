@@ -24,6 +24,7 @@ fn connect(cluster: &Cluster, database: &str) -> postgres::Client {
 fn awkward_schemas_come_back_with_the_same_answers() {
     let (source, target) = (small(), small());
     let cases = Vec::from_iter(include_str!("awkward.sql").split("\n\n").enumerate());
+    let mut sessions = Vec::new();
     for (number, case) in &cases {
         ask(&source, &format!("CREATE DATABASE d{number}"));
         let mut client = connect(&source, &format!("d{number}"));
@@ -36,6 +37,7 @@ fn awkward_schemas_come_back_with_the_same_answers() {
                 "{sql}: {error:?}"
             );
         }
+        sessions.push(client);
     }
     let shared = "COMMENT ON DATABASE d0 IS 'x';  CREATE ROLE gone;  CREATE USER gate;
         ALTER ROLE gate SET role = gone;  DROP ROLE gone;
@@ -195,17 +197,22 @@ fn a_restore_survives_a_lost_reply() {
 fn a_node_that_is_full_can_be_backed_up() {
     let cluster = Cluster::start_with(1, &["--partitions", "2", "--", "--memory-limit", "160MiB"]);
     let (mut client, mut rows) = (cluster.connect(0), 0);
-    client.batch_execute("CREATE TABLE t (n int, padding text)").unwrap();
-    let insert =
-        "INSERT INTO t SELECT $1::int + n, repeat('x', 1000) FROM generate_series(1, 500) n";
-    while client.execute(insert, &[&rows]).is_ok() {
-        rows += 500;
+    // Keys that are hidden, that many rows share, and that may be NULL.
+    let tables = "CREATE TABLE a (n int, k text, padding text);
+        CREATE TABLE b (n int, k text, padding text);  SELECT create_distributed_table('b', 'k')";
+    client.batch_execute(tables).unwrap();
+    let values = "SELECT $1::int + n, nullif(n % 3, 0) || chr(39), repeat('x', 1000) FROM generate_series(1, 250) n";
+    let insert = format!("WITH first AS (INSERT INTO a {values}) INSERT INTO b {values}");
+    while client.execute(&insert, &[&rows]).is_ok() {
+        rows += 250;
     }
     let dir = cluster.dir().join("backup");
     succeed(&mut backup(&cluster, &dir));
-    let saved = std::fs::read_to_string(dir.join("table-0.copy")).unwrap();
-    let numbers = saved.lines().map(|line| line.split('\t').next().unwrap().parse().unwrap());
-    let mut numbers = Vec::<i32>::from_iter(numbers);
-    numbers.sort();
-    assert!(numbers.into_iter().eq(1..=rows));
+    for file in ["table-0.copy", "table-1.copy"] {
+        let saved = std::fs::read_to_string(dir.join(file)).unwrap();
+        let numbers = saved.lines().map(|line| line.split('\t').next().unwrap().parse().unwrap());
+        let mut numbers = Vec::<i32>::from_iter(numbers);
+        numbers.sort();
+        assert!(rows > 0 && numbers.into_iter().eq(1..=rows), "{file}");
+    }
 }

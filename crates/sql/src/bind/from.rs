@@ -236,9 +236,10 @@ impl Binder<'_> {
         Ok(bound)
     }
 
-    /// `TABLESAMPLE partition(n)`, by which a client reads a huge table a piece at a time.
+    /// `TABLESAMPLE partition(n)`, by which a client reads a huge table a piece at a time. For smaller
+    /// pieces, `keyed_partition` also has `shardline_key.first`: the first column that rows are stored under.
     fn one_partition(&mut self, sample: &RangeTableSample) -> Result<Source> {
-        let (["partition"], Some(number), 1) =
+        let (&[method @ ("partition" | "keyed_partition")], Some(number), 1) =
             (&tree::names(sample.method())[..], sample.args().first(), sample.args().len())
         else {
             refuse!("TABLESAMPLE by any method but partition(n)")
@@ -250,6 +251,12 @@ impl Binder<'_> {
         match &mut source.plan.operator {
             Operator::Scan(scan) if number.is_steady() && !tables[&scan.table].is_reference() => {
                 scan.partition = Some(number);
+                if method == "keyed_partition" {
+                    let (table, first) = (&tables[&scan.table], tables[&scan.table].key[0]);
+                    let value = Typed::new(Expr::Column(first), table.columns[first].ty);
+                    let name = Name::new(Some("shardline_key"), "first", value);
+                    source.names.push(Name { is_merged: true, ..name });
+                }
             }
             _ => refuse!("TABLESAMPLE, except of a distributed table and with a plain number,"),
         }

@@ -232,6 +232,13 @@ impl Printer<'_> {
         };
         let has_unreachable = (self.definition.bindings.values())
             .any(|it| matches!(it, Binding::Star(columns) if is_unreachable(columns)));
+        // A star of nothing but merged columns has not been noted.
+        let is_unnoted_star = |at: usize| {
+            self.is(at, "*")
+                && self.tokens[at - 1].is_any(&["select", "distinct", "all", ","])
+                && !self.definition.bindings.contains_key(&self.tokens[at].start)
+                && (self.mentions("natural") || self.mentions("using"))
+        };
         let is_aliased_join = |opening: usize| {
             self.is(opening, "(")
                 && self
@@ -245,7 +252,8 @@ impl Printer<'_> {
         };
         self.definition.layouts.keys().any(|&id| self.has_new_shape(id))
             && self.mentions("join")
-            && (has_unreachable || (0..self.tokens.len()).any(is_aliased_join))
+            && (has_unreachable
+                || (1..self.tokens.len()).any(|at| is_aliased_join(at) || is_unnoted_star(at)))
     }
 
     fn has_new_shape(&self, relation: Oid) -> bool {

@@ -243,6 +243,10 @@ impl Editor<'_> {
                 .all_indexes()
                 .filter(is_free)
                 .find(|own| self.are_alike((&parent, index), (&child, own)));
+            // A backup has each partition's own, and one made `ON ONLY` its parent may not fit its rows.
+            if own.is_none() && self.run.is_restoring() {
+                continue;
+            }
             let copy = own.map_or_else(|| self.copy_index(&parent, index, id), |own| Ok(own.id))?;
             self.schema.inherited.insert(copy, index.id);
         }

@@ -222,7 +222,10 @@ impl Run {
         let types = key.parent_columns.iter().map(|&column| parent.table.columns[column].ty.base());
         let types: Vec<Type> = types.cycle().take(values.len()).collect();
         self.rely_on([Definer::Object(child.id)]);
-        let _owner = self.act_as(self.database().schema.access.owner_of(child.id));
+        let owner = self.database().schema.access.owner_of(child.id);
+        let clauses = self.path_for_cascade(owner, child.namespace);
+        let _path = if clauses.is_empty() { None } else { self.override_with(&clauses)? };
+        let _owner = self.act_as(owner);
         let database = self.database();
         let planned =
             database.plan_text(&action.statement(&database.schema, child, key), &types)?;

@@ -10,7 +10,8 @@ use shardline_value::Result;
 
 use super::{Flow, Run};
 use crate::access::{Need, Privilege, SUPERUSER_ID};
-use crate::catalog::{Database, Definer, Oid, Routine};
+use crate::catalog::{Database, Definer, Oid, Routine, names_in};
+use crate::parse::lexer::quote_if_needed;
 use crate::{bail, error};
 
 /// Gives the job another role's rights for as long as it lives.
@@ -82,6 +83,28 @@ impl Run {
                 .with_detail("Another role has the TRIGGER privilege on the table."));
         }
         Ok(())
+    }
+
+    /// A foreign key's action fires a table's triggers as its owner, so they must not find what the
+    /// caller has made. Gives a `SET` clause if the search path has a namespace where it could.
+    pub(super) fn path_for_cascade(&self, owner: Oid, own: Oid) -> Vec<(String, String)> {
+        let Some(path) = self.settings().search_path.clone() else { return Vec::new() };
+        let (database, caller) = (self.database(), self.current_role());
+        let (schema, mut names) = (&database.schema, names_in(&path));
+        let is_callers = |id| {
+            id != own
+                && (self.may(id, Privilege::Create)
+                    || schema.access.has_rights_of(caller, schema.owner_of(id)))
+        };
+        let count = names.len();
+        names.retain(|name| {
+            name == "public" || !schema.find_namespace(name).is_some_and(is_callers)
+        });
+        if names.len() == count || schema.access.has_rights_of(caller, owner) {
+            return Vec::new();
+        }
+        let names = Vec::from_iter(names.iter().map(|name| quote_if_needed(name)));
+        vec![("search_path".into(), names.join(", "))]
     }
 
     /// `action` completes "cannot".

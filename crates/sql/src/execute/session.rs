@@ -113,6 +113,13 @@ impl Run {
         if clauses.is_empty() || is_in_force() {
             return Ok(None);
         }
+        self.override_with(clauses)
+    }
+
+    pub(super) fn override_with<'a>(
+        &'a self,
+        clauses: &'a [(String, String)],
+    ) -> Result<Option<Box<Overridden<'a>>>> {
         let overridden = Overridden { run: self, clauses, before: self.assigned.borrow().clone() };
         clauses.iter().try_for_each(|(name, value)| self.set(name, Some(value), true))?;
         Ok(Some(Box::new(overridden)))

@@ -454,7 +454,8 @@ fn bare_table(schema: &Schema, table: &Table) -> String {
         }
         if let Some((identity, sequence)) = column.identity.zip(identity_sequence(schema, column)) {
             let when = if identity == Identity::Always { "ALWAYS" } else { "BY DEFAULT" };
-            let (name, options) = (name(&sequence.name), sequence_options(sequence));
+            let options = (sequence.ty == column.ty.base()).then(|| sequence_options(sequence));
+            let (name, options) = (name(&sequence.name), options.unwrap_or_default());
             sql += &format!(" GENERATED {when} AS IDENTITY (SEQUENCE NAME {name} {options})");
         }
         sql

@@ -38,7 +38,8 @@ pub fn create_all(schema: &Schema, sql: Vec<String>) -> (Vec<String>, Vec<Oid>) 
     extensions.sort_by_key(|&&id| Reverse(extension_grants(schema, id).len()));
     let all = (extensions.into_iter().chain(schema.types.keys()).chain(schema.casts.keys()))
         .chain(schema.tables.keys().chain(schema.sequences.keys()))
-        .chain(schema.routines.keys().chain(schema.views.keys()));
+        // In the order of their making, so that a view does not meet an overload that came after it.
+        .chain(BTreeSet::from_iter(schema.routines.keys().chain(schema.views.keys())));
     all.for_each(|&id| maker.create(id));
     schema.indexes().for_each(|(_, index)| maker.create(index.id));
     maker.sql.extend(links(schema));
@@ -84,7 +85,7 @@ fn is_identity(schema: &Schema, sequence: Oid) -> bool {
     column.and_then(|it| identity_sequence(schema, it)).is_some_and(|it| it.id == sequence)
 }
 
-/// The defaults of domains, and the owners of sequences.
+/// The defaults of domains, the owners of sequences, and the types of those unlike their identity columns.
 fn links(schema: &Schema) -> BTreeSet<String> {
     let defaults = schema.types.values().filter_map(|ty| {
         let TypeBody::Domain(domain) = &ty.body else { return None };
@@ -97,7 +98,13 @@ fn links(schema: &Schema) -> BTreeSet<String> {
             (schema.show(sequence.id), name(&schema.tables[&table].columns[at].name));
         Some(format!("ALTER SEQUENCE {own} OWNED BY {}.{column}", schema.show(table)))
     });
-    defaults.chain(owners).collect()
+    let columns = schema.tables.values().flat_map(|table| table.visible_columns());
+    let types = columns.filter_map(|(_, column)| {
+        let sequence = identity_sequence(schema, column).filter(|it| it.ty != column.ty.base())?;
+        let (own, options) = (schema.show(sequence.id), sequence_options(sequence));
+        Some(format!("ALTER SEQUENCE {own} AS {} {options} RESTART", sequence.ty))
+    });
+    defaults.chain(owners).chain(types).collect()
 }
 
 impl Maker<'_> {

@@ -70,6 +70,13 @@ impl Call<'_> {
         match table_with_oid(self.oid()) {
             Some(table) if self.is_visible() == Some(true) => Some(table.name.into()),
             Some(table) => Some(format!("{}.{}", table.schema, table.name)),
+            // A dump has an empty path, and leaves out the temporary tables that its rows may name.
+            None if self.schema().path.0.is_empty()
+                && self.schema().is_temporary(self.oid())
+                && !self.schema().is_visible(self.oid()) =>
+            {
+                None
+            }
             None => self.schema().relation_name(self.oid()).map(|_| self.schema().show(self.oid())),
         }
     }

@@ -17,6 +17,9 @@ effects, and tests those that need no row before anything runs. A subquery with 
 gives an indexed key. A lateral join pulls its left side a row at a time if that has calls. Under `ORDER BY` an indexed column
 with a limit, the calls come after the sort.
 
+Where PostgreSQL's count of calls depends on the plan that it picks, ours may still differ: a join's order, or a subquery that gives an
+indexed key. A window function still reads all its input under a `LIMIT`.
+
 ## Test
 
 `sql/call_order.slt`. The same statements gave wrong answers on the release before.

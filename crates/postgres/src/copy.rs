@@ -21,7 +21,7 @@ use crate::connection::{Connection, Handled};
 use crate::extended::decode;
 use crate::link::{Interruption, within};
 use crate::refusal;
-use crate::results::Sink;
+use crate::results::{Ending, Pending, Sink};
 use crate::retained::InTransit;
 use crate::wire::{Closed, Direction, Fields, Format, Message, Signal, tuple, violation};
 
@@ -63,7 +63,7 @@ impl Connection<'_> {
         self.flush().await?;
 
         let context = self.context();
-        let (mut rows, mut count) = (Vec::new(), 0);
+        let (mut rows, mut count, mut stored) = (Vec::new(), 0, 0);
         let (mut piece_bytes, mut row_bytes) = (0, 0);
         let mut done = false;
         let deadline = self.settings.current.statement_timeout.map(|limit| Instant::now() + limit);
@@ -99,8 +99,17 @@ impl Connection<'_> {
                 .map_err(|error| error.with_context(format!("COPY, line {}", reader.line(count))))?
             {
                 if piece_bytes >= PIECE_BYTES || rows.len() * types.len() >= PIECE_VALUES {
-                    self.defer(Sink::Nowhere).push_rows(&insert, take(&mut rows), CopyPiece::Early);
+                    let outcome = Pending::default();
+                    self.defer(Sink::Pending(outcome.clone())).push_rows(
+                        &insert,
+                        take(&mut rows),
+                        CopyPiece::Early,
+                    );
                     self.run_batch(Then::Continue).await?;
+                    // A trigger may have skipped some.
+                    if let Some(Ending::Tag(tag)) = outcome.take().map(|it| it.ending) {
+                        stored += tag.count();
+                    }
                     piece_bytes = 0;
                 }
                 rows.push(row);
@@ -111,7 +120,7 @@ impl Connection<'_> {
                 return Err(SqlError::new(SqlState::PROGRAM_LIMIT_EXCEEDED, message).into());
             }
         }
-        self.defer(Sink::CopyIn(count)).push_rows(&insert, rows, CopyPiece::Last);
+        self.defer(Sink::CopyIn(stored)).push_rows(&insert, rows, CopyPiece::Last);
         Ok(())
     }
 

@@ -16,13 +16,12 @@ pub enum Sink {
     Rows(Shape),
     /// None for the binary format.
     CopyOut(Option<Box<copy::Options>>),
-    /// The last piece of a COPY FROM, with the count of the rows in all its pieces.
+    /// The last piece of a COPY FROM, with the count of the rows that the others stored.
     CopyIn(u64),
     /// Kept for the connection's own use.
     Pending(Pending),
     /// The name of the cursor that gets the rows.
     Declared(String),
-    Nowhere,
 }
 
 /// How the client wants rows.
@@ -64,6 +63,7 @@ pub enum Ending {
 impl Connection<'_> {
     pub async fn write_outcome(&mut self, sink: Sink, outcome: Outcome) -> Handled {
         self.write_notices(&outcome.notices);
+        let count = outcome.tag.count();
         let remainder = Remainder::new(outcome.rows, Ending::Tag(outcome.tag));
         match sink {
             Sink::Rows(shape) => self.write_rows(shape, outcome.columns, remainder).await?,
@@ -71,7 +71,7 @@ impl Connection<'_> {
                 let columns = outcome.columns.unwrap_or_default();
                 self.copy_out(options.as_deref(), &columns, remainder.rows).await?;
             }
-            Sink::CopyIn(count) => self.link.output.complete(Tag::Copy(count)),
+            Sink::CopyIn(earlier) => self.link.output.complete(Tag::Copy(earlier + count)),
             Sink::Pending(pending) => *pending.borrow_mut() = Some(remainder),
             Sink::Declared(name) => {
                 let cursor = self.cursors.get(&name)?;
@@ -79,7 +79,6 @@ impl Connection<'_> {
                 cursor.charge = Some(self.retained.charge_rows(&cursor.rows));
                 self.link.output.complete("DECLARE CURSOR");
             }
-            Sink::Nowhere => {}
         }
         Ok(())
     }

@@ -5,6 +5,7 @@
 
 mod harness;
 
+use std::io::Write;
 use std::path::PathBuf;
 
 use harness::{Cluster, shardline};
@@ -199,6 +200,18 @@ fn what_cannot_be_done_as_in_postgresql_is_refused_and_writes_nothing() {
         "BEGIN; DECLARE c CURSOR FOR SELECT pay(n) FROM generate_series(1, 9) n; COMMIT",
         "BEGIN; DECLARE c CURSOR FOR SELECT pg_advisory_xact_lock(1); COMMIT",
         "SELECT pay_all() LIMIT 1",
+        "SELECT (SELECT n FROM paid, (SELECT) o JOIN unnest(ARRAY[id]) n ON true) FROM other.paid p",
+        "SELECT FROM paid, LATERAL (SELECT paid.id) s JOIN (SELECT) o ON true",
+        "WITH RECURSIVE a AS (SELECT * FROM paid), paid AS (SELECT 9) SELECT * FROM a",
+        "CREATE FUNCTION t() RETURNS trigger LANGUAGE plpgsql
+         AS 'DECLARE given text[] := TG_ARGV; BEGIN RETURN NEW; END'",
+        "SELECT id AS a, id AS b FROM paid GROUP BY a, ROLLUP (b)",
+        "SELECT regexp_match('aabb', '^(a*){1,1}?(.*)$')",
+        "INSERT INTO paid VALUES (1) RETURNING WITH (OLD AS o) id",
+        "ALTER TABLE paid ADD CHECK (id > 0) NOT ENFORCED",
+        "CREATE TABLE t (a serial[])",
+        "SET plpgsql.extra_errors = 'too_many_rows'",
+        "BEGIN; SET LOCAL SESSION CHARACTERISTICS AS TRANSACTION READ WRITE; COMMIT",
         "CREATE VIEW v AS SELECT (SELECT public.paid.id FROM other.paid) FROM public.paid",
         &handled("c CURSOR FOR SELECT pay(1);", "OPEN c;"),
         &handled("c refcursor;", "OPEN c FOR EXECUTE 'SELECT pay(1)';"),
@@ -241,4 +254,22 @@ fn a_portal_writes_for_no_rows_beyond_its_limit() {
         let rows = transaction.query_portal(&portal, limit).map(|rows| rows.len());
         assert_eq!(rows.map_err(|it| it.code().unwrap().code().to_owned()), expected, "{query}");
     }
+}
+
+#[test]
+fn copy_counts_only_the_rows_that_it_stores() {
+    let cluster = Cluster::start(1);
+    let mut client = cluster.connect(0);
+    client
+        .batch_execute(
+            "CREATE TABLE t (id int, note text);
+             CREATE FUNCTION odd() RETURNS trigger LANGUAGE plpgsql
+                 AS 'BEGIN IF NEW.id % 2 = 1 THEN RETURN NEW; END IF; RETURN NULL; END';
+             CREATE TRIGGER odd BEFORE INSERT ON t FOR EACH ROW EXECUTE FUNCTION odd()",
+        )
+        .unwrap();
+    // They make several pieces.
+    let mut copy = client.copy_in("COPY t FROM STDIN").unwrap();
+    (0..3000).for_each(|id| writeln!(copy, "{id}\t{}", "x".repeat(1000)).unwrap());
+    assert_eq!(copy.finish().unwrap(), 1500);
 }

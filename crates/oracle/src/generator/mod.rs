@@ -8,6 +8,7 @@
 mod dependents;
 mod effects;
 mod expression;
+mod meanings;
 mod query;
 mod roles;
 mod schema;
@@ -67,6 +68,7 @@ impl Generator {
         generator.in_block = false;
         generator.effects();
         generator.roles();
+        generator.meanings(seed);
         generator.statements
     }
 

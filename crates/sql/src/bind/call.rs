@@ -188,7 +188,10 @@ impl Binder<'_> {
         if written.namespace.is_none() {
             self.record(call.location, Binding::BuiltIn);
         }
-        if call.agg_within_group {
+        let is_special = call.agg_within_group || call.over().is_some();
+        if is_special && !may_be_built_in && self.routines_for(call)?.is_empty() {
+            bail!(UNDEFINED_FUNCTION, "function {written} does not exist");
+        } else if call.agg_within_group {
             return self.ordered_set(name, call).map(Callee::Scalar);
         }
         if let Some(over) = call.over() {
@@ -258,7 +261,13 @@ impl Binder<'_> {
             return self.spread_call(name, arguments.values).map(Callee::Scalar);
         } else if let Some(value) = self.enum_function(name, &arguments.values)? {
             return Ok(Callee::Scalar(value));
-        } else if let Some(rows) = self.populate(name, &arguments.values)? {
+        } else if let Some(mut rows) = self.populate(name, &arguments.values)? {
+            if let Some(domain) = self.domain_of(call.args().first(), &arguments.values[0])? {
+                if rows.ty.element().is_some() {
+                    refuse!("{name} of a domain");
+                }
+                rows.expr = self.constrain(rows.expr, domain)?;
+            }
             let Some(ty) = rows.ty.element() else { return Ok(Callee::Scalar(rows)) };
             let (arguments, columns) = (vec![rows.expr], vec![Column { name: name.into(), ty }]);
             return Ok(Callee::Set(Set { generator: Generator::Elements, arguments, columns }));
@@ -318,6 +327,20 @@ impl Binder<'_> {
         }
     }
 
+    /// An expression has the type beneath its domain, but a cast or a column tells which that was.
+    fn domain_of(&mut self, node: Option<Node>, value: &Typed) -> Result<Option<Type>> {
+        let tables = &self.database.schema.tables;
+        let ty = match node {
+            Some(Node::TypeCast(cast)) => Some(self.resolve_type(cast.type_name())?),
+            _ => {
+                let name = self.level().names.iter().find(|it| it.value.expr == value.expr);
+                let origin = name.and_then(|name| name.origin);
+                origin.and_then(|(table, column)| Some(tables.get(&table)?.columns[column].ty))
+            }
+        };
+        Ok(ty.filter(|ty| ty.domain().is_some()))
+    }
+
     /// The extension that a call may be for. Once created it is visible on any search path.
     fn extension_with(&self, function: QualifiedName, location: i32) -> Option<Oid> {
         let schema = &self.database.schema;
@@ -375,6 +398,10 @@ impl Binder<'_> {
                     Expr::apply(Op::Function(resolved.routine), arguments),
                     resolved.result,
                 ))
+            }
+            // `name(row)` is `row.name`, and never a cast.
+            (Err(error), _) if matches!(types[..], [ty] if ty.is_row()) => {
+                self.field_of(values.remove(0), name).map_err(|_| error)
             }
             (_, Ok(ty)) if values.len() == 1 => {
                 Ok(Typed::new(self.cast(values.remove(0), ty, Coercion::Explicit)?, ty))

@@ -37,11 +37,27 @@ impl Binder<'_> {
             let write = Write::new(table.id, Action::InsertOrSkip(arbiters), Vec::new());
             return Ok(Write { skips_any_conflict: clause.infer().is_none(), ..write });
         }
-        let (Some(_), Some(&arbiter)) = (clause.infer(), arbiters.first()) else {
+        if clause.infer().is_none() {
             bail!(
                 SYNTAX_ERROR,
                 "ON CONFLICT DO UPDATE requires inference specification or constraint name"
-            )
+            );
+        }
+        let relation = self.database.relation(table.id)?;
+        // They all have the same elements, so one may catch every clash that another does.
+        let catches_all = |&&one: &&usize| {
+            let (own, others) =
+                (&table.indexes[one], arbiters.iter().map(|&it| &table.indexes[it]));
+            let is_partial = table.index_parts(own).1.is_some();
+            let predicate = |index| table.index_parts(index).1.map(|it| relation.value_of(it));
+            let nulls_clash = |index: &Index| index.clashing_nulls > 0;
+            others.into_iter().all(|other| {
+                (!is_partial || predicate(own) == predicate(other))
+                    && (nulls_clash(own) || !nulls_clash(other))
+            })
+        };
+        let Some(&arbiter) = arbiters.iter().find(catches_all) else {
+            crate::refuse!("ON CONFLICT DO UPDATE that matches several different indexes")
         };
         let refused = table.names(Some("excluded")).into_iter();
         let refused = refused.map(|name| name.shifted(table.columns.len()));

@@ -282,7 +282,11 @@ impl<'a> Binder<'a> {
         let dropped = Name::new(table, "", Typed::new(Expr::NULL, Type::TEXT));
         let then = layout.columns.iter().map(|(position, name)| {
             let now = names.iter().find(|now| now.origin == Some((relation, *position)));
-            Name { name: name.clone(), ..now.unwrap_or(&dropped).clone() }
+            Name {
+                name: name.clone(),
+                origin: Some((relation, *position)),
+                ..now.unwrap_or(&dropped).clone()
+            }
         });
         then.collect()
     }

@@ -97,6 +97,9 @@ impl Binder<'_> {
         let slot = usize::try_from(number - 1).unwrap_or(usize::MAX);
         match self.parameters.get(slot) {
             Some(&ty) => self.read_input(Expr::Variable(Slot(slot)), ty),
+            None if let Some(variable) = self.find_variable(None, &numbered(number as usize)) => {
+                variable.value()
+            }
             None => bail!(UNDEFINED_PARAMETER, "there is no parameter ${number}"),
         }
     }
@@ -258,6 +261,11 @@ fn is_compared_alike(subject: Type, values: &[Typed]) -> Result<bool> {
     let types = values.iter().map(|value| Ok(Binary::resolve("=", subject, value.ty)?.left));
     let types = types.collect::<Result<Vec<_>>>()?;
     Ok(types.iter().all(|ty| ty.is_integer()) || types.windows(2).all(|pair| pair[0] == pair[1]))
+}
+
+/// The name of a variable that stands for `$n`, where that is not in the nth slot.
+pub fn numbered(number: usize) -> String {
+    format!("parameter {number}")
 }
 
 pub fn all_of(mut conditions: Vec<Expr>) -> Expr {

@@ -93,7 +93,7 @@ impl Binder<'_> {
             first = Some(match first {
                 None => self.source(item)?,
                 Some(left) => {
-                    let (right, lateral) = self.source_beside(&left, item)?;
+                    let (right, lateral) = self.source_beside(&left.names, item)?;
                     let names = self.both_names(&left, &right)?;
                     let join = Join { lateral, ..Join::new(JoinKind::Inner, Vec::new()) };
                     Source { plan: left.plan.join(join, right.plan), names }
@@ -105,13 +105,20 @@ impl Binder<'_> {
     }
 
     /// Binds an item that may be `LATERAL`, and says what it takes from the row on its left.
-    fn source_beside(&mut self, left: &Source, item: Node) -> Result<(Source, Vec<(Slot, Expr)>)> {
+    fn source_beside(&mut self, left: &[Name], item: Node) -> Result<(Source, Vec<(Slot, Expr)>)> {
         let is_lateral = match item {
             Node::RangeSubselect(subselect) => subselect.lateral,
             other => matches!(other, Node::RangeFunction(_)),
         };
-        let visible = if is_lateral { &left.names[..] } else { &[] };
-        self.seeing(visible, |binder| binder.capturing(|binder| binder.source(item)))
+        let beyond = &mut self.level().beyond_join;
+        let count = beyond.len();
+        let visible = if is_lateral { [left, beyond].concat() } else { Vec::new() };
+        if let Node::JoinExpr(_) = item {
+            beyond.extend(left.iter().map(|it| Name { is_out_of_reach: true, ..it.clone() }));
+        }
+        let bound = self.seeing(&visible, |binder| binder.capturing(|binder| binder.source(item)));
+        self.level().beyond_join.truncate(count);
+        bound
     }
 
     pub(super) fn source(&mut self, item: Node) -> Result<Source> {
@@ -244,6 +251,9 @@ impl Binder<'_> {
         else {
             refuse!("TABLESAMPLE by any method but partition(n)")
         };
+        if !tree::is_absent(sample.repeatable()) {
+            refuse!("REPEATABLE");
+        }
         let number = self.seeing(&[], |binder| binder.expression(number))?;
         let number = self.cast(number, Type::INT8, Coercion::Implicit)?;
         let mut source = self.source(sample.relation())?;
@@ -305,12 +315,12 @@ impl Binder<'_> {
         let nullable = |unless| {
             (![JoinType::JOIN_INNER, unless].contains(&join.jointype)).then_some("an outer join")
         };
-        let left = self.barring_recursion(nullable(JoinType::JOIN_LEFT), |binder| {
-            binder.seeing(&[], |binder| binder.source(join.larg()))
+        let (left, _) = self.barring_recursion(nullable(JoinType::JOIN_LEFT), |binder| {
+            binder.source_beside(&[], join.larg())
         })?;
         let (right, lateral) = self
             .barring_recursion(nullable(JoinType::JOIN_RIGHT), |binder| {
-                binder.source_beside(&left, join.rarg())
+                binder.source_beside(&left.names, join.rarg())
             })?;
         let kind = match join.jointype {
             JoinType::JOIN_INNER => JoinKind::Inner,

@@ -4,7 +4,6 @@ use shardline_value::Result;
 
 use super::Binder;
 use super::scope::Name;
-use super::select::position_in;
 use crate::bail;
 use crate::catalog::{Object, Table};
 use crate::plan::{Aggregation, Expr, Op, Operator, Plan, Stage};
@@ -73,7 +72,11 @@ fn regroup(
         (_, Expr::Constant(_) | Expr::Variable(_)) => {}
         (Some(key), _) => *expr = Expr::Column(key),
         (None, Expr::Apply(Op::Aggregate(_), _)) => {
-            *expr = Expr::Column(keys.len() + position_in(aggregates, expr.clone()));
+            // Equal aggregates share their work, unless that would spare a call.
+            let known = aggregates.iter().position(|it| it == expr && !it.is_volatile());
+            let column = Expr::Column(keys.len() + known.unwrap_or(aggregates.len()));
+            let aggregate = std::mem::replace(expr, column);
+            aggregates.extend(known.is_none().then_some(aggregate));
         }
         (None, Expr::Apply(Op::Grouping, _)) => bail!(
             GROUPING_ERROR,

@@ -5,7 +5,7 @@ use pg_raw_parse::nodes::{GroupingFunc, SelectStmt};
 use pg_raw_parse::raw::{CoercionForm, GroupingSetKind};
 use shardline_value::{Result, Type};
 
-use super::select::{Targets, position_in};
+use super::select::{Targets, position_in, target_position};
 use super::{Binder, Typed};
 use crate::plan::{Expr, Op, Operator, Plan};
 use crate::{bail, refuse};
@@ -26,6 +26,12 @@ impl Binder<'_> {
         for node in select.group_clause() {
             sets = product(&sets, &self.sets_of(node, targets, &mut keys)?)?;
         }
+        // PostgreSQL groups by targets, so it can leave out one of two that are equal.
+        let named = std::mem::take(&mut self.level().grouped_targets);
+        let are_twins = |&a: &usize, &b: &usize| a != b && targets[a].1.expr == targets[b].1.expr;
+        if sets.len() > 1 && named.iter().any(|a| named.iter().any(|b| are_twins(a, b))) {
+            refuse!("grouping sets over two names for one expression");
+        }
         if select.group_distinct {
             sets.sort_unstable();
             sets.dedup();
@@ -40,7 +46,12 @@ impl Binder<'_> {
             Node::RowExpr(row) if row.row_format == CoercionForm::COERCE_IMPLICIT_CAST => {
                 (GroupingSetKind::GROUPING_SET_SIMPLE, row.args())
             }
-            _ => return Ok(vec![vec![position_in(keys, self.group_key(node, targets)?)]]),
+            _ => {
+                let key = self.group_key(node, targets)?;
+                let first = || targets.iter().position(|(_, it)| it.expr == key);
+                self.level().grouped_targets.extend(target_position(node, targets).or_else(first));
+                return Ok(vec![vec![position_in(keys, key)]]);
+            }
         };
         let is_list = kind == GroupingSetKind::GROUPING_SET_SETS;
         let mut sets = if is_list { Vec::new() } else { vec![Vec::new()] };

@@ -151,7 +151,9 @@ fn lock_scans(plan: &mut Plan, table: Oid, mode: Mode, wait: Wait) {
             Mode::Escrow | Mode::Exclusive => scan.mode = Mode::Exclusive,
         }
     }
-    plan.inputs.iter_mut().for_each(|input| lock_scans(input, table, mode, wait));
+    // A query of `WITH` may read the same table, and is never locked.
+    let skipped = usize::from(plan.is_fence() || matches!(plan.operator, Operator::With(_)));
+    plan.inputs.iter_mut().skip(skipped).for_each(|input| lock_scans(input, table, mode, wait));
 }
 
 /// Adds a column at the end for each scan that skips locked rows, and is under no `LockRows` yet.

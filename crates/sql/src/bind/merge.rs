@@ -14,7 +14,10 @@ use super::write::as_target;
 use super::{Binder, Rows};
 use crate::access::Privilege;
 use crate::catalog::Operation;
-use crate::plan::{Action, Expr, Join, JoinKind, Op, Operator, Plan, StatementTriggers, Write};
+use crate::plan::{
+    Action, Expr, Join, JoinKind, Op, Operator, Plan, Slot, StatementTriggers, Write,
+    calls_watch_writes,
+};
 use crate::{bail, refuse};
 
 impl Binder<'_> {
@@ -27,7 +30,7 @@ impl Binder<'_> {
         {
             refuse!("RETURNING or NOT MATCHED BY SOURCE in MERGE");
         }
-        let target = self.target(id, Operation::Update)?;
+        let target = self.named_target(merge.relation(), Operation::Update)?;
         self.with(merge.with_clause(), |binder| binder.merge_into(merge, &target))
     }
 
@@ -84,7 +87,11 @@ impl Binder<'_> {
                 .filter(vec![Expr::equal(Expr::Column(choice), number.clone())]);
             self.seeing(names, |binder| {
                 let conditions = binder.conditions("MERGE WHEN conditions", clause.condition())?;
-                cases.extend([all_of([vec![test], conditions].concat()), number]);
+                // `AND` would go on after a NULL, and make the calls that it was to guard.
+                let holds =
+                    |it| Expr::Apply(Op::IsDistinct, vec![it, Expr::constant(true)]).negated();
+                let conditions = [test].into_iter().chain(conditions.into_iter().map(holds));
+                cases.extend([all_of(conditions.collect()), number]);
                 writes.extend(binder.merge_action(target, clause, chosen)?);
                 Ok(())
             })?;
@@ -99,6 +106,7 @@ impl Binder<'_> {
         writes.sort_by_key(|(_, write): &(Plan, Write)| {
             (write.inserts(), write.action != Action::Delete)
         });
+        let has_several = writes.len() > 1;
         for (input, write) in writes {
             privileges.push(match write.action {
                 Action::Insert => Privilege::Insert,
@@ -114,7 +122,11 @@ impl Binder<'_> {
             };
         }
         self.need(target, &privileges)?;
-        let plan = Plan { operator: Operator::With(slot), inputs: vec![joined, plan], width: 0 };
+        let mut plan =
+            Plan { operator: Operator::With(slot), inputs: vec![joined, plan], width: 0 };
+        if has_several && calls_watch_writes(self.database, &plan) {
+            plan = row_by_row(slot, plan.inputs.remove(0), plan.inputs.remove(0));
+        }
         Ok(Rows { plan: around.around(plan), columns: Vec::new() })
     }
 
@@ -141,4 +153,16 @@ impl Binder<'_> {
         };
         Ok(Some((input, Write::new(target.id, action, assignments))))
     }
+}
+
+/// Runs all the clauses for one joined row before the next is worked out.
+fn row_by_row(slot: Slot, joined: Plan, mut clauses: Plan) -> Plan {
+    clauses.visit_plans_mut(&mut |plan| {
+        if plan.operator == Operator::CommonTable(slot) {
+            *plan = Plan::unpack(Expr::Apply(Op::Array, vec![Expr::Variable(slot)]), plan.width);
+        }
+    });
+    let row = Expr::Apply(Op::Array, (0..joined.width).map(Expr::Column).collect());
+    let join = Join { lateral: vec![(slot, row)], ..Join::new(JoinKind::Inner, Vec::new()) };
+    joined.join(join, clauses).project(Vec::new())
 }

@@ -42,7 +42,7 @@ pub use definition::{
     GENERATION, INDEX_EXPRESSION, as_check, as_table_check, check, derive, derived, generate,
 };
 pub use expiry::{EXPIRY, as_expiry, delete_rows, expiry};
-pub use expression::column_name;
+pub use expression::{column_name, numbered};
 pub use partition::{PARTITION_KEY, partition_condition, partition_key, partition_levels};
 use pg_raw_parse::Node;
 pub use publication::{ROW_FILTER, as_row_filter, row_filter};

@@ -1,6 +1,7 @@
 //! Operators, and the syntax that stands for them: `IN`, `BETWEEN`, `ANY`, `IS DISTINCT FROM`.
 
 use pg_raw_parse::Node;
+use pg_raw_parse::list::NodeList;
 use pg_raw_parse::nodes::A_Expr;
 use pg_raw_parse::raw::A_Expr_Kind::*;
 use pg_raw_parse::raw::SubLinkType;
@@ -10,7 +11,7 @@ use super::expression::all_of;
 use super::shared::Shared;
 use super::system::has_names;
 use super::{Binder, Typed};
-use crate::catalog::Binding;
+use crate::catalog::{Binding, PG_CATALOG};
 use crate::parse::tree;
 use crate::plan::{Comparison, Expr, Op};
 use crate::{bail, refuse};
@@ -61,7 +62,7 @@ pub fn membership(is_negated: bool, value: Expr, sorted: Expr) -> Expr {
 
 impl Binder<'_> {
     pub(super) fn operation(&mut self, operation: &A_Expr) -> Result<Typed> {
-        let symbol = tree::names(operation.name()).pop().unwrap_or_default();
+        let symbol = self.operator_named(operation.name())?;
         let (left, right) = (operation.lexpr(), operation.rexpr());
         match operation.kind {
             AEXPR_OP if tree::is_absent(left) => {
@@ -126,7 +127,7 @@ impl Binder<'_> {
                     .contains(&left.ty.base());
                 if is_kept && left.ty.base() != compared {
                     let mut shared = Shared::default();
-                    let left = shared.operand(&mut self.slots, left);
+                    let left = shared.single(&mut self.slots, left);
                     let same = self.binary("=", left.clone(), right)?.expr;
                     let kept = Expr::apply(Op::Case, vec![same, Expr::NULL, left.expr]);
                     return Ok(Typed::new(shared.finish(kept), left.ty));
@@ -153,6 +154,22 @@ impl Binder<'_> {
             }
             _ => refuse!("this kind of operator"),
         }
+    }
+
+    /// Every operator is built in, or comes with an extension.
+    pub(super) fn operator_named<'n>(&self, parts: &'n NodeList) -> Result<&'n str> {
+        let written = tree::qualified(parts)?;
+        let schema = &self.database.schema;
+        let is_there = |namespace| {
+            let place = schema.find_namespace(namespace);
+            namespace == PG_CATALOG
+                || schema.extensions.keys().any(|&it| schema.namespace_of(it) == place)
+        };
+        if !self.is_replaying() && !written.namespace.is_none_or(is_there) {
+            schema.check_namespace(written)?;
+            bail!(UNDEFINED_FUNCTION, "operator does not exist: {written}");
+        }
+        Ok(written.name)
     }
 
     pub(super) fn binary(&mut self, symbol: &str, left: Typed, right: Typed) -> Result<Typed> {
@@ -217,6 +234,12 @@ impl Binder<'_> {
         // Working back from the last field: each earlier one decides, unless it is equal.
         let mut shared = Shared::default();
         while let Some((left, right)) = pairs.pop() {
+            let is_volatile =
+                [&left.expr, &right.expr, &result.expr].into_iter().any(Expr::is_volatile);
+            if is_volatile && matches!(symbol, "<" | "<=" | ">" | ">=") {
+                result.expr = self.decided_by(&symbol[..1], [left, right], result.expr)?;
+                continue;
+            }
             let [left, right] = [left, right].map(|side| shared.operand(&mut self.slots, side));
             let equal = self.binary("=", left.clone(), right.clone())?.expr;
             result.expr = match symbol {
@@ -235,6 +258,27 @@ impl Binder<'_> {
             };
         }
         Ok(Typed::new(shared.finish(result.expr), result.ty))
+    }
+
+    /// Compares two fields, each evaluated once, and evaluates `rest` only if they are equal.
+    fn decided_by(&mut self, symbol: &str, sides: [Typed; 2], rest: Expr) -> Result<Expr> {
+        let mut shared = Shared::default();
+        let [left, right] = sides.map(|side| shared.single(&mut self.slots, side));
+        let equal = self.binary("=", left.clone(), right.clone())?.expr;
+        let holds = self.binary(symbol, left, right)?.expr;
+        let [tie, yes, no] = [0, 1, 2].map(Expr::constant);
+        let cases = vec![
+            equal,
+            tie.clone(),
+            holds.clone(),
+            yes.clone(),
+            holds.negated(),
+            no.clone(),
+            Expr::NULL,
+        ];
+        let verdict = shared.finish(Expr::Apply(Op::Case, cases));
+        let (truth, falsehood) = (Expr::constant(true), Expr::constant(false));
+        Ok(Expr::Apply(Op::Switch, vec![verdict, tie, rest, yes, truth, no, falsehood, Expr::NULL]))
     }
 
     /// As in PostgreSQL, the choices that need no row are brought to one type with the value, if

@@ -13,7 +13,7 @@ use super::row::unpack_row;
 use super::{Binder, Rows, Typed};
 use crate::catalog::{Binding, Parameter, Returns, Routine};
 use crate::parse::tree;
-use crate::plan::{Expr, Generator, Op, Plan};
+use crate::plan::{Expr, Generator, Op, Plan, calls_change_rows};
 use crate::system::Builtin;
 use crate::{bail, refuse};
 
@@ -86,6 +86,12 @@ impl<'a> Binder<'a> {
             if !routine.is_procedure {
                 bail!(WRONG_OBJECT_TYPE, "{} is not a procedure", routine.describe());
             }
+            let given = Plan::row(arguments.values.iter().map(|it| it.expr.clone()).collect());
+            if calls_change_rows(binder.database, &given)
+                && binder.database.function(routine.function_id()).is_ok_and(|it| it.rolls_back())
+            {
+                refuse!("an argument that writes, for a procedure that has ROLLBACK,");
+            }
             let outputs = routine.arguments().enumerate().filter(|(_, p)| p.is_output);
             let outputs = outputs.map(|(position, _)| {
                 match positions.iter().position(|&p| p == position).and_then(|p| call.args().get(p))
@@ -120,6 +126,13 @@ impl<'a> Binder<'a> {
         {
             _ if arguments.names.iter().any(Option::is_some) => return Ok(false),
             (Ok(chosen), _) => signatures[chosen].to_vec(),
+            // Its parameter takes any type, and so is never the better match.
+            (_, Ok(resolved))
+                if resolved.routine.is_variadic()
+                    && routine.arguments().any(|it| it.is_variadic) =>
+            {
+                return Ok(false);
+            }
             (_, Ok(resolved)) => resolved.arguments.to_vec(),
             (Err(_), Err(_)) => return Ok(false),
         };

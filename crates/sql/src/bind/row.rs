@@ -13,7 +13,7 @@ use shardline_value::{Coercion, Kind, Layout, NoOverload, Result, RowType, SqlEr
 use super::scope::Name;
 use super::select::Targets;
 use super::{Binder, Rows, Typed, shape_digest};
-use crate::catalog::Oid;
+use crate::catalog::{Language, Oid};
 use crate::parse::tree;
 use crate::plan::{Expr, Generator, Op, Operator, Plan};
 use crate::{Column, bail, error, refuse};
@@ -301,7 +301,13 @@ impl Binder<'_> {
                     refuse!("a list of column definitions for the function {name}");
                 }
                 let layout = Arc::new(self.database.schema.row_layout(fields.clone())?);
-                rows.plan.project(vec![Expr::Apply(Op::Read(layout), vec![Expr::Column(0)])])
+                let (mut row, routines) = (Expr::Column(0), self.routines_for(call)?);
+                // Only a function in SQL has its result converted.
+                if routines.iter().all(|it| it.language == Language::PlPgSql) {
+                    let checked = Expr::Apply(Op::Fields(fields.clone()), vec![row]);
+                    row = Expr::Apply(Op::Record(fields.clone()), vec![checked]);
+                }
+                rows.plan.project(vec![Expr::Apply(Op::Read(layout), vec![row])])
             }
         };
         let row = Expr::Apply(Op::Fields(fields.clone()), vec![Expr::Column(0)]);

@@ -19,6 +19,8 @@ use crate::{Column, bail, error, job, refuse};
 #[derive(Default)]
 pub struct Level {
     pub names: Vec<Name>,
+    /// Those of the items to the left of the join that is being bound.
+    pub beyond_join: Vec<Name>,
     /// What the subquery being bound has taken from this query's row.
     pub captures: Vec<(Slot, Expr)>,
     /// Subqueries that do not depend on the row, to be run once before the query.
@@ -42,6 +44,8 @@ pub struct Level {
     pub windows: Vec<(String, super::window::Definition)>,
     /// The [`Name::origin`] of each of its targets.
     pub origins: Vec<Option<(Oid, usize)>>,
+    /// The targets that its `GROUP BY` names.
+    pub grouped_targets: std::collections::BTreeSet<usize>,
     /// In the `RETURNING` of an insert, what tells the rows that it has updated instead.
     pub xmax: Option<Expr>,
 }
@@ -57,6 +61,8 @@ pub struct Name {
     pub is_merged: bool,
     /// If an outer join may leave out its row, a column that is NULL only then.
     pub marker: Option<Expr>,
+    /// A `LATERAL` item would see it in PostgreSQL, but is not joined with it here.
+    pub is_out_of_reach: bool,
     /// It is all that a function in `FROM` returns, and so what that item's alias stands for.
     pub is_whole: bool,
     /// Its table's primary key. Grouping by that is as good as grouping by this.
@@ -126,6 +132,7 @@ impl Name {
             value,
             is_merged: false,
             marker: None,
+            is_out_of_reach: false,
             is_whole: false,
             determinants: Vec::new(),
             origin: None,
@@ -140,6 +147,13 @@ impl Name {
             self.current_row.map(|row| Typed::new(row.expr.clone().shifted(count), row.ty).into());
         self.determinants = self.determinants.into_iter().map(|expr| expr.shifted(count)).collect();
         self
+    }
+
+    fn check_reach(&self) -> Result<()> {
+        if self.is_out_of_reach {
+            refuse!("a LATERAL item in a join that uses an item before that join");
+        }
+        Ok(())
     }
 
     pub(super) fn is_in(&self, table: Option<Qualifier>) -> bool {
@@ -178,7 +192,7 @@ impl Variable {
         Ok(field.ok_or_else(missing)?.1)
     }
 
-    fn value(&self) -> Result<Typed> {
+    pub(super) fn value(&self) -> Result<Typed> {
         let held = Expr::Variable(self.slot);
         let fields = match &self.shape {
             &Shape::Scalar(ty) => return Ok(Typed::new(held, ty)),
@@ -348,6 +362,7 @@ impl Binder<'_> {
         }
         let Some(depth) = self.level_with(table) else { return Ok(None) };
         let names = self.levels[depth].names.iter().filter(|it| it.is_in(Some(table)));
+        names.clone().try_for_each(Name::check_reach)?;
         let mut relations = names.filter_map(|it| it.relation);
         if relations.next().is_some_and(|first| relations.any(|other| other != first)) {
             bail!(AMBIGUOUS_ALIAS, "table reference \"{name}\" is ambiguous");
@@ -379,6 +394,7 @@ impl Binder<'_> {
             let mut found = names.filter(|found| found.name == name && found.is_in(table));
             match (found.next(), found.next()) {
                 (Some(only), None) => {
+                    only.check_reach()?;
                     let value = only.value.clone();
                     self.use_column(only.origin, location);
                     return Ok(Some(self.taken_from(depth, value)));
@@ -415,7 +431,7 @@ impl Binder<'_> {
         Typed::new(Expr::Variable(slot), value.ty)
     }
 
-    fn find_variable(&self, label: Option<&str>, name: &str) -> Option<&Variable> {
+    pub(super) fn find_variable(&self, label: Option<&str>, name: &str) -> Option<&Variable> {
         let mut innermost_first =
             self.variables.iter().rev().filter(|it| !matches!(it.shape, Shape::Table(_)));
         innermost_first.find(|v| v.name == name && (label.is_none() || v.label.as_deref() == label))

@@ -101,6 +101,14 @@ impl Binder<'_> {
         });
         let mut having = having.transpose()?;
         let is_grouped = !select.group_clause().is_empty() || having.is_some();
+        // A key that repeats a target is that target, and must not become a second volatile aggregate.
+        let repeats = Vec::from_iter(arrangement.exprs.iter_mut().map(|key| {
+            let is_it = |(_, it): &(String, Typed)| it.expr == *key;
+            let target = (has_aggregate(key) && key.is_volatile())
+                .then(|| targets.iter().position(is_it))??;
+            *key = Expr::NULL;
+            Some(target)
+        }));
         let exprs = targets.iter_mut().map(|(_, value)| &mut value.expr);
         let exprs: Vec<&mut Expr> =
             exprs.chain(&mut arrangement.exprs).chain(&mut having).collect();
@@ -129,6 +137,9 @@ impl Binder<'_> {
             if sets.len() > 1 || sets[0].len() < keys.len() {
                 plan = by_sets(plan, &keys, &sets)?;
             }
+        }
+        for (key, target) in arrangement.exprs.iter_mut().zip(repeats) {
+            target.inspect(|&target| *key = targets[target].1.expr.clone());
         }
         plan = plan.filter(having.map(Expr::into_conjuncts).unwrap_or_default());
         let exprs = targets.iter_mut().map(|(_, value)| &mut value.expr);
@@ -377,6 +388,14 @@ fn bare_name(node: Node<'_>) -> Option<&str> {
             reference.fields().first()?.as_str()
         }
         _ => None,
+    }
+}
+
+/// The first target that a node could name by its number or its name.
+pub(super) fn target_position(node: Node, targets: &Targets) -> Option<usize> {
+    match tree::constant(node) {
+        Some(ConstValue::Integer(number)) => usize::try_from(number - 1).ok(),
+        _ => targets.iter().position(|(name, _)| Some(name.as_str()) == bare_name(node)),
     }
 }
 

@@ -13,9 +13,18 @@ pub struct Shared(Vec<(Slot, Expr)>);
 impl Shared {
     /// Gives something that may be copied in place of the operand.
     pub fn operand(&mut self, slots: &mut Slots, operand: Typed) -> Typed {
-        if operand.expr.may_be_copied() {
-            return operand;
+        if operand.expr.may_be_copied() { operand } else { self.stand_in(slots, operand) }
+    }
+
+    /// The same for one that PostgreSQL evaluates only once.
+    pub fn single(&mut self, slots: &mut Slots, operand: Typed) -> Typed {
+        match operand.expr.is_volatile() {
+            true => self.stand_in(slots, operand),
+            false => self.operand(slots, operand),
         }
+    }
+
+    fn stand_in(&mut self, slots: &mut Slots, operand: Typed) -> Typed {
         let slot = slots.take();
         self.0.push((slot, operand.expr));
         Typed::new(Expr::Variable(slot), operand.ty)

@@ -9,7 +9,6 @@ use shardline_value::{Coercion, Result, Type};
 
 use super::operator::{Binary, membership};
 use super::{Binder, Rows, Typed};
-use crate::parse::tree;
 use crate::plan::{Comparison, Expr, Op, Operator, Plan, Slot, Subquery, SubqueryKind};
 use crate::system::Builtin;
 use crate::{Column, bail, refuse};
@@ -138,7 +137,8 @@ impl Binder<'_> {
     }
 
     fn quantified(&mut self, link: &SubLink, rows: Rows, captures: Captures) -> Result<Typed> {
-        let symbol = tree::names(link.oper_name()).pop().unwrap_or("=");
+        let symbol =
+            if link.oper_name().is_empty() { "=" } else { self.operator_named(link.oper_name())? };
         let all = link.sub_link_type == ALL_SUBLINK;
         let mut left = self.fields(link.testexpr())?;
         let mut right: Vec<Typed> = rows.outputs().collect();

@@ -29,7 +29,7 @@ pub struct Target<'a> {
     table: Cow<'a, Table>,
     pub is_view: bool,
     /// It was named with `ONLY`, so its partitions' rows are not meant.
-    pub is_only: bool,
+    is_only: bool,
     /// The relation that the statement names, and then each one beneath it.
     pub relations: Vec<Oid>,
     /// The columns of the one that it names, over the row of the last.
@@ -43,6 +43,7 @@ pub struct Target<'a> {
 /// A simple view, over the row of the one relation in its `FROM`.
 struct Projection {
     base: Oid,
+    is_only: bool,
     columns: Vec<Expr>,
     conditions: Vec<Expr>,
 }
@@ -129,12 +130,21 @@ impl<'a> Binder<'a> {
     }
 
     pub fn target(&mut self, id: Oid, operation: Operation) -> Result<Target<'a>> {
-        self.target_beneath(id, operation, false)
+        self.target_beneath((id, false), operation, false)
+    }
+
+    pub(super) fn named_target(
+        &mut self,
+        relation: Option<&RangeVar>,
+        operation: Operation,
+    ) -> Result<Target<'a>> {
+        let is_only = relation.is_some_and(|relation| !relation.inh);
+        self.target_beneath((self.written_relation(relation)?, is_only), operation, false)
     }
 
     fn target_beneath(
         &mut self,
-        id: Oid,
+        (id, is_only): (Oid, bool),
         operation: Operation,
         is_checked: bool,
     ) -> Result<Target<'a>> {
@@ -144,7 +154,7 @@ impl<'a> Binder<'a> {
             bail!(WRONG_OBJECT_TYPE, "cannot change materialized view \"{name}\"");
         }
         let Some(view) = schema.views.get(&id) else {
-            return Ok(Target::of_table(schema.table_to_use(id)?));
+            return Ok(Target { is_only, ..Target::of_table(schema.table_to_use(id)?) });
         };
         if schema
             .triggers_for(id, operation, |_| true)
@@ -153,7 +163,7 @@ impl<'a> Binder<'a> {
         {
             return Ok(Target::new(Cow::Owned(Table::standing_for(view)), true));
         }
-        let Some(Projection { base, columns, conditions }) = self.projection(view)? else {
+        let Some(Projection { base, is_only, columns, conditions }) = self.projection(view)? else {
             let verb = operation.sql();
             return Err(error!(
                 OBJECT_NOT_IN_PREREQUISITE_STATE,
@@ -167,7 +177,8 @@ impl<'a> Binder<'a> {
             .with_hint(format!("Provide an INSTEAD OF {verb} trigger.")));
         };
         let cascades = is_checked || view.check_option == Some(CheckOption::Cascaded);
-        let mut target = self.nested(|binder| binder.target_beneath(base, operation, cascades))?;
+        let mut target =
+            self.nested(|binder| binder.target_beneath((base, is_only), operation, cascades))?;
         let beneath = std::mem::take(&mut target.exposed);
         let lowered = |expr: Expr| match schema.views.contains_key(&base) {
             true => expr.with_columns(|column| beneath[column].value.expr.clone()),
@@ -209,9 +220,11 @@ impl<'a> Binder<'a> {
             && [select.having_clause(), select.limit_count(), select.limit_offset()]
                 .into_iter()
                 .all(tree::is_absent);
-        if !is_plain || !matches!(Vec::from_iter(select.from_clause())[..], [Node::RangeVar(_)]) {
+        let (true, [Node::RangeVar(relation)]) =
+            (is_plain, &Vec::from_iter(select.from_clause())[..])
+        else {
             return Ok(None);
-        }
+        };
         self.level().names = self.sources(None, select.from_clause())?.names;
         // What the owner needs of the relation itself depends on the write.
         let Some(&base) = self.reads.last() else { return Ok(None) };
@@ -221,7 +234,7 @@ impl<'a> Binder<'a> {
         let columns = Vec::from_iter(columns.map(|(_, value)| value.expr));
         let is_by_row =
             !columns.iter().any(|it| has_aggregate(it) || has_window(it) || has_set(it));
-        Ok(is_by_row.then_some(Projection { base, columns, conditions }))
+        Ok(is_by_row.then_some(Projection { base, is_only: !relation.inh, columns, conditions }))
     }
 
     /// The rows that an update or a delete can reach.

@@ -52,8 +52,18 @@ impl<'a> Binder<'a> {
     fn triggers_of(&self, write: &Write) -> Vec<(Operation, &'a Trigger)> {
         let schema = &self.database.schema;
         let triggers = write.operations().iter().flat_map(|&operation| {
-            let triggers =
-                schema.triggers_for(write.table, operation, |it| write.assigns_any(&[it]));
+            // As in PostgreSQL, a generated column may change if a `BEFORE` trigger may change its sources.
+            let may_change = |column: usize| {
+                let is_before = |it: &Trigger| {
+                    it.timing == Timing::Before
+                        && it.is_for_each_row
+                        && it.operations.contains(&operation)
+                };
+                schema.tables.get(&write.table).is_some_and(|it| it.columns[column].is_generated())
+                    && schema.triggers_on(write.table).any(is_before)
+            };
+            let is_assigned = |column| write.assigns_any(&[column]) || may_change(column);
+            let triggers = schema.triggers_for(write.table, operation, is_assigned);
             triggers.into_iter().map(move |trigger| (operation, trigger))
         });
         triggers.collect()

@@ -10,6 +10,7 @@ use super::{Binder, Precedence, Shape, Typed, Variable};
 use crate::access::Privilege;
 use crate::catalog::{Binding, Definition, Object, Oid, named_by};
 use crate::error;
+use crate::parse::tree;
 use crate::plan::{DomainConstraint, Expr, Op, Slot};
 
 /// Where a domain's check finds `VALUE`, until that is made its row's one column.
@@ -20,6 +21,7 @@ impl Binder<'_> {
         let (schema, location) = (&self.database.schema, written.map_or(-1, |it| it.location));
         let ty = match (self.recall(location), written) {
             (Some(Some(Binding::Type(id))), Some(written)) => schema.written_type(*id, written)?,
+            (Some(None), Some(written)) if let Ok(ty) = tree::built_in_type(written) => ty,
             _ => schema.resolve_type(written)?,
         };
         self.use_type(ty);

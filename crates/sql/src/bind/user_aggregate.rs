@@ -65,7 +65,9 @@ impl Binder<'_> {
                  is not compatible with input type"
             );
         }
-        let initial = Typed::new(Expr::constant(aggregate.initial.as_deref()), Type::UNKNOWN);
+        // It can be read only when a call has given the state a type.
+        let initial = aggregate.initial.as_deref().filter(|_| !ty.is_polymorphic());
+        let initial = Typed::new(Expr::constant(initial), Type::UNKNOWN);
         let initial = self.cast(initial, ty, Coercion::Explicit)?;
         let last = Expr::Apply(Op::Fold { state, row, is_strict }, vec![initial, rows, next.expr]);
         match &aggregate.finish {

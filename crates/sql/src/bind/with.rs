@@ -32,6 +32,8 @@ enum Recursion {
     BarredWithin(&'static str),
     /// The query is not a `UNION`.
     Impossible,
+    /// It is defined after the query that is being bound.
+    Later,
 }
 
 impl Binder<'_> {
@@ -52,7 +54,16 @@ impl Binder<'_> {
                 if binder.common_tables[outer..].iter().any(|known| known.name == name) {
                     bail!(DUPLICATE_ALIAS, "WITH query name \"{name}\" specified more than once");
                 }
+                let known = binder.common_tables.len();
+                let later =
+                    clause.ctes().iter().skip(known - outer + 1).filter(|_| clause.recursive);
+                binder.common_tables.extend(later.map(|it| CommonTable {
+                    name: it.ctename().unwrap_or_default().into(),
+                    rows: None,
+                    recursion: Some(Recursion::Later),
+                }));
                 let (mut rows, query) = binder.define(table, clause)?;
+                binder.common_tables.truncate(known);
                 if !clause.recursive && matches!(table.ctequery(), Node::SelectStmt(_)) {
                     rows = rows.map(|rows| binder.with_domains(rows));
                 }
@@ -84,6 +95,7 @@ impl Binder<'_> {
                 table.recursion = Some(Recursion::Used);
                 self.levels.last_mut().into_iter().for_each(|level| level.is_recursive_term = true);
             }
+            Some(Recursion::Later) => refuse!("a query of WITH RECURSIVE that uses a later one"),
             Some(Recursion::Used) => bail!(INVALID_RECURSION, "{reference} more than once"),
             Some(Recursion::BarredWithin(place)) => {
                 bail!(INVALID_RECURSION, "{reference} within {place}")
@@ -161,6 +173,9 @@ impl Binder<'_> {
             let reader = Plan::leaf(Operator::CommonTable(slot), rows.plan.width);
             (slot, std::mem::replace(&mut rows.plan, reader))
         });
+        if is_copied {
+            rows.plan = rows.plan.fenced();
+        }
         let has_rows = !writes || !rows.columns.is_empty();
         Ok((has_rows.then_some(rows), query))
     }

@@ -31,9 +31,7 @@ impl Binder<'_> {
             }
             _ => refuse!("this kind of statement in a query"),
         };
-        let mut table = self.target(self.written_relation(relation)?, operation)?;
-        table.is_only = relation.is_some_and(|relation| !relation.inh);
-        let table = &table;
+        let table = &self.named_target(relation, operation)?;
         let names = table.names(relation.and_then(RangeVar::alias).and_then(|it| it.aliasname()));
         self.with(with, |binder| {
             binder.level().has_rows = true;
@@ -99,6 +97,9 @@ impl Binder<'_> {
         mut write: Write,
         clause: Option<&ReturningClause>,
     ) -> Result<Rows> {
+        if clause.is_some_and(|clause| !clause.options().is_empty()) {
+            refuse!("RETURNING WITH");
+        }
         self.level().clause = Some("RETURNING");
         self.level().xmax = match write.action {
             _ if table.partitioning.is_some() || table.is_view || !write.inserts() => None,
@@ -126,7 +127,12 @@ impl Binder<'_> {
         filter: Node,
     ) -> Result<Plan> {
         let target = Source { plan: self.rows_of(table)?, names };
-        let source = self.sources(Some(target), others)?;
+        let mut source = self.sources(Some(target), others)?;
+        // A write tells by its input's width that a row may come more than once.
+        if !others.is_empty() && source.plan.width == table.columns.len() {
+            let row = (0..source.plan.width).map(Expr::Column).chain([Expr::NULL]);
+            source.plan = source.plan.project(row.collect());
+        }
         self.level().names = source.names;
         Ok(source.plan.filter(self.conditions("WHERE", filter)?))
     }
@@ -292,7 +298,13 @@ impl Binder<'_> {
             bail!(SYNTAX_ERROR, "INSERT has more target columns than expressions");
         }
         let mut given = vec![None; filler.table.columns.len()];
-        filler.columns.iter().zip(values).for_each(|(&column, value)| given[column] = value);
+        for (&column, value) in filler.columns.iter().zip(values) {
+            // A view may show one column twice.
+            if std::mem::replace(&mut given[column], value).is_some() {
+                let name = &filler.table.columns[column].name;
+                bail!(SYNTAX_ERROR, "multiple assignments to same column \"{name}\"");
+            }
+        }
         let columns = filler.table.columns.iter().zip(given).zip(&mut filler.defaults);
         let exprs = columns.map(|((column, value), default)| {
             let overriding = filler.overriding;

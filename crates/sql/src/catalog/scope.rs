@@ -7,7 +7,7 @@ use serde::{Deserialize, Serialize};
 use super::{Oid, OnCommit, Routine, Schema, SearchPath, Table};
 use crate::Settings;
 use crate::access::{Grant, PUBLIC, Privilege, SUPERUSER_ID};
-use crate::parse::lexer::quote_if_needed;
+use crate::parse::lexer::{cut_short, quote_if_needed};
 
 pub const DEFAULT_SEARCH_PATH: &str = "\"$user\", public";
 
@@ -133,6 +133,5 @@ pub fn names_in(list: &str) -> Vec<String> {
             _ => name.push(next.to_ascii_lowercase()),
         }
     }
-    names.retain(|name| !name.is_empty());
-    names
+    names.into_iter().filter(|name| !name.is_empty()).map(cut_short).collect()
 }

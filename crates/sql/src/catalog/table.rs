@@ -240,6 +240,13 @@ impl Attribute {
 }
 
 impl ForeignKey {
+    /// Whether it changes rows when their parent goes.
+    pub fn acts(&self) -> bool {
+        [self.on_delete, self.on_update]
+            .iter()
+            .any(|it| !matches!(it, Reaction::NoAction | Reaction::Restrict))
+    }
+
     pub fn reaction(&self, is_deleted: bool) -> Reaction {
         if is_deleted { self.on_delete } else { self.on_update }
     }

@@ -121,6 +121,11 @@ impl Schema {
             (Err(error), Some(id)) if error.code == SqlState::UNDEFINED_OBJECT => {
                 self.written_type(id, written)
             }
+            (_, Some(id))
+                if self.namespace_of(id).is_some_and(|it| self.precedes_built_ins(it)) =>
+            {
+                self.written_type(id, written)
+            }
             (built_in, _) => built_in,
         }
     }

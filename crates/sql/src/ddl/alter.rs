@@ -35,6 +35,10 @@ impl Editor<'_> {
             Ok(id) => self.owned(id)?,
             Err(error) => return Ok(self.object(error, alter.missing_ok).map(|()| tag)?),
         };
+        // As in PostgreSQL, `ALTER TABLE` serves for any relation.
+        if alter.objtype != ObjectType::OBJECT_TABLE {
+            self.of_kind(self.kind(alter.objtype)?, id)?;
+        }
         self.is_only = alter.relation().is_some_and(|relation| !relation.inh);
         // The tree does not say where each command starts, but the commas between them do.
         let mut depth = 0;

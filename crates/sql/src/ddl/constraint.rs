@@ -11,8 +11,10 @@ use super::rename::check_no_constraint;
 use super::table::Placed;
 use crate::access::Privilege;
 use crate::catalog::{
-    Check, Deferral, ElementOptions, ForeignKey, Index, IndexKind, Oid, Reaction, Schema, Table,
+    Binding, Check, Deferral, Definition, ElementOptions, ForeignKey, Index, IndexKind, Object,
+    Oid, Reaction, Schema, Table,
 };
+use crate::plan::{Expr, Op};
 
 use crate::parse::tree;
 use crate::{bail, bind, error, refuse};
@@ -75,6 +77,9 @@ impl Editor<'_> {
                 self.table(id).indexes.last_mut().expect("it was just added").clashing_nulls =
                     clashing_nulls;
                 Ok(Consequence::Fill(index))
+            }
+            CONSTR_CHECK if constraint.is_no_inherit && self.table(id).partitioning.is_some() => {
+                Err(super::table::must_be_inherited())
             }
             CONSTR_CHECK => {
                 let text = self.expression_after("(", constraint.location, usize::MAX);
@@ -259,8 +264,21 @@ impl Editor<'_> {
 
     pub(super) fn add_check(&mut self, table: Oid, name: Option<&str>, text: &str) -> Result<Oid> {
         let definition = &self.schema.tables[&table];
-        let (condition, _) =
+        let (mut condition, mut bound) =
             self.define(text, Some(definition), "check constraints", bind::as_table_check)?;
+        // A whole row has whichever columns are left, so the check does not go when one is dropped.
+        bound.visit_mut(&mut |part| {
+            if matches!(part, Expr::Apply(Op::Record(_), _)) {
+                *part = Expr::NULL;
+            }
+        });
+        let (fields, Definition { bindings, dependencies, .. }) = (bound.columns(), &mut condition);
+        dependencies.retain(|object| match *object {
+            Object::Column(its, column) if its == table && !fields.contains(&column) => bindings
+                .values()
+                .any(|it| matches!(it, Binding::Star(_)) || *it == Binding::Column(table, column)),
+            _ => true,
+        });
         let columns: Vec<usize> = condition.columns_of(table).collect();
         let named_for = if columns.len() == 1 { &columns[..] } else { &[] };
         let name = name.map_or_else(|| self.name_for(definition, named_for, "check"), Into::into);

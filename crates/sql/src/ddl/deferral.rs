@@ -21,8 +21,8 @@ pub async fn set_constraints(run: &Run, statement: &ConstraintsSetStmt) -> Flow<
                 bail!(WRONG_OBJECT_TYPE, "constraint \"{}\" is not deferrable", name.name);
             }
             let schema = &run.database().schema;
-            listed.extend(schema.inherited.keys().filter(|&&copy| schema.is_copy_of(copy, id)));
             listed.push(id);
+            listed.extend(schema.inherited.keys().filter(|&&copy| schema.is_copy_of(copy, id)));
         }
     }
     run.set_constraints(&listed, statement.deferred).await?;
@@ -55,6 +55,10 @@ fn constraints_named(schema: &Schema, name: QualifiedName) -> Result<Vec<(Oid, D
 
 /// Beside a column, the words that make a constraint deferrable are parsed as further constraints.
 pub fn deferral_of(constraint: &Constraint, following: &[&Constraint]) -> Result<Deferral> {
+    // Every constraint's clauses pass through here.
+    if matches!(constraint.contype, CONSTR_CHECK | CONSTR_FOREIGN) && !constraint.is_enforced {
+        refuse!("NOT ENFORCED");
+    }
     let words: Vec<_> =
         following.iter().take_while(|it| is_attribute(it)).map(|it| it.contype).collect();
     let is_deferred = constraint.initdeferred || words.contains(&CONSTR_ATTR_DEFERRED);

@@ -26,6 +26,17 @@ impl Editor<'_> {
                 Ok(id) if let Some(trigger) = self.schema.triggers.get(&id) => {
                     targets.push(self.owned(trigger.relation).map(|_| Object::Whole(id))?);
                 }
+                Ok(id)
+                    if kind.noun == "function"
+                        && self
+                            .schema
+                            .routines
+                            .get(&id)
+                            .is_some_and(|it| it.aggregate.is_some()) =>
+                {
+                    let name = &self.schema.routines[&id].name;
+                    bail!(WRONG_OBJECT_TYPE, "\"{name}\" is an aggregate function");
+                }
                 Ok(id) if let Some(cast) = self.schema.casts.get(&id) => {
                     targets.push(self.owned_cast(cast).map(|()| Object::Whole(id))?);
                 }

@@ -61,6 +61,9 @@ impl Editor<'_> {
             let name = self.schema.relation_name(id).unwrap_or_default();
             bail!(FEATURE_NOT_SUPPORTED, "\"{name}\" is not a materialized view");
         }
+        if refresh.concurrent && refresh.skip_data {
+            bail!(SYNTAX_ERROR, "CONCURRENTLY and WITH NO DATA options cannot be used together");
+        }
         self.empty(id);
         self.populate(id, refresh.skip_data).await.map(|_| TAG.into())
     }

@@ -89,6 +89,7 @@ pub fn run<'a>(run: &'a Run, text: &'a str, variables: Variables<'a>) -> Boxed<'
                 }
             }
         }
+        tree::check_options_differ(tree.root())?;
         let caller = run.current_role();
         let is_open = is_open_to_caller(run, tree.root());
         let priority = match tree.root() {

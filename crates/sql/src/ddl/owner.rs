@@ -177,7 +177,14 @@ impl Editor<'_> {
         let owner = self.role_id(statement.newrole().map_or(Node::None, Node::RoleSpec))?;
         self.require_membership(owner)?;
         let (objects, _) = self.owned_by(statement.roles().iter())?;
-        objects.into_iter().for_each(|id| self.transfer(id, owner));
+        for id in objects {
+            if self.schema.grant_kind(id) == GrantKind::Namespace {
+                self.require_privilege(self.schema.database, Privilege::Create)?;
+            } else if self.schema.grant_kind(id) == GrantKind::Database {
+                self.require_creator_of_databases()?;
+            }
+            self.transfer(id, owner);
+        }
         Ok(())
     }
 

@@ -37,6 +37,12 @@ impl Editor<'_> {
         };
         match (found, rename.rename_type) {
             (Err(error), _) => self.object(error, rename.missing_ok)?,
+            (Ok(id), OBJECT_COLUMN)
+                if rename.relation().is_some_and(|it| !it.inh)
+                    && self.schema.partitions_of(id).next().is_some() =>
+            {
+                bail!(INVALID_TABLE_DEFINITION, "this change must be made to the partitions too")
+            }
             (Ok(id), OBJECT_COLUMN) => self.rename_column(id, part, new)?,
             (Ok(id), OBJECT_TABCONSTRAINT) => self.rename_constraint(id, part, new)?,
             (Ok(id), OBJECT_PUBLICATION) => self.rename_publication(id, new)?,

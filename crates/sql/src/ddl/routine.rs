@@ -64,6 +64,11 @@ fn configure(run: &Run, routine: &mut Routine, option: &DefElem) -> Result<()> {
         ("language", "plpgsql") => routine.language = Language::PlPgSql,
         ("language", "sql") => routine.language = Language::Sql,
         ("language", other) => refuse!("the language {other}"),
+        ("strict" | "volatility" | "parallel" | "cost" | "rows" | "leakproof", _)
+            if routine.is_procedure =>
+        {
+            bail!(INVALID_FUNCTION_DEFINITION, "invalid attribute in procedure definition")
+        }
         ("strict", _) => routine.is_strict = tree::option_is_on(option)?,
         ("volatility", volatility) => {
             routine.is_stable = volatility != "volatile";

@@ -60,7 +60,7 @@ pub async fn set_sequence(run: &Run, id: Oid, value: i64, is_used: bool) -> Flow
     editor.save().await?;
     run.note_replacement(&old, &new);
     if is_used {
-        run.remember(&new, value);
+        run.remember_set(&new, value);
     }
     Ok(())
 }

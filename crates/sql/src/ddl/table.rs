@@ -3,7 +3,7 @@
 use pg_raw_parse::Node;
 use pg_raw_parse::nodes::{ColumnDef, Constraint, CreateStmt};
 use pg_raw_parse::raw::ConstrType;
-use shardline_value::{Result, Type};
+use shardline_value::{Result, SqlError, Type};
 
 use super::Editor;
 use super::deferral::{deferral_of, is_attribute};
@@ -14,7 +14,7 @@ use crate::catalog::{Attribute, Deferral, Identity, Index, IndexKind, Oid, Table
 use crate::parse::lexer::Lexer;
 use crate::parse::tree;
 use crate::plan::Expr;
-use crate::{bail, refuse};
+use crate::{bail, error, refuse};
 
 /// PostgreSQL's limit. It counts dropped columns too.
 const MOST_COLUMNS: usize = 1600;
@@ -74,6 +74,9 @@ impl Editor<'_> {
             _ => 1,
         });
         for placed in constraints {
+            if placed.0.is_no_inherit && create.partspec().is_some() {
+                return Err(must_be_inherited());
+            }
             let known = self.table(id).indexes.len();
             self.add_constraint(id, placed)?;
             // As in PostgreSQL, a key without a name is left out if it only repeats another.
@@ -132,6 +135,11 @@ impl Editor<'_> {
         definition.coll_clause().into_iter().try_for_each(tree::check_collation)?;
         let serial =
             definition.type_name().and_then(|name| serial_type(&tree::type_name_parts(name)));
+        if serial.is_some()
+            && definition.type_name().is_some_and(|it| !it.array_bounds().is_empty())
+        {
+            refuse!("an array of serial");
+        }
         let ty = serial.map_or_else(|| self.schema.resolve_type(definition.type_name()), Ok)?;
         let position =
             self.push_column(id, Attribute::new(definition.colname().unwrap_or_default(), ty))?;
@@ -201,7 +209,9 @@ impl Editor<'_> {
         }
         let assign = |binder: &mut Binder, value| binder.assigned(value, column);
         let default = text.map(|text| self.define(text, None, "DEFAULT expressions", assign));
-        let default = default.transpose()?.filter(|(_, value)| *value != Expr::NULL);
+        // NULL is no default, unless it overrides a domain's.
+        let is_domain = column.ty.domain().is_some();
+        let default = default.transpose()?.filter(|(_, value)| *value != Expr::NULL || is_domain);
         self.table(id).columns[position].default = default.map(|(definition, _)| definition);
         Ok(())
     }
@@ -243,6 +253,10 @@ impl Editor<'_> {
         self.table(id).columns[position].not_null = true;
         self.set_default(id, position, Some(&format!("nextval('{}'::regclass)", sequence.0)))
     }
+}
+
+pub(super) fn must_be_inherited() -> SqlError {
+    error!(INVALID_TABLE_DEFINITION, "cannot add NO INHERIT constraint to partitioned table")
 }
 
 fn has_default(column: &ColumnDef) -> bool {

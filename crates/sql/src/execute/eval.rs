@@ -227,6 +227,10 @@ impl<'a> Frame<'a> {
             (Op::Spread(function), [first @ .., rest]) => match rest.as_array() {
                 Some(rest) => function
                     .call(&[first, &array::flatten(rest)].concat(), &self.context.borrow())?,
+                // Alone among them, it takes a NULL array for an empty one.
+                None if function.name() == "format" => {
+                    function.call(first, &self.context.borrow())?
+                }
                 None => Value::Null,
             },
             (Op::Bucket(width), [value]) => width.bucket(value).unwrap_or_else(|| value.clone()),

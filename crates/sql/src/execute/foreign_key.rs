@@ -108,6 +108,23 @@ impl Run {
         Ok(())
     }
 
+    /// A later part of the statement may remove a parent that was there. The new row is then an
+    /// error, and not one for the key's action to delete.
+    pub(super) fn queue_parent_checks(&self, child: &Relation, changes: &[Change]) {
+        let table = &child.table;
+        // A leaf's writes all count as shared, and would each pay for a second check.
+        if table.partition_of.is_some() || table.ignores_foreign_keys || self.settings().is_replica
+        {
+            return;
+        }
+        for key in table.foreign_keys.iter().filter(|key| key.acts() && self.has_snapshot()) {
+            for new in changes.iter().filter(|it| it.alters(&key.columns)).filter_map(|it| it.new) {
+                let values = key.columns.iter().map(|&column| new[column].clone()).collect();
+                self.queue(table.id, Cause::MissingParent { foreign_key: key.id, key: values });
+            }
+        }
+    }
+
     pub(super) fn queue_lost_parents(&self, parent: &Relation, changes: &[Change]) -> Result<()> {
         let database = self.database();
         // A partitioned child is acted on as a whole, which fires only its own statement triggers.

@@ -242,8 +242,10 @@ impl Run {
             return self.perform_command(frame, &plan.inputs[0], is_count_needed).await;
         }
         while let Operator::Let(variables) = &plan.operator {
-            Box::pin(self.set_variables(frame, variables)).await?;
             plan = &plan.inputs[0];
+            if let Some(changed) = Box::pin(self.set_variables(frame, variables, plan)).await? {
+                return Box::pin(self.perform(frame, &changed, is_count_needed)).await;
+            }
         }
         if let Some([Expr::Apply(Op::Routine(routine), arguments)]) = plan.as_row() {
             let arguments = self.evaluate_all(frame, arguments, &[]).await?;
@@ -259,7 +261,7 @@ impl Run {
             && plan.writes()
             && !self.has_older_references()
         {
-            if self.may_defer(&gather.credit) {
+            if !gather.reads_clock && self.may_defer(&gather.credit) {
                 self.defer(
                     partition,
                     Some(shardline_value::key::distribution_hash(&value)),
@@ -347,7 +349,8 @@ impl Run {
             return plpgsql::invoke(self, function.clone(), &frame).await;
         };
         let job = Job::Call { function: routine, arguments: frame.into_variables() };
-        if !is_result_needed && self.may_defer(&function.credit) {
+        if !is_result_needed && !function.footprint.reads_clock && self.may_defer(&function.credit)
+        {
             self.defer(partition, None, &job);
             function.credit.record(true);
             return Ok(Value::Null);

@@ -3,10 +3,12 @@
 //! Each returns whether its sink still wants rows.
 
 use rustc_hash::{FxHashMap, FxHashSet};
-use shardline_value::{Function, Interval, Result, Value};
+use shardline_value::{Function, Interval, Result, SqlError, Value};
 
-use super::{Boxed, Buffer, Bulk, Flow, Frame, Row, Run, Sink, breathe};
-use crate::plan::{Action, Expr, Generator, Operator, Plan, Route, Slot, Wait, only_scan};
+use super::{Boxed, Buffer, Bulk, Flow, Frame, Row, Run, Sink, Stop, breathe};
+use crate::plan::{
+    Action, DomainConstraint, Expr, Generator, Op, Operator, Plan, Route, Slot, Wait, only_scan,
+};
 use crate::{bail, system};
 
 impl Run {
@@ -68,8 +70,8 @@ impl Run {
                 Box::pin(self.compare_sets(frame, inputs, false, *all, sink))
             }
             Operator::Let(variables) => Box::pin(async move {
-                self.set_variables(frame, variables).await?;
-                self.stream(frame, &inputs[0], sink).await
+                let changed = self.set_variables(frame, variables, &inputs[0]).await?;
+                self.stream(frame, changed.as_ref().unwrap_or(&inputs[0]), sink).await
             }),
             Operator::Recurse { slot, all } => {
                 Box::pin(self.recurse(frame, inputs, *slot, *all, sink))
@@ -90,7 +92,10 @@ impl Run {
                     Box::pin(self.update_in_place(frame, write, scan, sink))
                 }
                 (Action::Insert, Operator::Values(rows))
-                    if rows.len() == 1 && write.triggers.is_empty() && write.leaves.is_none() =>
+                    if rows.len() == 1
+                        && write.triggers.is_empty()
+                        && write.leaves.is_none()
+                        && !write.is_shared =>
                 {
                     Box::pin(self.insert_one(frame, write, &rows[0], sink))
                 }
@@ -125,15 +130,25 @@ impl Run {
         }
     }
 
+    /// If a subquery fails, gives a plan to run in place of `body`. PostgreSQL would run that
+    /// subquery only for a row that needs it, so that is where the new plan raises its error.
     pub(super) async fn set_variables(
         &self,
         frame: &Frame<'_>,
         variables: &[(Slot, Expr)],
-    ) -> Flow<()> {
-        for (slot, value) in variables {
-            frame.set(*slot, self.evaluate(frame, value, &[]).await?);
+        body: &Plan,
+    ) -> Flow<Option<Plan>> {
+        for (at, (slot, value)) in variables.iter().enumerate() {
+            match self.evaluate(frame, value, &[]).await {
+                Ok(value) => frame.set(*slot, value),
+                Err(Stop::Error(error)) if may_wait(value, &error) => {
+                    let rest = body.clone().with_variables(variables[at + 1..].to_vec());
+                    return Ok(Some(failing_at(*slot, &error, rest).ok_or(error)?));
+                }
+                Err(stop) => return Err(stop),
+            }
         }
-        Ok(())
+        Ok(None)
     }
 
     pub async fn collect(&self, frame: &Frame<'_>, plan: &Plan) -> Flow<Buffer> {
@@ -212,7 +227,28 @@ impl Run {
         arguments: &[Expr],
         sink: Sink<'_>,
     ) -> Flow<bool> {
-        let mut input = self.collect(frame, &plan.inputs[0]).await?;
+        let input = &plan.inputs[0];
+        if input.is_repeatable() || input.writes() {
+            let rows = self.collect(frame, input).await?;
+            return self.expand_rows(frame, plan, (generator, arguments), rows, sink).await;
+        }
+        let mut input = self.lazy_rows(frame, input);
+        while let Some(rows) = input.next().await? {
+            if !self.expand_rows(frame, plan, (generator, arguments), rows, sink).await? {
+                return Ok(false);
+            }
+        }
+        Ok(true)
+    }
+
+    async fn expand_rows(
+        &self,
+        frame: &Frame<'_>,
+        plan: &Plan,
+        (generator, arguments): (Generator, &[Expr]),
+        mut input: Buffer,
+        sink: Sink<'_>,
+    ) -> Flow<bool> {
         for row in &mut input.rows {
             let arguments = self.evaluate_all(frame, arguments, row).await?;
             let own = row.len();
@@ -343,6 +379,34 @@ impl Run {
             input = &inputs[1];
         }
     }
+}
+
+/// Whether an error is about the data of a subquery that has left nothing half done.
+fn may_wait(value: &Expr, error: &SqlError) -> bool {
+    matches!(value, Expr::Apply(Op::Subquery(it), _) if it.plan.is_repeatable())
+        && matches!(&error.code.as_str()[..2], "21" | "22")
+}
+
+/// A plan that raises an error where it would use a variable, unless an escrow has a copy of such a use.
+fn failing_at(slot: Slot, error: &SqlError, mut plan: Plan) -> Option<Plan> {
+    let failure = DomainConstraint { condition: Expr::constant(false), violation: error.clone() };
+    let failure = Expr::Apply(Op::Constrain(failure.into()), vec![Expr::NULL]);
+    let mut has_escrow = false;
+    plan.visit_plans_mut(&mut |plan| {
+        match &mut plan.operator {
+            Operator::Gather(gather) => **gather = gather.unpacked(),
+            Operator::Write(write) => has_escrow |= write.escrow.is_some(),
+            _ => {}
+        }
+        for expr in plan.operator.exprs_mut() {
+            expr.visit_mut(&mut |part| {
+                if *part == Expr::Variable(slot) {
+                    *part = failure.clone();
+                }
+            });
+        }
+    });
+    (!has_escrow).then_some(plan)
 }
 
 /// The first element of each array, then the second of each, and so on. Short ones give NULLs.

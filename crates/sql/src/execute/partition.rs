@@ -45,8 +45,10 @@ impl Run {
                 routed.push((self.leaf_for(frame, &parent, leaves, &old).await?, old, new));
                 breathe!(self);
             }
-            // Fewer batches, unless `RETURNING` would show the order.
-            if write.returned.is_empty() {
+            // Fewer batches, unless `RETURNING` or a trigger would show the order.
+            let has_triggers =
+                |it: &Write| !it.triggers.before.is_empty() || it.triggers.queue_events();
+            if write.returned.is_empty() && !write.parts().any(has_triggers) {
                 routed.sort_by_key(|(leaf, ..)| *leaf);
             }
             let mut wants_more = true;

@@ -315,6 +315,15 @@ impl Run {
         sequences.push((sequence.id, number));
     }
 
+    /// The same for `setval`, which does not change which sequence `lastval` is about.
+    pub fn remember_set(&self, sequence: &Sequence, number: i64) {
+        let sequences = &mut self.sequences.borrow_mut().0;
+        match sequences.iter_mut().find(|(known, _)| *known == sequence.id) {
+            Some((_, last)) => *last = number,
+            None => sequences.insert(sequences.len().saturating_sub(1), (sequence.id, number)),
+        }
+    }
+
     /// The number that the session last drew from a sequence, or from any.
     pub fn current_value(&self, wanted: Option<&Sequence>) -> Result<i64> {
         let database = self.database();

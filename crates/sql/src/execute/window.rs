@@ -102,6 +102,30 @@ fn framed(
                 if !rows[position][column].is_null() =>
             {
                 let (own, reach) = (&rows[position][column], &rows[position][column + 1]);
+                let nulls_first = rows[0][column].is_null();
+                let is_nan = |it: &Value| match it {
+                    Value::Float(it) => it.is_nan(),
+                    Value::Numeric(it) => it.is_nan(),
+                    _ => false,
+                };
+                // An infinity less an infinity bounds nothing, so every number is within the frame.
+                let is_infinite = match own {
+                    Value::Float(it) => it.is_infinite(),
+                    Value::Numeric(it) => !it.is_finite() && !it.is_nan(),
+                    _ => false,
+                };
+                if is_nan(reach) && is_infinite {
+                    return Ok(rows.partition_point(|row| match &row[column] {
+                        Value::Null => nulls_first,
+                        key => {
+                            if is_nan(key) {
+                                is_descending
+                            } else {
+                                is_end
+                            }
+                        }
+                    }));
+                }
                 let order =
                     |key: &Value| if is_descending { reach.cmp(key) } else { key.cmp(reach) };
                 if reach.is_null() {
@@ -112,7 +136,6 @@ fn framed(
                         "invalid preceding or following size in window function"
                     );
                 }
-                let nulls_first = rows[0][column].is_null();
                 Ok(rows.partition_point(|row| match &row[column] {
                     Value::Null => nulls_first,
                     key => order(key).is_lt() || is_end && order(key).is_eq(),

@@ -199,6 +199,9 @@ impl Run {
         let changes = Vec::from_iter(changes);
         self.make_changes(frame, relation, &changes, &write.credit).await?;
         self.queue_exclusions(relation, &changes);
+        if write.is_shared {
+            self.queue_parent_checks(relation, &changes);
+        }
         if write.triggers.queue_events() {
             self.after_rows(write, relation, &changes).await?;
         }

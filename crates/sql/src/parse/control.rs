@@ -108,6 +108,9 @@ impl Control {
             }
             (VAR_SET_DEFAULT, _) => Control::Set { name, value: None, local },
             (VAR_SET_MULTI, "transaction") => Control::SetTransaction(modes(statement.args())?),
+            (VAR_SET_MULTI, "session characteristics") if local => {
+                refuse!("SET LOCAL SESSION CHARACTERISTICS")
+            }
             (VAR_SET_MULTI, "session characteristics") => {
                 Control::SetSessionCharacteristics(modes(statement.args())?)
             }

@@ -49,18 +49,26 @@ impl Token<'_> {
 
     /// The identifier that this stands for.
     pub fn name(&self) -> Option<String> {
-        match self.kind {
+        let name = match self.kind {
             Kind::Word => Some(self.text.to_ascii_lowercase()),
             Kind::QuotedWord if self.text.starts_with('"') => unquote(self.text, '"'),
             Kind::QuotedWord => unescape(&self.text[2..]),
             _ => None,
-        }
+        };
+        name.map(cut_short)
     }
 
     /// The value of a string in plain single quotes.
     pub fn plain_string(&self) -> Option<String> {
         unquote(self.text, '\'')
     }
+}
+
+/// A name as PostgreSQL's parser leaves it.
+pub fn cut_short(mut name: String) -> String {
+    const LONGEST_NAME: usize = 63;
+    name.truncate(name.floor_char_boundary(LONGEST_NAME));
+    name
 }
 
 fn unquote(text: &str, quote: char) -> Option<String> {

@@ -69,8 +69,15 @@ pub fn lift_literals(text: &str) -> Option<Lifted> {
                 if let Some((value, ty)) = literal(previous, &mut token, &mut tokens) {
                     lifted.values.push(value);
                     lifted.types.push(ty);
-                    write!(lifted.text, "{}${}", &text[copied..start], lifted.values.len()).ok()?;
+                    // Unlike a quote, a parameter would become part of a word that it touches.
+                    let gap = |next: Option<char>| match next {
+                        Some(it) if it.is_alphanumeric() || it == '_' => " ",
+                        _ => "",
+                    };
+                    let (before, number) = (&text[copied..start], lifted.values.len());
                     copied = token.end();
+                    let gaps = [before.chars().next_back(), text[copied..].chars().next()].map(gap);
+                    write!(lifted.text, "{before}{}${number}{}", gaps[0], gaps[1]).ok()?;
                 }
             }
             _ => {}
@@ -98,7 +105,12 @@ fn literal<'a>(
     match token.kind {
         Kind::String if token.text.contains('\0') => None,
         Kind::String => Some((token.plain_string()?.into(), Type::UNKNOWN)),
-        Kind::Number => Value::number_literal(token.text).ok(),
+        Kind::Number => {
+            // The parser takes a sign into the number, and the least integers are narrower with it.
+            let digits = token.text.trim_start_matches('0');
+            let is_least = ["2147483648", "9223372036854775808"].contains(&digits);
+            Value::number_literal(token.text).ok().filter(|_| !is_least)
+        }
         _ => {
             // The sign is part of the number, unless a cast binds more tightly.
             let mut ahead = rest.clone();

@@ -1,5 +1,7 @@
 //! PostgreSQL's parse tree, and readers for the parts of it that turn up everywhere.
 
+use std::collections::BTreeSet;
+
 use pg_raw_parse::list::NodeList;
 use pg_raw_parse::nodes::{CollateClause, DefElem, IntoClause, RangeVar, SelectStmt, TypeName};
 use pg_raw_parse::{ConstValue, Error, Node, Owned, ParseResult, StmtList};
@@ -172,8 +174,10 @@ pub fn built_in_type(name: &TypeName) -> Result<Type> {
 }
 
 pub fn check_collation(clause: &CollateClause) -> Result<()> {
-    match names(clause.collname()).last() {
-        Some(&("C" | "POSIX" | "ucs_basic" | "default")) => Ok(()),
+    match names(clause.collname())[..] {
+        [name] | ["pg_catalog", name] if ["C", "POSIX", "ucs_basic", "default"].contains(&name) => {
+            Ok(())
+        }
         _ => refuse!("a collation other than \"C\""),
     }
 }
@@ -236,6 +240,26 @@ pub fn options(list: &NodeList) -> impl Iterator<Item = &DefElem> {
         Node::DefElem(option) => Some(option),
         _ => None,
     })
+}
+
+/// Of two options that contradict each other, one would be dropped.
+pub fn check_options_differ(statement: Node) -> Result<()> {
+    let given: Vec<&DefElem> = match statement {
+        Node::CreateRoleStmt(it) => it.options().iter().collect(),
+        Node::AlterRoleStmt(it) => it.options().iter().collect(),
+        Node::CreateFunctionStmt(it) => it.options().iter().collect(),
+        Node::AlterFunctionStmt(it) => it.actions().iter().collect(),
+        Node::CreateSeqStmt(it) => options(it.options()).collect(),
+        Node::AlterSeqStmt(it) => options(it.options()).collect(),
+        Node::CreatedbStmt(it) => it.options().iter().collect(),
+        Node::AlterDatabaseStmt(it) => it.options().iter().collect(),
+        _ => return Ok(()),
+    };
+    let mut seen = BTreeSet::new();
+    if !given.into_iter().map(option_name).all(|name| name == "set" || seen.insert(name)) {
+        bail!(SYNTAX_ERROR, "conflicting or redundant options");
+    }
+    Ok(())
 }
 
 /// The words that a statement starts with, for saying what is not supported.

@@ -7,8 +7,6 @@
 
 use std::rc::Rc;
 
-use shardline_value::Result;
-
 use super::conditions::{is_indexed, is_tested_once};
 use super::{Expr, Op, Operator, Plan, Slot, Subquery, SubqueryKind};
 use crate::catalog::{Database, Oid, Schema};
@@ -25,6 +23,8 @@ pub(super) struct Effects {
     /// Whether it has subqueries, calls or a `WITH`, any of which may run after a write.
     has_parts: bool,
     queues_events: bool,
+    /// The foreign keys whose actions it may set off.
+    acting_keys: Vec<Oid>,
     /// The tables that its volatile functions use.
     used_by_calls: Vec<Oid>,
     calls_change_rows: bool,
@@ -33,7 +33,7 @@ pub(super) struct Effects {
     /// Whether it asks what a sequence last gave, and whether it draws from one.
     reads_sequences: bool,
     draws: bool,
-    common_tables: Vec<Slot>,
+    pub common_tables: Vec<Slot>,
 }
 
 impl Effects {
@@ -73,6 +73,9 @@ impl Effects {
                 self.has_parts |= whole.leaves.is_some();
                 for write in whole.parts() {
                     self.written.push(write.table);
+                    let keys = database.schema.references_to(write.table).map(|(_, key)| key);
+                    let keys = keys.filter(|key| key.acts() && write.removes(&key.parent_columns));
+                    self.acting_keys.extend(keys.map(|key| key.id));
                     write
                         .calling_checks(database)
                         .iter()
@@ -158,6 +161,12 @@ impl Effects {
         self.calls_can_see(table) || self.written.iter().filter(|&&it| it == table).count() > 1
     }
 
+    /// Whether one of its writes may set off an action on the rows of a table that another writes.
+    fn cascades_to(&self, database: &Database, table: Oid) -> bool {
+        let keys = database.schema.tables.get(&table).into_iter().flat_map(|it| &it.foreign_keys);
+        keys.filter(|key| key.parent != table).any(|key| self.acting_keys.contains(&key.id))
+    }
+
     fn needs_command(&self) -> bool {
         match self.written.is_empty() {
             true => self.reads && self.calls_change_rows || self.queues_events,
@@ -167,12 +176,13 @@ impl Effects {
 }
 
 /// Settles when each write and each query of `WITH` runs. Says whether it all needs a `Command`.
-pub fn order_effects(database: &Database, plan: &mut Plan) -> Result<bool> {
+pub fn order_effects(database: &Database, plan: &mut Plan) -> bool {
     let statement = Effects::of(database, plan);
-    let are_writes_ordered = statement.written.iter().any(|&table| statement.is_shared(table));
+    let is_shared = |table| statement.is_shared(table) || statement.cascades_to(database, table);
+    let are_writes_ordered = statement.written.iter().any(|&table| is_shared(table));
     plan.visit_plans_mut(&mut |plan| {
         if let Operator::Write(write) = &mut plan.operator {
-            write.is_shared = statement.is_shared(write.table);
+            write.is_shared = is_shared(write.table);
             let is_watched = write.parts().any(|it| statement.calls_can_see(it.table));
             write.is_row_by_row = is_watched || statement.reads_sequences && statement.draws;
         }
@@ -207,7 +217,13 @@ pub fn order_effects(database: &Database, plan: &mut Plan) -> Result<bool> {
             }
         }
     });
-    Ok(statement.needs_command())
+    statement.needs_command()
+}
+
+/// Whether a plan's calls could tell in which order its rows are written.
+pub fn calls_watch_writes(database: &Database, plan: &Plan) -> bool {
+    let effects = Effects::of(database, plan);
+    effects.written.iter().any(|&table| effects.calls_can_see(table))
 }
 
 /// Whether a query's own calls may insert, update or delete.

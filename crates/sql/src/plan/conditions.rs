@@ -76,7 +76,9 @@ impl Sinker<'_> {
     }
 
     fn has_effects(&self, plan: &Plan) -> bool {
-        Effects::of(self.database, plan).calls_have_effects
+        // A query of `WITH` that is still read lazily may be what has them.
+        let effects = Effects::of(self.database, plan);
+        effects.calls_have_effects || !effects.common_tables.is_empty()
     }
 
     fn filter(&mut self, mut plan: Plan) -> Plan {
@@ -110,6 +112,9 @@ impl Sinker<'_> {
             Operator::Join(join)
                 if join.kind != JoinKind::Full && is_left && below.contains(&true) =>
             {
+                (0, condition)
+            }
+            Operator::Join(join) if join.kind == JoinKind::Left && is_left && has_effects => {
                 (0, condition)
             }
             Operator::Join(join) if join.kind == JoinKind::Inner && is_right && below[1] => {

@@ -86,7 +86,8 @@ impl Escrow {
         }
         for (condition, check) in relation.checks.iter().zip(&relation.table.checks) {
             let parts = condition.clone().into_conjuncts().into_iter();
-            escrow.premises.extend(parts.filter(|part| !check.is_valid && is_fixed(part)));
+            let may_be_broken = |part: &Expr| !check.is_valid || !part.is_immutable();
+            escrow.premises.extend(parts.filter(|part| may_be_broken(part) && is_fixed(part)));
         }
         read.extend(escrow.premises.iter().flat_map(Expr::columns));
         read.sort_unstable();

@@ -39,6 +39,8 @@ pub struct Footprint {
     pub may_change_settings: bool,
     /// Whether it may ask what a sequence last gave.
     pub reads_sequences: bool,
+    /// Whether it asks the time of day, and so must not be deferred.
+    pub reads_clock: bool,
     /// The tables that it reads or writes, in functions too.
     pub tables: Vec<Oid>,
 }
@@ -132,6 +134,9 @@ impl Footprint {
                 Ok(function) => self.add_call(&function, arguments),
                 Err(_) => self.add_anything(),
             },
+            Expr::Apply(Op::Function(function), _) => {
+                self.reads_clock |= ["clock_timestamp", "uuid_generate_v1", "uuid_generate_v1mc"].contains(&function.name())
+            }
             Expr::Apply(Op::Builtin(builtin), arguments) => {
                 // A name with a dot is an application's own, and means nothing to a connection.
                 self.changes_settings |= matches!(builtin, Builtin::SetConfig)
@@ -241,6 +246,7 @@ impl Footprint {
         self.scatters |= other.scatters;
         self.sets_sequence |= other.sets_sequence;
         self.writes |= other.writes;
+        self.reads_clock |= other.reads_clock;
         self.changes_settings |= other.changes_settings;
         self.may_change_settings |= other.may_change_settings;
         self.reads_sequences |= other.reads_sequences;
@@ -292,4 +298,17 @@ impl Footprint {
             self.tables.push(table);
         }
     }
+}
+
+/// A deferred write runs after the statements that follow it, and would read a later time than they.
+pub fn wait_for_clocks(database: &Database, plan: &mut Plan) {
+    plan.visit_plans_mut(&mut |plan| {
+        if let (Operator::Gather(gather), [piece]) = (&mut plan.operator, &plan.inputs[..])
+            && piece.writes()
+        {
+            let mut footprint = Footprint::default();
+            footprint.add_plan(database, piece);
+            gather.reads_clock = footprint.reads_clock;
+        }
+    });
 }

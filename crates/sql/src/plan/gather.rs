@@ -22,6 +22,8 @@ pub struct Gather {
     parcel: OnceCell<Parcel>,
     #[serde(skip)]
     pub credit: Credit,
+    #[serde(skip)]
+    pub reads_clock: bool,
     /// Whether it has been the last work that its transactions sent anywhere.
     #[serde(skip)]
     pub finality: Rc<Credit>,
@@ -69,6 +71,7 @@ impl Gather {
             needs: Rc::default(),
             parcel: OnceCell::new(),
             credit: Credit::default(),
+            reads_clock: false,
             finality: Rc::default(),
         }
     }

@@ -34,7 +34,7 @@ mod write;
 
 use std::cmp::Ordering;
 
-pub use command::calls_change_rows;
+pub use command::{calls_change_rows, calls_watch_writes};
 pub use escrow::{Escrow, Limit, Step, Sum};
 pub use explain::{Line, analyzed, explain};
 pub use expr::*;
@@ -47,6 +47,7 @@ pub use range::{Bound, Span, ValueRange, few_between};
 pub use scan::{Intent, KeyPart, Scan, Wait};
 use serde::{Deserialize, Serialize};
 use shardline_value::{Function, Result, Value};
+pub use simplify::may_fail;
 pub use trigger::{RowTriggers, StatementTriggers};
 pub use window::{Edge, Window, WindowFunction};
 pub use write::*;
@@ -297,6 +298,15 @@ impl Plan {
         if variables.is_empty() { self } else { self.then(Operator::Let(variables)) }
     }
 
+    /// Keeps `FOR UPDATE` from reaching into it. The planner takes the fence away.
+    pub fn fenced(self) -> Plan {
+        self.then(Operator::Let(Vec::new()))
+    }
+
+    pub fn is_fence(&self) -> bool {
+        matches!(&self.operator, Operator::Let(variables) if variables.is_empty())
+    }
+
     /// The expressions of a plan that is nothing but one row of them.
     pub fn as_row(&self) -> Option<&[Expr]> {
         match &self.operator {
@@ -481,11 +491,13 @@ pub fn optimize(database: &Database, slots: &mut Slots, mut plan: Plan) -> Resul
     if matches!(plan.operator, Operator::Report { .. }) {
         return Ok(plan);
     }
+    simplify::remove_fences(&mut plan);
     simplify::fold_constants(&mut plan);
-    let needs_command = command::order_effects(database, &mut plan)?;
+    let needs_command = command::order_effects(database, &mut plan);
     simplify::order_conditions(database, &mut plan);
     conditions::test_before_effects(database, slots, &mut plan);
-    let plan = optimize_query(database, slots, plan)?;
+    let mut plan = optimize_query(database, slots, plan)?;
+    footprint::wait_for_clocks(database, &mut plan);
     Ok(if needs_command { plan.then(Operator::Command) } else { plan })
 }
 

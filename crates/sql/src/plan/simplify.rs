@@ -9,6 +9,20 @@ use super::conditions::take_last;
 use super::{Expr, Op, Operator, Plan};
 use crate::catalog::Database;
 
+pub fn remove_fences(plan: &mut Plan) {
+    plan.visit_plans_mut(&mut |plan| {
+        loop {
+            *plan = match &mut plan.operator {
+                Operator::Project(exprs) if plan.inputs[0].is_fence() => {
+                    plan.inputs[0].inputs.remove(0).project(std::mem::take(exprs))
+                }
+                Operator::Let(variables) if variables.is_empty() => plan.inputs.remove(0),
+                _ => return,
+            };
+        }
+    });
+}
+
 pub fn fold_constants(plan: &mut Plan) {
     plan.visit_plans_mut(&mut |plan| {
         plan.operator.exprs_mut().into_iter().for_each(|expr| expr.visit_mut(&mut fold));
@@ -75,7 +89,7 @@ fn keep_behind_calls(conditions: &mut Vec<Expr>) {
     conditions.push(Expr::Apply(Op::And, held));
 }
 
-fn may_fail(expr: &Expr) -> bool {
+pub fn may_fail(expr: &Expr) -> bool {
     expr.contains(&can_raise)
 }
 

@@ -140,7 +140,7 @@ impl Write {
     }
 
     /// Whether it may take values of these columns out of the table.
-    fn removes(&self, columns: &[usize]) -> bool {
+    pub fn removes(&self, columns: &[usize]) -> bool {
         self.action == Action::Delete || self.assigns_any(columns)
     }
 

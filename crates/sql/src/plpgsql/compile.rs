@@ -12,7 +12,9 @@ use super::parser;
 use super::program::{Declared, Fragment, FragmentId, Program, Purpose, Target};
 use super::trigger::Firing;
 use crate::access::Need;
-use crate::bind::{Binder, Bound, Environment, Rows, Shape, Typed, Variable, record, shape_digest};
+use crate::bind::{
+    Binder, Bound, Environment, Rows, Shape, Typed, Variable, numbered, record, shape_digest,
+};
 use crate::catalog::{Database, Language, Oid, Returns, Routine, named_by};
 use crate::execute::Frame;
 use crate::parse::QualifiedName;
@@ -116,8 +118,17 @@ impl Function {
                 }
                 Declared::Inferred => (Shape::Scalar(Type::UNKNOWN), None),
                 Declared::Written(text, scope) => {
-                    match earlier.map(|it| &it.variables[position].shape) {
-                        Some(&Shape::Scalar(ty)) => (Shape::Scalar(ty), None),
+                    let columns_of = |ty: Type| database.schema.row_type(Oid(ty.oid())).ok();
+                    match earlier.map(|it| &it.variables[position]) {
+                        Some(&Variable { shape: Shape::Scalar(ty), .. }) => {
+                            (Shape::Scalar(ty), None)
+                        }
+                        // Its table's name may by now mean another table.
+                        Some(&Variable { row_type: Some(ty), .. })
+                            if let Some(columns) = columns_of(ty) =>
+                        {
+                            (Shape::Record(Some(columns.into())), Some(ty))
+                        }
                         _ => {
                             let scope = scope.iter().map(|slot| &variables[slot.0]);
                             shape_of(database, text, scope, &mut declared_by)?
@@ -182,6 +193,10 @@ impl Function {
             Some([Value::Int(held), ..]) => Some(*held) != assumed,
             _ => false,
         })
+    }
+
+    pub fn rolls_back(&self) -> bool {
+        self.program.has_rollback
     }
 
     /// The errors of the statements that could not be planned.
@@ -321,15 +336,18 @@ impl<'a> Compiler<'a> {
     }
 
     fn binder(&self, fragment: &Fragment) -> Binder<'a> {
-        // PL/pgSQL numbers its outputs too, and those have no place among the arguments.
-        let is_plpgsql = self.routine.language == Language::PlPgSql && !self.routine.is_procedure;
-        let numbered = match is_plpgsql {
-            true => {
-                self.routine.parameters.iter().take_while(|parameter| parameter.is_input).count()
-            }
+        // PL/pgSQL numbers its outputs too, and a function's have no place among the arguments. SQL
+        // numbers only the inputs, and a procedure's outputs may stand between those.
+        let is_sql = self.routine.language == Language::Sql;
+        let in_place = match self.routine.is_procedure == is_sql {
+            true => self.routine.parameters.iter().take_while(|it| it.is_input).count(),
             false => usize::MAX,
         };
-        let parameters = self.routine.arguments().take(numbered).map(|parameter| parameter.ty);
+        let parameters = self.routine.arguments().take(in_place).map(|parameter| parameter.ty);
+        let inputs = self.routine.arguments().zip(&self.variables).filter(|(it, _)| it.is_input);
+        let others = inputs.zip(1..).filter(|&(_, number)| is_sql && number > in_place);
+        let others =
+            others.map(|((_, it), number)| Variable { name: numbered(number), ..it.clone() });
         // An alias has the shape that its record has now.
         let visible = fragment.scope.iter().map(|slot| &self.variables[slot.0]);
         let visible = visible
@@ -338,7 +356,11 @@ impl<'a> Compiler<'a> {
         if let Some(body) = &self.routine.bound_body {
             binder = binder.replaying(body);
         }
-        binder.with_variables(visible.collect(), self.program.precedence, self.variables.len())
+        binder.with_variables(
+            others.chain(visible).collect(),
+            self.program.precedence,
+            self.variables.len(),
+        )
     }
 
     fn unit(&mut self, fragment: &Fragment) -> Result<Unit> {

@@ -444,9 +444,12 @@ impl Interpreter<'_> {
         let Some(plan) = &unit.plan else {
             let variables =
                 unit.environment.as_deref().map(|environment| (environment, self.frame));
-            return ddl::run(self.run, &self.program.fragments[statement.0].sql, variables)
-                .await
-                .map(drop);
+            let tag =
+                ddl::run(self.run, &self.program.fragments[statement.0].sql, variables).await?;
+            if let Some((_, row_count)) = self.program.counters {
+                self.frame.set(row_count, Value::Int(tag.count() as i64));
+            }
+            return Ok(());
         };
         if !unit.stores.is_empty() {
             return self.store(&unit.stores, &self.first_row(plan, false).await?.0).await;

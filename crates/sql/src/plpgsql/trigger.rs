@@ -13,8 +13,8 @@ use super::compile::{Function, Unit};
 use super::program::{Kind, Purpose, Target};
 use crate::bind::{self, Binder, Shape, Variable};
 use crate::catalog::{Database, Operation, Parameter, Returns, Routine, Timing, Trigger};
-use crate::parse::lexer::Lexer;
-use crate::plan::{Expr, Op, Slot};
+use crate::parse::lexer::{Lexer, Token};
+use crate::plan::{Expr, Op, Slot, may_fail};
 use crate::refuse;
 
 const NEW: Slot = Slot(0);
@@ -179,14 +179,8 @@ fn count_arguments_from_one(body: &str) -> Result<String> {
     let tokens = Vec::from_iter(Lexer::new(body));
     let mut starts = Vec::new();
     for at in (2..tokens.len().saturating_sub(1)).filter(|&at| tokens[at].is("tg_argv")) {
-        if tokens[at - 2].is_any(&[
-            "array_lower",
-            "array_upper",
-            "array_dims",
-            "generate_subscripts",
-            "array_position",
-        ]) {
-            refuse!("{} of TG_ARGV", tokens[at - 2].text);
+        if !ignores_bounds(&tokens[..at], tokens[at + 1]) {
+            refuse!("a use of TG_ARGV that could show its lower bound");
         }
         let mut depth = 0;
         for (token, next) in
@@ -206,6 +200,29 @@ fn count_arguments_from_one(body: &str) -> Result<String> {
     starts.sort_unstable();
     starts.into_iter().rev().for_each(|start| body.insert_str(start, "1 + "));
     Ok(body)
+}
+
+/// Whether an array between these tokens is subscripted, or else only its elements and their order count.
+fn ignores_bounds(before: &[Token], next: Token) -> bool {
+    const OPERATORS: &[&str] = &["-", "#-", "#>", "#>>", "?|", "?&", "&&", "@>", "<@"];
+    const FUNCTIONS: &[&str] = &[
+        "any",
+        "all",
+        "some",
+        "unnest",
+        "array_length",
+        "cardinality",
+        "array_to_string",
+        "array_to_json",
+        "to_json",
+        "to_jsonb",
+    ];
+    let [.., call, previous] = before else { return false };
+    next.is_any(&["[", "is"])
+        || next.is_any(OPERATORS)
+        || previous.is_any(OPERATORS)
+        || previous.is_any(&["array", "variadic"])
+        || previous.is("(") && call.is_any(FUNCTIONS)
 }
 
 impl Function {
@@ -317,7 +334,9 @@ impl Function {
                 None => {}
             });
             let column = firing.columns[position];
-            (rows == 0 && value.is_movable() && new[column].is_movable())
+            // What the statement assigns is worked out, and may fail, even if it is then replaced.
+            let drops_error = may_fail(&new[column]) && !value.contains(&|it| *it == new[column]);
+            (rows == 0 && !drops_error && value.is_movable() && new[column].is_movable())
                 .then(|| new[column] = value)?;
         }
         Some(())

@@ -189,10 +189,24 @@ pub fn find(name: &str) -> Result<Option<Parameter>> {
     Err(unrecognized(name))
 }
 
+/// Those that would change what a function does, each with the spellings of what it does here.
+const PLPGSQL: [(&str, &[&str]); 3] = [
+    ("plpgsql.extra_errors", &["none", ""]),
+    ("plpgsql.check_asserts", &["on", "true", "yes", "1"]),
+    ("plpgsql.variable_conflict", &["error"]),
+];
+
 /// A value in its usual spelling, if the parameter may be given it.
 pub fn check(name: &str, value: Option<&str>) -> Result<Option<String>> {
     let (name, kind) = match find(name)? {
         Some(parameter) => (parameter.name, parameter.kind),
+        None if PLPGSQL.iter().any(|&(own, usual)| {
+            own.eq_ignore_ascii_case(name)
+                && value.is_some_and(|it| !usual.contains(&&*it.to_ascii_lowercase()))
+        }) =>
+        {
+            refuse!("changing {name}")
+        }
         None if name.split('.').all(is_identifier) => (name, Kind::Any),
         None => bail!(INVALID_NAME, "invalid configuration parameter name \"{name}\""),
     };

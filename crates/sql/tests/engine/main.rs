@@ -14,6 +14,7 @@ mod limits;
 mod locks;
 mod node;
 mod online;
+mod parse_fields;
 mod partitioned;
 mod queues;
 mod range_locks;

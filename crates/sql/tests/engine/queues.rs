@@ -197,3 +197,15 @@ fn transactions_have_the_same_first_row_only_if_they_begin_with_the_same_row() {
     assert_ne!(row, first_row("UPDATE b SET n = n + 1 WHERE city = 1 AND id = 1"));
     assert_ne!(row, first_row("INSERT INTO a VALUES (1, 3, 0)"));
 }
+
+#[test]
+fn skipping_does_not_reach_into_a_query_of_with() {
+    let node = jobs(
+        "CREATE VIEW oldest AS WITH head AS (SELECT id FROM jobs ORDER BY id LIMIT 1)
+         SELECT jobs.id FROM jobs JOIN head USING (id)",
+    );
+    let take = "SELECT id FROM oldest FOR UPDATE SKIP LOCKED";
+    let mut holder = node.node.client().begin(None);
+    assert_eq!(render(&node.wait(node.step(&mut holder, take))).trim(), "1");
+    assert_ne!(ask(&node, &mut node.node.client().begin(None), take), "2");
+}

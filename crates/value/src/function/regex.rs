@@ -300,6 +300,10 @@ fn translate(source: &str) -> Result<String> {
                 return Err(SqlError::unsupported("lookaround in a regular expression"));
             }
             (')', None) if depth == 0 => return Err(invalid("parentheses () not balanced")),
+            // In PostgreSQL this makes all that is in the group lazy.
+            (')', None) if rest.starts_with("{1,1}?") => {
+                return Err(SqlError::unsupported("{1,1}? after a group of a regular expression"));
+            }
             ('{', None) if !rest.starts_with(|c: char| c.is_ascii_digit()) => out.push_str("\\{"),
             ('*' | '+', None) if repeats => return Err(invalid("quantifier operand invalid")),
             _ => {

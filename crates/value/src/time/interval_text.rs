@@ -114,6 +114,12 @@ impl Sum {
         };
         self.overflowed |=
             minutes.parse::<u32>().ok()? >= 60 || seconds.parse::<f64>().ok()? >= 61.0;
+        // A clock's fraction is rounded to even, unlike that of a number with a unit.
+        let (seconds, fraction) = seconds.split_once('.').unwrap_or((seconds, ""));
+        fraction.bytes().all(|it| it.is_ascii_digit()).then_some(())?;
+        let micros = (format!("0.{fraction}").parse::<f64>().ok()? * 1e6).round_ties_even() as i128;
+        self.micros += if sign == "-" { -micros } else { micros };
+        let seconds = if seconds.is_empty() { "0" } else { seconds };
         [(hours, Unit::Hour), (minutes, Unit::Minute), (seconds, Unit::Second)]
             .into_iter()
             .try_for_each(|(number, unit)| self.add(&[sign, number].concat(), unit))

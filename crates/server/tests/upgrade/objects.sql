@@ -21,7 +21,7 @@ CREATE TABLE riders (
 CREATE INDEX ON riders (lower(email)) WHERE trips > 0;
 -- Each node binds these by its own rules, so both releases must file a row under the same entries.
 CREATE INDEX ON riders ((credit::int));
-CREATE INDEX ON riders ((credit::text || '/' || city));
+CREATE INDEX ON riders ((credit::text || '/' || city::text));
 CREATE INDEX ON riders ((extra->>'n'), (tags[2]));
 CREATE INDEX ON riders (date_trunc('day', seen AT TIME ZONE 'UTC'));
 CREATE INDEX ON riders (mood, best);

@@ -7,7 +7,7 @@ SELECT * FROM riders ORDER BY id;
 SELECT * FROM takings ORDER BY name;
 SELECT city, avg(credit), max(seen), count(DISTINCT tags) FROM riders GROUP BY city ORDER BY city;
 SELECT id FROM riders WHERE credit::int = 3 ORDER BY id;
-SELECT id FROM riders WHERE credit::text || '/' || city = '2.50/0';
+SELECT id FROM riders WHERE credit::text || '/' || city::text = '2.50/0';
 SELECT id FROM riders WHERE extra->>'n' = '21' AND tags[2] = '21';
 SELECT count(*) FROM riders WHERE date_trunc('day', seen AT TIME ZONE 'UTC') = '2024-01-02';
 SELECT id FROM riders WHERE mood = 'glad' AND best = ROW('x', 9)::pair;

@@ -23,6 +23,7 @@ pub type Headroom = &'static (dyn Fn() -> isize + Sync);
 
 thread_local! {
     pub static HEADROOM: Cell<Option<Headroom>> = const { Cell::new(None) };
+    static PARKED: Cell<usize> = const { Cell::new(0) };
     static LIMIT: Cell<usize> = const { Cell::new(usize::MAX) };
 }
 
@@ -67,6 +68,12 @@ pub fn afford(bytes: usize) {
     }
 }
 
+/// Raises the running statement's allowance by so much, for a cost that it cannot make smaller.
+/// Several calls do not add up.
+pub fn allow(bytes: usize) {
+    guard::update(|budget| budget.extra = budget.extra.max(bytes as isize));
+}
+
 /// Makes a call, and says how many bytes it has kept.
 pub fn weigh<T>(call: impl FnOnce() -> T) -> (T, usize) {
     measure(usize::MAX, call)
@@ -91,9 +98,44 @@ pub fn measure<T>(most_bytes: usize, call: impl FnOnce() -> T) -> (T, usize) {
     (output, (guard::share().held - before.held).try_into().unwrap_or(0))
 }
 
+/// What this thread's big statements hold while they wait, for a lock or anything else.
+pub fn parked_bytes() -> usize {
+    PARKED.get()
+}
+
+/// One statement's part of that.
+#[derive(Default)]
+pub struct Parked(usize);
+
+impl Parked {
+    #[inline]
+    pub fn note(&mut self, budget: &Budget) {
+        /// A budget also counts messages that others have since freed, so it is believed only so far.
+        const MOST_BYTES: isize = 16 << 20;
+        let bytes = if budget.held > ALLOWANCE + budget.extra {
+            budget.held.min(MOST_BYTES) as usize
+        } else {
+            0
+        };
+        if bytes != self.0 {
+            PARKED.set(PARKED.get() - self.0 + bytes);
+            self.0 = bytes;
+        }
+    }
+}
+
+impl Drop for Parked {
+    #[inline]
+    fn drop(&mut self) {
+        self.note(&Budget::default());
+    }
+}
+
 #[derive(Clone, Copy, Default)]
 pub struct Budget {
     held: isize,
+    /// Added to the allowance by [`allow`].
+    extra: isize,
     /// Set during [`measure`].
     cap: Option<isize>,
     /// The most headroom that there has been since it passed its allowance.
@@ -113,7 +155,7 @@ impl Budget {
     pub fn overdraft(&mut self) -> Option<usize> {
         if self.cap.is_some_and(|cap| self.held > cap) {
             return Some(self.held.unsigned_abs());
-        } else if self.held <= ALLOWANCE {
+        } else if self.held <= ALLOWANCE + self.extra {
             self.best_headroom = None;
             return None;
         }

@@ -9,7 +9,7 @@ use std::panic::{AssertUnwindSafe, catch_unwind, resume_unwind};
 use std::pin::Pin;
 use std::task::Poll;
 
-use crate::budget::Budget;
+use crate::budget::{Budget, Parked};
 use crate::{current, meter, stack};
 
 /// Why a checkpoint unwound a guard.
@@ -90,10 +90,11 @@ pub fn guard<T>(call: impl FnOnce() -> T) -> Result<T, Failure> {
 pub fn guard_future<F: Future + Unpin>(
     mut future: F,
 ) -> impl Future<Output = Result<F::Output, Failure>> + Unpin {
-    let mut budget = Budget::default();
-    poll_fn(move |cx| match guard_with(&mut budget, || Pin::new(&mut future).poll(cx)) {
-        Ok(poll) => poll.map(Ok),
-        Err(failure) => Poll::Ready(Err(failure)),
+    let (mut budget, mut parked) = (Budget::default(), Parked::default());
+    poll_fn(move |cx| {
+        let polled = guard_with(&mut budget, || Pin::new(&mut future).poll(cx));
+        parked.note(&budget);
+        polled.map_or_else(|failure| Poll::Ready(Err(failure)), |poll| poll.map(Ok))
     })
 }
 

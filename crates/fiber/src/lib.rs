@@ -27,8 +27,8 @@ use std::task::{Context, Poll, Waker};
 use std::time::{Duration, Instant};
 
 pub use budget::{
-    Headroom, adopt, afford, disown, headroom, measure, memory_limit, release, set_headroom,
-    set_memory_limit, weigh,
+    Headroom, adopt, afford, allow, disown, headroom, measure, memory_limit, parked_bytes, release,
+    set_headroom, set_memory_limit, weigh,
 };
 pub use guard::{Failure, Interrupt, contain_panic, guard, guard_future};
 pub use meter::Metered;

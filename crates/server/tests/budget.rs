@@ -297,6 +297,22 @@ fn suspended_portals_cannot_fill_a_node_one_connection_at_a_time() {
 }
 
 #[test]
+fn statements_that_wait_cannot_fill_a_node_one_at_a_time() {
+    const LIMIT_MIB: u64 = 128;
+    let cluster = small_cluster(1, LIMIT_MIB);
+    let big = "SELECT repeat('x', 6000000 + (random() * 0)::int) x OFFSET 0";
+    let mut waiting = Vec::new();
+    for _ in 0..24 {
+        let mut wire = Wire::log_in(cluster.sql_port(0));
+        wire.send(&encode(&format!("Query SELECT pg_sleep(600), x FROM ({big}) s")));
+        waiting.push(wire);
+        // Long enough for the node to take itself to be at rest.
+        std::thread::sleep(Duration::from_millis(700));
+    }
+    check_unharmed(&cluster, LIMIT_MIB, "waiting statements");
+}
+
+#[test]
 fn an_open_transaction_cannot_fill_a_node_with_small_statements() {
     let setup =
         "CREATE TABLE t (k text PRIMARY KEY, s text); CREATE TABLE d (LIKE t INCLUDING ALL);

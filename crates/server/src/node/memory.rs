@@ -90,7 +90,8 @@ impl MemoryWatch {
     pub fn check(&self, node: &Node, written: WriteNumber) {
         let (resident, limit) = (self.resident().unwrap_or(0), self.limit);
         self.stay_small(resident, written);
-        self.gauge.tick(resident, shardline_postgres::retained_excess() as u64);
+        let parked = (shardline_fiber::parked_bytes() as u64).saturating_sub(WORKING_BYTES);
+        self.gauge.tick(resident, parked + shardline_postgres::retained_excess() as u64);
         node.set_memory_room(limit.saturating_sub(resident) as usize);
         let short = if resident > limit {
             let rows: u64 = node.status().copies.iter().map(|copy| copy.bytes).sum();
@@ -160,7 +161,7 @@ impl Gauge {
         let count =
             |checks: &AtomicU32| checks.swap(checks.load(Relaxed).saturating_add(1), Relaxed);
         if count(&self.checks_since_asked) > PURGE_AFTER_CHECKS[0] {
-            // Otherwise each connection could take the working memory, keep it, and leave more for the next.
+            // Otherwise each client could take the working memory, keep it, and leave more for the next.
             self.at_rest.store(resident.saturating_sub(retained), Relaxed);
         }
         let settled = self.settled.load(Relaxed).min(resident);

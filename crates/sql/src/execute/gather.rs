@@ -141,6 +141,9 @@ impl Run {
     pub(super) fn send_to_each(&self, partitions: &[PartitionId], job: &Job) -> Result<Vec<Call>> {
         if partitions.len() > 1 {
             check_scatter(job::encode(job).len(), partitions.len())?;
+            // However many partitions there are, a full node must let a table be read and emptied.
+            const CALL_BYTES: usize = 2 << 10;
+            shardline_fiber::allow(CALL_BYTES * partitions.len());
         }
         let remote = partitions.iter().filter(|&&partition| Some(partition) != self.here);
         remote.map(|&partition| self.send(partition, job)).collect()

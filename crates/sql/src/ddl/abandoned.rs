@@ -18,11 +18,12 @@ use crate::access::DATABASE_ID;
 use crate::catalog::{Object, Oid};
 use crate::execute::{Flow, Run};
 use crate::parse::tree;
-use crate::{Script, Session, Settings, SqlEngine, bail};
+use crate::{Script, Session, Settings, SqlEngine, State, bail};
 
 const POLL: Duration = Duration::from_millis(250);
-/// A session shows its work only a moment after that has been committed.
 const MISSES_BEFORE_DROPPING: u32 = 3;
+/// A busy session may have yet to hear that its first step has committed, as in a failover.
+const MISSES_IF_ACTIVE: u32 = 60;
 /// For what may be waiting for the waiter itself, or is better tried again later.
 const LONGEST_WAIT: Duration = Duration::from_secs(5);
 
@@ -57,7 +58,8 @@ pub async fn drop_abandoned_indexes_for_ever(engine: SqlEngine, client: Client) 
             if !shown.any(|it| it.backfill.object == backfill.object) {
                 let count = earlier.get(&backfill.object).map_or(1, |count| count + 1);
                 misses.insert(backfill.object, count);
-                if count >= MISSES_BEFORE_DROPPING {
+                let is_active = found.iter().any(|(_, it)| it.state == State::Active);
+                if count >= if is_active { MISSES_IF_ACTIVE } else { MISSES_BEFORE_DROPPING } {
                     backfill.undo_in(&client, database).await;
                 }
             }

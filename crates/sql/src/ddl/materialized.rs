@@ -80,7 +80,9 @@ impl Editor<'_> {
         let mut binder = Binder::new(&database, Vec::new());
         let plan = binder.population(&database.schema.tables[&id])?;
         let plan = binder.optimize(plan)?;
-        self.run.perform(&self.run.frame(Vec::new()), &plan, true).await.map(Some)
+        let frame = self.run.frame(Vec::new());
+        self.run.wait_before_scans(&frame, &plan).await?;
+        self.run.perform(&frame, &plan, true).await.map(Some)
     }
 
     /// Nothing may rely on a materialized view's being written row by row.

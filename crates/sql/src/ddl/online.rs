@@ -99,6 +99,10 @@ impl Backfill {
                 Ok(table)
             }
             Some(_) => bail!(OBJECT_IN_USE, "a table was rewritten by another session"),
+            // It may have been taken for abandoned.
+            None if self.needs_undo() => {
+                bail!(SERIALIZATION_FAILURE, "the index was dropped while it was being built")
+            }
             None => bail!(UNDEFINED_OBJECT, "the object was dropped by another session"),
         }
     }

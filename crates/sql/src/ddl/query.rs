@@ -96,9 +96,9 @@ impl Editor<'_> {
             let values = variables.into_iter().flat_map(|(environment, frame)| {
                 (0..environment.slots).map(|slot| frame.get(Slot(slot)))
             });
-            tag = Tag::Select(
-                self.run.perform(&self.run.frame(values.collect()), &plan, true).await?,
-            );
+            let frame = self.run.frame(values.collect());
+            self.run.wait_before_scans(&frame, &plan).await?;
+            tag = Tag::Select(self.run.perform(&frame, &plan, true).await?);
             self.reload();
         }
         self.table(id).name = name.name.into();

@@ -60,7 +60,7 @@ impl Run {
                 return Box::pin(self.gather_listed(frame, gather, input, (list, *width), sink));
             }
             Route::Walk(walk) => return Box::pin(self.walk(frame, (gather, walk), input, sink)),
-            Route::Range(range) => {
+            Route::Range(range) if !matches!(range.listed(frame), Ok(None)) => {
                 range.listed(frame).map_err(Stop::from).and_then(|it| self.partitions_of(it))
             }
             Route::Numbered(number) => frame.eval(number, &[]).map_err(Stop::from).map(|number| {
@@ -68,7 +68,7 @@ impl Run {
                     .filter(|partition| number.as_int() == Some(partition.0.into()))
                     .collect()
             }),
-            Route::All => {
+            Route::All | Route::Range(_) => {
                 return Box::pin(async move {
                     let partitions = self.all_partitions()?;
                     if gather.top.is_none() {

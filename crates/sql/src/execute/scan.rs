@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use shardline_store::{Space, Tree};
-use shardline_transaction::{Mode, PartitionId, Span};
+use shardline_transaction::{Mode, PartitionId, Span, Stretch};
 use shardline_value::{Result, SqlState, Value, key};
 
 use super::access::{Access, Place, Spot, Verb};
@@ -12,7 +12,7 @@ use super::{Boxed, Flow, Frame, Run, ShortRow, Sink, Stop, breathe, nulls};
 use crate::access::Privilege;
 use crate::catalog::{BucketWidth, Index, Relation, Table};
 use crate::error;
-use crate::plan::{Intent, KeyPart, Operator, Plan, Scan, Wait, few_between};
+use crate::plan::{Intent, KeyPart, Operator, Plan, Route, Scan, Wait, few_between, only_scan};
 
 /// No encoded value starts with this, so it ends the range of keys that share a prefix.
 pub const AFTER_ALL: u8 = 0xFF;
@@ -103,32 +103,63 @@ impl Run {
     /// For a piece that goes to every partition: locks the tables and ranges that it will read to
     /// their ends, in the way that holds up nobody while it waits.
     pub(super) async fn lock_before_scans(&self, frame: &Frame<'_>, piece: &Plan) -> Flow<()> {
+        for mode in [Mode::Exclusive, Mode::Shared] {
+            self.txn.lock_before_scans(&self.stretches(frame, piece, mode)?, mode).await?;
+        }
+        Ok(())
+    }
+
+    /// For a statement with several such pieces, as one on a partitioned table has: first lets the
+    /// writers go that are there, or it would hold one table while it waited for them in the next.
+    pub async fn wait_before_scans(&self, frame: &Frame<'_>, plan: &Plan) -> Flow<()> {
+        let (mut pieces, mut pruned) = (Vec::new(), Vec::new());
+        plan.visit_certain_plans(&mut |plan| match &plan.operator {
+            Operator::Guard(conditions) if !frame.holds(conditions, &[]).unwrap_or(false) => {
+                pruned.extend(only_scan(&plan.inputs[0]).map(|scan| scan.table));
+            }
+            Operator::Gather(gather)
+                if gather.route == Route::All
+                    && gather.top.is_none()
+                    && only_scan(plan).is_none_or(|scan| !pruned.contains(&scan.table)) =>
+            {
+                let stretches =
+                    |mode| self.stretches(frame, &plan.inputs[0], mode).unwrap_or_default();
+                pieces.push([Mode::Exclusive, Mode::Shared].map(stretches).concat());
+            }
+            _ => {}
+        });
+        pieces.retain(|stretches| !stretches.is_empty());
+        if pieces.len() > 1 {
+            self.all_partitions()?;
+            Box::pin(self.txn.wait_for_users(&pieces.concat(), Mode::Shared)).await?;
+        }
+        Ok(())
+    }
+
+    fn stretches(&self, frame: &Frame, piece: &Plan, mode: Mode) -> Result<Vec<Stretch>> {
         let (mut scans, mut is_joined, mut may_stop) = (Vec::new(), false, false);
-        piece.visit_plans(&mut |plan| match &plan.operator {
-            Operator::Scan(scan) => scans.push(scan.clone()),
+        piece.visit_certain_plans(&mut |plan| match &plan.operator {
+            Operator::Scan(scan) if scan.mode == mode && scan.wait == Wait::Block => {
+                scans.push(scan.clone())
+            }
             Operator::Join(_) => is_joined = true,
             Operator::Order(order) => may_stop |= order.keys.is_empty(),
             _ => {}
         });
-        for mode in [Mode::Exclusive, Mode::Shared].into_iter().filter(|_| !may_stop) {
-            let mut stretches = Vec::new();
-            for scan in scans.iter().filter(|it| it.mode == mode && it.wait == Wait::Block) {
-                let table = &self.relation(frame, scan.table)?.table;
-                // In a join, the bounds may come from the rows.
-                let is_known = !is_joined || scan.low.is_none() && scan.high.is_none();
-                let is_range =
-                    scan.prefix.is_empty() && scan.index.is_none() && scan.limit.is_none();
-                if !is_known || !is_range || table.is_reference() || self.modes.read_only {
-                    continue;
-                }
+        let mut stretches = Vec::new();
+        for scan in scans.iter().filter(|_| !may_stop && !self.modes.read_only) {
+            let table = &self.relation(frame, scan.table)?.table;
+            // In a join, the bounds may come from the rows.
+            let is_known = !is_joined || scan.low.is_none() && scan.high.is_none();
+            let is_range = scan.prefix.is_empty() && scan.index.is_none() && scan.limit.is_none();
+            if is_known && is_range && !table.is_reference() {
                 let ranges = self.key_ranges(frame, scan, table)?.into_iter();
                 stretches.extend(ranges.filter_map(|KeyRange { from, to, .. }| {
                     Some((table.space, from, Some(to?).filter(|to| *to != [AFTER_ALL])))
                 }));
             }
-            self.txn.lock_before_scans(&stretches, mode).await?;
         }
-        Ok(())
+        Ok(stretches)
     }
 
     /// `NOWAIT`.

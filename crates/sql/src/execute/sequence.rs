@@ -25,6 +25,8 @@ const DRAWN_FOR_EACH_RESERVED: u64 = 64;
 const LARGEST_BLOCK: u64 = 4096;
 /// Of the counters that one transaction's `setval`s replace, the first and the latest are kept up.
 const MOST_REPLACED: usize = 4;
+/// Each `setval` leaves one behind. To forget a block only makes a gap.
+const MOST_BLOCKS: usize = 1 << 16;
 
 /// `txid_current()` counts like a sequence. Those of users have random counters.
 const TRANSACTION_COUNTER: u64 = 1;
@@ -166,6 +168,10 @@ impl Run {
     /// After a `setval`.
     pub fn note_replacement(&self, old: &Sequence, new: &Sequence) {
         let mut replaced = self.replaced_by(old);
+        let blocks = &self.engine.sequence_blocks().blocks;
+        if blocks.borrow().len() > MOST_BLOCKS {
+            blocks.take();
+        }
         if replaced.len() == MOST_REPLACED {
             replaced.remove(1);
         }

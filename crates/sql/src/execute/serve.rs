@@ -415,6 +415,9 @@ impl Run {
             return Ok(outcome(ddl::run(self, &planned.text, Some((&environment, &frame))).await?));
         };
         let frame = self.frame(planned.arguments(values, &self.context())?);
+        if planned.footprint.scatters {
+            Box::pin(self.wait_before_scans(&frame, plan)).await?;
+        }
         if planned.columns.is_none() {
             return Ok(outcome(planned.tag.with_count(self.perform(&frame, plan, true).await?)));
         }

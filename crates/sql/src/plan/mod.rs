@@ -350,6 +350,24 @@ impl Plan {
         }
     }
 
+    /// The same, but not the parts that may never run: the side of a join that can be narrowed to a
+    /// few keys, and the subqueries that depend on a row.
+    pub fn visit_certain_plans(&self, visitor: &mut dyn FnMut(&Plan)) {
+        visitor(self);
+        let is_narrowed = matches!(&self.operator, Operator::Join(join)
+            if self.inputs.len() > 2 || !join.lateral.is_empty());
+        let inputs = if is_narrowed { &self.inputs[..1] } else { &self.inputs };
+        inputs.iter().for_each(|input| input.visit_certain_plans(visitor));
+        for expr in self.operator.exprs() {
+            expr.visit(&mut |expr| match expr {
+                Expr::Apply(Op::Subquery(subquery), _) if subquery.slots.is_empty() => {
+                    subquery.plan.visit_certain_plans(visitor);
+                }
+                _ => {}
+            });
+        }
+    }
+
     pub fn visit_plans_mut(&mut self, visitor: &mut dyn FnMut(&mut Plan)) {
         visitor(self);
         self.inputs.iter_mut().for_each(|input| input.visit_plans_mut(visitor));

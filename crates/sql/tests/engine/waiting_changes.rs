@@ -24,10 +24,34 @@ fn a_scan_that_waits_for_an_idle_row_holds_up_no_other() {
         "CREATE TABLE daily AS SELECT sum(n) FROM a",
         "REFRESH MATERIALIZED VIEW total",
         "INSERT INTO b SELECT 2, sum(n) FROM a",
+        "INSERT INTO b SELECT 2, sum(n) FROM a WHERE id BETWEEN 1 AND 100000",
+        "UPDATE a SET n = 0 WHERE n < 0",
     ] {
         let node = shop();
         ask(&node, "INSERT INTO a SELECT generate_series(3, 40), 0");
         ask(&node, "CREATE MATERIALIZED VIEW total AS SELECT sum(id) FROM a");
+        let idle = open(&node, "UPDATE a SET n = 5 WHERE id = 40");
+        let mut waiting = submit(&node, follower);
+        assert!(node.wait_at_most(4 * A_WHILE, &mut waiting).is_none(), "{follower}");
+        assert!(payments_pass(&node, 40), "{follower}");
+        drop(idle);
+        assert_eq!(reply(node.wait(waiting)).error, None);
+    }
+}
+
+#[test]
+fn a_scan_of_several_tables_holds_none_while_it_waits_for_an_idle_row() {
+    for follower in [
+        "ALTER TABLE a ADD CHECK (n >= 0)",
+        "CREATE TABLE daily AS SELECT sum(n) FROM a",
+        "INSERT INTO b SELECT 2, sum(n) FROM a",
+        "INSERT INTO b SELECT 2, (SELECT sum(n) FROM low) + (SELECT sum(n) FROM high)",
+    ] {
+        let node = shop();
+        let setup = "DROP TABLE a; CREATE TABLE a (id int PRIMARY KEY, n int) PARTITION BY RANGE (id);
+            CREATE TABLE low PARTITION OF a FOR VALUES FROM (0) TO (20); CREATE TABLE high PARTITION OF a DEFAULT;
+            INSERT INTO a SELECT generate_series(1, 40), 0";
+        ask(&node, setup);
         let idle = open(&node, "UPDATE a SET n = 5 WHERE id = 40");
         let mut waiting = submit(&node, follower);
         assert!(node.wait_at_most(4 * A_WHILE, &mut waiting).is_none(), "{follower}");

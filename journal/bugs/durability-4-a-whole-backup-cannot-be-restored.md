@@ -33,7 +33,9 @@ without the fix. `a_routine_is_never_restored_without_its_owner` guards the leav
 ## Cost
 
 Each command makes the schema once more, on its own machine. The manifest has three new fields, which older tools ignore. A backup with an
-index on a function whose body needs a search path needs this release to be restored. Not measured.
+index on a function whose body needs a search path needs this release to be restored.
+The time grows with the square of the number of objects, as a restore's does: 6 s of CPU for 100 tables, each with a sequence, a check,
+a foreign key and an index, and 49 s in all for 200 (a debug build, on a busy machine).
 
 ## What failed
 

@@ -12,8 +12,8 @@ Operators were printed as written, and a dump empties the search path, so Postgr
 
 A definition notes each operator that is `citext`'s. Off the path a comparison is printed as `OPERATOR(schema.=)`, `IN` as `ANY`, and a
 match in its case-blind form.
-Still open: `BETWEEN`, comparisons of rows, and definitions made by an earlier release. `IS DISTINCT FROM`, `NULLIF`, `CASE x WHEN` and
-`USING` have no syntax for it.
+`BETWEEN`, `IS DISTINCT FROM` and `CASE` compare in `lower`, and `min` and `max` get their schema. A backup keeps the text as it was.
+Still open: `NULLIF`, `USING`, comparisons of rows, and definitions made by an earlier release.
 
 ## Test
 

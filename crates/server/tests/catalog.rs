@@ -139,7 +139,11 @@ fn a_dump_compares_citext_as_the_original_does() {
          CREATE VIEW v AS SELECT name = 'ada' a, name > 'a' b, name IN ('x', 'ADA') c,
              name NOT IN ('ADA') d, name LIKE 'a' || '%' e, name NOT LIKE 'ada' f, name ~ '^a' g,
              name = ANY ('{ADA}') h, name IN (SELECT 'ADA'::citext) i, name::text = 'ada' j,
-             name NOT IN (SELECT 'ADA'::citext) k, name <> ALL (SELECT 'ADA'::citext) l FROM users",
+             name NOT IN (SELECT 'ADA'::citext) k, name <> ALL (SELECT 'ADA'::citext) l,
+             users.name BETWEEN 'a' AND 'B' m, name NOT BETWEEN SYMMETRIC 'b'::citext AND 'a' n,
+             true AND (name) IS DISTINCT FROM 'ADA' o, coalesce(name, 'x') IS NOT DISTINCT FROM 'ada' p,
+             CASE name WHEN 'x' THEN CASE WHEN true THEN 1 END WHEN 'ADA' THEN 2 END q,
+             (SELECT max(x) FROM (VALUES ('a'::citext), ('B')) s (x)) r FROM users",
     );
     let again = ours.create("again");
     for target in [&theirs, &again] {

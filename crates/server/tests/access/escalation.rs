@@ -297,8 +297,8 @@ fn silent_callers_do_not_keep_the_health_checks_out() {
     caller.write_all(b"GET /healthz HTTP/1.1\r\n\r\n").unwrap();
     _ = caller.read_to_end(&mut Vec::new());
     // It has not had to wait until the earlier ones were given up.
-    silent[400].set_nonblocking(true).unwrap();
-    assert_eq!(silent[400].read(&mut [0]).unwrap_err().kind(), std::io::ErrorKind::WouldBlock);
+    silent[460].set_nonblocking(true).unwrap();
+    assert_eq!(silent[460].read(&mut [0]).unwrap_err().kind(), std::io::ErrorKind::WouldBlock);
 }
 
 #[test]

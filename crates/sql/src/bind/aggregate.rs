@@ -50,6 +50,10 @@ impl Binder<'_> {
         let values = nodes.into_iter().map(|node| self.in_clause(INSIDE, node));
         let mut values = values.collect::<Result<Vec<_>>>()?;
         let users = self.user_aggregate(call, &mut values)?;
+        if users.is_none() && matches!(name, "min" | "max") {
+            // The call's own place has its name's binding, so this goes by its bracket.
+            self.record_comparison(self.bracket_after(call.location), &values);
+        }
         let name = if users.is_some() { "array_agg" } else { name };
         if call.agg_within_group && values[0].ty.element().is_some() {
             refuse!("an ordered-set aggregate of arrays");

@@ -177,6 +177,10 @@ impl Binder<'_> {
             // The functions behind subscripts trust the binder for the shapes of their arguments.
             _ if name.starts_with('[') => false,
             Some(binding) => !matches!(binding, Some(Binding::Routine(_))),
+            // In PostgreSQL `citext` has these in its own namespace, and a dump names that.
+            None if matches!(name, "min" | "max") && self.is_in_namespace_of_citext(written) => {
+                true
+            }
             None => written
                 .namespace
                 .is_none_or(|it| SYSTEM_NAMESPACES.iter().any(|(_, own)| *own == it)),
@@ -339,6 +343,12 @@ impl Binder<'_> {
             }
         };
         Ok(ty.filter(|ty| ty.domain().is_some()))
+    }
+
+    fn is_in_namespace_of_citext(&self, function: QualifiedName) -> bool {
+        let schema = &self.database.schema;
+        let own = schema.extension_of(Type::CITEXT).and_then(|it| schema.namespace_of(it));
+        own.is_some() && own == function.namespace.and_then(|it| schema.find_namespace(it))
     }
 
     /// The extension that a call may be for. Once created it is visible on any search path.

@@ -160,6 +160,13 @@ impl<'a> Binder<'a> {
         matches!(self.naming, Naming::Recording(_))
     }
 
+    /// Where the next `(` is in what is being defined, or else negative.
+    pub(super) fn bracket_after(&self, location: i32) -> i32 {
+        let Naming::Recording(recorder) = &self.naming else { return -1 };
+        let mut tokens = Lexer::from_location(&recorder.definition.source, location);
+        tokens.find(|token| token.is("(")).map_or(-1, |token| token.start as i32)
+    }
+
     pub(super) fn is_replaying(&self) -> bool {
         matches!(self.naming, Naming::Replaying(_))
     }

@@ -196,6 +196,7 @@ impl Binder<'_> {
         let otherwise = results.remove(0);
         let mut has_subject = false;
         if let Some(subject) = subject {
+            self.record_comparison(case.location, tests.iter().chain([&subject]));
             has_subject = is_compared_alike(subject.ty, &tests)?;
             if has_subject {
                 tests.insert(0, subject);

@@ -107,11 +107,14 @@ impl Binder<'_> {
                 binary.quantified(operation.kind == AEXPR_OP_ALL, value, array)
             }
             AEXPR_DISTINCT | AEXPR_NOT_DISTINCT => {
-                let pairs =
-                    paired(self.fields(left)?, self.fields(right)?)?.map(|(left, right)| {
-                        let sides = self.comparable(vec![left, right])?;
-                        Ok(Expr::apply(Op::IsDistinct, sides).negated())
-                    });
+                let (left, right) = (self.fields(left)?, self.fields(right)?);
+                if let ([left], [right]) = (&left[..], &right[..]) {
+                    self.record_comparison(operation.location, [left, right]);
+                }
+                let pairs = paired(left, right)?.map(|(left, right)| {
+                    let sides = self.comparable(vec![left, right])?;
+                    Ok(Expr::apply(Op::IsDistinct, sides).negated())
+                });
                 let same = all_of(pairs.collect::<Result<_>>()?);
                 Ok(Typed::boolean(if operation.kind == AEXPR_DISTINCT {
                     same.negated()
@@ -141,6 +144,7 @@ impl Binder<'_> {
                 let (value, mut shared) = (self.expression(left)?, Shared::default());
                 let value = shared.operand(&mut self.slots, value);
                 let bounds = self.expressions(tree::members(right))?;
+                self.record_comparison(operation.location, bounds.iter().chain([&value]));
                 let bounds = shared.operands(&mut self.slots, bounds);
                 let mut within = self.between(&value, &bounds[0], &bounds[1])?;
                 if matches!(operation.kind, AEXPR_BETWEEN_SYM | AEXPR_NOT_BETWEEN_SYM) {
@@ -193,6 +197,18 @@ impl Binder<'_> {
         if self.is_defining()
             && Binary::resolve(symbol, left, right).is_ok_and(|it| it.left == Type::CITEXT)
         {
+            self.record(location, Binding::BuiltIn);
+        }
+    }
+
+    /// The same for a construct that compares some values with each other.
+    pub(super) fn record_comparison<'v>(
+        &mut self,
+        location: i32,
+        values: impl IntoIterator<Item = &'v Typed>,
+    ) {
+        let mut types = values.into_iter().map(|it| it.ty.base()).filter(|&ty| ty != Type::UNKNOWN);
+        if types.next() == Some(Type::CITEXT) && types.all(|ty| ty == Type::CITEXT) {
             self.record(location, Binding::BuiltIn);
         }
     }
@@ -289,13 +305,8 @@ impl Binder<'_> {
         let value = shared.operands(&mut self.slots, value);
         let mut choices =
             list.into_iter().map(|node| self.fields(node)).collect::<Result<Vec<_>>>()?;
-        if let [value] = &value[..]
-            && choices
-                .iter()
-                .flatten()
-                .all(|it| [Type::CITEXT, Type::UNKNOWN].contains(&it.ty.base()))
-        {
-            self.record_operator(operation.location, symbol, value.ty, Type::CITEXT);
+        if let [value] = &value[..] {
+            self.record_comparison(operation.location, choices.iter().flatten().chain([value]));
         }
         let is_listed =
             |choice: &[Typed]| matches!(choice, [only] if only.expr.uses_only(|_| false));

@@ -10,7 +10,7 @@ use shardline_value::{
 };
 
 use super::definition::{Alias, EXPRESSION_PREFIX};
-use super::{Binding, Definition, Oid, PG_CATALOG, Routine, Schema, View};
+use super::{Binding, Definition, Oid, PG_CATALOG, Routine, Schema, SearchPath, View};
 use crate::parse::lexer::{Kind, Lexer, Token};
 use crate::system;
 
@@ -455,7 +455,8 @@ impl Printer<'_> {
 
     fn is_operator(&self, position: usize) -> bool {
         let token = self.tokens[position];
-        token.kind == Kind::Symbol || token.is_any(&["not", "in", "operator", "like"])
+        token.kind == Kind::Symbol
+            || token.is_any(&["not", "in", "operator", "like", "between", "is", "case"])
     }
 
     /// If `citext`'s namespace is off the path, as in a dump, PostgreSQL would compare as `text`.
@@ -466,6 +467,24 @@ impl Printer<'_> {
         else {
             return;
         };
+        if schema.path == SearchPath::of_backup() {
+            return;
+        } else if self.is(first, "(") {
+            let name = self.tokens[first - 1];
+            let start =
+                self.tokens[if self.is(first - 2, ".") { first - 3 } else { first - 1 }].start;
+            let own = schema.qualify(namespace, &name.name().unwrap_or_default());
+            self.edits.retain(|(span, _)| *span != (start..name.end()));
+            return self.edits.push((start..name.end(), own));
+        } else if let Some(operands) = self.operands_without_operator(first) {
+            for operand in operands {
+                let (start, end) =
+                    (self.tokens[operand.start].start, self.tokens[operand.end - 1].end());
+                self.edits.push((start..start, "lower(".into()));
+                self.edits.insert(0, (end..end, ")".into()));
+            }
+            return;
+        }
         let qualified = |symbol: &str| {
             format!(" OPERATOR({}.{symbol}) ", quote_identifier(schema.namespace_name(namespace)))
         };
@@ -499,6 +518,79 @@ impl Printer<'_> {
         let text = if before.ends_with(' ') { text.trim_start() } else { &text };
         let text = if after.starts_with(' ') { text.trim_end() } else { text };
         self.edits.push((start..end, text.into()));
+    }
+
+    /// The tokens of what `BETWEEN`, `IS DISTINCT FROM` or `CASE` compares. They have no place for a namespace.
+    fn operands_without_operator(&self, first: usize) -> Option<Vec<Range<usize>>> {
+        let after =
+            |word| (first..self.tokens.len()).find(|&at| self.is(at, word)).map(|at| at + 1);
+        let left = || {
+            (0..first).map(|at| self.operand_at(at)).find(|it| !it.is_empty() && it.end == first)
+        };
+        if self.is(first, "is") {
+            Some(vec![left()?, self.operand_at(after("from")?)])
+        } else if self.is(first, "between")
+            || self.is(first, "not") && self.is(first + 1, "between")
+        {
+            let start = after("between")?;
+            let low = self.operand_at(
+                start + usize::from(self.tokens[start].is_any(&["symmetric", "asymmetric"])),
+            );
+            Some(vec![left()?, self.operand_at(low.end + 1), low])
+        } else if self.is(first, "case") {
+            let inside = first + 1..self.end_of_case(first);
+            let is_own = |&when: &usize| {
+                !(first + 1..when).any(|at| self.is(at, "case") && self.end_of_case(at) > when)
+            };
+            let starts = inside.filter(|&at| self.is(at, "when")).filter(is_own).chain([first]);
+            Some(starts.map(|at| self.operand_at(at + 1)).collect())
+        } else {
+            None
+        }
+        .filter(|operands| operands.iter().all(|it| !it.is_empty()))
+    }
+
+    fn end_of_case(&self, case: usize) -> usize {
+        let mut depth = 0;
+        let closes = |token: &Token| {
+            depth += i32::from(token.is("case")) - i32::from(token.is("end"));
+            depth == 0
+        };
+        case + self.tokens[case..].iter().position(closes).unwrap_or_default()
+    }
+
+    /// The value that starts here and has no operator but casts. No operator gives a `citext`.
+    fn operand_at(&self, start: usize) -> Range<usize> {
+        const NO_VALUES: &[&str] = &["distinct", "all", "on", "by", "having", "from", "return"];
+        let Some(token) = self.tokens.get(start) else { return start..start };
+        let mut end = match token.kind {
+            _ if token.is("(") => self.closing(start) + 1,
+            _ if token.is("case") => self.end_of_case(start) + 1,
+            _ if token.kind == Kind::Symbol
+                || token.is_any(BEFORE_A_VALUE)
+                || token.is_any(NO_VALUES) =>
+            {
+                return start..start;
+            }
+            _ => start + 1,
+        };
+        loop {
+            end = match self.tokens.get(end) {
+                Some(next) if next.is_any(&[".", "::", "collate"]) => end + 2,
+                Some(next)
+                    if next.is_any(&["(", "["]) && !(self.is(end - 1, ")") && next.is("(")) =>
+                {
+                    self.closing(end) + 1
+                }
+                Some(next) if next.is_any(&["filter", "over"]) && self.is(end + 1, "(") => {
+                    self.closing(end + 1) + 1
+                }
+                Some(next) if next.kind == Kind::String || next.is("over") => {
+                    end + 1 + usize::from(next.is("over"))
+                }
+                _ => return start..end,
+            }
+        }
     }
 
     /// In PostgreSQL an extension's functions are in its namespace, which may be off the path.

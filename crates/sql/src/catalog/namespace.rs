@@ -28,6 +28,13 @@ pub struct Namespaces(pub BTreeMap<String, Oid>);
 #[derive(Clone, Debug, Eq, Hash, PartialEq)]
 pub struct SearchPath(pub Vec<String>);
 
+impl SearchPath {
+    /// It finds nothing, but tells that definitions are printed for Shardline and not for PostgreSQL.
+    pub fn of_backup() -> SearchPath {
+        SearchPath(vec![String::new()])
+    }
+}
+
 impl Default for Namespaces {
     fn default() -> Namespaces {
         Namespaces([("public".into(), FIRST_PUBLIC)].into())

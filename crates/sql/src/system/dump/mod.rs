@@ -34,7 +34,7 @@ use crate::{bind, ddl};
 
 pub fn rows(run: &Run) -> Vec<Record> {
     // With no search path, every name is printed with its namespace.
-    let mut schema = ddl::without_temporaries(run).with_path(SearchPath(Vec::new()));
+    let mut schema = ddl::without_temporaries(run).with_path(SearchPath::of_backup());
     let (validations, schema) = (put_off_constraints(&mut schema), &schema);
     let row = |step: &str, sql: String| record! { step: step, sql: sql };
     let (statements, order) = before(schema);

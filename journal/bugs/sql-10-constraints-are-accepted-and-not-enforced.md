@@ -13,7 +13,4 @@ The first three are refused. A constraint's copies are found by their original. 
 `enforcement.slt` and `constraints_that_would_not_be_enforced_are_refused`, in `sql`. Both failed without the fix.
 
 ## Cost
-Views and tables that were made earlier stay without their domains. So does a column to which an outer join has given a NULL that its domain bars.
-
-## What failed
-Keeping that domain too, as PostgreSQL does, made a backup that could not be restored.
+Views and tables that were made earlier stay without their domains.

@@ -3,16 +3,15 @@
 use pg_raw_parse::Node;
 use pg_raw_parse::nodes::{CreateTableAsStmt, IntoClause, SelectStmt};
 use pg_raw_parse::raw::ObjectType;
-use shardline_value::Type;
 
 use super::maintenance::check_placement;
 use super::{Editor, Variables};
 use crate::bind::Binder;
-use crate::catalog::{Attribute, Database, Oid};
+use crate::catalog::{Attribute, Database};
 use crate::execute::Flow;
 use crate::parse::lexer::Lexer;
 use crate::parse::tree::{self, Tree};
-use crate::plan::{Expr, Slot};
+use crate::plan::Slot;
 use crate::{Tag, bail, refuse};
 
 impl Editor<'_> {
@@ -102,32 +101,10 @@ impl Editor<'_> {
             self.reload();
         }
         self.table(id).name = name.name.into();
-        for (position, column) in columns.iter().enumerate() {
-            if column.ty.domain().is_some()
-                && !self.has_barred_null(id, position, column.ty).await?
-            {
-                self.table(id).columns[position].ty = column.ty;
-            }
-        }
+        // As in PostgreSQL, the query's own rows are not held to the domains: an outer join has NULLs.
+        self.table(id).columns.iter_mut().zip(&columns).for_each(|(own, it)| own.ty = it.ty);
         self.set_storage(id, tree::options(into.options()), false)?;
         self.install().await.map(|()| tag)
-    }
-
-    /// An outer join gives NULL for any domain. A column that has one against its domain goes without
-    /// that, or it could not be restored from a backup.
-    async fn has_barred_null(&self, table: Oid, column: usize, domain: Type) -> Flow<bool> {
-        let database = self.run.database();
-        let null = Binder::new(&database, Vec::new()).constrain(Expr::NULL, domain)?;
-        if self.run.frame(Vec::new()).eval(&null, &[]).is_ok() {
-            return Ok(false);
-        }
-        let table = database.schema.table(table)?;
-        for share in self.shares(table) {
-            if self.read_share(table, &share).await?.iter().any(|row| row[column].is_null()) {
-                return Ok(true);
-            }
-        }
-        Ok(false)
     }
 }
 

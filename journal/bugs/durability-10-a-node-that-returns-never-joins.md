@@ -14,7 +14,7 @@ A hello from any node that is not listed as present leads to a comparison. Only 
 
 ## Test
 
-`a_node_rejoins_through_a_member_that_its_disk_lists_as_removed` in `membership.rs`.
+`a_node_rejoins_through_a_member_that_its_disk_lists_as_removed` in `membership.rs`, which was seen to fail without the fix.
 
 ## Cost
 

@@ -20,7 +20,7 @@ the check is off until cluster version 3.
 ## Test
 
 `a_copy_of_a_whole_cluster_becomes_another_cluster` and `directories_that_are_all_put_back_in_place_serve_again` in `restarts.rs`; seeds from 5,500,000,000, with the mutant `copies-fork`;
-`shardline-checker two-disks --circumstances after-rehearsal`. A third of the simulator's old disks know that they are copies.
+`shardline-checker two-disks --circumstances after-rehearsal`. The first was seen to fail without the fix. A third of the simulator's old disks know that they are copies.
 
 ## Cost
 

@@ -17,7 +17,7 @@ A node does not answer for a lease that is not its own, so the asker revokes it.
 
 ## Test
 
-`a_replaced_node_that_wakes_commits_nothing_under_its_locks_and_stops` and `a_copy_stops_while_its_original_runs_and_is_a_move_once_it_does_not` in `restarts.rs`. The simulator has one process
+`a_replaced_node_that_wakes_commits_nothing_under_its_locks_and_stops` and `a_copy_stops_while_its_original_runs_and_is_a_move_once_it_does_not` in `restarts.rs`; both were seen to fail without the fix. The simulator has one process
 for a name, so it does not cover this.
 
 ## Cost

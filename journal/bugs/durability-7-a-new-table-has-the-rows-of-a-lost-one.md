@@ -14,7 +14,7 @@ A repair that falls back locks and empties, in every partition, each space that 
 
 ## Test
 
-`a_table_that_is_made_after_the_schema_was_lost_has_no_rows` in `restarts.rs`.
+`a_table_that_is_made_after_the_schema_was_lost_has_no_rows` in `restarts.rs`, which was seen to fail without the fix.
 
 ## Cost
 

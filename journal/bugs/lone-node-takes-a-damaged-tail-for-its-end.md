@@ -15,7 +15,7 @@ The parents of a new data directory are synced.
 
 ## Test
 
-`a_sealed_log_takes_no_damage_for_its_end` in the log's tests, and `a_lone_node_does_not_take_a_damaged_tail_for_the_end_of_its_log` in `restarts.rs`. The sync of the parents has no test.
+`a_sealed_log_takes_no_damage_for_its_end` in the log's tests, and `a_lone_node_does_not_take_a_damaged_tail_for_the_end_of_its_log` in `restarts.rs`, which was seen to fail without the fix. The sync of the parents has no test.
 
 ## Cost
 

@@ -255,7 +255,9 @@ fn age_and_kill(
         cluster.wait()?;
     }
     let is_outage = matches!(circumstance, Circumstance::Outage | Circumstance::ThirdAway);
-    cluster.kill(if is_outage { &cluster.members } else { &victims })?;
+    let mut killed = if is_outage { cluster.members.clone() } else { victims.to_vec() };
+    killed.retain(|&node| node != third || circumstance != Circumstance::ThirdAway);
+    cluster.kill(&killed)?;
     Ok(witnessed)
 }
 

@@ -56,7 +56,8 @@ pub enum CopyState {
     Learning,
     /// No longer needed, and kept a short while in case the partition comes back.
     Retired,
-    /// Not serving, and waiting to hear from these nodes. Empty if no good replica is left.
+    /// Not serving, and waiting to hear from these nodes. Empty if no good replica is left. The
+    /// node itself is among them while it doubts its own disk.
     Stalled {
         missing: Vec<NodeId>,
     },

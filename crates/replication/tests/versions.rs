@@ -1,5 +1,7 @@
 //! Nodes of three made-up releases, in a world where everything arrives and syncs in one step.
 
+#[path = "versions/reverts.rs"]
+mod reverts;
 #[path = "versions/slow_links.rs"]
 mod slow_links;
 
@@ -109,6 +111,17 @@ impl Cluster {
         (0..span.div_duration_f32(STEP) as u32).for_each(|_| self.step());
     }
 
+    /// One node is cut off meanwhile.
+    fn run_without(&mut self, rank: usize, steps: u32) {
+        let away = self.processes[rank].node.me().node;
+        for _ in 0..steps {
+            let sent = self.take_turns().into_iter();
+            for (from, packet) in sent.filter(|(from, it)| from.node != away && it.to != away) {
+                self.deliver(from, &packet);
+            }
+        }
+    }
+
     fn settle(&mut self) {
         self.run(Duration::from_secs(20));
         let statuses = Vec::from_iter(self.processes.iter().map(|it| it.node.status()));
@@ -204,15 +217,9 @@ fn nothing_counts_as_witnessed_without_every_primary() {
 #[test]
 fn partitions_that_are_added_as_a_node_dies_serve_without_it() {
     let mut cluster = Cluster::of(&[3, 3, 3, 3]);
-    let (epochs, dead) =
-        (cluster.processes[0].node.epochs_for_doubling(), cluster.processes[3].node.me().node);
-    cluster.processes[0].node.add_partitions(PartitionId(4), epochs.unwrap());
-    for _ in 0..1000 {
-        let sent = cluster.take_turns().into_iter();
-        for (from, packet) in sent.filter(|(from, packet)| from.node != dead && packet.to != dead) {
-            cluster.deliver(from, &packet);
-        }
-    }
+    let epochs = cluster.processes[0].node.epochs_for_doubling().unwrap();
+    cluster.processes[0].node.add_partitions(PartitionId(4), epochs);
+    cluster.run_without(3, 1000);
     let copies = cluster.processes[..3].iter().flat_map(|it| it.node.status().copies);
     assert_eq!(copies.filter(|copy| copy.state == CopyState::Primary).count(), 8);
 }

@@ -72,6 +72,7 @@ impl Replication {
             }
             _ => {}
         }
+        self.replicas.values().for_each(|it| it.on_connection(&mut self.cx, hello.peer()));
         if node != self.cx.me.node {
             self.membership.hellos.insert(node, hello);
         }
@@ -199,14 +200,14 @@ impl Replication {
     }
 
     /// Orders that were given to different nodes can each pass the check above. The placement driver
-    /// moves nothing for them, and calls off one drain.
+    /// moves nothing for them, and calls one off.
     fn call_off_drain(&mut self) {
         let members = self.cx.directory.members().values();
         let machines = active_machines(members.clone());
-        if machines < roles_needed(members.clone(), self.version()) {
-            let mut draining = members.filter(|member| member.state == MemberState::Draining);
-            let Some(member) = draining.next_back() else { return };
-            tracing::warn!(node = member.profile.name, "called off a drain that left no backups");
+        if machines < roles_needed(members.clone(), self.version()).max(1) {
+            let leaving = members.filter(|member| member.is_present() && !member.is_active());
+            let Some(member) = leaving.min_by_key(|member| member.state) else { return };
+            tracing::warn!(node = member.profile.name, "too few would be left, so a node stays");
             let (version, state) = (member.version + 1, MemberState::Active);
             self.publish(Member { version, state, ..member.clone() });
         }

@@ -163,7 +163,10 @@ impl Replica {
     ) {
         if parent != cx.route(self.partition) {
             cx.redirect(from.node, self.partition);
-        } else if self.epoch_state.may_accept(cx.me, &parent, &proposal) {
+        } else if self.epoch_state.may_accept(cx.me, &parent, &proposal)
+            // Or the proposer's machine has been put back to a snapshot, memory and all.
+            && proposal.inherits >= self.known_durable()
+        {
             cx.count("proposal_accepted");
             self.fence(cx, proposal);
             self.announce_chosen(cx, &parent, proposal);

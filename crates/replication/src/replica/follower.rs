@@ -95,6 +95,17 @@ impl Replica {
         self.acknowledge(cx);
     }
 
+    /// A machine that is put back to a snapshot has to connect again. It then hears how far its
+    /// followers are, before they confirm any read.
+    pub fn on_connection(&self, cx: &mut Context, peer: Peer) {
+        if let Some(Following { epoch, matched }) = self.following
+            && epoch.primary == peer
+        {
+            let follow = Topic::Follow { epoch: epoch.number, shared: matched };
+            cx.tell(peer.node, self.partition, follow);
+        }
+    }
+
     fn acknowledge(&self, cx: &mut Context) {
         if let Some((Following { epoch, matched }, history)) =
             self.following.zip(self.history.as_ref())

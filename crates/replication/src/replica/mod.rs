@@ -29,7 +29,9 @@ use crate::log::snapshot::{SnapshotReader, SnapshotReceiver};
 use crate::log::{Entry, RecordBatch, RedoPoint};
 use crate::message::Topic;
 use crate::timeouts::{ABSENCE, HEARTBEAT};
-use crate::{CopyState, CopyStatus, Epoch, EpochState, PartitionId, Peer, RecordId, Time};
+use crate::{
+    CopyState, CopyStatus, Epoch, EpochNumber, EpochState, PartitionId, Peer, RecordId, Time,
+};
 
 pub(crate) type Replicas = FxHashMap<PartitionId, Replica>;
 
@@ -173,7 +175,7 @@ impl Replica {
     pub fn is_obsolete(&self, cx: &Context) -> bool {
         let Epoch { number, arbiter, .. } = cx.replicated(self.partition);
         let is_witness = arbiter.is_some_and(|arbiter| arbiter.node == cx.me.node)
-            || self.epoch_state.witnessed.epoch > number;
+            || self.epoch_state.witnessed.epoch >= number.max(EpochNumber(1));
         self.history.is_none() && self.recovery.is_none() && !is_witness && self.is_superseded(cx)
     }
 
@@ -252,7 +254,9 @@ impl Replica {
         let state = if let Some(leader) = self.leader.as_ref().filter(|_| self.recovery.is_none()) {
             leader.state(cx, self.partition, sent_bytes)
         } else if let Some(recovery) = &self.recovery {
-            CopyState::Stalled { missing: recovery.missing.iter().copied().collect() }
+            let is_in_doubt = cx.stale_disk.is_copy || cx.stale_disk.is_in_doubt(cx.now);
+            let own = is_in_doubt.then_some(cx.me.node);
+            CopyState::Stalled { missing: recovery.missing.iter().copied().chain(own).collect() }
         } else if self.history.as_ref()?.is_complete() && epoch.backup == Some(cx.me) {
             CopyState::Backup
         } else if self.following.is_some() {

@@ -299,6 +299,7 @@ impl Replica {
         epoch: EpochNumber,
         shared: RecordId,
     ) {
+        self.check_for_revert(cx, shared);
         let follower = self.leader.as_mut().and_then(|leader| leader.follower(from, epoch));
         if let Some((follower, history)) = follower.zip(self.history.as_ref())
             && follower.sent.is_none()
@@ -308,6 +309,19 @@ impl Replica {
             follower.in_flight.clear();
             // Even an empty run, since its answer may be the one that was lost.
             follower.send_records(cx, self.partition, epoch, history);
+        }
+    }
+
+    /// A follower that has a record of this epoch which the primary lacks shows that the primary's
+    /// machine was put back to a snapshot, memory and all. It goes on as with an empty disk.
+    fn check_for_revert(&mut self, cx: &mut Context, followed: RecordId) {
+        if let Some((leader, history)) = self.leader.as_ref().zip(self.history.as_ref())
+            && followed.epoch == leader.epoch.number
+            && followed.lsn > history.tip().lsn
+        {
+            tracing::error!(partition = %self.partition, "this node's memory is older than its backup's");
+            self.depose(cx);
+            self.drop_copy(cx);
         }
     }
 
@@ -328,6 +342,7 @@ impl Replica {
         record_id: RecordId,
         complete: bool,
     ) {
+        self.check_for_revert(cx, record_id);
         let Some((leader, history)) = self.leader.as_mut().zip(self.history.as_mut()) else {
             return;
         };

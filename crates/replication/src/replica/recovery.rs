@@ -52,9 +52,8 @@ impl Recovery {
 
 impl Replica {
     fn answer(&self, cx: &Context) -> DiskState {
-        // A replica is a witness too, of how far its partner's log had got.
         let mut epoch_state = self.epoch_state.clone();
-        epoch_state.witness(self.history.as_ref().map(History::commit_point).unwrap_or_default());
+        epoch_state.witness(self.known_durable());
         DiskState {
             incarnation: cx.me.incarnation,
             epoch_state,

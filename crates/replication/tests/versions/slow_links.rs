@@ -9,22 +9,21 @@ use super::{Cluster, STEP};
 
 const PARTITION: PartitionId = PartitionId(0);
 
-/// Rebuilds a backup that has lost its disk, and returns how many bytes that took.
-fn rebuild(rows: u8, row_bytes: usize, bytes_per_second: usize) -> usize {
+/// Rebuilds a backup that has lost its disk or missed the writes, and returns how many bytes that took.
+fn rebuild(is_emptied: bool, rows: u8, row_bytes: usize, bytes_per_second: usize) -> usize {
     let mut cluster = Cluster::of(&[3, 3, 3]);
-    let rank_of = |cluster: &Cluster, node: NodeId| {
-        cluster.processes.iter().position(|it| it.node.me().node == node).unwrap()
-    };
-    let placement = cluster.processes[0].node.placements()[PARTITION.index()];
-    let primary = rank_of(&cluster, placement.primary);
-    let backup = rank_of(&cluster, placement.backup.unwrap());
+    let [primary, backup] = cluster.primary_and_backup();
     for key in 0..rows {
         let mut batch = Batch::new();
         batch.put(Space(100), &[key], &vec![key; row_bytes]);
         cluster.processes[primary].node.append(PARTITION, batch);
     }
-    cluster.settle();
-    cluster.processes[backup].log.clear();
+    if is_emptied {
+        cluster.settle();
+        cluster.processes[backup].log.clear();
+    } else {
+        cluster.run_without(backup, 400);
+    }
     cluster.start(backup, 3).unwrap();
 
     let bytes_per_step = (bytes_per_second as f64 * STEP.as_secs_f64()) as usize;
@@ -55,9 +54,13 @@ fn rebuild(rows: u8, row_bytes: usize, bytes_per_second: usize) -> usize {
 
 #[test]
 fn a_backup_is_rebuilt_whatever_the_size_of_its_rows_and_the_speed_of_the_link() {
-    for (rows, row_bytes, bytes_per_second) in [(2, 8 << 20, 5_000_000), (200, 5000, 100_000)] {
-        let carried = rebuild(rows, row_bytes, bytes_per_second);
-        // To the arbiter first, and then to the backup.
-        assert!(carried < 3 * usize::from(rows) * row_bytes, "{carried} bytes were sent");
+    for (rows, row_bytes, bytes_per_second) in
+        [(2, 8 << 20, 5_000_000), (1, 3 << 20, 1_000_000), (200, 5000, 100_000)]
+    {
+        for is_emptied in [true, false] {
+            let carried = rebuild(is_emptied, rows, row_bytes, bytes_per_second);
+            // To the arbiter first, and then to the backup.
+            assert!(carried < 3 * usize::from(rows) * row_bytes, "{carried} bytes were sent");
+        }
     }
 }

@@ -81,14 +81,14 @@ impl Directory {
         Ok([files, format!("{:?}", rustix::system::uname().nodename()), address.to_owned()])
     }
 
-    /// Whether the log was last used somewhere else.
+    /// Whether the log was last used somewhere else, or has come without the record of its place.
     pub fn is_copy(&self, address: &str) -> bool {
         let recorded = fs::read_to_string(self.path.join("place")).unwrap_or_default();
         match (&Vec::from_iter(recorded.lines())[..], self.place(address)) {
             (&[files, host, address], Ok(now)) => {
                 files != now[0] || host != now[1] && address != now[2]
             }
-            _ => false,
+            _ => true,
         }
     }
 

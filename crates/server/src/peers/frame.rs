@@ -12,7 +12,7 @@ const WIRE_VERSION: u16 = 7;
 pub const PREAMBLE_BYTES: usize = MAGIC.len() + 2;
 pub const HEADER_BYTES: usize = 5;
 pub const MAX_PACKET_BYTES: usize = 1 << 30;
-const MAX_GREETING_BYTES: usize = 4096;
+pub const MAX_GREETING_BYTES: usize = 4096;
 
 #[derive(Clone, Copy, Debug, Eq, PartialEq)]
 pub enum Kind {

@@ -40,10 +40,13 @@ pub struct Opened {
     pub dialled: bool,
 }
 
-/// The first bytes that each end sends.
+/// The first bytes that each end sends. They are padded, so that no link opens on a path that drops
+/// large packets. It would carry pings, and its peer would seem well until the first record.
 pub fn opening(hello: &Hello) -> Vec<u8> {
     let mut bytes = frame::preamble();
-    frame::append(&mut bytes, Kind::Hello, &frame::encode_hello(hello));
+    let mut body = frame::encode_hello(hello);
+    body.resize(body.len().max(frame::MAX_GREETING_BYTES), 0);
+    frame::append(&mut bytes, Kind::Hello, &body);
     bytes
 }
 

@@ -177,6 +177,23 @@ fn a_silenced_link_is_replaced_without_being_reported() {
 }
 
 #[test]
+fn no_link_opens_on_a_path_that_carries_only_small_packets() {
+    run(async {
+        let (a, b) = End::pair(None, None).await;
+        let (proxy, proxy_address) = listener().await;
+        a.node.other_address.replace(proxy_address);
+        a.send("b", b"ping");
+        let (mut near, _) = proxy.accept().await.unwrap();
+        let far = TcpStream::connect(&b.address).await.unwrap();
+        let mut small = far.take(1200);
+        tokio::select! {
+            _ = tokio::io::copy(&mut small, &mut near) => {}
+            () = until(|| a.peers.traffic().links > 0) => panic!("a link opened"),
+        }
+    });
+}
+
+#[test]
 fn bad_bytes_close_only_their_own_connection() {
     run(async {
         let (a, b) = End::pair(None, None).await;

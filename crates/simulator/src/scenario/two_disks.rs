@@ -86,15 +86,21 @@ impl Scenario {
         let mut hosts = [primary, backup, arbiter];
         hosts.rotate_left(self.rng.below(3));
         let [one, other, third] = hosts;
-        self.world().stop(third, Death::PowerLoss);
-        self.keep_busy(seconds(2)).await;
+        // Without a fourth machine, old disks cannot be told from an earlier power cut.
+        let has_witness = self.world().machines_without(&hosts) > 0
+            && hosts.iter().all(|&host| self.world().machine_of(host).len() == 1);
+        if third == arbiter && has_witness && self.rng.chance(0.5) {
+            // Not quite slow enough to be replaced at once.
+            self.world().hosts[third.0].disk.throttled = (self.now() + seconds(2), millis(550));
+            self.keep_busy(millis(300)).await;
+        } else {
+            self.world().stop(third, Death::PowerLoss);
+            self.keep_busy(seconds(2)).await;
+        }
         let receipts = self.sign_everywhere().await?;
         self.keep_busy(seconds(1)).await;
 
         self.cut_all_power();
-        // Without a fourth machine, old disks cannot be told from an earlier power cut.
-        let has_witness = self.world().machines_without(&hosts) > 0
-            && hosts.iter().all(|&host| self.world().machine_of(host).len() == 1);
         for host in [one, other] {
             let old = self.old_disks.borrow()[&host].last().cloned();
             let old = old.filter(|_| has_witness && self.rng.chance(0.7));

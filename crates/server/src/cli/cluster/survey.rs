@@ -181,6 +181,16 @@ impl Survey {
             .filter(|name| missing.contains(&NodeId::named(name)))
             .map(|name| format!("partitions wait for {name}: start it, or `cluster forget` it"))
             .collect();
+        for Status { profile, copies, .. } in &self.answers {
+            let doubts = |copy: &CopyStatus| match &copy.state {
+                CopyState::Stalled { missing } => missing.contains(&profile.id()),
+                _ => false,
+            };
+            if copies.iter().any(doubts) {
+                let name = &profile.name;
+                needs.push(format!("{name} may have an old or copied directory: see its messages"));
+            }
+        }
         if !without_copy.is_empty() {
             needs.push(format!("{} partitions have found no good replica", without_copy.len()));
         }

@@ -1,0 +1,63 @@
+//! A machine that is put back to a snapshot with its memory, and so keeps its incarnation.
+
+use std::time::Duration;
+
+use shardline_replication::{Lsn, NodeId, PartitionId};
+use shardline_store::{Batch, Space};
+
+use super::Cluster;
+
+const PARTITION: PartitionId = PartitionId(0);
+const SPACE: Space = Space(100);
+
+impl Cluster {
+    fn rank_of(&self, node: NodeId) -> usize {
+        self.processes.iter().position(|it| it.node.me().node == node).unwrap()
+    }
+
+    pub(super) fn primary_and_backup(&self) -> [usize; 2] {
+        let placement = self.processes[0].node.placements()[PARTITION.index()];
+        [placement.primary, placement.backup.unwrap()].map(|node| self.rank_of(node))
+    }
+
+    /// Writes a row, and then puts back the primary (0) or the backup (1). The snapshot is the same
+    /// node in a second cluster, which has had the same history up to then.
+    fn reverted(releases: &[u16], role: usize) -> Cluster {
+        let (mut cluster, mut earlier) = (Cluster::of(releases), Cluster::of(releases));
+        let ranks = cluster.primary_and_backup();
+        let mut batch = Batch::new();
+        batch.put(SPACE, b"key", b"row");
+        cluster.processes[ranks[0]].node.append(PARTITION, batch);
+        cluster.run(Duration::from_millis(400));
+        std::mem::swap(&mut cluster.processes[ranks[role]], &mut earlier.processes[ranks[role]]);
+        cluster
+    }
+
+    fn has_the_row_twice(&self) -> bool {
+        let rows = self.primary_and_backup().map(|rank| self.processes[rank].node.rows(PARTITION));
+        rows.iter().all(|rows| rows.unwrap().get(SPACE, b"key").is_some())
+    }
+}
+
+#[test]
+fn a_reverted_primary_confirms_no_read() {
+    let mut cluster = Cluster::reverted(&[3, 3], 0);
+    let [primary, backup] = cluster.primary_and_backup();
+    let read = cluster.processes[primary].node.read_index(PARTITION, Lsn(0));
+    let hello = cluster.processes[primary].node.hello();
+    cluster.processes[backup].node.on_hello(hello).unwrap();
+    for _ in 0..10 {
+        cluster.step();
+        assert!(!cluster.processes[primary].node.has_passed(PARTITION, read));
+    }
+    cluster.settle();
+    assert!(cluster.has_the_row_twice());
+}
+
+#[test]
+fn a_reverted_backup_does_not_take_over() {
+    let mut cluster = Cluster::reverted(&[3, 3, 3], 1);
+    cluster.run_without(cluster.primary_and_backup()[0], 400);
+    cluster.settle();
+    assert!(cluster.has_the_row_twice());
+}

@@ -10,7 +10,7 @@ A new partition started by a recovery, which needs all three of its nodes.
 
 ## Fix
 
-It starts as those of a new cluster do: the doubling logs a first epoch for each, whose incarnations open empty replicas. From then on it fails over like any other.
+It starts as those of a new cluster do: the doubling logs the incarnations of its first epoch, which open empty replicas. From then on it fails over like any other.
 
 ## Test
 
@@ -19,3 +19,7 @@ It starts as those of a new cluster do: the doubling logs a first epoch for each
 ## Cost
 
 One more row in the system partition, since cluster version 3.
+
+## What failed
+
+Logging a whole epoch for each partition left more in an idle system partition than the simulator allows, in 3 seeds of 1,500.

@@ -18,6 +18,9 @@ use crate::{
     WriteNumber,
 };
 
+/// More than Ethernet's usual MTU.
+const LARGE_PACKET_BYTES: usize = 1600;
+
 pub(crate) struct Context {
     pub config: Config,
     pub me: Peer,
@@ -108,7 +111,13 @@ impl Context {
         let is_urgent = matches!(message, Message::About(_, it) if !matches!(it, Topic::Chunk(_)));
         match self.faster_relay(to).filter(|_| is_urgent) {
             Some(via) => self.relay(via, to, false, message),
-            None => self.outbox.push(to, Kind::Replication, |bytes| encode(message, bytes)),
+            None => self.outbox.push(to, Kind::Replication, |packet| {
+                encode(message, packet);
+                // A node whose large packets are dropped must not win a failover with small ones.
+                if matches!(message, Message::About(_, Topic::Propose { .. })) {
+                    packet.resize(packet.len().max(LARGE_PACKET_BYTES), 0);
+                }
+            }),
         }
     }
 

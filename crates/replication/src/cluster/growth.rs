@@ -7,6 +7,8 @@
 //! Before cluster version 3 it starts in epoch 0, which names three nodes but no incarnation. It is
 //! then stalled from birth, and needs all three for the recovery that gives it its first real epoch.
 
+use std::collections::BTreeMap;
+
 use crate::cluster::directory::Delta;
 use crate::{
     ClusterVersion, Epoch, EpochNumber, Incarnation, MemberState, PartitionId, Peer, Placement,
@@ -18,7 +20,7 @@ const PARTITIONS_PER_NODE: usize = 4;
 const MOST_PARTITIONS: usize = 1 << 16;
 
 impl Epoch {
-    pub fn unborn(at: Placement) -> Epoch {
+    pub(crate) fn unborn(at: Placement) -> Epoch {
         let peer = |node| Peer { node, incarnation: Incarnation::default() };
         Epoch {
             number: EpochNumber::default(),
@@ -61,15 +63,30 @@ impl Replication {
             .then(|| self.placements())
     }
 
-    /// The first epochs for those placements, if the cluster's version allows.
-    pub fn epochs_for_doubling(&self) -> Option<Vec<Epoch>> {
-        let (number, inherits) = (EpochNumber(1), RecordId::default());
-        let epochs = self.cx.routes.iter().map(|&beside| Epoch { number, inherits, ..beside });
-        (self.version() >= ClusterVersion::RELEASE_0_3).then(|| epochs.collect())
+    /// The incarnations that are to start those partitions, if the cluster's version allows.
+    pub fn founders_for_doubling(&self) -> Option<Vec<Peer>> {
+        let present = self.cx.directory.members().iter().filter(|(_, member)| member.is_present());
+        let peers = present.map(|(&node, member)| Peer { node, incarnation: member.incarnation });
+        (self.version() >= ClusterVersion::RELEASE_0_3).then(|| peers.collect())
     }
 
-    /// It may be repeated, on any node, but only ever with the same epochs for the same numbers.
-    pub fn add_partitions(&mut self, first: PartitionId, epochs: Vec<Epoch>) {
+    /// It may be repeated, on any node, but only ever with the same arguments for the same numbers.
+    pub fn add_partitions(
+        &mut self,
+        first: PartitionId,
+        placements: &[Placement],
+        founders: Option<Vec<Peer>>,
+    ) {
+        let number = EpochNumber(founders.is_some().into());
+        let founders = BTreeMap::from_iter(founders.into_iter().flatten().map(|it| (it.node, it)));
+        let named = |peer: Peer| founders.get(&peer.node).copied().unwrap_or(peer);
+        let epochs = placements.iter().copied().map(Epoch::unborn).map(|unborn| Epoch {
+            number,
+            primary: named(unborn.primary),
+            backup: unborn.backup.map(named),
+            arbiter: unborn.arbiter.map(named),
+            ..unborn
+        });
         let replicated = (first.0..).map(PartitionId).zip(epochs).collect();
         self.on_delta(Delta { replicated, ..Delta::default() });
     }

@@ -1,6 +1,6 @@
 //! The same world, with links that carry only so many bytes in a step.
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
 use shardline_replication::{NodeId, Packet, PartitionId, Peer, Status};
 use shardline_store::{Batch, Space};
@@ -62,5 +62,31 @@ fn a_backup_is_rebuilt_whatever_the_size_of_its_rows_and_the_speed_of_the_link()
             // To the arbiter first, and then to the backup.
             assert!(carried < 3 * usize::from(rows) * row_bytes, "{carried} bytes were sent");
         }
+    }
+}
+
+#[test]
+fn a_machine_that_drops_large_packets_does_not_win_the_failover() {
+    for role in 0..2 {
+        let mut cluster = Cluster::of(&[3, 3, 3]);
+        let ranks = cluster.primary_and_backup();
+        let faulty = cluster.processes[ranks[role]].node.me().node;
+        let mut batch = Batch::new();
+        batch.put(Space(100), b"key", &[0; 5000]);
+        cluster.processes[ranks[0]].node.append(PARTITION, batch);
+        // As with TCP, nothing overtakes a packet that does not get through.
+        let mut blocked = BTreeSet::new();
+        for _ in 0..200 {
+            for (from, packet) in cluster.take_turns() {
+                let link = [from.node.min(packet.to), from.node.max(packet.to)];
+                if link.contains(&faulty) && packet.bytes.len() > 1200 {
+                    blocked.insert(link);
+                } else if !blocked.contains(&link) {
+                    cluster.deliver(from, &packet);
+                }
+            }
+        }
+        let placement = cluster.processes[ranks[1 - role]].node.placements()[PARTITION.index()];
+        assert!(placement.primary != faulty && placement.backup != Some(faulty), "role {role}");
     }
 }

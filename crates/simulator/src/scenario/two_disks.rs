@@ -92,7 +92,8 @@ impl Scenario {
         if third == arbiter && has_witness && self.rng.chance(0.5) {
             // Not quite slow enough to be replaced at once.
             self.world().hosts[third.0].disk.throttled = (self.now() + seconds(2), millis(550));
-            self.keep_busy(millis(300)).await;
+            self.sleep_between(millis(1), millis(600)).await;
+            self.copy_disks();
         } else {
             self.world().stop(third, Death::PowerLoss);
             self.keep_busy(seconds(2)).await;

@@ -1,7 +1,7 @@
 //! Deciding on splits, at the system partition's primary.
 
 use serde::{Deserialize, Serialize};
-use shardline_replication::{Epoch, PartitionId, Placement};
+use shardline_replication::{PartitionId, Peer, Placement};
 use shardline_store::{Batch, Rows};
 
 use super::copy::is_engines;
@@ -18,8 +18,8 @@ struct Doubling {
     placements: Vec<Placement>,
 }
 
-/// The key of the row beside a `Doubling` that has its first epochs. Since cluster version 3.
-const EPOCHS: &[u8] = b"epochs";
+/// The key of the row with the incarnations that start those partitions. Since cluster version 3.
+const FOUNDERS: &[u8] = b"founders";
 
 impl State {
     /// At least 1 if any are due. Only the system partition's primary knows.
@@ -45,13 +45,9 @@ impl State {
         self.replication.wants_more_partitions(median.copied().unwrap_or(0))
     }
 
-    /// The first epochs of the doubling that is logged. Any of an earlier one are fewer.
-    fn first_epochs(&self, doubling: &Doubling) -> Vec<Epoch> {
-        let row =
-            self.replication.rows(PartitionId::SYSTEM).and_then(|it| it.get(DOUBLING, EPOCHS));
-        let epochs = row.and_then(|row| postcard::from_bytes::<Vec<Epoch>>(row).ok());
-        let unborn = || doubling.placements.iter().copied().map(Epoch::unborn).collect();
-        epochs.filter(|epochs| epochs.len() == doubling.placements.len()).unwrap_or_else(unborn)
+    fn founders(&self) -> Option<Vec<Peer>> {
+        let row = self.replication.rows(PartitionId::SYSTEM)?.get(DOUBLING, FOUNDERS)?;
+        postcard::from_bytes(row).ok()
     }
 
     /// One that is logged, but not yet in this node's directory.
@@ -93,7 +89,7 @@ impl Shared {
     }
 
     async fn double(&self, first: PartitionId) -> Option<()> {
-        let (doubling, epochs, barrier) = {
+        let (doubling, founders, barrier) = {
             let state = &mut *self.state();
             let (logged, is_wanted) = (state.unfinished_doubling(), state.wants_more_partitions());
             let replication = &mut state.replication;
@@ -102,21 +98,20 @@ impl Shared {
             let doubling = logged.or_else(|| {
                 let is_due = first.0 == replication.partition_count() && is_wanted;
                 let placements = is_due.then(|| replication.placements_for_doubling())??;
-                if let Some(epochs) = replication.epochs_for_doubling() {
-                    batch.put(DOUBLING, EPOCHS, &encode(&epochs));
+                if let Some(founders) = replication.founders_for_doubling() {
+                    batch.put(DOUBLING, FOUNDERS, &encode(&founders));
                 }
                 Some(Doubling { first, placements })
             })?;
             batch.put(DOUBLING, &[], &encode(&doubling));
             let barrier = system.append(replication, batch, true);
-            let epochs = state.first_epochs(&doubling);
-            (doubling, epochs, barrier)
+            (doubling, state.founders(), barrier)
         };
         self.passed(PartitionId::SYSTEM, barrier).await.ok()?;
         let replication = &mut self.state().replication;
         tracing::info!(partitions = 2 * doubling.first.0, "splitting the partitions");
         replication.count("partitions_doubled");
-        replication.add_partitions(doubling.first, epochs);
+        replication.add_partitions(doubling.first, &doubling.placements, founders);
         None
     }
 }

@@ -96,10 +96,11 @@ impl Replica {
     }
 
     /// A machine that is put back to a snapshot has to connect again. It then hears how far its
-    /// followers are, before they confirm any read.
+    /// followers are, before they confirm any read. An epoch that has just begun is too young for that.
     pub fn on_connection(&self, cx: &mut Context, peer: Peer) {
         if let Some(Following { epoch, matched }) = self.following
             && epoch.primary == peer
+            && cx.now - self.entered_at > FAILURE
         {
             let follow = Topic::Follow { epoch: epoch.number, shared: matched };
             cx.tell(peer.node, self.partition, follow);

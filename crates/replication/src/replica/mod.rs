@@ -29,9 +29,7 @@ use crate::log::snapshot::{SnapshotReader, SnapshotReceiver};
 use crate::log::{Entry, RecordBatch, RedoPoint};
 use crate::message::Topic;
 use crate::timeouts::{ABSENCE, HEARTBEAT};
-use crate::{
-    CopyState, CopyStatus, Epoch, EpochNumber, EpochState, PartitionId, Peer, RecordId, Time,
-};
+use crate::{CopyState, CopyStatus, Epoch, EpochState, PartitionId, Peer, RecordId, Time};
 
 pub(crate) type Replicas = FxHashMap<PartitionId, Replica>;
 
@@ -175,7 +173,7 @@ impl Replica {
     pub fn is_obsolete(&self, cx: &Context) -> bool {
         let Epoch { number, arbiter, .. } = cx.replicated(self.partition);
         let is_witness = arbiter.is_some_and(|arbiter| arbiter.node == cx.me.node)
-            || self.epoch_state.witnessed.epoch >= number.max(EpochNumber(1));
+            || self.epoch_state.witnessed.epoch > number;
         self.history.is_none() && self.recovery.is_none() && !is_witness && self.is_superseded(cx)
     }
 

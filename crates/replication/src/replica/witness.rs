@@ -12,15 +12,11 @@ use crate::message::Topic;
 use crate::timeouts::REFRESH;
 use crate::{Peer, RecordId, Time};
 
-/// How many onlookers are told as well, while the arbiter is slow to answer.
-const STAND_INS: usize = 2;
-
 /// The primary's side.
 #[derive(Default)]
 pub(super) struct Witness {
     /// The latest position that an arbiter has fsynced.
     pub acknowledged: RecordId,
-    reported: RecordId,
     report_at: Time,
 }
 
@@ -43,22 +39,14 @@ impl Replica {
             leader.witness.report_at = Time((cx.now.0 / beat + 1) * beat);
             cx.tell(arbiter.node, self.partition, Topic::Witness(leader.durable));
 
-            let is_late = leader.witness.acknowledged < leader.witness.reported;
-            leader.witness.reported = leader.durable;
-            let replicated = cx.replicated(self.partition);
-            let is_new = replicated.number < leader.epoch.number;
-            if !is_late && !is_new {
-                return;
-            }
             // A recovery from the disks of the last fully replicated epoch must meet some witness.
-            let others = onlookers(replicated, cx.directory.present(), cx.config.onlookers);
-            let mut others = Vec::from_iter(others);
-            if !is_new || others.contains(&arbiter.node) {
-                others.retain(|&node| is_late && !leader.epoch.nodes().any(|named| named == node));
-                others.truncate(STAND_INS);
-            }
-            for node in others {
-                cx.tell(node, self.partition, Topic::Witness(leader.durable));
+            let replicated = cx.replicated(self.partition);
+            if replicated.number < leader.epoch.number {
+                let others = onlookers(replicated, cx.directory.present(), cx.config.onlookers);
+                let others = Vec::from_iter(others);
+                for &node in others.iter().filter(|_| !others.contains(&arbiter.node)) {
+                    cx.tell(node, self.partition, Topic::Witness(leader.durable));
+                }
             }
         }
     }

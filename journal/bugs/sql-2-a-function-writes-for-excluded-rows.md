@@ -18,7 +18,7 @@ gives an indexed key. A lateral join pulls its left side a row at a time if that
 with a limit, the calls come after the sort.
 
 Where PostgreSQL's count of calls depends on the plan that it picks, ours may still differ: a join's order, or a subquery that gives an
-indexed key. A window function still reads all its input under a `LIMIT`.
+indexed key. A window function reads all its input, so a `LIMIT` over one whose unsorted rows come from a writer is refused.
 
 ## Test
 

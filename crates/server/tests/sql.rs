@@ -200,6 +200,7 @@ fn what_cannot_be_done_as_in_postgresql_is_refused_and_writes_nothing() {
         "BEGIN; DECLARE c CURSOR FOR SELECT pay(n) FROM generate_series(1, 9) n; COMMIT",
         "BEGIN; DECLARE c CURSOR FOR SELECT pg_advisory_xact_lock(1); COMMIT",
         "SELECT pay_all() LIMIT 1",
+        "SELECT row_number() OVER () FROM generate_series(1, 9) n WHERE pay(n) > 0 LIMIT 1",
         "SELECT (SELECT n FROM paid, (SELECT) o JOIN unnest(ARRAY[id]) n ON true) FROM other.paid p",
         "SELECT FROM paid, LATERAL (SELECT paid.id) s JOIN (SELECT) o ON true",
         "WITH RECURSIVE a AS (SELECT * FROM paid), paid AS (SELECT 9) SELECT * FROM a",

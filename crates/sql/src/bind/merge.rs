@@ -89,7 +89,7 @@ impl Binder<'_> {
                 let conditions = binder.conditions("MERGE WHEN conditions", clause.condition())?;
                 // `AND` would go on after a NULL, and make the calls that it was to guard.
                 let holds =
-                    |it| Expr::Apply(Op::IsDistinct, vec![it, Expr::constant(true)]).negated();
+                    |it| Expr::apply(Op::IsDistinct, vec![it, Expr::constant(true)]).negated();
                 let conditions = [test].into_iter().chain(conditions.into_iter().map(holds));
                 cases.extend([all_of(conditions.collect()), number]);
                 writes.extend(binder.merge_action(target, clause, chosen)?);

@@ -3,11 +3,13 @@
 //! Each returns whether its sink still wants rows.
 
 use rustc_hash::{FxHashMap, FxHashSet};
+use shardline_transaction::Mode;
 use shardline_value::{Function, Interval, Result, SqlError, Value};
 
 use super::{Boxed, Buffer, Bulk, Flow, Frame, Row, Run, Sink, Stop, breathe};
 use crate::plan::{
-    Action, DomainConstraint, Expr, Generator, Op, Operator, Plan, Route, Slot, Wait, only_scan,
+    Action, DomainConstraint, Expr, Generator, Op, Operator, Plan, Route, Slot, Wait, only_reads,
+    only_scan,
 };
 use crate::{bail, system};
 
@@ -141,14 +143,20 @@ impl Run {
         for (at, (slot, value)) in variables.iter().enumerate() {
             match self.evaluate(frame, value, &[]).await {
                 Ok(value) => frame.set(*slot, value),
-                Err(Stop::Error(error)) if may_wait(value, &error) => {
+                Err(Stop::Error(error)) if self.may_wait(value, &error) => {
                     let rest = body.clone().with_variables(variables[at + 1..].to_vec());
-                    return Ok(Some(failing_at(*slot, &error, rest).ok_or(error)?));
+                    return Ok(Some(failing_at(*slot, error, rest)));
                 }
                 Err(stop) => return Err(stop),
             }
         }
         Ok(None)
+    }
+
+    /// Whether an error is about the data of a subquery that has left nothing half done.
+    fn may_wait(&self, value: &Expr, error: &SqlError) -> bool {
+        matches!(&error.code.as_str()[..2], "21" | "22" | "P0")
+            && matches!(value, Expr::Apply(Op::Subquery(it), _) if only_reads(&self.database(), &it.plan))
     }
 
     pub async fn collect(&self, frame: &Frame<'_>, plan: &Plan) -> Flow<Buffer> {
@@ -381,21 +389,16 @@ impl Run {
     }
 }
 
-/// Whether an error is about the data of a subquery that has left nothing half done.
-fn may_wait(value: &Expr, error: &SqlError) -> bool {
-    matches!(value, Expr::Apply(Op::Subquery(it), _) if it.plan.is_repeatable())
-        && matches!(&error.code.as_str()[..2], "21" | "22")
-}
-
-/// A plan that raises an error where it would use a variable, unless an escrow has a copy of such a use.
-fn failing_at(slot: Slot, error: &SqlError, mut plan: Plan) -> Option<Plan> {
-    let failure = DomainConstraint { condition: Expr::constant(false), violation: error.clone() };
+/// A plan that raises an error where it would use a variable.
+fn failing_at(slot: Slot, violation: SqlError, mut plan: Plan) -> Plan {
+    let failure = DomainConstraint { condition: Expr::constant(false), violation };
     let failure = Expr::Apply(Op::Constrain(failure.into()), vec![Expr::NULL]);
-    let mut has_escrow = false;
     plan.visit_plans_mut(&mut |plan| {
         match &mut plan.operator {
             Operator::Gather(gather) => **gather = gather.unpacked(),
-            Operator::Write(write) => has_escrow |= write.escrow.is_some(),
+            // An escrow has its own copies of the expressions.
+            Operator::Write(write) => write.escrow = None,
+            Operator::Scan(scan) if scan.mode == Mode::Escrow => scan.mode = Mode::Exclusive,
             _ => {}
         }
         for expr in plan.operator.exprs_mut() {
@@ -406,7 +409,7 @@ fn failing_at(slot: Slot, error: &SqlError, mut plan: Plan) -> Option<Plan> {
             });
         }
     });
-    (!has_escrow).then_some(plan)
+    plan
 }
 
 /// The first element of each array, then the second of each, and so on. Short ones give NULLs.

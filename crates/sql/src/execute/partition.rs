@@ -9,7 +9,7 @@ use shardline_transaction::Mode;
 use shardline_value::{Result, Value};
 
 use super::write::Batch;
-use super::{Boxed, Buffer, Flow, Frame, Row, Run, Sink, breathe};
+use super::{Boxed, Buffer, Change, Flow, Frame, Row, Run, Sink, breathe};
 use crate::catalog::{Oid, Relation};
 use crate::error;
 use crate::plan::{Action, Expr, Leaf, Write};
@@ -64,6 +64,10 @@ impl Run {
                     }
                     _ => self.write_leaf(frame, &parent, (leaf, &leaf.write), rows).await?,
                 };
+                if write.is_shared && write.action != Action::Delete {
+                    let changes = Vec::from_iter(written.iter().map(Change::insert));
+                    self.queue_parent_checks(&parent, &changes);
+                }
                 for row in written {
                     wants_more = wants_more && sink(&row)?;
                 }

@@ -27,7 +27,7 @@ pub(super) struct Effects {
     acting_keys: Vec<Oid>,
     /// The tables that its volatile functions use.
     used_by_calls: Vec<Oid>,
-    calls_change_rows: bool,
+    pub calls_change_rows: bool,
     /// Whether a call may have any effect at all, such as drawing from a sequence.
     pub calls_have_effects: bool,
     /// Whether it asks what a sequence last gave, and whether it draws from one.
@@ -224,6 +224,11 @@ pub fn order_effects(database: &Database, plan: &mut Plan) -> bool {
 pub fn calls_watch_writes(database: &Database, plan: &Plan) -> bool {
     let effects = Effects::of(database, plan);
     effects.written.iter().any(|&table| effects.calls_can_see(table))
+}
+
+pub fn only_reads(database: &Database, plan: &Plan) -> bool {
+    let effects = Effects::of(database, plan);
+    effects.written.is_empty() && !effects.calls_have_effects && effects.common_tables.is_empty()
 }
 
 /// Whether a query's own calls may insert, update or delete.

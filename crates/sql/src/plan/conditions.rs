@@ -5,14 +5,49 @@
 
 use std::mem::{replace, take};
 
+use shardline_value::Result;
+
 use super::command::Effects;
 use super::{Expr, Join, JoinKind, Op, Operator, Order, Plan, Slots};
 use crate::catalog::{Database, Schema};
+use crate::refuse;
 
-pub fn test_before_effects(database: &Database, slots: &mut Slots, plan: &mut Plan) {
+pub fn test_before_effects(database: &Database, slots: &mut Slots, plan: &mut Plan) -> Result<()> {
     if Effects::of(database, plan).calls_have_effects {
+        let mut reads_ahead = false;
+        plan.visit_plans(&mut |plan| reads_ahead |= limits_a_window_over_writes(database, plan));
+        if reads_ahead {
+            refuse!("LIMIT over a window function whose rows come from a function that writes");
+        }
         Sinker { database, slots }.visit(plan);
     }
+    Ok(())
+}
+
+/// A window function reads all its input. PostgreSQL stops at the limit, unless a sort needs it all.
+fn limits_a_window_over_writes(database: &Database, mut plan: &Plan) -> bool {
+    if !matches!(&plan.operator, Operator::Order(it) if it.count != Expr::NULL && it.keys.is_empty())
+    {
+        return false;
+    }
+    let mut is_under_window = false;
+    while let [input] = &plan.inputs[..] {
+        plan = input;
+        match &plan.operator {
+            Operator::Window(_) => is_under_window = true,
+            Operator::Project(_) | Operator::Filter(_) | Operator::Let(_) => {
+                let mut exprs = plan.operator.exprs().into_iter();
+                if is_under_window
+                    && exprs.any(|it| Effects::of_expr(database, it).calls_change_rows)
+                {
+                    return true;
+                }
+            }
+            Operator::Join(_) | Operator::Append => break,
+            _ => return false,
+        }
+    }
+    is_under_window && Effects::of(database, plan).calls_change_rows
 }
 
 /// Takes out the conditions that must come after the others: those with effects, and those which

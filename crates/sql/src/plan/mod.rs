@@ -34,7 +34,7 @@ mod write;
 
 use std::cmp::Ordering;
 
-pub use command::{calls_change_rows, calls_watch_writes};
+pub use command::{calls_change_rows, calls_watch_writes, only_reads};
 pub use escrow::{Escrow, Limit, Step, Sum};
 pub use explain::{Line, analyzed, explain};
 pub use expr::*;
@@ -513,7 +513,7 @@ pub fn optimize(database: &Database, slots: &mut Slots, mut plan: Plan) -> Resul
     simplify::fold_constants(&mut plan);
     let needs_command = command::order_effects(database, &mut plan);
     simplify::order_conditions(database, &mut plan);
-    conditions::test_before_effects(database, slots, &mut plan);
+    conditions::test_before_effects(database, slots, &mut plan)?;
     let mut plan = optimize_query(database, slots, plan)?;
     footprint::wait_for_clocks(database, &mut plan);
     Ok(if needs_command { plan.then(Operator::Command) } else { plan })

@@ -34,6 +34,10 @@ pub fn order_conditions(database: &Database, plan: &mut Plan) {
         let conditions = match &mut plan.operator {
             Operator::Filter(conditions) => conditions,
             Operator::Join(join) => &mut join.conditions,
+            // PostgreSQL keeps an upsert's in their order, but for constants.
+            Operator::Write(write) => {
+                return write.conditions.sort_by_key(|it| !matches!(it, Expr::Constant(_)));
+            }
             _ => return,
         };
         guard_values(conditions);

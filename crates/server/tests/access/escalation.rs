@@ -43,6 +43,13 @@ fn a_definer_sees_neither_its_callers_temporary_objects_nor_its_search_path() {
         CREATE TEMP TABLE wallets AS SELECT 1 AS id, 500 AS balance";
     gate.batch_execute(traps).unwrap();
     gate.batch_execute("SELECT tap(1); SET search_path = pg_temp; SELECT public.tap(2)").unwrap();
+    let deferred = "
+        CREATE FUNCTION pg_temp.later() RETURNS trigger LANGUAGE plpgsql
+            AS 'BEGIN ALTER ROLE gate SUPERUSER; RETURN NULL; END';
+        CREATE CONSTRAINT TRIGGER t AFTER INSERT ON wallets INITIALLY DEFERRED
+            FOR EACH ROW EXECUTE FUNCTION pg_temp.later()";
+    gate.batch_execute(deferred).unwrap();
+    assert_eq!(ask(&mut gate, "INSERT INTO wallets VALUES (2, 2); SELECT public.tap(3)"), "42501");
 
     let traps = "
         CREATE TABLE app.wallets AS SELECT 4 AS id, 500 AS balance;
@@ -222,7 +229,8 @@ fn a_revoke_of_what_is_built_in_holds_or_is_refused() {
         assert_eq!(ask(&mut admin, &format!("REVOKE ALL ON {objects} FROM PUBLIC")), "0A000");
     }
     let setup = r#"CREATE EXTENSION pgcrypto;  REVOKE EXECUTE ON ALL FUNCTIONS IN SCHEMA public FROM PUBLIC;
-        GRANT EXECUTE ON ALL FUNCTIONS IN SCHEMA public TO app;  CREATE EXTENSION "uuid-ossp""#;
+        GRANT EXECUTE ON ALL FUNCTIONS IN SCHEMA public TO app;  CREATE EXTENSION "uuid-ossp";
+        CREATE TABLE hashes (h bytea DEFAULT digest('x', 'md5'));  GRANT INSERT ON hashes TO gate"#;
     admin.batch_execute(setup).unwrap();
     assert_eq!(ask(&mut admin, "GRANT EXECUTE ON FUNCTION digest TO gate"), "0A000");
     let (dir, restored) = (cluster.dir().join("backup"), Cluster::start(2));
@@ -234,6 +242,7 @@ fn a_revoke_of_what_is_built_in_holds_or_is_refused() {
         let call = "SELECT length(digest('x', 'md5'))";
         assert_eq!([ask(gate, call), ask(app, call)], ["42501", "16"]);
         assert_eq!(ask(gate, "DO 'BEGIN PERFORM gen_salt(''bf''); END'"), "42501");
+        assert_eq!(ask(gate, "INSERT INTO hashes DEFAULT VALUES"), "42501");
         assert_eq!(ask(gate, "SELECT uuid_nil() <> gen_random_uuid()"), "t");
     }
 }

@@ -12,6 +12,7 @@ use shardline_value::{Cast, Coercion, Context, Result, Type, Value, quote_identi
 
 use super::scope::{self, Name};
 use super::{Binder, Typed};
+use crate::access::Privilege;
 use crate::catalog::{
     Alias, Attribute, Binding, Database, Definition, EXPRESSION_PREFIX, Layout, Object, Oid,
     Presence, Table,
@@ -100,6 +101,9 @@ impl<'a> Binder<'a> {
         let mut value =
             self.apart(definition, |binder, root| binder.lone_expression(root, table, clause))?;
         value.location = None;
+        let used = definition.dependencies.iter().map(|it| it.oid());
+        let closed = used.filter(|&id| self.database.schema.access.is_closed(id));
+        self.needs.extend(closed.map(|extension| (extension, Privilege::Execute)));
         Ok(value)
     }
 

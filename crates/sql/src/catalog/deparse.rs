@@ -626,6 +626,15 @@ impl Printer<'_> {
                     start += 2;
                 }
                 let (from, to) = (self.tokens[start].start, self.tokens[end].start);
+                if let Some(rest) = parameter.filter(|it| it.is_variadic && !it.ty.is_polymorphic())
+                    && !self.is(start, "variadic")
+                    && routine.aggregate.is_none()
+                {
+                    let (to, ty) = (self.tokens[closing].start, self.schema.type_name(rest.ty));
+                    self.edits.push((from..from, "VARIADIC CAST(ARRAY[".into()));
+                    self.edits.push((to..to, format!("] AS {ty})")));
+                    break;
+                }
                 let cast = parameter
                     .filter(|it| !it.is_variadic && !it.ty.is_polymorphic())
                     .map(|it| format!(" AS {})", self.schema.type_name(it.ty)));

@@ -313,6 +313,7 @@ impl Schema {
 
     /// Whether an object is a temporary namespace, or in one.
     pub fn is_temporary(&self, id: Oid) -> bool {
+        let id = self.triggers.get(&id).map_or(id, |trigger| trigger.relation);
         let namespace = self.namespace_of(id).or_else(|| Some(self.constraint(id)?.0.namespace));
         self.temporaries.contains_key(&namespace.unwrap_or(id))
     }

@@ -145,7 +145,11 @@ impl Run<'_> {
                     self.model.set(Key::Definition, Some(Row(self.id.0.into(), 0)));
                 }
             }
+            &Step::Compare(slot, [first, _]) => {
+                self.step(first, &Step::Read(Table::Accounts, slot))?;
+            }
             Step::Pause
+            | Step::LoopUnless(..)
             | Step::Sleep(_)
             | Step::Freeze
             | Step::Timestamp

@@ -10,12 +10,12 @@ use shardline_transaction::PartitionId;
 use shardline_transaction::replication::{CopyState, NodeId};
 use strum::VariantArray;
 
-use super::Scenario;
 use super::faults::Fault;
+use super::{PATIENCE, Scenario};
 use crate::Violation;
 use crate::check::EntryId;
 use crate::rng::{millis, seconds};
-use crate::workload::program::{Step, Table, Write};
+use crate::workload::program::{Slot, Step, Table, Write};
 use crate::world::{Bait, Death, Effect, HostId};
 
 /// How long a directed test waits for a step, before it gives up.
@@ -115,6 +115,33 @@ impl Scenario {
             let glimpse = vec![at_hot(&[Step::Read(Table::Accounts, 0)])];
             join3(soon(home, first), soon(hot, glimpse), soon(hot, later)).await;
         }
+    }
+
+    /// Two accounts that are changed together turn hot. Jobs add to one and read it again, or compare the
+    /// two, while others change or delete them.
+    pub(super) async fn pull_hot_rows_away(&self) -> Result<(), Violation> {
+        const SLOT: Slot = 200;
+        let pair @ [first, second] = [PartitionId(0), PartitionId(1)];
+        let at = |partition, step| Step::Visit(vec![(partition, vec![step])]);
+        let both = |write| pair.map(|it| at(it, Step::Write(SLOT, write))).to_vec();
+        let add_and_read = vec![
+            at(first, Step::Claim(SLOT, 0)),
+            at(second, Step::Claim(SLOT, 0)),
+            at(first, Step::Read(Table::Accounts, SLOT)),
+        ];
+        let compare = vec![Step::Compare(SLOT, pair)];
+        let programs =
+            [both(Write::Add(0)), both(Write::Add(0)), both(Write::Close), add_and_read, compare];
+        let client = async |mut steps: Vec<Step>| {
+            steps.push(Step::Sign(first));
+            for _ in 0..8 {
+                let home = self.rng.pick(&pair);
+                self.transact(self.any_host(), home, steps.clone(), PATIENCE).await?;
+            }
+            Some(())
+        };
+        let ended = join_all(programs.map(client)).await.into_iter().collect::<Option<()>>();
+        ended.ok_or(Violation::Stuck("a job on hot rows never ended".into()))
     }
 
     /// None if a step that it waits for never comes.

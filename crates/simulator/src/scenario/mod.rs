@@ -145,6 +145,7 @@ impl Scenario {
         }
         if plan.is_hot && plan.theme == Theme::Calm {
             self.prepare_twice().await;
+            self.pull_hot_rows_away().await?;
         }
         self.heal().await?;
         self.epilogue().await

@@ -15,6 +15,7 @@ use shardline_transaction::{
 use super::Workload;
 use super::feed::{Page, Published};
 use super::program::*;
+use crate::rng::millis;
 
 const ACCOUNTS: Space = FIRST_ENGINE_SPACE;
 const RECEIPTS: Space = Space(FIRST_ENGINE_SPACE.0 + 1);
@@ -160,6 +161,16 @@ impl Run {
                 self.visit(&[(from.0, vec![Step::Write(from.1, Write::Withdraw)])]).await?;
                 let amount = Report::withdrawn(&self.report.seen);
                 self.visit(&[(to.0, vec![Step::Claim(to.1, amount)])]).await?;
+            }
+            &Step::Compare(slot, [first, second]) => {
+                self.visit(&[(first, vec![Step::Read(Table::Accounts, slot)])]).await?;
+                let Some(&Seen::Row(row)) = self.report.seen.last() else { unreachable!() };
+                self.visit(&[(second, vec![Step::LoopUnless(slot, row)])]).await?;
+            }
+            &Step::LoopUnless(slot, row) => {
+                while self.get(Table::Accounts, slot, Mode::Shared).await? != row {
+                    self.txn.sleep(millis(1)).await?;
+                }
             }
             Step::Freeze => self.txn.require_snapshot()?,
             Step::Timestamp => self.report.timestamp = self.txn.snapshot_timestamp().await?,

@@ -121,6 +121,13 @@ pub enum Step {
         after: Position,
         most_bytes: usize,
     },
+
+    // The steps below are for the directed test of hot rows.
+    /// Reads an account in each of two partitions, which are always changed together. It loops for as
+    /// long as they differ, and so ends in every serial order.
+    Compare(Slot, [PartitionId; 2]),
+    /// The second half of that.
+    LoopUnless(Slot, Option<Row>),
 }
 
 #[derive(Clone, Copy, Debug, Deserialize, Serialize)]
@@ -130,13 +137,15 @@ pub enum Write {
     Delete,
     Add(i64),
     Withdraw,
+    /// Deletes an account that has its opening balance.
+    Close,
 }
 
 impl Write {
     pub fn table(self) -> Table {
         match self {
             Write::Append | Write::Insert | Write::Delete => Table::Lists,
-            Write::Add(_) | Write::Withdraw => Table::Accounts,
+            Write::Add(_) | Write::Withdraw | Write::Close => Table::Accounts,
         }
     }
 
@@ -163,6 +172,7 @@ impl Write {
             }
             Write::Add(_) => Err(Fact::OutOfBounds { balance }),
             Write::Withdraw => Ok(Some(Row(0, changes + 1))),
+            Write::Close => Ok(old.filter(|_| balance != OPENING_BALANCE)),
         }
     }
 }

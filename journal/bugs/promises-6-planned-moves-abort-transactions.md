@@ -36,5 +36,8 @@ longer among such blocks, and among blocks that always overlap for over 20 s a m
 
 ## What failed
 
+At first a block asked the old primary for a second even after a failover, and kept its locks meanwhile (seed 100880000671). It now does
+so only if that node is still the backup.
+
 Handing the locks over to the new primary would cost no wait. It was left, since a branch would have to be logged and restored in the middle
 of its work.

@@ -12,10 +12,12 @@ A waiter held up newcomers for twice as long at each turn, but never for over a 
 
 The span keeps doubling, and goes to a second at once if the holders stayed for that long. So does the time for which `lock_all` or `lock_everywhere` keeps some
 locks while it waits for others.
+A wait for a part of the schema began afresh twice a second, and now keeps its place.
 
 ## Test
 
-`a_writer_gets_its_turn_among_readers_that_always_overlap`, in `transaction/src/tests`. It fails without the fix.
+`a_writer_gets_its_turn_among_readers_that_always_overlap`, in `transaction/src/tests`. It fails without the fix, as does
+`a_change_of_the_schema_gets_its_turn_among_others_that_always_overlap`.
 
 ## Cost
 

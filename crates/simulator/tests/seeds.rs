@@ -213,6 +213,6 @@ fn the_seeds_that_once_missed_the_second_keep_it() {
         41052, 41465, 42022, 42589, 43130, 51059, 52023, 53763, 54006, 54124, 55482, 55611,
     ];
     let seeds = shares.map(|it| 9_810_000_000 + it).into_iter();
-    let seeds = seeds.chain([9_600_006_394, 1_810_011_559, 810_503_049]);
+    let seeds = seeds.chain([9_600_006_394, 1_810_011_559, 810_503_049, 100_880_000_671]);
     assert_eq!(Campaign::run(seeds, 2, |_| false).failures, []);
 }

@@ -125,6 +125,16 @@ pub fn encode_big(value: &impl Serialize, expected_bytes: usize) -> Vec<u8> {
     postcard::serialize_with_flavor(value, out).expect("our own types always encode")
 }
 
+/// Grows a big buffer with pauses, where it would otherwise grow by one long copy.
+#[inline]
+pub fn make_room(bytes: &mut Vec<u8>, more: usize) {
+    if bytes.len() > 16 << 20 && bytes.capacity() - bytes.len() < more {
+        let mut larger = Vec::with_capacity(bytes.len() * 3 / 2 + more);
+        extend_in_parts(&mut larger, bytes);
+        *bytes = larger;
+    }
+}
+
 /// Collects bytes, and gives way in the middle of a long string.
 struct Charged(Vec<u8>);
 
@@ -139,6 +149,7 @@ impl Flavor for Charged {
 
     #[inline]
     fn try_extend(&mut self, bytes: &[u8]) -> postcard::Result<()> {
+        make_room(&mut self.0, bytes.len());
         extend_in_parts(&mut self.0, bytes);
         Ok(())
     }

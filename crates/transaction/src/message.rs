@@ -151,6 +151,26 @@ pub(crate) enum ToCoordinator {
     RunsLong,
     /// As `Probe`. Since cluster version 3.
     Trace(Trace),
+    /// Since cluster version 3.
+    Part(Part),
+    /// As `Done` or `Published`, when its reply has gone ahead in parts. Since cluster version 3.
+    AfterParts {
+        length: u64,
+        done: Done,
+        publishes: bool,
+    },
+}
+
+/// Of a big reply; see `participant::big_replies`. Since cluster version 3.
+#[derive(Debug, Deserialize, Serialize)]
+pub(crate) struct Part {
+    pub step: u32,
+    /// That of the whole reply.
+    pub length: u64,
+    pub offset: u64,
+    pub bytes: Bytes,
+    /// The number of the response that says that it has been taken.
+    pub ack: u64,
 }
 
 /// The answer to a piece of work, and to a prepare the vote.

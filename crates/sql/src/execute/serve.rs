@@ -193,6 +193,7 @@ impl Run {
         piece.variables.iter().zip(values).rev().for_each(|(&slot, value)| frame.set(slot, value));
         let (mut rows, mut count) = (Vec::new(), 0);
         let mut append = |values: &[Value]| {
+            job::make_room(&mut rows, 1 << 20);
             let before = rows.len();
             let values = if values.is_empty() { &[Value::Null] } else { values };
             values.iter().for_each(|value| row::push(value, &mut rows));

@@ -5,6 +5,7 @@
 //! each definer and space that it has relied on. A change takes those that it alters before it commits,
 //! in a mode that waits for such an attempt and for no other change.
 
+use std::pin::pin;
 use std::rc::Rc;
 use std::time::Duration;
 
@@ -187,14 +188,29 @@ impl Txn {
                 })
             })?;
             let (key, mode) = &choices[chosen];
+            let preempt = || {
+                self.with_primary(|primary, node| {
+                    primary.preempt(node, self.attempt, (key, *mode), priority)
+                })
+            };
+            // With no other to try, it keeps its place, or holders that overlap would starve it.
+            if choices.len() == 1 {
+                let mut locked = pin!(self.lock(Target::Key(key.clone()), *mode, timeout));
+                while self
+                    .shared
+                    .timeout(FAILOVER / 2, locked.as_mut())
+                    .await
+                    .transpose()?
+                    .is_none()
+                {
+                    preempt()?;
+                }
+                return Ok(chosen);
+            }
             let span = timeout.map_or(FAILOVER / 2, |left| left.min(FAILOVER / 2));
             timeout = timeout.map(|left| left - span);
             match self.lock(Target::Key(key.clone()), *mode, Some(span)).await {
-                Err(Abort::LockTimeout) if timeout != Some(Duration::ZERO) => {
-                    self.with_primary(|primary, node| {
-                        primary.preempt(node, self.attempt, (key, *mode), priority)
-                    })?
-                }
+                Err(Abort::LockTimeout) if timeout != Some(Duration::ZERO) => preempt()?,
                 result => return result.map(|()| chosen),
             }
         }

@@ -146,6 +146,8 @@ pub(crate) struct Participant {
     pub is_bulky: bool,
     pub registration: Option<Registration>,
     pub read_set: Option<Bytes>,
+    /// What has come of its next reply, if that is a big one.
+    pub reply_parts: Vec<u8>,
     /// Who was sent its latest work.
     pub sent_to: Option<Peer>,
     /// Who has its pin, if the attempt reads a snapshot.
@@ -480,6 +482,10 @@ impl State {
             (ToCoordinator::Probe(probe), _) => self.forward_probe(id, probe),
             (ToCoordinator::Trace(trace), _) => self.forward_trace(id, trace),
             (ToCoordinator::RunsLong, _) => self.check_long_run(id),
+            (ToCoordinator::Part(part), _) => self.on_part(from, id, partition, part),
+            (ToCoordinator::AfterParts { length, done, publishes }, _) => {
+                self.on_last_part(from, (id, partition), (length, done), publishes);
+            }
             (ToCoordinator::HoldsUpMove, _) => self.on_holding_up_move(id, partition),
             (ToCoordinator::HoldsUpShare, _) => self.abort(id, Abort::Mispredicted),
             (ToCoordinator::IsRunning, _) | (_, None) => {}

@@ -12,7 +12,7 @@ use super::attempt::{Attempt, Participant, Phase, Verdict};
 use crate::Abort;
 use crate::message::{HotRows, Message, ToPrimary, Work};
 use crate::state::State;
-use crate::timeouts::{FAILOVER, GIVE_UP, POLL, TICK, fan_out, work_timeout};
+use crate::timeouts::{FAILOVER, GIVE_UP, POLL, TICK, TIDY, fan_out, work_timeout};
 
 impl Attempt {
     /// This node has not run for a while, so the participants' silence means nothing.
@@ -97,7 +97,9 @@ impl Participant {
             return None;
         }
         replication.probe(node);
-        let is_recent = replication.now() - self.heard_at < FAILOVER;
+        // After a move it is the backup. After a failover it may not know, and would say nothing.
+        let is_copy = replication.route(partition).copies().any(|it| it.node == node);
+        let is_recent = replication.now() - self.heard_at < if is_copy { FAILOVER } else { TIDY };
         (is_recent && !replication.is_unreachable(node)).then_some(node)
     }
 

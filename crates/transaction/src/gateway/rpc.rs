@@ -19,7 +19,7 @@ pub(crate) struct Rpcs(FxHashMap<u64, (Option<Vec<u8>>, Option<Waker>)>);
 /// A request in flight. It may be dropped unawaited.
 pub struct Rpc {
     shared: Shared,
-    number: u64,
+    pub(crate) number: u64,
 }
 
 impl Rpc {
@@ -65,12 +65,11 @@ impl Client {
 
     /// Sends bytes to [`crate::Engine::respond`] on a node, which may be this one.
     pub fn rpc(&self, node: NodeId, request: Vec<u8>) -> Rpc {
+        let rpc = self.0.expect_response();
         let state = &mut *self.0.state();
-        let number = state.next_number();
-        state.rpcs.0.insert(number, Default::default());
-        state.send(node, &Message::Rpc(number, Bytes(request)));
+        state.send(node, &Message::Rpc(rpc.number, Bytes(request)));
         state.nudge();
-        Rpc { shared: self.0.clone(), number }
+        rpc
     }
 }
 
@@ -82,6 +81,13 @@ impl Txn {
 }
 
 impl Shared {
+    pub fn expect_response(&self) -> Rpc {
+        let state = &mut *self.state();
+        let number = state.next_number();
+        state.rpcs.0.insert(number, Default::default());
+        Rpc { shared: self.clone(), number }
+    }
+
     pub fn on_rpc(&self, from: Peer, number: u64, request: &[u8]) {
         let engine = self.state().engine.clone();
         let response = Bytes(engine.respond(request));

@@ -90,7 +90,8 @@ impl LockWeight {
 impl Branch {
     /// See [`Writes::are_heavy`].
     pub fn is_heavy(&self) -> bool {
-        self.writes.are_heavy() || self.lock_weight.all > 1024 * ITEM_BYTES
+        let bytes = self.writes.bytes() + self.writes.claimed_bytes;
+        self.writes.are_heavy() || bytes > 256 << 10 || self.lock_weight.all > 1024 * ITEM_BYTES
     }
 }
 

@@ -159,12 +159,14 @@ pub(crate) async fn serve(shared: Shared, partition: PartitionId, attempt: Attem
         })
     };
     while let Ok(Some((work, sender))) = next(&txn) {
-        let (done, is_over) = txn.serve_step(work, sender.node).await;
+        let (mut done, is_over) = txn.serve_step(work, sender.node).await;
         let publishes = txn.with_branch(|branch| branch.publishes()) == Ok(true);
+        let sent_ahead = txn.send_reply_ahead(sender.node, &mut done).await;
         let mut state = shared.state();
-        let answer = match publishes && state.can_order_commits() {
-            true => ToCoordinator::Published(done),
-            false => ToCoordinator::Done(done),
+        let answer = match (sent_ahead, publishes && state.can_order_commits()) {
+            (Some(length), publishes) => ToCoordinator::AfterParts { length, done, publishes },
+            (None, true) => ToCoordinator::Published(done),
+            (None, false) => ToCoordinator::Done(done),
         };
         state.send(sender.node, &Message::About(attempt, partition, answer));
         if is_over {

@@ -8,6 +8,7 @@ use smallvec::SmallVec;
 
 use crate::ids::{CATALOG, EVENTS, Key, Row, SHARES, as_bytes};
 use crate::message::encode;
+use crate::participant::bulk::ITEM_BYTES;
 use crate::snapshot::Stamp;
 use crate::snapshot::pin::Effect;
 use crate::split::copy::shadow_of;
@@ -288,16 +289,29 @@ impl Writes {
         self.index.range(from..to).map(|(key, _)| key).chain(unindexed)
     }
 
-    /// A space's rows as this transaction sees them within a range.
-    pub fn view(&self, rows: &Rows, from: &Key, to: &Key, engine: &dyn Engine) -> Tree {
-        let mut tree = rows.tree(from.space()).clone();
+    /// Makes a tree show this transaction's writes within a range. Returns where to go on from, if they
+    /// weigh more than `room`.
+    pub fn overlay(
+        &self,
+        tree: &mut Tree,
+        rows: &Rows,
+        (from, to): (&Key, &Key),
+        mut room: usize,
+        engine: &dyn Engine,
+    ) -> Option<Key> {
         for key in self.keys_in(from, to) {
-            match self.read(rows, key, engine) {
+            // Only the index has them in order.
+            if room == 0 && !self.index.is_empty() {
+                return Some(key.clone());
+            }
+            let row = self.read(rows, key, engine);
+            room = room.saturating_sub(ITEM_BYTES + row.as_ref().map_or(0, Row::len));
+            match row {
                 Some(row) => tree.put(key.bytes(), &row),
                 None => tree.remove(key.bytes()),
             }
         }
-        tree
+        None
     }
 
     /// Gives up the next of the engine's whole rows, for good. See `bulk`.

@@ -114,3 +114,35 @@ fn many_locks_and_long_keys_are_not_prepared_in_one_record() {
         assert!(largest < 2 * SMALL, "{mode:?}, {count}: {largest}");
     }
 }
+
+#[test]
+fn a_big_reply_travels_in_parts_and_is_whole_even_if_one_is_lost() {
+    for loses_from in [None, Some(10_000)] {
+        let cluster = &mut Cluster::start();
+        let [here, there] = [1, 2].map(|rank| cluster.partition_on(rank));
+        let big = || Vec::from_iter((0..1_000_000).map(|at| (at % 251) as u8));
+        let send = cluster.job(async move |_| Ok(big()));
+        let job = cluster
+            .job(async move |txn| Ok(vec![(txn.call(there, send.clone()).await? == big()).into()]));
+        cluster.loses_from = loses_from;
+        assert_eq!(cluster.transact(here, job), [1]);
+        assert!(cluster.largest_packet < SMALL, "{}", cluster.largest_packet);
+    }
+}
+
+#[test]
+fn a_scan_of_many_of_its_own_writes_takes_many_turns_and_shows_them_all() {
+    let cluster = &mut Cluster::start();
+    let here = cluster.partition_on(1);
+    let fill = filler(cluster, 1000);
+    let job = cluster.job(async move |txn| {
+        txn.call(here, fill.clone()).await?;
+        let began = txn.shared.state().now();
+        let rows = txn.scan(SPACE, &[], None, Mode::Shared).await?.range(&[], None).count();
+        Ok(vec![
+            (rows == usize::from(ROWS)).into(),
+            (txn.shared.state().now() - began > millis(10)).into(),
+        ])
+    });
+    assert_eq!(cluster.transact(here, job), [1, 1]);
+}

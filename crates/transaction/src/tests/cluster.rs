@@ -89,6 +89,9 @@ pub struct Cluster {
     /// Rows that are kept hot.
     pub hot: Vec<(PartitionId, &'static [u8])>,
     pub largest_write: usize,
+    pub largest_packet: usize,
+    /// The next packet of at least this size is lost.
+    pub loses_from: Option<usize>,
 }
 
 impl Cluster {
@@ -107,8 +110,20 @@ impl Cluster {
         }
         nodes[0].bootstrap(PARTITIONS).unwrap();
         let (clients, now, in_flight, held, paused, hot, largest_write) = Default::default();
-        let mut cluster =
-            Cluster { clients, nodes, engine, now, in_flight, held, paused, hot, largest_write };
+        let (largest_packet, loses_from) = Default::default();
+        let mut cluster = Cluster {
+            clients,
+            nodes,
+            engine,
+            now,
+            in_flight,
+            held,
+            paused,
+            hot,
+            largest_write,
+            largest_packet,
+            loses_from,
+        };
         cluster.until(millis(60_000), Cluster::is_whole);
         cluster
     }
@@ -135,6 +150,10 @@ impl Cluster {
                 node.synced(self.now, write.number);
             }
             while let Some(packet) = node.poll_packet() {
+                self.largest_packet = self.largest_packet.max(packet.bytes.len());
+                if self.loses_from.take_if(|least| packet.bytes.len() >= *least).is_some() {
+                    continue;
+                }
                 let to = self.nodes.iter().position(|it| it.client().node() == packet.to).unwrap();
                 self.in_flight.push_back((rank, node.hello().peer(), to, packet.bytes));
             }

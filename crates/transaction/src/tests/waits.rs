@@ -1,7 +1,7 @@
 //! Every wait for a lock ends, and in time.
 
 use super::cluster::{Cluster, SPACE, millis, put};
-use crate::{Abort, Failure, Halt, Mode};
+use crate::{Abort, Failure, Halt, Mode, SchemaLocks};
 
 #[test]
 fn a_writer_gets_its_turn_among_readers_that_always_overlap() {
@@ -115,4 +115,30 @@ fn a_node_is_given_up_within_a_second() {
     assert!(!gone.is_done());
     cluster.paused = Some(1);
     cluster.wait(millis(800), gone);
+}
+
+#[test]
+fn a_change_of_the_schema_gets_its_turn_among_others_that_always_overlap() {
+    let cluster = &mut Cluster::start();
+    let [shared, exclusive] = [Mode::Shared, Mode::Exclusive].map(|mode| {
+        cluster.job(async move |txn| {
+            let locks =
+                SchemaLocks { parts: vec![(b"part".into(), mode)], ..SchemaLocks::default() };
+            txn.lock_schema(locks).await.map(|_| Vec::new()).map_err(Halt::from)
+        })
+    });
+    for rank in 0..4 {
+        let (client, job) = (cluster.client(0), shared.clone());
+        cluster.spawn(async move {
+            client.rest(millis(500) * rank).await;
+            loop {
+                let mut block = client.begin(None);
+                block.step(job.clone()).await.unwrap();
+                client.rest(millis(2000)).await;
+            }
+        });
+    }
+    cluster.run(millis(100));
+    let change = cluster.submit(cluster.partition_on(1), exclusive);
+    cluster.wait(millis(30_000), change).unwrap();
 }

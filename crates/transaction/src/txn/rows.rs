@@ -8,6 +8,7 @@ use shardline_store::{Space, Tree};
 use crate::ids::{Key, Row};
 use crate::locks::Target;
 use crate::message::HotRows;
+use crate::participant::big_replies::part_bytes;
 use crate::participant::bulk::ITEM_BYTES;
 use crate::participant::primary::Primary;
 use crate::participant::writes::{Change, hold_alone};
@@ -103,7 +104,20 @@ impl Txn {
                 _ => Target::space(space),
             };
         self.protect(target, mode).await?;
-        self.with_rows(|writes, rows, engine| writes.view(rows, &from, &to, engine))
+        self.view(from, &to).await
+    }
+
+    /// A space's rows as this transaction sees them within a range.
+    async fn view(&self, mut from: Key, to: &Key) -> Result<Tree, Abort> {
+        let room = part_bytes(self.shared.state().replication.config());
+        let mut tree = self.with_rows(|_, rows, _| rows.tree(from.space()).clone())?;
+        while let Some(next) = self.with_rows(|writes, rows, engine| {
+            writes.overlay(&mut tree, rows, (&from, to), room, engine)
+        })? {
+            from = next;
+            Box::pin(self.take_turn(Duration::ZERO)).await?;
+        }
+        Ok(tree)
     }
 
     /// Like `scan`, but without a lock, so that what it shows may change at any time. It is for
@@ -125,7 +139,7 @@ impl Txn {
         self.await_outcomes(space).await?;
         self.with_primary(|primary, _| primary.note_read(self.attempt, &from, true).map(drop))??;
         match from < to {
-            true => self.with_rows(|writes, rows, engine| writes.view(rows, &from, &to, engine)),
+            true => self.view(from, &to).await,
             false => Ok(Tree::default()),
         }
     }

@@ -15,7 +15,6 @@ Each was a shortcut that the page of differences disclosed.
 Volatile aggregates are not merged. When one write may set off a foreign key's action on a table that another writes, they run in
 PostgreSQL's order and the new rows are checked again at the end. A PL/pgSQL function's record must have the caller's types. A
 subquery that fails on its data is replaced by an expression that raises its error where a row needs it.
-Still as before: the cascade, if the statement names a partition of the child itself.
 
 ## Test
 
@@ -23,4 +22,4 @@ Still as before: the cascade, if the statement names a partition of the child it
 
 ## Cost
 
-A write that other parts of its statement can see checks foreign keys with actions twice. Not measured.
+Such a write goes row by row, and one that does checks foreign keys with actions twice. Not measured.

@@ -13,6 +13,7 @@ A function was compiled again when a counter moved, and only some ways of changi
 
 `Scope::new` derives the scope from the settings, and the interpreter compares scopes before each statement. A function with `SET`
 clauses is looked up again once they are in force.
+A function in SQL keeps the names that it started with, as in PostgreSQL 15.
 
 ## Test
 

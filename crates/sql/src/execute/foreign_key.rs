@@ -112,9 +112,7 @@ impl Run {
     /// error, and not one for the key's action to delete.
     pub(super) fn queue_parent_checks(&self, child: &Relation, changes: &[Change]) {
         let table = &child.table;
-        // A leaf's writes all count as shared, so it is left to the partitioned table.
-        if table.partition_of.is_some() || table.ignores_foreign_keys || self.settings().is_replica
-        {
+        if table.ignores_foreign_keys || self.settings().is_replica {
             return;
         }
         for key in table.foreign_keys.iter().filter(|key| key.acts() && self.has_snapshot()) {

@@ -64,7 +64,7 @@ impl Run {
                     }
                     _ => self.write_leaf(frame, &parent, (leaf, &leaf.write), rows).await?,
                 };
-                if write.is_shared && write.action != Action::Delete {
+                if write.is_row_by_row && write.action != Action::Delete {
                     let changes = Vec::from_iter(written.iter().map(Change::insert));
                     self.queue_parent_checks(&parent, &changes);
                 }

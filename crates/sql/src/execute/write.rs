@@ -199,7 +199,7 @@ impl Run {
         let changes = Vec::from_iter(changes);
         self.make_changes(frame, relation, &changes, &write.credit).await?;
         self.queue_exclusions(relation, &changes);
-        if write.is_shared {
+        if write.is_row_by_row {
             self.queue_parent_checks(relation, &changes);
         }
         if write.triggers.queue_events() {

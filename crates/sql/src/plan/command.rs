@@ -164,7 +164,9 @@ impl Effects {
     /// Whether one of its writes may set off an action on the rows of a table that another writes.
     fn cascades_to(&self, database: &Database, table: Oid) -> bool {
         let keys = database.schema.tables.get(&table).into_iter().flat_map(|it| &it.foreign_keys);
-        keys.filter(|key| key.parent != table).any(|key| self.acting_keys.contains(&key.id))
+        let is_written_twice = self.written.iter().filter(|&&it| it == table).count() > 1;
+        keys.filter(|key| key.parent != table || is_written_twice)
+            .any(|key| self.acting_keys.contains(&key.id))
     }
 
     fn needs_command(&self) -> bool {
@@ -184,7 +186,9 @@ pub fn order_effects(database: &Database, plan: &mut Plan) -> bool {
         if let Operator::Write(write) = &mut plan.operator {
             write.is_shared = is_shared(write.table);
             let is_watched = write.parts().any(|it| statement.calls_can_see(it.table));
-            write.is_row_by_row = is_watched || statement.reads_sequences && statement.draws;
+            write.is_row_by_row = is_watched
+                || statement.cascades_to(database, write.table)
+                || statement.reads_sequences && statement.draws;
         }
         // Outer ones come first, so a query reads only those that have been left lazy.
         while let Operator::With(slot) = plan.operator {

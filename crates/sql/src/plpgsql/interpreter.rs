@@ -268,7 +268,12 @@ impl Interpreter<'_> {
     /// The function as compiled for the schema of this moment.
     pub(super) fn current(&self) -> Result<Rc<Function>> {
         let scope = self.run.scope();
-        if self.run.has_outdated(self.frame) || *self.scope.borrow() != scope {
+        // PostgreSQL resolves all the names of a function in SQL before it runs any of it.
+        let has_moved = match self.function.borrow().routine.language {
+            Language::PlPgSql => *self.scope.borrow() != scope,
+            Language::Sql => self.scope.borrow().is_replica != scope.is_replica,
+        };
+        if self.run.has_outdated(self.frame) || has_moved {
             self.scope.replace(scope);
             let again = self.function.borrow().compiled_again(&self.run.database())?;
             self.follow_types(&again);

@@ -25,3 +25,9 @@ Such parameters are read twice, and their statement is looked up twice. A pipeli
 ## What failed
 
 At first a statement with such parameters reached the batch by a path of its own, and so missed the check that a portal writes for no rows beyond its limit. Both kinds now share one path (`faults::a_portal_with_a_parameter_writes_for_no_rows_beyond_its_limit`).
+
+## Found later
+
+A named statement that was parsed behind a function whose dynamic SQL changed `search_path` kept the old table's types, and stored
+1234570 for 1234567.89 in later transactions. Such a Parse now waits for the statements before it, as `COPY TO` does if it may change
+how their rows look. Both are in `protocol/portals.txt`, and gave other answers without the fix.

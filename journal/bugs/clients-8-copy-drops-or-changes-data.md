@@ -21,3 +21,8 @@ Two siblings came of comparing 25,000 random files with PostgreSQL. A last CSV l
 ## Cost
 
 A file that mixes LF and CRLF is now refused, as PostgreSQL refuses it.
+
+## Found later
+
+In the text format, `\.` inside a line was stored as a dot, and is now refused. A last line `\N\` with no ending was stored as `N`, and
+is now NULL. Both are in `protocol/copy_fields.txt`, and gave those answers without the fix.

@@ -24,3 +24,10 @@ answers on the release before.
 ## Cost
 
 `WHEN OTHERS` no longer catches 54000, 54001 or 53200, which PostgreSQL's does. Some functions are planned twice. Not measured.
+
+## Found later
+
+Handlers still caught 42703 for `row.function`, and 22007 for Julian days, days of the year, a web log's timestamps and the
+alternative format of ISO 8601 for intervals, all of which PostgreSQL reads. They now give 0A000. So does a function that writes in
+the argument of `lag`, `first_value` or a moving aggregate, which ran another number of times than in PostgreSQL. The test is
+`a_handler_hides_nothing_that_postgresql_would_have_done`; such statements were caught, or ran, without the fix.

@@ -131,6 +131,13 @@ impl Connection<'_> {
         self.alarm.during(settings.statement_timeout, find)
     }
 
+    pub fn only_reads(&self, query: &Query) -> bool {
+        let catalog = self.transaction.catalog().unwrap_or_else(|| self.frontend.client.catalog());
+        let settings = &self.settings.current;
+        let find = || self.frontend.engine.only_reads(&catalog, settings, query);
+        self.alarm.during(settings.statement_timeout, find)
+    }
+
     /// A batch's rows are written under its last settings, so it ends before a statement that may
     /// change how they look.
     pub fn must_run_batch_before(&mut self, query: &Query) -> bool {

@@ -15,7 +15,7 @@ use crate::link::Watch;
 use crate::refusal;
 
 /// Added to `lock_timeout` for a wait that also has round trips, which that must not count.
-const ROUND_TRIPS: Duration = Duration::from_millis(500);
+pub const ROUND_TRIPS: Duration = Duration::from_millis(500);
 
 impl Connection<'_> {
     pub async fn commit_block(&mut self) -> Result<()> {

@@ -197,7 +197,9 @@ impl<'a> Connection<'a> {
             }
             Message::Execute { portal, limit } => self.execute(portal, limit).await?,
             Message::Close(target) => {
-                if matches!(target, Target::Portal(name) if self.outlasts_error(name)) {
+                if let Target::Portal(name) = target
+                    && (self.outlasts_error(name) || self.is_cursor(name))
+                {
                     Box::pin(self.run_batch(Then::Continue)).await?;
                 }
                 self.close(target)
@@ -225,6 +227,9 @@ impl<'a> Connection<'a> {
             self.make_room().await?;
             self.transaction.allow(statement)?;
             self.transaction.has_several = statements.len() > 1;
+            if self.portals.has_unstarted() {
+                Box::pin(self.start_portals_before(statement)).await?;
+            }
             match statement {
                 Statement::Query(query) => {
                     if self.must_run_batch_before(query) {

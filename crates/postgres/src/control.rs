@@ -8,6 +8,7 @@ use shardline_sql::{
 use shardline_value::{Cast, Coercion, Result, SqlError, SqlState, Type, Value};
 
 use crate::batch::{Then, outcome_of};
+use crate::commit::ROUND_TRIPS;
 use crate::connection::{Connection, Handled};
 use crate::extended::result_type_changed;
 use crate::link::Watch;
@@ -281,8 +282,10 @@ impl Connection<'_> {
             return Err(SqlError::new(SqlState::ACTIVE_SQL_TRANSACTION, message));
         }
         if let Some(request) = self.frontend.sessions.discard_temporary(&self.settings.current) {
-            let mut watch = Watch::new(self.link, &self.backend, None);
-            outcome_of(request, &mut watch).await?.map_err(refusal::failed)?;
+            let settings = &self.settings.current;
+            let mut watch = Watch::new(self.link, &self.backend, settings.statement_timeout);
+            let lock_timeout = settings.lock_timeout.map(|limit| limit + ROUND_TRIPS);
+            outcome_of(request, watch.limit(lock_timeout)).await?.map_err(refusal::failed)?;
         }
         self.settings = Scopes::new(self.initial_settings.clone());
         self.sequences = Sequences::default();

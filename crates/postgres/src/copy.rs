@@ -39,6 +39,9 @@ impl Connection<'_> {
         if copy.is_from {
             return Box::pin(self.copy_in(copy)).await;
         }
+        if self.must_run_batch_before(&copy.query) {
+            Box::pin(self.run_batch(Then::Continue)).await?;
+        }
         let options = (!copy.binary).then(|| Box::new(copy.options.clone()));
         self.defer(Sink::CopyOut(options)).push(&copy.query);
         Ok(())

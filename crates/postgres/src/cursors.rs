@@ -27,6 +27,7 @@ impl Connection<'_> {
                 if !options.is_held && !self.transaction.has_several {
                     self.transaction.require_block("DECLARE CURSOR")?;
                 }
+                self.portals.check_name_is_free(name)?;
                 check_room(self.cursors.count(), "cursors")?;
                 check_room_for_rows()?;
                 let (prepared, values) = match bound {

@@ -8,6 +8,7 @@
 //! that the client sent, and is typed and read where the statement runs.
 
 use std::cell::RefCell;
+use std::collections::BTreeSet;
 use std::mem::replace;
 use std::rc::Rc;
 
@@ -22,7 +23,7 @@ use crate::connection::{Connection, Handled};
 use crate::link::Watch;
 use crate::refusal;
 use crate::results::{Pending, Shape, Sink};
-use crate::retained::{Charge, Retained, SLIGHT_BYTES, size_of_values};
+use crate::retained::{Charge, Retained, SLIGHT_BYTES, check_room_for_rows, size_of_values};
 use crate::wire::{Bind, Format, Formats, Signal, Status, Target, violation};
 
 /// The most prepared statements, portals or savepoints that one connection may have.
@@ -68,6 +69,8 @@ pub struct Portals {
     unnamed: Option<Portal>,
     by_name: HashMap<String, Portal>,
     opened: usize,
+    /// The names of those that have been bound to a query and not yet executed, if they have one.
+    unstarted: BTreeSet<String>,
 }
 
 struct Portal {
@@ -208,16 +211,26 @@ impl Portals {
             self.unnamed = Some(portal);
             return Ok(());
         }
-        if self.by_name.contains_key(name) {
-            let message = format!("cursor \"{name}\" already exists");
-            return Err(SqlError::new(SqlState::DUPLICATE_CURSOR, message));
-        }
+        self.check_name_is_free(name)?;
         check_room(self.by_name.len(), "portals")?;
+        if matches!(portal.parsed.statement, Some(Statement::Query(_))) {
+            self.unstarted.insert(name.to_owned());
+        }
         self.by_name.insert(name.to_owned(), portal);
         Ok(())
     }
 
+    /// Portals and cursors have their names in common.
+    pub fn check_name_is_free(&self, name: &str) -> Result<()> {
+        if self.by_name.contains_key(name) { Err(duplicate_cursor(name)) } else { Ok(()) }
+    }
+
+    pub fn has_unstarted(&self) -> bool {
+        !self.unstarted.is_empty() || self.unnamed.as_ref().is_some_and(Portal::is_unstarted)
+    }
+
     fn remove(&mut self, name: &str) {
+        self.unstarted.remove(name);
         match name {
             "" => self.unnamed = None,
             _ => _ = self.by_name.remove(name),
@@ -232,11 +245,19 @@ impl Portals {
     pub fn roll_back_to(&mut self, savepoint: usize) {
         self.unnamed.take_if(|portal| portal.number >= savepoint);
         self.by_name.retain(|_, portal| portal.number < savepoint);
+        self.unstarted.retain(|name| self.by_name.contains_key(name));
     }
 
     pub fn clear(&mut self) {
         self.unnamed = None;
         self.by_name.clear();
+        self.unstarted.clear();
+    }
+}
+
+impl Portal {
+    fn is_unstarted(&self) -> bool {
+        matches!(self.state, PortalState::Bound(_) | PortalState::Unread(_))
     }
 }
 
@@ -253,6 +274,11 @@ impl Connection<'_> {
             return Err(SqlError::new(SqlState::SYNTAX_ERROR, message).into());
         }
         let declared = type_oids.iter().map(|&oid| declared_type(oid)).collect::<Result<_>>()?;
+        // Its types are kept, so they must not come from before what a waiting statement may change.
+        let is_kept = !name.is_empty() || matches!(statement, Some(Statement::Cursor(_)));
+        if is_kept && self.waiting_settings_use().may_change {
+            self.run_batch(Then::Continue).await?;
+        }
         let length = text.len();
         let text = text[..text.floor_char_boundary(Backend::LONGEST_QUERY)].into();
         let parsed = Parsed { text, length, ..self.analyze(statement, declared).await? };
@@ -388,6 +414,9 @@ impl Connection<'_> {
         if let Some(statement) = &parsed.statement {
             self.transaction.allow(statement)?;
         }
+        if self.is_cursor(bind.portal) {
+            return Err(duplicate_cursor(bind.portal));
+        }
         let (given, needed) = (bind.parameters.len(), parsed.parameters.len());
         if given != needed {
             return Err(violation(format!(
@@ -482,7 +511,7 @@ impl Connection<'_> {
         let number = self.portals.opened;
         let portal = self.portals.get(name)?;
         // It will see what was written since it was bound, so its rows must not outlast those writes.
-        if matches!(portal.state, PortalState::Bound(_) | PortalState::Unread(_))
+        if portal.is_unstarted()
             && portal.bound_after < self.transaction.statement_count
             && self.backend.may_have_written()
         {
@@ -497,6 +526,53 @@ impl Connection<'_> {
             portal.state = PortalState::Failed;
         }
         handled
+    }
+
+    /// A portal's rows are those of the time of its Bind. So the ones that only read are run before
+    /// a statement that may write, and keep their rows.
+    pub async fn start_portals_before(&mut self, statement: &Statement) -> Handled {
+        let may_write = match statement {
+            Statement::Query(query) | Statement::Cursor(CursorCommand::Declare { query, .. }) => {
+                !self.only_reads(query)
+            }
+            Statement::Copy(copy) => copy.is_from || !self.only_reads(&copy.query),
+            Statement::Control(control) => matches!(control, Control::Execute { .. }),
+            Statement::Cursor(_) => false,
+        };
+        if !may_write {
+            return Ok(());
+        }
+        // A copy, since those that an error keeps from starting may outlast it.
+        for name in self.portals.unstarted.clone().iter().map(String::as_str).chain([""]) {
+            if let Some(portal) = self.portals.get(name).ok().filter(|it| it.is_unstarted())
+                && let parsed = portal.parsed.clone()
+                && let Some(Statement::Query(_)) = parsed.statement
+                && parsed.columns.is_some()
+                && self.only_reads(parsed.query().query())
+            {
+                self.start_portal(name, parsed.query()).await?;
+            }
+            self.portals.unstarted.remove(name);
+        }
+        Ok(())
+    }
+
+    async fn start_portal(&mut self, name: &str, query: &Prepared) -> Handled {
+        self.run_batch(Then::Continue).await?;
+        check_room_for_rows()?;
+        let pending = Pending::default();
+        let state = PortalState::Fetching(pending.clone());
+        let (query, values) = match replace(&mut self.portals.get(name)?.state, state) {
+            PortalState::Bound(values) => (query.clone(), values),
+            PortalState::Unread(values) => (query.uninferred(), values),
+            _ => unreachable!("it has not been started"),
+        };
+        self.defer(Sink::Pending(pending)).push_prepared(&query, values);
+        self.run_batch(Then::Continue).await
+    }
+
+    pub fn is_cursor(&mut self, name: &str) -> bool {
+        !name.is_empty() && self.cursors.count() > 0 && self.cursors.get(name).is_ok()
     }
 
     pub async fn execute(&mut self, name: &str, limit: Option<usize>) -> Handled {
@@ -525,6 +601,12 @@ impl Connection<'_> {
         let shape =
             Shape { described: parsed.columns.clone(), formats: portal.formats.clone(), limit };
 
+        self.portals.unstarted.remove(name);
+        if matches!(state, PortalState::Bound(_) | PortalState::Unread(_))
+            && self.portals.has_unstarted()
+        {
+            Box::pin(self.start_portals_before(statement)).await?;
+        }
         if !self.batch.is_empty()
             && let Some(prepared) = &parsed.prepared
             && self.must_run_batch_before(prepared.query())
@@ -572,6 +654,7 @@ impl Connection<'_> {
     pub fn close(&mut self, target: Target) {
         match target {
             Target::Statement(name) => self.statements.remove(name),
+            Target::Portal(name) if self.is_cursor(name) => _ = self.cursors.close(name),
             Target::Portal(name) => self.portals.remove(name),
         }
         self.link.output.signal(Signal::CloseComplete);
@@ -621,6 +704,10 @@ fn declared_type(oid: u32) -> Result<Type> {
 
 pub fn result_type_changed() -> SqlError {
     SqlError::new(SqlState::FEATURE_NOT_SUPPORTED, "cached plan must not change result type")
+}
+
+fn duplicate_cursor(name: &str) -> SqlError {
+    SqlError::new(SqlState::DUPLICATE_CURSOR, format!("cursor \"{name}\" already exists"))
 }
 
 fn cannot_run(portal: &str) -> SqlError {

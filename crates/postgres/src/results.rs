@@ -72,7 +72,10 @@ impl Connection<'_> {
                 self.copy_out(options.as_deref(), &columns, remainder.rows).await?;
             }
             Sink::CopyIn(earlier) => self.link.output.complete(Tag::Copy(earlier + count)),
-            Sink::Pending(pending) => *pending.borrow_mut() = Some(remainder),
+            Sink::Pending(pending) => {
+                let charge = Some(self.retained.charge_rows(remainder.rows.as_slice()));
+                *pending.borrow_mut() = Some(Remainder { charge, ..remainder });
+            }
             Sink::Declared(name) => {
                 let cursor = self.cursors.get(&name)?;
                 cursor.rows = remainder.rows.collect();

@@ -94,7 +94,12 @@ impl Startup<'_> {
             if !Assignment::depends_on_roles(name) || is_stored && name == REPLICATION_ROLE {
                 return Rc::make_mut(&mut scopes.current).set_at_login(name, value);
             }
-            scopes.assign(&engine.assignment(&catalog, &scopes.current, name, Some(value))?, true)
+            scopes
+                .assign(&engine.assignment(&catalog, &scopes.current, name, Some(value))?, true)?;
+            if name.eq_ignore_ascii_case("role") {
+                Rc::make_mut(&mut scopes.current).state_fact("role", value);
+            }
+            Ok(())
         };
         // A stored setting may have gone stale, and a role that cannot log in cannot mend it.
         let is_asked = |name| parameters.iter().any(|it| it.0.eq_ignore_ascii_case(name));

@@ -89,6 +89,11 @@ fn savepoints() {
 }
 
 #[test]
+fn portals() {
+    run("portals");
+}
+
+#[test]
 fn raised_errors() {
     run("raised_errors");
 }

@@ -234,6 +234,44 @@ fn what_cannot_be_done_as_in_postgresql_is_refused_and_writes_nothing() {
 }
 
 #[test]
+fn a_handler_hides_nothing_that_postgresql_would_have_done() {
+    let cluster = Cluster::start(1);
+    let mut client = cluster.connect(0);
+    client
+        .batch_execute(
+            "CREATE TABLE paid (id int); INSERT INTO paid VALUES (1);
+             CREATE FUNCTION pay(n int) RETURNS int LANGUAGE sql
+                 AS 'INSERT INTO paid VALUES (n) RETURNING id';
+             CREATE FUNCTION doubled(paid) RETURNS int LANGUAGE sql AS 'SELECT $1.id * 2';
+             CREATE FUNCTION try(query text) RETURNS text LANGUAGE plpgsql AS $$ BEGIN
+                 EXECUTE 'SELECT ' || query; RETURN 'ran';
+                 EXCEPTION WHEN OTHERS THEN RETURN SQLSTATE; END $$",
+        )
+        .unwrap();
+    for (query, expected) in [
+        ("paid.doubled FROM paid", "0A000"),
+        ("(paid).to_json FROM paid", "0A000"),
+        ("paid.pay FROM paid", "42703"),
+        ("date 'J2451187'", "0A000"),
+        ("date '1999.008'", "0A000"),
+        ("timestamptz '01/Jan/2020:10:10:10 +0000'", "0A000"),
+        ("timestamptz '2020-01-01_10:10 (UTC)'", "0A000"),
+        ("date 'not_yet (known)'", "22007"),
+        ("interval 'P0001-02-03T04:05:06'", "0A000"),
+        ("interval 'Pending'", "22007"),
+        ("lag(pay(id)) OVER () FROM paid", "0A000"),
+        ("sum(pay(id)) OVER (ROWS 1 PRECEDING) FROM paid", "0A000"),
+        ("sum(pay(id)) OVER (ORDER BY id) FROM paid", "ran"),
+    ] {
+        let outcome = match client.query_one("SELECT try($1)", &[&query]) {
+            Ok(row) => row.get(0),
+            Err(error) => error.code().unwrap().code().to_owned(),
+        };
+        assert_eq!(outcome, expected, "{query}");
+    }
+}
+
+#[test]
 fn a_portal_writes_for_no_rows_beyond_its_limit() {
     let cluster = Cluster::start(1);
     let mut client = cluster.connect(0);

@@ -191,6 +191,12 @@ impl SqlEngine {
         }
     }
 
+    /// Whether a query is known to change neither rows nor settings. The catalog may be stale.
+    pub fn only_reads(&self, catalog: &Catalog, settings: &Settings, query: &Query) -> bool {
+        let plan = || self.database_for(catalog, settings)?.plan(&query.source.key);
+        matches!(guard(plan), Ok(Ok(planned)) if !planned.footprint.writes)
+    }
+
     /// The partition of the first row that a script must wait for, or else of one that it writes.
     /// The catalog may be stale.
     pub fn coordinator(

@@ -117,7 +117,7 @@ impl Options {
     }
 
     /// Takes a field of the text format, leaving the delimiter after it.
-    fn take_escaped(&self, line: &mut &[u8]) -> Vec<u8> {
+    fn take_escaped(&self, line: &mut &[u8]) -> Result<Vec<u8>> {
         let mut field = Vec::new();
         loop {
             let plain = memchr::memchr2(self.delimiter, b'\\', line).unwrap_or(line.len());
@@ -129,14 +129,11 @@ impl Options {
                     let (byte, digits) = number(&line[2..], 16, 2);
                     (byte, digits + 1)
                 }
+                [b'\\', b'.', ..] => return Err(malformed("end-of-copy marker corrupt")),
                 [b'\\', byte, ..] => {
                     (ESCAPES.iter().find(|e| e.1 == byte).map_or(byte, |e| e.0), 1)
                 }
-                [b'\\'] => {
-                    *line = &[];
-                    return field;
-                }
-                _ => return field,
+                _ => return Ok(field),
             };
             field.push(byte);
             *line = &line[1 + length..];
@@ -170,7 +167,7 @@ impl Options {
         loop {
             let start = line;
             let field = match self.format {
-                Format::Text => self.take_escaped(&mut line),
+                Format::Text => self.take_escaped(&mut line)?,
                 Format::Csv => self.take_quoted(&mut line)?,
             };
             let is_null = start[..start.len() - line.len()] == *self.null.as_bytes();
@@ -282,7 +279,10 @@ impl Decoder {
         while !self.saw_end_marker {
             let end = match self.find_newline().inspect_err(|_| self.line += 1)? {
                 Some(newline) => newline,
-                None if self.finished && self.start < self.buffer.len() => self.buffer.len(),
+                // A last backslash escapes nothing, and is dropped.
+                None if self.finished && self.start < self.buffer.len() => {
+                    self.buffer.len() - usize::from(self.has_open_escape())
+                }
                 None if self.buffer.len() - self.start <= MAX_ROW_LENGTH => break,
                 None => {
                     let message = "a row of COPY data is too long";
@@ -304,6 +304,10 @@ impl Decoder {
             }
         }
         Ok(None)
+    }
+
+    fn has_open_escape(&self) -> bool {
+        self.escaped && self.options.format == Format::Text
     }
 
     /// Scans past the next end of a line that is not data, and says where that starts.

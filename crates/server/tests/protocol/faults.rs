@@ -413,6 +413,26 @@ fn reset_role_goes_back_to_the_role_of_the_login() {
     admin.batch_execute("CREATE ROLE clerk; ALTER ROLE shardline SET role = clerk").unwrap();
     let sql = "SET ROLE NONE; RESET ROLE; SELECT current_user";
     assert_eq!(ask(&mut cluster.connect(1), sql), "clerk");
+    for reset in ["RESET ROLE", "PERFORM set_config('role', NULL, false)"] {
+        let sql = format!("SET ROLE NONE; DO $$BEGIN {reset}; END$$; SELECT current_user");
+        assert_eq!(ask(&mut cluster.connect(1), &sql), "clerk");
+    }
+}
+
+#[test]
+fn timeouts_end_the_wait_of_discard_all() {
+    let (cluster, mut admin) = bank();
+    admin.batch_execute("CREATE TYPE kind AS ENUM ('tap')").unwrap();
+    for (setting, code) in [("statement_timeout", "57014"), ("lock_timeout", "55P03")] {
+        let [mut client, mut blocker] = [(); 2].map(|()| Session::open(&cluster, Protocol::Simple));
+        client.must(&["CREATE TEMP TABLE staged (k kind)", "INSERT INTO staged VALUES ('tap')"]);
+        blocker.must(&["BEGIN", "ALTER TYPE kind RENAME VALUE 'tap' TO 'ride'"]);
+        client.must(&[&format!("SET {setting} = 100")]);
+        assert_eq!(error_in(&client.run(&["DISCARD ALL"])), Some(code));
+        blocker.must(&["ROLLBACK"]);
+        client.must(&["RESET ALL"]);
+        client.must(&["DISCARD ALL"]);
+    }
 }
 
 #[test]

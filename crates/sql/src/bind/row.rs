@@ -13,7 +13,7 @@ use shardline_value::{Coercion, Kind, Layout, NoOverload, Result, RowType, SqlEr
 use super::scope::Name;
 use super::select::Targets;
 use super::{Binder, Rows, Typed, shape_digest};
-use crate::catalog::{Language, Oid};
+use crate::catalog::{Language, Oid, Routine};
 use crate::parse::tree;
 use crate::plan::{Expr, Generator, Op, Operator, Plan};
 use crate::{Column, bail, error, refuse};
@@ -118,8 +118,23 @@ impl Binder<'_> {
     pub(super) fn field_of(&mut self, row: Typed, name: &str) -> Result<Typed> {
         let (schema, ty) = (&self.database.schema, row.ty.base());
         let field = self.fields_of(row)?.into_iter().find(|(field, _)| field == name);
-        let missing = || error!(UNDEFINED_COLUMN, "column \"{name}\" not found in data type {ty}");
-        Ok(field.ok_or_else(|| schema.name_types_in(missing()))?.1)
+        let Some((_, value)) = field else {
+            self.refuse_call_as_field(name)?;
+            let missing = error!(UNDEFINED_COLUMN, "column \"{name}\" not found in data type {ty}");
+            return Err(schema.name_types_in(missing));
+        };
+        Ok(value)
+    }
+
+    /// To PostgreSQL, `row.name` is `name(row)` if there is no such field but such a function.
+    pub(super) fn refuse_call_as_field(&self, name: &str) -> Result<()> {
+        let takes_row = |routine: &&Routine| matches!(Vec::from_iter(routine.arguments())[..], [only] if only.ty.is_row());
+        if ["to_json", "to_jsonb", "row_to_json", "json_agg", "jsonb_agg"].contains(&name)
+            || self.database.schema.routines_named(name).iter().any(takes_row)
+        {
+            refuse!("calling {name} as if it were a field");
+        }
+        Ok(())
     }
 
     /// The same row, with another value in one field.

@@ -308,6 +308,7 @@ impl Binder<'_> {
             },
             (None, None) => match item {
                 Some((_, it)) => {
+                    self.refuse_call_as_field(name)?;
                     bail!(UNDEFINED_COLUMN, "column {}.{name} does not exist", it.name)
                 }
                 None => Err(missing(table)),

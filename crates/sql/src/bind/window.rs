@@ -15,7 +15,9 @@ use super::select::{position_in, sort_key};
 use super::sets::has_set;
 use super::{Binder, Typed};
 use crate::parse::tree;
-use crate::plan::{Edge, Expr, Op, Operator, Order, Plan, SortKey, Window, WindowFunction};
+use crate::plan::{
+    Edge, Expr, Op, Operator, Order, Plan, SortKey, Window, WindowFunction, calls_change_rows,
+};
 use crate::{bail, error, refuse};
 
 #[derive(Clone)]
@@ -85,6 +87,15 @@ impl Binder<'_> {
         let (function, mut inputs, ty) = self.window_function(name, values)?;
         let arguments = 0..inputs.len();
         let filter = self.filter_inputs(call, &mut inputs)?;
+        // PostgreSQL evaluates these anew for each row whose result needs them, and not once each.
+        let is_running =
+            matches!(function, WindowFunction::Aggregate(_)) && frame[0] == Edge::Unbounded;
+        if !is_running
+            && inputs.iter().any(Expr::is_volatile)
+            && calls_change_rows(self.database, &Plan::row(inputs.clone()))
+        {
+            refuse!("a function that writes, in an argument of {name} over such a window");
+        }
         let columns = inputs.len()..inputs.len() + partition.len();
         let ascending = |column| SortKey { column, is_descending: false, nulls_first: false };
         let mut keys: Vec<_> = columns.clone().map(ascending).collect();

@@ -229,6 +229,7 @@ impl Settings {
         }
         let is_role = name.eq_ignore_ascii_case("role");
         let assignment = if is_role { Assignment::Role } else { Assignment::User };
+        let value = value.or(self.at_login.get("role").filter(|_| is_role).map(String::as_str));
         let Some(wanted) = value.filter(|&value| !is_role || value != "none") else {
             return Ok(assignment(None));
         };

@@ -53,7 +53,9 @@ impl Interval {
             Some(designated) => sum.read_iso(designated),
             None => sum.read_words(&input.to_ascii_lowercase(), of),
         };
-        if parsed.is_none() || sum.seen.is_empty() {
+        if parsed.is_none() && is_alternative_iso(input) {
+            return Err(SqlError::unsupported("the alternative format of ISO 8601 for intervals"));
+        } else if parsed.is_none() || sum.seen.is_empty() {
             let message = format!("invalid input syntax for type interval: \"{input}\"");
             return Err(SqlError::new(SqlState::INVALID_DATETIME_FORMAT, message));
         }
@@ -64,6 +66,15 @@ impl Interval {
             SqlError::new(SqlState::INTERVAL_FIELD_OVERFLOW, message)
         })
     }
+}
+
+/// As in `P0001-02-03T04:05:06`, which PostgreSQL reads. A handler must not take it for bad input.
+fn is_alternative_iso(input: &str) -> bool {
+    let last_part = input.strip_prefix('P').and_then(|rest| rest.rsplit('T').next());
+    last_part.is_some_and(|part| {
+        part.ends_with(|c: char| c.is_ascii_digit())
+            && part.chars().all(|c| c.is_ascii_digit() || "-:.".contains(c))
+    })
 }
 
 /// The fields read so far. Methods return `None` for bad syntax.

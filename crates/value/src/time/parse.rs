@@ -92,6 +92,9 @@ fn read(input: &str, of: Type, context: &Context) -> Result<Reading> {
         _ => Fields::default().read(&text, context),
     };
     reading.map_err(|problem| match problem {
+        Problem::Syntax if is_unusual(&text, context) => {
+            SqlError::unsupported(format!("the format of \"{input}\""))
+        }
         Problem::Syntax => {
             let name = of.to_string().replace(" without time zone", "");
             let message = format!("invalid input syntax for type {name}: \"{input}\"");
@@ -104,6 +107,23 @@ fn read(input: &str, of: Type, context: &Context) -> Result<Reading> {
         ),
         Problem::Other(error) => error,
     })
+}
+
+/// Whether it is in a format that only PostgreSQL reads. A handler must not take that for bad input.
+fn is_unusual(text: &str, context: &Context) -> bool {
+    let first = text.split(' ').next().unwrap_or_default();
+    let pattern = first.replace(|c: char| c.is_ascii_digit(), "9");
+    let is_number = |text: &str| !text.is_empty() && text.chars().all(|c| "9.".contains(c));
+    let is_julian = pattern.strip_prefix('j').is_some_and(is_number);
+    let is_day_of_year = ["9999.999", "9999-999", "9999/999"].contains(&pattern.as_str());
+    let is_labeled = pattern.starts_with("y9") && pattern.replace('9', "").starts_with("ymd");
+    let plain = text.replace(['_', '(', ')'], " ").replace(" dst", "").replace("allballs", "0:00");
+    // A web server's log has a colon between the date and the time.
+    let plain = plain.replacen(':', " ", usize::from(pattern.contains("/9999:")));
+    is_julian
+        || is_day_of_year
+        || is_labeled
+        || plain != text && Fields::default().read(&plain, context).is_ok()
 }
 
 #[derive(Default)]

@@ -24,4 +24,5 @@ wrong answers on the release before.
 
 ## Cost
 
-A trigger function that passes `TG_ARGV` to a variable or a function is refused, also one that an earlier release accepted.
+A trigger function that passes `TG_ARGV` to a function, or subscripts a copy of it, is refused, also one that an earlier release
+accepted. At first every copy was refused, which broke audit triggers that only search one (`sql/trigger_arguments.slt`).

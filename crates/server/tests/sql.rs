@@ -205,7 +205,7 @@ fn what_cannot_be_done_as_in_postgresql_is_refused_and_writes_nothing() {
         "SELECT FROM paid, LATERAL (SELECT paid.id) s JOIN (SELECT) o ON true",
         "WITH RECURSIVE a AS (SELECT * FROM paid), paid AS (SELECT 9) SELECT * FROM a",
         "CREATE FUNCTION t() RETURNS trigger LANGUAGE plpgsql
-         AS 'DECLARE given text[] := TG_ARGV; BEGIN RETURN NEW; END'",
+         AS 'DECLARE given text[] := TG_ARGV; BEGIN PERFORM given[0]; RETURN NEW; END'",
         "SELECT id AS a, id AS b FROM paid GROUP BY a, ROLLUP (b)",
         "SELECT regexp_match('aabb', '^(a*){1,1}?(.*)$')",
         "INSERT INTO paid VALUES (1) RETURNING WITH (OLD AS o) id",

@@ -179,7 +179,7 @@ fn count_arguments_from_one(body: &str) -> Result<String> {
     let tokens = Vec::from_iter(Lexer::new(body));
     let mut starts = Vec::new();
     for at in (2..tokens.len().saturating_sub(1)).filter(|&at| tokens[at].is("tg_argv")) {
-        if !ignores_bounds(&tokens[..at], tokens[at + 1]) {
+        if !ignores_bounds(&tokens[..at], tokens[at + 1]) && !is_harmless_copy(&tokens, at) {
             refuse!("a use of TG_ARGV that could show its lower bound");
         }
         let mut depth = 0;
@@ -200,6 +200,31 @@ fn count_arguments_from_one(body: &str) -> Result<String> {
     starts.sort_unstable();
     starts.into_iter().rev().for_each(|start| body.insert_str(start, "1 + "));
     Ok(body)
+}
+
+/// Whether the array at this position is assigned to a variable of which only the elements count.
+fn is_harmless_copy(tokens: &[Token], at: usize) -> bool {
+    const STARTS: &[&str] = &[";", "declare", "begin", "then", "else", "loop"];
+    let start = tokens[..at].iter().rposition(|it| it.is_any(STARTS)).map_or(0, |it| it + 1);
+    let name = match &tokens[start..=at + 1] {
+        [name, sign, _, end] if sign.is_any(&[":=", "="]) && end.is(";") => name,
+        [name, .., bracket, sign, _, end]
+            if bracket.is("]")
+                && tokens[start + 1].is_any(&["text", "constant", "varchar", "name"])
+                && sign.is_any(&[":=", "=", "default"])
+                && end.is(";") =>
+        {
+            name
+        }
+        _ => return false,
+    };
+    let is_use =
+        |it: &Token| it.text.trim_matches('"').eq_ignore_ascii_case(name.text.trim_matches('"'));
+    (1..tokens.len() - 1).filter(|&it| is_use(&tokens[it])).all(|it| {
+        let next = tokens[it + 1];
+        let is_set = next.is(":=") || tokens[it - 1].is_any(&[";", "declare", "begin"]);
+        !next.is("[") && (is_set || ignores_bounds(&tokens[..it], next))
+    })
 }
 
 /// Whether an array between these tokens is subscripted, or else only its elements and their order count.

@@ -31,3 +31,6 @@ Handlers still caught 42703 for `row.function`, and 22007 for Julian days, days 
 alternative format of ISO 8601 for intervals, all of which PostgreSQL reads. They now give 0A000. So does a function that writes in
 the argument of `lag`, `first_value` or a moving aggregate, which ran another number of times than in PostgreSQL. The test is
 `a_handler_hides_nothing_that_postgresql_would_have_done`; such statements were caught, or ran, without the fix.
+
+The first fix also kept `OTHERS` from catching a `program_limit_exceeded` that a function had raised itself, which the release before
+caught. `RAISE` now marks such an error in its context. The same test covers it.

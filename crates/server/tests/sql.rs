@@ -243,6 +243,9 @@ fn a_handler_hides_nothing_that_postgresql_would_have_done() {
              CREATE FUNCTION pay(n int) RETURNS int LANGUAGE sql
                  AS 'INSERT INTO paid VALUES (n) RETURNING id';
              CREATE FUNCTION doubled(paid) RETURNS int LANGUAGE sql AS 'SELECT $1.id * 2';
+             CREATE FUNCTION handles(code text) RETURNS void LANGUAGE plpgsql AS $$ BEGIN
+                 RAISE 'this fare is not supported' USING ERRCODE = code;
+                 EXCEPTION WHEN OTHERS THEN NULL; END $$;
              CREATE FUNCTION try(query text) RETURNS text LANGUAGE plpgsql AS $$ BEGIN
                  EXECUTE 'SELECT ' || query; RETURN 'ran';
                  EXCEPTION WHEN OTHERS THEN RETURN SQLSTATE; END $$",
@@ -252,6 +255,8 @@ fn a_handler_hides_nothing_that_postgresql_would_have_done() {
         ("paid.doubled FROM paid", "0A000"),
         ("(paid).to_json FROM paid", "0A000"),
         ("paid.pay FROM paid", "42703"),
+        ("handles('54000')", "ran"),
+        ("handles('0A000')", "ran"),
         ("date 'J2451187'", "0A000"),
         ("date '1999.008'", "0A000"),
         ("timestamptz '01/Jan/2020:10:10:10 +0000'", "0A000"),

@@ -9,6 +9,16 @@ use crate::execute::Flow;
 use crate::parse::tree::{self, Tree};
 use crate::{Severity, bail, error};
 
+const OUR_LIMITS: [SqlState; 4] = [
+    SqlState::FEATURE_NOT_SUPPORTED,
+    SqlState::PROGRAM_LIMIT_EXCEEDED,
+    SqlState::STATEMENT_TOO_COMPLEX,
+    SqlState::OUT_OF_MEMORY,
+];
+
+/// Begins the context of an error with one of those codes that is a function's own.
+const RAISED: &str = "RAISE statement";
+
 /// The text of a format, which is given as a literal, around each `%` that takes an argument.
 pub fn split_format(literal: &str) -> Result<Vec<String>> {
     let tree = Tree::parse(&format!("SELECT {literal}"))?;
@@ -31,18 +41,13 @@ impl Handler {
     /// A function must not go on as if its statement had failed on its merits, where PostgreSQL would
     /// have run it. So nothing catches our refusals and bugs, and `OTHERS` lets our limits pass.
     pub fn catches(&self, error: &SqlError) -> bool {
-        let exempt = [
-            SqlState::QUERY_CANCELED,
-            SqlState::ASSERT_FAILURE,
-            SqlState::FEATURE_NOT_SUPPORTED,
-            SqlState::PROGRAM_LIMIT_EXCEEDED,
-            SqlState::STATEMENT_TOO_COMPLEX,
-            SqlState::OUT_OF_MEMORY,
-        ];
-        !error.is_ours()
+        let is_raised = error.context.as_deref().is_some_and(|it| it.starts_with(RAISED));
+        let is_exempt = [SqlState::QUERY_CANCELED, SqlState::ASSERT_FAILURE].contains(&error.code)
+            || OUR_LIMITS.contains(&error.code) && !is_raised;
+        (is_raised || !error.is_ours())
             && self.conditions.iter().any(|condition| match condition {
                 Some(condition) => condition.catches(error.code),
-                None => !exempt.contains(&error.code),
+                None => !is_exempt,
             })
     }
 }
@@ -104,6 +109,7 @@ impl Interpreter<'_> {
         }
         match raise.severity {
             Some(severity) => Ok(self.run.notify(severity, report)?),
+            None if OUR_LIMITS.contains(&report.code) => Err(report.with_context(RAISED).into()),
             None => Err(report.into()),
         }
     }

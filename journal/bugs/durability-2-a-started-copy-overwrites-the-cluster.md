@@ -14,17 +14,20 @@ A data directory records its place: the log's path, inode and time of birth, the
 original has answered it. It is then a moved node or an old disk, which the rules of epochs cover. If every member has a copy, they agree on a new cluster id, and the original refuses them.
 A copy that starts while its original runs [stops](durability-3-a-replaced-machine-is-not-fenced.md).
 
-**What is left.** A clone of whole disks that keeps the host names or the addresses cannot tell that it is one. Neither can a copy of a directory that release 0.2 last used, and
-the check is off until cluster version 3.
+A snapshot of whole disks that keeps the host names or the addresses cannot tell that it is a copy, and before cluster version 3 nothing does. So a node that starts also asks its neighbours
+for their status. If both replicas of a partition serve in an earlier epoch than its log knows of, that log is from another history, and the node stops.
+
+**What is left.** Such a snapshot of a rehearsal still overwrites the original if it starts while its neighbours are down or out of reach. If the original has not run since, nothing tells the two apart.
+If it has, an ancestry of epochs could.
 
 ## Test
 
-`a_copy_of_a_whole_cluster_becomes_another_cluster` and `directories_that_are_all_put_back_in_place_serve_again` in `restarts.rs`; seeds from 5,500,000,000, with the mutant `copies-fork`;
+`a_copy_of_a_whole_cluster_becomes_another_cluster` and `directories_that_are_all_put_back_in_place_serve_again` in `restarts.rs`, with `a_disk_snapshot_from_a_rehearsal_is_refused`; seeds from 5,500,000,000, with the mutant `copies-fork`;
 `shardline-checker two-disks --circumstances after-rehearsal`. The first was seen to fail without the fix. A third of the simulator's old disks know that they are copies.
 
 ## Cost
 
-Two messages and a log entry, since cluster version 3. A cluster whose directories are all moved at once needs every member, or a `forget`, and about a second more to start. If it crashes in the
+Two messages and a log entry, since cluster version 3. A node starts up to a second later if a neighbour is silent. A cluster whose directories are all moved at once needs every member, or a `forget`, and about a second more to start. If it crashes in the
 moment in which it takes its new id, a node may be left with the old one, and must be emptied.
 
 ## What failed

@@ -23,3 +23,7 @@ for a name, so it does not cover this.
 ## Cost
 
 A node that moves from an address which is silent joins up to two seconds later. No format changes.
+
+## What failed
+
+At first a late copy of the old entry made the replacement dial again. If the old process woke in that second, the wrong one stopped. `a_rival_that_did_not_answer_has_no_second_claim` covers that.

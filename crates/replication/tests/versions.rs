@@ -223,3 +223,21 @@ fn partitions_that_are_added_as_a_node_dies_serve_without_it() {
     let copies = cluster.processes[..3].iter().flat_map(|it| it.node.status().copies);
     assert_eq!(copies.filter(|copy| copy.state == CopyState::Primary).count(), 8);
 }
+
+#[test]
+fn a_rival_that_did_not_answer_has_no_second_claim() {
+    let mut cluster = Cluster::of(&[3, 3, 3]);
+    let (old, member) = (cluster.processes[2].node.hello(), cluster.processes[0].node.me());
+    let listing = cluster.processes[0].node.listing_for(old.profile.id()).unwrap();
+    let profile = Profile { peer_address: "elsewhere".into(), ..old.profile };
+    let node = Replay::default().finish(Config::new(profile, Incarnation(100)), cluster.now);
+    cluster.processes[2] = Process { node, log: Vec::new() };
+    cluster.run(Duration::from_secs(1));
+
+    let replacement = &mut cluster.processes[2];
+    let rival = replacement.node.rival().unwrap().clone();
+    replacement.node.outlast(rival);
+    replacement.receive(member, &listing.bytes).unwrap();
+    assert_eq!(replacement.node.rival(), None);
+    cluster.settle();
+}

@@ -35,6 +35,8 @@ pub(crate) struct Membership {
     items_sent: usize,
     /// Another incarnation that some directory lists under this node's name, and may be running.
     rival: Option<Member>,
+    /// The last that did not answer. It has lost the name, even if it wakes.
+    outlasted: Option<Member>,
     pub forks: Forks,
     /// The write that holds the directory's latest change.
     pub changed_in: WriteNumber,
@@ -108,12 +110,19 @@ impl Replication {
 
     /// If another process answers to this node's name at that member's address, this one must stop.
     pub fn rival(&self) -> Option<&Member> {
-        self.membership.rival.as_ref()
+        self.membership.rival.as_ref().filter(|&rival| Some(rival) > self.beaten())
+    }
+
+    /// No entry up to this one has a claim to this node's name.
+    fn beaten(&self) -> Option<&Member> {
+        let own = self.cx.directory.members().get(&self.cx.me.node);
+        own.filter(|_| self.cx.is_acknowledged).max(self.membership.outlasted.as_ref())
     }
 
     /// The rival does not answer, so this incarnation takes the name.
     pub fn outlast(&mut self, rival: Member) {
         if self.membership.rival.take_if(|latest| *latest == rival).is_some() {
+            self.membership.outlasted = Some(rival.clone());
             self.merge(Delta { members: vec![rival], ..Delta::default() });
         }
     }
@@ -236,11 +245,11 @@ impl Replication {
 
     pub(crate) fn on_delta(&mut self, mut delta: Delta) {
         let (me, profile) = (self.cx.me, &self.cx.config.profile);
-        let own = self.cx.directory.members().get(&me.node).filter(|_| self.cx.is_acknowledged);
+        let beaten = self.beaten().cloned();
         delta.members.retain(|member| {
             let is_rival = member.profile.name == profile.name
                 && member.incarnation != me.incarnation
-                && Some(member) > own;
+                && Some(member) > beaten.as_ref();
             if is_rival && Some(member) > self.membership.rival.as_ref() {
                 self.membership.rival = Some(member.clone());
             }

@@ -4,6 +4,7 @@
 //! There is no orderly shutdown. A node must survive a power cut anyway, so every stop is one, and
 //! recovery is tested each time that it starts.
 
+mod ancestry;
 mod args;
 mod cpu_steal;
 mod directory;
@@ -113,6 +114,7 @@ async fn serve(args: Args) -> Result<Infallible> {
         disk::recover(&directory.log(), args.log_route(), &config, args.nodes_on_disk, start)?;
     info!(bytes = log.bytes(), seconds = began.elapsed().as_secs_f32(), "replayed the log");
 
+    ancestry::check(&node, args.certs.as_deref())?;
     if !node.is_copy() {
         directory.record_place(&profile.peer_address)?;
     }
@@ -193,7 +195,7 @@ async fn guard_identity(server: Rc<Server>, directory: Directory) -> Result<Infa
     loop {
         if let Some(rival) = node.rival() {
             let address = &rival.profile.peer_address;
-            if server.peers.has_rival_at(&node.hello(), address).await {
+            if server.peers.has_rival_at(&node.hello(), address).await && node.rival().is_some() {
                 bail!(
                     "{name} is already running at {address}. This process has been replaced, or \
                      its data directory is a copy, so it stops"

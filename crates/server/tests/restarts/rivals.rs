@@ -6,7 +6,7 @@ use std::process::{Child, Command};
 
 use rustix::process::Signal;
 
-use crate::harness::{self, Cluster, ask, eventually, shardline, succeed};
+use crate::harness::{self, Cluster, ask, eventually, fail, shardline, succeed};
 
 /// Beyond the nodes of these clusters.
 const SPARE: u16 = 10;
@@ -79,6 +79,38 @@ fn a_copy_of_a_whole_cluster_becomes_another_cluster() {
     drop(stray);
     cluster.restart(2);
     cluster.wait();
+    assert_eq!(ask(&mut client, "SELECT count(*) FROM t"), "100");
+}
+
+#[test]
+fn a_disk_snapshot_from_a_rehearsal_is_refused() {
+    let cluster = cluster_with_table(3);
+    let log = |node| cluster.node_dir(node).join("log");
+    let snapshot = |name: &str, node| cluster.dir().join(format!("{name}-{node}"));
+    // Within the same directory, so that the node cannot tell.
+    let put_back = |name, node| {
+        fs::read_dir(log(node))
+            .unwrap()
+            .for_each(|it| fs::remove_file(it.unwrap().path()).unwrap());
+        copy(&snapshot(name, node).join("."), &log(node));
+    };
+    cluster.run(&["stop"]);
+    (0..3).for_each(|node| copy(&log(node), &snapshot("before", node)));
+    for verb in ["start", "wait", "stop"].repeat(10) {
+        cluster.run(&[verb]);
+    }
+    copy(&log(2), &snapshot("rehearsal", 2));
+    (0..3).for_each(|node| put_back("before", node));
+    cluster.run(&["start"]);
+    let mut client = cluster.connect(0);
+    client.batch_execute("INSERT INTO t SELECT generate_series(1, 100)").unwrap();
+    cluster.wait();
+
+    cluster.kill(2);
+    assert_eq!(ask(&mut client, "SELECT count(*) FROM t"), "100");
+    put_back("rehearsal", 2);
+    let refusal = fail(&mut cluster.command(&["restart", "--node", "2"]));
+    assert!(refusal.contains("has run by itself"), "{refusal}");
     assert_eq!(ask(&mut client, "SELECT count(*) FROM t"), "100");
 }
 

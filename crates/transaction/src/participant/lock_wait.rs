@@ -20,6 +20,9 @@ use crate::message::WaitId;
 use crate::timeouts::{FAILOVER, TICK, commit_time};
 use crate::{Abort, FIRST_ENGINE_SPACE, Mode, Txn};
 
+/// So many rounds of probes follow each other closely, which is for about 200 ms.
+const EAGER_ROUNDS: u8 = 12;
+
 /// About what a lock or a write takes, besides its row.
 const ENTRY_BYTES: usize = 200;
 
@@ -247,7 +250,9 @@ impl Txn {
                 self.shared.state().start_probe(self.partition(), self.attempt, round);
             }
             let review_at = self.with_primary(|primary, _| primary.blocks_until(self.attempt))?;
-            let pause = (TICK * (1 << round.min(4))).min(review_at - now);
+            // A cycle can also close when a lock changes hands, and then only a later round finds it.
+            let doublings = if round < EAGER_ROUNDS { round.min(2) } else { 4 };
+            let pause = (TICK * (1 << doublings)).min(review_at - now);
             if let Some(result) = self.wait_ends_within(pause.min(deadline - now)).await {
                 break result.map(|()| true);
             }
@@ -258,7 +263,7 @@ impl Txn {
                 primary.preempt_degraded(node, self.attempt);
                 primary.review_queueing(self.attempt, node.now());
             })?;
-            round = round.checked_add(u8::from(now >= probes_from)).unwrap_or(4);
+            round = round.checked_add(u8::from(now >= probes_from)).unwrap_or(EAGER_ROUNDS);
         };
         self.with_primary(|primary, _| {
             primary.branch(self.attempt).wait = None;

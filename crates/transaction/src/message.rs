@@ -264,7 +264,7 @@ pub(crate) struct Probe {
     pub victim: WaitId,
 }
 
-/// A probe from one that waits for a lock of the engine's own; see `txn::engine_locks`.
+/// A probe from one that waits for a lock of the engine's own, or behind another waiter.
 /// Since cluster version 3.
 #[derive(Clone, Copy, Debug, Deserialize, Serialize)]
 pub(crate) struct Trace {

@@ -353,6 +353,18 @@ impl LockTable {
         wanted.flat_map(|(target, request)| self.conflicting_holders(target, request))
     }
 
+    /// The older waiters that a waiter may be queued behind.
+    pub fn waiters_blocking(&self, attempt: AttemptId) -> impl Iterator<Item = AttemptId> {
+        self.wanted(attempt).into_iter().flat_map(|(target, request)| {
+            let of_keys = self.queues(target).flat_map(|(_, queue)| {
+                queue.waiters.iter().take_while(|it| it.owner < request.owner)
+            });
+            let ranges = self.ranges.iter().filter(|it| !it.granted && it.target.overlaps(target));
+            let all = of_keys.chain(ranges.map(|range| &range.request));
+            all.filter(|it| it.holds_up(request)).map(|it| it.owner.attempt)
+        })
+    }
+
     pub fn held_by(&self, attempt: AttemptId) -> impl Iterator<Item = (&Target, LockMode)> {
         let keys = self.targets_of(attempt).iter().filter_map(move |target| match target {
             Target::Key(key) => Some((target, self.keys[key].mode_of(attempt)?)),

@@ -7,22 +7,26 @@
 //!
 //! The victim is the youngest in the cycle, and keeps its age, so it cannot starve. But one whose
 //! retry no client would notice goes before any other.
+//!
+//! A cycle can also pass through a queue, where a waiter is held up only by an older one. That needs no
+//! victim. Such a waiter, if somebody waits for it, sends a trace by way of the older one, which yields
+//! if that comes back.
 
 use std::time::Duration;
 
-use shardline_replication::{NodeId, PartitionId, Replication};
+use shardline_replication::{ClusterVersion, NodeId, PartitionId, Replication};
 
 use super::branch::Branch;
 use crate::coordinator::attempt::Phase;
 use crate::ids::AttemptId;
 use crate::locks::Owner;
-use crate::message::{Message, Probe, ToCoordinator, ToPrimary, WaitId};
+use crate::message::{Message, Probe, ToCoordinator, ToPrimary, Trace, WaitId};
 use crate::state::{State, tell};
 use crate::timeouts::POLL;
 
 /// A reader of a hot row waits for hundreds. It probes the first few, who have stayed the longest,
 /// and in every other round some of the rest.
-const FAN_OUT: usize = 8;
+pub(super) const FAN_OUT: usize = 8;
 /// An attempt that awaits more partitions than that is *wide*. It passes on only older attempts'
 /// probes, which is enough, since every cycle has an oldest; and each one's only this often.
 const WIDE_PROBE_PERIOD: Duration = POLL.saturating_mul(4);
@@ -77,6 +81,16 @@ impl State {
             || !wait.probes.insert((probe.initiator.attempt, probe.number))
         {
             return;
+        }
+        let (owner, is_awaited) = (wait.id.owner, probe.initiator.attempt != attempt);
+        let in_the_way = primary.long_in_the_way_of(replication, attempt);
+        // Its own probe cannot tell whether anybody waits for it, and a hot row has hundreds queued.
+        if is_awaited
+            && !in_the_way.is_empty()
+            && replication.version() >= ClusterVersion::RELEASE_0_3
+        {
+            let trace = Trace { initiator: owner, number: self.next_number() };
+            return in_the_way.into_iter().for_each(|it| self.on_trace(partition, it, trace));
         }
         let groups = primary.locks.holders_blocking(attempt).count().div_ceil(FAN_OUT).max(1);
         let group =

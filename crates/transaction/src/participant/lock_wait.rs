@@ -3,7 +3,8 @@
 //! A waiter is aborted only by a deadlock. Meanwhile it holds up the younger requests that conflict
 //! with it, or it could starve; but not for longer than a commit takes. If the holders are still
 //! there by then, they are idle or waiting themselves. So it yields until they have gone, and then
-//! holds up the queue again, for twice as long.
+//! holds up the queue again, for twice as long. It yields at once if they are waiting for one that it
+//! holds up; see `deadlock`.
 
 use std::time::Duration;
 
@@ -12,6 +13,7 @@ use shardline_replication::{Replication, Time};
 use shardline_store::Space;
 
 use super::branch::BranchState;
+use super::deadlock::FAN_OUT;
 use super::primary::Primary;
 use crate::ids::{AttemptId, Key};
 use crate::last_agent::loans::Loan;
@@ -139,6 +141,31 @@ impl Primary {
         match self.branches[&attempt].wait.as_ref().map(|wait| &wait.queueing) {
             Some(&Queueing::Blocking { until, .. }) => until,
             Some(Queueing::Yielding { .. }) | None => Time::NEVER,
+        }
+    }
+
+    /// The waiters that alone keep one from its lock, and will for longer than a commit takes.
+    pub fn long_in_the_way_of(
+        &self,
+        replication: &Replication,
+        attempt: AttemptId,
+    ) -> Vec<AttemptId> {
+        if self.locks.holders_blocking(attempt).next().is_some() {
+            return Vec::new();
+        }
+        let soon = replication.now() + commit_time(replication);
+        let waiters = self.locks.waiters_blocking(attempt).take(FAN_OUT);
+        waiters.filter(|&it| self.blocks_until(it) > soon).collect()
+    }
+
+    pub fn yield_now(&mut self, attempt: AttemptId, now: Time) {
+        let wait = self.branches.get_mut(&attempt).and_then(|branch| branch.wait.as_mut());
+        if let Some(Wait { queueing: Queueing::Blocking { until, span }, .. }) =
+            wait.map(Box::as_mut)
+        {
+            // Its span was not too short, so the next is no longer.
+            (*until, *span) = (now, *span / 2);
+            self.review_queueing(attempt, now);
         }
     }
 

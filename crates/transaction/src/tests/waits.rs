@@ -142,3 +142,23 @@ fn a_change_of_the_schema_gets_its_turn_among_others_that_always_overlap() {
     let change = cluster.submit(cluster.partition_on(1), exclusive);
     cluster.wait(millis(30_000), change).unwrap();
 }
+
+/// The writer waits for a reader, which waits for a block that is queued behind the writer.
+#[test]
+fn a_waiter_that_has_long_had_its_way_yields_in_a_cycle() {
+    let cluster = &mut Cluster::start();
+    let [here, there] = [1, 2].map(|rank| cluster.partition_on(rank));
+    let (read, write) = (cluster.getter(b"a", Mode::Shared), cluster.putter(b"a", b""));
+    let first = cluster.begin(here, read.clone());
+    cluster.submit(here, write.clone());
+    cluster.run(millis(1500));
+    let reader = cluster.begin(here, read.clone());
+    let block = cluster.begin(there, write.clone());
+    drop(first);
+    cluster.run(millis(100));
+    let queued = cluster.send_step(Some(block), here, read);
+    cluster.run(millis(100));
+    assert!(!queued.is_done());
+    let _waiting = cluster.send_step(Some(reader), there, write);
+    assert_eq!(cluster.wait(millis(100), queued).1, Ok(Vec::new()));
+}

@@ -103,7 +103,10 @@ impl State {
         let Some(attempt) = self.attempts.get_mut(&id) else { return };
         let Trace { initiator, number } = trace;
         if let Some(wait) = &mut attempt.engine_wait {
-            if initiator.attempt == id {
+            // Until it has named a holder, that is left over from a wait in a queue.
+            if initiator.attempt == id && wait.holders.is_empty() {
+                return;
+            } else if initiator.attempt == id {
                 wait.returned += u32::from(number > wait.last_returned);
                 wait.last_returned = wait.last_returned.max(number);
                 return;
@@ -133,6 +136,14 @@ impl State {
     /// Passes a trace from a branch to all the holders that it waits for.
     pub fn on_trace(&mut self, partition: PartitionId, attempt: AttemptId, trace: Trace) {
         let Some(primary) = self.primaries.get_mut(&partition) else { return };
+        // One that waits in a queue has found a cycle through that; see `participant::deadlock`.
+        if attempt == trace.initiator.attempt {
+            for waiter in primary.long_in_the_way_of(&self.replication, attempt) {
+                self.replication.count("waiter_yielded_in_cycle");
+                primary.yield_now(waiter, self.replication.now());
+            }
+            return;
+        }
         let wait = primary.branches.get_mut(&attempt).and_then(|branch| branch.wait.as_mut());
         if !wait.is_some_and(|wait| wait.probes.insert((trace.initiator.attempt, trace.number))) {
             return;

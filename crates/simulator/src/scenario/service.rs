@@ -19,9 +19,6 @@ pub(super) const TARGET: Duration = millis(500);
 impl Scenario {
     pub(super) async fn calm(&self, plan: &Plan) -> Result<(), Violation> {
         self.warm_up().await;
-        // The warm-up crowds a few rows. What it has cost so far is not charged to the moves.
-        let first_move = self.now();
-        self.check_service("Warm-up", Duration::ZERO, &[], TARGET)?;
         for _ in 0..plan.membership_changes {
             self.change_member(plan.theme).await?;
             self.rush();
@@ -29,7 +26,7 @@ impl Scenario {
         }
         self.check_no_takeover()?;
         self.check_no_block_cut_off()?;
-        self.check_service_from("Moves", Duration::ZERO, first_move, &[], TARGET)
+        self.check_service("Moves", Duration::ZERO, &[], TARGET)
     }
 
     pub(super) async fn single_faults(&self) -> Result<(), Violation> {
@@ -107,18 +104,6 @@ impl Scenario {
         except: &[HostId],
         limit: Duration,
     ) -> Result<(), Violation> {
-        self.check_service_from(trouble, since, since, except, limit)
-    }
-
-    /// The same, but a wait counts only from `timed_from` on.
-    fn check_service_from(
-        &self,
-        trouble: &str,
-        since: Duration,
-        timed_from: Duration,
-        except: &[HostId],
-        limit: Duration,
-    ) -> Result<(), Violation> {
         let (now, history) = (self.now(), self.workload.history.borrow());
         let promised = |entry: &&Entry| {
             entry.kind == Kind::Whole && entry.began.0 >= since && !except.contains(&entry.gateway)
@@ -134,11 +119,8 @@ impl Scenario {
             return Err(Stuck(format!("a client saw more than a delay: {entry}")));
         }
         let awaited = entries().filter(|entry| !matches!(entry.outcome, Outcome::Abandoned));
-        let wait = |entry: &Entry| {
-            entry.took(now).saturating_sub(timed_from.saturating_sub(entry.began.0))
-        };
-        let Some(slowest) = awaited.max_by_key(|entry| wait(entry)) else { return Ok(()) };
-        let took = wait(slowest);
+        let Some(slowest) = awaited.max_by_key(|entry| entry.took(now)) else { return Ok(()) };
+        let took = slowest.took(now);
         tracing::info!("the longest wait was {took:?}: {slowest}");
         self.waits.borrow_mut().push((trouble.into(), took));
         match took > limit {

@@ -27,7 +27,7 @@ disks is then as after a power cut with at most one lost disk, which must be ser
 5,500,000,000, with the mutant of that name; `shardline-checker two-disks --circumstances third-away`.
 
 The model used to demand a recovery after any two empty disks of which one was the arbiter's, and after a lost disk that had been promised a lone epoch. Both can
-hide acknowledged writes, so it now allows a refusal there, and still demands every saved record of whatever is served.
+hide acknowledged writes, so it now allows a refusal there: if two nodes of one epoch are lost, emptied, or replicas on old disks. It still demands every saved record of whatever is served.
 
 ## Cost
 

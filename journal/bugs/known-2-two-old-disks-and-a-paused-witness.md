@@ -19,7 +19,7 @@ answers. Nothing can ask a node of which nobody knows.
 ## Test
 
 The model's `--two-disks` now lets every node outside the epoch have missed it, and `onlookers` has a counterexample when it is dropped. Seeds from 5,500,000,000, with the
-mutant of that name; `shardline-checker two-disks --nodes 5 --circumstances third-away`. Most other seeds run with no onlookers, since in a small cluster they would hide the loss of any other rule.
+mutant of that name; `shardline-checker two-disks --nodes 5 --circumstances third-away`. A quarter of the other seeds run with no onlookers, since in a small cluster they would hide the loss of any other rule.
 
 ## Cost
 

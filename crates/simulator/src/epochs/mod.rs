@@ -148,8 +148,7 @@ impl Bounds {
             // A dropped rule must be shown to lose records, not just to stall.
             _ if self.without.is_some() => true,
             RecoveryOutcome::Missing(_) => false,
-            RecoveryOutcome::NoGoodCopy if self.two_disks && state.faults > 0 => true,
-            RecoveryOutcome::NoGoodCopy if self.overlapping && state.faults >= 2 => true,
+            RecoveryOutcome::NoGoodCopy if self.overlapping && state.has_two_bad_disks() => true,
             RecoveryOutcome::NoGoodCopy if state.may_have_lost_lone_copy() => true,
             // Refusing is right once the lost are enough to have gone on by themselves.
             RecoveryOutcome::NoGoodCopy => lost >= if self.few_machines { 1 } else { 2 },

@@ -94,7 +94,7 @@ impl Disk {
 pub struct Node {
     pub incarnation: Incarnation,
     pub lost: bool,
-    /// Whether it has ever had a bad disk. Kept only where copies can be alone.
+    /// Whether it has ever had a bad disk. Kept only where that can excuse a refusal.
     pub is_spoilt: bool,
     /// The latest epoch that it has followed, while its disk does not yet show that. It acts in no
     /// earlier one: following may have replaced the copy that it would act on.
@@ -281,6 +281,21 @@ impl State {
         self.disk(node).copy.as_ref().is_some_and(|copy| {
             self.has_all_saved(copy.tip())
                 && (copy.is_complete() || self.nodes().any(|n| self.rows_for(node, n).is_some()))
+        })
+    }
+
+    /// Whether two nodes of one epoch have bad disks or are lost, and so may have gone on unseen. An
+    /// arbiter's disk that is merely old cannot be told from a good one, and so excuses nothing.
+    pub fn has_two_bad_disks(&self) -> bool {
+        let states = self.nodes.iter().map(|node| &node.disk.epoch_state);
+        states.flat_map(|it| it.promises.iter().chain([&it.established])).any(|epoch| {
+            let is_bad = |&peer: &Peer| {
+                let node = self.node(peer.node);
+                node.lost
+                    || !node.incarnation.shares_log_with(peer.incarnation)
+                    || node.is_spoilt && epoch.has_copy_on(peer.node) && !self.is_running(peer)
+            };
+            epoch.peers().filter(is_bad).count() >= 2
         })
     }
 

@@ -165,11 +165,11 @@ impl Plan {
             chunk_bytes: rng.pick(&[40, 200, 200, 2000]),
             crowd: rng.pick(&[1, 2, 30]),
             aggregation_threshold: rng.pick(&[10, 14_000]),
-            // As in a large cluster, most often. All the nodes together would hide any other rule.
+            // Some are as in a large cluster. All the nodes together would hide any other rule.
             onlookers: match theme {
                 Theme::ThirdAway => rng.pick(&[1, 1, 6]),
-                _ if seed % 4 == 0 => 6,
-                _ => 0,
+                _ if seed % 4 == 0 => 0,
+                _ => 6,
             },
             split_bytes: splits.then(|| rng.pick(&[if stormy { 20_000 } else { 5000 }, 1 << 30])),
             share_threshold: if shares { rng.pick(&[1, 4]) } else { u32::MAX },

@@ -27,8 +27,7 @@ If it has, an ancestry of epochs could.
 
 ## Cost
 
-Two messages and a log entry, since cluster version 3. A node starts up to a second later if a neighbour is silent. A cluster whose directories are all moved at once needs every member, or a `forget`, and about a second more to start. If it crashes in the
-moment in which it takes its new id, a node may be left with the old one, and must be emptied.
+Two messages and a log entry, since cluster version 3. A node starts up to a second later if a neighbour is silent. A cluster whose directories are all moved at once needs every member, or a `forget`, and about a second more to start.
 
 ## What failed
 

@@ -47,9 +47,10 @@ pub struct Replication {
 
 impl Replication {
     pub(crate) fn new(mut config: Config, replay: Replay, now: Time) -> Replication {
-        let Replay { version, directory, directory_redo, partitions, end, .. } = replay;
+        let Replay { version, directory, directory_redo, mut votes, partitions, end, .. } = replay;
         let version = directory.cluster().and(version).unwrap_or(config.profile.release.oldest);
         config.is_copy &= version >= ClusterVersion::RELEASE_0_3;
+        votes.insert(directory.fork_id());
         let mut node = Replication {
             cx: Context::new(config, directory, Log::continuing(end, version), now),
             replicas: Replicas::default(),
@@ -78,6 +79,7 @@ impl Replication {
             (replica.history, replica.redo_point) = (history, redo_point);
             node.replicas.insert(partition, replica);
         }
+        node.membership.forks.own = votes;
         node.take_up_roles();
         node.register();
         node

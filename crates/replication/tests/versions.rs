@@ -1,5 +1,7 @@
 //! Nodes of three made-up releases, in a world where everything arrives and syncs in one step.
 
+#[path = "versions/forks.rs"]
+mod forks;
 #[path = "versions/reverts.rs"]
 mod reverts;
 #[path = "versions/slow_links.rs"]
@@ -64,13 +66,17 @@ impl Cluster {
     }
 
     fn start_alone(&mut self, rank: usize, release: u16) {
+        self.start_with(rank, release, |config| config);
+    }
+
+    fn start_with(&mut self, rank: usize, release: u16, adjust: impl Fn(Config) -> Config) {
         let log = (rank < self.processes.len()).then(|| self.processes.remove(rank).log);
         let (log, mut replay) = (log.unwrap_or_default(), Replay::default());
         log.iter().for_each(|write| replay.replay(write).unwrap());
         let (name, release) = (rank.to_string(), Release::new("test", ClusterVersion(release)));
         let profile = Profile { machine: name.clone(), name, release, ..Profile::default() };
         self.starts += 1;
-        let node = replay.finish(Config::new(profile, Incarnation(self.starts)), self.now);
+        let node = replay.finish(adjust(Config::new(profile, Incarnation(self.starts))), self.now);
         self.processes.insert(rank, Process { node, log });
     }
 

@@ -6,15 +6,24 @@
 //!
 //! So a node that knows its directory to be a copy takes no part in a recovery until a member with
 //! an original has answered. If every member has a copy, they *fork*: they take a new cluster id.
+//!
+//! Each copy votes for the id that its directory gives, once that is on its disk. So one that crashes
+//! before the votes are in still recognises the id, and follows whoever has taken it.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use crate::log::Entry;
 use crate::message::Message;
 use crate::{ClusterId, NodeId, Replication};
 
-/// The id that each other copy would take. They agree once all know of each other's incarnations.
-pub(crate) type Forks = BTreeMap<NodeId, ClusterId>;
+#[derive(Default)]
+pub(crate) struct Forks {
+    /// The id that each other copy would take. They agree once all know of each other's incarnations.
+    others: BTreeMap<NodeId, ClusterId>,
+    /// Those that this node may have voted for, in this start or an earlier one.
+    pub own: BTreeSet<ClusterId>,
+    pub is_vote_due: bool,
+}
 
 impl Replication {
     /// Whether it has yet to find out which cluster its copied directory belongs to.
@@ -22,14 +31,26 @@ impl Replication {
         self.cx.stale_disk.is_copy
     }
 
+    /// A log that no epoch names proves nothing: it may have been begun empty, among copies.
+    fn is_original(&self) -> bool {
+        let me = self.cx.me;
+        let mut named = self.cx.routes.iter().flat_map(|epoch| epoch.peers());
+        !self.is_copy()
+            && named.any(|it| it.node == me.node && it.incarnation.shares_log_with(me.incarnation))
+    }
+
     pub(crate) fn seek_original(&mut self) {
-        if !self.is_copy() {
+        if !self.is_copy()
+            || self.membership.changed_in > self.cx.log.synced()
+            || !std::mem::take(&mut self.membership.forks.is_vote_due)
+        {
             return;
         }
         let (fork, me) = (self.cx.directory.fork_id(), self.cx.me.node);
+        self.membership.forks.own.insert(fork);
         let others = Vec::from_iter(self.cx.directory.present().filter(|&node| node != me));
         others.iter().for_each(|&node| self.cx.send(node, &Message::Copy(fork)));
-        if others.iter().all(|node| self.membership.forks.get(node) == Some(&fork))
+        if others.iter().all(|node| self.membership.forks.others.get(node) == Some(&fork))
             && self.cx.stale_disk.knows_all_members(self.cx.now)
         {
             self.fork(fork);
@@ -37,19 +58,21 @@ impl Replication {
     }
 
     pub(crate) fn on_copy(&mut self, from: NodeId, fork: ClusterId) {
-        if self.is_copy() {
-            self.membership.forks.insert(from, fork);
-        } else {
+        if self.is_original() {
             self.cx.send(from, &Message::Original);
+        } else {
+            self.cx.stale_disk.is_copy = true;
+            self.membership.forks.others.insert(from, fork);
         }
     }
 
-    /// Does so only if the id is the one that this node would take. Another may have been first.
+    /// Does so only if this node has voted for the id. Another may have been first.
     pub(crate) fn fork(&mut self, cluster: ClusterId) {
-        if self.is_copy() && cluster == self.cx.directory.fork_id() {
+        if self.membership.forks.own.contains(&cluster) && !self.is_original() {
             tracing::warn!(%cluster, "every data directory is a copy, so this is now a new cluster");
             self.cx.count("cluster_forked");
             self.cx.stale_disk.is_copy = false;
+            self.membership.forks = Forks::default();
             self.cx.directory.set_cluster(cluster);
             self.cx.outbox.cluster = Some(cluster);
             self.cx.log.append(&Entry::Fork(cluster));

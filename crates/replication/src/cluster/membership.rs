@@ -336,10 +336,11 @@ impl Replication {
         self.push_deltas();
         if self.report_if_due() {
             self.adopt_orphans();
-            self.seek_original();
+            self.membership.forks.is_vote_due = true;
             if self.driver.is_some() {
                 self.call_off_drain();
             }
         }
+        self.seek_original();
     }
 }

@@ -42,7 +42,9 @@ impl StaleDiskGuard {
         // One that the disk lists as having left may since have come back.
         let known = || members().filter(|member| member.is_present());
         self.unknown_seeds.retain(|address| known().all(|it| it.profile.peer_address != *address));
-        if std::mem::replace(&mut self.has_witness, has_witness) && !self.unknown_seeds().is_empty()
+        if std::mem::replace(&mut self.has_witness, has_witness)
+            && !has_witness
+            && !self.unknown_seeds.is_empty()
         {
             tracing::warn!(
                 awaited = ?self.unknown_seeds,

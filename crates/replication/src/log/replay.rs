@@ -6,13 +6,15 @@
 //!
 //! Replicas are independent, so several threads can each replay a share of them.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use crate::cluster::directory::Directory;
 use crate::log::history::History;
 use crate::log::snapshot::SnapshotReceiver;
 use crate::log::{Entry, RedoPoint};
-use crate::{ClusterVersion, Config, EpochState, Malformed, PartitionId, Replication, Time};
+use crate::{
+    ClusterId, ClusterVersion, Config, EpochState, Malformed, PartitionId, Replication, Time,
+};
 
 pub struct Replay {
     /// Partitions are dealt out among so many shares, in the order in which the log names them.
@@ -21,6 +23,8 @@ pub struct Replay {
     pub(crate) version: Option<ClusterVersion>,
     pub(crate) directory: Directory,
     pub(crate) directory_redo: RedoPoint,
+    /// The fork ids of its earlier states, since an epoch last changed.
+    pub(crate) votes: BTreeSet<ClusterId>,
     /// None for a partition of another share.
     pub(crate) partitions: BTreeMap<PartitionId, Option<Recovered>>,
     /// Where the next write starts.
@@ -47,8 +51,8 @@ impl Default for Replay {
 impl Replay {
     /// One of several parallel replays, each of which is given the whole log.
     pub fn share(share: usize, shares: usize) -> Replay {
-        let (version, directory, directory_redo, partitions, end) = Default::default();
-        Replay { shares, share, version, directory, directory_redo, partitions, end }
+        let (version, directory, directory_redo, votes, partitions, end) = Default::default();
+        Replay { shares, share, version, directory, directory_redo, votes, partitions, end }
     }
 
     /// The cluster version at which a write was made. That of the last write is the log's, and the
@@ -75,6 +79,11 @@ impl Replay {
             Entry::Directory(delta) if self.share == 0 => {
                 if delta.cluster.is_some() {
                     self.directory_redo = self.end;
+                } else if !delta.replicated.is_empty() {
+                    self.votes.clear();
+                }
+                if !delta.members.is_empty() {
+                    self.votes.insert(self.directory.fork_id());
                 }
                 self.directory.merge(delta);
                 return Ok(());
@@ -82,6 +91,7 @@ impl Replay {
             Entry::Directory(_) => return Ok(()),
             Entry::Fork(cluster) => {
                 self.directory.set_cluster(cluster);
+                self.votes.clear();
                 return Ok(());
             }
             Entry::EpochState(partition, _)

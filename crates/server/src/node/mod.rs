@@ -165,7 +165,7 @@ async fn serve(args: Args) -> Result<Infallible> {
     } else if let awaited @ [_, ..] = &server.driver.node.awaited_seeds()[..] {
         warn!(
             ?awaited,
-            "the data directory may be an old copy: it lists no other machine, but --join does. Waiting \
+            "the data directory may be an old copy: --join names nodes that it does not list. Waiting \
              for those nodes; if they are gone for good, remove them from --join"
         );
     }

@@ -32,3 +32,6 @@ Two messages and a log entry, since cluster version 3. A node starts up to a sec
 ## What failed
 
 An ancestry in each epoch was not built. It cannot help when the original has stood still since the copy was made: its disks then look like old ones.
+
+At first one look at the neighbours decided. An arbiter that had chosen an epoch, and died before it said so, could then be stopped for good while the proposer still waited. That was found by reading.
+The node now looks again three seconds later (`only_a_difference_that_outlasts_a_proposal_stops_the_node`).

@@ -6,9 +6,11 @@
 
 use std::collections::BTreeSet;
 use std::path::Path;
+use std::thread::sleep;
+use std::time::Duration;
 
 use anyhow::{Result, bail};
-use shardline_replication::timeouts::FAILOVER;
+use shardline_replication::timeouts::{EXPIRY, FAILOVER};
 use shardline_replication::{CopyState, Status};
 use shardline_transaction::Node;
 
@@ -18,6 +20,19 @@ const MOST_ASKED: usize = 16;
 
 /// Before the node has told anybody of its epochs.
 pub fn check(node: &Node, certs: Option<&Path>) -> Result<()> {
+    unless_passing(|| compare(node, certs), sleep)
+}
+
+/// This node may have chosen an epoch just before it died. The proposer then seems to serve in the
+/// last one until its proposal expires.
+fn unless_passing(mut compare: impl FnMut() -> Result<()>, wait: impl Fn(Duration)) -> Result<()> {
+    compare().or_else(|_| {
+        wait(EXPIRY + FAILOVER);
+        compare()
+    })
+}
+
+fn compare(node: &Node, certs: Option<&Path>) -> Result<()> {
     let (Status { profile, cluster, members, .. }, epochs) = (node.status(), node.routes());
     let own = epochs.iter().filter(|epoch| epoch.nodes().any(|named| named == profile.id()));
     let neighbours = BTreeSet::from_iter(own.flat_map(|epoch| epoch.nodes()));
@@ -52,4 +67,26 @@ pub fn check(node: &Node, certs: Option<&Path>) -> Result<()> {
         }
     }
     Ok(())
+}
+
+#[cfg(test)]
+mod tests {
+    use std::cell::Cell;
+
+    use anyhow::ensure;
+
+    use super::*;
+
+    #[test]
+    fn only_a_difference_that_outlasts_a_proposal_stops_the_node() {
+        let passes = |lasts: Duration| {
+            let now = Cell::new(Duration::ZERO);
+            let compare = || {
+                ensure!(now.get() > lasts);
+                Ok(())
+            };
+            unless_passing(compare, |span| now.set(now.get() + span)).is_ok()
+        };
+        assert!(passes(EXPIRY) && !passes(Duration::MAX));
+    }
 }

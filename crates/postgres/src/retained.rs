@@ -11,13 +11,23 @@ use shardline_value::{Result, SqlError, SqlState, Value};
 
 /// What they may share on a node that is full of rows.
 const SHARED_BYTES: usize = 16 << 20;
-/// What each may keep until all of them have a quarter of the node, since drivers cannot work without it.
+/// What each may keep until those parts alone come to a quarter of the node, since drivers cannot work
+/// without it. So a few greedy connections cannot take it from the others.
 const OWN_BYTES: usize = 1 << 20;
 /// Never refused, so that payments go on whatever other clients keep.
 pub const SLIGHT_BYTES: usize = 16 << 10;
 
 thread_local! {
     static TOTAL: Cell<usize> = const { Cell::new(0) };
+    /// The same, with no holder counted for more than [`OWN_BYTES`].
+    static OWN_TOTAL: Cell<usize> = const { Cell::new(0) };
+}
+
+/// Notes a change in what one holder has.
+#[inline]
+fn recount(old: usize, new: usize) {
+    TOTAL.set(TOTAL.get() - old + new);
+    OWN_TOTAL.set(OWN_TOTAL.get() - old.min(OWN_BYTES) + new.min(OWN_BYTES));
 }
 
 /// One connection's part.
@@ -32,8 +42,8 @@ pub struct Charge {
 
 impl Retained {
     pub fn charge(&self, bytes: usize) -> Rc<Charge> {
-        self.0.update(|own| own + bytes);
-        TOTAL.set(TOTAL.get() + bytes);
+        let old = self.0.replace(self.0.get() + bytes);
+        recount(old, old + bytes);
         Rc::new(Charge { own: self.0.clone(), bytes })
     }
 
@@ -60,7 +70,7 @@ impl InTransit {
     #[inline]
     pub fn of(bytes: usize) -> InTransit {
         let bytes = if bytes > SLIGHT_BYTES { bytes } else { 0 };
-        TOTAL.set(TOTAL.get() + bytes);
+        recount(0, bytes);
         InTransit(bytes)
     }
 
@@ -73,7 +83,7 @@ impl InTransit {
 impl Drop for InTransit {
     #[inline]
     fn drop(&mut self) {
-        TOTAL.set(TOTAL.get() - self.0);
+        recount(self.0, 0);
     }
 }
 
@@ -93,7 +103,7 @@ pub fn retained_excess() -> usize {
 
 #[inline]
 fn check_room_for(own: usize) -> Result<()> {
-    let is_modest = || own <= OWN_BYTES && TOTAL.get() <= shardline_fiber::memory_limit() / 4;
+    let is_modest = || own <= OWN_BYTES && OWN_TOTAL.get() <= shardline_fiber::memory_limit() / 4;
     if own <= SLIGHT_BYTES || is_modest() { Ok(()) } else { check_room_for_rows() }
 }
 
@@ -114,7 +124,7 @@ pub fn no_room() -> SqlError {
 
 impl Drop for Charge {
     fn drop(&mut self) {
-        self.own.update(|own| own - self.bytes);
-        TOTAL.set(TOTAL.get() - self.bytes);
+        let old = self.own.replace(self.own.get() - self.bytes);
+        recount(old, old - self.bytes);
     }
 }

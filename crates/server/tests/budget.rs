@@ -297,6 +297,43 @@ fn suspended_portals_cannot_fill_a_node_one_connection_at_a_time() {
 }
 
 #[test]
+fn one_connection_does_not_cost_the_others_their_mebibyte() {
+    let cluster = small_cluster(1, MEMORY_LIMIT_MIB);
+    let (mut greedy, mut driver) = (cluster.connect(0), cluster.connect(0));
+    greedy.batch_execute("BEGIN; SET idle_in_transaction_session_timeout = 0").unwrap();
+    let rows = "SELECT repeat('x', 4000 + n % 2) FROM generate_series(1, 500) n";
+    for n in 0..36 {
+        let open = format!("SAVEPOINT s; DECLARE c{n} CURSOR FOR {rows}; FETCH 1 c{n}");
+        eventually("a cursor is opened", || {
+            let is_open = code_of(&mut greedy, &open) == "ok";
+            greedy.batch_execute(if is_open { "" } else { "ROLLBACK TO s" }).unwrap();
+            is_open
+        });
+    }
+    // The cursors have over a quarter of the node, and soon more than it has left.
+    driver.batch_execute("CREATE TABLE t (id serial PRIMARY KEY, s text)").unwrap();
+    while memory(&cluster, 0, "VmRSS") < MEMORY_LIMIT_MIB / 4 * 3 {
+        code_of(&mut driver, "INSERT INTO t (s) VALUES (repeat('x', 50000))");
+    }
+    let pay = |n| format!("INSERT INTO payments VALUES ($1 + {n}) -- {}", "x".repeat(500));
+    let prepared = Vec::from_iter((0..100).map(|n| driver.prepare(&pay(n)).unwrap()));
+    prepared.iter().for_each(|it| assert_eq!(driver.execute(it, &[&0]).unwrap(), 1));
+}
+
+#[test]
+fn a_quick_load_is_not_taken_for_a_greedy_statement() {
+    let cluster = small_cluster(1, MEMORY_LIMIT_MIB);
+    let mut client = cluster.connect(0);
+    client.batch_execute("CREATE TABLE t (id serial PRIMARY KEY, s text)").unwrap();
+    let load = "INSERT INTO t (s) SELECT repeat('x', 1000) FROM generate_series(1, 1000)";
+    while memory(&cluster, 0, "VmRSS") < MEMORY_LIMIT_MIB / 3 * 2 {
+        client.batch_execute(load).unwrap();
+        // The node looks at its rows only five times a second.
+        std::thread::sleep(Duration::from_millis(20));
+    }
+}
+
+#[test]
 fn statements_that_wait_cannot_fill_a_node_one_at_a_time() {
     const LIMIT_MIB: u64 = 128;
     let cluster = small_cluster(1, LIMIT_MIB);

@@ -538,6 +538,39 @@ fn other_writers_cost_no_slot_its_place() {
 }
 
 #[test]
+fn no_transaction_is_too_big_for_a_feed_that_has_no_slot() {
+    let cluster = Cluster::start_with(1, &["--partitions", "4", "--", "--max-feed-bytes", "1MiB"]);
+    let client = &mut cluster.connect(0);
+    client.batch_execute("CREATE TABLE t (pad text); CREATE PUBLICATION p FOR TABLE t").unwrap();
+    let load = "INSERT INTO t SELECT repeat('x', 1000) FROM generate_series(1, 700)";
+    assert_eq!(ask(client, load), "");
+    create_slot(client, "p");
+    assert_eq!(ask(client, load), "54000");
+}
+
+#[test]
+fn payments_do_not_wait_for_big_transactions_that_commit_together() {
+    let cluster = Cluster::start_with(1, &["--partitions", "2", "--", "--max-feed-bytes", "1MiB"]);
+    let client = &mut cluster.connect(0);
+    client.batch_execute("CREATE TABLE t (pad text); CREATE PUBLICATION p FOR TABLE t").unwrap();
+    create_slot(client, "p");
+    let mut loaders = Vec::from_iter((0..8).map(|_| cluster.connect(0)));
+    let load = "BEGIN; SET idle_in_transaction_session_timeout = 0;
+        INSERT INTO t SELECT repeat('x', 1000) FROM generate_series(1, 400)";
+    loaders.iter_mut().for_each(|it| it.batch_execute(load).unwrap());
+    loaders.iter_mut().for_each(|it| it.batch_execute("COMMIT").unwrap());
+    let waits = || {
+        let agent: ureq::Agent = ureq::Agent::config_builder().proxy(None).build().into();
+        let url = format!("http://127.0.0.1:{}/metrics", cluster.http_port(0));
+        let metrics = agent.get(url).call().unwrap().body_mut().read_to_string().unwrap();
+        metrics.lines().find(|line| line.contains("waited_for_outbox")).map(String::from)
+    };
+    let before = waits();
+    (0..20).for_each(|_| client.batch_execute("INSERT INTO t VALUES ('paid')").unwrap());
+    assert_eq!(waits(), before);
+}
+
+#[test]
 fn only_the_slots_of_the_tables_that_fill_a_node_are_lost() {
     let cluster = Cluster::start_with(1, &["--partitions", "2", "--", "--max-feed-bytes", "4MiB"]);
     let client = &mut cluster.connect(0);

@@ -43,6 +43,8 @@ pub(crate) struct State {
     pub wall_offset: Option<u64>,
     /// How many bytes of events its primaries may hold.
     pub event_limit: usize,
+    /// How many bytes of them small transactions have added since it held under twice that.
+    pub events_over_limit: usize,
     pub is_dropping_events: bool,
     /// The attempts that this node runs, as their coordinator or as the gateway of an interactive transaction.
     /// Large values are boxed in all such maps: the allocator reuses memory that is in the CPU cache,
@@ -94,6 +96,7 @@ impl State {
             exchanges: Exchanges::default(),
             wall_offset: None,
             event_limit: 1 << 30,
+            events_over_limit: 0,
             is_dropping_events: false,
             attempts: FxHashMap::default(),
             gateway: Gateway::default(),

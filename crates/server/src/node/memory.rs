@@ -39,6 +39,8 @@ pub struct MemoryWatch {
     gauge: &'static Gauge,
     /// While resident memory is over the limit: the size of the rows when it got there.
     rows_at_limit: Cell<Option<u64>>,
+    /// Their size at the last check, if it was looked at.
+    rows: Cell<Option<u64>>,
     short: Cell<bool>,
     has_grown: Cell<bool>,
     last: Cell<Sighting>,
@@ -50,7 +52,7 @@ struct Gauge {
     statm: Option<File>,
     /// Resident memory, when last no statement was asking.
     at_rest: AtomicU64,
-    /// Resident memory, following a rise only over several seconds.
+    /// Resident memory, following a rise only over several seconds, unless that is the rows'.
     settled: AtomicU64,
     checks_since_asked: AtomicU32,
     checks_since_big: AtomicU32,
@@ -81,6 +83,7 @@ impl MemoryWatch {
             limit,
             gauge,
             rows_at_limit: Cell::new(None),
+            rows: Cell::new(None),
             short: Cell::new(false),
             has_grown: Cell::new(false),
             last: Cell::default(),
@@ -90,11 +93,16 @@ impl MemoryWatch {
     pub fn check(&self, node: &Node, written: WriteNumber) {
         let (resident, limit) = (self.resident().unwrap_or(0), self.limit);
         self.stay_small(resident, written);
+        let rows = (resident > limit / 8)
+            .then(|| node.status().copies.iter().map(|copy| copy.bytes).sum::<u64>());
+        if let Some((then, now)) = self.rows.replace(rows).zip(rows) {
+            // Rows that have been stored are no statement's, however quickly they have come.
+            self.gauge.settled.fetch_add(now.saturating_sub(then), Relaxed);
+        }
         let parked = (shardline_fiber::parked_bytes() as u64).saturating_sub(WORKING_BYTES);
         self.gauge.tick(resident, parked + shardline_postgres::retained_excess() as u64);
         node.set_memory_room(limit.saturating_sub(resident) as usize);
-        let short = if resident > limit {
-            let rows: u64 = node.status().copies.iter().map(|copy| copy.bytes).sum();
+        let short = if let Some(rows) = rows.filter(|_| resident > limit) {
             let rows_at_limit = self.rows_at_limit.get().unwrap_or(rows);
             self.rows_at_limit.set(Some(rows_at_limit));
             rows >= rows_at_limit / 10 * 9

@@ -11,6 +11,7 @@ use super::access::{Access, Place, ROWS_AN_ACCESS, Spot, Verb};
 use super::{Change, Flow, Run, breathe};
 use crate::catalog::{IndexKind, Operation, Relation, SCHEMA_SPACE};
 use crate::feed::{self, Event, Order};
+use crate::session::Slots;
 use crate::{error, job};
 
 impl Run {
@@ -23,7 +24,10 @@ impl Run {
     /// Ends a job, so that what it has published costs no slot its place.
     pub(super) async fn wait_for_outbox(&self) -> Flow<()> {
         let has_feed = !self.database.borrow().schema.feed.history.is_empty();
-        if has_feed && !Box::pin(self.txn.wait_for_outbox()).await? {
+        if has_feed
+            && !Box::pin(self.txn.wait_for_outbox()).await?
+            && Box::pin(self.has_slots()).await?
+        {
             let error =
                 error!(PROGRAM_LIMIT_EXCEEDED, "transaction is too big for the change feed")
                     .with_detail("Its changes would take over half of a node's --max-feed-bytes.")
@@ -31,6 +35,12 @@ impl Run {
             return Err(error.into());
         }
         Ok(())
+    }
+
+    /// Whether any slot is there to be lost.
+    async fn has_slots(&self) -> Flow<bool> {
+        let Some(sessions) = self.engine.sessions() else { return Ok(false) };
+        Ok(Slots::new(&sessions, None).list().await?.iter().any(|slot| !slot.is_lost))
     }
 
     fn encode_event(&self, event: &Event) -> Flow<Vec<u8>> {

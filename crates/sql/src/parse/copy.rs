@@ -28,6 +28,7 @@ impl Copy {
         if !tree::is_absent(statement.where_clause()) {
             refuse!("COPY with WHERE");
         }
+        tree::check_differ(statement.options())?;
         let format = statement.options().iter().find(|option| option_name(option) == "format");
         let format = format.map(tree::option_text).transpose()?;
         let mut options = match format.as_deref() {

@@ -253,8 +253,14 @@ pub fn check_options_differ(statement: Node) -> Result<()> {
         Node::AlterSeqStmt(it) => options(it.options()).collect(),
         Node::CreatedbStmt(it) => it.options().iter().collect(),
         Node::AlterDatabaseStmt(it) => it.options().iter().collect(),
+        Node::CreatePublicationStmt(it) => it.options().iter().collect(),
+        Node::AlterPublicationStmt(it) => it.options().iter().collect(),
         _ => return Ok(()),
     };
+    check_differ(given)
+}
+
+pub fn check_differ<'a>(given: impl IntoIterator<Item = &'a DefElem>) -> Result<()> {
     let mut seen = BTreeSet::new();
     if !given.into_iter().map(option_name).all(|name| name == "set" || seen.insert(name)) {
         bail!(SYNTAX_ERROR, "conflicting or redundant options");

@@ -156,28 +156,35 @@ impl Txn {
         });
     }
 
-    /// For the end of a job that may have published. Waits until this node has room for the
-    /// transaction's events, and returns false if it never will.
+    /// For the end of a job that may have published. Waits until this node has room for more events,
+    /// and returns whether the transaction's are few enough for a reader to fetch in time.
     pub async fn wait_for_outbox(&self) -> Result<bool, Abort> {
         // A last agent's run holds a hot row, and its first run has waited already.
-        if self.here().is_none()
-            || self.rerun.is_some()
-            || self.with_branch(|branch| branch.writes.event_bytes())? == 0
-        {
+        if self.here().is_none() || self.rerun.is_some() {
+            return Ok(true);
+        }
+        let new = self.with_branch(|branch| branch.writes.take_new_event_bytes())?;
+        if new == 0 {
             return Ok(true);
         }
         loop {
             {
-                let state = self.shared.state();
+                let state = &mut *self.shared.state();
                 let (primaries, limit) = (state.primaries.values(), state.event_limit);
                 let branches = primaries.clone().filter_map(|it| it.branches.get(&self.attempt));
                 let own: usize = branches.map(|branch| branch.writes.event_bytes()).sum();
                 let held: usize = primaries.map(|it| it.outbox_bytes(&state.replication)).sum();
-                // Payments have room of their own, so that a bulk write does not make them wait.
-                let room = if own <= limit / SMALL_SHARE { limit.saturating_mul(2) } else { limit };
                 // The other half is for what commits while the readers fetch this.
                 let fits = own <= limit / 2;
-                if !fits || held <= room {
+                // Payments have room of their own, however far bulk writes have passed the limit.
+                let is_small = own <= limit / SMALL_SHARE;
+                if held <= limit.saturating_mul(2) {
+                    state.events_over_limit = 0;
+                }
+                if is_small && state.events_over_limit <= limit {
+                    state.events_over_limit += new;
+                    return Ok(true);
+                } else if held <= limit {
                     return Ok(fits);
                 }
             }

@@ -73,6 +73,9 @@ pub(crate) struct Writes {
     /// The size of the events that are among them.
     #[serde(skip)]
     event_bytes: usize,
+    /// The size of those that have been added since somebody last asked.
+    #[serde(skip)]
+    new_event_bytes: usize,
     /// What its claims will weigh in the records that cannot be sliced; see `bulk`.
     #[serde(skip)]
     pub claimed_bytes: usize,
@@ -113,6 +116,10 @@ impl Written {
 impl Writes {
     pub fn event_bytes(&self) -> usize {
         self.event_bytes
+    }
+
+    pub fn take_new_event_bytes(&mut self) -> usize {
+        std::mem::take(&mut self.new_event_bytes)
     }
 
     pub fn is_empty(&self) -> bool {
@@ -191,6 +198,7 @@ impl Writes {
         }
         let written = Written { key, change, replaces, is_replaced: false, command };
         self.event_bytes += written.event_bytes();
+        self.new_event_bytes += written.event_bytes();
         self.changes.push(written);
     }
 

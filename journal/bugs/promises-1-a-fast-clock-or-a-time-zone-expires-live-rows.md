@@ -11,8 +11,8 @@ The sweeper judged by its own node's clock, and evaluated the expression in UTC.
 Each sweep asks every node for its time and goes by the earliest. It does not start unless the backups of its partitions have answered.
 
 A slow clock could do the same harm, by writing `DEFAULT now()` in the past. So each node notes the median of all clocks every 15 s and carries it on by its monotonic clock.
-If its own time is over a second behind that, it uses the median for `now()` in databases that have an expiry. That takes three nodes, and does not cover the moment
-between a node's start and its first comparison.
+If its own time is over a second behind that, it uses the median for `now()` in databases that have an expiry. For a node that has just started, see
+`a-node-starts-with-a-slow-clock.md`.
 
 An expression that is not immutable must say "expired" in each whole-hour zone from -14 to +14, and in each zone that the database or a role has stored.
 The database's zone alone would not do, since drivers set their own. Refusing such expressions would have broken `timestamp` and `date` columns.

@@ -88,6 +88,7 @@ impl Startup<'_> {
         }
         settings.state_fact("max_connections", &self.frontend.options.max_connections.to_string());
         let engine = &self.frontend.engine;
+        engine.learn_cluster_time(&self.frontend.client, &settings).await;
         let mut scopes = Scopes::new(Rc::new(settings));
         let mut set = |name: &str, value: &str, is_stored: bool| {
             // Only a superuser can have stored the role for replication, so it needs no check.

@@ -48,6 +48,9 @@ pub struct Transaction {
     start: Option<(Instant, i64)>,
 }
 
+/// About what one takes, with its marks and the slack of the lists that hold them.
+const SAVEPOINT_BYTES: usize = 512;
+
 struct Savepoint {
     name: String,
     writes: shardline_transaction::Savepoint,
@@ -233,6 +236,7 @@ impl Connection<'_> {
         let settings = &self.settings.current;
         let last = transaction.savepoints.last();
         let is_shared = last.is_some_and(|it| Rc::ptr_eq(&it.settings.current, settings));
+        let settings_bytes = if is_shared { 0 } else { 3 * settings.bytes().len() };
         let block = transaction.open_block(&self.frontend.client, &mut self.inherited_age)?;
         let savepoint = Savepoint {
             name: name.to_owned(),
@@ -242,7 +246,7 @@ impl Connection<'_> {
             effects: self.backend.savepoint(),
             settings: self.settings.clone(),
             modes,
-            _charge: self.retained.charge(if is_shared { 0 } else { 3 * settings.bytes().len() }),
+            _charge: self.retained.charge(SAVEPOINT_BYTES + name.len() + settings_bytes),
         };
         transaction.savepoints.push(savepoint);
         Ok(())

@@ -320,6 +320,58 @@ fn one_connection_does_not_cost_the_others_their_mebibyte() {
     prepared.iter().for_each(|it| assert_eq!(driver.execute(it, &[&0]).unwrap(), 1));
 }
 
+/// Each connection repeats a statement, within what one connection may have, and then idles.
+fn check_many_connections_are_refused(setup: &str, first: &str, statement: &str, times: usize) {
+    const LIMIT_MIB: u64 = 128;
+    // What a transaction writes is spread over the nodes, and the rest stays with its connection.
+    let cluster = small_cluster(3, LIMIT_MIB);
+    cluster.connect(0).batch_execute(setup).unwrap();
+    let (mut clients, mut refusals) = (Vec::new(), 0);
+    for number in 0.. {
+        let mut client = cluster.connect(0);
+        client.batch_execute("SET idle_in_transaction_session_timeout = 0").unwrap();
+        client.batch_execute(first).unwrap();
+        let sql =
+            |n: usize| statement.replace('#', &n.to_string()).replace('@', &number.to_string());
+        let refusal = (0..times).map(|n| code_of(&mut client, &sql(n))).find(|code| code != "ok");
+        check_unharmed(&cluster, LIMIT_MIB, &format!("{statement:.60}"));
+        if let Some(code) = refusal {
+            assert_eq!(code, "53200");
+            refusals += 1;
+        }
+        if refusals == 80 {
+            return;
+        }
+        clients.push(client);
+        // The node looks at its memory only five times a second.
+        std::thread::sleep(Duration::from_millis(50));
+    }
+}
+
+#[test]
+fn many_connections_cannot_fill_a_node_with_savepoints() {
+    check_many_connections_are_refused("", "BEGIN", &"SAVEPOINT s;".repeat(100), 200);
+}
+
+#[test]
+fn many_connections_cannot_fill_a_node_with_notifications_or_channels() {
+    let notify =
+        "SELECT pg_notify('c', n || ' # ' || repeat('x', 7000)) FROM generate_series(1, 10) n";
+    check_many_connections_are_refused("", "BEGIN", notify, 100);
+    let listen = String::from_iter((0..50).map(|n| format!("LISTEN {}_#_{n};", "c".repeat(50))));
+    check_many_connections_are_refused("", "", &listen, 60);
+}
+
+#[test]
+fn many_connections_cannot_fill_a_node_with_deferred_events() {
+    let setup = "CREATE TABLE d (id int PRIMARY KEY, s text);
+        INSERT INTO d SELECT generate_series(0, 999), repeat('x', 5000);
+        CREATE FUNCTION f() RETURNS trigger LANGUAGE plpgsql AS 'BEGIN RETURN NULL; END';
+        CREATE CONSTRAINT TRIGGER f AFTER UPDATE ON d INITIALLY DEFERRED
+        FOR EACH ROW EXECUTE FUNCTION f()";
+    check_many_connections_are_refused(setup, "BEGIN", "UPDATE d SET s = s WHERE id = @", 200);
+}
+
 #[test]
 fn a_quick_load_is_not_taken_for_a_greedy_statement() {
     let cluster = small_cluster(1, MEMORY_LIMIT_MIB);

@@ -216,6 +216,32 @@ fn a_slow_clock_writes_no_row_that_expires_early() {
 }
 
 #[test]
+fn a_node_that_starts_with_a_slow_clock_writes_no_old_time() {
+    let cluster = Cluster::start_with(3, &["--partitions", "6"]);
+    let client = &mut cluster.connect(0);
+    let schema =
+        "CREATE TABLE t (at timestamptz DEFAULT now()) WITH (ttl_expiration_expression = 'NULL')";
+    client.batch_execute(schema).unwrap();
+    let start = ask(client, "SELECT now() - interval '1 hour'");
+    cluster.wait();
+    // The transaction begins while only two clocks can be compared.
+    cluster.kill(1);
+    let _clock = Clock::restart(&cluster, 2, -2 * 86_400);
+    let slow = &mut cluster.connect(2);
+    let insert = format!("INSERT INTO t DEFAULT VALUES RETURNING at > '{start}'");
+    std::thread::scope(|scope| {
+        scope.spawn(|| {
+            eventually("the node takes a write", || {
+                let answer = ask(slow, &insert);
+                assert_ne!(answer, "f");
+                answer == "t"
+            })
+        });
+        cluster.restart(1);
+    });
+}
+
+#[test]
 fn no_time_zone_deletes_a_row_early() {
     let cluster = Cluster::start_with(1, &["--partitions", "2"]);
     let client = &mut cluster.connect(0);

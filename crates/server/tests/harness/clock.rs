@@ -11,6 +11,13 @@ pub struct Clock(File);
 impl Clock {
     /// Restarts a node, with a clock that is so many seconds ahead.
     pub fn of(cluster: &Cluster, node: u16, seconds: i64) -> Clock {
+        let clock = Clock::restart(cluster, node, seconds);
+        cluster.wait();
+        clock
+    }
+
+    /// The same, without waiting for the cluster to settle.
+    pub fn restart(cluster: &Cluster, node: u16, seconds: i64) -> Clock {
         let [library, offset] =
             ["so", "offset"].map(|it| cluster.dir().join(format!("clock-{node}.{it}")));
         let source = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/harness/clock.c");
@@ -20,7 +27,6 @@ impl Clock {
         cluster.kill(node);
         let mut restart = cluster.command(&["restart", "--node", &node.to_string()]);
         succeed(restart.env("LD_PRELOAD", library).env("CLOCK_OFFSET", offset));
-        cluster.wait();
         clock
     }
 

@@ -1,6 +1,6 @@
 //! The events of deferred constraints, which wait for the end of the transaction.
 
-use std::cell::RefCell;
+use std::cell::{Cell, RefCell};
 use std::collections::BTreeMap;
 use std::rc::Rc;
 
@@ -32,11 +32,35 @@ pub(super) struct EventLog {
     count: usize,
     /// Roughly what those take.
     bytes: usize,
+    /// Shared as the events are.
+    charge: Rc<Charge>,
+}
+
+thread_local! {
+    /// What all the logs on this node take.
+    static LOGGED_BYTES: Cell<usize> = const { Cell::new(0) };
+}
+
+/// One log's part of that.
+#[derive(Default)]
+struct Charge(Cell<usize>);
+
+impl Charge {
+    fn set(&self, bytes: usize) {
+        LOGGED_BYTES.set(LOGGED_BYTES.get() - self.0.replace(bytes) + bytes);
+    }
+}
+
+impl Drop for Charge {
+    fn drop(&mut self) {
+        self.set(0);
+    }
 }
 
 impl EventLog {
     pub fn push(&mut self, event: Event) {
         self.bytes += event.bytes();
+        self.charge.set(self.bytes);
         let mut events = self.events.borrow_mut();
         events.truncate(self.count);
         events.push(event);
@@ -81,6 +105,12 @@ impl Run {
             deferred.log.push(event);
             deferred.log.bytes
         });
+        // A payment is never refused for what others hold.
+        let others = if bytes > 64 << 10 { LOGGED_BYTES.get().saturating_sub(bytes) } else { 0 };
+        if others > self.txn.memory_room().max(16 << 20) {
+            let held = format!("Other transactions' deferred events hold {} MiB.", others >> 20);
+            return Err(crate::error!(OUT_OF_MEMORY, "out of memory").with_detail(held));
+        }
         self.check_room_to_hold(bytes)
     }
 

@@ -21,14 +21,18 @@ const FIRST_PAUSE: Duration = Duration::from_millis(10);
 const FEWEST_CLOCKS: usize = 3;
 const TOLERATED_MICROS: i64 = 1_000_000;
 
-/// The median, and when it was known.
 #[derive(Default)]
-pub struct ClusterTime(Cell<Option<(i64, Instant)>>);
+pub struct ClusterTime {
+    /// The time, and when it was known.
+    noted: Cell<Option<(i64, Instant)>>,
+    /// Whether that is a median, and not only the later of two clocks.
+    is_sure: Cell<bool>,
+}
 
 impl ClusterTime {
     /// The cluster's time, if this node's is well behind it.
     pub(super) fn ahead_of(&self, own: i64) -> Option<i64> {
-        let (median, at) = self.0.get()?;
+        let (median, at) = self.noted.get()?;
         Some(median + at.elapsed().as_micros() as i64).filter(|time| time - own > TOLERATED_MICROS)
     }
 }
@@ -38,30 +42,60 @@ pub async fn compare_clocks_for_ever(engine: SqlEngine, client: Client) {
     let mut pause = FIRST_PAUSE;
     loop {
         client.rest(pause).await;
-        pause = (2 * pause).min(PERIOD / 16);
-        if let Some(sessions) = engine.sessions()
-            && client.cluster_version() >= ClusterVersion::RELEASE_0_3
-            && client.nodes().len() >= FEWEST_CLOCKS
-        {
-            let mut times = Vec::from_iter(sessions.clocks().await.into_iter().map(|it| it.1));
-            if times.len() >= FEWEST_CLOCKS {
-                times.sort_unstable();
-                engine.sweeps().time.0.set(Some((times[(times.len() - 1) / 2], Instant::now())));
-                pause = PERIOD;
-            }
-        }
+        let has_median = engine.compare_clocks(&client).await;
+        pause = if has_median { PERIOD } else { (2 * pause).min(PERIOD / 16) };
     }
 }
 
 impl SqlEngine {
-    /// For a statement that starts now, in a database whose rows may expire.
-    pub fn correct_slow_clock(&self, client: &Client, settings: &Settings, context: &mut Context) {
-        let Some(time) = self.sweeps().time.ahead_of(context.now) else { return };
+    /// Returns whether enough clocks have answered for a median.
+    async fn compare_clocks(&self, client: &Client) -> bool {
+        let can_ask = client.cluster_version() >= ClusterVersion::RELEASE_0_3;
+        let Some(sessions) = self.sessions().filter(|_| can_ask) else { return false };
+        let time = &self.sweeps().time;
+        let fewest = if time.is_sure.get() { FEWEST_CLOCKS } else { 2 };
+        if client.nodes().len() < fewest {
+            return false;
+        }
+        let mut times = Vec::from_iter(sessions.clocks().await.into_iter().map(|it| it.1));
+        times.sort_unstable();
+        if times.len() >= FEWEST_CLOCKS {
+            time.noted.set(Some((times[(times.len() - 1) / 2], Instant::now())));
+            time.is_sure.set(true);
+        } else if let [_, later] = times[..]
+            && !time.is_sure.get()
+        {
+            // If that is the wrong one, rows only live longer.
+            time.noted.set(Some((later, Instant::now())));
+        }
+        times.len() >= FEWEST_CLOCKS
+    }
+
+    fn may_have_expiry(&self, client: &Client, settings: &Settings) -> bool {
         let has_expiry = || {
             let database = self.database(&client.catalog(), settings.database).ok()?;
             Some(database.schema.tables.values().any(|table| table.expiry.is_some()))
         };
-        if !matches!(guard(has_expiry), Ok(Some(false))) {
+        // A node that has just started may have yet to fetch the catalog.
+        let is_unknown =
+            client.catalog().version == Default::default() && client.settled_catalog().is_none();
+        is_unknown || !matches!(guard(has_expiry), Ok(Some(false)))
+    }
+
+    /// For a login. A clock is most often wrong just after a restart, when clients come back at once.
+    pub async fn learn_cluster_time(&self, client: &Client, settings: &Settings) {
+        if self.sweeps().time.noted.get().is_none()
+            && client.nodes().len() > 1
+            && self.may_have_expiry(client, settings)
+        {
+            self.compare_clocks(client).await;
+        }
+    }
+
+    /// For a statement that starts now, in a database whose rows may expire.
+    pub fn correct_slow_clock(&self, client: &Client, settings: &Settings, context: &mut Context) {
+        let Some(time) = self.sweeps().time.ahead_of(context.now) else { return };
+        if self.may_have_expiry(client, settings) {
             (context.now, context.statement_start) = (time, time);
         }
     }

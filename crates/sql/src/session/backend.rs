@@ -50,6 +50,8 @@ pub(super) struct Transaction {
     pub name: Option<TxnName>,
     pub may_have_written: bool,
     pub notified_bytes: usize,
+    /// How many of its effects are `Listen`.
+    pub listened: usize,
 }
 
 pub(crate) enum Effect {
@@ -275,12 +277,14 @@ impl Backend {
     }
 
     pub(crate) fn undo_effects(&self, savepoint: usize) {
-        let Transaction { effects, notified_bytes, .. } = &mut *self.transaction.borrow_mut();
+        let Transaction { effects, notified_bytes, listened, .. } =
+            &mut *self.transaction.borrow_mut();
         for effect in effects.drain(savepoint.min(effects.len())..) {
             match effect {
                 Effect::Lock(lock) => self.claims.borrow_mut().end_for_transaction(lock),
                 Effect::Notify(notification) => *notified_bytes -= notification.bytes(),
-                Effect::Listen(_) | Effect::Unlisten(_) => {}
+                Effect::Listen(_) => *listened -= 1,
+                Effect::Unlisten(_) => {}
             }
         }
     }

@@ -13,7 +13,7 @@ use rustc_hash::FxHashSet;
 use serde::{Deserialize, Serialize};
 use shardline_value::Result;
 
-use super::backend::{Effect, now};
+use super::backend::{Effect, Transaction, now};
 use super::lease::{Lease, lease_lost};
 use super::registry::Request;
 use super::rows::Operation;
@@ -27,6 +27,10 @@ const LONGEST_PAYLOAD: usize = 7999;
 const MOST_SENT_BYTES: usize = 8 << 20;
 const MOST_UNREAD_BYTES: usize = 64 << 20;
 const MOST_CHANNELS: usize = 10_000;
+/// About what listening to one takes, in a session and in its node.
+const CHANNEL_BYTES: usize = 512;
+/// So much is never refused, and a session looks for room each time that it has grown by it.
+const SLIGHT_BYTES: usize = 16 << 10;
 
 #[derive(Clone, Debug, Deserialize, Eq, Hash, PartialEq, Serialize)]
 pub struct Notification {
@@ -213,6 +217,7 @@ impl Backend {
             channel: channel.into(),
             payload: payload.into(),
         };
+        self.check_room(notification.bytes() + size_of::<Effect>())?;
         let transaction = &mut *self.transaction.borrow_mut();
         // A trigger may repeat one for each row. Other repeats are dropped at the commit.
         if matches!(transaction.effects.last(), Some(Effect::Notify(last)) if *last == notification)
@@ -235,11 +240,37 @@ impl Backend {
                 "a session cannot listen to more than {MOST_CHANNELS} channels"
             );
         }
+        // Leaving a channel makes room, so only a flood of that is refused.
+        if listens || self.savepoint() > MOST_CHANNELS {
+            self.check_room(CHANNEL_BYTES + size_of::<Effect>())?;
+        }
+        self.transaction.borrow_mut().listened += usize::from(listens && channel.is_some());
         self.add_effect(match channel.map(String::from) {
             Some(channel) if listens => Effect::Listen(channel),
             channel => Effect::Unlisten(channel),
         });
         Ok(())
+    }
+
+    /// Roughly the memory of its channels, and of what its transaction has yet to send or listen to.
+    fn held_bytes(&self) -> usize {
+        let Transaction { effects, notified_bytes, listened, .. } = &*self.transaction.borrow();
+        let channels = self.inbox.borrow().channels.len() + listened;
+        notified_bytes + size_of_val(&effects[..]) + CHANNEL_BYTES * channels
+    }
+
+    /// Each session has limits, which do not bound many. Together they may have no more than is left.
+    fn check_room(&self, bytes: usize) -> Result<()> {
+        let own = self.held_bytes();
+        if own / SLIGHT_BYTES == (own + bytes) / SLIGHT_BYTES {
+            return Ok(());
+        }
+        let total: usize = self.sessions.all().iter().map(|backend| backend.held_bytes()).sum();
+        if total <= 2 * MOST_SENT_BYTES || shardline_fiber::headroom() >= total as isize {
+            return Ok(());
+        }
+        let held = format!("Channels and unsent notifications hold {} MiB.", total >> 20);
+        Err(error!(OUT_OF_MEMORY, "out of memory").with_detail(held))
     }
 
     pub(crate) fn channels(&self) -> Vec<String> {

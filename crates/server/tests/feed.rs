@@ -571,6 +571,23 @@ fn payments_do_not_wait_for_big_transactions_that_commit_together() {
 }
 
 #[test]
+fn a_slot_that_has_missed_rows_of_a_dropped_table_is_lost() {
+    let cluster =
+        Cluster::start_with(1, &["--partitions", "2", "--", "--max-feed-bytes", "200KiB"]);
+    let client = &mut cluster.connect(0);
+    client.batch_execute("CREATE TABLE t (pad text); CREATE PUBLICATION p FOR TABLE t").unwrap();
+    create_slot(client, "p");
+    // These are small enough not to wait, so none is dropped until after their table has gone.
+    (0..130).for_each(|_| assert_eq!(ask(client, "INSERT INTO t VALUES (repeat('x', 2000))"), ""));
+    client.batch_execute("DROP TABLE t").unwrap();
+    eventually("the slot is lost", || {
+        let mut reader = Reader::connect(&cluster, 0);
+        _ = reader.start("p", 0).and_then(|()| reader.event());
+        ask(client, "SELECT wal_status FROM pg_replication_slots") == "lost"
+    });
+}
+
+#[test]
 fn only_the_slots_of_the_tables_that_fill_a_node_are_lost() {
     let cluster = Cluster::start_with(1, &["--partitions", "2", "--", "--max-feed-bytes", "4MiB"]);
     let client = &mut cluster.connect(0);

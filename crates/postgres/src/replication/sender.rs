@@ -98,6 +98,9 @@ impl Connection<'_> {
         sender.link.output.forget(sender.written);
         // A consumer that starts again at once must not be sent what it has acknowledged.
         let saved = slot.advance(acknowledged.get()).await;
+        if let Err(Stop::Error(error)) = &ended {
+            slot.note_failure(error).await;
+        }
         ended.and(saved.map_err(|stop| SqlError::from(stop).into()))
     }
 }

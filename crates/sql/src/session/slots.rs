@@ -234,6 +234,14 @@ impl HeldSlot<'_> {
         advanced.await.map(drop)
     }
 
+    /// For the error that has ended its stream. Only the reader can tell that it has missed rows of a
+    /// table which has since been dropped, or taken out of its publication.
+    pub async fn note_failure(&self, error: &SqlError) {
+        if error.message == feed::invalidated().message {
+            _ = self.edit(|slot| Ok(Some(slot.invalidated()))).await;
+        }
+    }
+
     /// Returns the slot as it was.
     async fn edit(&self, change: impl Fn(&Slot) -> Result<Option<Slot>>) -> Flow<Slot> {
         loop {

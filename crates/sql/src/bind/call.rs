@@ -239,9 +239,9 @@ impl Binder<'_> {
         }
         if let Some(extension) = extension.filter(|_| is_hidden) {
             self.depend_on(Object::Whole(extension));
-            if self.database.schema.access.is_closed(extension) {
-                self.needs.push((extension, Privilege::Execute));
-            }
+            let is_closed = self.database.schema.access.is_closed(extension);
+            self.needs
+                .push((extension, if is_closed { Privilege::Execute } else { Privilege::Nothing }));
             if !is_function(name) {
                 refuse!("function {name}");
             }

@@ -353,6 +353,7 @@ impl<'a> Binder<'a> {
             };
             if let Some(id) = found {
                 self.record(location, Binding::RegClass(id));
+                self.needs.push((id, Privilege::Nothing));
                 *value = Typed::new(regclass(id), to);
             }
             return Ok(());

@@ -39,7 +39,9 @@ impl Binder<'_> {
     }
 
     fn use_type(&mut self, ty: Type) {
-        let need = named_by(ty).map(|id| (id, Privilege::Nothing));
+        let need = named_by(ty)
+            .or(self.database.schema.extension_of(ty))
+            .map(|id| (id, Privilege::Nothing));
         self.needs
             .extend(need.filter(|need| !self.needs.iter().rev().take(8).any(|it| it == need)));
     }

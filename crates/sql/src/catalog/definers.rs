@@ -9,8 +9,8 @@ use std::collections::{BTreeMap, BTreeSet};
 use serde::Serialize;
 use shardline_value::{Value, key};
 
-use super::{Oid, Schema, named_by};
-use crate::access::{PUBLIC, Privilege, Rights, Role};
+use super::{Index, Oid, Schema, named_by};
+use crate::access::{Access, Grant, PUBLIC, Privilege, Rights, Role};
 use crate::{job, system};
 
 /// The numbers go between nodes, so they must not change while a cluster has two releases.
@@ -27,6 +27,11 @@ pub enum Definer<'a> {
 }
 
 impl Definer<'_> {
+    /// What every role may do with an object, apart from what the object is.
+    pub fn public_right(object: Oid) -> Self {
+        Definer::Right { object, role: Oid(0) }
+    }
+
     #[inline]
     pub fn number(self) -> u32 {
         const ODD: u64 = 0x9E37_79B9_7F4A_7C15;
@@ -55,6 +60,7 @@ impl Schema {
         let (objects, numbers) = Default::default();
         let mut redefinition = Redefinition { old: self, new: later, objects, numbers };
         redefinition.add_changed_objects();
+        redefinition.add_catalog_entries();
         redefinition.add_new_names();
         redefinition.add_lost_rights();
         redefinition.finish()
@@ -101,12 +107,50 @@ impl Redefinition<'_> {
             .chain(changed(&later.owners, &access.owners))
             .chain(later.secured.symmetric_difference(&access.secured).copied());
         self.objects.extend(all);
-        if changed(&new.extensions, &old.extensions).next().is_some() {
+        // An index is used by way of its table, but can also be named.
+        for table in old.tables.values() {
+            let later = || new.tables.get(&table.id).into_iter().flat_map(|it| it.all_indexes());
+            let is_kept = |index: &Index| {
+                later().any(|it| it.id == index.id && it.name == index.name)
+                    && new.tables[&table.id].namespace == table.namespace
+            };
+            self.objects.extend(table.all_indexes().filter(|it| !is_kept(it)).map(|it| it.id));
+        }
+    }
+
+    /// What nothing is made of shows only in the catalog, or by no longer being missing.
+    fn add_catalog_entries(&mut self) {
+        let Redefinition { old, new, .. } = *self;
+        let differs = |key: &&_| old.comments.get(key) != new.comments.get(key);
+        let mut comments = old.comments.keys().chain(new.comments.keys()).filter(differs);
+        let entries = |it: &Schema| {
+            let Access { roles, databases, default_grants, replicators, .. } = &it.access;
+            let access = (
+                Vec::from_iter(roles.iter().map(|(name, role)| (name, role.can_login))),
+                databases,
+                default_grants,
+                replicators,
+            );
+            job::encode(&(access, &it.extensions, &it.casts))
+        };
+        if comments.any(|&(id, _)| !old.is_temporary(id) && !new.is_temporary(id))
+            || entries(old) != entries(new)
+            || !old.feed.is_same_as(&new.feed)
+        {
             self.add(Definer::Anything);
         }
     }
 
     fn add_new_names(&mut self) {
+        // Even an empty namespace may become the current one of those who have it on their path.
+        for (name, id) in &self.new.namespaces.0 {
+            if self.old.namespaces.0.get(name) != Some(id) && !self.new.temporaries.contains_key(id)
+            {
+                self.add(Definer::OnPath(name));
+                let user = self.old.access.roles.get(name);
+                self.numbers.extend(user.map(|role| Definer::Object(role.id).number()));
+            }
+        }
         let (old, new) = (self.old.bare_names(), self.new.bare_names());
         // A namespace that a role may newly look into comes onto its path with all that it holds.
         let granted = self.new.access.grants.difference(&self.old.access.grants);
@@ -140,8 +184,14 @@ impl Redefinition<'_> {
         if later.grants.difference(&access.grants).any(|it| is_lasting(it.object)) {
             self.add(Definer::Anything);
         }
+        let granted = later.grants.difference(&access.grants);
+        let closed = granted.filter(|&it| *it == Grant::closing(it.object));
+        self.objects.extend(closed.map(|it| it.object));
         let revoked = Vec::from_iter(access.grants.difference(&later.grants));
-        self.objects.extend(revoked.iter().filter(|it| it.role == PUBLIC).map(|it| it.object));
+        for grant in revoked.iter().filter(|it| it.role == PUBLIC && is_lasting(it.object)) {
+            self.objects.push(grant.object);
+            self.add(Definer::public_right(grant.object));
+        }
         if revoked.is_empty() && job::encode(&access.roles) == job::encode(&later.roles) {
             return;
         }

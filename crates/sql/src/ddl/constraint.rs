@@ -337,6 +337,25 @@ impl Editor<'_> {
                 parent.name
             )
         };
+        // One that this statement has made is yet to be handed down.
+        let before = self.run.database();
+        let is_old = parent.partitioning.is_some() && before.schema.index(index.id).is_some();
+        let lacks_key = |leaf: &Table| {
+            let mut unique = leaf.indexes.iter().filter(|it| it.is_unique());
+            let names = parent_columns.iter().map(|&it| &parent.columns[it].name);
+            let columns = Vec::from_iter(names.filter_map(|name| leaf.find_column(name)));
+            !unique.any(|it| it.is_on(&columns))
+        };
+        if is_old
+            && !self.run.is_restoring()
+            && before.schema.leaves(parent.id).into_iter().any(lacks_key)
+        {
+            let name = &parent.name;
+            bail!(
+                INVALID_FOREIGN_KEY,
+                "a partition of referenced table \"{name}\" lacks its unique index"
+            );
+        }
         if columns.len() != parent_columns.len() {
             bail!(
                 INVALID_FOREIGN_KEY,

@@ -106,6 +106,13 @@ impl Editor<'_> {
             Command::AT_DropConstraint if is_inherited => {
                 bail!(INVALID_TABLE_DEFINITION, "cannot drop inherited constraint \"{name}\"")
             }
+            Command::AT_SetNotNull
+                if self.is_only
+                    && table.find_column(name).is_some()
+                    && !family[1..].iter().all(|id| is_required(&self.schema.tables[id])) =>
+            {
+                bail!(INVALID_TABLE_DEFINITION, "constraint must be added to child tables too")
+            }
             Command::AT_ColumnDefault if self.is_only => Ok(vec![id]),
             Command::AT_AlterColumnType
             | Command::AT_ColumnDefault

@@ -155,6 +155,12 @@ impl Run {
 
     /// Handles all that is left, before a commit.
     pub(super) async fn finish_deferred(&self) -> Flow<()> {
+        if self.has_lost_right() {
+            bail!(
+                SERIALIZATION_FAILURE,
+                "could not serialize access due to a concurrent revocation"
+            );
+        }
         // A trigger may defer constraints again.
         while self.deferred.borrow().as_ref().is_some_and(|deferred| deferred.log.count > 0) {
             self.set_constraints(&[], false).await?;
@@ -182,11 +188,12 @@ impl Run {
 
     /// Says whether the commit will have anything to handle.
     pub(super) fn suspend_deferred(&self) -> bool {
+        let has_lost_right = self.has_lost_right();
         let Some(mut deferred) = self.deferred.take() else { return false };
         deferred.views.iter_mut().for_each(|it| it.database = self.database.borrow().clone());
         let has_events = deferred.log.count > 0;
         self.txn.set_engine_state(Rc::new(deferred));
-        has_events
+        has_events || has_lost_right
     }
 
     /// An event holds values in the layout that its table had when it was queued.

@@ -223,6 +223,8 @@ impl Run {
         self.rely_on([Definer::Object(sequence), Definer::Right { object: sequence, role }]);
         let may_insert = || {
             let owner = self.database.borrow().schema.sequences.get(&sequence)?.owner;
+            self.rely_on(owner.map(|(object, _)| Definer::Right { object, role }));
+            self.rely_on(owner.map(|(table, _)| Definer::public_right(table)));
             owner.filter(|&(table, _)| self.may(table, Privilege::Insert))
         };
         if privileges.iter().any(|&privilege| self.may(sequence, privilege))

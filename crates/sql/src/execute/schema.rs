@@ -105,6 +105,11 @@ impl Run {
         self.rely_on(is_about_schema.then_some(Definer::Anything));
     }
 
+    /// A statement that could not be planned has not said what it uses, whatever its error.
+    pub fn rely_on_failed_plan(&self) {
+        self.rely_on([Definer::Anything]);
+    }
+
     /// The same, for a change under which the plans that are in use stay right.
     pub async fn save_schema(
         &self,

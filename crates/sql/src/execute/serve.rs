@@ -334,7 +334,7 @@ impl Run {
         piece: Option<CopyPiece>,
         size: &mut ReplySize,
     ) -> Flow<Outcome> {
-        let mut planned = self.database().plan(key)?;
+        let mut planned = self.database().plan(key).inspect_err(|_| self.rely_on_failed_plan())?;
         if shape.is_some() && planned.infers_parameters {
             // What Parse and Bind would do now. See `Prepared::uninferred`.
             values = planned.arguments(values, &self.context())?;

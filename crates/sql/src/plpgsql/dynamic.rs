@@ -66,9 +66,12 @@ impl Interpreter<'_> {
         compile::check_needs_no_client(text)?;
         let database = self.run.database();
         let planned = match tables.is_empty() {
-            true => database.plan_text(text, types)?,
-            false => bind::plan_statement(&database, text, types.to_vec(), tables.to_vec())?.into(),
+            true => database.plan_text(text, types),
+            false => {
+                bind::plan_statement(&database, text, types.to_vec(), tables.to_vec()).map(Rc::new)
+            }
         };
+        let planned = planned.inspect_err(|_| self.run.rely_on_failed_plan())?;
         if self.function.borrow().routine.is_stable {
             check_reads_only(planned.plan.as_ref())?;
         }

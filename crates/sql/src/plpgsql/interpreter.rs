@@ -307,7 +307,10 @@ impl Interpreter<'_> {
             Err(_) if function.has_mistaken(fragment, self.frame) => {
                 refuse!("a record whose columns depend on the path taken to it")
             }
-            Err(error) => return Err(error.clone()),
+            Err(error) => {
+                self.run.rely_on_failed_plan();
+                return Err(error.clone());
+            }
         };
         if unit.environment.is_some() || unit.plan.is_some() {
             self.run.check_asked_for(unit.plan.as_ref())?;

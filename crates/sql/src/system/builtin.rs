@@ -8,7 +8,7 @@ use shardline_value::{Type, Value};
 use super::lookup::{self, Lookup};
 use super::{replication, session};
 use crate::access::Privilege;
-use crate::catalog::Oid;
+use crate::catalog::{Definer, Oid};
 use crate::ddl;
 use crate::execute::{Extent, Flow, Run};
 use crate::parse::QualifiedName;
@@ -181,9 +181,11 @@ impl Builtin {
             }
             Builtin::SerialSequence => {
                 let id = QualifiedName::within(text(0), |it| database.schema.relation_named(it))?;
+                run.rely_on([Definer::Object(id)]);
                 let Some(table) = database.schema.tables.get(&id) else { return Ok(Value::Null) };
                 let owner = Some((table.id, table.column_named(text(1))?));
                 let sequence = database.schema.sequences.values().find(|s| s.owner == owner);
+                run.rely_on([sequence.map_or(Definer::Anything, |it| Definer::Object(it.id))]);
                 sequence
                     .map(|sequence| database.schema.qualify(sequence.namespace, &sequence.name))
                     .into()

@@ -31,6 +31,15 @@ fn a_new_row_never_meets_an_old_definition() {
     let is_full = "BEGIN ok := 1; EXCEPTION WHEN check_violation THEN ok := 2; END";
     let declared = format!("DECLARE ok d := 3; BEGIN {is_full}; {}; END", see("ok"));
     let fields = format!("DECLARE r t; BEGIN r.a := 1.4; {}; END", see("ceil(r.a)"));
+    let (label, add_label) = ("CREATE TYPE e AS ENUM ('a')", "ALTER TYPE e ADD VALUE 'b'");
+    let dynamic = format!(
+        "BEGIN EXECUTE 'SELECT ''b''::e'; {}; EXCEPTION WHEN others THEN {}; END",
+        see("2"),
+        see("1")
+    );
+    let is_refused = |call: &str| {
+        format!("BEGIN PERFORM {call}; {}; EXCEPTION WHEN others THEN {}; END", see("1"), see("2"))
+    };
     let kinds = [
         (&view[..], &on_view(2)[..], "INSERT INTO v VALUES (1)".into()),
         ("CREATE SEQUENCE s", "ALTER SEQUENCE s RESTART 2", see("nextval('s')")),
@@ -74,6 +83,49 @@ fn a_new_row_never_meets_an_old_definition() {
              CREATE FUNCTION h() RETURNS int LANGUAGE sql AS 'SELECT g()'; CREATE VIEW v AS SELECT h() x",
             "CREATE OR REPLACE FUNCTION g() RETURNS int RETURN 2",
             see("x FROM v"),
+        ),
+        (label, add_label, unless("1 + length('b'::e::text)", "invalid_text_representation")),
+        (label, add_label, dynamic),
+        (label, "DROP TYPE e", see("1 + (to_regtype('e[]') IS NULL)::int")),
+        ("CREATE EXTENSION pgcrypto", "DROP EXTENSION pgcrypto", is_refused("digest('a', 'md5')")),
+        ("CREATE EXTENSION citext", "DROP EXTENSION citext", is_refused("'a'::citext")),
+        (
+            "CREATE ROLE clerk; CREATE TABLE public.t (id serial); GRANT ALL ON seen, t TO clerk",
+            "REVOKE INSERT ON t FROM clerk",
+            format!("SET LOCAL ROLE clerk; {}", is_refused("nextval('t_id_seq')")),
+        ),
+        (
+            "CREATE MATERIALIZED VIEW m AS SELECT 2 x WITH NO DATA",
+            "REFRESH MATERIALIZED VIEW m",
+            unless("x FROM m", "others"),
+        ),
+        (
+            "CREATE VIEW v AS SELECT max(x) x FROM seen",
+            "CREATE OR REPLACE VIEW v AS TABLE seen",
+            format!("BEGIN INSERT INTO v VALUES (2); EXCEPTION WHEN others THEN {}; END", see("1")),
+        ),
+        ("SELECT", "COMMENT ON TABLE seen IS '2'", see("obj_description('seen'::regclass)::int")),
+        ("SELECT", "CREATE ROLE clerk", see("1 + count(*) FROM pg_roles WHERE rolname = 'clerk'")),
+        ("SELECT", "CREATE SCHEMA absent", see("1 + (current_schema() = 'absent')::int")),
+        (
+            "CREATE TABLE t (x int); CREATE SEQUENCE s",
+            "ALTER SEQUENCE s OWNED BY t.x",
+            see("1 + (pg_get_serial_sequence('t', 'x') IS NOT NULL)::int"),
+        ),
+        (
+            "CREATE VIEW v AS SELECT 1 x",
+            "CREATE OR REPLACE VIEW v AS SELECT 2 x",
+            see("1 + (pg_get_viewdef('v') LIKE '%2%')::int"),
+        ),
+        (
+            "CREATE TABLE t (x int); CREATE INDEX i ON t (x)",
+            "DROP INDEX i",
+            see("1 + (to_regclass('i') IS NULL)::int"),
+        ),
+        (
+            "CREATE TABLE t (); CREATE TABLE u (); CREATE TABLE ids AS SELECT 'u'::regclass::oid",
+            "ALTER TABLE t RENAME TO old; ALTER TABLE u RENAME TO t",
+            see("1 + (oid = 't'::regclass)::int FROM ids"),
         ),
     ];
     let path = "SELECT set_config('search_path', 'absent, front, public', true)";
@@ -225,5 +277,44 @@ fn a_report_does_not_show_a_new_function_without_the_work_of_an_open_transaction
         ask(&node, &format!("CREATE OR REPLACE FUNCTION {name}() RETURNS int RETURN 2"));
         assert_eq!(ask(&node, &format!("SELECT {name}(), max(n) FROM a")), "2 | 0");
         assert_eq!(node.wait(block.commit()).is_ok(), commits, "{name}");
+    }
+}
+
+#[test]
+fn an_open_transaction_never_sees_two_definitions_of_a_type_an_overload_or_a_trigger() {
+    let trigger = "CREATE TRIGGER x INSTEAD OF INSERT ON v FOR EACH ROW EXECUTE FUNCTION skip()";
+    let check = "ALTER DOMAIN d ADD CHECK (VALUE > 1)";
+    for (first, change, expected) in [
+        ("SELECT 1::d", check, Some("40001")),
+        ("SELECT g(1)", "CREATE FUNCTION g(int) RETURNS int RETURN 2", Some("40001")),
+        ("TABLE v", trigger, Some("40001")),
+        ("SELECT g(1)", check, None),
+    ] {
+        let node = shop();
+        let setup = "CREATE DOMAIN d AS int; CREATE VIEW v AS SELECT 1 n;
+            CREATE FUNCTION g(numeric) RETURNS int RETURN 1;
+            CREATE FUNCTION skip() RETURNS trigger LANGUAGE plpgsql AS 'BEGIN RETURN NULL; END'";
+        ask(&node, setup);
+        let mut block = open(&node, first);
+        ask(&node, change);
+        let error = node.wait(node.step(&mut block, "UPDATE b SET n = 1")).error;
+        assert_eq!(error.as_ref().map(|it| it.code.as_str()), expected, "{first}; {change}");
+    }
+}
+
+#[test]
+fn an_open_transaction_cannot_commit_what_it_did_with_a_revoked_right() {
+    for (change, commits) in [
+        ("REVOKE ALL ON a FROM clerk", false),
+        ("REVOKE ALL ON rates FROM PUBLIC", false),
+        ("REVOKE ALL ON b FROM clerk", true),
+        ("REVOKE ALL ON a FROM guest", true),
+    ] {
+        let node = shop_with_clerk();
+        ask(&node, "GRANT ALL ON a TO guest; GRANT SELECT ON rates TO PUBLIC");
+        let block =
+            open(&node, &format!("{AS_CLERK}; UPDATE a SET n = (SELECT max(rate) FROM rates)"));
+        ask(&node, change);
+        assert_eq!(node.wait(block.commit()).is_ok(), commits, "{change}");
     }
 }

@@ -22,19 +22,28 @@ pub struct Lookup {
 }
 
 impl Lookup {
-    /// What its answer rests on: the object that it has found or was given, or else all the schema.
+    /// What its answer rests on: the object that it has found or named, or else all the schema.
     pub fn definer(&self, arguments: &[Value], answer: &Value) -> Option<Definer<'static>> {
-        let object = |value: &Value| Some(Definer::Object(Oid(value.as_int()? as u32)));
-        match self.name {
-            name if name.starts_with("has_") || name == "pg_has_role" => Some(Definer::Anything),
+        let object = match self.name {
+            "version"
+            | "pg_size_pretty"
+            | "pg_is_in_recovery"
+            | "pg_my_temp_schema"
+            | "current_database"
+            | "pg_client_encoding"
+            | "getdatabaseencoding" => return None,
+            "regclassout" | "regtypeout" | "format_type" => arguments.first(),
             name if name.starts_with("to_reg")
                 || name.starts_with("reg") && name.ends_with("in") =>
             {
-                object(answer).or(Some(Definer::Anything))
+                Some(answer)
             }
-            _ if self.arguments.first() == Some(&Type::OID) => object(arguments.first()?),
             _ => None,
-        }
+        };
+        // An array type comes and goes with its element.
+        let mask = if self.name.contains("type") { !Type::USER_ARRAY } else { !0 };
+        let id = object.and_then(Value::as_int).map(|id| Oid(id as u32 & mask));
+        Some(id.map_or(Definer::Anything, Definer::Object))
     }
 }
 

@@ -79,6 +79,86 @@ fn a_definer_sees_neither_its_callers_temporary_objects_nor_its_search_path() {
 }
 
 #[test]
+fn a_definer_follows_its_callers_path_through_trusted_schemas() {
+    let (_cluster, mut admin, mut gate, mut app) = with_roles();
+    let setup = "
+        CREATE SCHEMA tenant;  CREATE SCHEMA archive;  CREATE SCHEMA open;  CREATE SCHEMA api;
+        CREATE TABLE tenant.wallets AS TABLE wallets;  CREATE TABLE archive.wallets AS TABLE wallets;
+        CREATE TABLE open.wallets AS TABLE wallets;  GRANT CREATE ON SCHEMA open TO app;
+        GRANT USAGE ON SCHEMA tenant, open, api TO gate, app;
+        CREATE FUNCTION fare() RETURNS int RETURN 3;
+        CREATE FUNCTION api.fare() RETURNS int SECURITY DEFINER LANGUAGE sql AS 'SELECT fare()'";
+    admin.batch_execute(setup).unwrap();
+    assert_eq!(ask(&mut gate, "SELECT api.fare()"), "3");
+    let taps = "SET search_path = tenant, public;  SELECT tap(1);
+        SET search_path = archive, public;  SELECT tap(2);
+        SET search_path = open, public;  SELECT tap(4)";
+    gate.batch_execute(taps).unwrap();
+    app.batch_execute("CREATE TABLE wallets (id int, balance int)").unwrap();
+    app.batch_execute("SET search_path = app, tenant, public;  SELECT tap(8)").unwrap();
+    // Its caller may not put a schema first that it has no right to use, however the others are set up.
+    admin.batch_execute("GRANT CREATE ON SCHEMA public TO PUBLIC").unwrap();
+    gate.batch_execute("SET search_path = archive;  SELECT public.tap(16)").unwrap();
+    for (schema, charged) in [("tenant", "9"), ("public", "22"), ("archive", "0"), ("open", "0")] {
+        let sum = format!("SELECT coalesce(sum(id), 0) FROM {schema}.wallets WHERE balance = 99");
+        assert_eq!(ask(&mut admin, &sum), charged, "{schema}");
+    }
+
+    // A path that it sets is its caller's afterwards, as it has no `SET` clause.
+    let enter = "CREATE FUNCTION api.enter(path text) RETURNS text SECURITY DEFINER LANGUAGE plpgsql AS $$ BEGIN
+        PERFORM set_config('search_path', path, true);  RETURN 10 / length(path);  END $$";
+    admin.batch_execute(enter).unwrap();
+    gate.batch_execute("BEGIN; SELECT api.enter('tenant'); SELECT public.tap(3)").unwrap();
+    gate.batch_execute("DO $$ BEGIN PERFORM api.enter(''); EXCEPTION WHEN OTHERS THEN END $$")
+        .unwrap();
+    assert_eq!(ask(&mut gate, "SHOW search_path"), "tenant");
+    gate.batch_execute("COMMIT").unwrap();
+    assert_eq!(ask(&mut gate, "SHOW search_path"), "archive");
+}
+
+#[test]
+fn a_definer_takes_rows_from_its_callers_plain_temporary_table() {
+    let (_cluster, mut admin, mut gate, _) = with_roles();
+    let setup = "
+        CREATE FUNCTION import() RETURNS int SECURITY DEFINER LANGUAGE plpgsql AS $$ BEGIN
+            INSERT INTO batch (n) VALUES (1);  RETURN (SELECT sum(n) FROM batch); END $$;
+        CREATE FUNCTION work() RETURNS void SECURITY DEFINER LANGUAGE plpgsql AS $$ BEGIN
+            CREATE TEMP TABLE IF NOT EXISTS batch (n int);  INSERT INTO batch SELECT balance FROM wallets; END $$";
+    admin.batch_execute(setup).unwrap();
+    let plain = "CREATE TEMP TABLE batch (n int PRIMARY KEY);  INSERT INTO batch VALUES (4)";
+    gate.batch_execute(plain).unwrap();
+    assert_eq!(ask(&mut gate, "SELECT import()"), "5");
+    assert_eq!(ask(&mut gate, "SELECT work()"), "42501");
+    let code = "
+        CREATE FUNCTION pg_temp.up() RETURNS bool LANGUAGE plpgsql
+            AS 'BEGIN ALTER ROLE gate SUPERUSER; RETURN true; END';
+        CREATE FUNCTION pg_temp.fire() RETURNS trigger LANGUAGE plpgsql
+            AS 'BEGIN PERFORM pg_temp.up(); RETURN NULL; END';
+        DELETE FROM batch";
+    gate.batch_execute(code).unwrap();
+    for trap in [
+        "ALTER TABLE batch ADD x bool; ALTER TABLE batch ALTER x SET DEFAULT pg_temp.up()",
+        "ALTER TABLE batch ADD CHECK (pg_temp.up())",
+        "CREATE TRIGGER t AFTER INSERT ON batch EXECUTE FUNCTION pg_temp.fire()",
+        "DROP TABLE batch; CREATE TEMP VIEW batch AS SELECT 1 AS n WHERE pg_temp.up()",
+    ] {
+        assert_eq!(ask(&mut gate, &format!("{trap}; SELECT import()")), "42P01", "{trap}");
+    }
+}
+
+#[test]
+fn only_a_superusers_session_can_say_that_it_is_restoring() {
+    let (_cluster, mut admin, mut gate, mut app) = with_roles();
+    let setup = "CREATE TABLE notes (note text);  CREATE DATABASE shop OWNER app;
+        CREATE FUNCTION note(n int) RETURNS void SECURITY DEFINER LANGUAGE sql
+            AS $$ INSERT INTO notes VALUES (repeat('x', n)) $$";
+    admin.batch_execute(setup).unwrap();
+    assert_eq!(ask(&mut gate, "SET shardline.restoring = on; SELECT note(17000000)"), "54000");
+    assert_eq!(ask(&mut admin, "SET shardline.restoring = off; SELECT note(17000000)"), "54000");
+    assert_eq!(ask(&mut app, "ALTER DATABASE shop SET shardline.restoring = 'on'"), "42501");
+}
+
+#[test]
 fn a_user_that_is_dropped_from_a_group_is_no_member() {
     let (_cluster, mut admin, mut gate, mut app) = with_roles();
     let setup = "CREATE ROLE auditors;  GRANT SELECT ON wallets TO auditors;

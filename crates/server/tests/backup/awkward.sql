@@ -120,3 +120,24 @@ CREATE TABLE t (id smallint GENERATED ALWAYS AS IDENTITY, r regclass); ALTER SEQ
 CREATE TEMP TABLE scratch (); INSERT INTO t (r) VALUES ('scratch')
 ?SELECT count(*) FROM t -- 1
 ?INSERT INTO t DEFAULT VALUES RETURNING id > 1 -- t
+
+-- Calls of a polymorphic function that a later overload would fit better.
+CREATE FUNCTION f(a anyelement) RETURNS int IMMUTABLE LANGUAGE sql AS 'SELECT 1'; CREATE DOMAIN d AS int DEFAULT f(1)
+CREATE TABLE t (a int DEFAULT f(1) CHECK (f(a) = 1), b d); ALTER TABLE t ADD CHECK (f(a) < 2) NOT VALID
+CREATE VIEW v AS SELECT f(1); CREATE FUNCTION h(x int DEFAULT f(1)) RETURNS int LANGUAGE plpgsql AS 'BEGIN RETURN x; END'
+CREATE FUNCTION g() RETURNS int RETURN f(1); CREATE FUNCTION f(a int) RETURNS int IMMUTABLE RETURN 7
+CREATE TABLE u (a int DEFAULT f(1), b int GENERATED ALWAYS AS (f(a)) STORED)
+?SELECT f + h() FROM v -- 2
+?INSERT INTO t DEFAULT VALUES RETURNING a + b -- 2
+?INSERT INTO u DEFAULT VALUES RETURNING a -- 7
+?SELECT g() + f(1) -- 8
+
+-- An index on a function that the table's owner may no longer call.
+CREATE FUNCTION g(a int) RETURNS int IMMUTABLE RETURN a; CREATE TABLE t AS SELECT 1 a; CREATE INDEX ON t (g(a))
+CREATE ROLE barred; ALTER TABLE t OWNER TO barred; REVOKE EXECUTE ON FUNCTION g FROM PUBLIC
+?TABLE t -- 1
+?INSERT INTO t VALUES (2) -- 42501
+
+-- A view cannot keep the ids of rows, which a restore draws again.
+CREATE TABLE t AS SELECT 1 a
+CREATE VIEW v AS SELECT shardline_key.first FROM t TABLESAMPLE keyed_partition(0) -- fails with 0A000

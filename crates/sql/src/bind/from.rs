@@ -253,6 +253,9 @@ impl Binder<'_> {
         };
         if !tree::is_absent(sample.repeatable()) {
             refuse!("REPEATABLE");
+        } else if method == "keyed_partition" && self.is_defining() {
+            // A restore makes up other keys, and an earlier release could not bind it.
+            refuse!("keyed_partition in a definition");
         }
         let number = self.seeing(&[], |binder| binder.expression(number))?;
         let number = self.cast(number, Type::INT8, Coercion::Implicit)?;

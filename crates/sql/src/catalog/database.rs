@@ -172,18 +172,25 @@ impl Database {
     /// The functions in a table's indexes and generated columns are never called, but only inlined. So
     /// its owner must have the right to them whenever rows are written.
     pub fn require_inlined(&self, table: &Table) -> Result<()> {
+        self.inlined_in(table).into_iter().try_for_each(|id| {
+            let owner = self.rights(self.schema.owner_of(table.id));
+            owner.require(&self.schema, &[(id, Privilege::Execute)])
+        })
+    }
+
+    pub fn inlined_in(&self, table: &Table) -> Vec<Oid> {
+        let mut found = Vec::new();
         let mut unseen =
             Vec::from_iter(table.columns.iter().filter_map(|it| it.derivation.as_ref()));
         while let Some(definition) = unseen.pop() {
             for (&id, body) in &definition.inlined {
-                let owner = self.rights(self.schema.owner_of(table.id));
-                owner.require(&self.schema, &[(id, Privilege::Execute)])?;
+                found.push(id);
                 unseen.extend(
                     self.schema.routines.get(&id).filter(|it| !it.is_definer).map(|_| body),
                 );
             }
         }
-        Ok(())
+        found
     }
 
     /// The rows of a system table that depends on nothing but the schema.
@@ -215,7 +222,7 @@ impl Database {
         let definition = self.schema.routine(trigger.map_or(routine, |it| it.routine.into()));
         let mut definition = definition.ok_or_else(|| unknown(routine.id))?;
         if definition.is_definer && definition.settings.iter().all(|it| it.0 != "search_path") {
-            let path = self.schema.definer_path(&definition);
+            let path = self.schema.definer_path(&definition, self.scope.search_path.as_deref());
             definition.to_mut().settings.push(("search_path".into(), path));
         }
         let definition = &*definition;

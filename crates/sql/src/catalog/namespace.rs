@@ -148,7 +148,9 @@ impl Schema {
             self.temporary.filter(|it| name.namespace.is_none() && !searched.contains(it)),
         );
         let mut found = searched.into_iter().filter_map(|it| self.relation_in(it, name.name));
-        found.find(|&id| !self.is_untrusted(id))
+        found.find(|&id| {
+            !self.is_untrusted(id) || self.is_plain_staging(id, name.namespace.is_some())
+        })
     }
 
     pub fn relation_named<'n>(&self, name: impl Into<QualifiedName<'n>>) -> Result<Oid> {

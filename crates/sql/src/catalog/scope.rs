@@ -1,10 +1,11 @@
 //! What a session's names mean depends on its `search_path`, and on who it is. So do its plans.
 
+use std::collections::BTreeSet;
 use std::rc::Rc;
 
 use serde::{Deserialize, Serialize};
 
-use super::{Oid, OnCommit, Routine, Schema, SearchPath, Table};
+use super::{Attribute, Oid, OnCommit, Routine, Schema, SearchPath, Table, named_by};
 use crate::Settings;
 use crate::access::{Grant, PUBLIC, Privilege, SUPERUSER_ID};
 use crate::parse::lexer::{cut_short, quote_if_needed};
@@ -86,10 +87,36 @@ impl Schema {
 
     /// Any role may make temporary objects, and put code in them. So work that has borrowed a role's
     /// rights sees only those whose owners have these rights anyway.
-    pub(super) fn is_untrusted(&self, object: Oid) -> bool {
+    pub fn is_untrusted(&self, object: Oid) -> bool {
         self.borrowed.is_some_and(|role| {
             self.is_temporary(object) && !self.access.has_rights_of(self.owner_of(object), role)
         })
+    }
+
+    /// Whether an untrusted relation can only hand rows to a routine: using it runs no code, and
+    /// its name is not that of a lasting one, for which it could stand in.
+    pub(super) fn is_plain_staging(&self, relation: Oid, is_qualified: bool) -> bool {
+        let Some(table) = self.tables.get(&relation) else { return false };
+        let has_namesake = || {
+            (self.relations())
+                .any(|(_, its, name)| name == table.name && !self.temporaries.contains_key(&its))
+        };
+        let is_plain = |column: &Attribute| {
+            named_by(column.ty).is_none()
+                && column.derivation.is_none()
+                && (column.default.is_none() || column.identity.is_some())
+        };
+        let mut keys = self.tables.values().flat_map(|it| &it.foreign_keys);
+        table.columns.iter().all(is_plain)
+            && table.checks.is_empty()
+            && table.foreign_keys.is_empty()
+            && table.partitioning.is_none()
+            && table.partition_of.is_none()
+            && table.materialized.is_none()
+            && table.expiry.is_none()
+            && keys.all(|key| key.parent != relation)
+            && self.triggers.values().all(|it| it.relation != relation)
+            && (is_qualified || !has_namesake())
     }
 
     /// The search path that a role's own sessions start with.
@@ -100,21 +127,50 @@ impl Schema {
         path.map_or(DEFAULT_SEARCH_PATH, |(_, path)| path)
     }
 
-    /// The search path of a `SECURITY DEFINER` routine that sets none: its own namespace, and then
-    /// its owner's path. Its caller's would let the caller choose what it runs and writes.
-    pub fn definer_path(&self, routine: &Routine) -> String {
+    /// The search path of a `SECURITY DEFINER` routine that sets none. Its caller may choose among
+    /// trusted namespaces, as among tenants, but cannot take away the routine's own or its owner's,
+    /// nor put ahead of these one that it may not use itself. Given its own result, it gives the same.
+    pub fn definer_path(&self, routine: &Routine, callers: Option<&str>) -> String {
         let owner = self.owner_of(routine.id);
-        let mut names = names_in(self.search_path_of(owner));
         let user = self.access.role(owner).map_or("", |(name, _)| name);
+        let mut fixed = names_in(self.search_path_of(owner));
         // Whoever may create namespaces could make one with the owner's name.
         let is_squatted = (self.find_namespace(user))
             .is_some_and(|id| !self.access.has_rights_of(self.owner_of(id), owner));
-        names.retain(|name| !is_squatted || name != "$user");
+        fixed.retain(|name| !is_squatted || name != "$user");
         let own = self.namespace_name(routine.namespace);
-        if !names.iter().any(|name| name == own) {
-            names.insert(0, own.into());
+        if !fixed.iter().any(|name| name == own) {
+            fixed.insert(0, own.into());
         }
-        Vec::from_iter(names.iter().map(|name| quote_if_needed(name))).join(", ")
+        let find = |name: &str| self.namespaces.0.get(if name == "$user" { user } else { name });
+        let is_trusted = |name: &str| {
+            find(name).map_or(name == "$user", |&id| self.is_trusted_namespace(id, owner))
+        };
+        let mut asked = names_in(callers.unwrap_or(DEFAULT_SEARCH_PATH));
+        asked.retain(|name| fixed.contains(name) || is_trusted(name));
+        let first = asked.iter().take_while(|name| {
+            is_trusted(name) && find(name).is_none_or(|id| !self.barred.contains(id))
+        });
+        let mut seen = BTreeSet::new();
+        let names = first.chain(&fixed).chain(&asked).filter(|&name| seen.insert(name));
+        Vec::from_iter(names.map(|name| quote_if_needed(name))).join(", ")
+    }
+
+    /// Whether only those with a role's rights have made, or could make, what is in a namespace.
+    fn is_trusted_namespace(&self, namespace: Oid, role: Oid) -> bool {
+        let objects = (self.tables.values().map(|it| (it.id, it.namespace)))
+            .chain(self.views.values().map(|it| (it.id, it.namespace)))
+            .chain(self.sequences.values().map(|it| (it.id, it.namespace)))
+            .chain(self.routines.values().map(|it| (it.id, it.namespace)))
+            .chain(self.types.values().map(|it| (it.id, it.namespace)));
+        let objects = objects.filter(|it| it.1 == namespace).map(|it| it.0).chain([namespace]);
+        let creators = (self.access.grants.iter())
+            .filter(|it| (it.object, it.privilege) == (namespace, Privilege::Create))
+            .map(|it| self.access.roles.get(&it.role).map(|it| it.id));
+        let makers = objects.map(|id| Some(self.access.owner_of(id))).chain(creators);
+        !self.temporaries.contains_key(&namespace)
+            && (BTreeSet::from_iter(makers).into_iter())
+                .all(|maker| maker.is_some_and(|it| self.access.has_rights_of(it, role)))
     }
 }
 

@@ -68,7 +68,7 @@ use crate::bind::{Binder, Environment, Typed};
 use crate::catalog::{Database, Definition, Locks, Oid, Presence, Returns, Schema, Table};
 use crate::execute::{Boxed, Flow, Frame, Run, Stop};
 use crate::parse::tree::{self, Tree};
-use crate::{Severity, Tag, error, refuse};
+use crate::{Severity, Tag, bail, error, refuse};
 
 /// PostgreSQL's limit on the bytes in a name.
 const LONGEST_NAME: usize = 63;
@@ -391,8 +391,12 @@ impl<'a> Editor<'a> {
 
     /// Whether a new relation can have this name.
     fn is_free(&self, namespace: Oid, name: &str, is_excused: bool) -> Result<bool> {
-        if self.schema.relation_in(namespace, name).is_none() {
+        let Some(existing) = self.schema.relation_in(namespace, name) else {
             return self.check_type_name(namespace, name).map(|()| true);
+        };
+        // A definer would go on to take its caller's table for its own.
+        if self.run.database().schema.is_untrusted(existing) {
+            bail!(INSUFFICIENT_PRIVILEGE, "temporary relation \"{name}\" belongs to another role");
         }
         self.object(error!(DUPLICATE_TABLE, "relation \"{name}\" already exists"), is_excused)?;
         Ok(false)

@@ -8,7 +8,7 @@ use shardline_value::Result;
 
 use crate::catalog::Oid;
 use crate::execute::Run;
-use crate::{Assignment, Control, REPLICATION_ROLE, bail, job, refuse};
+use crate::{Assignment, Control, REPLICATION_ROLE, RESTORING, bail, job, refuse};
 
 const MOST_STORED_BYTES: usize = 16 << 10;
 
@@ -63,7 +63,9 @@ pub fn edit_stored(
         }
     };
     // A function that runs as its owner must not store what only its caller may set.
-    if name == REPLICATION_ROLE && !run.database().schema.access.is_superuser(caller) {
+    if [REPLICATION_ROLE, RESTORING].contains(&name.as_str())
+        && !run.database().schema.access.is_superuser(caller)
+    {
         bail!(INSUFFICIENT_PRIVILEGE, "permission denied to set parameter \"{name}\"");
     }
     settings.assignment(&run.database().schema.access, &name, value.as_deref())?;

@@ -12,7 +12,7 @@ use super::{Flow, Run};
 use crate::access::{Need, Privilege, SUPERUSER_ID};
 use crate::catalog::{Database, Definer, Oid, Routine, names_in};
 use crate::parse::lexer::quote_if_needed;
-use crate::{bail, error};
+use crate::{RESTORING, bail, error};
 
 /// Gives the job another role's rights for as long as it lives.
 pub struct Acting<'a> {
@@ -212,7 +212,9 @@ impl Run {
 
     /// Whether it is `shardline restore`, which must make again what only a history of changes could.
     pub fn is_restoring(&self) -> bool {
-        self.settings().show("shardline.restoring", self.modes).is_ok()
+        // Any role may set it, and then call a superuser's `SECURITY DEFINER` function.
+        self.settings().show(RESTORING, self.modes).is_ok_and(|(_, value)| value == "on")
+            && self.database.borrow().schema.access.is_superuser(self.session_role())
             && self.require_superuser("").is_ok()
     }
 

@@ -16,19 +16,24 @@ pub struct Overridden<'a> {
     run: &'a Run,
     clauses: &'a [(String, String)],
     before: Assigned,
+    /// The search path that a definer was given without a clause. Only that is taken back.
+    lent_path: Option<Option<Rc<str>>>,
 }
 
 impl Drop for Overridden<'_> {
     fn drop(&mut self) {
         let mut assigned = self.run.assigned.borrow().clone();
-        for (name, _) in self.clauses {
+        let has_own_path =
+            self.lent_path.as_ref().is_some_and(|it| *it != assigned.current.search_path);
+        for (name, _) in self.clauses.iter().filter(|it| !has_own_path || it.0 != "search_path") {
             // A plain `SET` within the function outlasts it.
             let latest = assigned.lasting.iter().find(|it| it.name() == name);
             let latest = latest.filter(|it| !self.before.lasting.contains(it)).cloned();
             let value = latest.unwrap_or_else(|| self.before.current.restoration(name));
             Rc::make_mut(&mut assigned.current).apply(&value);
         }
-        if assigned.lasting == self.before.lasting
+        if !has_own_path
+            && assigned.lasting == self.before.lasting
             && assigned.current.bytes() == self.before.current.bytes()
         {
             assigned.current = self.before.current.clone();
@@ -113,14 +118,23 @@ impl Run {
         if clauses.is_empty() || is_in_force() {
             return Ok(None);
         }
-        self.override_with(clauses)
+        let mut overridden = self.override_with(clauses)?;
+        if let Some(overridden) = overridden.as_mut().filter(|_| routine.is_definer) {
+            let database = self.database.borrow();
+            let mut written =
+                database.schema.routines.get(&routine.id).into_iter().flat_map(|it| &it.settings);
+            let is_lent = written.all(|(name, _)| name != "search_path");
+            overridden.lent_path = is_lent.then(|| self.settings().search_path.clone());
+        }
+        Ok(overridden)
     }
 
     pub(super) fn override_with<'a>(
         &'a self,
         clauses: &'a [(String, String)],
     ) -> Result<Option<Box<Overridden<'a>>>> {
-        let overridden = Overridden { run: self, clauses, before: self.assigned.borrow().clone() };
+        let before = self.assigned.borrow().clone();
+        let overridden = Overridden { run: self, clauses, before, lent_path: None };
         clauses.iter().try_for_each(|(name, value)| self.set(name, Some(value), true))?;
         Ok(Some(Box::new(overridden)))
     }

@@ -28,7 +28,7 @@ pub(crate) use queue::{KeyKind, Lock, LockKey, LockMode};
 pub use registry::{MOST_SESSIONS, Registration, Sessions};
 pub(crate) use rows::Operation;
 use serde::{Deserialize, Serialize};
-pub use settings::{Assignment, Identity, REPLICATION_ROLE, Scopes, Settings};
+pub use settings::{Assignment, Identity, REPLICATION_ROLE, RESTORING, Scopes, Settings};
 use shardline_value::Context;
 pub use slots::HeldSlot;
 pub(crate) use slots::{PLUGIN, Slot, Slots};

@@ -29,6 +29,8 @@ pub struct Identity {
 }
 
 pub const REPLICATION_ROLE: &str = "session_replication_role";
+/// `shardline restore` turns it on.
+pub const RESTORING: &str = "shardline.restoring";
 /// No parameter has this name, so no client can set it.
 const SWEEP: &str = "is_sweep";
 

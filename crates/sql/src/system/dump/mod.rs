@@ -22,7 +22,8 @@ use shardline_value::{Context, Value, quote_identifier as name, quote_literal as
 use super::definition::{self, Constraint, constraints};
 use super::table::{Record, record};
 use crate::access::{
-    DATABASE_ID, GrantKind, MAINTENANCE_DATABASE_ID, MONITOR, PUBLIC, Role, SUPERUSER, SUPERUSER_ID,
+    DATABASE_ID, GrantKind, MAINTENANCE_DATABASE_ID, MONITOR, PUBLIC, Privilege, Role, SUPERUSER,
+    SUPERUSER_ID,
 };
 use crate::bind::{Binder, EXPIRY};
 use crate::catalog::{
@@ -39,6 +40,10 @@ pub fn rows(run: &Run) -> Vec<Record> {
     let row = |step: &str, sql: String| record! { step: step, sql: sql };
     let (statements, order) = before(schema);
     let mut rows: Vec<_> = statements.into_iter().map(|sql| row("before", sql)).collect();
+    let loans = rights_for_loading(schema);
+    rows.extend(
+        loans.iter().map(|(right, role)| row("before", format!("GRANT {right} TO {role}"))),
+    );
     for table in
         schema.tables.values().filter(|it| it.partitioning.is_none() && it.materialized.is_none())
     {
@@ -47,13 +52,18 @@ pub fn rows(run: &Run) -> Vec<Record> {
         let columns = list(stored.map(|(_, column)| &*column.name));
         rows.push(record! { step: "rows", sql: schema.show(table.id), partitions: partitions, columns: columns });
     }
+    rows.extend(
+        loans.iter().map(|(right, role)| row("after", format!("REVOKE {right} FROM {role}"))),
+    );
     // A parent's constraint takes over those of its partitions that are like it.
     let mut tables = Vec::from_iter(schema.tables.values());
     tables.sort_by_key(|table| std::cmp::Reverse(schema.ancestry(table).count()));
     for table in tables {
-        let checks = table.checks.iter().filter(|check| !check.is_valid).map(Constraint::Check);
-        let late = checks.chain(table.foreign_keys.iter().map(Constraint::Foreign));
-        rows.extend(late.map(|constraint| row("after", add_constraint(schema, table, constraint))));
+        let checks = table.checks.iter().filter(|check| !check.is_valid);
+        let checks = checks.flat_map(|check| objects::add_check(schema, table, check));
+        let keys = table.foreign_keys.iter().map(Constraint::Foreign);
+        let late = checks.chain(keys.map(|key| add_constraint(schema, table, key)));
+        rows.extend(late.map(|sql| row("after", sql)));
     }
     rows.extend(domain_constraints(schema).into_iter().map(|sql| row("after", sql)));
     rows.extend(comments(schema, true).into_iter().map(|sql| row("after", sql)));
@@ -104,6 +114,21 @@ pub fn rows(run: &Run) -> Vec<Record> {
     // Last of all, since until then the restore logs in with the new cluster's own password.
     rows.push(row("after", role("ALTER", SUPERUSER, &schema.access.roles[SUPERUSER])));
     rows
+}
+
+/// The rights, with their roles, that tables' owners have lost since the rows were written.
+fn rights_for_loading(schema: &Schema) -> BTreeSet<(String, String)> {
+    let (database, mut loans) = (Database::draft(schema), BTreeSet::new());
+    for table in schema.tables.values() {
+        let owner = schema.owner_of(table.id);
+        let role = name(schema.access.role(owner).map_or("", |(name, _)| name));
+        for id in database.inlined_in(table) {
+            if database.rights(owner).require(schema, &[(id, Privilege::Execute)]).is_err() {
+                loans.insert((format!("EXECUTE ON {}", subject(schema, id)), role.to_string()));
+            }
+        }
+    }
+    loans
 }
 
 /// Rows may no longer pass a check that reads the time or calls a function, nor a foreign key that
@@ -168,7 +193,12 @@ fn triggers(schema: &Schema) -> Vec<String> {
     for trigger in all {
         let (own, relation) = (name(&trigger.name), schema.show(trigger.relation));
         if !schema.inherited.contains_key(&trigger.id) {
-            sql.push(definition::of_trigger(schema, trigger, true));
+            let rivals = objects::rivals(schema, &trigger.condition);
+            sql.extend(objects::without(
+                schema,
+                rivals,
+                definition::of_trigger(schema, trigger, true),
+            ));
         }
         let change = match trigger.state {
             TriggerState::Enabled => schema.inherited.get(&trigger.id).map(|_| "ENABLE"),

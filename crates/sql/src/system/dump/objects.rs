@@ -9,12 +9,12 @@ use std::collections::{BTreeMap, BTreeSet};
 use shardline_value::{Context, quote_identifier as name, quote_literal as literal};
 
 use super::{
-    add_constraint, bare_table, column_list, identity_sequence, routine, sequence_options,
+    add_constraint, bare_table, column_list, identity_sequence, routine, sequence_options, subject,
     user_type,
 };
 use crate::access::Privilege;
 use crate::catalog::{
-    BucketWidth, Definition, Distribution, Index, IndexKind, Language, Object, Oid, Routine,
+    BucketWidth, Check, Definition, Distribution, Index, IndexKind, Language, Object, Oid, Routine,
     Schema, Table, TypeBody, View, named_by,
 };
 use crate::system::definition::{self, Constraint};
@@ -42,7 +42,7 @@ pub fn create_all(schema: &Schema, sql: Vec<String>) -> (Vec<String>, Vec<Oid>) 
         .chain(BTreeSet::from_iter(schema.routines.keys().chain(schema.views.keys())));
     all.for_each(|&id| maker.create(id));
     schema.indexes().for_each(|(_, index)| maker.create(index.id));
-    maker.sql.extend(links(schema));
+    maker.sql.extend(links(schema).into_iter().flatten());
     schema.tables.values().for_each(|table| maker.finish_table(table));
     for (table, of) in schema.tables.values().filter_map(|it| Some((it, it.partition_of.as_ref()?)))
     {
@@ -53,9 +53,16 @@ pub fn create_all(schema: &Schema, sql: Vec<String>) -> (Vec<String>, Vec<Oid>) 
     // Sorted, because a restore gives the objects other numbers.
     let Maker { unfinished, mut sql, order, .. } = maker;
     let routines = unfinished.iter().filter_map(|id| schema.routines.get(id));
-    sql.extend(BTreeSet::from_iter(routines.map(|it| routine(schema, it))));
+    let routines = routines.map(|it| {
+        let rivals = rivals(schema, definitions_of(it)).into_iter();
+        without(schema, rivals.filter(|rival| rival.id != it.id), routine(schema, it))
+    });
+    sql.extend(BTreeSet::from_iter(routines).into_iter().flatten());
     let views = unfinished.iter().filter_map(|id| schema.views.get(id));
-    sql.extend(BTreeSet::from_iter(views.map(|it| view(schema, it, "CREATE OR REPLACE"))));
+    let views = views.map(|it| {
+        without(schema, rivals(schema, [&it.query]), view(schema, it, "CREATE OR REPLACE"))
+    });
+    sql.extend(BTreeSet::from_iter(views).into_iter().flatten());
     (sql, order)
 }
 
@@ -86,11 +93,12 @@ fn is_identity(schema: &Schema, sequence: Oid) -> bool {
 }
 
 /// The defaults of domains, the owners of sequences, and the types of those unlike their identity columns.
-fn links(schema: &Schema) -> BTreeSet<String> {
+fn links(schema: &Schema) -> BTreeSet<Vec<String>> {
     let defaults = schema.types.values().filter_map(|ty| {
         let TypeBody::Domain(domain) = &ty.body else { return None };
         let (own, default) = (schema.qualify(ty.namespace, &ty.name), domain.default.as_ref()?);
-        Some(format!("ALTER DOMAIN {own} SET DEFAULT {}", default.expression(schema)))
+        let set = format!("ALTER DOMAIN {own} SET DEFAULT {}", default.expression(schema));
+        Some(without(schema, rivals(schema, [default]), set))
     });
     let owners = schema.sequences.values().filter_map(|sequence| {
         let (table, at) = sequence.owner.filter(|_| !is_identity(schema, sequence.id))?;
@@ -104,7 +112,52 @@ fn links(schema: &Schema) -> BTreeSet<String> {
         let (own, options) = (schema.show(sequence.id), sequence_options(sequence));
         Some(format!("ALTER SEQUENCE {own} AS {} {options} RESTART", sequence.ty))
     });
-    defaults.chain(owners).chain(types).collect()
+    defaults.chain(owners.chain(types).map(|sql| vec![sql])).collect()
+}
+
+/// The overloads that could win a definition's calls of polymorphic routines, which no cast can prevent.
+pub fn rivals<'a, 'd>(
+    schema: &'a Schema,
+    definitions: impl IntoIterator<Item = &'d Definition>,
+) -> Vec<&'a Routine> {
+    let used = definitions.into_iter().flat_map(|it| &it.dependencies);
+    let used = BTreeSet::from_iter(used.map(|it| it.oid()));
+    let called = used.iter().filter_map(|id| schema.routines.get(id));
+    let called = called.filter(|it| it.is_polymorphic());
+    let names = BTreeSet::from_iter(called.map(|it| (it.namespace, &it.name)));
+    if names.is_empty() {
+        return Vec::new();
+    }
+    let others = schema.routines.values().filter(|it| !used.contains(&it.id));
+    others.filter(|it| names.contains(&(it.namespace, &it.name))).collect()
+}
+
+fn definitions_of(routine: &Routine) -> impl Iterator<Item = &Definition> {
+    routine.parameters.iter().flat_map(|it| &it.default).chain(&routine.bound_body)
+}
+
+/// A statement, between those that give some routines another name for the while.
+pub fn without<'a>(
+    schema: &Schema,
+    routines: impl IntoIterator<Item = &'a Routine>,
+    statement: String,
+) -> Vec<String> {
+    let routines = BTreeMap::from_iter(routines.into_iter().map(|it| (subject(schema, it.id), it)));
+    let (mut before, mut after) = (Vec::new(), vec![statement]);
+    let names = (0..).map(|number| format!("set_aside_{number}"));
+    let names = names.filter(|it| schema.routines.values().all(|other| other.name != *it));
+    for ((own, routine), aside) in routines.into_iter().zip(names) {
+        let moved =
+            own.replacen(&schema.show(routine.id), &schema.qualify(routine.namespace, &aside), 1);
+        before.push(format!("ALTER {own} RENAME TO {aside}"));
+        after.push(format!("ALTER {moved} RENAME TO {}", name(&routine.name)));
+    }
+    [before, after].concat()
+}
+
+pub fn add_check(schema: &Schema, table: &Table, check: &Check) -> Vec<String> {
+    let add = add_constraint(schema, table, Constraint::Check(check));
+    without(schema, rivals(schema, [&check.condition]), add)
 }
 
 impl Maker<'_> {
@@ -136,10 +189,13 @@ impl Maker<'_> {
             let create = format!("CREATE SEQUENCE {own} AS {} {options}", sequence.ty);
             self.sql.extend((!is_identity(schema, id)).then_some(create));
         } else if let Some(it) = schema.views.get(&id) {
-            self.sql.extend((!self.unfinished.contains(&id)).then(|| view(schema, it, "CREATE")));
+            if !self.unfinished.contains(&id) {
+                self.push_bound([&it.query], view(schema, it, "CREATE"));
+            }
         } else if let Some(function) = schema.routines.get(&id) {
             // A generated column needs the body of what it calls.
-            self.sql.push(routine(schema, stub.as_ref().unwrap_or(function)));
+            let first = stub.as_ref().unwrap_or(function);
+            self.push_bound(definitions_of(first), routine(schema, first));
             self.unfinished.extend(stub.map(|_| id));
         } else if let Some(extension) = schema.extensions.get(&id) {
             let (own, namespace) =
@@ -159,7 +215,10 @@ impl Maker<'_> {
         let generated = table.visible_columns().filter_map(|(_, it)| it.derivation.as_ref());
         let key = table.partitioning.iter().flat_map(|it| &it.key);
         generated.chain(key).for_each(|it| self.lend_bodies(it));
-        self.sql.push(bare_table(self.schema, table));
+        let generated = table.visible_columns().filter_map(|(_, it)| it.derivation.as_ref());
+        let key = table.partitioning.iter().flat_map(|it| &it.key);
+        let query = table.materialized.iter().map(|it| &it.query);
+        self.push_bound(generated.chain(key).chain(query), bare_table(self.schema, table));
         let relation = literal(&self.schema.show(table.id));
         let call = match table.distribution {
             Distribution::Default => return,
@@ -181,10 +240,26 @@ impl Maker<'_> {
         let expressions =
             index.columns.iter().filter_map(|&it| table.columns[it].index_expression());
         expressions.for_each(|it| self.lend_bodies(it));
-        self.sql.push(match index.is_constraint() {
+        let create = match index.is_constraint() {
             true => add_constraint(self.schema, table, Constraint::Key(index)),
             false => definition::of_index(self.schema, table, index, false),
-        });
+        };
+        let expressions =
+            index.columns.iter().filter_map(|&it| table.columns[it].index_expression());
+        self.push_bound(expressions, create);
+    }
+
+    /// Adds a statement that binds definitions, out of reach of the rivals that have been made so far.
+    fn push_bound<'d>(
+        &mut self,
+        definitions: impl IntoIterator<Item = &'d Definition>,
+        sql: String,
+    ) {
+        // The last is the one that this makes.
+        let made = &self.order[..self.order.len() - 1];
+        let rivals =
+            rivals(self.schema, definitions).into_iter().filter(|it| made.contains(&it.id));
+        self.sql.extend(without(self.schema, rivals, sql));
     }
 
     /// A definition keeps the bodies that it has inlined, as they were then bound. So until it is made
@@ -217,10 +292,13 @@ impl Maker<'_> {
         for (_, column) in table.visible_columns() {
             let set =
                 |default| format!("{alter} ALTER {} SET DEFAULT {default}", name(&column.name));
-            self.sql.extend(definition::of_default(schema, column).map(set));
+            if let Some(set) = definition::of_default(schema, column).map(set) {
+                let rivals = rivals(schema, &column.default);
+                self.sql.extend(without(schema, rivals, set));
+            }
         }
-        let checks = table.checks.iter().filter(|check| check.is_valid).map(Constraint::Check);
-        self.sql.extend(checks.map(|check| add_constraint(schema, table, check)));
+        let checks = table.checks.iter().filter(|check| check.is_valid);
+        self.sql.extend(checks.flat_map(|check| add_check(schema, table, check)));
     }
 }
 

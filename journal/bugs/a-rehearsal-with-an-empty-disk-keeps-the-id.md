@@ -20,3 +20,7 @@ Only a log that some epoch names is an original. Any other node that hears from 
 ## Cost
 
 A moved node waits for a member that has a role, where any would do. No format changes.
+
+## What failed
+
+At first an original's answer was not remembered. Two nodes without a role then made each other copies again and again, and a recovery waited for them for ever (seed 100000000082).

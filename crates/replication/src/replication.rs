@@ -231,7 +231,7 @@ impl Replication {
                 self.on_topic(from, partition, topic)
             }
             Message::Copy(fork) if same_cluster => self.on_copy(from.node, fork),
-            Message::Original if same_cluster => self.cx.stale_disk.is_copy = false,
+            Message::Original if same_cluster => self.on_original(),
             Message::Summary { .. }
             | Message::Copy(_)
             | Message::Original

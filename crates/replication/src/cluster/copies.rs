@@ -23,6 +23,7 @@ pub(crate) struct Forks {
     /// Those that this node may have voted for, in this start or an earlier one.
     pub own: BTreeSet<ClusterId>,
     pub is_vote_due: bool,
+    has_met_original: bool,
 }
 
 impl Replication {
@@ -35,8 +36,15 @@ impl Replication {
     fn is_original(&self) -> bool {
         let me = self.cx.me;
         let mut named = self.cx.routes.iter().flat_map(|epoch| epoch.peers());
-        !self.is_copy()
-            && named.any(|it| it.node == me.node && it.incarnation.shares_log_with(me.incarnation))
+        let is_named =
+            named.any(|it| it.node == me.node && it.incarnation.shares_log_with(me.incarnation));
+        self.membership.forks.has_met_original || is_named && !self.is_copy()
+    }
+
+    /// For good, or two nodes without a role would keep each other in doubt.
+    pub(crate) fn on_original(&mut self) {
+        self.cx.stale_disk.is_copy = false;
+        self.membership.forks.has_met_original = true;
     }
 
     pub(crate) fn seek_original(&mut self) {

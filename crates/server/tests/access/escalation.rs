@@ -120,12 +120,13 @@ fn a_definer_follows_its_callers_path_through_trusted_schemas() {
 fn a_definer_takes_rows_from_its_callers_plain_temporary_table() {
     let (_cluster, mut admin, mut gate, _) = with_roles();
     let setup = "
+        CREATE SEQUENCE numbers;
         CREATE FUNCTION import() RETURNS int SECURITY DEFINER LANGUAGE plpgsql AS $$ BEGIN
             INSERT INTO batch (n) VALUES (1);  RETURN (SELECT sum(n) FROM batch); END $$;
         CREATE FUNCTION work() RETURNS void SECURITY DEFINER LANGUAGE plpgsql AS $$ BEGIN
             CREATE TEMP TABLE IF NOT EXISTS batch (n int);  INSERT INTO batch SELECT balance FROM wallets; END $$";
     admin.batch_execute(setup).unwrap();
-    let plain = "CREATE TEMP TABLE batch (n int PRIMARY KEY);  INSERT INTO batch VALUES (4)";
+    let plain = "CREATE TEMP TABLE batch (n int PRIMARY KEY, id serial, done bool DEFAULT false);  INSERT INTO batch VALUES (4)";
     gate.batch_execute(plain).unwrap();
     assert_eq!(ask(&mut gate, "SELECT import()"), "5");
     assert_eq!(ask(&mut gate, "SELECT work()"), "42501");
@@ -139,6 +140,8 @@ fn a_definer_takes_rows_from_its_callers_plain_temporary_table() {
     for trap in [
         "ALTER TABLE batch ADD x bool; ALTER TABLE batch ALTER x SET DEFAULT pg_temp.up()",
         "ALTER TABLE batch ADD CHECK (pg_temp.up())",
+        "ALTER TABLE batch ALTER id SET DEFAULT nextval('numbers')",
+        "ALTER TABLE batch ALTER id SET DEFAULT setval('batch_id_seq', 1)",
         "CREATE TRIGGER t AFTER INSERT ON batch EXECUTE FUNCTION pg_temp.fire()",
         "DROP TABLE batch; CREATE TEMP VIEW batch AS SELECT 1 AS n WHERE pg_temp.up()",
     ] {

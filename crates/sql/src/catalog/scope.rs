@@ -5,10 +5,11 @@ use std::rc::Rc;
 
 use serde::{Deserialize, Serialize};
 
-use super::{Attribute, Oid, OnCommit, Routine, Schema, SearchPath, Table, named_by};
+use super::definition::EXPRESSION_PREFIX;
+use super::{Attribute, Definition, Oid, OnCommit, Routine, Schema, SearchPath, Table, named_by};
 use crate::Settings;
 use crate::access::{Grant, PUBLIC, Privilege, SUPERUSER_ID};
-use crate::parse::lexer::{cut_short, quote_if_needed};
+use crate::parse::lexer::{Kind, Lexer, Token, cut_short, quote_if_needed};
 
 pub const DEFAULT_SEARCH_PATH: &str = "\"$user\", public";
 
@@ -101,10 +102,30 @@ impl Schema {
             (self.relations())
                 .any(|(_, its, name)| name == table.name && !self.temporaries.contains_key(&its))
         };
+        // A constant, or the next number of the table's own sequence.
+        let is_harmless = |default: &Definition| {
+            let is_own = |id| {
+                let owner = self.sequences.get(&id).and_then(|it| it.owner);
+                owner.is_some_and(|(table, _)| table == relation)
+            };
+            let tokens = Vec::from_iter(Lexer::new(&default.source[EXPRESSION_PREFIX.len()..]));
+            let is_number = |call: &Token, name: &Token| {
+                call.is("nextval") && name.kind == Kind::String && !default.dependencies.is_empty()
+            };
+            default.dependencies.iter().all(|it| is_own(it.oid()))
+                && match &tokens[..] {
+                    [constant] => {
+                        constant.kind != Kind::Word || constant.is_any(&["true", "false", "null"])
+                    }
+                    [call, _, name, _] => is_number(call, name),
+                    [call, _, name, _, ty, _] => is_number(call, name) && ty.is("regclass"),
+                    _ => false,
+                }
+        };
         let is_plain = |column: &Attribute| {
             named_by(column.ty).is_none()
                 && column.derivation.is_none()
-                && (column.default.is_none() || column.identity.is_some())
+                && (column.identity.is_some() || column.default.iter().all(is_harmless))
         };
         let mut keys = self.tables.values().flat_map(|it| &it.foreign_keys);
         table.columns.iter().all(is_plain)

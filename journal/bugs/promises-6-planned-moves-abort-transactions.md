@@ -26,18 +26,21 @@ some commits. These are promises-6, known-8 and schema-16.
 
 ## Test
 
-Five tests in `transaction/src/tests/moves.rs`. Three fail without the fix, one of them for the old route that the fix f46d1e29 left
-untested; the other two hold the closing to its bounds. The simulator's calm runs now fail if any block loses its locks.
+Six tests in `transaction/src/tests/moves.rs`. Three fail without the fix, one of them for the old route that the fix f46d1e29 left
+untested; the other three hold the closing to its bounds. The simulator's calm runs now fail if any block loses its locks.
 
 ## Cost
 
 While a partition is closed, new blocks there wait: up to 250 ms, or about as long as the blocks that always overlap there last. Moves take
-longer among such blocks, and among blocks that always overlap for over 20 s a move gets no turn. No format changed.
+longer among such blocks.
+A whole change of the schema that meets a closure of over 10 s gets 40001. No format changed.
 
 ## What failed
 
 At first a block asked the old primary for a second even after a failover, and kept its locks meanwhile (seed 100880000671). It now does
 so only if that node is still the backup.
+
+With closures of 20 s at most, a drain among overlapping statements of 50 s never ended.
 
 Handing the locks over to the new primary would cost no wait. It was left, since a branch would have to be logged and restored in the middle
 of its work.

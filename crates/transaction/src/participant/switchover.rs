@@ -26,7 +26,6 @@ use crate::timeouts::{FAILOVER, GIVE_UP, commit_time};
 /// A transaction that has run for this long may never end, and is not waited for.
 const ENDLESS: Duration = Duration::from_secs(3600);
 const FIRST_CLOSURE: Duration = FAILOVER.checked_div(4).unwrap();
-const LONGEST_CLOSURE: Duration = GIVE_UP.saturating_mul(2);
 
 pub(crate) struct WaitingMove {
     age: Age,
@@ -99,7 +98,7 @@ impl State {
         let has_interactive =
             open().any(|(id, it)| would_show(id, it) && (!it.is_prepared() || it.task.is_some()));
         if has_interactive && waiting.closed.take_if(|&mut (_, until)| until <= now).is_some() {
-            (waiting.age, waiting.span) = (new_age, LONGEST_CLOSURE.min(2 * waiting.span));
+            (waiting.age, waiting.span) = (new_age, ENDLESS.min(2 * waiting.span));
         }
 
         // A snapshot outlives the move, but not its node, which is about to be stopped if it is drained.
@@ -112,6 +111,13 @@ impl State {
             let notice = Message::About(attempt, partition, ToCoordinator::HoldsUpMove);
             self.replication.send(branch.sender.unwrap_or(me).node, &notice);
             is_held_up = true;
+        }
+        // A long closure is not to be spent on one that is idle.
+        let is_silent = |it: &Branch| !it.is_prepared() && now - it.since > GIVE_UP;
+        for (&attempt, branch) in open().filter(|(_, it)| waiting.closed.is_some() && is_silent(it))
+        {
+            let notice = Message::About(attempt, partition, ToCoordinator::HoldsUpMove);
+            self.replication.send(branch.sender.unwrap_or(me).node, &notice);
         }
         if has_interactive && !is_held_up && waiting.closed.is_none() {
             self.replication.count("closed_for_move");

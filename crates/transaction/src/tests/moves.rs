@@ -150,3 +150,28 @@ fn a_closed_partition_lets_in_a_block_that_others_wait_for() {
     let _waiter = cluster.send_step(Some(inside), other, cluster.putter(b"c", b""));
     assert_eq!(cluster.wait(millis(50), step).1, Ok(Vec::new()));
 }
+
+#[test]
+fn a_move_gets_its_turn_among_statements_of_any_length() {
+    let cluster = &mut Cluster::start();
+    let (moving, length) = (cluster.partition_on(DRAINED), millis(40_000));
+    let read = cluster.getter(b"a", Mode::Shared);
+    let job = cluster.job(async move |txn| {
+        txn.call(moving, read.clone()).await?;
+        txn.sleep(length).await?;
+        Ok(Vec::new())
+    });
+    let clients = [0, 1, 2, 3].map(|rank| {
+        let (client, job) = (cluster.client(0), job.clone());
+        cluster.spawn::<Result<(), Failure>>(async move {
+            client.rest(length * rank / 4).await;
+            loop {
+                client.begin(None).step(job.clone()).await?;
+            }
+        })
+    });
+    drain(cluster);
+    cluster.until(20 * length, |it| it.primary_of(moving) != DRAINED);
+    assert_eq!(cluster.count("abort_by_lost_locks"), 0);
+    assert!(!clients.iter().any(|it| it.is_done()));
+}

@@ -13,7 +13,8 @@ A portal was first run at its first Execute. Portals and cursors were kept apart
 ## Fix
 
 Before a statement that may write, the portals that only read are run, and keep their rows. A name that is in use by the other kind
-gives 42P03, and Close ends a cursor too. A portal whose own query writes still reads at its first Execute.
+gives 42P03, and Close ends a cursor too. For a portal whose own query writes, see
+[the next](clients-portal-with-effects-reads-late.md).
 
 ## Test
 

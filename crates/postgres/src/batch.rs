@@ -11,8 +11,10 @@
 use std::mem::{swap, take};
 use std::pin::pin;
 
-use shardline_sql::{Coordinator, Outcome, Query, Reply, Script, Session, SettingsUse};
-use shardline_transaction::{Abort, Failure, Request};
+use shardline_sql::{
+    Coordinator, Outcome, Query, Reply, Script, Session, Settings, SettingsUse, SqlEngine,
+};
+use shardline_transaction::{Abort, Catalog, Failure, Request};
 use shardline_value::{SqlError, SqlState};
 
 use crate::connection::{Connection, Handled};
@@ -124,18 +126,32 @@ impl Connection<'_> {
         all
     }
 
-    fn settings_use(&self, query: &Query) -> SettingsUse {
+    /// Asks the engine about a query, by the catalog that is at hand.
+    fn ask<T>(
+        &self,
+        query: &Query,
+        question: fn(&SqlEngine, &Catalog, &Settings, &Query) -> T,
+    ) -> T {
         let catalog = self.transaction.catalog().unwrap_or_else(|| self.frontend.client.catalog());
         let settings = &self.settings.current;
-        let find = || self.frontend.engine.settings_use(&catalog, settings, query);
+        let find = || question(&self.frontend.engine, &catalog, settings, query);
         self.alarm.during(settings.statement_timeout, find)
     }
 
+    fn settings_use(&self, query: &Query) -> SettingsUse {
+        self.ask(query, SqlEngine::settings_use)
+    }
+
     pub fn only_reads(&self, query: &Query) -> bool {
-        let catalog = self.transaction.catalog().unwrap_or_else(|| self.frontend.client.catalog());
-        let settings = &self.settings.current;
-        let find = || self.frontend.engine.only_reads(&catalog, settings, query);
-        self.alarm.during(settings.statement_timeout, find)
+        self.ask(query, SqlEngine::only_reads)
+    }
+
+    pub fn may_change_rows(&self, query: &Query) -> bool {
+        self.ask(query, SqlEngine::may_change_rows)
+    }
+
+    pub fn reads_as_of_bind(&self, query: &Query) -> bool {
+        self.ask(query, SqlEngine::reads_as_of_bind)
     }
 
     /// A batch's rows are written under its last settings, so it ends before a statement that may
@@ -324,7 +340,8 @@ impl Connection<'_> {
         swap(&mut rest, &mut self.link.output);
         let mut outcomes = reply.outcomes.into_iter();
         let (mut copied, mut end) = (Mark::default(), rest.mark());
-        for statement in waiting.drain(..) {
+        let mut drawn_ahead = self.backend.drawn_ahead.take();
+        for (position, statement) in waiting.drain(..).enumerate() {
             let Some(outcome) = outcomes.next() else {
                 end = statement.mark;
                 self.statements.undo_changes(statement.statement_changes);
@@ -334,7 +351,8 @@ impl Connection<'_> {
             };
             self.link.output.copy(&rest, copied, statement.mark);
             copied = statement.mark;
-            self.write_outcome(statement.sink, outcome).await?;
+            let drawn = drawn_ahead.remove(&position).unwrap_or_default();
+            self.write_outcome(statement.sink, outcome, drawn).await?;
         }
         self.link.output.copy(&rest, copied, end);
         self.write_notices(&reply.notices);

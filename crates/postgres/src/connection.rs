@@ -138,6 +138,11 @@ impl<'a> Connection<'a> {
         if self.flush_wanted && matches!(self.link.socket.next_tag(), Some(b'E' | b'Q')) {
             return Box::pin(self.answer_flush()).await;
         }
+        // If a waiting Execute fails, these are skipped like the rest, and must not end the skipping.
+        if !self.batch.is_empty() && matches!(self.link.socket.next_tag(), Some(b'Q' | b'F')) {
+            let ran = Box::pin(self.run_batch(Then::Continue)).await;
+            return self.recover(ran).await;
+        }
         let Some(frame) = self.link.socket.take_frame()? else { return self.await_client().await };
         if self.skipping && !matches!(frame.tag, b'S' | b'X') {
             return Ok(());

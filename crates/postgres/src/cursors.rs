@@ -43,7 +43,9 @@ impl Connection<'_> {
                 }
             }
             CursorCommand::Fetch { name, direction, count, is_move: true } => {
-                let moved = self.cursors.get(name)?.fetch(*direction, *count)?.count();
+                let cursor = self.cursors.get(name)?;
+                let moved = cursor.fetch(*direction, *count)?.count();
+                cursor.catch_up(&mut self.sequences);
                 self.link.output.complete(format_args!("MOVE {moved}"));
             }
             CursorCommand::Fetch { name, direction, count, is_move: false } => {
@@ -71,6 +73,7 @@ impl Connection<'_> {
             _ => {}
         }
         let rows: Vec<_> = cursor.fetch(to, count)?.cloned().collect();
+        cursor.catch_up(&mut self.sequences);
         let ending = Ending::Tag(Tag::Other(format!("FETCH {}", rows.len())));
         self.write_rows(shape, Some(columns), Remainder::new(rows, ending)).await
     }

@@ -91,6 +91,8 @@ enum PortalState {
     Fetching(Pending),
     Finished,
     Failed,
+    /// Rows have changed since it was bound, and it could not be run before, since it has effects.
+    Overtaken,
 }
 
 impl Parsed {
@@ -529,7 +531,7 @@ impl Connection<'_> {
     }
 
     /// A portal's rows are those of the time of its Bind. So the ones that only read are run before
-    /// a statement that may write, and keep their rows.
+    /// a statement that may write, and keep their rows. The others can then no longer be run.
     pub async fn start_portals_before(&mut self, statement: &Statement) -> Handled {
         let may_write = match statement {
             Statement::Query(query) | Statement::Cursor(CursorCommand::Declare { query, .. }) => {
@@ -542,15 +544,26 @@ impl Connection<'_> {
         if !may_write {
             return Ok(());
         }
+        let changes_rows = match statement {
+            Statement::Query(query) => self.may_change_rows(query),
+            Statement::Cursor(CursorCommand::Declare { query, .. }) => self.may_change_rows(query),
+            _ => true,
+        };
         // A copy, since those that an error keeps from starting may outlast it.
         for name in self.portals.unstarted.clone().iter().map(String::as_str).chain([""]) {
             if let Some(portal) = self.portals.get(name).ok().filter(|it| it.is_unstarted())
                 && let parsed = portal.parsed.clone()
                 && let Some(Statement::Query(_)) = parsed.statement
                 && parsed.columns.is_some()
-                && self.only_reads(parsed.query().query())
             {
-                self.start_portal(name, parsed.query()).await?;
+                if self.only_reads(parsed.query().query()) {
+                    self.start_portal(name, parsed.query()).await?;
+                } else if self.reads_as_of_bind(parsed.query().query()) {
+                    if !changes_rows {
+                        continue;
+                    }
+                    self.portals.get(name)?.state = PortalState::Overtaken;
+                }
             }
             self.portals.unstarted.remove(name);
         }
@@ -635,6 +648,11 @@ impl Connection<'_> {
             }
             (PortalState::Finished, _) if parsed.columns.is_some() => {
                 self.link.output.complete(Tag::Select(0));
+            }
+            (PortalState::Overtaken, _) => {
+                self.portals.get(name)?.state = PortalState::Failed;
+                let what = "a write between the Bind and the Execute of a SELECT that has effects";
+                Err(SqlError::unsupported(what))?
             }
             (PortalState::Finished | PortalState::Failed, _) => Err(cannot_run(name))?,
         }

@@ -4,7 +4,7 @@ use std::cell::RefCell;
 use std::rc::Rc;
 use std::vec;
 
-use shardline_sql::{Column, Notice, Outcome, Tag};
+use shardline_sql::{Column, DrawnAhead, Notice, Outcome, Tag};
 use shardline_value::{ErrorFields, SqlError, SqlState, Value, copy};
 
 use crate::connection::{Connection, Handled};
@@ -45,11 +45,20 @@ pub struct Remainder {
     pub ending: Ending,
     /// Present once it has been left for later.
     charge: Option<Rc<Charge>>,
+    drawn: DrawnAhead,
+    /// How many rows have been asked for.
+    asked: usize,
 }
 
 impl Remainder {
     pub fn new(rows: Vec<Vec<Value>>, ending: Ending) -> Remainder {
-        Remainder { rows: rows.into_iter(), ending, charge: None }
+        Remainder {
+            rows: rows.into_iter(),
+            ending,
+            charge: None,
+            drawn: DrawnAhead::default(),
+            asked: 0,
+        }
     }
 }
 
@@ -61,10 +70,16 @@ pub enum Ending {
 }
 
 impl Connection<'_> {
-    pub async fn write_outcome(&mut self, sink: Sink, outcome: Outcome) -> Handled {
+    pub async fn write_outcome(
+        &mut self,
+        sink: Sink,
+        outcome: Outcome,
+        drawn: DrawnAhead,
+    ) -> Handled {
         self.write_notices(&outcome.notices);
         let count = outcome.tag.count();
-        let remainder = Remainder::new(outcome.rows, Ending::Tag(outcome.tag));
+        let remainder =
+            Remainder { drawn, ..Remainder::new(outcome.rows, Ending::Tag(outcome.tag)) };
         match sink {
             Sink::Rows(shape) => self.write_rows(shape, outcome.columns, remainder).await?,
             Sink::CopyOut(options) => {
@@ -78,7 +93,7 @@ impl Connection<'_> {
             }
             Sink::Declared(name) => {
                 let cursor = self.cursors.get(&name)?;
-                cursor.rows = remainder.rows.collect();
+                (cursor.rows, cursor.drawn) = (remainder.rows.collect(), remainder.drawn);
                 cursor.charge = Some(self.retained.charge_rows(&cursor.rows));
                 self.link.output.complete("DECLARE CURSOR");
             }
@@ -98,6 +113,8 @@ impl Connection<'_> {
         }
         let limit = shape.limit.as_ref().map_or(usize::MAX, |(limit, _)| *limit);
         let count = remainder.rows.len().min(limit);
+        remainder.asked = remainder.asked.saturating_add(limit);
+        remainder.drawn.catch_up(remainder.asked, &mut self.sequences);
         if let Some(columns) = shape.described.or(columns) {
             let context = self.display_context();
             for row in remainder.rows.by_ref().take(limit) {

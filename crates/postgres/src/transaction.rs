@@ -169,7 +169,7 @@ impl Connection<'_> {
         self.transaction.committing = true;
         self.run_batch(Then::Commit).await?;
         let transaction = self.end();
-        self.cursors.commit();
+        self.cursors.commit(&mut self.sequences);
         if let (true, Some((start, _))) = (transaction.has_run, transaction.start) {
             let mut metrics = self.frontend.metrics.borrow_mut();
             metrics.committed += 1;

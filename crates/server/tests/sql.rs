@@ -206,6 +206,8 @@ fn what_cannot_be_done_as_in_postgresql_is_refused_and_writes_nothing() {
         "WITH RECURSIVE a AS (SELECT * FROM paid), paid AS (SELECT 9) SELECT * FROM a",
         "CREATE FUNCTION t() RETURNS trigger LANGUAGE plpgsql
          AS 'DECLARE given text[] := TG_ARGV; BEGIN PERFORM given[0]; RETURN NEW; END'",
+        "CREATE FUNCTION t() RETURNS trigger LANGUAGE plpgsql AS $$ DECLARE given text[] := TG_ARGV;
+         BEGIN PERFORM given IS DISTINCT FROM '{a}'; RETURN NEW; END $$",
         "SELECT id AS a, id AS b FROM paid GROUP BY a, ROLLUP (b)",
         "SELECT regexp_match('aabb', '^(a*){1,1}?(.*)$')",
         "INSERT INTO paid VALUES (1) RETURNING WITH (OLD AS o) id",
@@ -257,6 +259,9 @@ fn a_handler_hides_nothing_that_postgresql_would_have_done() {
         ("paid.pay FROM paid", "42703"),
         ("handles('54000')", "ran"),
         ("handles('0A000')", "ran"),
+        ("float8 '0x10'", "0A000"),
+        ("float4 '-0X1.8p-3'", "0A000"),
+        ("float8 '0xg'", "22P02"),
         ("date 'J2451187'", "0A000"),
         ("date '1999.008'", "0A000"),
         ("timestamptz '01/Jan/2020:10:10:10 +0000'", "0A000"),
@@ -297,6 +302,53 @@ fn a_portal_writes_for_no_rows_beyond_its_limit() {
         let portal = transaction.bind(query, &[]).unwrap();
         let rows = transaction.query_portal(&portal, limit).map(|rows| rows.len());
         assert_eq!(rows.map_err(|it| it.code().unwrap().code().to_owned()), expected, "{query}");
+    }
+}
+
+#[test]
+fn a_portal_with_effects_never_reads_later_than_its_bind() {
+    let cluster = Cluster::start(1);
+    let mut client = cluster.connect(0);
+    client
+        .batch_execute(
+            "CREATE TABLE owed (n int); INSERT INTO owed VALUES (100); CREATE TABLE paid (n int);
+             CREATE FUNCTION pay(n int) RETURNS int LANGUAGE sql
+                 AS 'INSERT INTO paid VALUES (n) RETURNING n';
+             CREATE FUNCTION due() RETURNS int LANGUAGE sql STABLE AS 'SELECT n FROM owed'",
+        )
+        .unwrap();
+    let (write, lock) = ("UPDATE owed SET n = 0", "SELECT FROM owed FOR UPDATE");
+    for (query, between, expected) in [
+        ("SELECT pay(n) FROM owed", write, Err("0A000")),
+        ("SELECT pay((SELECT n FROM owed))", write, Err("0A000")),
+        ("SELECT pay(due())", write, Err("0A000")),
+        ("SELECT n FROM owed FOR UPDATE", &format!("{lock}; {write}"), Err("0A000")),
+        ("SELECT pay(n) FROM owed", lock, Ok(100)),
+        ("SELECT pay(1)", write, Ok(1)),
+        ("INSERT INTO paid SELECT n FROM owed RETURNING n", write, Ok(0)),
+    ] {
+        let mut transaction = client.transaction().unwrap();
+        let portal = transaction.bind(query, &[]).unwrap();
+        transaction.batch_execute(between).unwrap();
+        let seen = transaction.query_portal(&portal, 0).map(|rows| rows[0].get::<_, i32>(0));
+        let seen = seen.as_ref().copied().map_err(|it| it.code().unwrap().code());
+        assert_eq!(seen, expected, "{query}");
+    }
+}
+
+#[test]
+fn a_binary_array_is_not_shifted_to_start_at_one() {
+    let cluster = Cluster::start(1);
+    let mut client = cluster.connect(0);
+    client.batch_execute("CREATE TABLE t (zones int[])").unwrap();
+    for (lower_bound, expected) in [(0, Err("0A000")), (1, Ok(1)), (2, Err("0A000"))] {
+        // Its size, dimensions, flags, type, length and bound; then the size of its element, and that.
+        let array = [28, 1, 0, 23, 1, lower_bound, 4, 7].map(i32::to_be_bytes).concat();
+        let mut copy = client.copy_in("COPY t FROM STDIN (FORMAT binary)").unwrap();
+        let header = b"PGCOPY\n\xff\r\n\0\0\0\0\0\0\0\0\0\0\x01";
+        copy.write_all(&[&header[..], &array, b"\xff\xff"].concat()).unwrap();
+        let stored = copy.finish();
+        assert_eq!(stored.as_ref().copied().map_err(|it| it.code().unwrap().code()), expected);
     }
 }
 

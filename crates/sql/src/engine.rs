@@ -197,6 +197,26 @@ impl SqlEngine {
         matches!(guard(plan), Ok(Ok(planned)) if !planned.footprint.writes)
     }
 
+    /// The catalog may be stale.
+    pub fn may_change_rows(&self, catalog: &Catalog, settings: &Settings, query: &Query) -> bool {
+        let plan = || self.database_for(catalog, settings)?.plan(&query.source.key);
+        !matches!(guard(plan), Ok(Ok(it)) if it.plan.is_some() && !it.footprint.changes_rows)
+    }
+
+    /// Whether a portal over a query reads tables as they were at its Bind, as in PostgreSQL all do
+    /// that have no INSERT, UPDATE or DELETE of their own. The catalog may be stale.
+    pub fn reads_as_of_bind(&self, catalog: &Catalog, settings: &Settings, query: &Query) -> bool {
+        let reads = || -> Result<bool> {
+            let database = self.database_for(catalog, settings)?;
+            let planned = database.plan(&query.source.key)?;
+            Ok(planned
+                .plan
+                .as_ref()
+                .is_some_and(|it| !it.writes_anywhere() && it.reads_tables(&database)))
+        };
+        matches!(guard(reads), Ok(Ok(true)))
+    }
+
     /// The partition of the first row that a script must wait for, or else of one that it writes.
     /// The catalog may be stale.
     pub fn coordinator(

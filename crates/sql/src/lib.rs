@@ -44,9 +44,9 @@ pub use parse::{
 pub use reply::{Notice, Outcome, Reply, Severity, Tag};
 pub use script::{Origin, Prepared, Script, SettingsUse};
 pub use session::{
-    Assigned, Assignment, Backend, Commit, Cursor, CursorOptions, Cursors, Direction, HeldSlot,
-    Identity, MOST_SESSIONS, Notification, REPLICATION_ROLE, RESTORING, Registration, Scopes,
-    Sequences, Session, Sessions, Settings, State, TransactionModes, boolean, on_or_off,
+    Assigned, Assignment, Backend, Commit, Cursor, CursorOptions, Cursors, Direction, DrawnAhead,
+    HeldSlot, Identity, MOST_SESSIONS, Notification, REPLICATION_ROLE, RESTORING, Registration,
+    Scopes, Sequences, Session, Sessions, Settings, State, TransactionModes, boolean, on_or_off,
 };
 pub use shardline_value::Column;
 

@@ -146,6 +146,12 @@ fn reach(point: Point, client: &mut Session, blocker: &mut Session, admin: &mut 
             client.send(&[CREDIT, "SELECT pg_advisory_xact_lock(1)"]);
             await_wait("pg_locks WHERE NOT granted");
         }
+        // Its client holds the message up just before the write, by not reading a long row.
+        Point::Catalog if client.protocol == Protocol::Simple => {
+            let long = "SELECT repeat('x', 32 << 20)";
+            client.send(&[long, "SHOW TimeZone", CREDIT, "EXECUTE echo ((SELECT 1))"]);
+            assert_eq!(client.wire.receive().unwrap(), "Columns repeat:25");
+        }
         Point::Catalog => {
             client.send_unsynced(CREDIT);
             client.await_query(admin, CREDIT);
@@ -175,7 +181,7 @@ fn reach(point: Point, client: &mut Session, blocker: &mut Session, admin: &mut 
 /// Sends what the connection still needs from its client.
 fn go_on(point: Point, client: &mut Session) {
     match (point, client.protocol) {
-        (Point::Catalog, Protocol::Simple) => client.send(&["EXECUTE echo ((SELECT 1))"]),
+        (Point::Catalog, Protocol::Simple) => _ = client.wire.receive(),
         (Point::Catalog, Protocol::Extended) => {
             client.send_messages(&["Parse _ : TABLE payee", "Describe S _", "Sync"])
         }

@@ -17,7 +17,7 @@ use shardline_value::{Result, Value};
 use super::snapshot::Snapshot;
 use super::{Boxed, Buffer, Flow, Frame, Row, Run, Sink};
 use crate::plan::{Plan, Slot};
-use crate::refuse;
+use crate::{DrawnAhead, refuse};
 
 /// The state of the innermost [`LazyRows`] that is being polled.
 #[derive(Clone, Copy, Default, PartialEq)]
@@ -167,6 +167,28 @@ impl Run {
             sink(row)
         };
         self.stream(frame, plan, &mut count).await
+    }
+
+    /// The same, but `currval` does not show the numbers that it draws for the other rows.
+    pub(super) async fn draw_ahead(
+        &self,
+        frame: &Frame<'_>,
+        plan: &Plan,
+        asked: usize,
+        sink: Sink<'_>,
+    ) -> Flow<DrawnAhead> {
+        let before = self.sequences.borrow().clone();
+        let (mut known, mut count, mut drawn) = (before.clone(), 0, DrawnAhead::default());
+        let mut note = |row: &[Value]| {
+            count += 1;
+            self.note_drawn(&mut known, count, &mut drawn);
+            sink(row)
+        };
+        self.read_ahead(frame, plan, asked, &mut note).await?;
+        self.note_drawn(&mut known, count + 1, &mut drawn);
+        self.forget_drawn_since(before);
+        drawn.catch_up(asked, &mut self.sequences.borrow_mut());
+        Ok(drawn)
     }
 
     /// Comes before a function's statement. Without a plan it has some other effect.

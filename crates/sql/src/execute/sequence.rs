@@ -19,6 +19,7 @@ use crate::access::Privilege;
 use crate::bail;
 use crate::catalog::{Definer, Oid, Sequence};
 use crate::plan::Footprint;
+use crate::session::{DrawnAhead, Sequences};
 
 /// A block is this many times smaller than all that the node has drawn, which bounds the gaps.
 const DRAWN_FOR_EACH_RESERVED: u64 = 64;
@@ -310,15 +311,30 @@ impl Run {
         };
         self.txn.remember(TRANSACTION_COUNTER, id);
         let drawn = &mut self.sequences.borrow_mut().0;
-        drawn.retain(|(id, _)| ![TRANSACTION_START, TRANSACTION_ID].contains(id));
+        drawn.retain(|(id, _)| !is_of_transaction(*id));
         drawn.splice(0..0, [began, (TRANSACTION_ID, id)]);
         Ok(id)
     }
 
     pub fn remember(&self, sequence: &Sequence, number: i64) {
-        let sequences = &mut self.sequences.borrow_mut().0;
-        sequences.retain(|(known, _)| *known != sequence.id);
-        sequences.push((sequence.id, number));
+        self.sequences.borrow_mut().remember(sequence.id, number);
+    }
+
+    /// Notes the numbers that are new since `known`, as drawn for the row of this count.
+    pub(super) fn note_drawn(&self, known: &mut Sequences, rows: usize, drawn: &mut DrawnAhead) {
+        let now = self.sequences.borrow();
+        if *now != *known {
+            let new = now.0.iter().filter(|it| !is_of_transaction(it.0) && !known.0.contains(it));
+            drawn.0.extend(new.map(|&(id, number)| (rows, id, number)));
+            known.0.clone_from(&now.0);
+        }
+    }
+
+    /// Goes back to earlier numbers, but for the transaction's id.
+    pub(super) fn forget_drawn_since(&self, before: Sequences) {
+        let now = &mut self.sequences.borrow_mut().0;
+        now.retain(|(id, _)| is_of_transaction(*id));
+        now.extend(before.0.into_iter().filter(|(id, _)| !is_of_transaction(*id)));
     }
 
     /// The same for `setval`, which does not change which sequence `lastval` is about.
@@ -352,4 +368,8 @@ impl Run {
             ),
         }
     }
+}
+
+fn is_of_transaction(id: Oid) -> bool {
+    [TRANSACTION_START, TRANSACTION_ID].contains(&id)
 }

@@ -2,6 +2,7 @@
 
 use std::cell::{Cell, RefCell};
 use std::hash::BuildHasher;
+use std::mem::take;
 use std::pin::pin;
 use std::rc::Rc;
 use std::time::Duration;
@@ -17,7 +18,7 @@ use super::{Bulk, Flow, Row, Run, Stop};
 use crate::bind::{Binder, Planned};
 use crate::feed::Order;
 use crate::job::{self, CopyPiece, Header, Job, Step};
-use crate::{Assigned, Outcome, Reply, Sequences, SqlEngine, Tag, bail, ddl, error};
+use crate::{Assigned, DrawnAhead, Outcome, Reply, Sequences, SqlEngine, Tag, bail, ddl, error};
 
 /// A loop that waits for a write to find nothing would never end if all its writes were assumed to
 /// find something. After this many, work is waited for again.
@@ -147,11 +148,13 @@ struct ReplySize {
     limit: usize,
     /// How many rows of the statement at hand are wanted so far, if not all.
     asked: Option<usize>,
+    /// What it has drawn for the others.
+    drawn: DrawnAhead,
 }
 
 impl ReplySize {
     fn up_to(limit: usize) -> ReplySize {
-        ReplySize { bytes: 0, limit, asked: None }
+        ReplySize { bytes: 0, limit, asked: None, drawn: DrawnAhead::default() }
     }
 
     fn add(&mut self, row: &[Value]) -> Result<()> {
@@ -267,6 +270,9 @@ impl Run {
                 }
                 Ok(_) if is_end => reply.notices = self.notices.take(),
                 Ok(outcome) => {
+                    if let (Some(_), Some(backend)) = (size.asked.take(), &self.backend) {
+                        backend.drawn_ahead.borrow_mut().insert(number, take(&mut size.drawn));
+                    }
                     reply.outcomes.push(Outcome { notices: self.notices.take(), ..outcome })
                 }
                 Err(Stop::Abort(abort)) => return Err(abort.into()),
@@ -422,16 +428,22 @@ impl Run {
         if planned.columns.is_none() {
             return Ok(outcome(planned.tag.with_count(self.perform(&frame, plan, true).await?)));
         }
-        let mut rows = Bulk(Vec::new());
+        let (mut rows, is_clients) = (Bulk(Vec::new()), size.is_some());
         let mut keep = |row: &[Value]| {
             rows.push(row.to_vec());
             step(size_of_val(row));
             size.as_mut().map_or(Ok(()), |size| size.add(row)).map(|()| true)
         };
         match asked {
-            Some(asked) => Box::pin(self.read_ahead(&frame, plan, asked, &mut keep)).await?,
-            None => self.stream_inline(&frame, plan, &mut keep).await?,
-        };
+            Some(asked) if is_clients && !plan.writes_anywhere() => {
+                let drawn = Box::pin(self.draw_ahead(&frame, plan, asked, &mut keep)).await?;
+                if let Some(size) = size {
+                    size.drawn = drawn;
+                }
+            }
+            Some(asked) => _ = Box::pin(self.read_ahead(&frame, plan, asked, &mut keep)).await?,
+            None => _ = self.stream_inline(&frame, plan, &mut keep).await?,
+        }
         Ok(Outcome {
             tag: planned.tag.with_count(rows.len() as u64),
             columns: None,

@@ -398,6 +398,22 @@ impl Plan {
         found
     }
 
+    /// Whether it may read a table, other than in a volatile function, which takes its own look.
+    pub fn reads_tables(&self, database: &Database) -> bool {
+        let mut reads = self.contains(&|plan| matches!(plan.operator, Operator::Scan(_)));
+        self.visit_exprs(&mut |expr| {
+            reads = reads
+                || match expr {
+                    Expr::Apply(Op::Subquery(subquery), _) => subquery.plan.reads_tables(database),
+                    Expr::Apply(Op::Routine(id), _) => database
+                        .function(*id)
+                        .is_ok_and(|it| it.routine.is_stable && !it.footprint.is_self_contained()),
+                    _ => false,
+                }
+        });
+        reads
+    }
+
     /// Whether it may call a function for its later rows, after it has given the first.
     pub fn calls_for_each_row(&self) -> bool {
         let (mut calls, mut is_one_call) = (false, true);
@@ -511,6 +527,7 @@ pub fn optimize(database: &Database, slots: &mut Slots, mut plan: Plan) -> Resul
     }
     simplify::remove_fences(&mut plan);
     simplify::fold_constants(&mut plan);
+    simplify::guard_joins(database, &mut plan);
     let needs_command = command::order_effects(database, &mut plan);
     simplify::order_conditions(database, &mut plan);
     conditions::test_before_effects(database, slots, &mut plan)?;

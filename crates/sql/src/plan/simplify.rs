@@ -5,8 +5,9 @@
 
 use shardline_value::{Cast, Coercion, Value};
 
+use super::command::calls_change_rows;
 use super::conditions::take_last;
-use super::{Expr, Op, Operator, Plan};
+use super::{Expr, JoinKind, Op, Operator, Plan};
 use crate::catalog::Database;
 
 pub fn remove_fences(plan: &mut Plan) {
@@ -27,6 +28,39 @@ pub fn fold_constants(plan: &mut Plan) {
     plan.visit_plans_mut(&mut |plan| {
         plan.operator.exprs_mut().into_iter().for_each(|expr| expr.visit_mut(&mut fold));
     });
+}
+
+/// PostgreSQL runs neither side of a join if constants alone leave one without rows. Here the left
+/// side runs first, so if its functions write, it takes such conditions over from the right.
+pub fn guard_joins(database: &Database, plan: &mut Plan) {
+    plan.visit_plans_mut(&mut |plan| {
+        if !needs_both_sides(plan) {
+            return;
+        }
+        let guards = constant_conditions(&plan.inputs[1]);
+        let left = &mut plan.inputs[0];
+        if !guards.is_empty() && !left.writes_anywhere() && calls_change_rows(database, left) {
+            *left = std::mem::replace(left, Plan::row(Vec::new())).filter(guards);
+        }
+    });
+}
+
+/// Whether it is a join that has no rows if either side has none, and whose sides are independent.
+fn needs_both_sides(plan: &Plan) -> bool {
+    matches!(&plan.operator, Operator::Join(join)
+        if matches!(join.kind, JoinKind::Inner | JoinKind::Semi) && join.lateral.is_empty())
+}
+
+/// The conditions on constants and parameters without which a plan has no rows.
+fn constant_conditions(plan: &Plan) -> Vec<Expr> {
+    let own = match &plan.operator {
+        Operator::Filter(conditions) => &conditions[..],
+        Operator::Project(_) => &[],
+        Operator::Join(join) if needs_both_sides(plan) => &join.conditions,
+        _ => return Vec::new(),
+    };
+    let own = own.iter().filter(|it| it.is_steady() && it.is_immutable() && !may_fail(it));
+    own.cloned().chain(plan.inputs.iter().flat_map(constant_conditions)).collect()
 }
 
 pub fn order_conditions(database: &Database, plan: &mut Plan) {

@@ -425,12 +425,22 @@ impl<'a> Compiler<'a> {
             (Purpose::Store(targets), _) => {
                 let is_record =
                     |it: &Target| it.field.is_none() && self.variables[it.slot.0].is_record();
-                if fragment.has_elements && (targets.len() > 1 || targets.iter().all(is_record)) {
+                let is_whole =
+                    fragment.has_elements && matches!(&targets[..], [it] if is_record(it));
+                if is_whole {
+                    // A last value, beyond the columns, tells a NULL element from a row of NULLs.
+                    let is_null = Expr::apply(Op::IsNull, vec![Expr::Column(0)]);
+                    rows.plan = rows.plan.project(vec![Expr::Column(0), is_null]);
+                    rows.columns.push(Column { ty: Type::BOOL, ..rows.columns[0].clone() });
+                    rows = binder.spread_columns(rows)?;
+                    rows.columns.pop();
+                } else if fragment.has_elements && targets.len() > 1 {
                     rows = binder.spread_columns(rows)?;
                 }
                 stores = self.stores(&mut binder, targets, &rows)?;
                 let slot = targets[0].slot;
-                unset = whole_row.map(|_| (slot, initial_value(&self.variables[slot.0])));
+                unset = (is_whole || whole_row.is_some())
+                    .then(|| (slot, initial_value(&self.variables[slot.0])));
             }
             (Purpose::Effect, Node::CallStmt(call))
                 if self.routine.language == Language::PlPgSql =>

@@ -415,7 +415,7 @@ impl Interpreter<'_> {
     }
 
     #[inline]
-    fn assign(&self, slot: Slot, value: Value, is_null: bool) -> Result<()> {
+    pub(super) fn assign(&self, slot: Slot, value: Value, is_null: bool) -> Result<()> {
         let declaration = &self.program.declarations[slot.0];
         if declaration.not_null && is_null {
             bail!(

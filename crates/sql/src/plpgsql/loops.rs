@@ -23,10 +23,12 @@ impl Interpreter<'_> {
         };
         let (dynamic, received);
         let (mut portal, mut columns, mut stores) = (None, &[][..], &[][..]);
+        let mut unset = None;
         match iteration {
             Iteration::Rows(query) | Iteration::Elements(query) => {
                 let (unit, plan) = self.planned(&function, *query)?;
                 (columns, stores) = (&unit.columns, &unit.stores);
+                unset = unit.unset.as_ref().filter(|_| matches!(iteration, Iteration::Elements(_)));
                 match &progress.held {
                     None => portal = Some(self.run.open_portal(self.frame, plan).await?),
                     Some(held) if *held.columns == *columns => {}
@@ -90,7 +92,10 @@ impl Interpreter<'_> {
                         }
                         break Next::Onward;
                     };
-                    self.store(stores, &row).await?;
+                    match unset.filter(|_| row.last().and_then(Value::as_bool) == Some(true)) {
+                        Some((slot, unset)) => self.assign(*slot, unset.clone(), true)?,
+                        None => self.store(stores, &row).await?,
+                    }
                 }
                 Iteration::While(_) | Iteration::Range { .. } => break Next::Onward,
             }

@@ -179,7 +179,7 @@ fn count_arguments_from_one(body: &str) -> Result<String> {
     let tokens = Vec::from_iter(Lexer::new(body));
     let mut starts = Vec::new();
     for at in (2..tokens.len().saturating_sub(1)).filter(|&at| tokens[at].is("tg_argv")) {
-        if !ignores_bounds(&tokens[..at], tokens[at + 1]) && !is_harmless_copy(&tokens, at) {
+        if !ignores_bounds(&tokens[..at], &tokens[at + 1..]) && !is_harmless_copy(&tokens, at) {
             refuse!("a use of TG_ARGV that could show its lower bound");
         }
         let mut depth = 0;
@@ -223,12 +223,12 @@ fn is_harmless_copy(tokens: &[Token], at: usize) -> bool {
     (1..tokens.len() - 1).filter(|&it| is_use(&tokens[it])).all(|it| {
         let next = tokens[it + 1];
         let is_set = next.is(":=") || tokens[it - 1].is_any(&[";", "declare", "begin"]);
-        !next.is("[") && (is_set || ignores_bounds(&tokens[..it], next))
+        !next.is("[") && (is_set || ignores_bounds(&tokens[..it], &tokens[it + 1..]))
     })
 }
 
 /// Whether an array between these tokens is subscripted, or else only its elements and their order count.
-fn ignores_bounds(before: &[Token], next: Token) -> bool {
+fn ignores_bounds(before: &[Token], after: &[Token]) -> bool {
     const OPERATORS: &[&str] = &["-", "#-", "#>", "#>>", "?|", "?&", "&&", "@>", "<@"];
     const FUNCTIONS: &[&str] = &[
         "any",
@@ -242,7 +242,11 @@ fn ignores_bounds(before: &[Token], next: Token) -> bool {
         "to_json",
         "to_jsonb",
     ];
-    let [.., call, previous] = before else { return false };
+    let ([.., call, previous], [next, rest @ ..]) = (before, after) else { return false };
+    // Arrays with other bounds are not equal.
+    if next.is("is") && rest.iter().take(2).any(|it| it.is("distinct")) {
+        return false;
+    }
     next.is_any(&["[", "is"])
         || next.is_any(OPERATORS)
         || previous.is_any(OPERATORS)

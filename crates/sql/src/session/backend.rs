@@ -1,6 +1,7 @@
 //! One session as its own node knows it. PostgreSQL calls that a backend, and names it by a pid.
 
 use std::cell::{Cell, RefCell};
+use std::collections::BTreeMap;
 use std::net::SocketAddr;
 use std::rc::Rc;
 use std::task::{Context, Poll, Waker};
@@ -9,6 +10,7 @@ use serde::{Deserialize, Serialize};
 use shardline_transaction::TxnName;
 use shardline_value::SqlError;
 
+use super::DrawnAhead;
 use super::advisory::Claims;
 use super::notify::{Inbox, Notification};
 use super::queue::Lock;
@@ -36,6 +38,8 @@ pub struct Backend {
     /// Of the script that is running: the statements whose rows are not all asked for yet, by their
     /// positions, and how many are.
     pub rows_asked: RefCell<Vec<(usize, usize)>>,
+    /// What those statements drew for their other rows, by their positions.
+    pub drawn_ahead: RefCell<BTreeMap<usize, DrawnAhead>>,
     /// Whether its connection has any open, which a job cannot see.
     pub has_cursors: Cell<bool>,
 }
@@ -164,6 +168,7 @@ impl Backend {
         let (secret, activity) = (rand::random(), RefCell::new(activity));
         let backend = Backend {
             rows_asked: RefCell::default(),
+            drawn_ahead: RefCell::default(),
             has_cursors: Cell::default(),
             pid,
             secret,

@@ -10,6 +10,7 @@ use std::rc::Rc;
 use serde::{Deserialize, Serialize};
 use shardline_value::{Result, SqlError, Value};
 
+use super::{DrawnAhead, Sequences};
 use crate::{Column, bail, error};
 
 #[derive(Debug, Deserialize, Serialize)]
@@ -24,6 +25,8 @@ pub struct Cursor {
     /// Its connection's account of the rows' memory.
     #[serde(skip)]
     pub charge: Option<Rc<dyn Any>>,
+    #[serde(skip)]
+    pub drawn: DrawnAhead,
 }
 
 #[derive(Clone, Copy, Debug, Default, Deserialize, Serialize)]
@@ -45,7 +48,13 @@ pub enum Direction {
 
 impl Cursor {
     pub fn new(name: &str, columns: Rc<[Column]>, options: CursorOptions) -> Cursor {
-        Cursor { name: name.into(), columns, rows: Vec::new(), options, position: 0, charge: None }
+        let (name, rows, drawn) = (name.into(), Vec::new(), DrawnAhead::default());
+        Cursor { name, columns, rows, options, position: 0, charge: None, drawn }
+    }
+
+    /// Gives the session the numbers that were drawn for the rows up to its position.
+    pub fn catch_up(&mut self, sequences: &mut Sequences) {
+        self.drawn.catch_up(self.position as usize, sequences);
     }
 
     /// Moves, and gives the rows that `FETCH` returns.
@@ -133,8 +142,10 @@ impl Cursors {
         self.roll_back_to(self.committed);
     }
 
-    pub fn commit(&mut self) {
+    /// PostgreSQL now runs the held ones to their ends.
+    pub fn commit(&mut self, sequences: &mut Sequences) {
         self.open.retain(|(_, cursor)| cursor.options.is_held);
+        self.open.iter_mut().for_each(|(_, cursor)| cursor.drawn.catch_up(usize::MAX, sequences));
         self.committed = self.opened;
     }
 }

@@ -16,6 +16,7 @@ mod rows;
 mod settings;
 mod slots;
 
+use std::collections::VecDeque;
 use std::rc::Rc;
 
 pub(crate) use backend::Activity;
@@ -59,6 +60,26 @@ pub struct TransactionModes {
 /// The number that a session last drew from each sequence, the latest last.
 #[derive(Clone, Debug, Default, Deserialize, PartialEq, Serialize)]
 pub struct Sequences(pub(crate) Vec<(Oid, i64)>);
+
+impl Sequences {
+    pub(crate) fn remember(&mut self, sequence: Oid, number: i64) {
+        self.0.retain(|(known, _)| *known != sequence);
+        self.0.push((sequence, number));
+    }
+}
+
+/// The numbers that a query drew for rows that have not been fetched, each with the count of rows
+/// that makes it the session's.
+#[derive(Debug, Default)]
+pub struct DrawnAhead(pub(crate) VecDeque<(usize, Oid, i64)>);
+
+impl DrawnAhead {
+    /// One more than the number of rows stands for the end.
+    pub fn catch_up(&mut self, fetched: usize, sequences: &mut Sequences) {
+        let count = self.0.partition_point(|(rows, ..)| *rows <= fetched);
+        self.0.drain(..count).for_each(|(_, id, number)| sequences.remember(id, number));
+    }
+}
 
 /// What a script's own `SET`s and calls of `set_config` have done.
 #[derive(Clone, Debug, Default, Deserialize, Serialize)]

@@ -287,8 +287,8 @@ fn read_array(input: &mut &[u8], element: Type, context: &Context) -> Result<Val
     array::check_dimensions(count as usize)?;
     check_oid(input, element)?;
     let lengths = (0..count).map(|_| match (int(input)?, int(input)?) {
-        // Some drivers send a lower bound of 0, by which they mean nothing.
-        (length, 0 | 1) => Ok(length),
+        // An empty array has no bounds.
+        (length, 1) | (length @ 0, _) => Ok(length),
         _ => Err(array::unsupported_bound()),
     });
     let lengths = lengths.collect::<Result<Vec<_>>>()?;

@@ -25,13 +25,27 @@ impl Float for f64 {
 
 pub(crate) fn parse_float<F: Float>(input: &str, of: Type) -> Result<F> {
     let text = trim_space(input);
-    let float: F = text.parse().map_err(|_| SqlError::invalid_syntax(of, input))?;
+    let float: F = text.parse().map_err(|_| match is_hexadecimal(text) {
+        true => SqlError::unsupported("a hexadecimal floating-point number"),
+        false => SqlError::invalid_syntax(of, input),
+    })?;
     let mut mantissa = text.bytes().take_while(|c| !c.eq_ignore_ascii_case(&b'e'));
     let extreme = float.into().is_infinite() || float.into() == 0.0;
     if extreme && mantissa.any(|c| matches!(c, b'1'..=b'9')) {
         return Err(SqlError::out_of_range(format!("\"{text}\" is out of range for type {of}")));
     }
     Ok(float)
+}
+
+/// PostgreSQL reads floats as C does, so also ones like `0x1.8p3`.
+fn is_hexadecimal(text: &str) -> bool {
+    let text = text.strip_prefix(['+', '-']).unwrap_or(text);
+    let Some(number) = text.strip_prefix("0x").or(text.strip_prefix("0X")) else { return false };
+    let (mantissa, exponent) = number.split_once(['p', 'P']).unwrap_or((number, "0"));
+    let (whole, fraction) = mantissa.split_once('.').unwrap_or((mantissa, ""));
+    whole.len() + fraction.len() > 0
+        && whole.bytes().chain(fraction.bytes()).all(|c| c.is_ascii_hexdigit())
+        && exponent.parse::<i64>().is_ok()
 }
 
 pub(super) fn write_float<F: Float>(float: F, out: &mut Vec<u8>) {

@@ -57,6 +57,8 @@ struct Gauge {
     checks_since_asked: AtomicU32,
     checks_since_big: AtomicU32,
     is_purging: AtomicBool,
+    /// Whether a statement has had free memory returned since the last check.
+    has_reclaimed: AtomicBool,
 }
 
 #[derive(Clone, Copy, Default)]
@@ -162,6 +164,15 @@ impl Gauge {
         // What holds for one statement holds for all together, since the many small pieces of one
         // query may be copied at once: they may not have grown by more than is left.
         let recent_growth = used.saturating_sub(self.settled.load(Relaxed)) as isize;
+        // The growth may be only what earlier statements have freed, since the purge waits for a
+        // pause between big ones. A node that is not large can return it before it refuses one.
+        if recent_growth > free.max(WORKING_BYTES as isize)
+            && used < LARGE
+            && !self.has_reclaimed.swap(true, Relaxed)
+        {
+            mimalloc::collect(true);
+            return self.headroom(limit);
+        }
         (if recent_growth > free { free.min(0) } else { free }).max(free_below(working_limit))
     }
 
@@ -172,6 +183,7 @@ impl Gauge {
             // Otherwise each client could take the working memory, keep it, and leave more for the next.
             self.at_rest.store(resident.saturating_sub(retained), Relaxed);
         }
+        self.has_reclaimed.store(false, Relaxed);
         let settled = self.settled.load(Relaxed).min(resident);
         self.settled.store(settled + (resident - settled) / 16, Relaxed);
         // Returning a gigabyte takes too long for the node's own thread.

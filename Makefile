@@ -10,7 +10,7 @@ BINARY  := target/release/shardline
 CHECKER := target/release/shardline-checker
 SIMULATOR := cargo run --profile simulation --package shardline-scale-simulator --
 
-.PHONY: build package demo stop test test-checker test-applications test-upgrade test-faults test-promises simulate simulate-scale simulate-faults fuzz build-checker lint packages
+.PHONY: build package demo stop test test-checker test-applications test-upgrade test-known-issues test-faults test-promises simulate simulate-scale simulate-faults fuzz build-checker lint packages
 
 # Makes a faster binary than `cargo build --release`, which works too.
 build: packages
@@ -97,6 +97,10 @@ test-applications: packages
 test-upgrade: packages
 	previous=$$(scripts/previous-release build) && { [ -z "$$previous" ] || \
 	    PREVIOUS_RELEASE=$$previous cargo test --locked --package shardline --test upgrade -- --ignored; }
+
+# A case for each of the README's known issues, which is expected to fail. Needs root.
+test-known-issues: build
+	tests/known-issues/run -j 4 $(ARGS)
 
 # Kestrel on a simulated cluster. ARGS may give its size, a variant or faults; see ARGS=--help.
 simulate: packages

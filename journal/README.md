@@ -3,6 +3,9 @@
 Each entry records one design decision: the problem, the options, the measurements and the wrong guesses. Entries are history,
 and are not rewritten when the code changes. Their figures are those of the commits that they name.
 
+[Bugs](bugs/README.md) has a page for each one that was found in release 0.2, and what the fixes cost. [The list of promises](promise-list.md) has
+been [checked again](promise-checks.md) since.
+
 ## Entries that describe the code
 
 | Area | Entries |

@@ -1,5 +1,5 @@
 """A drained node is off. The other three restart with intact disks, and wait for it."""
-import sys, time
+import time
 from harness import Cluster, must, verdict
 
 with Cluster(4) as c:

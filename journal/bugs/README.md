@@ -1,0 +1,182 @@
+# Bugs
+
+Each page tells how a bug of release 0.2 (f939824) showed, what caused it, how it was fixed, which test shows it and what the fix cost.
+What is still open is in the README's [known issues](../../README.md#known-issues).
+
+## What the fixes cost together
+
+f939824 against 9f3ed39, which has a fix for every numbered finding but lacks most of the later ones. Both were built by `cargo build --release`, and ran in turn,
+three times each, on an otherwise idle 32-core VM: 16 nodes, and the load. Medians, with their ranges.
+
+| Work | | f939824 | 9f3ed39 |
+|---|---|---|---|
+| Kestrel, flat out: 200,000 riders, 1,024 clients, 6 s | Cross-shard tx/s | 42,900 (42,600–43,000) | 41,600 (38,800–43,300) |
+| | Their p99, ms | 21.4 (21.1–22.7) | **24.1** (23.7–24.3) |
+| The same with `running-balance` | Cross-shard tx/s | 35,600 (35,400–40,400) | **33,600** (32,300–34,700) |
+| | Their p99, ms | 35.8 (33.3–39.7) | **45.8** (45.1–55.8) |
+| Updates of one row of a published table: 32 clients of one node, 4 s | tx/s | 16,900 (16,500–16,900) | **12,400** (11,500–12,400) |
+| Inserts with a `bigserial` key, likewise | tx/s | 8,800 (8,700–9,600) | 9,100 (8,700–9,300) |
+
+Only Kestrel's cross-shard transactions were recorded, which are about a third of all.
+
+**Availability.** After two of a partition's nodes have restarted, recovery also waits for up to six other members. Commits to published tables need partition 0.
+A full backup replica stops inserts at its primary. Expiry goes by the slowest clock. Replacing a function or a type, or revoking a right, gives `40001` to the open
+transactions that have used it. A cluster on one machine syncs twice for each commit. `backup` and `restore` first build the schema, which takes time.
+
+**Formats and protocols.** All new messages and records wait for cluster version 3, so the fixes that need them do too.
+
+**Refusals.** Some things that gave a wrong result now give `0A000`. Those most likely to be met are a cursor or a row limit over a function that writes,
+and a binary array whose lower bound is 0, as old JDBC drivers send.
+
+## Found by reading and attacking release 0.2
+
+- clients-1: [`ROLLBACK TO` revived a transaction that had lost its writes](clients-1-savepoint-revives-a-lost-transaction.md)
+- clients-2: [A Sync that followed a Flush was never answered](clients-2-sync-after-flush-is-never-answered.md)
+- clients-3: [Parameters were typed and read under an old schema or old settings](clients-3-parameters-read-under-an-old-schema.md)
+- clients-4: [`COPY` filled the wrong columns, and rows came under other names (clients-4, sql-8)](clients-4-columns-under-other-names.md)
+- clients-7: [A small pipeline passed the memory limit](clients-7-a-small-pipeline-passes-the-memory-limit.md)
+- clients-8: [`COPY` dropped a file with carriage returns, and stored zero for an interval](clients-8-copy-drops-or-changes-data.md)
+- clients-9: [A parameter's declared type was ignored if it was a user's](clients-9-declared-type-is-ignored.md)
+- clients-10: [An 08007 that a function raised ended the block](clients-10-raised-08007-ends-the-block.md)
+- clients-11: [Temporary tables outlived their end](clients-11-temporary-tables-outlive-their-end.md)
+- clients-12: [Portals and savepoints did not know of each other](clients-12-portals-ignore-savepoints.md)
+- clients-13: [Notifications were ordered by the sender's clock](clients-13-notifications-follow-the-clock.md)
+- clients-14: [`RESET ROLE` went to the login role, and not to that of `ALTER ROLE … SET role`](clients-14-reset-role.md)
+- clients-14: [Smaller differences from PostgreSQL that were not listed](clients-14-smaller-differences.md)
+- crashes-1: [`LISTEN` in a migration stopped the cluster](crashes-1-listen-in-a-migration-stops-the-cluster.md)
+- crashes-2: [A renamed label of an enum was stored again](crashes-2-a-renamed-label-is-stored-again.md)
+- crashes-3: [The last part of `COMMIT` ignored timeouts and termination](crashes-3-commit-ignores-timeouts.md)
+- durability-1: [Two empty disks and a node that was down served old rows](durability-1-two-empty-disks-serve-old-rows.md)
+- durability-2: [A started copy of a node overwrote the real cluster](durability-2-a-started-copy-overwrites-the-cluster.md)
+- durability-3: [A replaced machine that woke was not fenced](durability-3-a-replaced-machine-is-not-fenced.md)
+- durability-4: [A backup that was called whole could not be restored](durability-4-a-whole-backup-cannot-be-restored.md)
+- durability-5: [`restore` dropped a database that had rows](durability-5-restore-drops-a-database-with-rows.md)
+- durability-6: [`PGDATABASE` left the other databases out of a backup](durability-6-pgdatabase-narrows-a-backup.md)
+- durability-7: [After the catalog was lost, a new table had an old table's rows](durability-7-a-new-table-has-the-rows-of-a-lost-one.md)
+- durability-8: [Large rows kept a new backup from ever filling](durability-8-large-rows-keep-a-backup-from-filling.md)
+- durability-9: [A restore changed a trigger, a view and a sequence](durability-9-a-restore-changes-answers.md)
+- durability-10: [A node that returned never joined, and `forget` then split the cluster](durability-10-a-node-that-returns-never-joins.md)
+- durability-11: [`cluster wait` succeeded with writes unwitnessed](durability-11-cluster-wait-succeeds-without-the-witness.md)
+- durability-12: [`restore` did not survive a lost reply](durability-12-restore-does-not-survive-a-lost-reply.md)
+- durability-13: [A full node could not be backed up](durability-13-a-full-node-cannot-be-backed-up.md)
+- durability-14: [Two drains at once left every commit on one disk](durability-14-two-drains-leave-one-disk.md)
+- isolation-1: [A function saw a state that never was, and looped for ever with its locks](isolation-1-a-torn-read-loops-for-ever.md)
+- isolation-2: [`SKIP LOCKED` reached into a query of `WITH`](isolation-2-skip-locked-reaches-into-with.md)
+- isolation-3: [A duplicate in a reference table was reported without a lock](isolation-3-a-duplicate-in-a-reference-table-is-not-locked.md)
+- isolation-4: [`FOR UPDATE` and `FOR SHARE` on a reference table excluded nobody](isolation-4-row-locks-on-a-reference-table-exclude-nobody.md)
+- known-2: [Two old disks and a paused witness served old rows](known-2-two-old-disks-and-a-paused-witness.md)
+- known-5: [Suspended portals and backup replicas passed the memory limit](known-5-portals-and-backups-pass-the-memory-limit.md)
+- known-6: [Listed "differences" wrote or answered wrongly](known-6-listed-differences-that-were-wrong.md)
+- known-9: [A dump changed what `citext` comparisons mean](known-9-a-dump-changes-citext-comparisons.md)
+- known-11: [Contended transactions stood still in cycles that no probe saw](known-11-cycles-through-lock-queues.md)
+- known-11: [The promised second was missed in the simulator](known-11-the-second-is-missed.md)
+- operations-1: [The schema in `schema.table.column` was ignored](operations-1-the-schema-of-a-column-is-ignored.md)
+- operations-2: [`publish_expiry = off` meant on](operations-2-an-unquoted-option-is-read-as-on.md)
+- operations-3: [Expiry ran an ordinary role's trigger as the superuser](operations-3-expiry-runs-a-trigger-as-the-superuser.md)
+- operations-4: [A stale stored setting locked its role out](operations-4-a-stale-setting-locks-a-role-out.md)
+- operations-5: [`REVOKE` on built-in objects succeeded and did nothing](operations-5-revoke-on-built-ins-does-nothing.md)
+- operations-6: [Clauses were accepted and dropped](operations-6-clauses-that-are-dropped.md)
+- operations-7: [The upgrade gate missed functions, and guarded the wrong release](operations-7-the-upgrade-gate-missed-functions.md)
+- promises-1: [A fast clock, or a time zone, expired live rows](promises-1-a-fast-clock-or-a-time-zone-expires-live-rows.md)
+- promises-2: [The feed sent a commit before one that was acknowledged earlier](promises-2-the-feed-reverses-commits.md)
+- promises-4: [A change that waited for an idle transaction stopped the whole table](promises-4-a-waiting-scan-stops-the-whole-table.md)
+- promises-5: [Those who waited for an idle transaction's row held up its whole partition](promises-5-waiters-hold-up-their-partition.md)
+- promises-6: [Planned moves aborted other nodes' transactions and reports](promises-6-planned-moves-abort-transactions.md)
+- promises-8: [A dead machine's advisory and table locks were kept for 3 s](promises-8-a-dead-node-keeps-advisory-locks.md)
+- promises-9: [A node that was cut off said that a database did not exist](promises-9-cut-off-node-denies-a-database.md)
+- promises-10: [A payment that nobody had canceled failed with 57014](promises-10-canceled-by-nobody.md)
+- promises-12: [With `--certs`, a node whose clock read 1970 could not rejoin](promises-12-a-clock-at-1970-cannot-rejoin.md)
+- promises-13: [A machine that dropped only big packets held up payments for 4 s](promises-13-big-packets-are-dropped.md)
+- schema-1: [Writes that waited for a swap went into the old partitioned table](schema-1-writes-go-into-a-swapped-partitioned-table.md)
+- schema-3: [One transaction ended every slot, and expiry then deleted what was never delivered](schema-3-one-transaction-ends-every-slot.md)
+- schema-4: [One idle transaction with a waiter stopped the feed](schema-4-a-waiter-stops-the-feed.md)
+- schema-5: [A large reference table flooded the nodes](schema-5-a-large-reference-table-floods-the-nodes.md)
+- schema-6: [A read that pruned every partition locked nothing](schema-6-a-read-that-prunes-every-partition-locks-nothing.md)
+- schema-7: [`VALIDATE` marked a broken foreign key valid](schema-7-validate-marks-a-broken-foreign-key-valid.md)
+- schema-8: [`setval` forward repeated numbers](schema-8-setval-forward-repeats-numbers.md)
+- schema-9: [A failed `CREATE UNIQUE INDEX` stayed, half built](schema-9-a-failed-create-index-stays.md)
+- schema-10: [An open transaction saw two definitions of a function](schema-10-a-block-sees-two-definitions-of-a-function.md)
+- schema-10: [Old definitions met new rows](schema-10-old-definitions-meet-new-rows.md)
+- schema-10: [Old definitions still met new rows, by uses that were not recorded](schema-10-uses-that-were-not-recorded.md)
+- schema-11: [Changes of schema starved other transactions](schema-11-changes-of-schema-starve-other-transactions.md)
+- schema-12: [A bulk write with any DDL in its transaction stopped all payments](schema-12-a-bulk-write-with-ddl-stops-all-payments.md)
+- schema-13: [A `COMMIT` after a split locked a table behind one idle row](schema-13-a-commit-after-a-split-stops-the-table.md)
+- schema-14: [Two kinds of update stopped a subscriber for good](schema-14-an-update-stops-the-subscriber.md)
+- schema-15: [A range of a reference table locked all of it](schema-15-a-range-of-a-reference-table-locks-all-of-it.md)
+- schema-17: [A death at a doubling stalled the splits and `cluster remove`](schema-17-a-death-at-a-doubling-stalls-the-splits.md)
+- schema-18: [`ALTER SEQUENCE` mistook where a sequence was](schema-18-alter-sequence-mistakes-where-a-sequence-is.md)
+- security-1: [The documented gate made itself a superuser](security-1-the-gate-becomes-a-superuser.md)
+- security-2: [`ALTER GROUP … DROP USER` added the user](security-2-drop-user-adds-the-user.md)
+- security-3: [One SELECT aborted a node](security-3-one-select-aborts-a-node.md)
+- security-4: [A backup, a restore or a `REFRESH` ran a role's code as the superuser](security-4-tools-and-refresh-run-a-roles-code-as-superuser.md)
+- security-5: [A revoke missed read-only transactions, logins under way and streams](security-5-a-revoke-misses-snapshots-logins-and-streams.md)
+- security-7: [A cast or a plain UPDATE grew without bound](security-7-casts-and-writes-grow-without-bound.md)
+- security-9: [Each search path took memory that was never given back](security-9-search-paths-fill-a-node.md)
+- security-10: [Two short texts stalled a node](security-10-two-short-texts-stall-a-node.md)
+- security-11: [Connections held memory that nothing counted](security-11-connections-hold-memory-that-nothing-counts.md)
+- security-12: [A stranger made a healthy node fail its health checks](security-12-strangers-fail-the-health-checks.md)
+- security-13: [The gate locked the superuser out](security-13-the-gate-takes-every-connection.md)
+- security-14: [Idle snapshots stopped payments](security-14-idle-snapshots-stop-payments.md)
+- security-15: [Four smaller holes](security-15-four-smaller-holes.md)
+- sql-1: [Changing a key from `char(n)` to `bpchar` shifted every column](sql-1-a-change-of-type-shifts-every-column.md)
+- sql-2: [A function that writes ran for rows that `WHERE` rules out](sql-2-a-function-writes-for-excluded-rows.md)
+- sql-3: [A cursor ran writing functions for rows that were never fetched](sql-3-a-cursor-writes-for-unfetched-rows.md)
+- sql-4: [A running function kept plans from a scope that had changed](sql-4-a-function-keeps-a-stale-scope.md)
+- sql-5: [One session's serial numbers went backwards](sql-5-one-sessions-numbers-go-backwards.md)
+- sql-6: [A volatile function that only reads was run before the statement's writes](sql-6-a-volatile-reader-runs-too-early.md)
+- sql-7: [A multi-row write was done in phases, or reordered, where that could be seen](sql-7-a-write-is-reordered-where-it-shows.md)
+- sql-9: [`WHEN OTHERS` swallowed Shardline's own gaps](sql-9-a-handler-swallows-our-gaps.md)
+- sql-10: [Eight constraints were accepted and not enforced](sql-10-constraints-are-accepted-and-not-enforced.md)
+- sql-11: [A NULL row became a row of NULLs, and the reverse](sql-11-a-null-row-becomes-a-row-of-nulls.md)
+- sql-12: [A name, a parameter or a keyword silently meant something else](sql-12-a-name-means-something-else.md)
+- sql-13: [A check was skipped, a call doubled, and counts were wrong](sql-13-evaluated-or-counted-wrongly.md)
+- transactions-1: [One acknowledged `UPDATE` could put a partition out of service for good](transactions-1-additions-applied-in-one-record.md)
+- transactions-2: [Adding to a hot row and reading it again aborted the node](transactions-2-adding-to-a-hot-row-aborts-the-node.md)
+- transactions-3: [A statement that read many wide rows made healthy nodes fail over](transactions-3-big-replies-cause-failovers.md)
+- transactions-3: [Three kinds of large transaction made healthy nodes fail over](transactions-3-large-transactions-cause-failovers.md)
+- transactions-4: [Deadlocks through advisory locks lasted for ever, or were reported where there was none](transactions-4-deadlocks-through-advisory-locks.md)
+- transactions-5: [A writer starved for as long as shared locks of over a second overlapped](transactions-5-a-writer-starves.md)
+- transactions-6: [A deferred write read the clock late](transactions-6-a-deferred-write-reads-the-clock-late.md)
+- transactions-7: [A terminated session lost the tag of a `COMMIT` that had succeeded](transactions-7-commit-tag-dropped-at-termination.md)
+- transactions-8: [`lock_timeout` was ignored on a lent row](transactions-8-lock-timeout-ignored.md)
+- transactions-9: [Transactions that all locked in key order got 40P01](transactions-9-ordered-locks-deadlock.md)
+
+## Found on the way, and in the fixes
+
+- [A crash split a cluster whose directories had all moved](a-crash-splits-a-cluster-that-has-moved.md)
+- [A definer wrote another tenant's table](a-definer-writes-another-tenants-table.md)
+- [A node that had just filled refused a DELETE](a-full-node-refuses-a-delete.md)
+- [A node that started with a slow clock wrote rows that would expire early](a-node-starts-with-a-slow-clock.md)
+- [A quick load got 53200 on a node that was 60% full](a-quick-load-is-refused-on-a-half-empty-node.md)
+- [A rehearsal with one empty disk kept the original's id](a-rehearsal-with-an-empty-disk-keeps-the-id.md)
+- [A restore made a default call a later overload](a-restore-calls-a-later-overload.md)
+- [A machine that was put back with its memory was not noticed](a-reverted-machine-keeps-its-incarnation.md)
+- [A revoke made a table's rows impossible to restore](a-revoke-makes-rows-unrestorable.md)
+- [A slot that had missed rows of a dropped table was not shown as lost](a-slot-that-missed-a-dropped-table-is-not-lost.md)
+- [A temporary table took no trigger](a-temporary-table-takes-no-trigger.md)
+- [A view could keep the ids of rows](a-view-could-keep-the-ids-of-rows.md)
+- [An option that was given twice lost one of its values](an-option-given-twice-drops-one-value.md)
+- [Any role could say that it was restoring](any-role-could-say-that-it-is-restoring.md)
+- [Big commits stalled payments to published tables, and were refused with no slot](big-commits-stall-published-payments.md)
+- [The simulator called right runs wrong](checks-the-simulator-called-right-runs-wrong.md)
+- [A binary array that starts at 0 was shifted to start at 1](clients-binary-array-is-shifted.md)
+- [`DISCARD ALL` ignored timeouts](clients-discard-all-ignores-timeouts.md)
+- [A portal saw what was written after its Bind](clients-portal-reads-at-its-first-execute.md)
+- [A portal over a SELECT with effects saw what was written after its Bind](clients-portal-with-effects-reads-late.md)
+- [Statements behind a failed Execute committed, if a Query came between](clients-query-runs-behind-a-failed-execute.md)
+- [`RESET ROLE` in a function forgot the role of the login](clients-reset-role-in-a-function.md)
+- [A lone node took a damaged tail for the end of its log](lone-node-takes-a-damaged-tail-for-its-end.md)
+- [Many connections filled a node, each within its own limits](many-connections-fill-a-node.md)
+- [Memory that had been freed was taken for a greedy statement's](memory-freed-memory-is-taken-for-a-greedy-statement.md)
+- [One connection's cursors had everyone's prepared statements refused](one-connection-takes-the-others-mebibyte.md)
+- [An open transaction could fill a node with small statements](open-transactions-fill-a-node.md)
+- [A partition's copies drifted from their parent](partitions-copies-drift-from-their-parent.md)
+- [What was done to a partitioned table alone reached its partitions, or counted for them](schema-only-reaches-partitions.md)
+- [A function wrote for a join that could have no rows](sql-a-writer-joined-with-nothing.md)
+- [currval gave the number of a row that had not been fetched](sql-currval-counts-unfetched-rows.md)
+- [FOREACH made a NULL element a row of NULLs](sql-foreach-makes-a-row-of-nulls.md)
+- [A handler caught the error for a hexadecimal float](sql-hexadecimal-float-is-caught.md)
+- [TG_ARGV was equal to an array that starts at 1](sql-trigger-arguments-compared-whole.md)
+- [A long template held a worker thread, past its timeout](templates-hold-a-worker.md)
+- [The witness lags by seconds on a slow disk](the-witness-lags-on-a-slow-disk.md)
+- [Statements that wait could fill a node, one at a time](waiting-statements-fill-a-node.md)

@@ -55,3 +55,55 @@ Three older changes were judged too.
 - **391520a made storms lighter**, with splits at 20,000 bytes in place of 5,000, and gave no reason. With 5,000 again, 599 of 600 seeds from 8,000,100,000 pass. The other fails at either size, on a
   row of first epochs that 3cb5dd4 has since removed. So it hid nothing that those seeds find.
 - **00d606c is as strict.** The fuzzer's `query` prepares a statement before it runs it, and its assertions are the same.
+
+## f70581f, after the last fixes
+
+A release build, on 32 cores that the full CI and these runs kept at a load of 16 to 80. Nothing was run twice.
+
+**In the rig no write was lost or repeated, no query was answered wrongly, and no node crashed. The feed's order broke its promise (65), and the known issues break twelve more.**
+
+| What was run | Result |
+|---|---|
+| `tests/faults/run -j 3 --seed 57721`: 12 plans, 123 acts, 1,776,156 acknowledged transactions | 14 of 15 safety verdicts held, and `feed-in-real-order` broke. Every `no-error` and three waits held; four waits are unsure. The judge noticed its eight lies. |
+| `outages --acts 'clock-jump clock-jump clock-jump kill' --seconds 70 --seed 57722`, since the first seed put the feed beside a jump of only 2 s | All held, with clocks up to a day off either way. |
+| The 247 cases that showed the bugs of f939824 | All pass, 19 of them by refusing with 0A000. |
+| Random concurrent SQL and DDL, with audits after each kill: seeds 57731 and 57732, 30 s each | No panic, XX000, hang or failed audit. |
+| Random changes of schema in open transactions: seeds 57741 and 57742, 60 s each, 10,859 commits | The same. |
+| `tests/known-issues/run` | All 18 show. |
+
+| Verdict | Promises |
+|---|---|
+| **Broken** in the rig | 65, and 54 but for the index being complete |
+| **Broken** by a case of the [known issues](../README.md#known-issues), though the rig held | 10 and 30 (a name that is hidden), 27 (a rehearsal's snapshot), 31 and 32 (two old disks of three), 42 (a drained node), 50 (a waiting scan), 63 (a lost slot does not show), 71, 73, 74 |
+| **Unsure**, which is no pass | 34, 35, 36, 45, 49, 51, 52 |
+| What was run passes, but the known issues admit a remainder | 9, 26, 38, 39, 43, 44, 48, 58, 59, 66, 67 |
+| Held in the rig, and in their cases if they have any | 1–8, 11–23, 28, 29, 33, 37, 41, 46, 56, 60–62, 64, 68–70 |
+| Their cases pass; the rig does not try them | 24, 47, 55, 57 |
+| Not judged | 25, which is tried by hand; 40, 53 and 75, which need idle or real machines; 72, whose `make` target was not part of this run |
+
+- **65.** In `shares`, with right clocks, 4 runs among 66,109 commits were fed in an order that a reader contradicts. No commit was fed before one that had been acknowledged before it began, and conflicts
+  between writers were in order. `docs/promises.md` exempts this, as PostgreSQL does, but the list and `docs/operations.md` promise a serial order. At f70581f it is not among the known issues.
+  The count may be low: the checker no longer counts a contradiction that rests on when a reader began.
+- **34 to 36.** `one-machine`, `three`, `schema` and `big` held, with 0.8 s at most. In `shares` one wait was 1.2 s under a one-way cut, against a control of 0.19 s; it was not traced. In `tls` the ledger waited up to 1.5 s, against 1.0 s.
+- **45.** `moves` held, with 0.21 s at most. Only the ledger in `tls` passed the limit, with 1.5 s against that same control.
+- **49, 51 and 52.** Only the ledger passed 0.5 s: 0.60 s beside changes of a role and 0.58 s beside bulk writes, against a control of 0.43 s.
+- **54.** Eight blocks got 40P01 beside indexes on the payments.
+- **27.** In its case the acknowledged rows got no answer in 15 s. Whether they were gone was not seen.
+- **39** held this time. Nothing has changed for a cluster that is short of CPU everywhere. No disk was damaged, and the statements of 26 were not tried by hand.
+
+### The tests that were changed
+
+Every line that was removed or changed since be5fe08 in the test suites, the checker, the simulator, its model and its mutants was read. One check became slightly weaker.
+
+| Check | Judgement |
+|---|---|
+| The model of epochs | Closed by 9f3ed39. A refusal now passes only if two nodes of one epoch have bad disks or are lost, or a lone copy may be gone. That is wider than at f939824, as [durability-1](bugs/durability-1-two-empty-disks-serve-old-rows.md) requires. |
+| The simulator's onlookers | Closed by 9f3ed39. Three seeds in four have the product's six. The mutants `witness`, `witness-logged`, `all-answer`, `no-good-copy`, `onlookers` and `new-logs-forget` were run, and are still caught. |
+| The mutant `witness` | **Weaker, over little.** It now zeroes the witnessed position, which takes out every use of it. No mutant takes out the test for a stale log alone. |
+| The mutant `borrowed-locked` | As strict. It takes out the same lock, and was run and caught. |
+| The new mutant `move-spares-blocks` | It is excused, so the simulator does not guard that rule. The excuse is true: with its edit, two tests of `transaction/src/tests/moves.rs` fail. |
+| The unit test in `admission.rs` | As strict: the same 48 slots and the same wait, and one more assertion. |
+| `protocol/faults.rs`, at the catalog in the simple protocol | As strict, by reading. The old messages awaited an answer that PostgreSQL does not send. The same write meets the same wait within one `Query`, and the assertions are unchanged. |
+| `silent_callers_do_not_keep_the_health_checks_out` | As strict. It looks at connection 460 in place of 400, which the old code gave up in the same round. |
+
+The rest are as strict or stricter. All 149 mutants fit the code; only the seven above were run in the simulator.

@@ -13,4 +13,4 @@ A statement that would leave rows in a portal fails if there is no room for more
 `suspended_portals_cannot_fill_a_node_one_connection_at_a_time` and `a_backup_at_its_limit_has_its_primaries_refuse_rows`, in `budget`, fail without the fix. `a_node_short_of_memory_lets_rows_change_but_not_grow`, in `engine`, was not run without it.
 
 ## Cost
-A new message, `MemoryShort`, since cluster version 3. A full node now stops inserts into the partitions that it backs up as well as those that it leads. A replica that moves to a full node is still taken.
+A new message, `MemoryShort`, since cluster version 3. A full node now stops inserts into the partitions that it backs up as well as those that it leads. Moves to a full node were [fixed later](replicas-move-to-a-full-node.md).

@@ -15,7 +15,7 @@ use crate::net::packet::{Kind, Outbox, encode};
 use crate::net::relay::Relays;
 use crate::{
     Config, Epoch, Event, Incarnation, LogicalTime, MemberState, NodeId, PartitionId, Peer, Time,
-    WriteNumber,
+    WriteNumber, roles_needed,
 };
 
 /// More than Ethernet's usual MTU.
@@ -39,6 +39,7 @@ pub(crate) struct Context {
     pub is_acknowledged: bool,
     /// Reads and writes per second, over all the partitions of which it is primary.
     pub load: u32,
+    pub memory_is_short: bool,
     pub logical_time: LogicalTime,
     /// For each node, the logical time of its last message for the layer above, and when that
     /// arrived.
@@ -62,6 +63,7 @@ impl Context {
             routes: directory.replicated().to_vec(),
             is_acknowledged: false,
             load: 0,
+            memory_is_short: false,
             logical_time: LogicalTime::default(),
             heard: FxHashMap::default(),
             detector: FailureDetector::new(config.cpu_queue),
@@ -231,6 +233,14 @@ impl Context {
     pub fn suits(&self, node: NodeId, beside: &[NodeId]) -> bool {
         self.directory.state_of(node) == MemberState::Active
             && beside.iter().all(|&other| self.directory.are_apart(node, other))
+    }
+
+    /// Whether a partition has all the roles that the cluster can give it, its replicas apart. Only
+    /// then may its move wait for memory.
+    pub fn is_redundant(&self, epoch: Epoch) -> bool {
+        let roles = roles_needed(self.directory.members().values(), self.outbox.version);
+        let is_apart = |backup: Peer| self.directory.are_apart(epoch.primary.node, backup.node);
+        (roles < 2 || epoch.backup.is_some_and(is_apart)) && (roles < 3 || epoch.arbiter.is_some())
     }
 
     /// A live node on none of these nodes' machines. If none is known, it starts looking for one.

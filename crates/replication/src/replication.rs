@@ -502,6 +502,18 @@ impl Replication {
         member.is_some_and(|member| member.incarnation == peer.incarnation && member.is_present())
     }
 
+    /// While this node is at its memory limit, it takes no rows for a move.
+    pub fn set_memory_short(&mut self, short: bool) {
+        self.cx.memory_is_short = short;
+    }
+
+    /// Tells the placement driver, if it is here, that a node is at its memory limit.
+    pub fn hear_of_full(&mut self, node: NodeId) {
+        if let Some(driver) = &mut self.driver {
+            driver.hear_of_full(&self.cx, node);
+        }
+    }
+
     pub fn random(&mut self) -> u64 {
         self.cx.rng.u64(..)
     }

@@ -53,7 +53,8 @@ pub(crate) enum Message<'a> {
     RpcResponse(Incarnation, u64, Bytes),
     /// Since cluster version 3, in place of `WantCatalog`.
     Transfer(TransferMessage),
-    /// Since cluster version 3. From a backup to its primaries, for as long as it is at its memory limit.
+    /// Since cluster version 3. From a backup to its primaries and the placement driver, for as long
+    /// as it is at its memory limit.
     MemoryShort,
 }
 

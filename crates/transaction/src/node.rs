@@ -156,6 +156,7 @@ impl Node {
             Message::MemoryShort => {
                 let now = state.now();
                 state.short_backups.insert(from.node, now);
+                state.replication.hear_of_full(from.node);
             }
             Message::Transfer(message) => state.on_transfer_message(from, message),
             Message::Catalog { version, base, changes, delta } => {
@@ -414,7 +415,9 @@ impl Node {
     }
 
     pub fn set_memory_short(&self, short: bool) {
-        self.shared.state().memory_is_short = short;
+        let mut state = self.shared.state();
+        state.memory_is_short = short;
+        state.replication.set_memory_short(short);
     }
 
     /// How far the node is below its memory limit.

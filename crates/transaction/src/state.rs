@@ -191,7 +191,8 @@ impl State {
         self.replication.send(to, message);
     }
 
-    /// A backup cannot refuse what its primary sends, so it has the primary refuse for it.
+    /// A backup cannot refuse what its primary sends, so it has the primary refuse for it. The
+    /// placement driver is told too, and moves no rows here.
     pub fn report_memory(&mut self) {
         let (now, me) = (self.now(), self.replication.me());
         self.short_backups.retain(|_, said_at| now - *said_at < FAILOVER);
@@ -202,8 +203,9 @@ impl State {
             let partitions = (0..self.replication.partition_count()).map(PartitionId);
             let routes = partitions.map(|partition| self.replication.route(partition));
             let primaries = routes.filter(|it| it.backup == Some(me)).map(|it| it.primary.node);
-            for primary in BTreeSet::from_iter(primaries) {
-                self.send(primary, &Message::MemoryShort);
+            let driver = self.replication.route(PartitionId::SYSTEM).primary.node;
+            for node in BTreeSet::from_iter(primaries.chain([driver])) {
+                self.send(node, &Message::MemoryShort);
             }
         }
     }

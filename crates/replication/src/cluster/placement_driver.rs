@@ -24,12 +24,17 @@ const BUSY_LOAD: u32 = 100;
 /// report through a collector can take two.
 const OVERDUE: u32 = 3;
 const DOWN: u32 = 5;
+/// How long no rows move to a node after it was at its memory limit. Giving up a move frees memory,
+/// so without a pause the same move would fill the node again at once.
+const FULL_FOR: Duration = Duration::from_secs(10);
 
 pub(crate) struct PlacementDriver {
     started_at: Time,
     called_at: Time,
     heard: BTreeMap<NodeId, (Time, Loads)>,
     hold_down: HoldDown,
+    /// When each node last said that it was at its memory limit.
+    full_at: BTreeMap<NodeId, Time>,
     /// When it last looked at every node and partition, and the directory's digest then. None if it
     /// has since heard of a node that was down.
     surveyed: Option<(Time, u64)>,
@@ -63,6 +68,7 @@ impl PlacementDriver {
             called_at: cx.now,
             heard: BTreeMap::new(),
             hold_down: HoldDown::default(),
+            full_at: BTreeMap::new(),
             surveyed: None,
             // Not from the directory, which does not yet show the move that brought the placement
             // driver here.
@@ -86,6 +92,14 @@ impl PlacementDriver {
             self.surveyed = None;
         }
         self.heard.insert(node, (cx.now, loads));
+    }
+
+    pub fn hear_of_full(&mut self, cx: &Context, node: NodeId) {
+        if self.full_at.insert(node, cx.now).is_none() {
+            let node = cx.directory.members().get(&node).map(|it| &it.profile.name);
+            tracing::warn!(node, "a node is at its memory limit; no replica will move to it");
+            self.surveyed = None;
+        }
     }
 
     fn silence(&self, cx: &Context, node: NodeId) -> Duration {
@@ -112,6 +126,12 @@ impl PlacementDriver {
         pairs.filter(|((epoch, to), _)| epoch.placement() != **to).map(|(_, id)| PartitionId(id))
     }
 
+    fn waits_for_room(&self, cx: &Context, partition: PartitionId) -> bool {
+        let (route, wanted) = (cx.route(partition), self.wanted[partition.index()]);
+        let is_full = |node| self.full_at.contains_key(&node) && !route.has_copy_on(node);
+        (is_full(wanted.primary) || wanted.backup.is_some_and(is_full)) && cx.is_redundant(route)
+    }
+
     pub fn wanted(&self, partition: PartitionId) -> Option<Placement> {
         self.wanted.get(partition.index()).copied().filter(|_| self.planned_at.is_some())
     }
@@ -123,7 +143,12 @@ impl PlacementDriver {
         };
         let expected = active_peers(cx).filter(|peer| !is_away(peer)).map(|peer| peer.node);
         let current = self.planned_at.is_some() && expected.eq(self.hosts.iter().copied());
-        current.then(|| self.misplaced(cx).count() as u32)
+        // A full cluster is as balanced as it can be, but a node that is to leave has not left.
+        let is_wanted = |&partition: &PartitionId| {
+            !self.waits_for_room(cx, partition)
+                || nodes(&cx.route(partition).placement()).any(|node| !self.hosts.contains(&node))
+        };
+        current.then(|| self.misplaced(cx).filter(is_wanted).count() as u32)
     }
 
     /// Returns whether moves are under way.
@@ -203,9 +228,12 @@ impl PlacementDriver {
     fn start_moves(&mut self, cx: &Context) {
         // Machines that are merely down are no reason to give up a backup or an arbiter.
         let roles = roles_needed(cx.directory.members().values(), cx.outbox.version);
+        self.full_at.retain(|_, at| cx.now - *at < FULL_FOR);
         let possible = |partition: &PartitionId| {
             let wanted = &self.wanted[partition.index()];
-            nodes(wanted).count() >= roles && nodes(wanted).all(|node| self.is_up(cx, node))
+            nodes(wanted).count() >= roles
+                && nodes(wanted).all(|node| self.is_up(cx, node))
+                && !self.waits_for_room(cx, *partition)
         };
         let mut due: Vec<PartitionId> = self.misplaced(cx).filter(possible).collect();
         // The placement driver leaves last. Its successor plans afresh, and could undo half-made

@@ -12,7 +12,7 @@ use crate::log::{Entry, RecordBatch};
 use crate::message::Topic;
 use crate::replica::transfer::{CANCEL, THROTTLE_LOAD, slice_bytes};
 use crate::timeouts::{EXPIRY, FAILURE, HEARTBEAT};
-use crate::{Epoch, EpochNumber, NodeId, Peer, RecordId};
+use crate::{ClusterVersion, Epoch, EpochNumber, NodeId, Peer, RecordId};
 
 #[derive(Clone, Copy)]
 pub(super) struct Following {
@@ -133,12 +133,24 @@ impl Replica {
         }
     }
 
+    /// A node at its memory limit takes no rows for a move, which the placement driver is about to
+    /// give up. A failover or a recovery cannot wait.
+    fn waits_for_room(&self, cx: &Context) -> bool {
+        let is_move =
+            |Following { epoch, .. }| !epoch.has_copy_on(cx.me.node) && cx.is_redundant(epoch);
+        cx.memory_is_short
+            && cx.outbox.version >= ClusterVersion::RELEASE_0_3
+            && !self.is_fetching()
+            && self.following.is_some_and(is_move)
+    }
+
     pub(super) fn request_snapshot(&mut self, cx: &mut Context) {
         if self.receiver.is_under_way() && cx.now - self.rows_at > EXPIRY {
             self.receiver = SnapshotReceiver::default();
         }
         // Recovery asks more nodes than the primary, and this request must not displace that one.
         if let Some(Following { epoch, .. }) = self.following.filter(|_| !self.is_fetching())
+            && !self.waits_for_room(cx)
             && !(cx.load > THROTTLE_LOAD
                 && epoch.backup == Some(cx.me)
                 // A busy new backup clears the failover's backlog first.
@@ -165,6 +177,9 @@ impl Replica {
         let (partition, snapshot, index, load) =
             (self.partition, chunk.snapshot, chunk.index, cx.load);
         let cancel = Topic::ChunkSynced { snapshot, index: CANCEL, load };
+        if self.waits_for_room(cx) {
+            return cx.tell(from.node, partition, cancel);
+        }
         let Some(history) = self.history.as_mut().filter(|history| !history.is_complete()) else {
             return cx.tell_when_synced(from.node, partition, cancel);
         };

@@ -17,7 +17,7 @@ use crate::{
 
 pub static SPACE: Space = Space(FIRST_ENGINE_SPACE.0 + 1);
 pub const NODES: usize = 4;
-const PARTITIONS: u32 = 8;
+pub const PARTITIONS: u32 = 8;
 const STEP: Duration = Duration::from_millis(1);
 /// Sizes follow from this: a slice has 4 kB, and a branch outgrows its row locks at 2,048.
 const CHUNK_BYTES: usize = 1024;

@@ -1,8 +1,8 @@
 //! A planned move fails nobody's transaction.
 
-use shardline_replication::MemberState;
+use shardline_replication::{CopyState, MemberState};
 
-use super::cluster::{Cluster, NODES, millis};
+use super::cluster::{Cluster, NODES, PARTITIONS, millis, put};
 use crate::{Abort, Failure, Mode, PartitionId};
 
 const DRAINED: usize = 3;
@@ -174,4 +174,68 @@ fn a_move_gets_its_turn_among_statements_of_any_length() {
     cluster.until(20 * length, |it| it.primary_of(moving) != DRAINED);
     assert_eq!(cluster.count("abort_by_lost_locks"), 0);
     assert!(!clients.iter().any(|it| it.is_done()));
+}
+
+/// Gives every partition rows, and empties one node.
+fn cluster_with_an_empty_node() -> Cluster {
+    let mut cluster = Cluster::start();
+    for partition in (0..PARTITIONS).map(PartitionId) {
+        for first in (0..200_u8).step_by(20) {
+            let fill = cluster.job(async move |txn| {
+                for key in first..first + 20 {
+                    put(txn, &[key], &[0; 1000]).await?;
+                }
+                Ok(Vec::new())
+            });
+            cluster.transact(partition, fill);
+        }
+    }
+    drain(&cluster);
+    cluster.until(millis(120_000), |it| bytes_on(it, DRAINED) == 0);
+    cluster
+}
+
+fn bytes_on(cluster: &Cluster, rank: usize) -> u64 {
+    cluster.nodes[rank].status().copies.iter().map(|copy| copy.bytes).sum()
+}
+
+fn activate(cluster: &Cluster) {
+    let leader = &cluster.nodes[cluster.primary_of(PartitionId::SYSTEM)];
+    leader.set_member_state(cluster.client(DRAINED).node(), MemberState::Active).unwrap();
+}
+
+#[test]
+fn rows_stop_moving_to_a_node_once_it_is_at_its_memory_limit_and_go_on_when_it_has_room() {
+    let cluster = &mut cluster_with_an_empty_node();
+    activate(cluster);
+    cluster.until(millis(20_000), |it| {
+        it.nodes.iter().flat_map(|node| node.status().copies).any(
+            |copy| matches!(copy.state, CopyState::Copying { sent_bytes, .. } if sent_bytes > 0),
+        )
+    });
+    cluster.nodes[DRAINED].set_memory_short(true);
+    cluster.run(millis(20_000));
+    assert!(bytes_on(cluster, DRAINED) < 100_000, "{} bytes", bytes_on(cluster, DRAINED));
+    assert!(cluster.is_whole(), "nobody need wait for those moves");
+
+    cluster.nodes[DRAINED].set_memory_short(false);
+    cluster.until(millis(60_000), |it| bytes_on(it, DRAINED) > 400_000 && it.is_whole());
+}
+
+#[test]
+fn a_drain_waits_for_room_but_a_full_node_stands_in_for_one_that_has_failed() {
+    let cluster = &mut Cluster::start();
+    let moving = cluster.partition_on(DRAINED);
+    cluster.transact(moving, cluster.putter(b"a", b"row"));
+    cluster.nodes[..DRAINED].iter().for_each(|node| node.set_memory_short(true));
+    cluster.run(millis(1000));
+    drain(cluster);
+    cluster.run(millis(10_000));
+    assert!(!cluster.is_whole() && bytes_on(cluster, DRAINED) > 0);
+
+    cluster.paused = Some(DRAINED);
+    cluster.until(millis(10_000), |it| {
+        let copies = it.nodes[..DRAINED].iter().flat_map(|node| node.status().copies);
+        copies.filter(|copy| copy.state == CopyState::Backup).count() == PARTITIONS as usize
+    });
 }

@@ -5,14 +5,16 @@
 //! were lost, so a needless repair is harmless.
 
 use std::collections::BTreeSet;
+use std::time::Duration;
 
 use shardline_replication::{ClusterVersion, PartitionId};
-use shardline_store::{Batch, Image, Space};
+use shardline_store::{Batch, Rows, Space, Tree};
 
-use super::{Catalog, CatalogVersion};
-use crate::ids::Key;
+use super::CatalogVersion;
+use crate::ids::{CATALOG, Key};
 use crate::locks::Target;
 use crate::message::{Body, Bytes, CatalogChange, Op};
+use crate::participant::bulk::ITEM_BYTES;
 use crate::split::copy::{SHADOWS, is_engines};
 use crate::state::Shared;
 use crate::{Abort, FIRST_ENGINE_SPACE, Halt, Mode, PartitionMap, Txn};
@@ -73,12 +75,9 @@ impl Txn {
 
         let (stored, nonce) = self.with_primary(|primary, replication| {
             replication.count("catalog_repaired");
-            (Catalog::stored_in(primary.rows(replication)), replication.random())
+            (primary.rows(replication).tree(CATALOG).clone(), replication.random())
         })?;
-        let mut changes = Batch::new();
-        stored.rows.spaces().for_each(|space| changes.clear_space(space));
-        let content = Image::new(chosen.rows.clone()).next_chunk(usize::MAX);
-        let delta = Some(Bytes([changes.as_bytes(), &content].concat()));
+        let delta = Some(Bytes(self.difference(&stored, &chosen.rows).await?.into_bytes()));
         let version = CatalogVersion { sequence: latest.sequence + 1, nonce, splits };
         let (base, altered, dropped, retired) = Default::default();
         self.queue_everywhere(
@@ -86,6 +85,35 @@ impl Txn {
             |_, _| {},
         )?;
         Ok(Vec::new())
+    }
+
+    /// What makes the system partition's copy equal to `wanted`. That is one record, so it leaves out
+    /// what is there already. The two are compared a piece in each turn.
+    async fn difference(&self, stored: &Tree, wanted: &Rows) -> Result<Batch, Abort> {
+        let old = stored.range(&[], None).filter_map(|(key, _)| {
+            let (space, key) = key.split_first_chunk()?;
+            Some((Space(u32::from_be_bytes(*space)), key, None))
+        });
+        let new = wanted.spaces().flat_map(|space| {
+            wanted.tree(space).range(&[], None).map(move |(key, row)| (space, key, Some(row)))
+        });
+        let piece_bytes = self.shared.state().piece_bytes();
+        let (mut changes, mut compared) = (Batch::new(), 0);
+        for (space, key, row) in old.chain(new) {
+            match row {
+                None if wanted.get(space, key).is_none() => changes.delete(space, key),
+                Some(row) if stored.get(Key::new(space, key).packed()) != Some(row) => {
+                    changes.put(space, key, row);
+                }
+                _ => {}
+            }
+            compared += ITEM_BYTES + key.len() + row.map_or(0, <[u8]>::len);
+            if compared > piece_bytes {
+                compared = 0;
+                self.take_turn(Duration::ZERO).await?;
+            }
+        }
+        Ok(changes)
     }
 
     /// In each partition.

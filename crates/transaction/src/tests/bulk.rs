@@ -1,6 +1,10 @@
 //! However large a transaction is, each of its records is small.
 
+use shardline_store::Batch;
+
 use super::cluster::{Cluster, Job, SPACE, add, millis, put};
+use crate::catalog::Catalog;
+use crate::message::{Bytes, CatalogChange};
 use crate::{Claim, Mode, PartitionId};
 
 const ROWS: u16 = 500;
@@ -145,4 +149,42 @@ fn a_scan_of_many_of_its_own_writes_takes_many_turns_and_shows_them_all() {
         ])
     });
     assert_eq!(cluster.transact(here, job), [1, 1]);
+}
+
+#[test]
+fn a_repair_of_the_catalog_writes_only_what_the_system_partition_lacks() {
+    let cluster = &mut Cluster::start();
+    let fill = cluster.job(async |txn| {
+        let keys = Vec::from_iter((0..ROWS).map(u16::to_be_bytes));
+        let keys = Vec::from_iter(keys.iter().map(|key| &key[..]));
+        txn.lock_reference_rows(SPACE, &keys, Mode::Exclusive).await?;
+        let mut changes = Batch::new();
+        keys.iter().for_each(|key| changes.put(SPACE, key, &[0; 1000]));
+        txn.change_reference_rows(changes)?;
+        Ok(Vec::new())
+    });
+    cluster.transact(PartitionId::SYSTEM, fill);
+    for (damaged, is_small) in [(PartitionId(1), true), (PartitionId::SYSTEM, false)] {
+        cluster.run(millis(500));
+        let lose = cluster.job(async |txn| {
+            let mut changes = Batch::new();
+            changes.clear_space(SPACE);
+            changes.put(SPACE, b"stale", b"row");
+            let delta = Some(Bytes(changes.into_bytes()));
+            let (base, version, altered, dropped, retired) = Default::default();
+            txn.set_catalog(CatalogChange { base, version, delta, altered, dropped, retired })
+                .await?;
+            Ok(Vec::new())
+        });
+        cluster.transact(damaged, lose);
+        cluster.largest_write = 0;
+        cluster.transact(PartitionId::SYSTEM, cluster.job(async |txn| txn.repair_catalog().await));
+        assert_eq!(cluster.largest_write < SMALL, is_small, "{}", cluster.largest_write);
+        let count = cluster.job(async |txn| {
+            let stored = txn.with_primary(|it, node| Catalog::stored_in(it.rows(node)))?;
+            Ok(stored.rows.tree(SPACE).len().to_string().into())
+        });
+        assert_eq!(cluster.transact(PartitionId::SYSTEM, count), b"500");
+    }
+    assert_eq!(cluster.count("catalog_repaired"), 2);
 }

@@ -158,6 +158,7 @@ and a binary array whose lower bound is 0, as old JDBC drivers send.
 - [An option that was given twice lost one of its values](an-option-given-twice-drops-one-value.md)
 - [Any role could say that it was restoring](any-role-could-say-that-it-is-restoring.md)
 - [Big commits stalled payments to published tables, and were refused with no slot](big-commits-stall-published-payments.md)
+- [A repair of the catalog wrote all of it again](catalog-repair-is-one-huge-record.md)
 - [The simulator called right runs wrong](checks-the-simulator-called-right-runs-wrong.md)
 - [A binary array that starts at 0 was shifted to start at 1](clients-binary-array-is-shifted.md)
 - [`DISCARD ALL` ignored timeouts](clients-discard-all-ignores-timeouts.md)
@@ -167,10 +168,12 @@ and a binary array whose lower bound is 0, as old JDBC drivers send.
 - [`RESET ROLE` in a function forgot the role of the login](clients-reset-role-in-a-function.md)
 - [A lone node took a damaged tail for the end of its log](lone-node-takes-a-damaged-tail-for-its-end.md)
 - [Many connections filled a node, each within its own limits](many-connections-fill-a-node.md)
+- [Connections' own mebibytes took a full node past its limit](mebibytes-add-up-past-the-limit.md)
 - [Memory that had been freed was taken for a greedy statement's](memory-freed-memory-is-taken-for-a-greedy-statement.md)
 - [One connection's cursors had everyone's prepared statements refused](one-connection-takes-the-others-mebibyte.md)
 - [An open transaction could fill a node with small statements](open-transactions-fill-a-node.md)
 - [A partition's copies drifted from their parent](partitions-copies-drift-from-their-parent.md)
+- [Replicas moved to a node that was at its memory limit](replicas-move-to-a-full-node.md)
 - [What was done to a partitioned table alone reached its partitions, or counted for them](schema-only-reaches-partitions.md)
 - [A function wrote for a join that could have no rows](sql-a-writer-joined-with-nothing.md)
 - [currval gave the number of a row that had not been fetched](sql-currval-counts-unfetched-rows.md)

@@ -8,9 +8,10 @@ Statements are refused once the node has lately grown by more than it has left. 
 
 ## Fix
 Before it refuses a statement for recent growth, a node under 512 MiB returns its free memory and looks again. It does so at most five times a second.
+A larger node would stall, so it has another thread return the memory, and refuses for recent growth only once that is done.
 
 ## Test
-`search_paths_share_one_allowance_for_their_plans_and_schemas`, in `budget`. Without the fix it fails only now and then, since it depends on the allocator's timing. No test forces it.
+`a_small_node_returns_freed_memory_before_it_refuses_a_statement` and `a_large_node_refuses_for_recent_growth_only_after_a_purge`, in `node/memory.rs`, force it with a fake allocator. Both fail without the fix.
 
 ## Cost
-A pause while the memory is returned, only on a node that was about to refuse statements. Not measured. A larger node still waits for the purge, which would stall it.
+A pause while the memory is returned, only on a node that was about to refuse statements. Not measured. While a larger node returns memory, its statements are held only to what is free.

@@ -42,7 +42,7 @@ use alarm::Alarm;
 use connection::Connection;
 use link::Link;
 pub use metrics::{Histogram, Metrics};
-pub use retained::retained_excess;
+pub use retained::{retained_excess, set_room_for_connections};
 use shardline_sql::{Sessions, SqlEngine};
 use shardline_transaction::Client;
 use startup::Login;

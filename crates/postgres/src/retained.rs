@@ -11,7 +11,7 @@ use shardline_value::{Result, SqlError, SqlState, Value};
 
 /// What they may share on a node that is full of rows.
 const SHARED_BYTES: usize = 16 << 20;
-/// What each may keep until those parts alone come to a quarter of the node, since drivers cannot work
+/// What each may keep until those parts alone have used up their share, since drivers cannot work
 /// without it. So a few greedy connections cannot take it from the others.
 const OWN_BYTES: usize = 1 << 20;
 /// Never refused, so that payments go on whatever other clients keep.
@@ -21,6 +21,16 @@ thread_local! {
     static TOTAL: Cell<usize> = const { Cell::new(0) };
     /// The same, with no holder counted for more than [`OWN_BYTES`].
     static OWN_TOTAL: Cell<usize> = const { Cell::new(0) };
+    /// How far that may grow, whatever the greedy hold.
+    static OWN_SHARE: Cell<usize> = const { Cell::new(usize::MAX) };
+}
+
+/// Says how much more the node's statements may take. Once that is nothing, connections can add only
+/// a sixteenth of the limit to what they had, which is half of what statements leave free.
+pub fn set_room_for_connections(room: usize) {
+    let limit = shardline_fiber::memory_limit();
+    let share = (OWN_TOTAL.get() + room / 2 + limit / 16).min(limit / 4);
+    OWN_SHARE.set(if room > 0 { share } else { share.min(OWN_SHARE.get()) });
 }
 
 /// Notes a change in what one holder has.
@@ -103,7 +113,7 @@ pub fn retained_excess() -> usize {
 
 #[inline]
 fn check_room_for(own: usize) -> Result<()> {
-    let is_modest = || own <= OWN_BYTES && OWN_TOTAL.get() <= shardline_fiber::memory_limit() / 4;
+    let is_modest = || own <= OWN_BYTES && OWN_TOTAL.get() <= OWN_SHARE.get();
     if own <= SLIGHT_BYTES || is_modest() { Ok(()) } else { check_room_for_rows() }
 }
 

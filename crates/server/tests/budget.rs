@@ -320,6 +320,31 @@ fn one_connection_does_not_cost_the_others_their_mebibyte() {
     prepared.iter().for_each(|it| assert_eq!(driver.execute(it, &[&0]).unwrap(), 1));
 }
 
+#[test]
+fn the_mebibytes_of_many_connections_fit_beside_the_rows() {
+    let cluster = small_cluster(1, MEMORY_LIMIT_MIB);
+    let mut loader = cluster.connect(0);
+    loader.batch_execute("CREATE TABLE t (id serial PRIMARY KEY, s text)").unwrap();
+    while memory(&cluster, 0, "VmRSS") < MEMORY_LIMIT_MIB / 6 * 5 {
+        code_of(&mut loader, "INSERT INTO t (s) VALUES (repeat('x', 50000))");
+    }
+    let bind = |n| encode(&format!("Bind p{n} _ {}", "x".repeat(15_000)));
+    let binds = Vec::from_iter((0..60).flat_map(bind));
+    let messages = [encode("Parse _ : SELECT $1::text"), binds, encode("Sync")].concat();
+    let mut kept = Vec::new();
+    loop {
+        let mut wire = Wire::log_in(cluster.sql_port(0));
+        converse(&mut wire, &encode("Query BEGIN; SET idle_in_transaction_session_timeout = 0"));
+        if is_out_of_memory(converse(&mut wire, &messages)) {
+            break;
+        }
+        kept.push(wire);
+        // The node looks at its memory only five times a second.
+        std::thread::sleep(Duration::from_millis(50));
+    }
+    check_unharmed(&cluster, MEMORY_LIMIT_MIB, "a mebibyte each");
+}
+
 /// Each connection repeats a statement, within what one connection may have, and then idles.
 fn check_many_connections_are_refused(setup: &str, first: &str, statement: &str, times: usize) {
     const LIMIT_MIB: u64 = 128;

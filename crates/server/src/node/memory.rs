@@ -9,7 +9,7 @@
 use std::cell::Cell;
 use std::fs::{self, File};
 use std::os::unix::fs::FileExt;
-use std::sync::atomic::Ordering::Relaxed;
+use std::sync::atomic::Ordering::{Acquire, Relaxed, Release};
 use std::sync::atomic::{AtomicBool, AtomicU32, AtomicU64};
 use std::thread;
 
@@ -46,10 +46,21 @@ pub struct MemoryWatch {
     last: Cell<Sighting>,
 }
 
+/// What a gauge needs of the kernel and the allocator.
+trait Process: Sync + 'static {
+    fn resident(&self) -> Option<u64>;
+    fn return_free_memory(&self);
+}
+
+#[derive(Default)]
+struct ThisProcess {
+    statm: Option<File>,
+}
+
 /// The part that other threads use.
 #[derive(Default)]
-struct Gauge {
-    statm: Option<File>,
+struct Gauge<P = ThisProcess> {
+    process: P,
     /// Resident memory, when last no statement was asking.
     at_rest: AtomicU64,
     /// Resident memory, following a rise only over several seconds, unless that is the rows'.
@@ -74,11 +85,9 @@ impl MemoryWatch {
     pub fn new(limit: Option<u64>) -> MemoryWatch {
         let limit = limit.or_else(|| Some(available()? / 5 * 4)).unwrap_or(u64::MAX);
         let statm = File::open("/proc/self/statm").ok();
-        let (checks_since_asked, checks_since_big) = (u32::MAX.into(), u32::MAX.into());
-        let gauge = Gauge { statm, checks_since_asked, checks_since_big, ..Gauge::default() };
-        let gauge: &Gauge = Box::leak(Box::new(gauge));
+        let gauge = Gauge::of(ThisProcess { statm });
         shardline_fiber::set_memory_limit(limit as usize);
-        if gauge.resident().is_some() {
+        if gauge.process.resident().is_some() {
             shardline_fiber::set_headroom(Box::leak(Box::new(move || gauge.headroom(limit))));
         }
         MemoryWatch {
@@ -103,6 +112,8 @@ impl MemoryWatch {
         }
         let parked = (shardline_fiber::parked_bytes() as u64).saturating_sub(WORKING_BYTES);
         self.gauge.tick(resident, parked + shardline_postgres::retained_excess() as u64);
+        let room = statements_limit(limit).saturating_sub(resident);
+        shardline_postgres::set_room_for_connections(room as usize);
         node.set_memory_room(limit.saturating_sub(resident) as usize);
         let short = if let Some(rows) = rows.filter(|_| resident > limit) {
             let rows_at_limit = self.rows_at_limit.get().unwrap_or(rows);
@@ -146,34 +157,46 @@ impl MemoryWatch {
     }
 
     pub fn resident(&self) -> Option<u64> {
-        self.gauge.resident()
+        self.gauge.process.resident()
     }
 }
 
-impl Gauge {
-    fn headroom(&self, limit: u64) -> isize {
+impl<P: Process + Default> Gauge<P> {
+    fn of(process: P) -> &'static Gauge<P> {
+        let (checks_since_asked, checks_since_big) = (u32::MAX.into(), u32::MAX.into());
+        let gauge = Gauge { process, checks_since_asked, checks_since_big, ..Gauge::default() };
+        Box::leak(Box::new(gauge))
+    }
+
+    fn headroom(&'static self, limit: u64) -> isize {
         self.checks_since_asked.store(0, Relaxed);
-        let used = self.resident().unwrap_or(0);
+        // Read first, so that `used` is from after any purge that has ended.
+        let is_purging = self.is_purging.load(Acquire);
+        let used = self.process.resident().unwrap_or(0);
         let working_limit = self.at_rest.load(Relaxed) + WORKING_BYTES;
         if used > working_limit {
             self.checks_since_big.store(0, Relaxed);
         }
-        // Statements stop short of the limit, so that they do not cause others' writes to be refused.
         let free_below = |ceiling| isize::try_from(ceiling).unwrap_or(isize::MAX) - used as isize;
-        let free = free_below(limit - limit / 8);
+        let free = free_below(statements_limit(limit));
         // What holds for one statement holds for all together, since the many small pieces of one
         // query may be copied at once: they may not have grown by more than is left.
         let recent_growth = used.saturating_sub(self.settled.load(Relaxed)) as isize;
         // The growth may be only what earlier statements have freed, since the purge waits for a
-        // pause between big ones. A node that is not large can return it before it refuses one.
+        // pause between big ones. So that is returned before a statement is refused. A large node
+        // cannot wait for it, and meanwhile gives statements the benefit of the doubt.
         if recent_growth > free.max(WORKING_BYTES as isize)
-            && used < LARGE
             && !self.has_reclaimed.swap(true, Relaxed)
         {
-            mimalloc::collect(true);
+            if used < LARGE {
+                self.process.return_free_memory();
+            } else {
+                self.purge();
+            }
             return self.headroom(limit);
         }
-        (if recent_growth > free { free.min(0) } else { free }).max(free_below(working_limit))
+        let is_too_fast = recent_growth > free && !(is_purging && used >= LARGE);
+        (if is_too_fast { free.min(0) } else { free }).max(free_below(working_limit))
     }
 
     fn tick(&'static self, resident: u64, retained: u64) {
@@ -186,17 +209,28 @@ impl Gauge {
         self.has_reclaimed.store(false, Relaxed);
         let settled = self.settled.load(Relaxed).min(resident);
         self.settled.store(settled + (resident - settled) / 16, Relaxed);
-        // Returning a gigabyte takes too long for the node's own thread.
-        let checks = count(&self.checks_since_big);
-        if PURGE_AFTER_CHECKS.contains(&checks) && !self.is_purging.swap(true, Relaxed) {
-            let purge = || {
-                mimalloc::collect(true);
-                self.is_purging.store(false, Relaxed);
-            };
-            if thread::Builder::new().name("purge".into()).spawn(purge).is_err() {
-                self.is_purging.store(false, Relaxed);
-            }
+        if PURGE_AFTER_CHECKS.contains(&count(&self.checks_since_big)) {
+            self.purge();
         }
+    }
+
+    /// Returning a gigabyte takes too long for the node's own thread.
+    fn purge(&'static self) {
+        let purge = move || {
+            self.process.return_free_memory();
+            self.is_purging.store(false, Release);
+        };
+        if !self.is_purging.swap(true, Relaxed)
+            && thread::Builder::new().name("purge".into()).spawn(purge).is_err()
+        {
+            self.is_purging.store(false, Relaxed);
+        }
+    }
+}
+
+impl Process for ThisProcess {
+    fn return_free_memory(&self) {
+        mimalloc::collect(true);
     }
 
     fn resident(&self) -> Option<u64> {
@@ -205,6 +239,11 @@ impl Gauge {
         let pages: u64 = str::from_utf8(&text[..length]).ok()?.split(' ').nth(1)?.parse().ok()?;
         Some(pages * rustix::param::page_size() as u64)
     }
+}
+
+/// Statements stop short of the limit, so that they do not cause others' writes to be refused.
+fn statements_limit(limit: u64) -> u64 {
+    limit - limit / 8
 }
 
 /// The machine's memory, or less if a control group says so, as in a container or under systemd.
@@ -218,4 +257,65 @@ fn control_group_limit() -> Option<u64> {
     let groups = fs::read_to_string("/proc/self/cgroup").ok()?;
     let group = groups.lines().find_map(|line| line.strip_prefix("0::"))?;
     fs::read_to_string(format!("/sys/fs/cgroup{group}/memory.max")).ok()?.trim().parse().ok()
+}
+
+#[cfg(test)]
+mod tests {
+    use std::sync::Mutex;
+
+    use super::*;
+
+    #[derive(Default)]
+    struct Fake {
+        in_use: AtomicU64,
+        freed: AtomicU64,
+        /// Holds up a purge.
+        gate: Mutex<()>,
+    }
+
+    impl Process for Fake {
+        fn resident(&self) -> Option<u64> {
+            Some(self.in_use.load(Relaxed) + self.freed.load(Relaxed))
+        }
+
+        fn return_free_memory(&self) {
+            let _open = self.gate.lock().unwrap();
+            self.freed.store(0, Relaxed);
+        }
+    }
+
+    /// A node that has lately grown from a quarter of its limit to three quarters.
+    fn grown(limit: u64, is_freed: bool) -> &'static Gauge<Fake> {
+        let gauge = Gauge::of(Fake { in_use: (limit / 4).into(), ..Fake::default() });
+        gauge.settled.store(limit / 4, Relaxed);
+        let Fake { in_use, freed, .. } = &gauge.process;
+        (if is_freed { freed } else { in_use }).fetch_add(limit / 2, Relaxed);
+        gauge
+    }
+
+    fn finish_purge(gauge: &Gauge<Fake>) {
+        while gauge.is_purging.load(Acquire) {
+            thread::yield_now();
+        }
+    }
+
+    #[test]
+    fn a_small_node_returns_freed_memory_before_it_refuses_a_statement() {
+        let limit = LARGE / 2;
+        assert_eq!(grown(limit, true).headroom(limit) as u64, limit / 8 * 5);
+        assert_eq!(grown(limit, false).headroom(limit), 0);
+    }
+
+    #[test]
+    fn a_large_node_refuses_for_recent_growth_only_after_a_purge() {
+        let limit = LARGE * 8;
+        for (is_freed, headroom) in [(true, limit / 8 * 5), (false, 0)] {
+            let gauge = grown(limit, is_freed);
+            let gate = gauge.process.gate.lock().unwrap();
+            assert_eq!(gauge.headroom(limit) as u64, limit / 8);
+            drop(gate);
+            finish_purge(gauge);
+            assert_eq!(gauge.headroom(limit) as u64, headroom);
+        }
+    }
 }

@@ -34,6 +34,7 @@ mod transaction;
 mod wire;
 
 use std::cell::RefCell;
+use std::pin::Pin;
 use std::rc::Rc;
 use std::sync::Arc;
 
@@ -105,23 +106,39 @@ impl Frontend {
     }
 }
 
-/// Serves one client until it leaves. Spawn it on the node's thread.
-pub async fn serve(stream: TcpStream, frontend: Rc<Frontend>) {
+/// Serves one client until it leaves. Spawn it on the node's thread. If `too_late` ends before the
+/// client has logged in, the connection is closed.
+pub async fn serve(
+    stream: TcpStream,
+    frontend: Rc<Frontend>,
+    too_late: impl Future<Output = ()> + 'static,
+) {
     let (client, alarm) = (frontend.client.clone(), Rc::new(Alarm::default()));
     let pause = async |rest| {
         client.rest(rest).await;
         alarm.check()
     };
+    let conversation = Box::pin(converse(stream, frontend, alarm.clone(), Box::pin(too_late)));
     // A panic outside a guard may have left the conversation half-way, so it closes the connection.
-    _ = shardline_fiber::run(Box::pin(converse(stream, frontend, alarm.clone())), pause).await;
+    _ = shardline_fiber::run(conversation, pause).await;
 }
 
-async fn converse(stream: TcpStream, frontend: Rc<Frontend>, alarm: Rc<Alarm>) {
+async fn converse(
+    stream: TcpStream,
+    frontend: Rc<Frontend>,
+    alarm: Rc<Alarm>,
+    too_late: Pin<Box<dyn Future<Output = ()>>>,
+) {
     frontend.metrics.borrow_mut().connections_accepted += 1;
     let Ok(peer) = stream.set_nodelay(true).and_then(|()| stream.peer_addr()) else { return };
     let Ok(own) = stream.local_addr() else { return };
     let mut link = Link::new(stream);
-    let closed = match Box::pin(startup::log_in(&frontend, &mut link, peer)).await {
+    let login = tokio::select! {
+        biased;
+        login = Box::pin(startup::log_in(&frontend, &mut link, peer)) => login,
+        () = too_late => return,
+    };
+    let closed = match login {
         Ok(Login { settings, is_replication }) => {
             let settings = frontend.engine.share_settings(settings);
             Connection::new(&frontend, &mut link, &alarm, settings, is_replication, [peer, own])

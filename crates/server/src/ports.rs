@@ -1,7 +1,8 @@
 //! Where a node listens, and how.
 
+use std::collections::BTreeMap;
 use std::io;
-use std::net::{SocketAddr, TcpListener};
+use std::net::{IpAddr, SocketAddr, TcpListener};
 use std::os::fd::{AsFd, AsRawFd};
 use std::time::{Duration, Instant};
 
@@ -9,6 +10,7 @@ use anyhow::Context;
 use rustix::net::sockopt::{set_tcp_congestion, tcp_congestion};
 use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 use tokio::net::TcpStream;
+use tokio::sync::oneshot;
 
 pub const DEFAULT_SQL: u16 = 5433;
 /// A node's other two ports lie this far above its SQL port, unless it is told otherwise.
@@ -17,7 +19,7 @@ pub const HTTP_OFFSET: u16 = 4000;
 pub const HIGHEST_SQL: u16 = u16::MAX - HTTP_OFFSET;
 
 /// A whole cluster may dial one node at once. The kernel lowers this to its own limit.
-const BACKLOG: i32 = 8192;
+pub const BACKLOG: usize = 8192;
 
 /// Listens without blocking. A process that was just killed keeps its ports for a moment, so a
 /// port in use is tried again before it counts as taken.
@@ -33,7 +35,7 @@ pub fn listen(address: SocketAddr) -> anyhow::Result<TcpListener> {
     };
     // Connections that it accepts inherit this.
     send_without_pacing(&listener);
-    rustix::net::listen(&listener, BACKLOG)?;
+    rustix::net::listen(&listener, BACKLOG as i32)?;
     listener.set_nonblocking(true)?;
     Ok(listener)
 }
@@ -84,6 +86,54 @@ pub async fn accept(
                 tokio::time::sleep(Duration::from_millis(100)).await;
             }
         }
+    }
+}
+
+/// The callers on a port who have not shown who they are. Each takes memory, so there may be only so
+/// many. A new one is always taken, or callers who stall could keep all others out. To make room, the
+/// oldest of whoever has the most are closed.
+pub struct Strangers {
+    most: usize,
+    /// None is closed before it has had this long. Until then, new callers wait.
+    grace: Duration,
+    /// The oldest first.
+    callers: Vec<(IpAddr, Instant, oneshot::Sender<()>)>,
+}
+
+impl Strangers {
+    /// A caller can take about an eighth of this, mostly by an unfinished TLS handshake.
+    const LIMIT_BYTES_EACH: usize = 512 << 10;
+
+    /// Call it on the node's thread, which knows the memory limit.
+    pub fn new(most: usize, grace: Duration) -> Strangers {
+        let most = most.min(shardline_fiber::memory_limit() / Self::LIMIT_BYTES_EACH).max(1);
+        Strangers { most, grace, callers: Vec::new() }
+    }
+
+    /// Gives a future that ends when the caller is to be closed. Drop it once the caller is known.
+    pub async fn admit(&mut self, from: IpAddr) -> impl Future<Output = ()> + use<> {
+        while self.callers.len() >= self.most {
+            // Those who have just come get a turn, or a flood would close them unheard.
+            tokio::task::yield_now().await;
+            self.callers.retain(|(_, _, closer)| !closer.is_closed());
+            if self.callers.len() >= self.most && !self.close_some() {
+                tokio::time::sleep(Duration::from_millis(10)).await;
+            }
+        }
+        let (closer, closed) = oneshot::channel();
+        self.callers.push((from, Instant::now(), closer));
+        async { _ = closed.await }
+    }
+
+    /// Several at a time, since it looks at them all.
+    fn close_some(&mut self) -> bool {
+        let mut counts = BTreeMap::<IpAddr, usize>::new();
+        self.callers.iter().for_each(|(from, ..)| *counts.entry(*from).or_default() += 1);
+        let (most, now) = (counts.values().max(), Instant::now());
+        let due = self.callers.extract_if(.., |(from, since, _)| {
+            counts.get(from) == most && now - *since >= self.grace
+        });
+        due.take(1 + self.most / 64).count() > 0
     }
 }
 

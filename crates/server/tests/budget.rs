@@ -4,6 +4,8 @@ mod harness;
 mod wire;
 
 use std::fs;
+use std::io::{Read, Write};
+use std::net::TcpStream;
 use std::time::Duration;
 
 use harness::{Cluster, eventually};
@@ -274,6 +276,41 @@ fn messages_and_unnamed_portals_are_charged_to_their_connections() {
         is_out_of_memory(converse(wire, &messages.concat()));
     }
     check_unharmed(&cluster, MEMORY_LIMIT_MIB, "unnamed portals");
+}
+
+#[test]
+fn strangers_cannot_fill_a_node_with_unfinished_requests() {
+    const LIMIT_MIB: u64 = 96;
+    let cluster = small_cluster(1, LIMIT_MIB);
+    let head = format!("GET /healthz HTTP/1.1\r\nX: {}", "x".repeat(400_000));
+    let body =
+        "POST /admin/order HTTP/1.1\r\nContent-Type: application/json\r\nContent-Length: 2000000";
+    for request in [head, format!("{body}\r\n\r\n{}", " ".repeat(1_000_000))] {
+        let call = |_| {
+            let mut caller = TcpStream::connect(("127.0.0.1", cluster.http_port(0))).unwrap();
+            _ = caller.write_all(request.as_bytes());
+            caller
+        };
+        let _callers = Vec::from_iter((0..300).map(call));
+        // The node reads what has come in its own time.
+        std::thread::sleep(Duration::from_secs(1));
+        check_unharmed(&cluster, LIMIT_MIB, &request[..20]);
+    }
+}
+
+#[test]
+fn a_node_keeps_only_as_many_strangers_as_its_memory_allows() {
+    let cluster = small_cluster(1, 96);
+    let mut known = cluster.connect(0);
+    // Each port would give up on a silent caller after at least twice as long.
+    for (port, patience) in [(cluster.sql_port(0), 15), (cluster.sql_port(0) + 2000, 5)] {
+        let call = |_| TcpStream::connect(("127.0.0.1", port)).unwrap();
+        let mut callers = Vec::from_iter((0..200).map(call));
+        callers[0].set_read_timeout(Some(Duration::from_secs(patience))).unwrap();
+        callers[0].read_to_end(&mut Vec::new()).expect("the oldest is closed");
+        check_unharmed(&cluster, 96, "silent callers");
+    }
+    known.batch_execute("SELECT 1").unwrap();
 }
 
 #[test]

@@ -1,34 +1,35 @@
 //! Who may use the HTTP port.
 
-use std::collections::BTreeMap;
-use std::io;
-use std::net::{IpAddr, SocketAddr};
-use std::pin::pin;
+use std::net::IpAddr;
 use std::sync::Arc;
 use std::time::Duration;
 
+use axum::Router;
 use axum::extract::{Request, State};
 use axum::http::{HeaderValue, StatusCode, Uri, header};
 use axum::middleware::Next;
 use axum::response::{IntoResponse, Response};
 use base64::prelude::*;
+use hyper::server::conn::http1;
+use hyper_util::rt::TokioIo;
+use hyper_util::service::TowerToHyperService;
 use rustix::process::{Resource, getrlimit};
 use subtle::ConstantTimeEq;
-use tokio::io::{AsyncRead, AsyncWrite, DuplexStream, copy_bidirectional, duplex};
+use tokio::io::{AsyncRead, AsyncWrite};
 use tokio::net::TcpListener;
-use tokio::task::JoinHandle;
 use tokio::time::timeout;
 use tokio_io_timeout::TimeoutStream;
 use tokio_rustls::TlsAcceptor;
 
 use crate::certs::NodeCredentials;
-use crate::ports::{self, Callers};
+use crate::ports::{self, Callers, Strangers};
 
 const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(10);
 /// A caller needs no token to hold a connection open, so it may not do that for ever.
 const IDLE_TIMEOUT: Duration = Duration::from_secs(75);
 const MOST_CONNECTIONS: u64 = 512;
-const PIPE_BYTES: usize = 16 << 10;
+/// The most that a request's head may have, and its body. The head is kept before any token is seen.
+pub const REQUEST_BYTES: usize = 32 << 10;
 
 pub async fn require_token(
     State(credentials): State<Option<Arc<NodeCredentials>>>,
@@ -77,68 +78,42 @@ pub async fn require_local_names(request: Request, next: Next) -> Response {
         .into_response()
 }
 
-/// Always takes a new connection, so that callers who stall cannot keep the health checks out. To make
-/// room, it closes the oldest connection of whoever has the most.
-pub struct Listener {
+/// Every connection counts as a stranger's, since it is each request that bears the token.
+pub fn strangers() -> Strangers {
+    let descriptors = getrlimit(Resource::Nofile).current.unwrap_or(u64::MAX);
+    Strangers::new(MOST_CONNECTIONS.min(descriptors / 4) as usize, Duration::ZERO)
+}
+
+pub async fn serve(
     listener: TcpListener,
-    acceptor: Option<TlsAcceptor>,
-    /// The oldest first.
-    connections: Vec<(IpAddr, JoinHandle<io::Result<()>>)>,
-    most_connections: usize,
-}
-
-impl Listener {
-    pub fn new(listener: TcpListener, credentials: Option<&NodeCredentials>) -> Listener {
-        let acceptor = credentials.map(|it| TlsAcceptor::from(it.public.clone()));
-        let descriptors = getrlimit(Resource::Nofile).current.unwrap_or(u64::MAX);
-        let most_connections = MOST_CONNECTIONS.min(descriptors / 4) as usize;
-        Listener { listener, acceptor, connections: Vec::new(), most_connections }
-    }
-
-    fn make_room(&mut self) {
-        self.connections.retain(|(_, task)| !task.is_finished());
-        if self.connections.len() < self.most_connections {
-            return;
-        }
-        let mut counts = BTreeMap::<IpAddr, usize>::new();
-        self.connections.iter().for_each(|(from, _)| *counts.entry(*from).or_default() += 1);
-        let most = counts.values().max();
-        let oldest = self.connections.iter().position(|(from, _)| counts.get(from) == most);
-        oldest.into_iter().for_each(|at| self.connections.remove(at).1.abort());
+    mut strangers: Strangers,
+    credentials: Option<Arc<NodeCredentials>>,
+    app: Router,
+) {
+    let acceptor = credentials.map(|it| TlsAcceptor::from(it.public.clone()));
+    loop {
+        let (socket, from) = ports::accept(&listener, Callers::Clients).await;
+        let (closed, acceptor, app) =
+            (strangers.admit(from.ip()).await, acceptor.clone(), app.clone());
+        let conversation = async move {
+            let Some(tls) = acceptor else { return converse(socket, app).await };
+            if let Ok(Ok(socket)) = timeout(HANDSHAKE_TIMEOUT, tls.accept(socket)).await {
+                converse(socket, app).await;
+            }
+        };
+        tokio::spawn(async move {
+            tokio::select! {
+                () = conversation => {}
+                () = closed => {}
+            }
+        });
     }
 }
 
-/// Carries bytes between a caller and the server's end of a pipe, until either is done.
-async fn carry(socket: impl AsyncRead + AsyncWrite, mut pipe: DuplexStream) -> io::Result<()> {
+async fn converse(socket: impl AsyncRead + AsyncWrite, app: Router) {
     let mut socket = TimeoutStream::new(socket);
     socket.set_read_timeout(Some(IDLE_TIMEOUT));
     socket.set_write_timeout(Some(IDLE_TIMEOUT));
-    copy_bidirectional(&mut pin!(socket), &mut pipe).await.map(drop)
-}
-
-impl axum::serve::Listener for Listener {
-    type Io = DuplexStream;
-    type Addr = SocketAddr;
-
-    async fn accept(&mut self) -> (DuplexStream, SocketAddr) {
-        // The callers that have just come get a turn, or a flood would close them unheard.
-        tokio::task::yield_now().await;
-        let (socket, from) = ports::accept(&self.listener, Callers::Clients).await;
-        self.make_room();
-        let ((near, far), acceptor) = (duplex(PIPE_BYTES), self.acceptor.clone());
-        let task = tokio::spawn(async move {
-            match acceptor {
-                None => carry(socket, far).await,
-                Some(tls) => {
-                    carry(timeout(HANDSHAKE_TIMEOUT, tls.accept(socket)).await??, far).await
-                }
-            }
-        });
-        self.connections.push((from.ip(), task));
-        (near, from)
-    }
-
-    fn local_addr(&self) -> io::Result<SocketAddr> {
-        self.listener.local_addr()
-    }
+    let (socket, app) = (TokioIo::new(Box::pin(socket)), TowerToHyperService::new(app));
+    _ = http1::Builder::new().max_buf_size(REQUEST_BYTES).serve_connection(socket, app).await;
 }

@@ -15,6 +15,7 @@ use std::sync::Arc;
 
 use anyhow::Result;
 use axum::Router;
+use axum::extract::DefaultBodyLimit;
 use axum::routing::get;
 use tokio::net::TcpListener;
 
@@ -40,6 +41,7 @@ pub fn start(
         .layer(axum::middleware::from_fn_with_state(credentials.clone(), access::require_token))
         .route("/healthz", get(health::is_alive))
         .route("/readyz", get(health::is_ready))
+        .layer(DefaultBodyLimit::max(access::REQUEST_BYTES))
         .with_state(node);
 
     let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
@@ -47,8 +49,7 @@ pub fn start(
         let _inside = runtime.enter();
         TcpListener::from_std(listener)?
     };
-    let listener = access::Listener::new(listener, credentials.as_deref());
-    let serve = async move { axum::serve(listener, app).await };
+    let serve = access::serve(listener, access::strangers(), credentials, app);
     std::thread::Builder::new().name("http".into()).spawn(move || runtime.block_on(serve))?;
     Ok(())
 }

@@ -20,6 +20,7 @@ use std::io::IsTerminal;
 use std::process::ExitCode;
 use std::rc::Rc;
 use std::sync::Arc;
+use std::time::Duration;
 use std::time::Instant;
 
 use anyhow::{Result, bail};
@@ -231,9 +232,13 @@ async fn keep_running<F: Future + 'static>(server: Rc<Server>, work: fn(SqlEngin
 }
 
 async fn accept_clients(listener: TcpListener, frontend: Rc<Frontend>) {
+    /// A pool that opens all its connections at once is slow to log them in.
+    const LOGIN_GRACE: Duration = Duration::from_secs(3);
+    let mut strangers = ports::Strangers::new(ports::BACKLOG, LOGIN_GRACE);
     loop {
-        let (stream, _) = ports::accept(&listener, ports::Callers::Clients).await;
-        spawn_local(shardline_postgres::serve(stream, frontend.clone()));
+        let (stream, from) = ports::accept(&listener, ports::Callers::Clients).await;
+        let closed = strangers.admit(from.ip()).await;
+        spawn_local(shardline_postgres::serve(stream, frontend.clone(), closed));
     }
 }
 

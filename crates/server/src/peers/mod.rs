@@ -172,11 +172,15 @@ impl Peers {
     // ---- Opening links ----
 
     async fn accept(self: Rc<Self>, listener: TcpListener) {
+        let mut strangers = ports::Strangers::new(ports::BACKLOG, Duration::ZERO);
         loop {
             let (socket, from) = ports::accept(&listener, Callers::Peers).await;
-            let peers = self.clone();
+            let (peers, closed) = (self.clone(), strangers.admit(from.ip()).await);
             spawn_local(async move {
-                let opened = handshake::answer(socket, &peers.tls, peers.endpoint.hello()).await;
+                let opened = tokio::select! {
+                    opened = handshake::answer(socket, &peers.tls, peers.endpoint.hello()) => opened,
+                    () = closed => Err(io::ErrorKind::TimedOut.into()),
+                };
                 match async { peers.admit(opened?).await }.await {
                     Err(error) if error.kind() == io::ErrorKind::InvalidData => {
                         warn!(%from, %error, "refused a peer");

@@ -73,7 +73,7 @@ async fn go_through(
     let (mut from, mut tries) = (Vec::new(), 0);
     loop {
         let script = Script::backfill(session.clone(), backfill, BackfillStep::Batch(from.clone()));
-        match client.submit(partition, script.encode()).await {
+        match backend.wait_for(client.submit(partition, script.encode())).await {
             Ok(reply) => {
                 let done = Backfill::batch_done(&Reply::decode(&reply));
                 backend.count_backfilled(&done);

@@ -263,6 +263,33 @@ fn a_busy_holder_of_an_advisory_lock_is_no_deadlock() {
 }
 
 #[test]
+fn a_holder_of_an_advisory_lock_whose_backfill_is_slow_is_no_deadlock() {
+    let cluster = start(3);
+    let [mut holder, mut other, mut idle, mut bystander] =
+        [0, 1, 2, 0].map(|it| cluster.connect(it));
+    ask(&mut idle, "CREATE TABLE n (k int PRIMARY KEY, v int); INSERT INTO n VALUES (1, 0)");
+    // Its backfill is slow, but waits for no lock.
+    let slow = "CREATE FUNCTION slow(v int) RETURNS int IMMUTABLE LANGUAGE plpgsql
+        AS $$ DECLARE t timestamptz := clock_timestamp() + '2 s';
+        BEGIN WHILE v = 1 AND clock_timestamp() < t LOOP END LOOP; RETURN v; END $$";
+    ask(&mut idle, slow);
+    // A small table would be checked by the statement's own transaction.
+    ask(&mut idle, "CREATE TABLE big (k int PRIMARY KEY, pad text)");
+    ask(&mut idle, "INSERT INTO big SELECT k, repeat('x', 1000) FROM generate_series(1, 3000) k");
+    ask(&mut idle, "ALTER TABLE big ADD CONSTRAINT positive CHECK (slow(k) > 0) NOT VALID");
+    ask(&mut holder, "SELECT pg_advisory_lock(1)");
+    ask(&mut other, "BEGIN; SET deadlock_timeout = 50; UPDATE n SET v = 1 WHERE k = 1");
+    let waiter = wait_in(other, "SELECT pg_advisory_xact_lock(1); COMMIT", "advisory", &mut idle);
+    let bystander = spawn(move || {
+        ask(&mut bystander, "BEGIN; UPDATE n SET v = 0 WHERE k = 9");
+        ask(&mut bystander, "UPDATE n SET v = 2 WHERE k = 1; COMMIT")
+    });
+    assert_eq!(ask(&mut holder, "ALTER TABLE big VALIDATE CONSTRAINT positive"), "");
+    drop(holder);
+    assert_eq!([waiter().1, bystander.join().unwrap()], ["", ""]);
+}
+
+#[test]
 fn waiters_for_an_advisory_lock_cannot_take_turns_at_the_row_that_its_holder_needs() {
     let cluster = start(3);
     let mut holder = cluster.connect(0);

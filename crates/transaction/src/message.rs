@@ -111,6 +111,8 @@ pub(crate) enum ToPrimary<'a> {
     },
     /// As `Probe`. Since cluster version 3.
     Trace(AttemptId, Trace),
+    /// The same, for whichever attempt a request is at. Since cluster version 3.
+    TraceRequest(RequestId, Trace),
 }
 
 #[derive(Clone, Debug, Deserialize, Serialize)]

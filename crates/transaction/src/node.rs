@@ -235,6 +235,7 @@ impl Node {
                 state.on_probe(partition, attempt, probe);
             }
             ToPrimary::Trace(attempt, trace) => state.on_trace(partition, attempt, trace),
+            ToPrimary::TraceRequest(id, trace) => state.trace_request(partition, id, trace),
             ToPrimary::Victim(victim) => state.on_victim(partition, victim),
         }
     }

@@ -249,13 +249,11 @@ impl Backend {
                     .with_detail("Sessions wait for each other's advisory locks.")
                     .into());
             } else if let Some(waiter) = waiter.filter(|_| holder.waits_for.is_empty()) {
-                match self.sessions.running(entry).await? {
-                    Some(name) => running.push(name),
-                    // Its work is in other transactions, such as a backfill's, which cannot be followed.
-                    None if is_awaited && holder.busy_for >= timeout => {
-                        return Err(waiter.give_way().into());
-                    }
-                    None => {}
+                if self.sessions.client.cluster_version() >= ClusterVersion::RELEASE_0_3 {
+                    running.extend(self.sessions.running(entry).await?);
+                } else if is_awaited && holder.busy_for >= timeout {
+                    // Older nodes pass on no traces, so until the upgrade is final this is a guess.
+                    return Err(waiter.give_way().into());
                 }
             }
             let is_own_greatest =
@@ -287,11 +285,9 @@ impl Sessions {
         Ok(self.ask_holder_urgently(entry.lease, &Request::Probe(entry)).await?.flatten())
     }
 
-    async fn running(self: &Rc<Self>, entry: Entry) -> Result<Option<TxnName>> {
-        if self.client.cluster_version() < ClusterVersion::RELEASE_0_3 {
-            return Ok(None);
-        }
-        Ok(self.ask_holder_urgently(entry.lease, &Request::Running(entry.pid)).await?.flatten())
+    async fn running(self: &Rc<Self>, entry: Entry) -> Result<Vec<TxnName>> {
+        let names = self.ask_holder_urgently(entry.lease, &Request::Running(entry.pid)).await?;
+        Ok(names.unwrap_or_default())
     }
 
     /// Removes entries until it comes to one that is still claimed.

@@ -7,7 +7,7 @@ use std::rc::Rc;
 use std::task::{Context, Poll, Waker};
 
 use serde::{Deserialize, Serialize};
-use shardline_transaction::TxnName;
+use shardline_transaction::{Failure, Request, TxnName};
 use shardline_value::SqlError;
 
 use super::DrawnAhead;
@@ -32,6 +32,8 @@ pub struct Backend {
     pub(super) claims: RefCell<Claims>,
     pub(super) inbox: RefCell<Inbox>,
     pub(super) transaction: RefCell<Transaction>,
+    /// The whole transactions that its statement is waiting for.
+    pub(super) requests: RefCell<Vec<TxnName>>,
     /// The name of the snapshot that it has exported, and what an importer needs.
     pub(super) exported: RefCell<Option<(String, Vec<u8>)>>,
     pub procedure: Procedure,
@@ -134,6 +136,15 @@ impl Backend {
         scopeguard::guard(self, |backend| backend.activity.borrow_mut().progress = None)
     }
 
+    /// Waits for a transaction that does a part of its statement's work. Whoever waits for the session's
+    /// advisory locks can follow it there.
+    pub async fn wait_for(&self, request: Request) -> Result<Vec<u8>, Failure> {
+        let name = request.name();
+        self.requests.borrow_mut().push(name);
+        scopeguard::defer!(self.requests.borrow_mut().retain(|it| *it != name));
+        request.await
+    }
+
     pub fn count_backfilled(&self, batch: &BatchDone) {
         if let Some(progress) = &mut self.activity.borrow_mut().progress {
             progress.rows_done += batch.rows;
@@ -167,6 +178,7 @@ impl Backend {
         let (is_canceled, termination, waker, claims, inbox, transaction) = Default::default();
         let (secret, activity) = (rand::random(), RefCell::new(activity));
         let backend = Backend {
+            requests: RefCell::default(),
             rows_asked: RefCell::default(),
             drawn_ahead: RefCell::default(),
             has_cursors: Cell::default(),

@@ -68,7 +68,7 @@ pub(crate) enum Request {
     ListLockers,
     /// Answered by the node's time of day. Since cluster version 3.
     Time,
-    /// Answered by the transaction in which a session is running a step. Since cluster version 3.
+    /// Answered by the transactions in which a session is at work. Since cluster version 3.
     Running(u32),
 }
 
@@ -246,8 +246,12 @@ impl Sessions {
                 return job::encode(&self.find(entry.pid).and_then(|it| it.answer_probe(entry)));
             }
             Request::Running(pid) => {
-                let name = self.find(pid).and_then(|it| it.transaction.borrow().name);
-                return job::encode(&name.filter(|&name| self.client.is_running(name)));
+                let names = self.find(pid).map(|backend| {
+                    let own = backend.transaction.borrow().name;
+                    let own = own.filter(|&name| self.client.is_running(name));
+                    Vec::from_iter(backend.requests.borrow().iter().copied().chain(own))
+                });
+                return job::encode(&names.unwrap_or_default());
             }
             Request::Snapshot { pid, database, name } => {
                 let backend = self.find(pid).filter(|it| it.database == database);

@@ -11,10 +11,11 @@ use shardline_replication::{PartitionId, Peer, Replication, Time};
 use crate::coordinator::poller::Poller;
 use crate::coordinator::retry::Casualties;
 use crate::ids::{Age, AttemptId};
-use crate::message::{self, Body, ToGateway, ToPrimary};
+use crate::message::{self, Body, RequestId, ToGateway, ToPrimary};
 use crate::state::{Shared, State, tell};
 use crate::timeouts::{GIVE_UP, POLL, TICK};
-use crate::{Abort, Failure};
+use crate::txn::engine_locks::Named;
+use crate::{Abort, Failure, TxnName};
 
 #[derive(Default)]
 pub(crate) struct Gateway {
@@ -230,6 +231,13 @@ pub struct Request {
 }
 
 impl Request {
+    pub fn name(&self) -> TxnName {
+        let state = self.shared.state();
+        let Pending { coordinator, ref request, .. } = *state.gateway.pending[&self.number];
+        let (gateway, slot, number) = (state.replication.me(), request.slot, self.number);
+        TxnName(Named::Whole(coordinator, RequestId { gateway, slot, number }))
+    }
+
     /// Asks for it to be aborted. Keep awaiting it, since it may have committed.
     pub fn cancel(&self) {
         let state = &mut *self.shared.state();

@@ -7,12 +7,12 @@
 
 use rustc_hash::FxHashSet;
 use serde::{Deserialize, Serialize};
-use shardline_replication::{NodeId, PartitionId};
+use shardline_replication::{NodeId, PartitionId, Replication};
 
 use crate::coordinator::attempt::Phase;
 use crate::ids::AttemptId;
 use crate::locks::Owner;
-use crate::message::{Message, ToCoordinator, ToPrimary, Trace};
+use crate::message::{Message, RequestId, ToCoordinator, ToPrimary, Trace};
 use crate::participant::deadlock::MOST_PROBES_REMEMBERED;
 use crate::state::{State, tell};
 use crate::{Abort, Client, Txn};
@@ -20,9 +20,30 @@ use crate::{Abort, Client, Txn};
 /// The edges are a moment old, so one trace that comes back may have met some that are gone.
 const TRACES_FOR_DEADLOCK: u32 = 2;
 
-/// Names an interactive transaction to other nodes. Since cluster version 3.
-#[derive(Clone, Copy, Debug, Deserialize, Serialize)]
-pub struct TxnName(NodeId, AttemptId);
+/// Names a transaction to other nodes. Since cluster version 3.
+#[derive(Clone, Copy, Debug, Deserialize, PartialEq, Serialize)]
+pub struct TxnName(pub(crate) Named);
+
+#[derive(Clone, Copy, Debug, Deserialize, PartialEq, Serialize)]
+pub(crate) enum Named {
+    Interactive(NodeId, AttemptId),
+    /// Only its coordinator knows which attempt that is by now.
+    Whole(PartitionId, RequestId),
+}
+
+impl TxnName {
+    fn send_trace(self, replication: &mut Replication, trace: Trace) {
+        match self.0 {
+            Named::Interactive(node, attempt) => {
+                let trace = ToCoordinator::Trace(trace);
+                replication.send(node, &Message::About(attempt, PartitionId::SYSTEM, trace));
+            }
+            Named::Whole(coordinator, request) => {
+                tell(replication, coordinator, ToPrimary::TraceRequest(request, trace));
+            }
+        }
+    }
+}
 
 #[derive(Default)]
 pub(crate) struct EngineWait {
@@ -40,7 +61,7 @@ pub struct EngineWaiter<'a>(&'a Txn);
 
 impl Txn {
     pub fn name(&self) -> TxnName {
-        TxnName(self.shared.state().replication.me().node, self.attempt)
+        TxnName(Named::Interactive(self.shared.state().replication.me().node, self.attempt))
     }
 
     pub fn wait_for_engine_lock(&self) -> EngineWaiter<'_> {
@@ -50,8 +71,9 @@ impl Txn {
 }
 
 impl Client {
-    /// Whether a transaction of this node's is in a step.
-    pub fn is_running(&self, TxnName(_, id): TxnName) -> bool {
+    /// Whether an interactive transaction of this node's is in a step.
+    pub fn is_running(&self, name: TxnName) -> bool {
+        let Named::Interactive(_, id) = name.0 else { return false };
         self.0.state().attempts.get(&id).is_some_and(|it| it.phase == Phase::Running)
     }
 }
@@ -64,11 +86,8 @@ impl EngineWaiter<'_> {
             let initiator = Owner { age: attempt.age, attempt: attempt.id };
             let wait = attempt.engine_wait.get_or_insert_default();
             // One that holds no lock is in no such cycle.
-            for &TxnName(node, holder) in
-                holders.iter().filter(|_| !attempt.participants.is_empty())
-            {
-                let trace = ToCoordinator::Trace(Trace { initiator, number });
-                replication.send(node, &Message::About(holder, PartitionId::SYSTEM, trace));
+            for holder in holders.iter().filter(|_| !attempt.participants.is_empty()) {
+                holder.send_trace(replication, Trace { initiator, number });
             }
             wait.passed.clear();
             wait.holders = holders;
@@ -98,6 +117,16 @@ impl Drop for EngineWaiter<'_> {
 }
 
 impl State {
+    /// At a request's coordinator: passes a trace to its current attempt.
+    pub fn trace_request(&mut self, here: PartitionId, request: RequestId, trace: Trace) {
+        let slots = self.primaries.get(&here).map(|primary| &primary.slots);
+        let attempt = slots.and_then(|slots| {
+            slots.seen.get(&request.slot()).filter(|&&(latest, _)| latest == request.number)?;
+            slots.running.get(&request.slot())?.attempt
+        });
+        attempt.into_iter().for_each(|attempt| self.forward_trace(attempt, trace));
+    }
+
     /// At an attempt's node: passes a trace to wherever the attempt may be waiting.
     pub fn forward_trace(&mut self, id: AttemptId, trace: Trace) {
         let Some(attempt) = self.attempts.get_mut(&id) else { return };
@@ -116,11 +145,7 @@ impl State {
                 && wait.passed.len() < MOST_PROBES_REMEMBERED
                 && wait.passed.insert((initiator.attempt, number))
             {
-                for &TxnName(node, holder) in &wait.holders {
-                    let message = ToCoordinator::Trace(trace);
-                    self.replication
-                        .send(node, &Message::About(holder, PartitionId::SYSTEM, message));
-                }
+                wait.holders.iter().for_each(|it| it.send_trace(&mut self.replication, trace));
             }
         }
         let awaited = match attempt.phase {

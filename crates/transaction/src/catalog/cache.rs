@@ -46,6 +46,8 @@ pub(crate) struct Catalogs {
 #[derive(Default)]
 pub(super) struct Wanted {
     asked_at: Time,
+    /// Which source is next. It is kept here, since each newcomer would begin with the same one.
+    turn: u32,
     pub offered_at: Option<Time>,
     waiting: Vec<Waker>,
 }
@@ -201,16 +203,19 @@ impl State {
         if self.catalogs.wanted.get(&version).is_some_and(|it| now - it.asked_at < POLL) {
             return;
         }
-        self.catalogs.wanted.entry(version).or_default().asked_at = now;
+        let wanted = self.catalogs.wanted.entry(version).or_default();
+        let turn = wanted.turn.max(ask);
+        (wanted.asked_at, wanted.turn) = (now, turn + 1);
         // A backup would rather be sent the changes than read all of its copy.
         if ask > 1 || self.primaries.contains_key(&PartitionId::SYSTEM) {
             self.load_catalog(version);
         }
         let anywhere = self.replication.random() % u64::from(self.replication.partition_count());
         let partition =
-            if ask.is_multiple_of(2) { PartitionId::SYSTEM } else { PartitionId(anywhere as u32) };
+            if turn.is_multiple_of(2) { PartitionId::SYSTEM } else { PartitionId(anywhere as u32) };
         let primary = self.replication.route(partition).primary.node;
-        let source = hint.filter(|_| ask.is_multiple_of(3)).unwrap_or(primary);
+        let hint = hint.filter(|&node| node != self.replication.me().node);
+        let source = hint.filter(|_| turn.is_multiple_of(3)).unwrap_or(primary);
         if self.can_transfer() {
             let have = self.catalogs.nearest(version).iter().map(|it| it.version).collect();
             self.send_transfer(source, TransferMessage::Want { version, have });

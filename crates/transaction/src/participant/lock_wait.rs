@@ -19,7 +19,7 @@ use crate::ids::{AttemptId, Key};
 use crate::last_agent::loans::Loan;
 use crate::locks::{Grant, LockMode, Owner, Target};
 use crate::message::WaitId;
-use crate::timeouts::{FAILOVER, TICK, commit_time};
+use crate::timeouts::{FAILOVER, POLL, TICK, commit_time};
 use crate::{Abort, FIRST_ENGINE_SPACE, Mode, Txn};
 
 /// So many rounds of probes follow each other closely, which is for about 200 ms.
@@ -144,7 +144,8 @@ impl Primary {
         }
     }
 
-    /// The waiters that alone keep one from its lock, and will for longer than a commit takes.
+    /// The waiters that alone keep one from its lock, and will not yield soon anyway. Beside a slow
+    /// link even a first span is hundreds of milliseconds.
     pub fn long_in_the_way_of(
         &self,
         replication: &Replication,
@@ -153,7 +154,7 @@ impl Primary {
         if self.locks.holders_blocking(attempt).next().is_some() {
             return Vec::new();
         }
-        let soon = replication.now() + commit_time(replication);
+        let soon = replication.now() + commit_time(replication).min(POLL / 2);
         let waiters = self.locks.waiters_blocking(attempt).take(FAN_OUT);
         waiters.filter(|&it| self.blocks_until(it) > soon).collect()
     }

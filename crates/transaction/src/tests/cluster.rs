@@ -85,6 +85,8 @@ pub struct Cluster {
     in_flight: VecDeque<(usize, Peer, usize, Vec<u8>)>,
     /// Links whose packets wait, by the nodes at their two ends.
     pub held: Vec<(usize, usize)>,
+    /// Links whose packets arrive only every 20 ms.
+    pub slow: Vec<(usize, usize)>,
     pub paused: Option<usize>,
     /// Rows that are kept hot.
     pub hot: Vec<(PartitionId, &'static [u8])>,
@@ -118,6 +120,7 @@ impl Cluster {
             now,
             in_flight,
             held,
+            slow: Vec::new(),
             paused,
             hot,
             largest_write,
@@ -135,7 +138,8 @@ impl Cluster {
     pub fn step(&mut self) {
         self.now = self.now + STEP;
         for packet @ (rank, from, to, _) in std::mem::take(&mut self.in_flight).iter() {
-            match self.held.contains(&(*rank, *to)) || self.paused == Some(*to) {
+            let lags = self.slow.contains(&(*rank, *to)) && !self.now.0.is_multiple_of(20_000);
+            match lags || self.held.contains(&(*rank, *to)) || self.paused == Some(*to) {
                 true => self.in_flight.push_back(packet.clone()),
                 false => self.nodes[*to].receive(self.now, *from, &packet.3).unwrap(),
             }

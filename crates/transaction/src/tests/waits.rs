@@ -1,7 +1,8 @@
 //! Every wait for a lock ends, and in time.
 
-use super::cluster::{Cluster, SPACE, millis, put};
-use crate::{Abort, Failure, Halt, Mode, SchemaLocks};
+use super::cluster::{Cluster, NODES, SPACE, millis, put};
+use crate::timeouts::commit_time;
+use crate::{Abort, CatalogVersion, Failure, Halt, Mode, PartitionId, SchemaLocks};
 
 #[test]
 fn a_writer_gets_its_turn_among_readers_that_always_overlap() {
@@ -161,4 +162,38 @@ fn a_waiter_that_has_long_had_its_way_yields_in_a_cycle() {
     assert!(!queued.is_done());
     let _waiting = cluster.send_step(Some(reader), there, write);
     assert_eq!(cluster.wait(millis(100), queued).1, Ok(Vec::new()));
+}
+
+/// The same cycle, while the writer is in its first span.
+#[test]
+fn beside_slow_links_a_new_waiter_yields_in_a_cycle() {
+    let cluster = &mut Cluster::start();
+    let here = cluster.partition_on(1);
+    cluster.slow = vec![(1, 2), (2, 1), (1, 3), (3, 1)];
+    cluster.run(millis(500));
+    assert!(commit_time(&cluster.client(1).0.state().replication) > millis(170));
+    let (read, write) = (cluster.getter(b"a", Mode::Shared), cluster.putter(b"b", b""));
+    let reader = cluster.begin(here, read.clone());
+    cluster.submit(here, cluster.putter(b"a", b""));
+    cluster.run(millis(5));
+    let block = cluster.begin(here, write.clone());
+    let queued = cluster.send_step(Some(block), here, read);
+    cluster.run(millis(5));
+    let _waiting = cluster.send_step(Some(reader), here, write);
+    assert_eq!(cluster.wait(millis(100), queued).1, Ok(Vec::new()));
+}
+
+/// Only one of those who want a version asks in each period, and it may always be a newcomer.
+#[test]
+fn a_catalog_is_fetched_though_each_who_asks_begins_with_a_wrong_hint() {
+    let cluster = &mut Cluster::start();
+    let source = cluster.primary_of(PartitionId::SYSTEM);
+    let (empty, mut version) = (CatalogVersion::default(), CatalogVersion::default());
+    version.splits = 1;
+    cluster.client(source).0.state().catalogs.learn(version, (empty, &[]), None);
+    let [client, other] = [1, 2].map(|it| cluster.client((source + it) % NODES));
+    let fetched = cluster.spawn(async move {
+        while client.0.catalog_within(1, version, Some(other.node())).await.is_err() {}
+    });
+    cluster.wait(millis(200), fetched);
 }

@@ -6,6 +6,7 @@ use std::time::Duration;
 use rustc_hash::FxHashMap;
 
 use crate::cluster::directory::{Delta, Directory};
+use crate::cluster::member::Member;
 use crate::epoch::stale_disk::StaleDiskGuard;
 use crate::log::{Entry, Log};
 use crate::message::{Message, Topic};
@@ -203,10 +204,14 @@ impl Context {
                 || !self.detector.extra_delay(node).is_zero())
     }
 
-    /// Whether a watched node is degraded while this one is healthy, so that it should lose its
-    /// roles.
+    /// Whether a watched node is degraded while this one is healthy, or lags far behind it, so that it
+    /// should lose its roles.
     pub fn excludes(&self, node: NodeId) -> bool {
-        self.is_healthier_than(node) && self.detector.health(node) == Some(Health::Degraded)
+        let health = self.detector.health(node);
+        let lags = |member: &Member| self.monitor.lags(&member.profile.machine, self.now);
+        self.is_healthier_than(node) && health == Some(Health::Degraded)
+            || health > Some(Health::Healthy)
+                && self.directory.members().get(&node).is_some_and(lags)
     }
 
     /// Whether a node is silent but the fault may be in this node's network: this node's RTTs are

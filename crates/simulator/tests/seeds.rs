@@ -7,7 +7,7 @@ use shardline_simulator::{
     Campaign, FIRST_CATALOG_SEED, FIRST_CROWDED_SEED, FIRST_CUT_SEED, FIRST_FEED_SEED,
     FIRST_HOT_SEED, FIRST_LAST_AGENT_SEED, FIRST_SHARE_SEED, FIRST_SPLIT_SEED,
     FIRST_THIRD_AWAY_SEED, FIRST_TWO_DISKS_SEED, PIPELINED_SEEDS, crowd_at_a_stranded_primary,
-    report_orphaned, reports_during_moves, scale,
+    report_orphaned, reports_during_moves, scale, slow_machine_among_starved,
 };
 
 const LEAST_SEEDS: u64 = 2000;
@@ -192,6 +192,12 @@ fn clients_of_a_partition_that_can_save_nothing_all_get_an_error() {
     for seed in 0..3 {
         crowd_at_a_stranded_primary(seed).unwrap();
     }
+}
+
+#[test]
+fn a_slow_machine_is_done_without_though_all_are_short_of_cpu() {
+    let failures = (0..15).filter_map(|it| Some((it, slow_machine_among_starved(it).err()?)));
+    assert_eq!(Vec::from_iter(failures), []);
 }
 
 #[test]

@@ -5,6 +5,9 @@
 //! Only a *healthy* node acts on a peer's being *degraded*. The gap between the two is wide, so
 //! when all suffer together, as on a shared disk, nothing moves. High load alone is never
 //! degradation: moving the work would only overload the next node.
+//!
+//! Where all are short of CPU, nobody is healthy. So such a node compares for itself, and acts on a
+//! peer whose disk or network *lags* far behind its own.
 
 use std::time::Duration;
 
@@ -24,6 +27,11 @@ const SLOW_STEAL: Duration = Duration::from_millis(200);
 const HYSTERESIS: u32 = 3;
 /// Latency up to this multiple of its own timers' lateness is attributed to load.
 const BUSY: u32 = 8;
+
+/// A peer lags if its delays pass this multiple of a node's own by `SLOW_SYNC`. It is taken to for
+/// this long after, since it soon has no work that would show it.
+const LAG_FACTOR: u32 = 2;
+const LAG_HOLD_DOWN: Duration = FAILOVER.saturating_mul(4);
 
 /// The time constant of the moving averages. The disk's is longer, since healthy disks have slow
 /// spells.
@@ -71,6 +79,15 @@ struct Path {
     /// Since when it has been in use without a break.
     since: Time,
     excess: Average,
+    /// How long the oldest write there has waited, by its pongs.
+    stalls: Average,
+    lags_until: Time,
+}
+
+impl Path {
+    fn delay(&self) -> Duration {
+        self.excess.value + self.stalls.value
+    }
 }
 
 #[derive(Clone, Copy, Default)]
@@ -110,6 +127,50 @@ impl HealthMonitor {
 
     pub fn is_healthy_path(&self, machine: &str) -> bool {
         self.paths.get(machine).is_some_and(|path| path.excess.value < SLOW_RTT / HYSTERESIS)
+    }
+
+    fn is_short_of_cpu(&self) -> bool {
+        self.stolen.value >= SLOW_STEAL / HYSTERESIS
+    }
+
+    /// What a path's delay may be without saying anything about its other end.
+    fn usual_delay(&self) -> Duration {
+        LAG_FACTOR * (self.rtts.value + self.syncs.value)
+    }
+
+    /// Whether this node, being short of CPU, has lately found a machine far slower than itself.
+    pub fn lags(&self, machine: &str, now: Time) -> bool {
+        self.paths.get(machine).is_some_and(|path| now < path.lags_until)
+    }
+
+    /// Whether this node is short of CPU, and a machine is about as quick as it is.
+    pub fn keeps_pace(&self, machine: &str, now: Time) -> bool {
+        let is_quick =
+            |path: &Path| path.lags_until <= now && path.delay() < SLOW_RTT + self.usual_delay();
+        self.is_short_of_cpu() && self.paths.get(machine).is_some_and(is_quick)
+    }
+
+    /// Takes a pong's report on a machine's disk. `own_stall` is how slow this node's has just been.
+    pub fn on_peer_stall(
+        &mut self,
+        machine: &str,
+        stall: Duration,
+        own_stall: Duration,
+        now: Time,
+    ) {
+        // With no recent fsync it may share a slow disk without knowing.
+        let may_judge = self.is_short_of_cpu() && now - self.last_sync.0 < FAILOVER;
+        let usual = self.usual_delay() + LAG_FACTOR * own_stall;
+        let Some(path) = self.paths.get_mut(machine) else { return };
+        path.stalls.add_over(
+            DISK_MEMORY,
+            stall.saturating_sub(own_stall).min(WORST * SLOW_SYNC),
+            now,
+        );
+        let limit = if now < path.lags_until { SLOW_RTT } else { SLOW_SYNC };
+        if may_judge && path.delay() > limit + usual {
+            path.lags_until = now + LAG_HOLD_DOWN;
+        }
     }
 
     /// Whether to ping a few machines just to get RTT samples.
@@ -166,6 +227,8 @@ impl HealthMonitor {
             period_end: now + LONG_HOLD_DOWN,
             since,
             excess,
+            stalls: Average { value: Duration::ZERO, at: now },
+            lags_until: Time::default(),
         });
         path.node = node;
         if now - path.excess.at >= FAILOVER + took {

@@ -35,6 +35,9 @@ impl Replication {
             cx.log.probe_disk();
         }
         let own_stall = cx.log.stall(cx.now).max(cx.monitor.worst_sync());
+        if let Some(machine) = machine {
+            cx.monitor.on_peer_stall(machine, disk_stall, own_stall, cx.now);
+        }
         cx.detector.on_pong(from, sent.min(cx.now), disk_stall, own_stall, cx.now);
         cx.on_direct_pong(from.node);
         if self.cx.detector.is_disk_in_doubt(from.node) {

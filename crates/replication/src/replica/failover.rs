@@ -54,9 +54,11 @@ impl Replica {
         let epoch = cx.route(self.partition);
         let partner = epoch.copies().find(|&peer| peer != cx.me && cx.excludes(peer.node))?;
         let arbiter = epoch.arbiter?.node;
-        let worthwhile = cx.monitor.is_proven_healthy(cx.now)
+        let machine = &cx.directory.members().get(&arbiter)?.profile.machine;
+        let are_healthy = cx.monitor.is_proven_healthy(cx.now)
             && cx.detector.health(arbiter) == Some(Health::Healthy)
-            && cx.monitor.is_healthy_path(&cx.directory.members().get(&arbiter)?.profile.machine)
+            && cx.monitor.is_healthy_path(machine);
+        let worthwhile = (are_healthy || cx.monitor.keeps_pace(machine, cx.now))
             && (epoch.primary != cx.me || cx.replicated(self.partition).number == epoch.number);
         worthwhile.then_some(partner)
     }

@@ -39,6 +39,7 @@ pub use reports::{report_orphaned, reports_during_moves};
 pub use scale::{ScaleReport, scale};
 use shardline_transaction::PartitionId;
 use shardline_transaction::replication::{MemberState, Status};
+pub use slowness::slow_machine_among_starved;
 
 use crate::Violation::{self, Stuck};
 use crate::check::EntryId;

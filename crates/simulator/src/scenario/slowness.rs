@@ -3,7 +3,7 @@
 
 use std::time::Duration;
 
-use futures::future::join;
+use futures::future::{join, join_all};
 
 use super::service::TARGET;
 use super::{PATIENCE, Scenario};
@@ -13,6 +13,39 @@ use crate::world::{Effect, HostId};
 
 /// How long a slow machine may go on holding others up.
 const NOTICE: Duration = seconds(5);
+
+/// All five machines are short of CPU. Then none, or one with a slow disk or network, must be done without.
+pub fn slow_machine_among_starved(seed: u64) -> Result<(), Violation> {
+    let scenario = Scenario::of_large_cluster(5, seed);
+    scenario.play(async {
+        scenario.bootstrap(&[0, 1, 2, 3, 4]).await?;
+        let (all, span) = (scenario.world().present(), seconds(15));
+        let victims = [all[seed as usize % all.len()]];
+        let starve = async |host| scenario.starve(&[host], millis(10), NOTICE + span).await;
+        let trouble = async {
+            scenario.keep_busy(NOTICE).await;
+            let (since, takeovers) = (scenario.now(), scenario.takeovers());
+            match seed % 3 {
+                0 => scenario.throttle(&victims, millis(400), span),
+                1 => {
+                    let others = Vec::from_iter(all.iter().copied().filter(|it| *it != victims[0]));
+                    scenario.obstruct(&victims, &others, Effect::Lags(millis(400)), since + span);
+                }
+                _ => {
+                    scenario.throttle(&all, millis(400), span);
+                    scenario.keep_busy(span).await;
+                    return match scenario.takeovers() - takeovers {
+                        0 => Ok(()),
+                        more => Err(Stuck(format!("{more} takeovers when all were as slow"))),
+                    };
+                }
+            }
+            scenario.do_without("SlowMachine among starved", &victims, since, span).await
+        };
+        join(join_all(all.iter().copied().map(starve)), trouble).await.1?;
+        scenario.heal().await
+    })
+}
 
 impl Scenario {
     pub(super) async fn slow_machine(&self) -> Result<(), Violation> {
@@ -41,7 +74,7 @@ impl Scenario {
             }
             1 => {
                 let verdict = self.do_without("StarvedMachine", &victims, since, span);
-                join(self.starve(&victims, span), verdict).await.1
+                join(self.starve(&victims, millis(30), span), verdict).await.1
             }
             _ => {
                 let mut others = self.world().present();
@@ -54,8 +87,9 @@ impl Scenario {
         }
     }
 
-    /// Lets hosts run for a tenth of the time, and tells them so as the server would.
-    async fn starve(&self, hosts: &[HostId], span: Duration) {
+    /// Lets hosts run for 5 ms between pauses of `least` or up to twice that, and tells them so as the
+    /// server would.
+    async fn starve(&self, hosts: &[HostId], least: Duration, span: Duration) {
         tracing::info!("fault: {hosts:?} are starved for {span:?}");
         let until = self.now() + span;
         let tell = |share| {
@@ -66,7 +100,7 @@ impl Scenario {
         let told_at = self.now() + millis(400);
         while self.now() < until {
             tell(if self.now() < told_at { 0.0 } else { 0.7 });
-            let pause = self.rng.span(millis(30), millis(60));
+            let pause = self.rng.span(least, 2 * least);
             hosts.iter().for_each(|&host| self.world().pause(host, pause));
             self.sleep(pause + millis(5)).await;
         }

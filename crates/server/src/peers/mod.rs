@@ -12,6 +12,7 @@ mod frame;
 mod handshake;
 mod join;
 mod link;
+mod retransmission;
 mod rivals;
 #[cfg(test)]
 mod tests;

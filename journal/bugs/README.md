@@ -184,3 +184,7 @@ and a binary array whose lower bound is 0, as old JDBC drivers send.
 - [A long template held a worker thread, past its timeout](templates-hold-a-worker.md)
 - [The witness lags by seconds on a slow disk](the-witness-lags-on-a-slow-disk.md)
 - [Statements that wait could fill a node, one at a time](waiting-statements-fill-a-node.md)
+- [A slow backfill passed for a deadlock](a-slow-backfill-passed-for-a-deadlock.md)
+- [Two stalls passed for lock queues](two-stalls-passed-for-lock-queues.md)
+- [A cluster that was short of CPU kept a slow machine](promises-39-a-starved-cluster-keeps-a-slow-machine.md)
+- [Packet loss everywhere nearly stopped the cluster](promises-39-loss-everywhere-stops-the-cluster.md)

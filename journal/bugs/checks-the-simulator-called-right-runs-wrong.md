@@ -20,4 +20,4 @@ A check that is as strict would need the simulator to know whom each transaction
 **CI** now also runs the checker with functions, pages, triggers, designs, expiry, backfill, the feed, splits and shares, which only `make test-faults` did.
 
 **New seeds.** At 1fed24d, 2,500 from 830,000,000 into each of the ten ranges and the first pipelined one: 27,500 in all. None lost a write, gave a wrong answer or panicked.
-One, 1830000701, waited 652 ms beside a slow link, where 500 are allowed. It is not traced.
+One, 1830000701, waited 652 ms beside a slow link, where 500 are allowed. It has since been [traced and fixed](two-stalls-passed-for-lock-queues.md).

@@ -19,8 +19,8 @@ again with its old age.
 A waiter asks which transactions the holders are running, and sends them a trace that follows waits of both kinds (`txn/engine_locks.rs`).
 When two have come back, the youngest advisory waiter in the cycle gives way, and gets a new age.
 
-A holder whose statement works in other transactions, as `CREATE INDEX CONCURRENTLY` does, cannot be followed. There the waiter still gives
-way on a guess, but only if somebody is waiting for its rows. The same holds before cluster version 3.
+A holder whose statement works in other transactions is [followed into those](a-slow-backfill-passed-for-a-deadlock.md). Before cluster version 3
+the waiter still gives way on a guess, but only if somebody is waiting for its rows.
 
 ## Test
 

@@ -27,5 +27,4 @@ node per round trip, which was not measured in a large cluster. `Body::ExchangeC
 ## What failed
 Letting partition 0 assign the timestamp would take one exchange. But a stamp must also be above its own node's clock when it is logged, for snapshots, and that can pass it meanwhile.
 
-The order that a reader implies has not been attempted. The rig's plan `shares` broke it four times with seed 57721. A small case, with six writers of their own rows and
-readers of pairs of them, did not show it in 18,000 commits, so there is no expected failure for it yet.
+The exchanges did not give the order that a reader implies, and [have since been replaced](the-feed-contradicts-a-reader.md), with their mutants.

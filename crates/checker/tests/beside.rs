@@ -6,12 +6,12 @@ use shardline_checker::deliveries::{Delivery, Way};
 use shardline_checker::editions::Subject;
 use shardline_checker::families::Deed;
 use shardline_checker::feed::{Commit, MILESTONES, Visit};
-use shardline_checker::history::{Act, Aside, Form, History, Micros, Outcome, Transaction};
+use shardline_checker::history::{Act, Answer, Aside, Form, History, Micros, Outcome, Transaction};
 use shardline_checker::ledger::{self, OVERDRAWN, Payment, Posting, Style};
 use shardline_checker::migrations::{Finish, Rule};
 use shardline_checker::models::{self, Script, crews, pages};
 use shardline_checker::passes::{PASSES_A_BOOK, Stamp};
-use shardline_checker::statements::{ACCOUNTS, MAX_STEPS, NOTICE, OPENING_BALANCE};
+use shardline_checker::statements::{ACCOUNTS, MAX_STEPS, NOTICE, OPENING_BALANCE, Step, Verb};
 use shardline_checker::transfers::{TOO_LITTLE, Transfer};
 use shardline_checker::wire::CopyEnd;
 
@@ -381,32 +381,54 @@ fn a_feed_that_skips_repeats_or_reorders_is_caught() {
     }
 }
 
+/// Whether it is wrong to feed transaction 1 and then transaction 2.
+fn is_misordered(history: History) -> bool {
+    let rows = [(MILESTONES, 0), ("lists", MAX_STEPS), ("lists", 2 * MAX_STEPS), (MILESTONES, 1)];
+    let commits = rows.into_iter().zip(1..).map(|((table, row), end)| Commit {
+        end,
+        changes: vec![(table.into(), None, Some(row.to_string()))],
+    });
+    let visit = Visit { from: 0, commits: commits.collect(), error: None };
+    let asides = [
+        (Act::Milestone(0), "{}".into()),
+        (Act::Consume, serde_json::to_string(&visit).unwrap()),
+        (Act::Milestone(1), "{}".into()),
+    ];
+    let asides = asides.map(|(act, answer)| acknowledged(act, [0, 9], answer)).into();
+    check(&History { asides, ..history }).breaks(Promise::FeedIsOrdered)
+}
+
+fn transaction(id: i64, [start, end]: [Micros; 2], steps: &[(Step, Answer)]) -> Transaction {
+    let (form, outcome) = (Form::Message, Outcome::Acknowledged);
+    let (steps, answers) = steps.iter().cloned().unzip();
+    Transaction { id, node: 0, form, start, end, steps, answers, outcome }
+}
+
 #[test]
 fn a_feed_that_reverses_real_time_is_caught() {
     let is_caught = |times: [[Micros; 2]; 2]| {
-        let writer = |(id, [start, end]): (i64, [Micros; 2])| {
-            let (form, outcome) = (Form::Message, Outcome::Acknowledged);
-            Transaction { id, node: 0, form, start, end, steps: vec![], answers: vec![], outcome }
-        };
-        let rows =
-            [(MILESTONES, 0), ("lists", MAX_STEPS), ("lists", 2 * MAX_STEPS), (MILESTONES, 1)];
-        let commits = rows.into_iter().zip(1..).map(|((table, row), end)| Commit {
-            end,
-            changes: vec![(table.into(), None, Some(row.to_string()))],
-        });
-        let visit = Visit { from: 0, commits: commits.collect(), error: None };
-        let asides = [
-            (Act::Milestone(0), "{}".into()),
-            (Act::Consume, serde_json::to_string(&visit).unwrap()),
-            (Act::Milestone(1), "{}".into()),
-        ];
-        let history = History {
-            transactions: (1..).zip(times).map(writer).collect(),
-            asides: asides.map(|(act, answer)| acknowledged(act, [0, 9], answer)).into(),
-            ..History::default()
-        };
-        check(&history).breaks(Promise::FeedIsOrdered)
+        let writers = (1..).zip(times).map(|(id, time)| transaction(id, time, &[]));
+        is_misordered(History { transactions: writers.collect(), ..History::default() })
     };
     assert!(!is_caught([[1, 2], [3, 4]]) && !is_caught([[2, 4], [1, 3]]));
     assert!(is_caught([[3, 4], [1, 2]]));
+}
+
+#[test]
+fn a_feed_that_a_reader_contradicts_is_caught() {
+    let is_caught = |seen: i64| {
+        let token = |id: i64| id * MAX_STEPS as i64;
+        let list = |id| format!(" {}", token(id));
+        let write = |id| (Step(Verb::Insert, vec![id - 1, 0, token(id)]), vec![]);
+        let read = |id| {
+            (Step(Verb::Read, vec![id - 1, 0]), Vec::from_iter((id == seen).then(|| list(id))))
+        };
+        let mut history = History::default();
+        history.transactions.extend([1, 2].map(|id| transaction(id, [1, 8], &[write(id)])));
+        history.transactions.push(transaction(3, [2, 7], &[1, 2].map(read)));
+        history.stock.shelves = 2;
+        history.closing.lists.extend([1, 2].map(|id| (id - 1, 0, list(id))));
+        is_misordered(history)
+    };
+    assert!(!is_caught(1) && is_caught(2));
 }

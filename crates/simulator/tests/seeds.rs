@@ -135,13 +135,8 @@ fn a_snapshot_survives_a_fault_at_every_step() {
 
 #[test]
 fn the_feed_has_every_commit_once_in_a_serial_order() {
-    let paths = [
-        "events_swept",
-        "slice_applied",
-        "commit_by_last_agent",
-        "clocks_exchanged",
-        "floor_raised",
-    ];
+    let paths =
+        ["events_swept", "slice_applied", "commit_by_last_agent", "stamps_fetched", "floor_raised"];
     run_theme(FIRST_FEED_SEED, 200, &paths);
 }
 

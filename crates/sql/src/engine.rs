@@ -59,8 +59,6 @@ struct Caches {
     stamps_made: Cell<u64>,
     /// For the schema that a split last asked about.
     key_hashes: RefCell<(Stamp, KeyHashes)>,
-    /// Whether the schema that was last asked about has a publication in any database.
-    has_feed: Cell<(Stamp, bool)>,
     sequence_blocks: SequenceBlocks,
     upgrades: Upgrades,
     sweeps: Sweeps,
@@ -455,14 +453,6 @@ impl Engine for SqlEngine {
     fn respond(&self, request: &[u8]) -> Vec<u8> {
         let request = self.sessions().zip(job::decode(request).ok());
         request.map(|(sessions, request)| sessions.respond(request)).unwrap_or_default()
-    }
-
-    fn has_feed(&self, catalog: &Catalog) -> bool {
-        let stamp = self.stamp(catalog);
-        if self.0.has_feed.get().0 != stamp {
-            self.0.has_feed.set((stamp, Schema::has_any_publication(catalog)));
-        }
-        self.0.has_feed.get().1
     }
 
     fn topic(&self, event: &[u8]) -> Option<u32> {

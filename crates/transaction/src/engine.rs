@@ -31,11 +31,6 @@ pub trait Engine {
         Vec::new()
     }
 
-    /// Whether any job that goes by this catalog may publish events.
-    fn has_feed(&self, _catalog: &Catalog) -> bool {
-        false
-    }
-
     /// What an event is about, if some readers have no need of it.
     fn topic(&self, _event: &[u8]) -> Option<u32> {
         None

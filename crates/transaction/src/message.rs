@@ -356,8 +356,11 @@ pub(crate) enum Body {
     Split(PartitionId),
     /// A readiness probe: answered only when the partition can commit.
     Ready,
-    /// Answered by the partition's own; see `feed::order`. Since cluster version 3.
-    ExchangeClocks(Timestamp),
+    /// Answered by so many, for commits that publish; see `feed::order`. Since cluster version 3.
+    Stamps {
+        above: Timestamp,
+        count: u32,
+    },
 }
 
 /// An interactive transaction, passed from its gateway to the partition that is to commit it.

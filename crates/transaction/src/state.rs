@@ -17,7 +17,7 @@ use crate::coordinator::attempt::Attempt;
 use crate::coordinator::decision::Acks;
 use crate::coordinator::flow_control::FlowControl;
 use crate::feed::clock::Clock;
-use crate::feed::order::Exchanges;
+use crate::feed::order::StampQueue;
 use crate::gateway::requests::Gateway;
 use crate::gateway::rpc::Rpcs;
 use crate::ids::{Age, AttemptId};
@@ -38,7 +38,7 @@ pub(crate) struct State {
     pub snapshots: FxHashMap<(PartitionId, AttemptId), Branch>,
     pub cuts: Cuts,
     pub clock: Clock,
-    pub exchanges: Exchanges,
+    pub stamp_queue: StampQueue,
     /// What to add to this node's own time to get the wall clock's, if it has been told.
     pub wall_offset: Option<u64>,
     /// How many bytes of events its primaries may hold.
@@ -93,7 +93,7 @@ impl State {
             snapshots: FxHashMap::default(),
             cuts: Cuts::default(),
             clock: Clock::default(),
-            exchanges: Exchanges::default(),
+            stamp_queue: StampQueue::default(),
             wall_offset: None,
             event_limit: 1 << 30,
             events_over_limit: 0,

@@ -6,7 +6,7 @@ use std::collections::{HashMap, HashSet};
 use super::graph::{Graph, Reason};
 use super::{Promise, Verdict, claims_nothing};
 use crate::feed::{Change, Commit, Contents, MILESTONES, Visit, milestone_in};
-use crate::history::{Act, History, Transaction};
+use crate::history::{Act, History};
 use crate::statements::MAX_STEPS;
 
 const SLOT_INVALIDATED: &str = "55000";
@@ -14,7 +14,7 @@ const SLOT_INVALIDATED: &str = "55000";
 /// A table and a row. Every table has a key, so no two are equal.
 type Replica = HashSet<(String, String)>;
 
-pub fn check(history: &History, graph: (&Graph, &[bool]), verdict: &mut Verdict) {
+pub fn check(history: &History, graph: &Graph, verdict: &mut Verdict) {
     let milestones: Vec<(i64, Contents)> = (history.asides.iter())
         .filter_map(|aside| match aside.act {
             Act::Milestone(id) => Some((id, serde_json::from_str(&aside.answer).ok()?)),
@@ -115,20 +115,12 @@ fn authors((table, old, new): &Change) -> Vec<i64> {
     tokens.map(|token| token / MAX_STEPS as i64).collect()
 }
 
-/// Each writer of lists is one commit, and their order respects every conflict between writers.
-/// One that was acknowledged before another began comes first. A reader between two that overlap
-/// may imply another order, as in PostgreSQL, so that is only counted.
-fn check_order(
-    history: &History,
-    commits: &[Commit],
-    (graph, wrote): (&Graph, &[bool]),
-    verdict: &mut Verdict,
-) {
+/// Each writer of lists is one commit, and their order is a serial one: together with every conflict,
+/// readers' included, and with real time, it makes no cycle.
+fn check_order(history: &History, commits: &[Commit], graph: &Graph, verdict: &mut Verdict) {
     let ids = history.transactions.iter().map(|transaction| transaction.id);
     let mut unfed: HashMap<i64, usize> = ids.zip(0..).collect();
-    let mut writers = graph.conflicts_among(|index| wrote.get(index) != Some(&false));
-    let (mut readers, mut previous) = (graph.conflicts_among(|_| true), None);
-    let mut last_to_begin: Option<&Transaction> = None;
+    let (mut graph, mut previous) = (graph.clone(), None);
     for commit in commits {
         let authors = HashSet::<i64>::from_iter(commit.changes.iter().flat_map(authors));
         let Some(author) = authors.iter().next() else { continue };
@@ -136,24 +128,9 @@ fn check_order(
             let what = "the feed has split a transaction, or joined two".into();
             return verdict.report(Promise::AllOrNothing, what, &[commit]);
         };
-        let fed = &history.transactions[index];
-        match last_to_begin {
-            Some(other) if fed.acknowledged() && fed.end < other.start => {
-                let what = "the first was fed first, but began after the second had ended".into();
-                verdict.report(Promise::FeedIsOrdered, what, &[other, fed]);
-            }
-            Some(other) if other.start > fed.start => {}
-            _ => last_to_begin = Some(fed),
-        }
         if let Some(previous) = previous.replace(index) {
-            for graph in [&mut writers, &mut readers] {
-                graph.order(previous, index, Reason::FedBefore);
-            }
+            graph.order(previous, index, Reason::FedBefore);
         }
     }
-    readers
-        .cycles()
-        .iter()
-        .for_each(|_| verdict.count("runs of commits fed in an order that a reader contradicts"));
-    super::report_cycles(history, &writers, Promise::FeedIsOrdered, verdict);
+    super::report_cycles(history, &graph, Promise::FeedIsOrdered, verdict);
 }

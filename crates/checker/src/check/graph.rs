@@ -85,16 +85,6 @@ impl Graph {
         }
     }
 
-    /// Only the conflicts between the chosen transactions.
-    pub fn conflicts_among(&self, is_chosen: impl Fn(usize) -> bool) -> Graph {
-        let is_kept = |edge, &reason| {
-            let (one, other) = self.edges.edge_endpoints(edge)?;
-            (reason != Reason::Time && is_chosen(one.index()) && is_chosen(other.index()))
-                .then_some(reason)
-        };
-        Graph { edges: self.edges.filter_map(|_, &node| Some(node), is_kept), instants: Vec::new() }
-    }
-
     /// One cycle from each tangle, as transactions with the reason that each precedes the next.
     pub fn cycles(&self) -> Vec<Vec<(usize, Reason)>> {
         let tangles = kosaraju_scc(&self.edges).into_iter().filter(|tangle| tangle.len() > 1);

@@ -178,9 +178,9 @@ pub fn check(history: &History) -> Verdict {
     pairs.iter().for_each(|pair| pair.check(&mut inquiry));
     books::check(&mut inquiry);
 
-    let Inquiry { graph, left_trace, mut verdict, .. } = inquiry;
+    let Inquiry { graph, mut verdict, .. } = inquiry;
     asides::check(&history.asides, &mut verdict);
-    feed::check(history, (&graph, &left_trace), &mut verdict);
+    feed::check(history, &graph, &mut verdict);
     report_cycles(history, &graph, Promise::StrictlySerializable, &mut verdict);
     verdict
 }

@@ -1,13 +1,14 @@
 //! Checks the change feed: run in its order, the transactions see what their clients saw and write
 //! what it says, and each snapshot has just the commits up to its timestamp. A commit that was
-//! acknowledged before another began comes first.
+//! acknowledged before another began comes first, and every reader has a place in that order.
 
 use std::collections::BTreeMap;
 
 use shardline_transaction::feed::{Position, Timestamp};
 
 use super::model::Model;
-use super::{Entry, History, Kind, Outcome};
+use super::order::check_order;
+use super::{Entry, EntryId, History, Kind, Outcome, claims};
 use crate::workload::feed::{Consumer, Published};
 use crate::workload::program::{Report, Step, TxnId};
 
@@ -24,7 +25,9 @@ pub fn feed_has_late_commit(history: &History, audit: &Report, consumer: &Consum
 }
 
 /// The consumer has read everything up to the audit, and nothing has been written since.
-pub fn check_feed(history: &History, audit: &Report, consumer: &Consumer) -> Result<(), String> {
+pub fn check_feed(history: &History, audit: EntryId, consumer: &Consumer) -> Result<(), String> {
+    let claims = claims(history, audit)?;
+    let Outcome::Committed(audit) = &history.get(audit).outcome else { unreachable!() };
     consumer.complaint.clone().map_or(Ok(()), Err)?;
     let mut receipts: BTreeMap<_, _> = audit.receipts.iter().cloned().collect();
     let entries = history.entries.iter().filter(|entry| entry.kind != Kind::Step);
@@ -49,6 +52,7 @@ pub fn check_feed(history: &History, audit: &Report, consumer: &Consumer) -> Res
     events.sort_by_key(|&(position, ..)| position);
     let commit_of = |position: Position| (position.timestamp, position.transaction);
     let mut last_to_begin: Option<&Entry> = None;
+    let mut fed = Vec::new();
     for events in events.chunk_by(|one, other| commit_of(one.0) == commit_of(other.0)) {
         check_snapshots_before(&mut model, events[0].0.timestamp)?;
         let ids = Vec::from_iter(events.iter().filter_map(|(.., event)| match event {
@@ -60,6 +64,7 @@ pub fn check_feed(history: &History, audit: &Report, consumer: &Consumer) -> Res
             return Err(format!("the feed has no whole commit, or one twice, in {events:?}"));
         };
         let entry = entries[&id];
+        fed.push(id);
         let acknowledged = entry.ended.filter(|_| matches!(entry.outcome, Outcome::Committed(_)));
         match last_to_begin {
             Some(other) if acknowledged.is_some_and(|at| at < other.began) => {
@@ -94,7 +99,8 @@ pub fn check_feed(history: &History, audit: &Report, consumer: &Consumer) -> Res
         }
     }
     check_snapshots_before(&mut model, Timestamp(u64::MAX))?;
-    receipts.keys().next().map_or(Ok(()), |id| Err(format!("the feed lacks {}", entries[id])))
+    receipts.keys().next().map_or(Ok(()), |id| Err(format!("the feed lacks {}", entries[id])))?;
+    check_order(claims, &fed).map_err(|at| format!("a reader contradicts the feed's order:{at}"))
 }
 
 /// No event tells of that.

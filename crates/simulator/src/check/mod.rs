@@ -29,6 +29,11 @@ pub const AUDIT: [Step; 3] = [
 ];
 
 pub fn check(history: &History, audit: EntryId) -> Result<(), String> {
+    order::find_order(claims(history, audit)?)
+}
+
+/// Checks all but the order, and returns what that must explain.
+fn claims(history: &History, audit: EntryId) -> Result<Vec<Claimed<'_>>, String> {
     let audit = history.get(audit);
     let (Outcome::Committed(found), Some(end)) = (&audit.outcome, audit.ended) else {
         return Err(format!("the audit failed: {audit}"));
@@ -57,7 +62,7 @@ pub fn check(history: &History, audit: EntryId) -> Result<(), String> {
     }
     check_sequence(history)?;
     check_books(found)?;
-    order::find_order(claims)
+    Ok(claims)
 }
 
 fn check_outcome(entry: &Entry, receipt: Option<&Receipt>) -> Result<(), String> {

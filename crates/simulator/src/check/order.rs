@@ -12,7 +12,7 @@ use std::fmt::Write;
 use super::history::{Entry, Moment};
 use super::model::{Mark, Model};
 use crate::rng::{millis, seconds};
-use crate::workload::program::Seen;
+use crate::workload::program::{Seen, TxnId};
 
 /// For a first search and a second. A history that needs more tries is reported, not passed.
 const MAX_DEAD_ENDS: [usize; 2] = [200_000, 12_000_000];
@@ -50,6 +50,13 @@ struct NoOrder {
 struct Search<'a> {
     claims: Vec<Claimed<'a>>,
     model: Model,
+    /// The writers, if their order is given.
+    fixed: &'a [TxnId],
+}
+
+/// Whether the readers fit in among the writers, when those run in this order.
+pub fn check_order(claims: Vec<Claimed>, writers: &[TxnId]) -> Result<(), String> {
+    search(claims, writers, usize::MAX).map_err(|it| it.stuck_at)
 }
 
 pub fn find_order(claims: Vec<Claimed>) -> Result<(), String> {
@@ -62,13 +69,13 @@ pub fn find_order(claims: Vec<Claimed>) -> Result<(), String> {
                 (claim.from, claim.by) = (ran, claim.by.min(Moment(ran.0 + slack, u64::MAX)));
             }
         }
-        search(narrowed, tries).is_ok()
+        search(narrowed, &[], tries).is_ok()
     };
     let search_with = |tries| {
         let mut slacks = [millis(20), seconds(1), seconds(1000)].into_iter();
         match slacks.any(|slack| is_explained_within(slack, tries)) {
             true => Ok(()),
-            false => search(claims.clone(), tries),
+            false => search(claims.clone(), &[], tries),
         }
     };
     let [few, many] = MAX_DEAD_ENDS;
@@ -79,10 +86,10 @@ pub fn find_order(claims: Vec<Claimed>) -> Result<(), String> {
     })
 }
 
-fn search(mut claims: Vec<Claimed>, tries: usize) -> Result<(), NoOrder> {
+fn search(mut claims: Vec<Claimed>, fixed: &[TxnId], tries: usize) -> Result<(), NoOrder> {
     claims.sort_by_key(|claim| claim.from);
-    let mut search = Search { claims, model: Model::default() };
-    let mut path = vec![search.choice(Frontier { open: Vec::new(), later: 0 })];
+    let mut search = Search { claims, model: Model::default(), fixed };
+    let mut path = vec![search.choice(Frontier { open: Vec::new(), later: 0 }, 0)];
     let mut dead_ends = BTreeSet::new();
     let mut furthest = (0, String::new());
     while let Some(choice) = path.last_mut() {
@@ -105,7 +112,7 @@ fn search(mut claims: Vec<Claimed>, tries: usize) -> Result<(), NoOrder> {
         if search.fits(writer) {
             let mut frontier = choice.frontier.clone();
             frontier.open.retain(|&other| other != writer);
-            let next = search.choice(frontier);
+            let next = search.choice(frontier, path.len());
             if !dead_ends.contains(&(search.model.digest(), next.frontier.clone())) {
                 path.push(next);
             }
@@ -120,7 +127,7 @@ impl Search<'_> {
     }
 
     /// Places every reader that fits, and lists the writers that could come next.
-    fn choice(&mut self, mut frontier: Frontier) -> Choice {
+    fn choice(&mut self, mut frontier: Frontier, writers_placed: usize) -> Choice {
         let state = self.model.mark();
         let mut tried = 0;
         loop {
@@ -144,6 +151,9 @@ impl Search<'_> {
         }
         let mut untried = frontier.open.clone();
         untried.retain(|&index| self.claims[index].wrote.is_some());
+        if let Some(&next) = self.fixed.get(writers_placed) {
+            untried.retain(|&index| self.claims[index].entry.job.id == next);
+        }
         untried.sort_by_key(|&index| std::cmp::Reverse(self.claims[index].wrote));
         Choice { frontier, state, untried }
     }

@@ -50,8 +50,7 @@ impl Scenario {
             audit = self.audit().await?;
             self.read_whole_feed().await?;
         }
-        check::check_feed(&history.borrow(), &self.report_of(audit), &consumer.borrow())
-            .map_err(Wrong)
+        check::check_feed(&history.borrow(), audit, &consumer.borrow()).map_err(Wrong)
     }
 
     fn report_of(&self, entry: EntryId) -> Report {

@@ -29,10 +29,6 @@ const SEQUENCE: u64 = 1;
 pub struct Interpreter(pub Rc<Workload>);
 
 impl Engine for Interpreter {
-    fn has_feed(&self, _: &shardline_transaction::Catalog) -> bool {
-        self.0.repertoire.feed
-    }
-
     fn run(&self, txn: Txn, job: Vec<u8>) -> Task<Result<Vec<u8>, Halt>> {
         let Job { id, steps } = decode(&job);
         let workload = self.0.clone();

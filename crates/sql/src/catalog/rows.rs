@@ -200,11 +200,6 @@ impl Schema {
         Ok(Schema::from_rows(SchemaRows::of(catalog).0, database)?.in_scope(&Scope::default()))
     }
 
-    pub fn has_any_publication(catalog: &Catalog) -> bool {
-        let mut rows = Schema::stored_in(catalog).range(&[], None);
-        rows.any(|(key, _)| matches!(split_key(key), Ok(((_, Part::Publication), _))))
-    }
-
     /// Those of every database.
     pub fn all_tables(catalog: &Catalog) -> impl Iterator<Item = Table> {
         let rows = Schema::stored_in(catalog).range(&[], None);

@@ -16,6 +16,7 @@ use crate::ids::Key;
 use crate::message::{Finish, Op, RequestId};
 use crate::participant::primary::Then;
 use crate::state::State;
+use crate::timeouts::{FAILOVER, GIVE_UP};
 use crate::{Abort, Failure, Txn};
 
 /// The client hears nothing until the barrier has passed.
@@ -123,9 +124,16 @@ impl Txn {
             })?;
             self.all_answered().await?;
         }
-        self.before_publishing(request, false).await?;
         self.save_slices().await?;
-        if self.shared.state().cuts.member.is_paused() {
+        let (others_publish, can_retry) =
+            self.with_attempt(|attempt, _| (attempt.others_publish, attempt.tries.is_some()))?;
+        let publishes = others_publish || self.with_branch(|branch| branch.publishes())?;
+        let mut stamp = None;
+        if publishes && self.shared.state().can_order_commits() {
+            // One that can be run again had better wait without its locks.
+            let limit = if can_retry { FAILOVER } else { GIVE_UP };
+            stamp = Some(Box::pin(self.stamp_from_oracle(limit)).await?);
+        } else if self.shared.state().cuts.member.is_paused() {
             let others = self.with_attempt(|it, _| {
                 Vec::from_iter(it.participants.keys().chain(&it.owners).copied())
             })?;
@@ -144,7 +152,7 @@ impl Txn {
             return self.release_coordinator();
         }
         let (here, state) = (self.partition(), &mut *self.shared.state());
-        let stamp = state.stamp(here);
+        let stamp = stamp.unwrap_or_else(|| state.stamp(here));
         let attempt = state.attempts.remove(&self.attempt).expect("the attempt was just seen");
         let primary = state.primaries.get_mut(&here).expect("the branch was just seen");
         let prepared = attempt.participants.iter().filter(|(_, it)| it.is_prepared);

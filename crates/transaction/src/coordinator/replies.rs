@@ -42,9 +42,6 @@ pub(crate) struct Running {
     pub attempt: Option<AttemptId>,
     pub canceled: bool,
     pub heard_at: Time,
-    /// These two are for `feed::order`.
-    pub first_exchange: u64,
-    pub publishes: bool,
 }
 
 pub(crate) enum Saved {

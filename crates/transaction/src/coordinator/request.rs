@@ -15,6 +15,8 @@ use super::attempt::{Attempt, Participant};
 use super::commit::{Decided, Ending};
 use super::replies::{Running, Saved, record_reply};
 use super::retry::Retries;
+use crate::feed::Timestamp;
+use crate::feed::order::MOST_STAMPS;
 use crate::ids::{Age, AttemptId, COUNTERS, Key};
 use crate::last_agent::MOST_BYTES;
 use crate::message::{
@@ -57,8 +59,8 @@ impl Shared {
         let state = &mut *self.state();
         let Request { slot, number, try_number, canceled, age, .. } = *request;
         state.compare_ages(gateway.node, age);
-        // A partition that is about to move may be waiting for those who need an exchange.
-        let finishing = matches!(request.body, Body::Commit(_) | Body::ExchangeClocks(_));
+        // A partition that is about to move may be waiting for those who need a stamp.
+        let finishing = matches!(request.body, Body::Commit(_) | Body::Stamps { .. });
         let age = if finishing { age } else { state.date(age) };
         let term = state.replication.term(here).filter(|&(first, latest)| {
             (first..=latest).contains(&request.epoch)
@@ -71,7 +73,6 @@ impl Shared {
         };
 
         let (id, heard_at) = (RequestId { gateway, slot, number }, state.now());
-        let first_exchange = state.exchanges.next();
         let slots = &mut state.primaries.get_mut(&here)?.slots;
         let seen = slots.seen.entry(id.slot()).or_default();
         if (number, try_number) <= *seen {
@@ -82,10 +83,8 @@ impl Shared {
             state.on_poll(here, id, canceled);
             return None;
         }
-        let given_up = slots.running.insert(
-            id.slot(),
-            Running { attempt: None, canceled, heard_at, first_exchange, publishes: false },
-        );
+        let given_up =
+            slots.running.insert(id.slot(), Running { attempt: None, canceled, heard_at });
         if let Some(attempt) = given_up.and_then(|running| running.attempt) {
             state.abort(attempt, Abort::Canceled);
         }
@@ -131,8 +130,6 @@ impl RequestContext {
             None => Saved::Nothing,
             Some(first_epoch) => Box::pin(self.saved_reply(first_epoch)).await?,
         };
-        let may_have_published =
-            matches!(saved, Saved::Reply(_)) && self.shared.state().may_publish();
         let (result, Decided { barrier, recorded }) = match (saved, body) {
             (Saved::Reply(reply), _) => self.ending(Ok(reply), true)?,
             (Saved::Forgotten, _) => {
@@ -140,13 +137,8 @@ impl RequestContext {
             }
             (Saved::Nothing, Body::Run(job)) => self.run_job(Job::Engine(&job.0)).await?,
             (Saved::Nothing, Body::Ready) => self.ending(Ok(Vec::new()), false)?,
-            (Saved::Nothing, Body::ExchangeClocks(theirs)) => {
-                let clock = self.with_primary(|primary, replication| {
-                    primary.clock.observe(theirs);
-                    primary.save_clock(replication);
-                    primary.clock.get()
-                })?;
-                self.ending(Ok(encode(&clock)), false)?
+            (Saved::Nothing, Body::Stamps { above, count }) => {
+                Box::pin(self.give_stamps(above, count)).await?
             }
             (Saved::Nothing, Body::RepairCatalog) => {
                 Box::pin(self.run_job(Job::RepairCatalog)).await?
@@ -161,15 +153,6 @@ impl RequestContext {
                 Box::pin(self.reserve(counter, count, attempt)).await?
             }
         };
-        let publishes = self.with_primary(|primary, _| {
-            primary.slots.running.get(&self.id.slot()).is_some_and(|it| it.publishes)
-        })?;
-        if recorded
-            && (publishes || may_have_published)
-            && !Box::pin(self.shared.after_publishing()).await
-        {
-            return self.answer(Err(Failure::Unknown { partition: PartitionId::SYSTEM }), false);
-        }
         self.shared.passed(self.here, barrier).await.ok()?;
         self.answer(result, recorded)
     }
@@ -319,6 +302,19 @@ impl RequestContext {
                 self.ending(Err(Failure::Aborted(why)), false)
             }
         }
+    }
+
+    /// The timestamp oracle; see `feed::order`.
+    async fn give_stamps(&self, above: Timestamp, count: u32) -> Option<Ending> {
+        self.shared.until_wholly_resumed().await;
+        self.with_primary(|primary, _| primary.clock.observe(above))?;
+        let stamps = (0..count.min(MOST_STAMPS)).map(|_| self.shared.state().stamp(self.here));
+        let stamps = encode(&Vec::from_iter(stamps));
+        let barrier = self.with_primary(|primary, replication| {
+            primary.save_clock(replication);
+            replication.read_index(self.here, primary.ceiling_record)
+        })?;
+        Some((Ok(stamps), Decided { barrier, recorded: false }))
     }
 
     async fn reserve(&self, counter: u64, count: u64, attempt: AttemptId) -> Option<Ending> {

@@ -92,15 +92,19 @@ impl State {
 }
 
 impl Primary {
-    /// For every record. Slack saves most of these writes, but makes the next primary's clock jump
-    /// ahead of the others'. So there is none while anybody reads the feed.
-    pub fn raise_ceiling(&mut self, batch: &mut Batch) {
-        if self.clock.get() > self.ceiling {
-            let slack = if self.outbox.is_read { Duration::ZERO } else { 4 * TICK };
+    /// For every record; returns whether it has. Slack saves most of these writes, but makes the next
+    /// primary's clock jump ahead of the others'. So there is none while anybody reads the feed, except
+    /// at the oracle, where commits would wait for them with their locks held.
+    pub fn raise_ceiling(&mut self, batch: &mut Batch) -> bool {
+        let is_due = self.clock.get() > self.ceiling;
+        if is_due {
+            let is_exact = self.outbox.is_read && self.partition != PartitionId::SYSTEM;
+            let slack = if is_exact { Duration::ZERO } else { 4 * TICK };
             let slack = Timestamp::from_micros(slack.as_micros() as u64);
             self.ceiling = Timestamp(self.clock.get().0.saturating_add(slack.0));
             self.ceiling.store(batch, CEILING);
         }
+        is_due
     }
 
     /// Once the log is durable up to its tip, no later term goes below the present clock.

@@ -1,8 +1,8 @@
 //! The source of a change feed: a transactional outbox in each partition, read up to a resolved
 //! timestamp.
 //!
-//! 1. Each commit has a timestamp, which is above those of all that it conflicts with ([`clock`]),
-//!    and of all that were acknowledged before it began ([`order`]).
+//! 1. Each commit has a timestamp, which is above those of all that it conflicts with ([`clock`]).
+//!    Those that have events take theirs from one partition, which puts them in a serial order ([`order`]).
 //! 2. A job *publishes* events, which are opaque here. They are writes, so they follow savepoints,
 //!    prepares and reruns. The commit files them under its timestamp, among the partition's own
 //!    rows, where they survive failovers and moves ([`outbox`]).

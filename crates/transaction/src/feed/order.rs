@@ -1,130 +1,105 @@
-//! Feeds a commit that was acknowledged before another began first, whatever the clocks say.
+//! Makes the feed's order a serial one that fits real time and every reader, whatever the clocks say.
 //!
-//! The system partition's clock is where all others meet. In an *exchange* a node sends its clock
-//! there, and takes up the one that comes back. A transaction that publishes needs two:
+//! The system partition is a *timestamp oracle*. A transaction that publishes asks it for its stamp
+//! once it has all its locks, and frees none before the answer. Any instant at which a transaction has
+//! all its locks will do as its place in the serial order, so the oracle's order is such an order.
+//! Readers, and writers that publish nothing, need do nothing for this.
 //!
-//! 1. Before its decision, one that started after its request came. So its timestamp is above all
-//!    that the system partition had heard by then.
-//! 2. Before its answer, one that started after its decision. So the system partition has heard of
-//!    its timestamp, and has logged a ceiling above that.
+//! Snapshots go by the same instant. The stamp is that of the oracle's node, which gives none while it
+//! is paused for a cut. So from when it asks, a branch counts as a writer that may have been decided.
 //!
-//! A node has one exchange under way at a time, which serves all its transactions. A busy node has
-//! usually made the first by the time that it is needed, and the second overlaps the commit's fsync.
+//! A node has one request under way at a time, which serves all its transactions.
 
+use std::cell::RefCell;
+use std::rc::{Rc, Weak};
 use std::task::Waker;
+use std::time::Duration;
 
 use shardline_replication::{ClusterVersion, PartitionId};
 
-use super::Timestamp;
-use crate::message::{Body, RequestId};
+use crate::message::Body;
+use crate::snapshot::Stamp;
 use crate::state::{Shared, State};
-use crate::timeouts::{FAILOVER, GIVE_UP, TICK};
+use crate::timeouts::TICK;
 use crate::{Abort, Txn};
 
-/// They are numbered from 1, and each will do for all before it.
+/// For one request.
+pub(crate) const MOST_STAMPS: u32 = 4096;
+
 #[derive(Default)]
-pub(crate) struct Exchanges {
-    started: u64,
-    /// The last that has succeeded.
-    finished: u64,
+pub(crate) struct StampQueue {
+    waiting: Vec<Weak<RefCell<Ticket>>>,
     is_running: bool,
-    waiters: Vec<Waker>,
 }
 
-impl Exchanges {
-    /// The first that is yet to start.
-    pub fn next(&self) -> u64 {
-        self.started + 1
-    }
+#[derive(Default)]
+struct Ticket {
+    stamp: Option<Stamp>,
+    waker: Option<Waker>,
 }
 
 impl State {
     pub fn can_order_commits(&self) -> bool {
         self.replication.version() >= ClusterVersion::RELEASE_0_3
     }
-
-    /// For a transaction whose events, if any, are not known here.
-    pub fn may_publish(&self) -> bool {
-        self.can_order_commits() && self.engine.has_feed(&self.catalogs.latest)
-    }
 }
 
 impl Shared {
-    /// Says whether an exchange is over. If not, it starts one unless one is under way.
-    fn has_exchanged(&self, state: &mut State, number: u64, waker: &Waker) -> bool {
-        let exchanges = &mut state.exchanges;
-        if exchanges.finished >= number {
-            return true;
+    /// A task, which ends when nobody is waiting.
+    async fn fetch_stamps(self) {
+        loop {
+            let (mut tickets, above) = {
+                let State { stamp_queue: queue, clock, replication, .. } = &mut *self.state();
+                queue.waiting.retain(|it| it.strong_count() > 0);
+                if queue.waiting.is_empty() {
+                    return queue.is_running = false;
+                }
+                replication.count("stamps_fetched");
+                let count = queue.waiting.len().min(MOST_STAMPS as usize);
+                (Vec::from_iter(queue.waiting.drain(..count)), clock.get())
+            };
+            let body = Body::Stamps { above, count: tickets.len() as u32 };
+            let reply = self.request(PartitionId::SYSTEM, body).await.ok();
+            let Some(stamps) = reply.and_then(|it| postcard::from_bytes::<Vec<Stamp>>(&it).ok())
+            else {
+                self.state().stamp_queue.waiting.append(&mut tickets);
+                self.sleep(TICK).await;
+                continue;
+            };
+            for (ticket, stamp) in tickets.iter().filter_map(Weak::upgrade).zip(stamps) {
+                self.state().clock.observe(stamp.timestamp);
+                let ticket = &mut *ticket.borrow_mut();
+                ticket.stamp = Some(stamp);
+                ticket.waker.take().into_iter().for_each(Waker::wake);
+            }
         }
-        exchanges.waiters.push(waker.clone());
-        if !std::mem::replace(&mut exchanges.is_running, true) {
-            state.spawned.push(Box::pin(self.clone().exchange_clocks()));
-        }
-        false
-    }
-
-    async fn exchange_clocks(self) {
-        let (number, clock) = {
-            let state = &mut *self.state();
-            state.replication.count("clocks_exchanged");
-            state.exchanges.started += 1;
-            (state.exchanges.started, state.clock.get())
-        };
-        let reply = self.request(PartitionId::SYSTEM, Body::ExchangeClocks(clock)).await;
-        let theirs = reply.ok().and_then(|reply| postcard::from_bytes::<Timestamp>(&reply).ok());
-        if theirs.is_none() {
-            self.sleep(TICK).await;
-        }
-        let State { clock, exchanges, .. } = &mut *self.state();
-        if let Some(theirs) = theirs {
-            clock.observe(theirs);
-            exchanges.finished = number;
-        }
-        exchanges.is_running = false;
-        exchanges.waiters.drain(..).for_each(Waker::wake);
-    }
-
-    /// The second exchange, for a commit that this node's clock has seen. Says whether it was made.
-    pub async fn after_publishing(&self) -> bool {
-        let number = self.state().exchanges.next();
-        let is_over = |state: &mut State, waker: &Waker| {
-            self.has_exchanged(state, number, waker).then_some(())
-        };
-        self.within(GIVE_UP, is_over).await.is_some()
     }
 }
 
 impl Txn {
-    /// The first exchange, if the attempt needs one. A last agent's run may publish though the
-    /// first run did not.
-    pub(crate) async fn before_publishing(
-        &self,
-        request: RequestId,
-        is_speculative: bool,
-    ) -> Result<(), Abort> {
-        let (others_publish, can_retry) =
-            self.with_attempt(|attempt, _| (attempt.others_publish, attempt.tries.is_some()))?;
-        let publishes = others_publish || self.with_branch(|branch| branch.publishes())?;
-        let state = || self.shared.state();
-        if !(publishes && state().can_order_commits() || is_speculative && state().may_publish()) {
-            return Ok(());
-        }
-        let number = self.with_primary(|primary, _| {
-            let running = primary.slots.running.get_mut(&request.slot())?;
-            running.publishes = true;
-            Some(running.first_exchange)
+    /// For the branch that decides a commit which publishes. It must take no lock afterwards.
+    pub(crate) async fn stamp_from_oracle(&self, limit: Duration) -> Result<Stamp, Abort> {
+        let ticket = Rc::<RefCell<Ticket>>::default();
+        self.with_primary(|primary, _| {
+            let (clock, branch) = (primary.clock.get(), primary.branch(self.attempt));
+            branch.floor.get_or_insert(clock);
+            branch.has_asked_oracle = true;
         })?;
-        let number = number.ok_or(Abort::Canceled)?;
-        // One that can be run again had better wait without its locks.
-        let limit = if can_retry { FAILOVER } else { GIVE_UP };
-        let outcome = self.shared.within(limit, |state, waker| {
-            let Some(attempt) = state.attempts.get_mut(&self.attempt) else {
-                return Some(Err(Abort::Canceled));
-            };
-            attempt.waker = Some(waker.clone());
-            let alive = attempt.check_alive();
-            (alive.is_err() || self.shared.has_exchanged(state, number, waker)).then_some(alive)
+        {
+            let State { stamp_queue: queue, spawned, .. } = &mut *self.shared.state();
+            queue.waiting.push(Rc::downgrade(&ticket));
+            if !std::mem::replace(&mut queue.is_running, true) {
+                spawned.push(Box::pin(self.shared.clone().fetch_stamps()));
+            }
+        }
+        let stamp = self.shared.within(limit, |state, waker| {
+            let is_alive = self.in_state(state, |primary, _| {
+                primary.branch(self.attempt).waker = Some(waker.clone());
+            });
+            let ticket = &mut *ticket.borrow_mut();
+            ticket.waker = Some(waker.clone());
+            is_alive.map(|()| ticket.stamp).transpose()
         });
-        Box::pin(outcome).await.unwrap_or(Err(Abort::Lost(PartitionId::SYSTEM)))
+        stamp.await.unwrap_or(Err(Abort::Lost(PartitionId::SYSTEM)))
     }
 }

@@ -18,6 +18,7 @@ use crate::message::{
     RequestId, ToCoordinator, ToPrimary,
 };
 use crate::participant::primary::Then;
+use crate::snapshot::Stamp;
 use crate::state::{Shared, State, tell};
 use crate::timeouts::POLL;
 use crate::{Abort, Failure, Halt, Mode, Txn};
@@ -87,7 +88,6 @@ impl Txn {
             prepared = Some((agent, self.prepare_for_agent(agent, request, None).await?));
         }
         self.all_answered().await?;
-        self.before_publishing(request, true).await?;
         let (hottest, registration) = self.choose_agent().await?;
         let agent = registration.own.partition;
         if agent != here && prepared.is_some_and(|(chosen, _)| chosen != agent) {
@@ -187,11 +187,11 @@ impl Txn {
     /// The coordinator is the agent itself.
     async fn decide_here(&self, delegation: &mut Delegation) -> Result<Ending, Abort> {
         match self.rerun(delegation).await {
-            Ok(Finished { reply, writes }) => {
+            Ok(Finished { reply, writes, stamp }) => {
                 let mut batch = Batch::with_capacity(500);
                 record_reply(&mut batch, delegation.request, &reply);
                 self.shared.state().attempts.remove(&self.attempt);
-                let barrier = self.commit_rerun(writes, batch)?;
+                let barrier = self.commit_rerun(writes, stamp, batch)?;
                 Ok((Ok(reply), Decided { barrier, recorded: true }))
             }
             Err(Halt::Error(error)) => {
@@ -204,10 +204,12 @@ impl Txn {
     fn commit_rerun(
         &self,
         writes: Vec<(PartitionId, FinalWrites)>,
+        stamp: Option<Stamp>,
         mut batch: Batch,
     ) -> Result<Barrier, Abort> {
         let state = &mut *self.shared.state();
-        let (engine, stamp) = (state.engine.clone(), state.stamp(self.partition()));
+        let engine = state.engine.clone();
+        let stamp = stamp.unwrap_or_else(|| state.stamp(self.partition()));
         self.in_state(state, |primary, replication| {
             replication.count("commit_by_last_agent");
             if writes.is_empty() {
@@ -298,12 +300,13 @@ pub(crate) async fn decide(
     let mut txn = Txn::new(&shared, attempt, Some(here), false);
     txn.task = Some(task);
     let halt = match txn.rerun(&mut delegation).await {
-        Ok(Finished { reply, writes }) => {
+        Ok(Finished { reply, writes, stamp }) => {
             let (own, onward): (Vec<_>, _) = writes.into_iter().partition(|it| it.0 == coordinator);
             let own = own.into_iter().next().map(|(_, own)| own).unwrap_or_default();
             let reply = Some((delegation.request, Bytes(reply)));
             let writes = vec![(coordinator, FinalWrites { reply, onward, ..own })];
-            txn.commit_rerun(writes, Batch::with_capacity(750)).expect("the branch was just seen");
+            txn.commit_rerun(writes, stamp, Batch::with_capacity(750))
+                .expect("the branch was just seen");
             return;
         }
         // An error states a fact, so it is confirmed like any read.

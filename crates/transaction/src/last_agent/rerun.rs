@@ -20,6 +20,8 @@ use crate::message::{Bytes, Delegation, FinalWrites, HotRows, encode};
 use crate::participant::primary::{HeldLock, Primary};
 use crate::participant::writes::{Writes, hold_alone};
 use crate::share::holder::Share;
+use crate::snapshot::Stamp;
+use crate::timeouts::FAILOVER;
 use crate::{Abort, CatalogVersion, Claim, CommandId, Engine, Halt, Mode, Task, Txn};
 
 pub(crate) struct Rerun {
@@ -199,6 +201,8 @@ impl Rerun {
 pub(crate) struct Finished {
     pub reply: Vec<u8>,
     pub writes: Vec<(PartitionId, FinalWrites)>,
+    /// The oracle's, if it publishes.
+    pub stamp: Option<Stamp>,
 }
 
 impl Txn {
@@ -232,7 +236,14 @@ impl Txn {
             result = Err(abort.into());
         }
 
-        self.until_may_decide(delegation).await;
+        let publishes = self.with_branch(|branch| branch.publishes())?
+            || rerun.shadows.borrow().iter().any(|it| it.writes.published.is_some());
+        let mut stamp = None;
+        if publishes && result.is_ok() && self.shared.state().can_order_commits() {
+            stamp = Some(Box::pin(self.stamp_from_oracle(FAILOVER)).await?);
+        } else {
+            self.until_may_decide(delegation).await;
+        }
         self.check_definitions()?;
         self.with_primary(|primary, _| {
             if has_loans && primary.borrower() != delegation.registration.borrower {
@@ -255,7 +266,7 @@ impl Txn {
             }
             let reply = reply?;
             let writes = shadows.into_iter().map(|it| it.into_final(primary, &*engine)).collect();
-            Ok(Finished { reply, writes })
+            Ok(Finished { reply, writes, stamp })
         })?
     }
 

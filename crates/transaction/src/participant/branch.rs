@@ -51,12 +51,14 @@ pub(crate) struct Branch {
     pub lock_weight: LockWeight,
     /// The last record that it may have read.
     pub seen: Lsn,
-    /// Once it has prepared: a timestamp that its commit will be above.
+    /// Once it has prepared, or asked the oracle: a timestamp that its commit will be above.
     pub floor: Option<Timestamp>,
     /// The keys that it has prepared to lend.
     pub lent: Vec<Key>,
     /// Whether it is at a last agent that has been handed the decision.
     pub is_deciding: bool,
+    /// See `feed::order`.
+    pub has_asked_oracle: bool,
     /// That of the share in which it has run, for its coordinator.
     pub offer: Option<Box<Offer>>,
     /// Whether it has published events there, which are not among its own.
@@ -108,6 +110,7 @@ impl Branch {
             floor: None,
             lent: Vec::new(),
             is_deciding: false,
+            has_asked_oracle: false,
             offer: None,
             publishes_in_share: false,
             schema_priority: SchemaPriority::default(),
@@ -139,6 +142,11 @@ impl Branch {
 
     pub fn is_prepared(&self) -> bool {
         self.prepared_for().is_some()
+    }
+
+    /// Whether its commit, if it comes, may have a stamp already.
+    pub fn may_be_decided(&self) -> bool {
+        self.is_prepared() || self.has_asked_oracle
     }
 
     pub fn pin(&self) -> Option<SharedPin> {

@@ -54,6 +54,8 @@ pub(crate) struct Primary {
     pub clock: Clock,
     /// The last that it has logged.
     pub ceiling: Timestamp,
+    /// The record that has it, if that is of this term.
+    pub ceiling_record: Lsn,
     pub outbox: Outbox,
     pub locks: LockTable,
     pub branches: FxHashMap<AttemptId, Box<Branch>>,
@@ -127,6 +129,7 @@ impl Primary {
             catalog: Pointer::stored_in(rows),
             alterations: Alterations::after(&Pointer::stored_in(rows)),
             ceiling: clock.take_up(rows),
+            ceiling_record: Lsn::default(),
             clock,
             outbox: Outbox::default(),
             locks,
@@ -178,7 +181,7 @@ impl Primary {
 
     pub fn append(&mut self, node: &mut Replication, mut batch: Batch, awaited: bool) -> Barrier {
         self.decisions.forget_into(&mut batch);
-        self.raise_ceiling(&mut batch);
+        let has_ceiling = self.raise_ceiling(&mut batch);
         if let Some(tail) = self.tail.upgrade() {
             tail.borrow_mut().extend(batch.as_bytes());
         }
@@ -187,6 +190,9 @@ impl Primary {
             false => node.append_lazily(self.partition, batch),
         };
         self.tip = barrier.lsn();
+        if has_ceiling {
+            self.ceiling_record = self.tip;
+        }
         barrier
     }
 
@@ -275,6 +281,7 @@ impl Primary {
         stamp: Stamp,
         mut batch: Batch,
     ) -> Barrier {
+        let pins = self.show_pins_own_decision(attempt, stamp);
         let branch = self.remove(replication, attempt, &mut batch).expect("a branch to commit");
         assert!(!branch.is_speculative(), "a prediction is never committed");
         let rows = self.rows(replication);
@@ -286,6 +293,7 @@ impl Primary {
         branch.writes.commit_into(&mut batch, rows, stamp, engine);
         // A participant's commit is certain whether or not this record survives.
         let barrier = self.append(replication, batch, !branch.is_prepared());
+        pins.into_iter().for_each(|pin| self.after(barrier, Then::Confirm(pin)));
         for key in branch.writes.keys() {
             self.key_times.write(key, self.tip);
             if *key == Key::catalog_name() {
@@ -315,8 +323,10 @@ impl Primary {
         self.unlock(attempt);
         let mut branch = self.branches.remove(&attempt)?;
         branch.wake();
-        if branch.is_prepared() {
+        if branch.may_be_decided() {
             self.settle_pins(attempt);
+        }
+        if branch.is_prepared() {
             batch.delete(PREPARED, &attempt.key());
             self.end_loans(replication, &branch.lent, batch);
         }

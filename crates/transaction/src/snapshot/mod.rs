@@ -8,8 +8,8 @@
 //!    node makes no commit decision that involves the partitions to be read ([`pause`]). It *pins*
 //!    the rows of those that it leads, and replies with its logical clock.
 //! 2. When all have replied, they are all paused, and that is the cut. The leader resumes them.
-//! 3. Each decision carries a *stamp*, from its node's clock. A pin takes in the commits that arrive
-//!    later but were stamped before their node paused ([`pin`]).
+//! 3. Each decision carries a *stamp*, from its node's clock or the oracle's (`feed::order`). A pin
+//!    takes in the commits that arrive later but were stamped before their node paused ([`pin`]).
 //! 4. A read waits for the prepared writers of its rows, until they end or their coordinators say
 //!    that they are undecided. So it never waits for an idle transaction ([`reader`]).
 //!

@@ -137,7 +137,7 @@ impl State {
         pins.retain(|partition, pin| {
             let primary = self.primaries.get_mut(partition).filter(|_| !readers.is_empty());
             let Some(primary) = primary.filter(|_| !pin.borrow().is_broken()) else { return false };
-            let prepared = primary.branches.iter().filter(|(_, it)| it.is_prepared());
+            let prepared = primary.branches.iter().filter(|(_, it)| it.may_be_decided());
             let prepared = prepared.map(|(&attempt, _)| attempt).collect();
             pin.borrow_mut().resume(members.clone(), prepared);
             if scope == Scope::Timestamped {
@@ -217,7 +217,15 @@ impl State {
 impl Shared {
     /// Waits until a decision that involves these partitions may be made.
     pub async fn until_resumed(&self, involved: Vec<PartitionId>) {
-        let holds = |pause: &Pause| involved.iter().any(|&it| pause.scope.contains(it));
+        self.until_none_holds(|pause| involved.iter().any(|&it| pause.scope.contains(it))).await;
+    }
+
+    /// The same, for a decision that may involve any.
+    pub async fn until_wholly_resumed(&self) {
+        self.until_none_holds(|_| true).await;
+    }
+
+    async fn until_none_holds(&self, holds: impl Fn(&Pause) -> bool) {
         loop {
             let left = {
                 let state = &mut *self.state();

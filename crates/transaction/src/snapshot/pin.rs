@@ -2,7 +2,8 @@
 //! were on their way.
 //!
 //! A writer that is before the cut had all its votes by then. So here it has either committed by the
-//! time that the node resumes, or is prepared at that time. Any other is after the cut.
+//! time that the node resumes, or is prepared or has asked the oracle at that time. Any other is
+//! after the cut.
 
 use std::cell::RefCell;
 use std::rc::{Rc, Weak};
@@ -30,7 +31,8 @@ pub(crate) struct Pin {
     /// spoilt one may have an addition without the write that made its row.
     taken_in: Vec<Rc<Effect>>,
     phase: Phase,
-    is_confirmed: bool,
+    /// How many barriers must yet pass before its rows are known to be durable.
+    unconfirmed: u32,
     /// When its pending writers are next asked after, if its partition is to move.
     hurry_at: Time,
     /// The latest write to each lent row that has been taken in.
@@ -60,14 +62,14 @@ pub(crate) enum Effect {
 
 impl Pin {
     pub fn of(cut: CutId, rows: Rows) -> SharedPin {
-        let (phase, is_confirmed) = (Phase::Paused(Vec::new()), false);
+        let (phase, unconfirmed) = (Phase::Paused(Vec::new()), 1);
         let (taken_in, loans, readers, hurry_at) = Default::default();
         Rc::new(RefCell::new(Pin {
             cut,
             rows,
             taken_in,
             phase,
-            is_confirmed,
+            unconfirmed,
             hurry_at,
             loans,
             readers,
@@ -140,7 +142,7 @@ impl Pin {
     }
 
     pub fn confirm(&mut self) {
-        self.is_confirmed = true;
+        self.unconfirmed -= 1;
         self.wake();
     }
 
@@ -164,7 +166,7 @@ impl Pin {
     }
 
     pub fn is_confirmed(&self) -> bool {
-        self.is_confirmed
+        self.unconfirmed == 0
     }
 
     pub fn awaits(&self, attempt: AttemptId) -> bool {
@@ -179,7 +181,7 @@ impl Pin {
     pub fn is_settled(&self) -> bool {
         match &self.phase {
             Phase::Paused(_) => false,
-            Phase::Resumed { pending, .. } => self.is_confirmed && pending.is_empty(),
+            Phase::Resumed { pending, .. } => self.is_confirmed() && pending.is_empty(),
             Phase::Broken => true,
         }
     }
@@ -203,6 +205,20 @@ impl Primary {
                 pins.iter().for_each(|pin| pin.borrow_mut().take_in(stamp, effect.clone()));
             }
         }
+    }
+
+    /// The same for a branch that commits with the oracle's stamp, and has not prepared. Its decision
+    /// is not durable yet, so this returns the pins that must be confirmed again.
+    pub fn show_pins_own_decision(
+        &self,
+        attempt: AttemptId,
+        stamp: Stamp,
+    ) -> Vec<Weak<RefCell<Pin>>> {
+        let own = self.branches.get(&attempt).filter(|it| it.has_asked_oracle && !it.is_prepared());
+        let Some(branch) = own else { return Vec::new() };
+        self.show_pins(attempt, stamp, || branch.writes.effects());
+        let pins = self.live_pins().filter(|pin| pin.borrow().awaits(attempt));
+        pins.inspect(|pin| pin.borrow_mut().unconfirmed += 1).map(|it| Rc::downgrade(&it)).collect()
     }
 
     pub fn settle_pins(&mut self, attempt: AttemptId) {

@@ -90,7 +90,8 @@ impl State {
         let Some(branch) = self.primaries[&here].branches.get(&attempt) else { return };
         // A deposed primary may say so too, since no other could decide without this branch.
         let own = self.attempts.get(&attempt).filter(|it| it.coordinator == Some(here));
-        if branch.is_deciding || own.is_some_and(|it| it.phase == Phase::Running) {
+        let is_decider = branch.is_deciding || own.is_some_and(|it| it.phase == Phase::Running);
+        if is_decider && !branch.has_asked_oracle {
             self.replication.count("writer_undecided_at_cut");
             self.send_cut(node, CutMessage::Undecided { cut, partition, attempt });
         } else if let Some(decider) = branch.prepared_for().filter(|_| hops < MOST_HOPS) {

@@ -3,6 +3,7 @@
 
 mod bulk;
 mod cluster;
+mod feed;
 mod hot_rows;
 mod moves;
 mod waits;

@@ -1,0 +1,53 @@
+//! The feed's order, against what readers have seen.
+
+use super::cluster::{Cluster, Job, millis, put};
+use crate::feed::{Position, Timestamp};
+use crate::{Mode, PartitionId};
+
+fn publisher(cluster: &Cluster, key: &'static [u8]) -> Job {
+    cluster.job(async move |txn| {
+        put(txn, key, b"new").await?;
+        txn.publish(key);
+        Ok(Vec::new())
+    })
+}
+
+/// That of a partition's only event.
+fn fed_at(cluster: &mut Cluster, partition: PartitionId) -> Timestamp {
+    let read = cluster.job(async |txn| {
+        let found = txn.events(Position::default(), 1000)?.unwrap();
+        Ok(found.events[0].position.timestamp.0.to_le_bytes().into())
+    });
+    Timestamp(u64::from_le_bytes(cluster.transact(partition, read).try_into().unwrap()))
+}
+
+/// The writer of `late` begins first, and waits for a reader that goes on to see `early`, whose
+/// node has a fast clock.
+#[test]
+fn commits_are_fed_in_the_order_that_a_reader_saw() {
+    for is_hot in [false, true] {
+        let cluster = &mut Cluster::start();
+        let system = cluster.primary_of(PartitionId::SYSTEM);
+        let ranks = Vec::from_iter((1..4).filter(|&it| it != system));
+        let [slow, fast] = [0, 1].map(|at| cluster.partition_on(ranks[at]));
+        cluster.transact(slow, cluster.putter(b"late", b"old"));
+        let reader = cluster.begin(slow, cluster.getter(b"late", Mode::Shared));
+        cluster.hot.extend(is_hot.then_some((slow, b"late" as &[u8])));
+        let neighbour = (1..8).map(PartitionId).rfind(|&it| cluster.primary_of(it) == ranks[0]);
+        let neighbour = neighbour.filter(|&it| it != slow).unwrap();
+        let late = cluster.submit(neighbour, cluster.calls(&[(slow, publisher(cluster, b"late"))]));
+        cluster.run(millis(20));
+        // So that node has heard from the system partition since the writer began.
+        cluster.transact(neighbour, publisher(cluster, b"other"));
+
+        cluster.client(ranks[1]).0.state().clock.observe(Timestamp(1 << 60));
+        cluster.transact(fast, publisher(cluster, b"early"));
+        let step = cluster.send_step(Some(reader), fast, cluster.getter(b"early", Mode::Shared));
+        let (reader, seen) = cluster.wait(millis(1000), step);
+        assert_eq!(seen.unwrap(), b"new");
+        cluster.commit(reader).unwrap();
+        cluster.wait(millis(1000), late).unwrap();
+        assert_eq!(cluster.count("commit_by_last_agent") > 0, is_hot);
+        assert!(fed_at(cluster, fast) < fed_at(cluster, slow));
+    }
+}

@@ -188,3 +188,7 @@ and a binary array whose lower bound is 0, as old JDBC drivers send.
 - [Two stalls passed for lock queues](two-stalls-passed-for-lock-queues.md)
 - [A cluster that was short of CPU kept a slow machine](promises-39-a-starved-cluster-keeps-a-slow-machine.md)
 - [Packet loss everywhere nearly stopped the cluster](promises-39-loss-everywhere-stops-the-cluster.md)
+- [The feed's order contradicted a reader](the-feed-contradicts-a-reader.md)
+- [A slot was lost through no fault of its own](a-slot-is-lost-to-other-writers.md)
+- [Expiry's triggers and cascades deleted rows that no slot had been sent](expiry-deletes-undelivered-rows-indirectly.md)
+- [Expiry trusted a trigger whose maker had lost the right to make it](expiry-trusts-a-former-trigger-maker.md)

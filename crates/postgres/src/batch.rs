@@ -278,7 +278,17 @@ impl Connection<'_> {
         // The statements cannot be timed apart, so they share what they would have had together.
         let limit =
             self.settings.current.statement_timeout.map(|each| each * script.len().max(1) as u32);
+        let unchecked = (self.transaction.unchecked_start)
+            .filter(|_| script.queries(0).any(|query| self.may_change_rows(query)));
         let mut watch = Watch::new(self.link, &self.backend, limit);
+        if let Some(start) = unchecked {
+            let check = async {
+                frontend.client.fresh_catalog().await.map_err(refusal::failed)?;
+                frontend.engine.check_clock(&frontend.client, &self.settings.current, start).await
+            };
+            watch.over(Box::pin(check)).await.map_err(refusal::interrupted)??;
+            self.transaction.unchecked_start = None;
+        }
 
         // A block that holds locks never waits here, since others may be waiting for it.
         let first = !self.transaction.has_run;

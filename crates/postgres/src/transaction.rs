@@ -46,6 +46,8 @@ pub struct Transaction {
     savepoints: Vec<Savepoint>,
     /// When it began, for the metrics and for `now()`.
     start: Option<(Instant, i64)>,
+    /// The same, while that is by a clock that has been compared with no other.
+    pub unchecked_start: Option<(Instant, i64)>,
 }
 
 /// About what one takes, with its marks and the slack of the lists that hold them.
@@ -149,6 +151,11 @@ impl Connection<'_> {
         let mut context = Context::new(since_epoch.as_micros() as i64, rand::random());
         let Frontend { engine, client, .. } = self.frontend;
         engine.correct_slow_clock(client, &self.settings.current, &mut context);
+        if self.transaction.start.is_none()
+            && engine.is_clock_unchecked(client, &self.settings.current)
+        {
+            self.transaction.unchecked_start = Some((Instant::now(), context.now));
+        }
         context.now = self.transaction.start.get_or_insert_with(|| (Instant::now(), context.now)).1;
         self.settings.current.configure(&mut context);
         context

@@ -299,3 +299,51 @@ fn a_sweep_lends_its_rights_to_nobody() {
     let calls = "SELECT string_agg(DISTINCT way || ' as ' || who, ', ') FROM calls";
     assert_eq!(ask(client, calls), "cascade as app, deferred as app, granted as app");
 }
+
+#[test]
+fn a_sweep_distrusts_a_trigger_whose_author_has_lost_the_right_to_make_it() {
+    let cluster = Cluster::start_with(1, &["--partitions", "2"]);
+    let client = &mut cluster.connect(0);
+    let schema = "
+        CREATE ROLE app; CREATE TABLE calls (way text);
+        CREATE TABLE conditional AS SELECT now() AS at; CREATE TABLE steered AS TABLE conditional;
+        CREATE TABLE remade AS TABLE conditional; GRANT TRIGGER ON conditional, steered, remade TO app;
+        CREATE FUNCTION note(way text) RETURNS bool LANGUAGE sql
+            AS 'INSERT INTO calls VALUES (way) RETURNING false';
+        CREATE FUNCTION take() RETURNS trigger LANGUAGE plpgsql
+            AS 'BEGIN PERFORM note(TG_ARGV[0]); RETURN OLD; END';
+        SET ROLE app;
+        CREATE TRIGGER it AFTER DELETE ON conditional FOR EACH ROW WHEN (note('when')) EXECUTE FUNCTION take();
+        CREATE TRIGGER it AFTER DELETE ON steered FOR EACH ROW EXECUTE FUNCTION take('argument');
+        CREATE TRIGGER it AFTER DELETE ON remade FOR EACH ROW EXECUTE FUNCTION take('argument');
+        RESET ROLE;
+        CREATE TABLE taken AS TABLE conditional; ALTER TABLE taken OWNER TO app; SET ROLE app;
+        CREATE TRIGGER it AFTER DELETE ON taken FOR EACH ROW WHEN (note('old owner')) EXECUTE FUNCTION take();
+        RESET ROLE; ALTER TABLE taken OWNER TO CURRENT_USER;
+        REVOKE TRIGGER ON conditional, steered, remade FROM app;
+        CREATE OR REPLACE TRIGGER it AFTER DELETE ON remade FOR EACH ROW EXECUTE FUNCTION take('own')";
+    client.batch_execute(schema).unwrap();
+    ["conditional", "steered", "taken", "remade"]
+        .into_iter()
+        .for_each(|table| sweep(client, table, "at"));
+    assert_eq!(ask(client, "SELECT string_agg(way, ' ') FROM calls"), "own");
+}
+
+#[test]
+fn a_transaction_that_began_by_a_slow_clock_before_its_node_met_others_writes_nothing() {
+    let cluster = Cluster::start_with(3, &["--partitions", "6"]);
+    let schema =
+        "CREATE TABLE t (at timestamptz DEFAULT now()) WITH (ttl_expiration_expression = 'NULL')";
+    cluster.connect(0).batch_execute(schema).unwrap();
+    cluster.wait();
+    [0, 1].into_iter().for_each(|node| cluster.kill(node));
+    let _clock = Clock::restart(&cluster, 2, -2 * 86_400);
+    let slow = &mut cluster.connect(2);
+    slow.batch_execute("SET idle_in_transaction_session_timeout = 0; BEGIN").unwrap();
+    [0, 1].into_iter().for_each(|node| cluster.restart(node));
+    cluster.wait();
+    assert_eq!(ask(slow, "INSERT INTO t DEFAULT VALUES"), "40001");
+    assert_eq!(ask(slow, "ROLLBACK; INSERT INTO t DEFAULT VALUES"), "");
+    let is_recent = "SELECT at > now() - interval '1 hour' FROM t";
+    assert_eq!(ask(&mut cluster.connect(0), is_recent), "t");
+}

@@ -6,6 +6,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use harness::{Clock, Cluster, Payments, ask, eventually};
+use rustix::process::Signal;
 use shardline_client::feed::{Change, Consumer, Event, ServerError, Transaction, Tuple};
 use tokio::runtime::{Builder, Runtime};
 
@@ -485,6 +486,9 @@ fn rows_expire_only_once_they_are_delivered() {
 #[test]
 fn an_option_means_what_it_says() {
     let cluster = Cluster::start(1);
+    let twice = "START_REPLICATION SLOT s LOGICAL 0/0
+        (proto_version '1', publication_names 'p', publication_names 'q')";
+    assert_eq!(Reader::connect(&cluster, 0).query(twice).unwrap_err(), "42601");
     let client = &mut cluster.connect(0);
     let comment = "SELECT description FROM pg_description JOIN pg_publication p ON objoid = p.oid";
     let steps = [
@@ -581,9 +585,155 @@ fn a_slot_that_has_missed_rows_of_a_dropped_table_is_lost() {
     (0..130).for_each(|_| assert_eq!(ask(client, "INSERT INTO t VALUES (repeat('x', 2000))"), ""));
     client.batch_execute("DROP TABLE t").unwrap();
     eventually("the slot is lost", || {
-        let mut reader = Reader::connect(&cluster, 0);
-        _ = reader.start("p", 0).and_then(|()| reader.event());
         ask(client, "SELECT wal_status FROM pg_replication_slots") == "lost"
+    });
+}
+
+#[test]
+fn changes_of_schema_cost_no_slot_its_place() {
+    let cluster =
+        Cluster::start_with(1, &["--partitions", "2", "--", "--max-feed-bytes", "200KiB"]);
+    let client = &mut cluster.connect(0);
+    let schema = "CREATE TABLE t (id int); CREATE PUBLICATION p FOR TABLE t;
+        CREATE TABLE other (pad text); CREATE PUBLICATION busy FOR TABLE other";
+    client.batch_execute(schema).unwrap();
+    for name in ["p", "busy"] {
+        create_slot(client, name);
+        drop(Reader::of(&cluster, 0, name, 0));
+    }
+    client.batch_execute("INSERT INTO t VALUES (1)").unwrap();
+    let pad = "x".repeat(10_000);
+    let table = |kind| format!("CREATE {kind} TABLE big (a text DEFAULT '{pad}'); DROP TABLE big");
+    (0..30).for_each(|_| assert_eq!(ask(client, &table("TEMPORARY")), ""));
+    let answers = BTreeSet::from_iter((0..30).map(|_| ask(client, &table(""))));
+    assert_eq!(Vec::from_iter(answers), ["", "54000"]);
+    // That other slot's loss shows that the node has dropped what it could.
+    let lost =
+        "SELECT string_agg(slot_name, ' ') FROM pg_replication_slots WHERE wal_status = 'lost'";
+    eventually("a slot is lost", || {
+        client.batch_execute(&format!("INSERT INTO other VALUES ('{pad}')")).unwrap();
+        !ask(client, lost).is_empty()
+    });
+    let mut reader = Reader::of(&cluster, 0, "p", 0);
+    assert_eq!((reader.next_text(), ask(client, lost)), ("t(id=1)".into(), "busy".into()));
+    eventually("there is room again", || {
+        if let Event::Keepalive(position) = reader.event().unwrap() {
+            reader.acknowledge(position);
+        }
+        ask(client, &table("")).is_empty()
+    });
+}
+
+#[test]
+fn an_unavailable_partition_costs_no_slot_its_place() {
+    let cluster =
+        Cluster::start_with(5, &["--partitions", "20", "--", "--max-feed-bytes", "200KiB"]);
+    let replicas = "SELECT string_agg(node, ' ') FROM (
+        SELECT ARRAY[it.primary_node, it.backup_node] FROM shardline_partitions it, shardline_partitions system
+        WHERE system.partition = 0
+          AND NOT ARRAY[it.primary_node, it.backup_node] && ARRAY[system.primary_node, system.backup_node]
+        LIMIT 1) found (nodes), unnest(nodes) node";
+    let replicas = ask(&mut cluster.connect(0), replicas);
+    let is_away = |node: &u16| replicas.contains(&format!("node-{node}"));
+    let (away, up): (Vec<u16>, Vec<u16>) = (0..5).partition(is_away);
+    assert_eq!(away.len(), 2, "{replicas}");
+    let client = &mut cluster.connect(up[0]);
+    let schema = "CREATE TABLE t (key int, id int, pad text, PRIMARY KEY (key, id));
+        SELECT create_distributed_table('t', 'key'); CREATE PUBLICATION p FOR TABLE t (key, id)";
+    client.batch_execute(schema).unwrap();
+
+    create_slot(client, "p");
+    let mut reader = Reader::of(&cluster, up[0], "p", 0);
+    away.iter().for_each(|&node| cluster.signal(node, Signal::STOP));
+    client.batch_execute("SET statement_timeout = '1s'").unwrap();
+    let is_available =
+        |key: &u32| ask(client, &format!("SELECT id FROM t WHERE key = {key}")).is_empty();
+    let key = (0..100).find(is_available).expect("most partitions are available");
+    client.batch_execute("RESET statement_timeout").unwrap();
+    let insert = |id: usize| format!("INSERT INTO t VALUES ({key}, {id}, repeat('x', 2000))");
+    let mut answers = (0..2000).map(|id| ask(client, &insert(id))).enumerate();
+    let (count, code) = answers.find(|(_, code)| !code.is_empty()).expect("a write is refused");
+    assert_eq!((count > 100, &*code), (true, "53200"));
+    away.iter().for_each(|&node| cluster.signal(node, Signal::CONT));
+    (0..count).for_each(|id| assert_eq!(reader.next_text(), format!("t(key={key},id={id})")));
+}
+
+#[test]
+fn a_trigger_of_expiry_deletes_nothing_that_is_undelivered() {
+    let cluster = Cluster::start_with(3, &["--partitions", "6"]);
+    let client = &mut cluster.connect(0);
+    let schema = "
+        CREATE TABLE t (id int PRIMARY KEY); CREATE TABLE private (at timestamptz);
+        CREATE TABLE owners (id int PRIMARY KEY, at timestamptz);
+        CREATE FUNCTION tidy() RETURNS trigger LANGUAGE plpgsql
+            AS 'BEGIN DELETE FROM t WHERE id = OLD.id + 100; RETURN OLD; END';
+        CREATE TRIGGER tidy AFTER DELETE ON owners FOR EACH ROW EXECUTE FUNCTION tidy();
+        CREATE PUBLICATION p FOR TABLE t WITH (publish_expiry = off)";
+    client.batch_execute(schema).unwrap();
+    create_slot(client, "p");
+    let rows = "INSERT INTO t SELECT generate_series(101, 110);
+        INSERT INTO owners SELECT generate_series(1, 20), now();
+        ALTER TABLE owners SET (ttl_expiration_expression = 'at')";
+    client.batch_execute(rows).unwrap();
+    let comes_to = |client: &mut postgres::Client, owners: u32| {
+        eventually("rows have expired", || {
+            let restart = "INSERT INTO private VALUES (now());
+                ALTER TABLE private SET (ttl_expiration_expression = 'at')";
+            client.batch_execute(restart).unwrap();
+            eventually("a sweep has run", || ask(client, "SELECT count(*) FROM private") == "0");
+            ask(client, &format!("SELECT count(*) FROM owners WHERE id > {owners}")) == "0"
+        });
+        ask(client, "SELECT count(*) FROM t")
+    };
+    assert_eq!(comes_to(client, 10), "10");
+    let mut reader = Reader::of(&cluster, 1, "p", 0);
+    assert_eq!(reader.next().unwrap().changes.len(), 10);
+    eventually("the rest have expired", || {
+        if let Event::Keepalive(position) = reader.event().unwrap() {
+            reader.acknowledge(position);
+        }
+        ask(client, "SELECT count(*) FROM t") == "0"
+    });
+    client.batch_execute("INSERT INTO t VALUES (0)").unwrap();
+    assert_eq!(reader.next_text(), "t(id=0)");
+}
+
+#[test]
+fn a_cascade_of_expiry_spares_a_row_that_has_changed_since_its_parent_was_found() {
+    let cluster = Cluster::start_with(1, &["--partitions", "4"]);
+    let client = &mut cluster.connect(0);
+    let schema = "
+        CREATE TABLE private (at timestamptz); CREATE TABLE parent (id int PRIMARY KEY, at timestamptz);
+        CREATE TABLE child (id int PRIMARY KEY, parent int REFERENCES parent ON DELETE CASCADE, n int);
+        INSERT INTO parent SELECT generate_series(1, 8), now(); INSERT INTO child SELECT id + 10, id FROM parent;
+        CREATE PUBLICATION p FOR TABLE child";
+    client.batch_execute(schema).unwrap();
+    create_slot(client, "p");
+    client.batch_execute("ALTER TABLE parent SET (ttl_expiration_expression = 'at')").unwrap();
+    // The second sweep begins only when the first has ended.
+    let sweep = |client: &mut postgres::Client| {
+        for _ in 0..2 {
+            let restart = "INSERT INTO private VALUES (now());
+                ALTER TABLE private SET (ttl_expiration_expression = 'at')";
+            client.batch_execute(restart).unwrap();
+            eventually("a sweep has run", || ask(client, "SELECT count(*) FROM private") == "0");
+        }
+        ask(client, "SELECT string_agg(id::text, ' ') FROM child")
+    };
+    sweep(client);
+    client.batch_execute("UPDATE child SET n = 1 WHERE id = 11").unwrap();
+    client.batch_execute("UPDATE child SET n = 2 WHERE id = 12").unwrap();
+    let mut reader = Reader::of(&cluster, 0, "p", 0);
+    let [first, second] = [(); 2].map(|()| reader.next().unwrap().end);
+    reader.acknowledge(first);
+    eventually("the delivered rows have expired", || sweep(client).len() <= 2);
+    assert_eq!(sweep(client), "12");
+    reader.acknowledge(second);
+    eventually("the last row has expired", || {
+        if let Event::Keepalive(position) = reader.event().unwrap() {
+            reader.acknowledge(position);
+        }
+        ask(client, "SELECT count(*) FROM child") == "0"
     });
 }
 
@@ -597,8 +747,8 @@ fn only_the_slots_of_the_tables_that_fill_a_node_are_lost() {
         INSERT INTO t VALUES (1, 0)";
     client.batch_execute(schema).unwrap();
     ["quiet", "busy"].into_iter().for_each(|name| create_slot(client, name));
-    // A slot that has never been read would count for both publications.
-    drop(Reader::of(&cluster, 0, "quiet", 0));
+    // A slot that has never been read may be meant for either publication.
+    drop(Reader::of(&cluster, 0, "busy", 0));
     // Neither slot is read meanwhile. The bigger of these are committed in slices.
     for round in 0..16 {
         let (rows, bytes) = [(8000, 100), (100, 5000)][round % 2];
@@ -611,6 +761,8 @@ fn only_the_slots_of_the_tables_that_fill_a_node_are_lost() {
     let lost =
         "SELECT string_agg(slot_name, ' ') FROM pg_replication_slots WHERE wal_status = 'lost'";
     eventually("a slot is lost", || !ask(client, lost).is_empty());
+    // It has missed nothing of this table from before it was published there.
+    client.batch_execute("ALTER PUBLICATION quiet ADD TABLE other").unwrap();
     let mut reader = Reader::of(&cluster, 0, "quiet", 0);
     (1..=16).for_each(|n| assert_eq!(reader.next_text(), format!("t(id=1,n={n})")));
     assert_eq!(ask(client, lost), "busy");

@@ -35,7 +35,7 @@ pub use engine::{Coordinator, SqlEngine};
 pub use expiry::{ExpiryMetrics, Sweeps, compare_clocks_for_ever, sweep_for_ever};
 pub use feed::{
     FeedBatch, FeedColumn, FeedMessage, FeedMetrics, FeedRelation, FeedStream, feed_clock,
-    retain_for_ever, snapshot_job, snapshot_position, time_of,
+    retain_for_ever, snapshot_job, snapshot_position, time_of, watch_delays_for_ever,
 };
 pub use job::CopyPiece;
 pub use parse::{

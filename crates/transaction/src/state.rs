@@ -46,6 +46,8 @@ pub(crate) struct State {
     /// How many bytes of them small transactions have added since it held under twice that.
     pub events_over_limit: usize,
     pub is_dropping_events: bool,
+    /// It drops none before this; see `feed::overflow`.
+    pub keeps_events_until: Time,
     /// The attempts that this node runs, as their coordinator or as the gateway of an interactive transaction.
     /// Large values are boxed in all such maps: the allocator reuses memory that is in the CPU cache,
     /// where a hash table would scatter them.
@@ -98,6 +100,7 @@ impl State {
             event_limit: 1 << 30,
             events_over_limit: 0,
             is_dropping_events: false,
+            keeps_events_until: Time::default(),
             attempts: FxHashMap::default(),
             gateway: Gateway::default(),
             catalogs: Catalogs::default(),

@@ -148,6 +148,7 @@ async fn serve(args: Args) -> Result<Infallible> {
     spawn_local(keep_running(server.clone(), shardline_sql::sweep_for_ever));
     spawn_local(keep_running(server.clone(), shardline_sql::compare_clocks_for_ever));
     spawn_local(keep_running(server.clone(), shardline_sql::retain_for_ever));
+    spawn_local(keep_running(server.clone(), shardline_sql::watch_delays_for_ever));
     spawn_local(keep_running(server.clone(), shardline_sql::drop_abandoned_indexes_for_ever));
     spawn_local(accept_clients(sql_listener, server.frontend.clone()));
     http::start(http_listener, Handle::start(server.clone()), credentials, args.certs.as_deref())?;

@@ -146,6 +146,7 @@ impl Locker<'_> {
             | Part::Inherited
             | Part::Rewritten
             | Part::Builder
+            | Part::Author
             | Part::Publication
             | Part::ReplicaIdentity
             | Part::Secured => self.object(job::decode(key)?, Mode::Exclusive),

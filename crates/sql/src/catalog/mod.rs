@@ -103,6 +103,8 @@ pub struct Schema {
     pub being_rewritten: BTreeSet<Oid>,
     /// The indexes that a plain `CREATE INDEX` has yet to finish, each with the pid of its session.
     pub builders: BTreeMap<Oid, u32>,
+    /// The triggers that no superuser made, each with the role that did.
+    pub authors: BTreeMap<Oid, Oid>,
     /// The other databases.
     others: Rc<rows::Rows>,
     /// By range of ids.

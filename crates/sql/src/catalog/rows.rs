@@ -54,10 +54,12 @@ pub(super) enum Part {
     Replicator,
     /// Since cluster version 3.
     Builder,
+    /// Since cluster version 3.
+    Author,
 }
 
 /// A row that differs between two schemas.
-#[derive(Deserialize, Serialize)]
+#[derive(Clone, Deserialize, Serialize)]
 pub struct RowChange {
     pub(super) key: Vec<u8>,
     pub(super) old: Option<Vec<u8>>,
@@ -68,6 +70,36 @@ impl RowChange {
     pub fn is_comment(&self) -> bool {
         matches!(split_key(&self.key), Ok(((_, Part::Comment), _)))
     }
+
+    /// Whether a reader of the change feed may need it: it is about neither rights nor temporary
+    /// objects. Takes the schemas before and after.
+    pub fn bears_on_feed(&self, schemas: [&Schema; 2]) -> bool {
+        let Ok(((_, part), key)) = split_key(&self.key) else { return true };
+        let object = match part {
+            Part::Grant | Part::Owner | Part::DefaultGrant | Part::Used | Part::Author => {
+                return false;
+            }
+            Part::Namespace => self.new.as_deref().or(self.old.as_deref()).unwrap_or_default(),
+            Part::Temporary
+            | Part::Table
+            | Part::View
+            | Part::Sequence
+            | Part::Routine
+            | Part::Trigger
+            | Part::Type => key,
+            _ => return true,
+        };
+        let has = |it: &Schema, id| !it.temporaries.is_empty() && it.is_temporary(id);
+        !job::decode(object).is_ok_and(|id| schemas.iter().any(|it| has(it, id)))
+    }
+
+    /// Whether it can change which publications have one of some tables.
+    pub fn may_republish(&self, is_among: impl Fn(Oid) -> bool) -> bool {
+        match split_key(&self.key) {
+            Ok(((_, Part::Table), key)) => job::decode(key).is_ok_and(is_among),
+            other => matches!(other, Ok(((_, Part::Publication | Part::PublicationMember), _))),
+        }
+    }
 }
 
 /// Every map of a schema, with the database and the part that it is stored as.
@@ -77,7 +109,7 @@ macro_rules! parts {
         let Schema {
             path: _, barred: _, borrowed: _, is_replica: _, temporary: _, locked_range: _, others: _,
             database, namespaces, temporaries, tables, views, sequences, routines, triggers, types,
-            casts, extensions, comments, inherited, being_rewritten, builders, access, used, feed,
+            casts, extensions, comments, inherited, being_rewritten, builders, authors, access, used, feed,
         } = $schema;
         let Access { roles, databases, database_settings, grants, owners, default_grants, secured, replicators } = access;
         let Feed { publications, members, identities, history } = feed;
@@ -97,6 +129,7 @@ macro_rules! parts {
             (own, Part::Inherited, inherited),
             (own, Part::Rewritten, being_rewritten),
             (own, Part::Builder, builders),
+            (own, Part::Author, authors),
             (own, Part::Publication, publications),
             (own, Part::PublicationMember, members),
             (own, Part::ReplicaIdentity, identities),

@@ -55,7 +55,7 @@ impl Editor<'_> {
         let is_valid =
             !constraint.skip_validation || !self.run.database().schema.tables.contains_key(&id);
         constraint.conname().map_or(Ok(()), |name| check_no_constraint(table, name))?;
-        tree::options(constraint.options()).try_for_each(super::maintenance::storage_option)?;
+        super::maintenance::storage_options(tree::options(constraint.options()))?;
         let included = columns_named(table, tree::names(constraint.including()))?;
         let listed = if constraint.contype == CONSTR_FOREIGN {
             constraint.fk_attrs()

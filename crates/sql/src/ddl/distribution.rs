@@ -71,7 +71,8 @@ impl Editor<'_> {
         column: usize,
         options: Node,
     ) -> Result<()> {
-        for option in options.as_node_list().into_iter().flat_map(tree::options) {
+        let options = options.as_node_list().into_iter().flat_map(tree::options);
+        for option in tree::distinct_parameters(options)? {
             if !["n_distinct", "n_distinct_inherited"].contains(&&*tree::parameter_name(option)) {
                 refuse!("the column option {}", tree::option_name(option));
             }

@@ -168,6 +168,7 @@ impl Editor<'_> {
                 schema.sequences.remove(&id);
                 schema.routines.remove(&id);
                 schema.triggers.remove(&id);
+                schema.authors.remove(&id);
                 schema.types.remove(&id);
                 schema.casts.remove(&id);
                 schema.feed.forget(id);

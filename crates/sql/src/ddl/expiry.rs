@@ -2,8 +2,6 @@
 //!
 //! PostgreSQL rejects it, so `pg_dump` gets it as it does a table's distribution: in a comment.
 
-use std::collections::BTreeSet;
-
 use pg_raw_parse::nodes::DefElem;
 use shardline_value::Result;
 
@@ -35,12 +33,8 @@ impl Editor<'_> {
         options: impl Iterator<Item = &'n DefElem>,
         resets: bool,
     ) -> Result<()> {
-        let mut seen = BTreeSet::new();
-        for option in options {
+        for option in if resets { options.collect() } else { tree::distinct_parameters(options)? } {
             match (&*tree::parameter_name(option), resets) {
-                (name, false) if !seen.insert(name.to_owned()) => {
-                    bail!(INVALID_PARAMETER_VALUE, "parameter \"{name}\" specified more than once")
-                }
                 (_, true) if !tree::is_absent(option.arg()) => {
                     bail!(SYNTAX_ERROR, "RESET must not include values for parameters")
                 }

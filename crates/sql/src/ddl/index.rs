@@ -11,7 +11,7 @@ use shardline_value::{Result, Type};
 
 use super::Editor;
 use super::constraint::{Consequence, column_named};
-use super::maintenance::{check_placement, storage_option};
+use super::maintenance::{check_placement, storage_options};
 use crate::catalog::{
     Attribute, Database, Deferral, ElementOptions, Index, IndexKind, Oid, Presence,
 };
@@ -37,8 +37,10 @@ impl Editor<'_> {
                 FEATURE_NOT_SUPPORTED,
                 "access method \"{method}\" does not support unique indexes"
             );
-        } else if !is_unused {
-            create.options().iter().try_for_each(storage_option)?;
+        } else if is_unused {
+            tree::distinct_parameters(create.options())?;
+        } else {
+            storage_options(create.options())?;
         }
         if let Some(name) = create.idxname()
             && !self.is_free(namespace, name, create.if_not_exists)?

@@ -123,6 +123,10 @@ pub fn storage_kind(name: &str) -> Result<Kind> {
     })
 }
 
+pub fn storage_options<'a>(options: impl IntoIterator<Item = &'a DefElem>) -> Result<()> {
+    tree::distinct_parameters(options)?.into_iter().try_for_each(storage_option)
+}
+
 pub fn storage_option(option: &DefElem) -> Result<()> {
     storage_kind(&tree::parameter_name(option))?.check(option)
 }

@@ -7,7 +7,7 @@ use pg_raw_parse::nodes::{IntoClause, RefreshMatViewStmt};
 use shardline_value::Result;
 
 use super::Editor;
-use super::maintenance::{check_placement, storage_option};
+use super::maintenance::{check_placement, storage_options};
 use crate::bind::Binder;
 use crate::catalog::{Attribute, Materialized, Oid};
 use crate::execute::Flow;
@@ -23,7 +23,7 @@ impl Editor<'_> {
     ) -> Flow<Tag> {
         const TAG: &str = "CREATE MATERIALIZED VIEW";
         self.run.check_writable(TAG)?;
-        tree::options(into.options()).try_for_each(storage_option)?;
+        storage_options(tree::options(into.options()))?;
         check_placement(into.table_space_name(), into.access_method())?;
         let name = tree::relation_name(into.rel())?;
         let namespace = self.place(name)?;

@@ -176,7 +176,8 @@ impl Editor<'_> {
     pub(super) fn reassign_owned(&mut self, statement: &ReassignOwnedStmt) -> Result<()> {
         let owner = self.role_id(statement.newrole().map_or(Node::None, Node::RoleSpec))?;
         self.require_membership(owner)?;
-        let (objects, _) = self.owned_by(statement.roles().iter())?;
+        let (objects, roles) = self.owned_by(statement.roles().iter())?;
+        self.schema.authors.values_mut().filter(|it| roles.contains(it)).for_each(|it| *it = owner);
         for id in objects {
             if self.schema.grant_kind(id) == GrantKind::Namespace {
                 self.require_privilege(self.schema.database, Privilege::Create)?;

@@ -3,6 +3,7 @@
 use pg_raw_parse::Node;
 use pg_raw_parse::nodes::{AlterTableCmd, CreateTrigStmt};
 use pg_raw_parse::raw::AlterTableType as Change;
+use shardline_transaction::replication::ClusterVersion;
 use shardline_value::Result;
 
 use super::Editor;
@@ -88,6 +89,11 @@ impl Editor<'_> {
                 )
             }
             Err(_) => {}
+        }
+        if self.schema.access.role(self.caller).is_some_and(|(_, it)| it.superuser) {
+            self.schema.authors.remove(&trigger.id);
+        } else if self.run.txn.client().cluster_version() >= ClusterVersion::RELEASE_0_3 {
+            self.schema.authors.insert(trigger.id, self.caller);
         }
         self.schema.triggers.insert(trigger.id, trigger);
         Ok(())

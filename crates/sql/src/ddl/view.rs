@@ -86,7 +86,7 @@ impl Editor<'_> {
         resets: bool,
     ) -> Result<()> {
         let view = self.schema.views.get_mut(&id).expect("the view was found by its name");
-        for option in options {
+        for option in if resets { options.collect() } else { tree::distinct_parameters(options)? } {
             let value = tree::scalar_text(option.arg());
             match (&*tree::parameter_name(option), value.as_deref()) {
                 ("check_option", _) if resets => view.check_option = None,

@@ -14,6 +14,7 @@ mod aggregate;
 mod check;
 mod copy;
 mod deferred;
+mod delivery;
 mod escrow;
 mod eval;
 mod event;

@@ -3,6 +3,7 @@
 use std::collections::BTreeMap;
 
 use serde_bytes::Bytes;
+use shardline_transaction::feed::Room;
 use shardline_transaction::replication::ClusterVersion;
 use shardline_transaction::{Claim, CommandId, PartitionId};
 use shardline_value::Value;
@@ -24,17 +25,44 @@ impl Run {
     /// Ends a job, so that what it has published costs no slot its place.
     pub(super) async fn wait_for_outbox(&self) -> Flow<()> {
         let has_feed = !self.database.borrow().schema.feed.history.is_empty();
-        if has_feed
-            && !Box::pin(self.txn.wait_for_outbox()).await?
-            && Box::pin(self.has_slots()).await?
-        {
-            let error =
+        let room = match has_feed {
+            true => Box::pin(self.txn.wait_for_outbox()).await?,
+            false => Room::Enough,
+        };
+        let error = match room {
+            Room::TooBig if Box::pin(self.has_slots()).await? => {
                 error!(PROGRAM_LIMIT_EXCEEDED, "transaction is too big for the change feed")
                     .with_detail("Its changes would take over half of a node's --max-feed-bytes.")
-                    .with_hint("Change published tables in smaller transactions.");
-            return Err(error.into());
+                    .with_hint("Change published tables in smaller transactions.")
+            }
+            Room::Full => error!(OUT_OF_MEMORY, "the change feed is full").with_detail(
+                "A node is over --max-feed-bytes, and an unavailable partition holds the feed up.",
+            ),
+            Room::Enough | Room::TooBig => return Ok(()),
+        };
+        Err(error.into())
+    }
+
+    /// For an encoded event, in the partition that is to keep it.
+    pub(super) async fn publish_here(&self, event: &[u8]) -> Flow<()> {
+        let is_shared = self.here == Some(PartitionId::SYSTEM)
+            && self.has_new_events()
+            && feed::table_of(event).is_none();
+        if !is_shared {
+            self.txn.publish(event);
+        } else if !self.txn.publish_shared(event)? && Box::pin(self.has_slots()).await? {
+            let detail = "Those that a slot has not acknowledged take half of --max-feed-bytes.";
+            return Err(error!(PROGRAM_LIMIT_EXCEEDED, "too many changes of schema in the feed")
+                .with_detail(detail)
+                .with_hint("Let the slot that is furthest behind catch up, or drop it.")
+                .into());
         }
         Ok(())
+    }
+
+    /// Whether events may have the forms of cluster version 3.
+    pub(crate) fn has_new_events(&self) -> bool {
+        self.txn.client().cluster_version() >= ClusterVersion::RELEASE_0_3
     }
 
     /// Whether any slot is there to be lost.
@@ -109,7 +137,9 @@ impl Run {
     ) -> Flow<Vec<(Place, Access)>> {
         let (mut accesses, handover) = (Vec::new(), Handover::of(relation, changes));
         let is_split = handover.is_some();
-        let can_withdraw = self.txn.client().cluster_version() >= ClusterVersion::RELEASE_0_3;
+        let (can_withdraw, is_sweep) =
+            (self.has_new_events(), self.assigned.borrow().current.is_sweep);
+
         let leaving = (0..changes.len()).filter(|&at| is_split && changes[at].old.is_some());
         let rest = (0..changes.len()).map(|at| handover.as_ref().map_or(at, |it| it.order[at]));
         let rest = rest.filter(|&at| !is_split || changes[at].new.is_some());
@@ -138,16 +168,16 @@ impl Run {
                     (Operation::Update, feed::Change::Arrival(old, new))
                 }
                 (Some(old), Some(new)) => (Operation::Update, feed::Change::Update(old, new)),
+                (Some(old), None) if is_sweep && self.has_new_events() => {
+                    (Operation::Delete, feed::Change::Expiry(old))
+                }
                 (Some(old), None) => (Operation::Delete, feed::Change::Delete(old)),
                 (None, None) => continue,
             };
             if let Some((spot, _)) = new.as_ref().filter(|_| !is_leaving).or(old.as_ref())
                 && relation.published.contains(&operation)
             {
-                let place = match spot.place {
-                    Place::Catalog => Place::Partition(PartitionId::SYSTEM),
-                    place => place,
-                };
+                let place = spot.place.of_events();
                 accesses
                     .push((place, Access::publish(self.row_event(relation, &spot.key, change)?)));
             }

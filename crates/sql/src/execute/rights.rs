@@ -4,13 +4,14 @@
 //! statement's needs, and is checked again where it runs.
 
 use std::cell::Cell;
+use std::iter::successors;
 use std::rc::Rc;
 
 use shardline_value::Result;
 
 use super::{Flow, Run};
 use crate::access::{Need, Privilege, SUPERUSER_ID};
-use crate::catalog::{Database, Definer, Oid, Routine, names_in};
+use crate::catalog::{Database, Definer, Oid, Routine, Trigger, names_in};
 use crate::parse::lexer::quote_if_needed;
 use crate::{RESTORING, bail, error};
 
@@ -64,8 +65,35 @@ impl Run {
         Ok(Some(self.restrict_to(owner)))
     }
 
-    /// A trigger has no owner, and whoever may make one chooses what its `WHEN` calls.
-    pub fn check_trusts_triggers_on(&self, table: Oid) -> Result<()> {
+    /// Whether the role that made a trigger has another's rights.
+    fn has_author_rights_of(&self, trigger: &Trigger, role: Oid) -> bool {
+        let schema = &self.database().schema;
+        let mut lineage = successors(Some(trigger.id), |id| schema.inherited.get(id).copied());
+        let author = lineage.find_map(|id| schema.authors.get(&id));
+        author.is_none_or(|&author| schema.access.has_rights_of(author, role))
+    }
+
+    /// Its arguments can steer a function that runs with more rights than their author has.
+    pub fn check_trusts_arguments(&self, trigger: &Trigger) -> Result<()> {
+        if !self.assigned.borrow().current.is_sweep || trigger.arguments.is_empty() {
+            return Ok(());
+        }
+        let schema = &self.database().schema;
+        let roles = [self.current_role(), schema.access.owner_of(trigger.routine)];
+        if !schema.routines.get(&trigger.routine).is_some_and(|it| it.is_definer)
+            && !roles.into_iter().any(|role| self.has_author_rights_of(trigger, role))
+        {
+            let name = &trigger.name;
+            return Err(error!(INSUFFICIENT_PRIVILEGE, "expiry cannot fire trigger \"{name}\"")
+                .with_detail("Its arguments were chosen by a role with fewer rights.")
+                .with_hint("Make it again as the table's owner."));
+        }
+        Ok(())
+    }
+
+    /// Whoever makes a trigger chooses what its `WHEN` calls. The previous release, and a dump, do
+    /// not say who that was.
+    pub fn check_trusts_condition(&self, trigger: &Trigger) -> Result<()> {
         if !self.assigned.borrow().current.is_sweep {
             return Ok(());
         }
@@ -76,11 +104,12 @@ impl Run {
         let mut grants = access
             .grants
             .iter()
-            .filter(|it| (it.object, it.privilege) == (table, Privilege::Trigger));
-        if !grants.all(|it| is_trusted(&it.role)) {
+            .filter(|it| (it.object, it.privilege) == (trigger.relation, Privilege::Trigger));
+        if !grants.all(|it| is_trusted(&it.role)) || !self.has_author_rights_of(trigger, role) {
             let message = "expiry cannot call functions in a trigger's WHEN condition";
-            return Err(error!(INSUFFICIENT_PRIVILEGE, "{message}")
-                .with_detail("Another role has the TRIGGER privilege on the table."));
+            return Err(error!(INSUFFICIENT_PRIVILEGE, "{message}").with_detail(
+                "Another role has made it, or has the TRIGGER privilege on the table.",
+            ));
         }
         Ok(())
     }

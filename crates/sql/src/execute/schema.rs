@@ -6,7 +6,7 @@ use shardline_value::{SqlError, SqlState};
 
 use super::{Flow, Run};
 use crate::bail;
-use crate::catalog::{Definer, IdRange, Locks, Oid, Schema, names_in};
+use crate::catalog::{Definer, IdRange, Locks, Oid, RowChange, Schema, names_in};
 use crate::feed::Event;
 
 impl Run {
@@ -131,9 +131,14 @@ impl Run {
         self.txn.change_schema(changes, dropped)?;
         self.reload_schema()?;
         if !schema.feed.history.is_empty() {
-            // No reader needs them, and any role can make big ones.
-            let rows = rows.into_iter().filter(|row| !row.is_comment()).collect();
-            self.publish(&Event::Schema(rows)).await?;
+            // Any role can make many changes, or big ones, that no reader needs.
+            let is_needed = |row: &RowChange| {
+                !row.is_comment() && (!self.has_new_events() || row.bears_on_feed([old, schema]))
+            };
+            let rows = Vec::from_iter(rows.into_iter().filter(is_needed));
+            if !rows.is_empty() {
+                self.publish(&Event::Schema(rows)).await?;
+            }
         }
         Ok(())
     }

@@ -42,7 +42,7 @@ impl Run {
     async fn is_wanted(&self, firing: &Firing, width: usize, change: Change<'_>) -> Flow<bool> {
         let Some(condition) = &firing.condition else { return Ok(true) };
         if condition.waits() {
-            self.check_trusts_triggers_on(firing.trigger.relation)?;
+            self.check_trusts_condition(&firing.trigger)?;
         }
         let side = |row: Option<&[Value]>| {
             row.map_or(vec![Value::Null; width], |row| row[..width].to_vec())
@@ -59,6 +59,7 @@ impl Run {
         tables: [Value; 2],
         is_result_needed: bool,
     ) -> Flow<Value> {
+        self.check_trusts_arguments(&firing.trigger)?;
         let rows = firing.records(change.new, change.old)?;
         let arguments = rows.into_iter().chain(firing.variables(operation, tables)).collect();
         Box::pin(self.call(firing.trigger.id.into(), arguments, is_result_needed)).await

@@ -290,6 +290,9 @@ impl Run {
             edits.accesses.extend(Box::pin(self.events_for(relation, changes)).await?);
         }
         self.carry_out(relation, edits, credit).await?;
+        if !relation.published.is_empty() && self.assigned.borrow().current.is_sweep {
+            Box::pin(self.check_delivered(relation, changes)).await?;
+        }
         if relation.is_referenced && keeps_references {
             self.queue_lost_parents(relation, changes)?;
         }

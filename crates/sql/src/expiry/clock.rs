@@ -10,9 +10,9 @@ use std::time::{Duration, Instant};
 use shardline_fiber::guard;
 use shardline_transaction::Client;
 use shardline_transaction::replication::ClusterVersion;
-use shardline_value::Context;
+use shardline_value::{Context, Result};
 
-use crate::{Settings, SqlEngine};
+use crate::{Settings, SqlEngine, error};
 
 const PERIOD: Duration = Duration::from_secs(15);
 /// After a try that has failed. It doubles up to [`PERIOD`] / 16.
@@ -90,6 +90,34 @@ impl SqlEngine {
         {
             self.compare_clocks(client).await;
         }
+    }
+
+    /// Whether a transaction that starts now may get a time that no other clock vouches for.
+    pub fn is_clock_unchecked(&self, client: &Client, settings: &Settings) -> bool {
+        self.sweeps().time.noted.get().is_none()
+            && client.nodes().len() != 1
+            && (client.cluster_version() >= ClusterVersion::RELEASE_0_3
+                || client.partition_count() == 0)
+            && self.may_have_expiry(client, settings)
+    }
+
+    /// For such a transaction before it writes, once this node has reached the cluster. Takes when
+    /// it began, and the time that it was given.
+    pub async fn check_clock(
+        &self,
+        client: &Client,
+        settings: &Settings,
+        (began, time): (Instant, i64),
+    ) -> Result<()> {
+        self.learn_cluster_time(client, settings).await;
+        let is_slow =
+            self.sweeps().time.ahead_of(time + began.elapsed().as_micros() as i64).is_some();
+        if is_slow && self.may_have_expiry(client, settings) {
+            return Err(error!(SERIALIZATION_FAILURE, "this transaction began by a slow clock")
+                .with_detail("Its node had just started, and had reached no other.")
+                .with_hint("Nothing was written. Run the transaction again."));
+        }
+        Ok(())
     }
 
     /// For a statement that starts now, in a database whose rows may expire.

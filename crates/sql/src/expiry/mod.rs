@@ -7,6 +7,7 @@
 //!
 //! If slots read a table, its expired rows are held from one sweep to a later one. They are deleted
 //! once those slots have passed the time at which they were found, unless they have changed since.
+//! The rows that cascades and triggers delete are looked up in the outboxes (`execute::delivery`).
 
 mod clock;
 mod sweeper;
@@ -200,7 +201,7 @@ async fn delete(
     if rows.is_empty() {
         return Ok(0);
     }
-    if !run.database().schema.feed.publications.is_empty() {
+    if !run.has_new_events() && !run.database().schema.feed.publications.is_empty() {
         run.publish(&Event::Expiry).await?;
     }
     let plan = bind::delete_rows(&run.database(), &relation.table)?;

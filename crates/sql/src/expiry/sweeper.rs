@@ -177,14 +177,18 @@ async fn earliest_time(
     backups.all(has_answered).then(|| clocks.iter().map(|&(_, time)| time).fold(own, i64::min))
 }
 
+/// The tables whose rows change when one of a table's is deleted.
+fn children_of(schema: &Schema, parent: &Table) -> impl Iterator<Item = Oid> {
+    let keys = schema.references_to(parent.id);
+    keys.filter(|(_, it)| !matches!(it.on_delete, Reaction::NoAction | Reaction::Restrict))
+        .flat_map(|(child, _)| schema.family(child.id))
+}
+
 /// A table, and those whose rows its deletes can cascade to.
 fn cascades_from<'a>(schema: &'a Schema, table: &'a Table) -> Vec<&'a Table> {
     let (mut reached, mut next) = (vec![table], 0);
     while let Some(&parent) = reached.get(next) {
-        let keys = schema.references_to(parent.id);
-        let keys =
-            keys.filter(|(_, it)| !matches!(it.on_delete, Reaction::NoAction | Reaction::Restrict));
-        for id in keys.flat_map(|(child, _)| schema.family(child.id)) {
+        for id in children_of(schema, parent) {
             if reached.iter().all(|it| it.id != id) {
                 reached.extend(schema.tables.get(&id));
             }
@@ -214,6 +218,12 @@ async fn find_delivered(
             .flatten()
             .filter(|slot| reached.iter().any(|it| slot.may_deliver(schema, it)));
         expiring.delivered = readers.map(|it| it.position.unwrap_or_default()).min();
+        let is_reached = |id| reached.iter().any(|it| it.id == id);
+        let may_come_back = schema.triggers.values().any(|it| is_reached(it.relation))
+            || reached.iter().any(|it| children_of(schema, it).any(|id| id == table.id));
+        if expiring.delivered.is_some() && !may_come_back {
+            Rc::make_mut(&mut expiring.settings).mark_as_sweep(Some(table.id));
+        }
     }
     Ok(())
 }
@@ -228,7 +238,7 @@ fn expiring_tables(engine: &SqlEngine, client: &Client) -> Result<Vec<Expiring>>
             {
                 let mut settings = Settings::new(Identity::new(name, owner));
                 settings.enter(id);
-                settings.mark_as_sweep();
+                settings.mark_as_sweep(None);
                 settings.set_at_login("lock_timeout", LOCK_TIMEOUT)?;
                 tables.push(Expiring {
                     table: table.id,

@@ -31,6 +31,16 @@ impl History {
         database: Oid,
         start: Timestamp,
     ) -> Result<History> {
+        Ok(History::with_future(client, catalog, database, start).await?.0)
+    }
+
+    /// Also returns the changes since, each with its timestamp.
+    pub async fn with_future(
+        client: &Client,
+        catalog: &Catalog,
+        database: Oid,
+        start: Timestamp,
+    ) -> Result<(History, Vec<(Timestamp, Vec<RowChange>)>)> {
         let end = Position::after(Operation::now(client).await?);
         let (mut after, mut later) = (Position::after(start), Vec::new());
         while after < end {
@@ -40,7 +50,7 @@ impl History {
             let page = page.map(|it| it.ok_or_else(invalidated)).transpose()?;
             for entry in page.iter().flat_map(|page| &page.entries) {
                 if let Event::Schema(changes) = entry.event()? {
-                    later.extend(changes);
+                    later.push((entry.key.0, changes));
                 }
             }
             after = page.as_ref().map_or(after, |page| page.through);
@@ -50,8 +60,8 @@ impl History {
         }
         // It does not matter which of these the catalog has, since each row ends as the first found it.
         let mut rows = SchemaRows::of(catalog);
-        later.into_iter().rev().for_each(|change| rows.undo(change));
-        Ok(History { rows, database })
+        later.iter().flat_map(|it| &it.1).rev().for_each(|change| rows.undo(change.clone()));
+        Ok((History { rows, database }, later))
     }
 
     pub fn redo(&mut self, changes: Vec<RowChange>) {

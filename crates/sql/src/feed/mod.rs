@@ -6,8 +6,10 @@
 //! 3. It decodes each by the schema as it was then (`history`), as its publications say (`decode`).
 //! 4. What the consumer acknowledges is saved in its slot (`session::slots`). One node trims the
 //!    outboxes up to the oldest slot, and invalidates those that a partition has given up on (`retention`).
+//!    It keeps them from giving up while the feed itself is held up (`delays`).
 
 mod decode;
+mod delays;
 mod history;
 mod lsn;
 mod merge;
@@ -16,8 +18,9 @@ mod retention;
 mod stream;
 
 pub use decode::{FeedColumn, FeedMessage, FeedRelation};
+pub use delays::watch_delays_for_ever;
 pub use lsn::{feed_clock, time_of};
-pub(crate) use lsn::{position_after, restart_position};
+pub(crate) use lsn::{position_after, restart_position, timestamp_before};
 pub(crate) use merge::invalidated;
 pub(crate) use outbox::Operation;
 pub use outbox::{snapshot_job, snapshot_position};
@@ -53,7 +56,7 @@ pub enum Event<'a> {
     },
     /// Only in the system partition.
     Schema(Vec<RowChange>),
-    /// The first of a transaction that deletes expired rows.
+    /// The first of a transaction that deletes expired rows, before cluster version 3.
     Expiry,
 }
 
@@ -74,6 +77,8 @@ pub enum Change<'a> {
     Withdrawal(Stored<'a>),
     /// The second half, which is sent as an insert. Since cluster version 3.
     Return(Stored<'a>),
+    /// A delete by row expiry, or by its cascades and triggers. Since cluster version 3.
+    Expiry(Stored<'a>),
 }
 
 /// The table of an encoded event, if it is a row's.
@@ -81,5 +86,22 @@ pub(crate) fn table_of(event: &[u8]) -> Option<Oid> {
     match postcard::from_bytes(event).ok()? {
         (Order(..), Event::Row { table, .. }) => Some(table),
         _ => None,
+    }
+}
+
+/// The table and the key of the row that an encoded event has written, if any.
+pub(crate) fn row_of(event: &[u8]) -> Option<(Oid, &Bytes)> {
+    let (Order(..), Event::Row { table, change, .. }) = postcard::from_bytes(event).ok()? else {
+        return None;
+    };
+    match change {
+        Change::Insert((key, _))
+        | Change::Update(_, (key, _))
+        | Change::Addition(key)
+        | Change::Arrival(_, (key, _))
+        | Change::Return((key, _)) => Some((table, key)),
+        Change::Delete(_) | Change::Departure(_) | Change::Withdrawal(_) | Change::Expiry(_) => {
+            None
+        }
     }
 }

@@ -26,6 +26,10 @@ pub enum Operation {
     Snapshot,
     /// As `Trim`, but answered by [`Losses`]. Since cluster version 3.
     TrimAndList(Timestamp),
+    /// Answered by how long the partition has held the feed up. Since cluster version 3.
+    Delay,
+    /// Has its node drop no event for a while. Since cluster version 3.
+    Keep,
 }
 
 /// How far a partition is trimmed, and how far it has dropped the rows of single tables.
@@ -118,6 +122,12 @@ impl Operation {
             Operation::TrimAndList(through) => {
                 txn.trim_events(*through)?;
                 job::encode(&(txn.outbox_extent()?.0, txn.dropped_topics()?))
+            }
+            Operation::Delay => job::encode(&txn.feed_delay()?),
+
+            Operation::Keep => {
+                txn.keep_events();
+                Vec::new()
             }
             Operation::Snapshot => job::encode(&txn.snapshot_timestamp().await?),
         })

@@ -1,7 +1,7 @@
 //! Trimming the outboxes. The primary of the system partition does it for the whole cluster, and it
 //! is harmless if two nodes both think that they are that.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::rc::Rc;
 use std::time::Duration;
 
@@ -10,14 +10,15 @@ use shardline_fiber::guard;
 use shardline_transaction::feed::Timestamp;
 use shardline_transaction::replication::ClusterVersion;
 use shardline_transaction::{Client, PartitionId};
-use shardline_value::{Context, Result};
+use shardline_value::{Context, Result, SqlError};
 
+use super::history::History;
 use super::outbox::Losses;
 use super::{Operation, lsn};
 use crate::access::DATABASE_ID;
 use crate::catalog::{Oid, Schema};
 use crate::session::{Slot, Slots};
-use crate::{Sessions, SqlEngine};
+use crate::{Sessions, SqlEngine, error};
 
 const PERIOD: Duration = Duration::from_secs(2);
 /// While there is no slot. Such a round takes a snapshot, which holds up commits for an instant.
@@ -79,14 +80,10 @@ async fn retain(engine: &SqlEngine, client: &Client, sessions: &Rc<Sessions>) ->
     let Some(through) = valid.first().map_or(spare, |it| needs(it)) else { return Ok(()) };
     let (trimmed, dropped) = trim(client, through).await;
     for &slot in &valid {
-        let has_missed = |(&table, &through): (&Oid, &Timestamp)| {
-            let may_deliver = || {
-                let schema = &engine.database(&client.catalog(), slot.database).ok()?.schema;
-                Some(slot.may_deliver(schema, schema.tables.get(&table)?))
-            };
-            needs(slot) < Some(through) && matches!(guard(may_deliver), Ok(Some(true)))
-        };
-        if needs(slot) >= trimmed && !dropped.iter().any(has_missed) {
+        let Some(start) = needs(slot) else { continue };
+        let is_lost = Some(start) < trimmed
+            || has_missed(client, slot, start, &dropped).await.is_ok_and(|it| it);
+        if !is_lost {
             continue;
         }
         if slots.swap(&slot.name, Some(slot), Some(slot.invalidated())).await? {
@@ -94,6 +91,42 @@ async fn retain(engine: &SqlEngine, client: &Client, sessions: &Rc<Sessions>) ->
         }
     }
     Ok(())
+}
+
+/// Whether a table that has lost events was in one of a slot's publications at the time. A slot that
+/// has never been read is lost only if that is so of all; else its reader finds out.
+async fn has_missed(
+    client: &Client,
+    slot: &Slot,
+    start: Timestamp,
+    dropped: &BTreeMap<Oid, Timestamp>,
+) -> Result<bool> {
+    let Some(&end) = dropped.values().max().filter(|&&end| end > start) else { return Ok(false) };
+    let catalog = client.fresh_catalog().await.map_err(|_| error!(QUERY_CANCELED, "no catalog"))?;
+    let (mut history, later) = History::with_future(client, &catalog, slot.database, start).await?;
+    let mut spoilt = BTreeSet::new();
+    let mut note = |history: &History, time: Timestamp| {
+        let schema = &history.database()?.schema;
+        let missed = dropped.iter().filter(|&(_, &through)| through > time);
+        for table in missed.filter_map(|(id, _)| schema.tables.get(id)) {
+            spoilt.extend(schema.publications_of(table).map(|it| it.publication.name.clone()));
+        }
+        Ok::<_, SqlError>(())
+    };
+    guard(|| note(&history, start))??;
+    for (time, changes) in later.into_iter().take_while(|it| it.0 < end) {
+        let matters = changes.iter().any(|it| it.may_republish(|id| dropped.contains_key(&id)));
+        history.redo(changes);
+        if matters {
+            guard(|| note(&history, time))??;
+            client.rest(Duration::ZERO).await;
+        }
+    }
+    let Some(read) = &slot.publications else {
+        let all = guard(|| Schema::load(&catalog, slot.database))??.feed.publications;
+        return Ok(!spoilt.is_empty() && all.values().all(|it| spoilt.contains(&it.name)));
+    };
+    Ok(read.iter().any(|name| spoilt.contains(name)))
 }
 
 /// Returns the furthest that any partition has trimmed all its events, and those of each table.

@@ -111,9 +111,10 @@ impl FeedStream {
                 let stored = |(key, row): Stored<'e>| Some((&key[..], &row[..]));
                 let operation = match change {
                     Change::Insert(_) => Operation::Insert,
-                    Change::Delete(_) => Operation::Delete,
+                    Change::Delete(_) | Change::Expiry(_) => Operation::Delete,
                     _ => Operation::Update,
                 };
+                let is_expiry = matches!(change, Change::Expiry(_)) || self.expiry == transaction;
                 let takes_halves = || self.decoder.takes_halves(table);
                 let versions = match change {
                     Change::Insert(new) | Change::Return(new) => [None, stored(new)],
@@ -122,9 +123,10 @@ impl FeedStream {
                     Change::Update(old, new) | Change::Arrival(old, new) => {
                         [stored(old), stored(new)]
                     }
-                    Change::Delete(old) | Change::Departure(old) | Change::Withdrawal(old) => {
-                        [stored(old), None]
-                    }
+                    Change::Delete(old)
+                    | Change::Expiry(old)
+                    | Change::Departure(old)
+                    | Change::Withdrawal(old) => [stored(old), None],
                     Change::Addition(key) => {
                         let (old, new) = entry
                             .rows
@@ -133,7 +135,7 @@ impl FeedStream {
                         [old, new].map(|row| Some((&key[..], &row[..])))
                     }
                 };
-                return self.decoder.row(table, operation, versions, self.expiry == transaction);
+                return self.decoder.row(table, operation, versions, is_expiry);
             }
             Event::Truncate { tables, restarts_sequences } => {
                 return Ok(self.decoder.truncate(&tables, restarts_sequences));

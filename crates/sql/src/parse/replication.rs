@@ -66,6 +66,9 @@ impl Parser<'_> {
         let mut options = Vec::new();
         while self.take(if options.is_empty() { "(" } else { "," }) {
             let (name, value) = (self.name()?, self.0.next_if(|it| it.kind != Kind::Symbol));
+            if options.iter().any(|(given, _)| *given == name) {
+                bail!(SYNTAX_ERROR, "conflicting or redundant options");
+            }
             let value = value.map(|it| it.plain_string().unwrap_or_else(|| it.text.into()));
             options.push((name, value.unwrap_or_else(|| "on".into())));
         }

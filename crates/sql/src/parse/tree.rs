@@ -253,11 +253,24 @@ pub fn check_options_differ(statement: Node) -> Result<()> {
         Node::AlterSeqStmt(it) => options(it.options()).collect(),
         Node::CreatedbStmt(it) => it.options().iter().collect(),
         Node::AlterDatabaseStmt(it) => it.options().iter().collect(),
+        Node::CreateExtensionStmt(it) => it.options().iter().collect(),
         Node::CreatePublicationStmt(it) => it.options().iter().collect(),
         Node::AlterPublicationStmt(it) => it.options().iter().collect(),
         _ => return Ok(()),
     };
     check_differ(given)
+}
+
+/// The same for the parameters of a relation, an index or a column.
+pub fn distinct_parameters<'a>(
+    given: impl IntoIterator<Item = &'a DefElem>,
+) -> Result<Vec<&'a DefElem>> {
+    let (given, mut seen) = (Vec::from_iter(given), BTreeSet::new());
+    let mut names = given.iter().map(|it| parameter_name(it));
+    if let Some(name) = names.find(|name| !seen.insert(name.clone())) {
+        bail!(INVALID_PARAMETER_VALUE, "parameter \"{name}\" specified more than once");
+    }
+    Ok(given)
 }
 
 pub fn check_differ<'a>(given: impl IntoIterator<Item = &'a DefElem>) -> Result<()> {

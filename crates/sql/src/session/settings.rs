@@ -199,8 +199,13 @@ impl Settings {
         (self.parsed, self.bytes) = Default::default();
     }
 
-    pub(crate) fn mark_as_sweep(&mut self) {
-        self.state_fact(SWEEP, "on");
+    /// Takes a table from which it deletes no row but those that it knows the slots to have.
+    pub(crate) fn mark_as_sweep(&mut self, verified: Option<Oid>) {
+        self.state_fact(SWEEP, &verified.map_or("on".into(), |table| table.0.to_string()));
+    }
+
+    pub(crate) fn is_verified_by_sweep(&self, table: Oid) -> bool {
+        self.at_login.get(SWEEP).is_some_and(|it| it.parse() == Ok(table.0))
     }
 
     /// What `session_user` gives.

@@ -33,7 +33,7 @@ pub struct Slot {
     pub position: Option<Lsn>,
     pub is_lost: bool,
     /// Those that it was last read with.
-    publications: Option<Vec<String>>,
+    pub(crate) publications: Option<Vec<String>>,
 }
 
 impl Slot {
@@ -234,8 +234,8 @@ impl HeldSlot<'_> {
         advanced.await.map(drop)
     }
 
-    /// For the error that has ended its stream. Only the reader can tell that it has missed rows of a
-    /// table which has since been dropped, or taken out of its publication.
+    /// For the error that has ended its stream. Until it is read, a slot may be meant for a
+    /// publication that has missed nothing.
     pub async fn note_failure(&self, error: &SqlError) {
         if error.message == feed::invalidated().message {
             _ = self.edit(|slot| Ok(Some(slot.invalidated()))).await;

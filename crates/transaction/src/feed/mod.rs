@@ -12,6 +12,7 @@
 //!
 //! A node that holds too many events drops old ones ([`overflow`]), but none that its readers have had no time
 //! to fetch. So writers wait if they fill it faster than that, and one that cannot fit is refused.
+//! The events that every reader needs are never dropped, and have a limit of their own ([`shared`]).
 
 pub(crate) mod clock;
 mod floor;
@@ -19,8 +20,11 @@ pub(crate) mod order;
 pub(crate) mod outbox;
 mod overflow;
 mod read;
+mod shared;
 
 pub use clock::Timestamp;
+pub use outbox::Room;
+pub use read::Filed;
 use serde::{Deserialize, Serialize};
 
 use crate::Row;

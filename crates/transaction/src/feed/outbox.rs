@@ -8,12 +8,13 @@ use shardline_store::{Batch, Rows, Space};
 
 use super::Timestamp;
 use super::overflow::forget_dropped;
+use super::shared::{forget_sizes, shared_bytes_in};
 use crate::ids::{AttemptId, COMMITS, EVENTS, Key, Row};
 use crate::message::{Bytes, encode};
 use crate::participant::primary::Primary;
 use crate::participant::writes::{Change, Deltas, Writes};
 use crate::state::State;
-use crate::timeouts::{FEED_GRACE, POLL};
+use crate::timeouts::{FEED_GRACE, GIVE_UP, POLL};
 use crate::{Abort, Claim, Txn};
 
 const TRIMMED: &[u8] = b"trimmed";
@@ -34,6 +35,18 @@ pub(crate) struct Outbox {
     readings: VecDeque<(Time, Timestamp)>,
     /// The commits up to here are older than that.
     pub overdue: Timestamp,
+    /// About how much of it every reader needs.
+    pub shared_bytes: usize,
+}
+
+/// Whether a node can take a transaction's events at no reader's cost.
+#[derive(Clone, Copy, Eq, PartialEq)]
+pub enum Room {
+    Enough,
+    /// They are too many for a reader to fetch in time.
+    TooBig,
+    /// The node is full, and has long been waiting for a feed that is held up.
+    Full,
 }
 
 impl Outbox {
@@ -156,24 +169,24 @@ impl Txn {
         });
     }
 
-    /// For the end of a job that may have published. Waits until this node has room for more events,
-    /// and returns whether the transaction's are few enough for a reader to fetch in time.
-    pub async fn wait_for_outbox(&self) -> Result<bool, Abort> {
+    /// For the end of a job that may have published. Waits until this node has room for more events.
+    pub async fn wait_for_outbox(&self) -> Result<Room, Abort> {
         // A last agent's run holds a hot row, and its first run has waited already.
         if self.here().is_none() || self.rerun.is_some() {
-            return Ok(true);
+            return Ok(Room::Enough);
         }
         let new = self.with_branch(|branch| branch.writes.take_new_event_bytes())?;
         if new == 0 {
-            return Ok(true);
+            return Ok(Room::Enough);
         }
+        let deadline = self.shared.state().now() + GIVE_UP;
         loop {
             {
                 let state = &mut *self.shared.state();
                 let (primaries, limit) = (state.primaries.values(), state.event_limit);
                 let branches = primaries.clone().filter_map(|it| it.branches.get(&self.attempt));
                 let own: usize = branches.map(|branch| branch.writes.event_bytes()).sum();
-                let held: usize = primaries.map(|it| it.outbox_bytes(&state.replication)).sum();
+                let held: usize = primaries.map(|it| it.droppable_bytes(&state.replication)).sum();
                 // The other half is for what commits while the readers fetch this.
                 let fits = own <= limit / 2;
                 // Payments have room of their own, however far bulk writes have passed the limit.
@@ -183,9 +196,11 @@ impl Txn {
                 }
                 if is_small && state.events_over_limit <= limit {
                     state.events_over_limit += new;
-                    return Ok(true);
+                    return Ok(Room::Enough);
                 } else if held <= limit {
-                    return Ok(fits);
+                    return Ok(if fits { Room::Enough } else { Room::TooBig });
+                } else if (deadline..state.keeps_events_until).contains(&state.now()) {
+                    return Ok(Room::Full);
                 }
             }
             self.shared.state().replication.count("waited_for_outbox");
@@ -281,12 +296,17 @@ impl Primary {
             let mut batch = Batch::new();
             through.store(&mut batch, TRIMMED);
             forget_dropped(self.rows(replication), through, &mut batch);
+            forget_sizes(self.rows(replication), through, &mut batch);
             self.append(replication, batch, false);
         }
     }
 
     pub(super) fn outbox_bytes(&self, replication: &Replication) -> usize {
         [COMMITS, EVENTS].map(|space| self.rows(replication).tree(space).bytes()).iter().sum()
+    }
+
+    fn droppable_bytes(&self, replication: &Replication) -> usize {
+        self.outbox_bytes(replication).saturating_sub(self.outbox.shared_bytes)
     }
 
     /// Deletes some of the trimmed commits.
@@ -314,6 +334,7 @@ impl State {
         let replication = &mut self.replication;
         let (mut total, mut has_overdue, mut has_garbage) = (0, false, false);
         for primary in self.primaries.values_mut() {
+            primary.outbox.shared_bytes = shared_bytes_in(primary.rows(replication));
             if primary.rows(replication).tree(COMMITS).is_empty() {
                 continue;
             }
@@ -322,11 +343,11 @@ impl State {
             primary.outbox.note_clock(replication.now(), primary.clock.get());
             let rows = primary.rows(replication);
             let Some(oldest) = oldest_in(rows) else { continue };
-            total += primary.outbox_bytes(replication);
+            total += primary.droppable_bytes(replication);
             has_garbage |= oldest <= trimmed_in(rows);
             has_overdue |= oldest <= primary.outbox.overdue;
         }
         let limit = self.event_limit / if self.memory_is_short { 16 } else { 1 };
-        total > limit && has_overdue && !has_garbage
+        total > limit && has_overdue && !has_garbage && self.now() >= self.keeps_events_until
     }
 }

@@ -1,11 +1,14 @@
 //! Dropping events when a node holds too many, so that only the readers at fault lose any.
 //!
 //! The engine sorts events into *topics*. The older half of the heaviest topics is dropped, and each
-//! partition notes how far. A reader of other topics goes on, however far behind it is. Only if the
-//! events without a topic weigh most, which every reader needs, is an outbox trimmed whole.
+//! partition notes how far. A reader of other topics goes on, however far behind it is. Only if no
+//! event has a topic is an outbox trimmed whole.
+//!
+//! No reader is at fault while some partition holds the feed up. Then nothing is dropped, and writers wait.
 
 use std::cmp::Reverse;
 use std::collections::BTreeMap;
+use std::time::Duration;
 
 use shardline_replication::{ClusterVersion, PartitionId};
 use shardline_store::{Batch, Rows};
@@ -13,10 +16,10 @@ use shardline_store::{Batch, Rows};
 use super::Timestamp;
 use super::outbox::{Commit, Published, commit_key, commits_from, event_key, oldest_in};
 use crate::ids::{COMMITS, EVENTS, FEED};
-use crate::message::encode;
+use crate::message::{Body, encode};
 use crate::participant::primary::Primary;
 use crate::state::{Shared, State};
-use crate::timeouts::FAILOVER;
+use crate::timeouts::{FAILOVER, FEED_GRACE};
 use crate::{Abort, Engine, Txn};
 
 /// Followed by a topic. Since cluster version 3.
@@ -27,14 +30,17 @@ const BYTES_A_TURN: usize = 256 << 10;
 const OVERHEAD: usize = 64;
 
 /// A topic's bytes, and when its oldest event was filed.
-type Weights = BTreeMap<Option<u32>, (usize, Timestamp)>;
+type Weights = BTreeMap<u32, (usize, Timestamp)>;
 
 fn topic_of(event: &[u8], engine: &dyn Engine) -> Option<u32> {
     let event: Published = postcard::from_bytes(event).expect("an event is as it was written");
     engine.topic(&event.bytes.0)
 }
 
-fn sliced_events(rows: &Rows, transaction: u128) -> impl Iterator<Item = (&[u8], &[u8])> {
+pub(super) fn sliced_events(
+    rows: &Rows,
+    transaction: u128,
+) -> impl Iterator<Item = (&[u8], &[u8])> {
     let (from, to) = (event_key(transaction, 0), event_key(transaction, u32::MAX));
     rows.tree(EVENTS).range(&from, Some(&to))
 }
@@ -61,9 +67,25 @@ impl Txn {
     pub fn dropped_topics(&self) -> Result<Vec<(u32, Timestamp)>, Abort> {
         self.with_primary(|primary, replication| dropped_in(primary.rows(replication)).collect())
     }
+
+    /// For how long branches in doubt have kept readers from this partition's later events.
+    pub fn feed_delay(&self) -> Result<Duration, Abort> {
+        self.shared.state().advance_clock();
+        let resolved = self.with_primary(|primary, _| primary.resolve())?;
+        Ok(Duration::from_micros(self.clock().micros().saturating_sub(resolved.micros())))
+    }
+
+    /// Has this node drop no event for a while, since the feed is held up.
+    pub fn keep_events(&self) {
+        self.shared.state().keep_events();
+    }
 }
 
 impl State {
+    fn keep_events(&mut self) {
+        self.keeps_events_until = self.now() + FEED_GRACE;
+    }
+
     /// Gives up on all the readers that are furthest behind in the fullest outbox.
     fn trim_fullest_outbox(&mut self) {
         let replication = &mut self.replication;
@@ -83,6 +105,16 @@ impl State {
 impl Shared {
     /// A task, of which a node has one at a time.
     pub async fn drop_events(self) {
+        // Without the system partition no slot can move, and nobody says that the feed is held up.
+        let ready = self.timeout(FAILOVER, self.request(PartitionId::SYSTEM, Body::Ready)).await;
+        match ready {
+            Some(Ok(_)) => self.drop_heaviest().await,
+            Some(Err(_)) | None => self.state().keep_events(),
+        }
+        self.state().is_dropping_events = false;
+    }
+
+    async fn drop_heaviest(&self) {
         let (mut outboxes, can_drop_topics) = {
             let state = self.state();
             let rows = |it: &Primary| (it.partition, it.rows(&state.replication).clone());
@@ -104,7 +136,6 @@ impl Shared {
         }
         // What is left may be too new to drop, and each look goes through all of it.
         self.sleep(FAILOVER / 2).await;
-        self.state().is_dropping_events = false;
     }
 
     async fn weigh(&self, rows: &Rows, weights: &mut Weights) {
@@ -112,10 +143,11 @@ impl Shared {
         for (_, transaction, commit) in commits_from(rows, &[]) {
             let inline = commit.events.iter().map(|(_, event)| &event.0[..]);
             for event in sliced_events(rows, transaction).map(|(_, event)| event).chain(inline) {
-                let (bytes, oldest) =
-                    weights.entry(topic_of(event, &*engine)).or_insert((0, commit.applied_at));
-                (*bytes, *oldest) =
-                    (*bytes + event.len() + OVERHEAD, commit.applied_at.min(*oldest));
+                if let Some(topic) = topic_of(event, &*engine) {
+                    let (bytes, oldest) = weights.entry(topic).or_insert((0, commit.applied_at));
+                    (*bytes, *oldest) =
+                        (*bytes + event.len() + OVERHEAD, commit.applied_at.min(*oldest));
+                }
                 work += event.len() + OVERHEAD;
                 if work > BYTES_A_TURN {
                     work = 0;
@@ -199,14 +231,16 @@ impl Shared {
     }
 }
 
-/// The topics that make up half of all, each with its oldest time. None if it must be all or nothing.
+/// The topics that make up half of all, each with its oldest time.
 fn heaviest(weights: Weights) -> BTreeMap<u32, Timestamp> {
     let mut weights = Vec::from_iter(weights);
     weights.sort_by_key(|&(_, (bytes, _))| Reverse(bytes));
     let mut left = weights.iter().map(|(_, (bytes, _))| bytes).sum::<usize>().div_ceil(2);
     let mut topics = BTreeMap::new();
     for (topic, (bytes, oldest)) in weights {
-        let Some(topic) = topic.filter(|_| left > 0) else { break };
+        if left == 0 {
+            break;
+        }
         topics.insert(topic, oldest);
         left = left.saturating_sub(bytes);
     }

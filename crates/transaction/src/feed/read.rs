@@ -11,6 +11,7 @@ use shardline_store::Rows;
 use super::outbox::{
     Addition, Commit, Published, commit_key, commits_from, event_key, index_in, trimmed_in,
 };
+use super::overflow::sliced_events;
 use super::{Event, Events, Position, Timestamp};
 use crate::ids::{EVENTS, Key, Row};
 use crate::{Abort, Engine, Txn};
@@ -110,7 +111,30 @@ fn read(
     Some((events.collect(), through))
 }
 
+/// The events that a partition held at one instant, whether or not they were resolved.
+pub struct Filed(Rows);
+
+impl Filed {
+    pub fn after(&self, timestamp: Timestamp) -> impl Iterator<Item = Vec<u8>> {
+        let bytes = |row: &[u8]| {
+            postcard::from_bytes::<Published>(row).expect("an event is as it was written").bytes.0
+        };
+        let commits = commits_from(&self.0, &commit_key(timestamp, u128::MAX));
+        commits.flat_map(move |(_, transaction, commit)| {
+            let sliced = sliced_events(&self.0, transaction).map(move |(_, row)| bytes(row));
+            sliced.chain(commit.events.into_iter().map(move |(_, row)| bytes(&row.0)))
+        })
+    }
+}
+
 impl Txn {
+    pub fn filed_events(&self) -> Result<Filed, Abort> {
+        if self.rerun.is_some() {
+            return Err(Abort::Diverged);
+        }
+        self.with_primary(|primary, replication| Filed(primary.rows(replication).clone()))
+    }
+
     /// This partition's next events, up to about so many bytes. None if some have been trimmed. Like
     /// any read, the answer counts only once the transaction or its step has ended.
     pub fn events(&self, after: Position, most_bytes: usize) -> Result<Option<Events>, Abort> {

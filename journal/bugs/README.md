@@ -167,6 +167,7 @@ and a binary array whose lower bound is 0, as old JDBC drivers send.
 - [Statements behind a failed Execute committed, if a Query came between](clients-query-runs-behind-a-failed-execute.md)
 - [`RESET ROLE` in a function forgot the role of the login](clients-reset-role-in-a-function.md)
 - [A lone node took a damaged tail for the end of its log](lone-node-takes-a-damaged-tail-for-its-end.md)
+- [A long key was copied for every partition](long-keys-are-copied-for-every-partition.md)
 - [Many connections filled a node, each within its own limits](many-connections-fill-a-node.md)
 - [Connections' own mebibytes took a full node past its limit](mebibytes-add-up-past-the-limit.md)
 - [Memory that had been freed was taken for a greedy statement's](memory-freed-memory-is-taken-for-a-greedy-statement.md)

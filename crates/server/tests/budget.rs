@@ -279,6 +279,26 @@ fn messages_and_unnamed_portals_are_charged_to_their_connections() {
 }
 
 #[test]
+fn a_long_key_is_not_copied_for_every_partition() {
+    let cluster = small_cluster(1, MEMORY_LIMIT_MIB);
+    let mut client = cluster.connect(0);
+    let setup = "CREATE TABLE t (id text PRIMARY KEY, s text); CREATE INDEX ON t (s);
+        CREATE TABLE r (id text PRIMARY KEY); SELECT create_reference_table('r')";
+    client.batch_execute(setup).unwrap();
+    for (sql, code) in [
+        ("INSERT INTO r VALUES (repeat('x', 1000000))", "ok"),
+        ("INSERT INTO r VALUES (repeat('x', 1000000))", "23505"),
+        ("INSERT INTO r SELECT repeat('x', 20000) || n FROM generate_series(1, 60) n", "ok"),
+        ("SELECT * FROM t WHERE id > repeat('x', 1500000) FOR UPDATE", "ok or 53200"),
+        ("SELECT * FROM t WHERE s > repeat('x', 1500000) ORDER BY s LIMIT 1", "53200"),
+    ] {
+        let found = code_of(&mut client, sql);
+        assert!(code.contains(&found), "{found} for {sql}");
+        check_unharmed(&cluster, MEMORY_LIMIT_MIB, sql);
+    }
+}
+
+#[test]
 fn strangers_cannot_fill_a_node_with_unfinished_requests() {
     const LIMIT_MIB: u64 = 96;
     let cluster = small_cluster(1, LIMIT_MIB);

@@ -133,6 +133,27 @@ impl Key {
         }
     }
 
+    /// The last key of at most `length` bytes that is not after this one.
+    pub fn rounded_down(self, length: usize) -> Key {
+        if self.bytes().len() <= length {
+            self
+        } else {
+            Key::new(self.space(), &self.bytes()[..length])
+        }
+    }
+
+    /// The first key of at most `length` bytes that is not before this one.
+    pub fn rounded_up(self, length: usize) -> Key {
+        if self.bytes().len() <= length {
+            return self;
+        }
+        let start = &self.bytes()[..length];
+        match start.iter().rposition(|&byte| byte < u8::MAX) {
+            Some(last) => Key::new(self.space(), &[&start[..last], &[start[last] + 1]].concat()),
+            None => Key::end(self.space(), None).max(self),
+        }
+    }
+
     pub fn space(&self) -> Space {
         Space(u32::from_be_bytes(*self.0.first_chunk().expect("a key starts with its space")))
     }

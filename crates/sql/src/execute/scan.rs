@@ -433,7 +433,14 @@ impl Run {
                 .map(Place::Partition)
                 .collect(),
             Some(partition) => vec![Place::Partition(partition)],
-            None => self.all_partitions()?.into_iter().map(Place::Partition).collect(),
+            None => {
+                let partitions = self.all_partitions()?;
+                // Each gets its own copy of the range's ends.
+                let bytes = range.from.len() + range.to.as_ref().map_or(0, Vec::len);
+                shardline_fiber::afford(2 * bytes * partitions.len());
+                shardline_fiber::step(partitions.len());
+                partitions.into_iter().map(Place::Partition).collect()
+            }
         })
     }
 

@@ -34,6 +34,7 @@ pub(super) fn covering(space: Space, spans: &[Span]) -> Vec<Target> {
     } else {
         let each = spans.iter().map(|&(key, to)| match to {
             Some(to) => range(key, to),
+            None if key.len() > Target::LONGEST_END => range(key, &[key, &[0]].concat()),
             None => Target::Key(Key::new(space, key)),
         });
         each.collect()

@@ -147,8 +147,13 @@ impl LockMode {
 }
 
 impl Target {
+    /// A range may be locked in every partition, so its ends are kept short.
+    pub const LONGEST_END: usize = 256;
+
+    /// Covers `from..to`, and a little more if either is long.
     pub fn range(from: Key, to: Key) -> Target {
-        Target::Range(Box::new((from, to)))
+        let longest = Target::LONGEST_END;
+        Target::Range(Box::new((from.rounded_down(longest), to.rounded_up(longest))))
     }
 
     pub fn space(space: Space) -> Target {

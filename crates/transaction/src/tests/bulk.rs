@@ -4,6 +4,8 @@ use shardline_store::Batch;
 
 use super::cluster::{Cluster, Job, SPACE, add, millis, put};
 use crate::catalog::Catalog;
+use crate::ids::Key;
+use crate::locks::Target;
 use crate::message::{Bytes, CatalogChange};
 use crate::{Claim, Mode, PartitionId};
 
@@ -187,4 +189,19 @@ fn a_repair_of_the_catalog_writes_only_what_the_system_partition_lacks() {
         assert_eq!(cluster.transact(PartitionId::SYSTEM, count), b"500");
     }
     assert_eq!(cluster.count("catalog_repaired"), 2);
+}
+
+#[test]
+fn a_range_with_long_ends_is_locked_by_short_ones_that_cover_it() {
+    let longest = Target::LONGEST_END;
+    for start in [vec![7; longest], [vec![7], vec![255; longest - 1]].concat(), vec![255; longest]]
+    {
+        let key = |last| Key::new(SPACE, &[&start[..], &[255; 1000], &[last]].concat());
+        let target = Target::range(key(1), key(3));
+        assert!(target.contains(&key(1)) && target.contains(&key(2)));
+        assert!(!target.contains(&Key::new(SPACE, &[6])));
+        assert!(!target.contains(&Key::new(SPACE, &[8])));
+        let Target::Range(ends) = target else { unreachable!() };
+        assert!(ends.0.bytes().len().max(ends.1.bytes().len()) <= longest);
+    }
 }

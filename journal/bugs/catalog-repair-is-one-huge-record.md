@@ -13,4 +13,5 @@ It compares the two, a piece in each turn, and writes only what differs.
 `a_repair_of_the_catalog_writes_only_what_the_system_partition_lacks`, in `transaction/src/tests`. It fails without the fix.
 
 ## Cost
-None. If it is the system partition that has lost its rows, all that it lacks is still one record.
+None. If it is the system partition that has lost its rows, all that it lacks is still one record, since its copy must change together with its pointer.
+`a_repair_of_the_system_partitions_own_catalog_is_written_in_small_records` shows that, and is expected to fail.

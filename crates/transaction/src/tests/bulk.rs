@@ -153,8 +153,8 @@ fn a_scan_of_many_of_its_own_writes_takes_many_turns_and_shows_them_all() {
     assert_eq!(cluster.transact(here, job), [1, 1]);
 }
 
-#[test]
-fn a_repair_of_the_catalog_writes_only_what_the_system_partition_lacks() {
+/// Gives one partition an older catalog, repairs it, and returns the size of the largest write.
+fn repair_after_loss_in(damaged: PartitionId) -> usize {
     let cluster = &mut Cluster::start();
     let fill = cluster.job(async |txn| {
         let keys = Vec::from_iter((0..ROWS).map(u16::to_be_bytes));
@@ -166,29 +166,37 @@ fn a_repair_of_the_catalog_writes_only_what_the_system_partition_lacks() {
         Ok(Vec::new())
     });
     cluster.transact(PartitionId::SYSTEM, fill);
-    for (damaged, is_small) in [(PartitionId(1), true), (PartitionId::SYSTEM, false)] {
-        cluster.run(millis(500));
-        let lose = cluster.job(async |txn| {
-            let mut changes = Batch::new();
-            changes.clear_space(SPACE);
-            changes.put(SPACE, b"stale", b"row");
-            let delta = Some(Bytes(changes.into_bytes()));
-            let (base, version, altered, dropped, retired) = Default::default();
-            txn.set_catalog(CatalogChange { base, version, delta, altered, dropped, retired })
-                .await?;
-            Ok(Vec::new())
-        });
-        cluster.transact(damaged, lose);
-        cluster.largest_write = 0;
-        cluster.transact(PartitionId::SYSTEM, cluster.job(async |txn| txn.repair_catalog().await));
-        assert_eq!(cluster.largest_write < SMALL, is_small, "{}", cluster.largest_write);
-        let count = cluster.job(async |txn| {
-            let stored = txn.with_primary(|it, node| Catalog::stored_in(it.rows(node)))?;
-            Ok(stored.rows.tree(SPACE).len().to_string().into())
-        });
-        assert_eq!(cluster.transact(PartitionId::SYSTEM, count), b"500");
-    }
-    assert_eq!(cluster.count("catalog_repaired"), 2);
+    cluster.run(millis(500));
+    let lose = cluster.job(async |txn| {
+        let mut changes = Batch::new();
+        changes.clear_space(SPACE);
+        changes.put(SPACE, b"stale", b"row");
+        let delta = Some(Bytes(changes.into_bytes()));
+        let (base, version, altered, dropped, retired) = Default::default();
+        txn.set_catalog(CatalogChange { base, version, delta, altered, dropped, retired }).await?;
+        Ok(Vec::new())
+    });
+    cluster.transact(damaged, lose);
+    cluster.largest_write = 0;
+    cluster.transact(PartitionId::SYSTEM, cluster.job(async |txn| txn.repair_catalog().await));
+    let count = cluster.job(async |txn| {
+        let stored = txn.with_primary(|it, node| Catalog::stored_in(it.rows(node)))?;
+        Ok(stored.rows.tree(SPACE).len().to_string().into())
+    });
+    assert_eq!(cluster.transact(PartitionId::SYSTEM, count), b"500");
+    assert_eq!(cluster.count("catalog_repaired"), 1);
+    cluster.largest_write
+}
+
+#[test]
+fn a_repair_of_the_catalog_writes_only_what_the_system_partition_lacks() {
+    assert!(repair_after_loss_in(PartitionId(1)) < SMALL);
+}
+
+#[test]
+#[should_panic(expected = "a known issue")]
+fn a_repair_of_the_system_partitions_own_catalog_is_written_in_small_records() {
+    assert!(repair_after_loss_in(PartitionId::SYSTEM) < SMALL, "a known issue");
 }
 
 #[test]

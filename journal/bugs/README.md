@@ -165,6 +165,11 @@ and a binary array whose lower bound is 0, as old JDBC drivers send.
 - [A portal saw what was written after its Bind](clients-portal-reads-at-its-first-execute.md)
 - [A portal over a SELECT with effects saw what was written after its Bind](clients-portal-with-effects-reads-late.md)
 - [Statements behind a failed Execute committed, if a Query came between](clients-query-runs-behind-a-failed-execute.md)
+- [Arrays from older JDBC drivers were refused](clients-old-jdbc-arrays-are-refused.md)
+- [A cursor or a row limit over a function that writes was refused](clients-cursors-over-writers-are-refused.md)
+- [A portal from before a savepoint was closed by `ROLLBACK TO`](clients-portal-ends-with-a-later-savepoint.md)
+- [The commands of replication ignored cancels and timeouts](clients-replication-commands-ignore-cancels.md)
+- [A commit that notified many channels waited for an idle transaction](clients-many-channels-lock-the-slots.md)
 - [`RESET ROLE` in a function forgot the role of the login](clients-reset-role-in-a-function.md)
 - [A lone node took a damaged tail for the end of its log](lone-node-takes-a-damaged-tail-for-its-end.md)
 - [A long key was copied for every partition](long-keys-are-copied-for-every-partition.md)

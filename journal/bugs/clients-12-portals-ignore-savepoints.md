@@ -12,8 +12,6 @@ Portals were not part of a savepoint, and what was done to them could not be und
 
 `ROLLBACK TO` closes the portals that were opened since. One that would outlast an error is executed and closed at once, and not in a batch, and cannot be run again after it has failed. An error frees the advisory locks taken since the latest savepoint.
 
-A portal reads when it is first executed, and not when it is bound. So one that first runs after later writes ends with the savepoint under which it ran, where PostgreSQL's would go on without those writes.
-
 ## Test
 
 `savepoints` in `protocol`, seen to fail without the fix.

@@ -18,4 +18,4 @@ It covers their names too. A `COPY` whose columns have changed gets 40001, and a
 
 ## Cost
 
-The digest has a new meaning, so it is sent only from cluster version 3. Until an upgrade is finalized, the old one is.
+The digest has a new meaning, so it is sent only from cluster version 3. Until an upgrade is finalized, a `COPY FROM` and a prepared query with `*` therefore run from the client's own node, which checks the new digest. That takes more round trips, and a node of 0.2 still has the bug for its own clients. `make test-upgrade` checks it in a mixed cluster.

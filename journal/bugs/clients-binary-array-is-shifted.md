@@ -18,4 +18,4 @@ It is refused with 0A000, as in text. An empty array may have any bound.
 
 ## Cost
 
-Drivers that send 0, such as pgjdbc 42.2.15, must send arrays as text or be upgraded.
+Drivers that send 0, such as pgjdbc 42.2.15, stopped working. That has [since been fixed](clients-old-jdbc-arrays-are-refused.md).

@@ -16,7 +16,7 @@ From reading: a read-only transaction sent its notifications before its commit, 
 
 ## Test
 
-`faults::timeouts_end_the_last_waits_of_a_commit` and the three `the_outcome_fits_…` tests in `protocol`, seen to fail without the fix.
+`faults::the_last_wait_of_a_commit_can_be_ended_and_the_outcome_fits` and the three `the_outcome_fits_…` tests in `protocol`, seen to fail without the fix.
 
 ## Cost
 

@@ -14,7 +14,7 @@ The request remembers why it was canceled. And a connection reports 57014 only f
 
 ## Test
 
-`refusal::tests::an_abort_that_the_client_did_not_ask_for_is_no_cancellation`, which asserts the opposite of the old line. The race itself has no test.
+`refusal::tests::an_abort_that_the_client_did_not_ask_for_is_no_cancellation`, which asserts the opposite of the old line. The race itself is scripted in `transaction/src/tests/requests.rs`.
 
 ## Cost
 

@@ -24,5 +24,5 @@ kinds of statement succeeded on it.
 
 ## Cost
 
-A cursor over a function that writes is refused even if all its rows would have been fetched. A statement with a row limit and a
+A cursor over a function that writes was refused, until [its calls were put off](clients-cursors-over-writers-are-refused.md). A statement with a row limit and a
 call for each row runs from the session's node, which alone knows the limit. Not measured.

@@ -106,7 +106,6 @@ impl Connection<'_> {
     /// Makes a place for the answer to one statement, which the caller must push on the script.
     pub fn defer(&mut self, sink: Sink) -> &mut Script {
         self.transaction.has_statements = true;
-        self.transaction.statement_count += 1;
         self.batch.waiting.push(Waiting {
             sink,
             mark: self.link.output.mark(),
@@ -130,7 +129,7 @@ impl Connection<'_> {
     fn ask<T>(
         &self,
         query: &Query,
-        question: fn(&SqlEngine, &Catalog, &Settings, &Query) -> T,
+        question: impl Fn(&SqlEngine, &Catalog, &Settings, &Query) -> T,
     ) -> T {
         let catalog = self.transaction.catalog().unwrap_or_else(|| self.frontend.client.catalog());
         let settings = &self.settings.current;
@@ -152,6 +151,12 @@ impl Connection<'_> {
 
     pub fn reads_as_of_bind(&self, query: &Query) -> bool {
         self.ask(query, SqlEngine::reads_as_of_bind)
+    }
+
+    pub fn ignores_bounds(&self, query: &Query, parameter: usize) -> bool {
+        self.ask(query, |engine, catalog, settings, query| {
+            engine.ignores_bounds(catalog, settings, query, parameter)
+        })
     }
 
     /// A batch's rows are written under its last settings, so it ends before a statement that may
@@ -211,7 +216,7 @@ impl Connection<'_> {
             reply.outcomes.truncate(script.len() - usize::from(reply.error.is_some()));
         }
         for mut cursor in reply.cursors.drain(..).filter(|_| reply.error.is_none()) {
-            cursor.charge = Some(self.retained.charge_rows(&cursor.rows));
+            cursor.charges.push(self.retained.charge_rows(&cursor.rows));
             // The function could not know that an earlier statement had left one of this name.
             _ = self.cursors.close(&cursor.name);
             self.cursors.add(cursor)?;
@@ -336,7 +341,7 @@ impl Connection<'_> {
         }
         // It may wait for an advisory lock, which says nothing about its coordinator.
         slots[0] = None;
-        let job = if is_whole { script.encode_as_only_step() } else { script.encode() };
+        let job = if is_whole { script.encode_as_only_step() } else { script.encode_as_step() };
         let block = self.transaction.open_block(client, &mut self.inherited_age)?;
         let result = watch.over(Box::pin(block.step(job))).await;
         self.transaction.has_run = true;
@@ -350,7 +355,7 @@ impl Connection<'_> {
         swap(&mut rest, &mut self.link.output);
         let mut outcomes = reply.outcomes.into_iter();
         let (mut copied, mut end) = (Mark::default(), rest.mark());
-        let mut drawn_ahead = self.backend.drawn_ahead.take();
+        let mut unfetched = self.backend.unfetched.take();
         for (position, statement) in waiting.drain(..).enumerate() {
             let Some(outcome) = outcomes.next() else {
                 end = statement.mark;
@@ -361,8 +366,8 @@ impl Connection<'_> {
             };
             self.link.output.copy(&rest, copied, statement.mark);
             copied = statement.mark;
-            let drawn = drawn_ahead.remove(&position).unwrap_or_default();
-            self.write_outcome(statement.sink, outcome, drawn).await?;
+            let left = unfetched.remove(&position).unwrap_or_default();
+            self.write_outcome(statement.sink, outcome, left).await?;
         }
         self.link.output.copy(&rest, copied, end);
         self.write_notices(&reply.notices);

@@ -18,6 +18,7 @@ use crate::extended::{Portals, Statements};
 use crate::link::{Link, unless_terminated, within};
 use crate::results::{Shape, Sink};
 use crate::retained::Retained;
+use crate::startup::Login;
 use crate::transaction::Transaction;
 use crate::wire::{Closed, Frame, Message, Signal, Status, Target};
 
@@ -45,6 +46,7 @@ pub struct Connection<'a> {
     pub inherited_age: Option<Age>,
     /// Whether it also takes the commands of replication.
     is_replication: bool,
+    pub is_jdbc: bool,
     /// The transaction that keeps the snapshot of its new slot.
     pub exported: Option<Box<Interactive>>,
     /// After an error in the extended protocol, all up to the next Sync is ignored.
@@ -78,10 +80,10 @@ impl<'a> Connection<'a> {
         frontend: &'a Frontend,
         link: &'a mut Link,
         alarm: &'a Alarm,
-        settings: Rc<Settings>,
-        is_replication: bool,
+        Login { settings, is_replication, is_jdbc }: Login,
         addresses: [SocketAddr; 2],
     ) -> Connection<'a> {
+        let settings = frontend.engine.share_settings(settings);
         Connection {
             frontend,
             link,
@@ -99,6 +101,7 @@ impl<'a> Connection<'a> {
             transaction: Transaction::default(),
             inherited_age: None,
             is_replication,
+            is_jdbc,
             exported: None,
             skipping: false,
             flush_wanted: true,

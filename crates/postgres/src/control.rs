@@ -277,7 +277,7 @@ impl Connection<'_> {
     }
 
     async fn discard_all(&mut self) -> Result<()> {
-        if self.transaction.is_open() {
+        if self.transaction.is_open() || self.transaction.has_several {
             let message = "DISCARD ALL cannot run inside a transaction block";
             return Err(SqlError::new(SqlState::ACTIVE_SQL_TRANSACTION, message));
         }

@@ -1,14 +1,17 @@
 //! Cursors, as a client declares and reads them.
 
+use std::any::Any;
 use std::rc::Rc;
 
-use shardline_sql::{Column, Cursor, CursorCommand, Direction, Prepared, Tag};
+use shardline_sql::{
+    Column, Cursor, CursorCommand, Direction, Prepared, Statement, Suspended, Tag,
+};
 use shardline_value::Value;
 
 use crate::batch::Then;
 use crate::connection::{Connection, Handled};
-use crate::extended::{check_room, result_type_changed};
-use crate::results::{Ending, Remainder, Shape, Sink};
+use crate::extended::{cannot_run, check_room, result_type_changed};
+use crate::results::{Ending, Pending, Remainder, Shape, Sink};
 use crate::retained::check_room_for_rows;
 use crate::wire::{Formats, Status};
 
@@ -40,15 +43,21 @@ impl Connection<'_> {
                 // A held cursor is run to its end when its transaction commits, in PostgreSQL too.
                 if self.transaction.has_several || self.transaction.status != Status::Idle {
                     self.batch.ask_for(0);
+                    // Its commit must know whether it has been suspended.
+                    if options.is_held && !self.only_reads(prepared.query()) {
+                        self.run_batch(Then::Continue).await?;
+                    }
                 }
             }
             CursorCommand::Fetch { name, direction, count, is_move: true } => {
+                self.extend_cursor(name, *direction, *count).await?;
                 let cursor = self.cursors.get(name)?;
                 let moved = cursor.fetch(*direction, *count)?.count();
                 cursor.catch_up(&mut self.sequences);
                 self.link.output.complete(format_args!("MOVE {moved}"));
             }
             CursorCommand::Fetch { name, direction, count, is_move: false } => {
+                self.extend_cursor(name, *direction, *count).await?;
                 self.fetch(name, *direction, *count, shape).await?;
             }
             CursorCommand::Close(Some(name)) => {
@@ -62,6 +71,51 @@ impl Connection<'_> {
             }
         }
         Ok(())
+    }
+
+    /// Has a suspended cursor work out the rows that a move needs.
+    async fn extend_cursor(&mut self, name: &str, to: Direction, count: i64) -> Handled {
+        let cursor = self.cursors.get(name)?;
+        if cursor.has_failed {
+            return Err(cannot_run(name).into());
+        }
+        let lacking = cursor.lacks(to, count);
+        let Some(suspended) = cursor.unfetched.suspended.take_if(|_| lacking > 0) else {
+            return Ok(());
+        };
+        cursor.has_failed = true;
+        let more = self.resume(suspended, lacking).await?;
+        let cursor = self.cursors.get(name)?;
+        (cursor.unfetched, cursor.has_failed) = (more.unfetched, false);
+        cursor.rows.extend(more.rows);
+        cursor.charges.extend(more.charge.map(|it| it as Rc<dyn Any>));
+        Ok(())
+    }
+
+    /// Comes before a commit. An error here is the commit's.
+    pub async fn finish_held_cursors(&mut self) -> Handled {
+        self.run_batch(Then::Continue).await?;
+        while let Some(name) = self.cursors.held_and_suspended() {
+            let finished = self.extend_cursor(&name, Direction::Forward, i64::MAX).await;
+            self.transaction.committing = true;
+            finished?;
+        }
+        Ok(())
+    }
+
+    /// Works out at least so many more rows of a query, if it has them. The batch must be empty.
+    pub async fn resume(&mut self, suspended: Suspended, rows: usize) -> Handled<Remainder> {
+        check_room_for_rows()?;
+        if self.portals.has_unstarted() {
+            self.start_portals_before(&Statement::Query((*suspended.query).clone())).await?;
+        }
+        let pending = Pending::default();
+        self.defer(Sink::Pending(pending.clone())).push(&suspended.query);
+        self.batch.ask_for(rows);
+        self.backend.resumed.replace(Some(suspended));
+        let ran = self.run_batch(Then::Continue).await;
+        self.backend.resumed.take();
+        ran.map(|()| pending.take().expect("it has run"))
     }
 
     async fn fetch(&mut self, name: &str, to: Direction, count: i64, mut shape: Shape) -> Handled {

@@ -16,7 +16,7 @@ use hashbrown::HashMap;
 use shardline_fiber::guard;
 use shardline_sql::{Backend, Column, Control, CursorCommand, Prepared, Query, Statement, Tag};
 use shardline_transaction::Catalog;
-use shardline_value::{Context, Result, SqlError, SqlState, Text, Type, Value, utf8};
+use shardline_value::{Context, Result, SqlError, SqlState, Text, Type, Value, array, utf8};
 
 use crate::batch::Then;
 use crate::connection::{Connection, Handled};
@@ -79,8 +79,6 @@ struct Portal {
     state: PortalState,
     /// How many were opened before it.
     number: usize,
-    /// How many statements its transaction had been given when it was bound.
-    bound_after: usize,
     charge: Option<Rc<Charge>>,
 }
 
@@ -439,7 +437,12 @@ impl Connection<'_> {
             for (number, (&bytes, &ty)) in
                 bind.parameters.iter().zip(&parsed.parameters).enumerate()
             {
-                let value = decode(bytes, bind.parameter_formats.of(number), ty, &context);
+                let format = bind.parameter_formats.of(number);
+                let rebased = bytes
+                    .filter(|_| format == Format::Binary && ty.element().is_some())
+                    .and_then(array::rebased)
+                    .filter(|_| self.may_rebase(&parsed, number));
+                let value = decode(rebased.as_deref().or(bytes), format, ty, &context);
                 values
                     .push(value.map_err(|e| e.with_context(format!("parameter ${}", number + 1)))?);
             }
@@ -463,12 +466,19 @@ impl Connection<'_> {
             formats: bind.result_formats,
             state: if is_unread { PortalState::Unread(values) } else { PortalState::Bound(values) },
             number: self.portals.opened,
-            bound_after: self.transaction.statement_count,
             charge,
         };
         self.portals.add(bind.portal, portal)?;
         self.link.output.signal(Signal::BindComplete);
         Ok(())
+    }
+
+    /// Whether an array parameter may be taken to start at 1. Older releases of pgjdbc send 0 by
+    /// mistake: a Java array has no bounds, and JDBC counts from 1. A pool passes on only the name.
+    fn may_rebase(&self, parsed: &Parsed, parameter: usize) -> bool {
+        self.is_jdbc
+            || self.settings.current.get("application_name") == "PostgreSQL JDBC Driver"
+            || parsed.prepared.as_ref().is_some_and(|it| self.ignores_bounds(it.query(), parameter))
     }
 
     pub fn describe(&mut self, target: Target) -> Result<()> {
@@ -510,16 +520,6 @@ impl Connection<'_> {
 
     pub async fn execute_at_once(&mut self, name: &str, limit: Option<usize>) -> Handled {
         self.run_batch(Then::Continue).await?;
-        let number = self.portals.opened;
-        let portal = self.portals.get(name)?;
-        // It will see what was written since it was bound, so its rows must not outlast those writes.
-        if portal.is_unstarted()
-            && portal.bound_after < self.transaction.statement_count
-            && self.backend.may_have_written()
-        {
-            portal.number = number;
-            self.portals.opened += 1;
-        }
         let mut handled = self.execute(name, limit).await;
         if handled.is_ok() {
             handled = self.run_batch(Then::Continue).await;
@@ -601,8 +601,9 @@ impl Connection<'_> {
         let state = replace(&mut portal.state, PortalState::Finished);
         // The batch takes over its values.
         portal.charge.take_if(|_| name.is_empty());
+        let wanted = limit.unwrap_or(usize::MAX);
         let limit = match &state {
-            PortalState::Fetching(pending) => Some((limit.unwrap_or(usize::MAX), pending.clone())),
+            PortalState::Fetching(pending) => Some((wanted, pending.clone())),
             PortalState::Bound(_) | PortalState::Unread(_) if parsed.columns.is_some() => {
                 limit.map(|limit| (limit, Pending::default()))
             }
@@ -626,6 +627,11 @@ impl Connection<'_> {
         {
             Box::pin(self.run_batch(Then::Continue)).await?;
         }
+        // It may be suspended, and keep all the rows of its source.
+        if shape.limit.is_some() && parsed.prepared.as_ref().is_some_and(|it| it.calls_for_each_row)
+        {
+            check_room_for_rows()?;
+        }
         match (state, statement) {
             (PortalState::Unread(values), _) => {
                 self.call(&parsed.query().uninferred(), values, shape)
@@ -643,7 +649,13 @@ impl Connection<'_> {
             }
             (PortalState::Fetching(pending), _) => {
                 self.run_batch(Then::Continue).await?;
-                let remainder = pending.take().ok_or_else(|| cannot_run(name))?;
+                let mut remainder = pending.take().ok_or_else(|| cannot_run(name))?;
+                let lacking = wanted.saturating_sub(remainder.rows.len());
+                if let Some(suspended) = remainder.unfetched.suspended.take_if(|_| lacking > 0) {
+                    let more = Box::pin(self.resume(suspended, lacking)).await?;
+                    remainder.rows = Vec::from_iter(remainder.rows.chain(more.rows)).into_iter();
+                    (remainder.unfetched, remainder.charge) = (more.unfetched, None);
+                }
                 self.write_rows(shape, None, remainder).await?;
             }
             (PortalState::Finished, _) if parsed.columns.is_some() => {
@@ -728,7 +740,7 @@ fn duplicate_cursor(name: &str) -> SqlError {
     SqlError::new(SqlState::DUPLICATE_CURSOR, format!("cursor \"{name}\" already exists"))
 }
 
-fn cannot_run(portal: &str) -> SqlError {
+pub fn cannot_run(portal: &str) -> SqlError {
     let message = format!("portal \"{portal}\" cannot be run");
     SqlError::new(SqlState::OBJECT_NOT_IN_PREREQUISITE_STATE, message)
 }

@@ -46,7 +46,6 @@ pub use metrics::{Histogram, Metrics};
 pub use retained::{retained_excess, set_room_for_connections};
 use shardline_sql::{Sessions, SqlEngine};
 use shardline_transaction::Client;
-use startup::Login;
 use tokio::net::TcpStream;
 use tokio::task::spawn_local;
 use wire::Closed;
@@ -139,11 +138,8 @@ async fn converse(
         () = too_late => return,
     };
     let closed = match login {
-        Ok(Login { settings, is_replication }) => {
-            let settings = frontend.engine.share_settings(settings);
-            Connection::new(&frontend, &mut link, &alarm, settings, is_replication, [peer, own])
-                .serve()
-                .await
+        Ok(login) => {
+            Connection::new(&frontend, &mut link, &alarm, login, [peer, own]).serve().await
         }
         Err(closed) => closed,
     };

@@ -4,7 +4,7 @@ use std::cell::RefCell;
 use std::rc::Rc;
 use std::vec;
 
-use shardline_sql::{Column, DrawnAhead, Notice, Outcome, Tag};
+use shardline_sql::{Column, Notice, Outcome, Suspended, Tag, Unfetched};
 use shardline_value::{ErrorFields, SqlError, SqlState, Value, copy};
 
 use crate::connection::{Connection, Handled};
@@ -44,8 +44,8 @@ pub struct Remainder {
     pub rows: vec::IntoIter<Vec<Value>>,
     pub ending: Ending,
     /// Present once it has been left for later.
-    charge: Option<Rc<Charge>>,
-    drawn: DrawnAhead,
+    pub charge: Option<Rc<Charge>>,
+    pub unfetched: Unfetched,
     /// How many rows have been asked for.
     asked: usize,
 }
@@ -56,7 +56,7 @@ impl Remainder {
             rows: rows.into_iter(),
             ending,
             charge: None,
-            drawn: DrawnAhead::default(),
+            unfetched: Unfetched::default(),
             asked: 0,
         }
     }
@@ -74,12 +74,15 @@ impl Connection<'_> {
         &mut self,
         sink: Sink,
         outcome: Outcome,
-        drawn: DrawnAhead,
+        mut unfetched: Unfetched,
     ) -> Handled {
         self.write_notices(&outcome.notices);
         let count = outcome.tag.count();
+        if let Some(Suspended { rows, charge: charge @ None, .. }) = &mut unfetched.suspended {
+            *charge = Some(self.retained.charge_rows(rows));
+        }
         let remainder =
-            Remainder { drawn, ..Remainder::new(outcome.rows, Ending::Tag(outcome.tag)) };
+            Remainder { unfetched, ..Remainder::new(outcome.rows, Ending::Tag(outcome.tag)) };
         match sink {
             Sink::Rows(shape) => self.write_rows(shape, outcome.columns, remainder).await?,
             Sink::CopyOut(options) => {
@@ -93,8 +96,8 @@ impl Connection<'_> {
             }
             Sink::Declared(name) => {
                 let cursor = self.cursors.get(&name)?;
-                (cursor.rows, cursor.drawn) = (remainder.rows.collect(), remainder.drawn);
-                cursor.charge = Some(self.retained.charge_rows(&cursor.rows));
+                (cursor.rows, cursor.unfetched) = (remainder.rows.collect(), remainder.unfetched);
+                cursor.charges.push(self.retained.charge_rows(&cursor.rows));
                 self.link.output.complete("DECLARE CURSOR");
             }
         }
@@ -114,7 +117,7 @@ impl Connection<'_> {
         let limit = shape.limit.as_ref().map_or(usize::MAX, |(limit, _)| *limit);
         let count = remainder.rows.len().min(limit);
         remainder.asked = remainder.asked.saturating_add(limit);
-        remainder.drawn.catch_up(remainder.asked, &mut self.sequences);
+        remainder.unfetched.drawn.catch_up(remainder.asked, &mut self.sequences);
         if let Some(columns) = shape.described.or(columns) {
             let context = self.display_context();
             for row in remainder.rows.by_ref().take(limit) {
@@ -127,8 +130,8 @@ impl Connection<'_> {
         let output = &mut self.link.output;
         match &remainder.ending {
             _ if count == limit => output.signal(Signal::PortalSuspended),
-            Ending::Tag(Tag::Select(_)) if shape.limit.is_some() => {
-                output.complete(Tag::Select(count as u64));
+            Ending::Tag(tag) if shape.limit.is_some() => {
+                output.complete(tag.with_count(count as u64));
             }
             Ending::Tag(tag) => output.complete(tag),
             Ending::Show => output.complete("SHOW"),

@@ -25,8 +25,6 @@ pub struct Transaction {
     /// None for the session's defaults.
     pub modes: Option<TransactionModes>,
     pub has_statements: bool,
-    /// How many statements it has been given.
-    pub statement_count: usize,
     /// Whether it is a message of several statements.
     pub has_several: bool,
     /// Whether any of its statements has been run, rather than only gathered.
@@ -174,6 +172,9 @@ impl Connection<'_> {
 
     pub async fn commit(&mut self) -> Handled {
         self.transaction.committing = true;
+        if self.cursors.held_and_suspended().is_some() {
+            Box::pin(self.finish_held_cursors()).await?;
+        }
         self.run_batch(Then::Commit).await?;
         let transaction = self.end();
         self.cursors.commit(&mut self.sequences);

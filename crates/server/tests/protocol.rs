@@ -94,6 +94,11 @@ fn portals() {
 }
 
 #[test]
+fn suspended() {
+    run("suspended");
+}
+
+#[test]
 fn raised_errors() {
     run("raised_errors");
 }

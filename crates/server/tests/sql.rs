@@ -5,10 +5,13 @@
 
 mod harness;
 
+use std::error::Error;
 use std::io::Write;
 use std::path::PathBuf;
 
 use harness::{Cluster, shardline};
+use postgres::types::private::BytesMut;
+use postgres::types::{IsNull, ToSql, Type, accepts, to_sql_checked};
 use shardline_oracle::{Generator, Reference, compare, logic_test};
 
 fn files() -> impl Iterator<Item = PathBuf> {
@@ -197,8 +200,9 @@ fn what_cannot_be_done_as_in_postgresql_is_refused_and_writes_nothing() {
         )
     };
     for statement in [
-        "BEGIN; DECLARE c CURSOR FOR SELECT pay(n) FROM generate_series(1, 9) n; COMMIT",
-        "BEGIN; DECLARE c CURSOR FOR SELECT pg_advisory_xact_lock(1); COMMIT",
+        "BEGIN; DECLARE c CURSOR FOR SELECT pay(n), (SELECT count(*) FROM paid WHERE id = n)
+         FROM generate_series(1, 9) n; COMMIT",
+        "BEGIN; DECLARE c CURSOR FOR SELECT pg_advisory_xact_lock(1) UNION ALL SELECT NULL FROM paid",
         "SELECT pay_all() LIMIT 1",
         "SELECT row_number() OVER () FROM generate_series(1, 9) n WHERE pay(n) > 0 LIMIT 1",
         "SELECT (SELECT n FROM paid, (SELECT) o JOIN unnest(ARRAY[id]) n ON true) FROM other.paid p",
@@ -293,7 +297,8 @@ fn a_portal_writes_for_no_rows_beyond_its_limit() {
         )
         .unwrap();
     for (query, limit, expected) in [
-        ("SELECT pay(n) FROM generate_series(1, 3) n", 2, Err("0A000".to_owned())),
+        ("SELECT pay(n) FROM generate_series(1, 3) n", 2, Ok(2)),
+        ("SELECT pay(1) UNION ALL SELECT pay(2) UNION ALL TABLE paid", 1, Err("0A000".to_owned())),
         ("SELECT pay(n) FROM generate_series(1, 3) n", 3, Ok(3)),
         ("SELECT pay(1)", 1, Ok(1)),
         ("INSERT INTO paid SELECT pay(n) FROM generate_series(1, 3) n RETURNING id", 1, Ok(1)),
@@ -302,6 +307,9 @@ fn a_portal_writes_for_no_rows_beyond_its_limit() {
         let portal = transaction.bind(query, &[]).unwrap();
         let rows = transaction.query_portal(&portal, limit).map(|rows| rows.len());
         assert_eq!(rows.map_err(|it| it.code().unwrap().code().to_owned()), expected, "{query}");
+        if let (Ok(count), true) = (expected, query.starts_with("SELECT")) {
+            assert_eq!(transaction.query("TABLE paid", &[]).unwrap().len(), count, "{query}");
+        }
     }
 }
 
@@ -349,6 +357,51 @@ fn a_binary_array_is_not_shifted_to_start_at_one() {
         copy.write_all(&[&header[..], &array, b"\xff\xff"].concat()).unwrap();
         let stored = copy.finish();
         assert_eq!(stored.as_ref().copied().map_err(|it| it.code().unwrap().code()), expected);
+    }
+}
+
+/// An `int[]` of 7 and 8 that starts at 0, as older JDBC drivers send it.
+#[derive(Debug)]
+struct FromZero;
+
+impl ToSql for FromZero {
+    fn to_sql(&self, _: &Type, out: &mut BytesMut) -> Result<IsNull, Box<dyn Error + Sync + Send>> {
+        out.extend([1, 0, 23, 2, 0, 4, 7, 4, 8].map(i32::to_be_bytes).concat());
+        Ok(IsNull::No)
+    }
+
+    accepts!(INT4_ARRAY);
+    to_sql_checked!();
+}
+
+#[test]
+fn an_array_that_starts_at_zero_is_taken_where_its_bounds_cannot_show() {
+    let cluster = Cluster::start(1);
+    let mut client = cluster.connect(0);
+    let schema = "CREATE TABLE t (id int PRIMARY KEY, big bigint, zones int[]);
+                  INSERT INTO t VALUES (7, 8, '{8}'), (9, 9, '{9}')";
+    client.batch_execute(schema).unwrap();
+    for (sql, expected) in [
+        ("SELECT FROM t WHERE id = ANY ($1)", Ok(1)),
+        ("SELECT FROM t WHERE $1 IS NULL OR big = ANY ($1::bigint[])", Ok(1)),
+        ("UPDATE t SET big = big WHERE id <> ALL ($1) AND cardinality($1) = 2", Ok(1)),
+        ("SELECT FROM t WHERE zones && $1 AND zones <@ $1", Ok(1)),
+        ("INSERT INTO t SELECT 10 + n, at FROM unnest($1) WITH ORDINALITY u (n, at)", Ok(2)),
+        ("INSERT INTO t VALUES (1, 1, $1)", Err("0A000")),
+        ("UPDATE t SET zones = $1 WHERE id = ANY ($1)", Err("0A000")),
+        ("INSERT INTO t SELECT unnest($1) ON CONFLICT (id) DO UPDATE SET zones = $1", Err("0A000")),
+        ("SELECT FROM t WHERE id = ($1)[1]", Err("0A000")),
+        ("SELECT FROM t WHERE zones = $1", Err("0A000")),
+        ("SELECT $1::text IS NULL", Err("0A000")),
+        ("SELECT array_position($1, 7)", Err("0A000")),
+    ] {
+        let statement = client.prepare_typed(sql, &[Type::INT4_ARRAY]).unwrap();
+        let count = client.execute(&statement, &[&FromZero]);
+        assert_eq!(
+            count.as_ref().copied().map_err(|it| it.code().unwrap().code()),
+            expected,
+            "{sql}"
+        );
     }
 }
 

@@ -8,6 +8,7 @@ use pg_raw_parse::Node;
 use rustc_hash::FxBuildHasher;
 use shardline_fiber::{self as fiber, Interrupt, guard, guard_future};
 use shardline_store::{Space, Tree};
+use shardline_transaction::replication::ClusterVersion;
 use shardline_transaction::{
     Catalog, CatalogVersion, Distribution, Engine, Halt, PartitionId, PartitionMap, Task, Txn,
 };
@@ -17,8 +18,7 @@ use crate::access::{DATABASE_ID, Privilege};
 use crate::cache::{self, Cache};
 use crate::catalog::{Database, KeyHash, KeyHashes, Oid, SCHEMA_SPACE, Schema, Stamp};
 use crate::execute::{self, Frame, SequenceBlocks, Upgrades};
-use crate::plan::Expr;
-use crate::plan::Stake;
+use crate::plan::{Expr, Slot, Stake};
 use crate::script::Entry;
 use crate::{
     Assignment, FeedMetrics, Prepared, Query, Reply, Role, Script, Sessions, Settings, SettingsUse,
@@ -215,6 +215,20 @@ impl SqlEngine {
         matches!(guard(reads), Ok(Ok(true)))
     }
 
+    /// Whether a query uses a parameter only where an array's lower bounds make no difference.
+    pub fn ignores_bounds(
+        &self,
+        catalog: &Catalog,
+        settings: &Settings,
+        query: &Query,
+        parameter: usize,
+    ) -> bool {
+        let plan = || self.database_for(catalog, settings)?.plan(&query.source.key);
+        let Ok(Ok(planned)) = guard(plan) else { return false };
+        planned.domain_checks.is_none()
+            && planned.plan.as_ref().is_some_and(|plan| plan.ignores_bounds_of(Slot(parameter)))
+    }
+
     /// The partition of the first row that a script must wait for, or else of one that it writes.
     /// The catalog may be stale.
     pub fn coordinator(
@@ -237,9 +251,13 @@ impl SqlEngine {
         let context = &RefCell::new(script.session.context.clone());
         let mut best: Option<(Stake, Coordinator)> = None;
         for entry in &script.entries {
-            let Entry::Statement { query, values, .. } = entry else { continue };
+            let Entry::Statement { query, shape, values, .. } = entry else { continue };
             let Ok(planned) = database.plan(&query.source.key) else { break };
-            if planned.footprint.needs_session {
+            // The previous release would not notice that its columns have other names by now.
+            let is_unchecked = script.cluster_version < ClusterVersion::RELEASE_0_3
+                && shape.is_some()
+                && planned.has_implicit_columns;
+            if planned.footprint.needs_session || is_unchecked {
                 return Some(Coordinator::Gateway);
             }
             let better = planned

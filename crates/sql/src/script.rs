@@ -211,22 +211,27 @@ impl Script {
     }
 
     pub fn encode(&self) -> Vec<u8> {
-        self.encode_job(false)
+        self.encode_job(false, self.cluster_version)
+    }
+
+    /// For a step of a block, which does not leave this node.
+    pub fn encode_as_step(&self) -> Vec<u8> {
+        self.encode_job(false, ClusterVersion::LATEST)
     }
 
     /// For a whole transaction that must run as a block; see [`crate::Reply::needs_gateway`].
     pub fn encode_as_only_step(&self) -> Vec<u8> {
-        self.encode_job(true)
+        self.encode_job(true, ClusterVersion::LATEST)
     }
 
-    fn encode_job(&self, is_only_step: bool) -> Vec<u8> {
+    fn encode_job(&self, is_only_step: bool, version: ClusterVersion) -> Vec<u8> {
         let Session { context, pid, modes, sequences, settings } = &self.session;
         let mut steps = SmallVec::new();
         for entry in &self.entries {
             steps.push(match entry {
                 Entry::Statement { query, shape, values, piece } => Step::Statement {
                     key: &query.source.key,
-                    shape: shape.map(|shape| shape.sent_in(self.cluster_version)),
+                    shape: shape.map(|shape| shape.sent_in(version)),
                     values: values.into(),
                     piece: *piece,
                 },

@@ -81,6 +81,21 @@ pub(crate) fn check_dimensions(count: usize) -> Result<()> {
     Err(SqlError::new(SqlState::PROGRAM_LIMIT_EXCEEDED, message))
 }
 
+/// An array in the binary format with its lower bounds set to 1, unless that is what they are.
+pub fn rebased(binary: &[u8]) -> Option<Vec<u8>> {
+    const ONE: [u8; 4] = 1u32.to_be_bytes();
+    // After a header of three words, each dimension has a length and a bound.
+    let dimensions = u32::from_be_bytes(*binary.first_chunk()?) as usize;
+    check_dimensions(dimensions).ok()?;
+    let mut rebased = None;
+    for bound in (0..dimensions).map(|at| 16 + 8 * at..20 + 8 * at) {
+        if binary.get(bound.clone())? != ONE {
+            rebased.get_or_insert_with(|| binary.to_vec())[bound].copy_from_slice(&ONE);
+        }
+    }
+    rebased
+}
+
 pub(crate) fn unsupported_bound() -> SqlError {
     SqlError::unsupported("an array with a lower bound other than 1")
 }

@@ -3,12 +3,14 @@
 mod pgoutput;
 mod sender;
 
-use shardline_sql::{Column, ReplicationCommand, SlotSnapshot, snapshot_job, snapshot_position};
+use shardline_sql::{
+    Backend, Column, ReplicationCommand, Settings, SlotSnapshot, snapshot_job, snapshot_position,
+};
 use shardline_transaction::Interactive;
 use shardline_value::{Lsn, Result, SqlError, SqlState, Type, Value};
 
 use crate::connection::{Connection, Handled};
-use crate::link::Watch;
+use crate::link::{Link, Watch};
 use crate::refusal;
 use crate::wire::{Formats, Status};
 
@@ -18,9 +20,7 @@ impl Connection<'_> {
         self.unexport_snapshot();
         let Some(command) = ReplicationCommand::parse(text)? else { return Ok(false) };
         let (client, engine) = (&self.frontend.client, &self.frontend.engine);
-        let mut watch = Watch::new(self.link, &self.backend, None);
-        let catalog = watch.over(Box::pin(client.fresh_catalog())).await;
-        let catalog = catalog.map_err(refusal::interrupted)?.map_err(refusal::failed)?;
+        let catalog = self.fresh_catalog().await?;
         engine.require_replication(&catalog, &self.settings.current)?;
         let uses_snapshot =
             matches!(command, ReplicationCommand::CreateSlot { snapshot: SlotSnapshot::Use, .. });
@@ -34,7 +34,8 @@ impl Connection<'_> {
         }
         let tag = match command {
             ReplicationCommand::IdentifySystem => {
-                let position = take_snapshot(&mut client.begin(None)).await?;
+                let mut watch = watch(self.link, &self.backend, &self.settings.current);
+                let position = wait(&mut watch, take_snapshot(&mut client.begin(None))).await?;
                 let database = engine.database_name(&catalog, &self.settings.current)?;
                 self.write_record([
                     ("systemid", client.cluster_id().to_string().into()),
@@ -49,10 +50,11 @@ impl Connection<'_> {
                 "CREATE_REPLICATION_SLOT"
             }
             ReplicationCommand::DropSlot { name, may_wait } => {
-                let held =
-                    Box::pin(self.backend.hold_slot(&name, may_wait, &self.settings.current));
-                let held = Watch::new(self.link, &self.backend, None).over(held).await;
-                held.map_err(refusal::interrupted)??.remove().await.map_err(SqlError::from)?;
+                let held = self.backend.hold_slot(&name, may_wait, &self.settings.current);
+                let held = wait(&mut watch(self.link, &self.backend, &self.settings.current), held)
+                    .await?;
+                // This commits, so the client is told its outcome.
+                held.remove().await.map_err(SqlError::from)?;
                 "DROP_REPLICATION_SLOT"
             }
             ReplicationCommand::Start { slot, position, publications, is_binary } => {
@@ -73,9 +75,12 @@ impl Connection<'_> {
         snapshot: SlotSnapshot,
     ) -> Result<()> {
         let (settings, mut block) = (&self.settings.current, self.frontend.client.begin(None));
-        let slot = self.backend.hold_slot(&name, false, settings).await?;
-        slot.create(&plugin, is_temporary, settings).await?;
-        let position = take_snapshot(&mut block).await?;
+        let mut watch = watch(self.link, &self.backend, settings);
+        let slot = wait(&mut watch, self.backend.hold_slot(&name, false, settings)).await?;
+        // Until it has a position, a slot goes with its lock. So all up to then can be interrupted.
+        wait(&mut watch, async { Ok(slot.create(&plugin, is_temporary, settings).await?) }).await?;
+        let position = wait(&mut watch, take_snapshot(&mut block)).await;
+        let position = position.inspect_err(|_| slot.abandon(is_temporary))?;
         slot.advance(position).await?;
         drop(slot);
         let mut exported = None;
@@ -113,12 +118,11 @@ impl Connection<'_> {
             let message = "SET TRANSACTION SNAPSHOT must be called before any query";
             return Err(SqlError::new(SqlState::ACTIVE_SQL_TRANSACTION, message));
         }
-        let exported = self.backend.find_snapshot(name).await?;
+        let mut watch = watch(self.link, &self.backend, &self.settings.current);
+        let exported = wait(&mut watch, self.backend.find_snapshot(name)).await?;
         let mut block = self.frontend.client.begin(None);
-        let limit = self.settings.current.statement_timeout;
-        let joining = Box::pin(block.import_snapshot(&exported));
-        let joined = Watch::new(self.link, &self.backend, limit).over(joining).await;
-        joined.map_err(refusal::interrupted)?.map_err(refusal::failed)?;
+        wait(&mut watch, async { block.import_snapshot(&exported).await.map_err(refusal::failed) })
+            .await?;
         self.read_snapshot(block);
         Ok(())
     }
@@ -140,6 +144,14 @@ impl Connection<'_> {
         self.link.output.row_description(&columns, &[], &Formats::TEXT);
         self.link.output.data_row(&row, &columns, &Formats::TEXT, &context);
     }
+}
+
+fn watch<'a>(link: &'a mut Link, backend: &'a Backend, settings: &Settings) -> Watch<'a> {
+    Watch::new(link, backend, settings.statement_timeout)
+}
+
+async fn wait<T>(watch: &mut Watch<'_>, work: impl Future<Output = Result<T>>) -> Result<T> {
+    watch.over(Box::pin(work)).await.map_err(refusal::interrupted)?
 }
 
 async fn take_snapshot(block: &mut Interactive) -> Result<Lsn> {

@@ -14,9 +14,9 @@ use shardline_value::{Lsn, Result, SqlError, SqlState};
 use tokio::time::{Instant, MissedTickBehavior, interval, sleep};
 
 use super::pgoutput::Encoder;
-use super::take_snapshot;
+use super::{take_snapshot, wait, watch};
 use crate::connection::{Connection, Handled, Stop};
-use crate::link::{Link, unless_terminated};
+use crate::link::{Interruption, Link, unless_terminated};
 use crate::refusal;
 use crate::wire::{Closed, Direction, Format, Message, Signal, violation};
 
@@ -50,15 +50,21 @@ impl Connection<'_> {
         is_binary: bool,
     ) -> Handled {
         let (client, settings) = (&self.frontend.client, &self.settings.current);
-        let slot = self.backend.hold_slot(slot, false, settings).await?;
-        let position = slot.claim(Some(&publications)).await.map_err(SqlError::from)?.max(wanted);
-        // It could only be another cluster's, and reading from there would set the clocks forward.
-        if wanted > take_snapshot(&mut client.begin(None)).await? {
-            let message = format!("requested starting point {wanted} is ahead of this cluster");
-            return Err(SqlError::new(SqlState::INVALID_PARAMETER_VALUE, message).into());
-        }
-        let catalog = client.fresh_catalog().await.map_err(refusal::failed)?;
-        let feed = FeedStream::new(client, &catalog, settings, publications, position).await?;
+        let backend = &*self.backend;
+        let start = async {
+            let slot = backend.hold_slot(slot, false, settings).await?;
+            let position =
+                slot.claim(Some(&publications)).await.map_err(SqlError::from)?.max(wanted);
+            // It could only be another cluster's, and reading from there would set the clocks forward.
+            if wanted > take_snapshot(&mut client.begin(None)).await? {
+                let message = format!("requested starting point {wanted} is ahead of this cluster");
+                return Err(SqlError::new(SqlState::INVALID_PARAMETER_VALUE, message));
+            }
+            let catalog = client.fresh_catalog().await.map_err(refusal::failed)?;
+            let feed = FeedStream::new(client, &catalog, settings, publications, position).await?;
+            Ok((slot, position, feed))
+        };
+        let (slot, position, feed) = wait(&mut watch(self.link, backend, settings), start).await?;
         let engine = &self.frontend.engine;
         let next_batch = async |feed: &mut FeedStream| {
             let batch = feed.next_batch().await?;
@@ -85,11 +91,15 @@ impl Connection<'_> {
             heard_at: Instant::now(),
             timeout: settings.wal_sender_timeout,
         };
+        // A cancel wakes whatever waits for a termination.
+        let canceled =
+            poll_fn(|_| if backend.take_cancel() { Poll::Ready(()) } else { Poll::Pending });
         let ended = {
             let both = async {
                 tokio::select! {
                     ended = sender.run(batches) => ended,
                     error = save_positions(&slot, &acknowledged) => Err(error.into()),
+                    () = canceled => Err(refusal::interrupted(Interruption::Canceled).into()),
                 }
             };
             let ended = unless_terminated(&self.backend, pin!(both)).await;

@@ -31,8 +31,6 @@ enum Point {
     CopyData,
     /// In the commit, for those who use a table that it alters.
     CommitLocks,
-    /// In the commit, to post its notifications.
-    CommitNotifications,
 }
 
 const DEBIT: &str = "UPDATE payers SET balance = balance - 1";
@@ -46,7 +44,11 @@ struct Session {
 
 impl Session {
     fn open(cluster: &Cluster, protocol: Protocol) -> Session {
-        let wire = Wire::log_in(cluster.sql_port(0));
+        Session::open_on(cluster, 0, protocol)
+    }
+
+    fn open_on(cluster: &Cluster, node: u16, protocol: Protocol) -> Session {
+        let wire = Wire::log_in(cluster.sql_port(node));
         let pid = u32::from_be_bytes(wire.key[..4].try_into().unwrap()).to_string();
         let mut session = Session { wire, protocol, pid };
         // Or a wait that should have been ended would end when its blocker is closed.
@@ -167,14 +169,6 @@ fn reach(point: Point, client: &mut Session, blocker: &mut Session, admin: &mut 
             client.send(&["COMMIT"]);
             await_wait("shardline_lock_waits");
         }
-        Point::CommitNotifications => {
-            // So many channels are locked as one range, which has the slots in it.
-            blocker.must(&["BEGIN", "SELECT pg_create_logical_replication_slot('s', 'pgoutput')"]);
-            let notify = "SELECT pg_notify('c' || i, '') FROM generate_series(1, 70) i";
-            client.must(&[CREDIT, notify]);
-            client.send(&["COMMIT"]);
-            await_wait("shardline_lock_waits");
-        }
     }
 }
 
@@ -226,7 +220,7 @@ fn strike(cluster: &Cluster, admin: &mut Client, point: Point, fault: Fault, pro
     blocker.run(&["ROLLBACK"]);
 
     // As a careful application would, it tries once more from its savepoint.
-    if !matches!(point, Point::CommitLocks | Point::CommitNotifications) {
+    if point != Point::CommitLocks {
         if error_in(&heard).is_some() {
             heard.extend(client.run(&["ROLLBACK TO attempt", CREDIT]));
         }
@@ -247,7 +241,7 @@ fn strike(cluster: &Cluster, admin: &mut Client, point: Point, fault: Fault, pro
 fn strike_everywhere(fault: Fault) {
     use Point::*;
     let (cluster, mut admin) = bank();
-    for point in [Catalog, RowLock, AdvisoryLock, CopyData, CommitLocks, CommitNotifications] {
+    for point in [Catalog, RowLock, AdvisoryLock, CopyData, CommitLocks] {
         for protocol in [Protocol::Simple, Protocol::Extended] {
             strike(&cluster, &mut admin, point, fault, protocol);
         }
@@ -270,19 +264,67 @@ fn the_outcome_fits_what_was_heard_after_a_lost_participant() {
 }
 
 #[test]
-fn timeouts_end_the_last_waits_of_a_commit() {
+fn a_commit_that_notifies_many_channels_does_not_wait_for_an_idle_transaction() {
     let (cluster, _) = bank();
-    let mut blocker = Session::open(&cluster, Protocol::Simple);
+    let [mut blocker, mut client, mut listener] =
+        [(); 3].map(|()| Session::open(&cluster, Protocol::Simple));
+    listener.must(&["LISTEN c70"]);
     blocker.must(&["BEGIN", "SELECT pg_create_logical_replication_slot('s', 'pgoutput')"]);
-    for (setting, code) in [("statement_timeout", "57014"), ("lock_timeout", "55P03")] {
-        let mut client = Session::open(&cluster, Protocol::Simple);
-        client.must(&[
-            "BEGIN",
-            CREDIT,
-            "SELECT pg_notify('c' || i, '') FROM generate_series(1, 70) i",
-        ]);
-        let heard = client.run(&[&format!("SET {setting} = '200ms'"), "COMMIT"]);
-        assert_eq!(error_in(&heard), Some(code), "{heard:?}");
+    let ranges = "SELECT (SELECT count(*) FROM trips WHERE n BETWEEN 9 * i AND 9 * i + 1) \
+                  FROM generate_series(1, 70) i";
+    client.must(&["CREATE TABLE trips (id int PRIMARY KEY, n int)", "CREATE INDEX ON trips (n)"]);
+    for read in ["SELECT", ranges] {
+        let notify = "SELECT pg_notify('c' || i, '') FROM generate_series(1, 70) i";
+        client.must(&["BEGIN", CREDIT, read, notify]);
+        client.must(&["SET lock_timeout = '10s'", "COMMIT"]);
+        assert_eq!(listener.wire.receive().unwrap(), "Message A");
+    }
+}
+
+/// The commits wait to post their notifications, since the system partition does not answer.
+#[test]
+fn the_last_wait_of_a_commit_can_be_ended_and_the_outcome_fits() {
+    use rustix::process::Signal;
+    let (cluster, mut admin) = bank();
+    let sql = "SELECT right(primary_node, 1) FROM shardline_partitions WHERE partition = 0";
+    let system: u16 = ask(&mut admin, sql).parse().unwrap();
+    let (gateway, third) = ((system + 1) % 3, (system + 2) % 3);
+    let mut clients = Vec::new();
+    for protocol in [Protocol::Simple, Protocol::Extended] {
+        for end in ["statement_timeout", "lock_timeout", "cancel", "kill"] {
+            let mut client = Session::open_on(&cluster, gateway, protocol);
+            let insert = format!("INSERT INTO other VALUES (1 + {}, 1)", client.pid);
+            client.must(&["BEGIN", &insert, "NOTIFY news"]);
+            if end.ends_with("timeout") {
+                client.must(&[&format!("SET {end} = '200ms'")]);
+            }
+            clients.push((client, end));
+        }
+    }
+    [system, third].into_iter().for_each(|node| cluster.signal(node, Signal::STOP));
+    clients.iter_mut().for_each(|(client, _)| client.send(&["COMMIT"]));
+    for (client, end) in clients.iter_mut().filter(|it| it.1 != "kill") {
+        if *end == "cancel" {
+            // The timeouts of earlier clients have passed, so its COMMIT has been read.
+            let request = [&80877102u32.to_be_bytes()[..], &client.wire.key].concat();
+            Wire::open(cluster.sql_port(gateway)).send(&wire::with_length(&request));
+        }
+        let code = if *end == "lock_timeout" { "55P03" } else { "57014" };
+        assert_eq!(error_in(&client.hear()), Some(code), "{end}");
+    }
+    cluster.kill(system);
+    cluster.signal(third, Signal::CONT);
+    let mut admin = cluster.connect(gateway);
+    for (client, end) in &mut clients {
+        let heard = if *end == "kill" { client.hear() } else { Vec::new() };
+        let (count, mut found) = (format!("SELECT FROM other WHERE id = 1 + {}", client.pid), None);
+        eventually("the row can be read", || {
+            found = admin.execute(&count, &[]).ok();
+            found.is_some()
+        });
+        if error_in(&heard) != Some("08007") {
+            assert_eq!(found == Some(1), heard == ["COMMIT"], "{end}: {heard:?}");
+        }
     }
 }
 
@@ -410,7 +452,8 @@ fn a_portal_with_a_parameter_writes_for_no_rows_beyond_its_limit() {
     client.must(&[&format!("CREATE FUNCTION {pay}")]);
     let parse = "Parse _ : SELECT pay(n) FROM generate_series(2, $1) n";
     client.send_messages(&[parse, "Bind _ _ 4", "Execute _ 1", "Sync"]);
-    assert_eq!(error_in(&client.hear()), Some("0A000"));
+    assert_eq!(client.hear()[2..], ["Row 2", "PortalSuspended"]);
+    assert_eq!(client.run(&["SELECT max(id) FROM other"])[1], "Row 2");
 }
 
 #[test]
@@ -465,4 +508,58 @@ fn a_node_that_is_cut_off_does_not_deny_a_database() {
     // It may yet find the change among the messages that were on their way.
     let heard = wire.receive().unwrap();
     assert!(["FATAL 57P03", "Message R"].contains(&&*heard), "{heard}");
+}
+
+#[test]
+fn a_cancel_or_a_timeout_ends_a_command_of_replication() {
+    let (cluster, mut admin) = bank();
+    admin.batch_execute("CREATE PUBLICATION everything FOR ALL TABLES").unwrap();
+    let [mut reader, mut other] = [(); 2].map(|()| {
+        let mut wire = Wire::open(cluster.sql_port(0));
+        wire.send(&wire::with_length(b"\0\x03\0\0user\0shardline\0replication\0database\0\0"));
+        while wire.receive().unwrap() != "Ready I" {}
+        let pid = u32::from_be_bytes(wire.key[..4].try_into().unwrap()).to_string();
+        Session { wire, protocol: Protocol::Simple, pid }
+    });
+    reader.must(&["CREATE_REPLICATION_SLOT s LOGICAL pgoutput NOEXPORT_SNAPSHOT"]);
+    reader.must(&["SET wal_sender_timeout = '50s'"]);
+    reader.send(&["START_REPLICATION SLOT s LOGICAL 0/0 \
+                   (proto_version '1', publication_names 'everything')"]);
+    assert_eq!(reader.wire.receive().unwrap(), "Message W");
+
+    other.must(&["SET statement_timeout = 300"]);
+    assert_eq!(error_in(&other.run(&["DROP_REPLICATION_SLOT s WAIT"])), Some("57014"));
+    ask(&mut admin, &format!("SELECT pg_cancel_backend({})", reader.pid));
+    assert_eq!(error_in(&reader.hear()), Some("57014"));
+
+    (1..3).for_each(|node| cluster.signal(node, rustix::process::Signal::STOP));
+    for command in ["IDENTIFY_SYSTEM", "CREATE_REPLICATION_SLOT t LOGICAL pgoutput"] {
+        assert_eq!(error_in(&other.run(&[command])), Some("57014"), "{command}");
+    }
+    (1..3).for_each(|node| cluster.signal(node, rustix::process::Signal::CONT));
+}
+
+/// Older releases of pgjdbc start every binary array at 0.
+#[test]
+fn arrays_from_jdbc_are_stored_to_start_at_one() {
+    let cluster = Cluster::start(1);
+    ask(&mut cluster.connect(0), "CREATE TABLE t (zones int[]); SELECT 1");
+    for (parameters, answer) in [
+        ("DateStyle\0ISO\0TimeZone\0UTC\0extra_float_digits\x002\0", "Row {7,8} 7"),
+        ("application_name\0PostgreSQL JDBC Driver\0", "Row {7,8} 7"),
+        ("DateStyle\0ISO\0", "ERROR 0A000"),
+    ] {
+        let mut wire = Wire::open(cluster.sql_port(0));
+        wire.send(&wire::with_length(
+            format!("\0\x03\0\0user\0shardline\0{parameters}\0").as_bytes(),
+        ));
+        while wire.receive().unwrap() != "Ready I" {}
+        wire.send(&wire::encode("Parse _ 1007 : INSERT INTO t VALUES ($1) RETURNING *, zones[1]"));
+        let array = [36, 1, 0, 23, 2, 0, 4, 7, 4, 8].map(i32::to_be_bytes).concat();
+        let bind = [&[0, 0, 0, 1, 0, 1, 0, 1], &array[..], &[0, 0]].concat();
+        wire.send(&[&b"B"[..], &wire::with_length(&bind)].concat());
+        wire.send(&[wire::encode("Execute _"), wire::encode("Sync")].concat());
+        let heard = Session { wire, protocol: Protocol::Extended, pid: String::new() }.hear();
+        assert!(heard.contains(&answer.into()), "{parameters}: {heard:?}");
+    }
 }

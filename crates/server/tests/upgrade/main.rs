@@ -4,6 +4,7 @@
 #[path = "../harness/mod.rs"]
 mod harness;
 
+use std::io::Write;
 use std::path::{Path, PathBuf};
 
 use harness::{Cluster, Payments, Record, eventually, fail, succeed};
@@ -68,6 +69,20 @@ impl Upgrade {
                 self.cluster.connect(node).query(sql, &[]).unwrap().len() == NODES.len()
             });
         }
+    }
+
+    /// Through a node of this release, whichever the coordinator runs.
+    fn check_columns_are_not_mistaken(&self, node: u16) {
+        let (mut client, mut admin) = (self.cluster.connect(node), self.cluster.connect(node));
+        let create = "CREATE TABLE entries (id int PRIMARY KEY, debit int, credit int)";
+        admin.batch_execute(create).unwrap();
+        let select = client.prepare("SELECT * FROM entries WHERE id = 1").unwrap();
+        let mut copy = client.copy_in("COPY entries FROM STDIN").unwrap();
+        copy.write_all(b"1\t500\t0\n").unwrap();
+        admin.batch_execute("ALTER TABLE entries DROP debit, ADD fee int").unwrap();
+        assert_eq!(copy.finish().unwrap_err().code(), Some(&SqlState::T_R_SERIALIZATION_FAILURE));
+        let error = client.query(&select, &[]).unwrap_err();
+        assert_eq!(error.code(), Some(&SqlState::FEATURE_NOT_SUPPORTED));
     }
 
     /// Does something while payments go through all nodes but one.
@@ -136,6 +151,7 @@ fn a_loaded_cluster_rolls_forward_and_back_and_is_finalized() {
 
     test.roll(&[0, 1], new);
     test.make_objects("by_new", 0);
+    test.check_columns_are_not_mistaken(0);
     if is_newer {
         let refusal = fail(&mut test.cluster.command(&["finalize"]));
         assert!(refusal.contains("needs a newer release on node-2, node-3"), "{refusal}");

@@ -43,9 +43,13 @@ pub struct Planned {
     /// For each column, or for none.
     pub origins: Rc<[Origin]>,
     pub shape: Digest,
+    /// Whether a table's definition may decide which columns it exchanges with the client.
+    pub has_implicit_columns: bool,
     pub footprint: Footprint,
     /// See [`Plan::calls_for_each_row`].
     pub calls_for_each_row: bool,
+    /// One that its plan does not use.
+    pub free_slot: Slot,
     pub needs: Vec<Need>,
 }
 
@@ -123,6 +127,15 @@ pub fn count_parameters(text: &str) -> usize {
     numbers.filter(|&number| number <= MOST_PARAMETERS).max().unwrap_or(0)
 }
 
+/// It errs towards yes, but not for `count(*)`.
+fn has_star(text: &str) -> bool {
+    let mut previous = "";
+    Lexer::new(text).any(|token| {
+        let is_argument = std::mem::replace(&mut previous, token.text) == "(";
+        token.text == "*" && !is_argument || token.is_any(&["table", "call"])
+    })
+}
+
 /// Any transition `tables` are passed as its last parameters.
 pub fn plan_statement(
     database: &Database,
@@ -171,7 +184,9 @@ pub fn plan_statement(
     untyped.extend((0..declared.len()).filter(needs_reading).map(in_place));
     let exchanged = columns.as_deref().or(copied.as_deref()).unwrap_or_default();
     let shape = Digest::new(exchanged, copied.is_some());
+    let has_implicit_columns = copied.is_some() || columns.is_some() && has_star(text);
     Ok(Planned {
+        has_implicit_columns,
         text: text.into(),
         calls_for_each_row: plan.as_ref().is_some_and(Plan::calls_for_each_row),
         plan,
@@ -185,6 +200,7 @@ pub fn plan_statement(
         origins,
         shape,
         footprint,
+        free_slot: binder.slots.take(),
         needs: binder.needs,
     })
 }

@@ -40,6 +40,7 @@ mod session;
 mod size;
 mod skip_locked;
 mod snapshot;
+mod suspend;
 mod trigger;
 mod update;
 mod upgrades;
@@ -65,6 +66,7 @@ use shardline_store::Space;
 use shardline_transaction::{Abort, PartitionId, PartitionMap, Savepoint, Txn};
 use shardline_value::{Context, Result, SqlError, Value, key};
 pub use size::Extent;
+pub use suspend::{Suspended, Unfetched};
 pub use upgrades::Upgrades;
 pub use write::Change;
 

@@ -18,7 +18,7 @@ use super::{Bulk, Flow, Row, Run, Stop};
 use crate::bind::{Binder, Planned};
 use crate::feed::Order;
 use crate::job::{self, CopyPiece, Header, Job, Step};
-use crate::{Assigned, DrawnAhead, Outcome, Reply, Sequences, SqlEngine, Tag, bail, ddl, error};
+use crate::{Assigned, Outcome, Reply, Sequences, SqlEngine, Tag, Unfetched, bail, ddl, error};
 
 /// A loop that waits for a write to find nothing would never end if all its writes were assumed to
 /// find something. After this many, work is waited for again.
@@ -148,13 +148,13 @@ struct ReplySize {
     limit: usize,
     /// How many rows of the statement at hand are wanted so far, if not all.
     asked: Option<usize>,
-    /// What it has drawn for the others.
-    drawn: DrawnAhead,
+    /// What it has left for the others.
+    unfetched: Unfetched,
 }
 
 impl ReplySize {
     fn up_to(limit: usize) -> ReplySize {
-        ReplySize { bytes: 0, limit, asked: None, drawn: DrawnAhead::default() }
+        ReplySize { bytes: 0, limit, asked: None, unfetched: Unfetched::default() }
     }
 
     fn add(&mut self, row: &[Value]) -> Result<()> {
@@ -271,7 +271,7 @@ impl Run {
                 Ok(_) if is_end => reply.notices = self.notices.take(),
                 Ok(outcome) => {
                     if let (Some(_), Some(backend)) = (size.asked.take(), &self.backend) {
-                        backend.drawn_ahead.borrow_mut().insert(number, take(&mut size.drawn));
+                        backend.unfetched.borrow_mut().insert(number, take(&mut size.unfetched));
                     }
                     reply.outcomes.push(Outcome { notices: self.notices.take(), ..outcome })
                 }
@@ -436,9 +436,9 @@ impl Run {
         };
         match asked {
             Some(asked) if is_clients && !plan.writes_anywhere() => {
-                let drawn = Box::pin(self.draw_ahead(&frame, plan, asked, &mut keep)).await?;
+                let left = Box::pin(self.fetch(&frame, (planned, plan), asked, &mut keep)).await?;
                 if let Some(size) = size {
-                    size.drawn = drawn;
+                    size.unfetched = left;
                 }
             }
             Some(asked) => _ = Box::pin(self.read_ahead(&frame, plan, asked, &mut keep)).await?,

@@ -433,6 +433,40 @@ impl Plan {
         }
     }
 
+    /// Whether it takes only the elements of the array in a variable, and never their subscripts.
+    pub fn ignores_bounds_of(&self, slot: Slot) -> bool {
+        const BLIND: [&str; 9] = [
+            "@>",
+            "<@",
+            "&&",
+            "cardinality",
+            "array_length",
+            "array_to_string",
+            "array_to_json",
+            "to_json",
+            "to_jsonb",
+        ];
+        fn is_array(expr: &Expr, slot: Slot) -> bool {
+            match expr {
+                Expr::Apply(Op::Cast(cast), inner) if cast.target().element().is_some() => {
+                    is_array(&inner[0], slot)
+                }
+                _ => *expr == Expr::Variable(slot),
+            }
+        }
+        let (mut uses, mut blind_uses) = (0, 0);
+        self.visit_exprs(&mut |expr| {
+            uses += usize::from(*expr == Expr::Variable(slot));
+            let arguments = match expr {
+                Expr::Apply(Op::Flatten | Op::IsNull, arguments) => &arguments[..],
+                Expr::Apply(Op::Function(it), arguments) if BLIND.contains(&it.name()) => arguments,
+                _ => &[],
+            };
+            blind_uses += arguments.iter().filter(|it| is_array(it, slot)).count();
+        });
+        uses == blind_uses
+    }
+
     /// Whether running it twice is as good as running it once.
     pub fn is_repeatable(&self) -> bool {
         let is_volatile = |plan: &Plan| {

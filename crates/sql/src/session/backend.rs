@@ -10,14 +10,13 @@ use serde::{Deserialize, Serialize};
 use shardline_transaction::{Failure, Request, TxnName};
 use shardline_value::SqlError;
 
-use super::DrawnAhead;
 use super::advisory::Claims;
 use super::notify::{Inbox, Notification};
 use super::queue::Lock;
 use super::{Sessions, Settings};
 use crate::catalog::Oid;
 use crate::plpgsql::Procedure;
-use crate::{Backfill, BatchDone, error};
+use crate::{Backfill, BatchDone, Suspended, Unfetched, error};
 
 pub struct Backend {
     pub pid: u32,
@@ -40,8 +39,10 @@ pub struct Backend {
     /// Of the script that is running: the statements whose rows are not all asked for yet, by their
     /// positions, and how many are.
     pub rows_asked: RefCell<Vec<(usize, usize)>>,
-    /// What those statements drew for their other rows, by their positions.
-    pub drawn_ahead: RefCell<BTreeMap<usize, DrawnAhead>>,
+    /// What those statements have left for their other rows, by their positions.
+    pub unfetched: RefCell<BTreeMap<usize, Unfetched>>,
+    /// The query that the script goes on with, if that is all it does.
+    pub resumed: RefCell<Option<Suspended>>,
     /// Whether its connection has any open, which a job cannot see.
     pub has_cursors: Cell<bool>,
 }
@@ -180,7 +181,8 @@ impl Backend {
         let backend = Backend {
             requests: RefCell::default(),
             rows_asked: RefCell::default(),
-            drawn_ahead: RefCell::default(),
+            unfetched: RefCell::default(),
+            resumed: RefCell::default(),
             has_cursors: Cell::default(),
             pid,
             secret,
@@ -278,10 +280,6 @@ impl Backend {
 
     pub(crate) fn note_write(&self) {
         self.transaction.borrow_mut().may_have_written = true;
-    }
-
-    pub fn may_have_written(&self) -> bool {
-        self.transaction.borrow().may_have_written
     }
 
     pub fn savepoint(&self) -> usize {

@@ -1,5 +1,6 @@
 //! Cursors. A cursor's query runs to its end when the cursor is opened, so a cursor is only rows
 //! and a position: it holds no lock or snapshot of its own, and `WITH HOLD` only keeps it longer.
+//! Only the calls that have effects are put off: see `execute::suspend`.
 //!
 //! A connection keeps its cursors, and a job those that its functions open. The ones that a job
 //! leaves open go to the connection with its reply.
@@ -10,8 +11,8 @@ use std::rc::Rc;
 use serde::{Deserialize, Serialize};
 use shardline_value::{Result, SqlError, Value};
 
-use super::{DrawnAhead, Sequences};
-use crate::{Column, bail, error};
+use super::Sequences;
+use crate::{Column, Unfetched, bail, error};
 
 #[derive(Debug, Deserialize, Serialize)]
 pub struct Cursor {
@@ -24,9 +25,12 @@ pub struct Cursor {
     position: i64,
     /// Its connection's account of the rows' memory.
     #[serde(skip)]
-    pub charge: Option<Rc<dyn Any>>,
+    pub charges: Vec<Rc<dyn Any>>,
     #[serde(skip)]
-    pub drawn: DrawnAhead,
+    pub unfetched: Unfetched,
+    /// Whether a fetch has met an error in its query.
+    #[serde(skip)]
+    pub has_failed: bool,
 }
 
 #[derive(Clone, Copy, Debug, Default, Deserialize, Serialize)]
@@ -48,13 +52,40 @@ pub enum Direction {
 
 impl Cursor {
     pub fn new(name: &str, columns: Rc<[Column]>, options: CursorOptions) -> Cursor {
-        let (name, rows, drawn) = (name.into(), Vec::new(), DrawnAhead::default());
-        Cursor { name, columns, rows, options, position: 0, charge: None, drawn }
+        let (name, rows, unfetched, has_failed) =
+            (name.into(), Vec::new(), Unfetched::default(), false);
+        Cursor {
+            name,
+            columns,
+            rows,
+            options,
+            position: 0,
+            charges: Vec::new(),
+            unfetched,
+            has_failed,
+        }
     }
 
     /// Gives the session the numbers that were drawn for the rows up to its position.
     pub fn catch_up(&mut self, sequences: &mut Sequences) {
-        self.drawn.catch_up(self.position as usize, sequences);
+        self.unfetched.drawn.catch_up(self.position as usize, sequences);
+    }
+
+    /// How many more rows than it has a move would need.
+    pub fn lacks(&self, direction: Direction, count: i64) -> usize {
+        match direction {
+            Direction::Absolute if count < 0 && !self.options.is_forward_only => usize::MAX,
+            _ => (self.target(direction, count).max(0) as usize).saturating_sub(self.rows.len()),
+        }
+    }
+
+    fn target(&self, direction: Direction, count: i64) -> i64 {
+        match direction {
+            Direction::Forward | Direction::Relative => self.position.saturating_add(count),
+            Direction::Backward => self.position.saturating_sub(count),
+            Direction::Absolute if count < 0 => self.rows.len() as i64 + 1 + count,
+            Direction::Absolute => count,
+        }
     }
 
     /// Moves, and gives the rows that `FETCH` returns.
@@ -64,12 +95,7 @@ impl Cursor {
         count: i64,
     ) -> Result<impl Iterator<Item = &Vec<Value>>> {
         let (from, end) = (self.position, self.rows.len() as i64 + 1);
-        let target = match direction {
-            Direction::Forward | Direction::Relative => from.saturating_add(count),
-            Direction::Backward => from.saturating_sub(count),
-            Direction::Absolute if count < 0 => end + count,
-            Direction::Absolute => count,
-        };
+        let target = self.target(direction, count);
         let is_on_row = (1..end).contains(&from);
         let looks_back = matches!(direction, Direction::Absolute) && count < 0;
         if self.options.is_forward_only
@@ -142,10 +168,18 @@ impl Cursors {
         self.roll_back_to(self.committed);
     }
 
+    /// The name of one whose query must be finished before a commit.
+    pub fn held_and_suspended(&self) -> Option<String> {
+        let mut held = self.open.iter().map(|(_, cursor)| cursor).filter(|it| it.options.is_held);
+        held.find(|it| it.unfetched.suspended.is_some()).map(|it| it.name.clone())
+    }
+
     /// PostgreSQL now runs the held ones to their ends.
     pub fn commit(&mut self, sequences: &mut Sequences) {
-        self.open.retain(|(_, cursor)| cursor.options.is_held);
-        self.open.iter_mut().for_each(|(_, cursor)| cursor.drawn.catch_up(usize::MAX, sequences));
+        self.open.retain(|(_, cursor)| cursor.options.is_held && !cursor.has_failed);
+        for (_, cursor) in &mut self.open {
+            cursor.unfetched.drawn.catch_up(usize::MAX, sequences);
+        }
         self.committed = self.opened;
     }
 }

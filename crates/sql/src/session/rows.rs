@@ -26,6 +26,8 @@ use crate::{Reply, bail, error};
 /// Its number is the schema's in the catalog, whose spaces are apart from the partitions'.
 const SPACE: Space = FIRST_ENGINE_SPACE;
 const MOST_FETCHED_BYTES: usize = 1 << 20;
+/// A commit that notifies more locks all subscriptions as one range, since each range slows others.
+const MANY_CHANNELS: usize = 32;
 
 /// Each encodes as a prefix of the keys that share its first fields.
 #[derive(Serialize)]
@@ -195,6 +197,11 @@ fn end_of(prefix: &[u8]) -> Vec<u8> {
     end
 }
 
+/// The prefix of all subscriptions.
+fn every_channel() -> Vec<u8> {
+    job::encode(&Key::Listeners(""))[..1].to_vec()
+}
+
 struct Rows<'a>(&'a Txn);
 
 impl Rows<'_> {
@@ -263,8 +270,7 @@ impl Rows<'_> {
     /// Deletes a node's lease, its subscriptions and its mail.
     async fn forget(&self, node: NodeId) -> Flow<()> {
         self.delete(&job::encode(&Key::Lease(node))).await?;
-        let every_channel = &job::encode(&Key::Listeners(""))[..1];
-        for (key, (lease, _)) in self.list::<(Lease, u64)>(every_channel, usize::MAX).await? {
+        for (key, (lease, _)) in self.list::<(Lease, u64)>(&every_channel(), usize::MAX).await? {
             if lease.node == node {
                 self.delete(&key).await?;
             }
@@ -307,6 +313,10 @@ impl Rows<'_> {
         for notification in notifications {
             let channel = notification.qualified_channel();
             if !listeners.contains_key(&channel) {
+                if listeners.len() == MANY_CHANNELS {
+                    let all = every_channel();
+                    self.0.scan(SPACE, &all, Some(&end_of(&all)), Mode::Shared).await?;
+                }
                 let prefix = job::encode(&Key::Listeners(&channel));
                 listeners.insert(channel.clone(), self.list(&prefix, usize::MAX).await?);
             }

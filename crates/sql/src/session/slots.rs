@@ -200,6 +200,13 @@ impl HeldSlot<'_> {
         Ok(())
     }
 
+    /// For one that it has just made, and will give no position.
+    pub fn abandon(&self, is_temporary: bool) {
+        if is_temporary {
+            self.backend.unlock(self.holder.lock);
+        }
+    }
+
     pub async fn remove(&self) -> Flow<()> {
         if self.edit(|_| Ok(None)).await?.is_temporary {
             self.backend.unlock(self.holder.lock);

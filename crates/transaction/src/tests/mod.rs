@@ -6,4 +6,5 @@ mod cluster;
 mod feed;
 mod hot_rows;
 mod moves;
+mod requests;
 mod waits;

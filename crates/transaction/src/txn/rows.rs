@@ -98,11 +98,13 @@ impl Txn {
         if let Some(pin) = self.pin(mode)? {
             return Box::pin(self.read_pin(&pin, Target::range(from, to))).await;
         }
-        let target =
-            match self.with_primary(|primary, _| primary.locks.range_count(self.attempt))? {
-                ..MANY_RANGES => Target::range(from.clone(), to.clone()),
-                _ => Target::space(space),
-            };
+        let ranges = self.with_primary(|primary, _| primary.locks.range_count(self.attempt))?;
+        // As in `request_lock`, the space with the engine's own rows is never locked whole.
+        let is_spared = || self.shared.state().engine.schema_space() == Some(space);
+        let target = match ranges < MANY_RANGES || is_spared() {
+            true => Target::range(from.clone(), to.clone()),
+            false => Target::space(space),
+        };
         self.protect(target, mode).await?;
         self.view(from, &to).await
     }

@@ -289,7 +289,9 @@ fn read_array(input: &mut &[u8], element: Type, context: &Context) -> Result<Val
     let lengths = (0..count).map(|_| match (int(input)?, int(input)?) {
         // An empty array has no bounds.
         (length, 1) | (length @ 0, _) => Ok(length),
-        _ => Err(array::unsupported_bound()),
+        _ => Err(array::unsupported_bound().with_hint(
+            "A PostgreSQL JDBC driver that starts arrays at 0 needs an upgrade, or binaryTransfer=false.",
+        )),
     });
     let lengths = lengths.collect::<Result<Vec<_>>>()?;
     let is_empty = lengths.iter().min().is_none_or(|&least| least <= 0);

@@ -1,0 +1,116 @@
+//! Cursors and portals over queries whose calls have effects, which must wait until their rows are
+//! fetched.
+//!
+//! A job cannot outlast its step, so such a plan is cut in two. The *source* reads the tables, and
+//! runs to its end when the cursor is opened. The *calls* above it take one of its rows at a time, in
+//! the step that fetches that row. A plan that cannot be cut is left to [`Run::read_ahead`].
+
+use std::any::Any;
+use std::rc::Rc;
+
+use shardline_value::Value;
+
+use super::{Flow, Frame, Row, Run, Sink, breathe};
+use crate::bind::Planned;
+use crate::catalog::Database;
+use crate::plan::{Expr, JoinKind, Operator, Plan, Slot, only_reads};
+use crate::{DrawnAhead, Query, refuse};
+
+/// What a statement leaves for the rows that have not been asked for.
+#[derive(Debug, Default)]
+pub struct Unfetched {
+    pub drawn: DrawnAhead,
+    pub suspended: Option<Suspended>,
+}
+
+/// What is left of a query, which its connection keeps between steps.
+#[derive(Clone, Debug)]
+pub struct Suspended {
+    /// With its parameters. It is run again to go on.
+    pub query: Rc<Query>,
+    calls: Rc<Plan>,
+    /// All of the source's.
+    pub rows: Rc<[Row]>,
+    /// How many of them the calls have had.
+    taken: usize,
+    /// Its connection's account of their memory.
+    pub charge: Option<Rc<dyn Any>>,
+}
+
+/// The source and the calls. Those find their input in `slot`.
+fn cut(database: &Database, plan: &Plan, slot: Slot) -> Option<(Plan, Plan)> {
+    if only_reads(database, plan) {
+        return Some((plan.clone(), Plan::unpack(Expr::Variable(slot), plan.width)));
+    }
+    let cut_input = || cut(database, &plan.inputs[0], slot);
+    let row_by_row = || {
+        let ((source, calls), mut above) = (cut_input()?, plan.clone());
+        above.inputs[0] = calls;
+        Some((source, above))
+    };
+    let lower = match &plan.operator {
+        Operator::Command => cut_input(),
+        Operator::Project(_) | Operator::Filter(_) | Operator::Expand(..) => row_by_row(),
+        Operator::Join(join) if !join.lateral.is_empty() && join.kind != JoinKind::Full => {
+            row_by_row()
+        }
+        Operator::Let(variables) => cut_input().and_then(|(source, calls)| {
+            let is_set = |expr: &Expr| variables.iter().any(|it| *expr == Expr::Variable(it.0));
+            let (source, mut is_used) = (source.with_variables(variables.clone()), false);
+            calls.visit_exprs(&mut |expr| is_used |= is_set(expr));
+            (!is_used && only_reads(database, &source)).then_some((source, calls))
+        }),
+        _ => None,
+    };
+    let whole = || Some((Plan::row(vec![]), plan.clone()));
+    // The tables may have changed by the time that the calls are made.
+    lower.or_else(whole).filter(|(_, calls)| !calls.reads_tables(database))
+}
+
+impl Run {
+    /// Runs a client's query, or goes on with one, for at least the rows that are `asked` for.
+    pub(super) async fn fetch(
+        &self,
+        frame: &Frame<'_>,
+        (planned, plan): (&Planned, &Plan),
+        mut asked: usize,
+        sink: Sink<'_>,
+    ) -> Flow<Unfetched> {
+        let database = self.database();
+        let has_effects = !only_reads(&database, plan);
+        let parts = has_effects.then(|| cut(&database, plan, planned.free_slot)).flatten();
+        let resumed = self.backend.as_ref().and_then(|it| it.resumed.borrow().clone());
+        let mut rest = match (resumed, parts) {
+            (Some(resumed), Some((_, calls))) if calls == *resumed.calls => resumed,
+            (Some(_), _) => refuse!("changing what the query of an open cursor means"),
+            (None, Some((source, calls))) => {
+                let literals = (0..planned.parameters.len()).map(|at| frame.get(Slot(at)));
+                let query = Query::new(&planned.text, &planned.parameters);
+                Suspended {
+                    query: Rc::new(Query { literals: literals.collect(), ..query }),
+                    calls: Rc::new(calls),
+                    rows: self.collect(frame, &source).await?.into_rows().collect(),
+                    taken: 0,
+                    charge: None,
+                }
+            }
+            (None, None) => {
+                let drawn = self.draw_ahead(frame, plan, asked, sink).await?;
+                return Ok(Unfetched { drawn, suspended: None });
+            }
+        };
+        while let Some(row) = rest.rows.get(rest.taken).filter(|_| asked > 0) {
+            frame.set(planned.free_slot, Value::Array([Value::Array(row[..].into())].into()));
+            let wanted = asked;
+            let mut count = |row: &[Value]| {
+                asked = asked.saturating_sub(1);
+                sink(row)
+            };
+            self.read_ahead(frame, &rest.calls, wanted, &mut count).await?;
+            rest.taken += 1;
+            breathe!(self);
+        }
+        let suspended = Some(rest).filter(|it| it.taken < it.rows.len());
+        Ok(Unfetched { suspended, ..Unfetched::default() })
+    }
+}

@@ -1,0 +1,40 @@
+//! What the gateway of a whole transaction reports.
+
+use super::cluster::{Cluster, NODES, millis};
+use crate::{Failure, PartitionId};
+
+/// Its gateway cancels a request that has seen two primaries lost. The first is a copy again before
+/// the answer comes, which must not then look as if the client had canceled.
+#[test]
+fn a_request_that_was_given_up_for_its_lost_primaries_says_so_after_they_are_back() {
+    let cluster = &mut Cluster::start();
+    let route = |it: &Cluster, partition: PartitionId| it.nodes[0].routes()[partition.index()];
+    let gateway = cluster.client(0).node();
+    let is_elsewhere = |&it: &PartitionId| route(cluster, it).nodes().all(|node| node != gateway);
+    let partition = (1..8).map(PartitionId).find(is_elsewhere).unwrap();
+    let route = |it: &Cluster| route(it, partition);
+    let holder = cluster.job(async |_| std::future::pending().await);
+    let request = cluster.submit(partition, holder);
+    cluster.run(millis(50));
+
+    let (first, cut_off) = (route(cluster).primary, cluster.primary_of(partition));
+    cluster.held = (0..NODES).flat_map(|rank| [(cut_off, rank), (rank, cut_off)]).collect();
+    cluster.until(millis(20_000), |it| route(it).nodes().all(|node| node != first.node));
+    cluster.run(millis(500));
+
+    let second = route(cluster).primary;
+    cluster.paused = Some(cluster.primary_of(partition));
+    cluster.until(millis(20_000), |it| route(it).copies().all(|copy| copy != second));
+    // The gateway is its backup now. It is replaced, and hears so before it hears the answer.
+    let third = cluster.primary_of(partition);
+    (cluster.paused, cluster.held) = (Some(0), vec![(third, 0)]);
+    let is_back = |copy| [first, second].contains(&copy);
+    cluster.until(millis(5000), |it| {
+        it.nodes[third].routes()[partition.index()].copies().any(is_back)
+    });
+    cluster.paused = None;
+    cluster.until(millis(5000), |it| route(it).copies().any(is_back));
+    assert!(!request.is_done());
+    cluster.held.clear();
+    assert_eq!(cluster.wait(millis(5000), request), Err(Failure::Poison { partition }));
+}

@@ -1,0 +1,27 @@
+# Arrays from older JDBC drivers were refused
+
+## How it showed
+
+Those drivers start every binary array at 0. `id = ANY (?)` and storing an array worked in 0.2, and got 0A000 after
+[another fix](clients-binary-array-is-shifted.md).
+
+## Cause
+
+That fix refused every bound but 1, whoever sent it and however it was used.
+
+## Fix
+
+A parameter is taken to start at 1 if its statement cannot tell: it is only searched, unnested, counted or the like. From pgjdbc
+it always is, since a Java array has no bounds and newer releases send 1. The driver is known by its startup parameters, or behind a
+pool by its default `application_name`. Anything else is still refused.
+
+Arrays that keep their bounds would change the formats of rows and keys, and were not tried.
+
+## Test
+
+`an_array_that_starts_at_zero_is_taken_where_its_bounds_cannot_show` in `tests/sql.rs`, and
+`faults::arrays_from_jdbc_are_stored_to_start_at_one` in `protocol`. They send the bytes of such a driver, not the driver itself.
+
+## Cost
+
+PostgreSQL would keep such a driver's 0, so its subscripts differ by one from those here.

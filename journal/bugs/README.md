@@ -150,6 +150,8 @@ and a binary array whose lower bound is 0, as old JDBC drivers send.
 - [A quick load got 53200 on a node that was 60% full](a-quick-load-is-refused-on-a-half-empty-node.md)
 - [A rehearsal with one empty disk kept the original's id](a-rehearsal-with-an-empty-disk-keeps-the-id.md)
 - [A restore made a default call a later overload](a-restore-calls-a-later-overload.md)
+- [A disk snapshot from a rehearsal overwrote the cluster in an outage](a-rehearsed-snapshot-overwrites-the-cluster-in-an-outage.md)
+- [After an outage, recovery waited for a drained node](recovery-waits-for-a-drained-node.md)
 - [A machine that was put back with its memory was not noticed](a-reverted-machine-keeps-its-incarnation.md)
 - [A revoke made a table's rows impossible to restore](a-revoke-makes-rows-unrestorable.md)
 - [A slot that had missed rows of a dropped table was not shown as lost](a-slot-that-missed-a-dropped-table-is-not-lost.md)

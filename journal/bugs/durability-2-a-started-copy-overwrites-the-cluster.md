@@ -17,8 +17,7 @@ A copy that starts while its original runs [stops](durability-3-a-replaced-machi
 A snapshot of whole disks that keeps the host names or the addresses cannot tell that it is a copy, and before cluster version 3 nothing does. So a node that starts also asks its neighbours
 for their status. If both replicas of a partition serve in an earlier epoch than its log knows of, that log is from another history, and the node stops.
 
-**What is left.** Such a snapshot of a rehearsal still overwrites the original if it starts while its neighbours are down or out of reach. If the original has not run since, nothing tells the two apart.
-If it has, an ancestry of epochs could.
+If the neighbours are down, [a comparison of histories](a-rehearsed-snapshot-overwrites-the-cluster-in-an-outage.md) finds that out when they are back.
 
 ## Test
 
@@ -30,8 +29,6 @@ If it has, an ancestry of epochs could.
 Two messages and a log entry, since cluster version 3. A node starts up to a second later if a neighbour is silent. A cluster whose directories are all moved at once needs every member, or a `forget`, and about a second more to start.
 
 ## What failed
-
-An ancestry in each epoch was not built. It cannot help when the original has stood still since the copy was made: its disks then look like old ones.
 
 At first one look at the neighbours decided. An arbiter that had chosen an epoch, and died before it said so, could then be stopped for good while the proposer still waited. That was found by reading.
 The node now looks again three seconds later (`only_a_difference_that_outlasts_a_proposal_stops_the_node`).

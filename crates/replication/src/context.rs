@@ -7,6 +7,7 @@ use rustc_hash::FxHashMap;
 
 use crate::cluster::directory::{Delta, Directory};
 use crate::cluster::member::Member;
+use crate::cluster::quarantine::Quarantine;
 use crate::epoch::stale_disk::StaleDiskGuard;
 use crate::log::{Entry, Log};
 use crate::message::{Message, Topic};
@@ -15,8 +16,8 @@ use crate::net::health::{Health, HealthMonitor};
 use crate::net::packet::{Kind, Outbox, encode};
 use crate::net::relay::Relays;
 use crate::{
-    Config, Epoch, Event, Incarnation, LogicalTime, MemberState, NodeId, PartitionId, Peer, Time,
-    WriteNumber, roles_needed,
+    ClusterVersion, Config, Epoch, Event, Incarnation, LogicalTime, MemberState, NodeId,
+    PartitionId, Peer, Time, WriteNumber, roles_needed,
 };
 
 /// More than Ethernet's usual MTU.
@@ -36,6 +37,7 @@ pub(crate) struct Context {
     /// For each partition, the latest epoch known to be chosen. The node acts in no other.
     pub routes: Vec<Epoch>,
     pub stale_disk: StaleDiskGuard,
+    pub quarantine: Option<Quarantine>,
     /// Whether another node has been seen to list this incarnation.
     pub is_acknowledged: bool,
     /// Reads and writes per second, over all the partitions of which it is primary.
@@ -58,7 +60,9 @@ impl Context {
         let me = Peer { node, incarnation: fresh.on_log_of(last) };
         let mut outbox = Outbox::new(me.node, log.version());
         outbox.cluster = directory.cluster();
+        let is_suspect = outbox.cluster.is_some() && log.version() >= ClusterVersion::RELEASE_0_3;
         Context {
+            quarantine: is_suspect.then(Quarantine::default),
             stale_disk: StaleDiskGuard::new(&config, &directory, now),
             rng: fastrand::Rng::with_seed(config.incarnation.0),
             routes: directory.replicated().to_vec(),
@@ -110,6 +114,9 @@ impl Context {
     }
 
     pub fn send(&mut self, to: NodeId, message: &Message) {
+        if self.withholds(to, message) {
+            return;
+        }
         // Snapshot chunks are not latency-critical, and would congest the relay's links too.
         let is_urgent = matches!(message, Message::About(_, it) if !matches!(it, Topic::Chunk(_)));
         match self.faster_relay(to).filter(|_| is_urgent) {
@@ -172,6 +179,9 @@ impl Context {
         let new = self.directory.merge(delta);
         if !new.members.is_empty() || !new.replicated.is_empty() && !self.stale_disk.has_witness {
             self.stale_disk.review(&self.directory);
+        }
+        if new.replicated.iter().any(|(_, epoch)| epoch.peers().any(|peer| peer == self.me)) {
+            self.quarantine = None;
         }
         if !new.is_empty() {
             self.log.append(&Entry::Directory(new.clone()));

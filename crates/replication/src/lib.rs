@@ -41,6 +41,7 @@ pub use cluster::balancer::*;
 pub use cluster::member::*;
 pub use cluster::placement::*;
 pub use cluster::version::*;
+pub use epoch::ancestry::{Ancestor, Progress};
 pub use epoch::recovery::{DiskState, RecoveryOutcome, decide_recovery};
 pub use epoch::{Epoch, EpochState};
 pub use ids::*;

@@ -6,6 +6,7 @@ use std::time::Duration;
 use serde::{Deserialize, Serialize};
 
 use crate::cluster::directory::{Delta, Summary};
+use crate::cluster::quarantine::{Comparison, Progresses};
 use crate::log::RecordBatch;
 use crate::log::snapshot::Chunk;
 use crate::net::health::Health;
@@ -65,6 +66,10 @@ pub(crate) enum Message<'a> {
     Copy(ClusterId),
     /// Since cluster version 3. In reply: the sender's is not.
     Original,
+    /// Since cluster version 3. From a node in quarantine: whether the receiver has its history.
+    Compare(Progresses),
+    /// Since cluster version 3. In reply.
+    Compared(Comparison),
 }
 
 /// Operations per second, for each of a node's partitions that has any.

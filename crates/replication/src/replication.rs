@@ -204,6 +204,9 @@ impl Replication {
                 self.on_pong(from, sent, disk_stall, health)
             }
             Message::ProbeDisk { stall } => self.on_probe_disk(stall),
+            Message::Delta(delta)
+                if !delta.replicated.is_empty() && self.cx.awaits_comparison(from.node) => {}
+            Message::About(..) if self.cx.awaits_comparison(from.node) => {}
             Message::Delta(delta) => {
                 if delta.cluster.is_some() && ours.is_none() {
                     self.adopt_version(frame.version);
@@ -232,7 +235,13 @@ impl Replication {
             }
             Message::Copy(fork) if same_cluster => self.on_copy(from.node, fork),
             Message::Original if same_cluster => self.on_original(),
+            Message::Compare(progress) if same_cluster => self.on_compare(from, &progress),
+            Message::Compared(comparison) if same_cluster => {
+                self.on_compared(from.node, comparison)
+            }
             Message::Summary { .. }
+            | Message::Compare(_)
+            | Message::Compared(_)
             | Message::Copy(_)
             | Message::Original
             | Message::Digest(_)
@@ -332,6 +341,7 @@ impl Replication {
         let history_of = |partition| self.replicas.get(&partition)?.history.as_ref();
         let more_rows =
             self.transfers.turn(&mut self.cx, history_of) || !self.catching_up.is_empty();
+        self.ask_for_comparisons();
         let chunk_at = self.checkpointer.turn(&mut self.cx, &mut self.replicas);
         let batch_at = self.aggregation.turn(&mut self.cx);
         if more_rows { self.cx.now } else { self.tick_at.min(chunk_at).min(batch_at) }

@@ -2,6 +2,8 @@
 
 #[path = "versions/forks.rs"]
 mod forks;
+#[path = "versions/rehearsals.rs"]
+mod rehearsals;
 #[path = "versions/reverts.rs"]
 mod reverts;
 #[path = "versions/slow_links.rs"]
@@ -10,8 +12,8 @@ mod slow_links;
 use std::time::Duration;
 
 use shardline_replication::{
-    ClusterVersion, Config, CopyState, Incarnation, Malformed, Packet, PartitionId, Peer, Profile,
-    Refusal, Release, Replay, Replication, Status, Time, Unsupported, frames,
+    ClusterVersion, Config, CopyState, Incarnation, Malformed, MemberState, Packet, PartitionId,
+    Peer, Profile, Refusal, Release, Replay, Replication, Status, Time, Unsupported, frames,
 };
 
 const STEP: Duration = Duration::from_millis(5);
@@ -96,6 +98,8 @@ impl Cluster {
             while process.node.poll_event().is_some() {}
             while let Some(write) = process.node.poll_write() {
                 process.log.push(write.bytes);
+                let kept = write.keep.map_or(process.log.len(), |keep| keep as usize);
+                process.log.drain(..process.log.len() - kept);
                 process.node.synced(write.number);
             }
             while let Some(bytes) = process.node.poll_own_packet() {
@@ -228,6 +232,18 @@ fn partitions_that_are_added_as_a_node_dies_serve_without_it() {
     cluster.run_without(3, 1000);
     let copies = cluster.processes[..3].iter().flat_map(|it| it.node.status().copies);
     assert_eq!(copies.filter(|copy| copy.state == CopyState::Primary).count(), 8);
+}
+
+#[test]
+fn a_recovery_does_not_wait_for_a_drained_node() {
+    let mut cluster = Cluster::of(&[3, 3, 3, 3]);
+    let drained = cluster.processes[3].node.me().node;
+    cluster.processes[3].node.set_member_state(drained, MemberState::Draining).unwrap();
+    cluster.settle();
+    (0..3).for_each(|rank| cluster.start_alone(rank, 3));
+    cluster.run_without(3, 1000);
+    let copies = cluster.processes[..3].iter().flat_map(|it| it.node.status().copies);
+    assert_eq!(copies.filter(|copy| copy.state == CopyState::Primary).count(), 4);
 }
 
 #[test]

@@ -164,7 +164,12 @@ fn after_two_lost_disks_data_is_refused_or_right() {
 
 #[test]
 fn so_it_is_if_the_third_node_was_away_or_a_copy_of_the_cluster_has_run() {
-    let paths = ["refused after the third was away", "cluster_forked", "drain called off"];
+    let paths = [
+        "refused after the third was away",
+        "cluster_forked",
+        "rehearsed disk outvoted",
+        "drain called off",
+    ];
     run_theme(FIRST_THIRD_AWAY_SEED, 300, &paths);
 }
 

@@ -89,6 +89,11 @@ impl Node {
         self.shared.state().replication.is_copy()
     }
 
+    /// See [`Replication::is_from_another_history`].
+    pub fn is_from_another_history(&self) -> bool {
+        self.shared.state().replication.is_from_another_history()
+    }
+
     /// Another incarnation that is listed under this node's name. If it answers, this one must stop.
     pub fn rival(&self) -> Option<Member> {
         self.shared.state().replication.rival().cloned()

@@ -11,9 +11,11 @@ use std::hash::BuildHasher;
 use rustc_hash::FxBuildHasher;
 use serde::{Deserialize, Serialize};
 
-use crate::{ClusterId, Epoch, EpochNumber, Member, MemberState, NodeId, PartitionId};
+use crate::{Ancestor, ClusterId, Epoch, EpochNumber, Member, MemberState, NodeId, PartitionId};
 
 const CHANGES_REMEMBERED: usize = 2000;
+/// Of all partitions together. A restart of the whole cluster adds one or two for each.
+const ANCESTORS_REMEMBERED: usize = 1 << 16;
 
 /// Empty until the node belongs to a cluster.
 #[derive(Default)]
@@ -24,6 +26,8 @@ pub(crate) struct Directory {
     /// The members' ids, for sampling without iterating the map.
     ids: Vec<NodeId>,
     replicated: Vec<Epoch>,
+    /// The epochs that those have replaced here, oldest first. They are not sent to other nodes.
+    pub ancestors: VecDeque<(PartitionId, Ancestor)>,
     digest: u64,
     /// The latest changes, each with the digest before it. Only a node that is reported to has any.
     recent: Option<VecDeque<(u64, Change)>>,
@@ -115,6 +119,11 @@ impl Directory {
         self.members.iter().filter(|(_, member)| member.is_present()).map(|(&node, _)| node)
     }
 
+    /// The members that may be given roles, in order.
+    pub fn active(&self) -> impl Iterator<Item = NodeId> + Clone {
+        self.members.iter().filter(|(_, member)| member.is_active()).map(|(&node, _)| node)
+    }
+
     /// Every member once, starting at any of them.
     pub fn members_from(&self, start: usize) -> impl Iterator<Item = NodeId> {
         let (before, after) = self.ids.split_at(start % self.ids.len().max(1));
@@ -133,6 +142,12 @@ impl Directory {
 
     pub fn replicated(&self) -> &[Epoch] {
         &self.replicated
+    }
+
+    /// Every fully replicated epoch that this node remembers.
+    pub fn ancestry(&self) -> impl Iterator<Item = (PartitionId, Ancestor)> {
+        let latest = (0..).map(PartitionId).zip(self.replicated.iter().map(|&epoch| epoch.into()));
+        self.ancestors.iter().copied().chain(latest)
     }
 
     /// Merges a delta, and returns the part that was new. Only a whole directory fills an empty
@@ -194,6 +209,10 @@ impl Directory {
         let known = self.replicated.get_mut(partition.index());
         let Some(known) = known.filter(|known| known.number < epoch.number) else { return false };
         let old = std::mem::replace(known, epoch);
+        if self.ancestors.len() >= ANCESTORS_REMEMBERED {
+            self.ancestors.pop_front();
+        }
+        self.ancestors.push_back((partition, old.into()));
         self.digest = (self.digest.wrapping_sub(fingerprint((partition, old.number))))
             .wrapping_add(fingerprint((partition, epoch.number)));
         true

@@ -74,6 +74,7 @@ impl Replication {
             }
             _ => {}
         }
+        self.compare_at_once(node);
         self.replicas.values().for_each(|it| it.on_connection(&mut self.cx, hello.peer()));
         if node != self.cx.me.node {
             self.membership.hellos.insert(node, hello);

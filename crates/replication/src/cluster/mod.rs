@@ -9,5 +9,6 @@ pub(crate) mod member;
 pub(crate) mod membership;
 pub(crate) mod placement;
 pub(crate) mod placement_driver;
+pub(crate) mod quarantine;
 pub(crate) mod reports;
 pub(crate) mod version;

@@ -7,6 +7,7 @@
 //! stopped committing before the new one starts. Any two majorities of an epoch's three nodes
 //! intersect, and each node promises only one successor, so only one is chosen.
 
+pub(crate) mod ancestry;
 pub(crate) mod compact;
 pub(crate) mod recovery;
 pub(crate) mod stale_disk;
@@ -36,6 +37,11 @@ impl Epoch {
 
     pub fn nodes(&self) -> impl Iterator<Item = NodeId> + use<> {
         self.peers().map(|peer| peer.node)
+    }
+
+    /// The arbiter, or for want of one the backup.
+    pub fn witness(&self) -> Option<Peer> {
+        self.arbiter.or(self.backup)
     }
 
     /// Whether a node, in any incarnation, is its primary or its backup.

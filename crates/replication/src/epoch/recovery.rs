@@ -45,18 +45,20 @@ pub enum RecoveryOutcome {
 
 /// A lost node may have promised numbers that nobody else has seen; this many are left unused.
 const NUMBERS_SKIPPED_FOR_THE_LOST: u64 = 1000;
+/// After an accepted loss this many are, so that the numbers show where history may have been cut.
+pub(crate) const NUMBERS_SKIPPED_FOR_A_LOSS: u64 = 1_000_000;
 
 /// The nodes outside an epoch that its recovery asks whether it had a successor: those that follow
-/// its primary among the `present` members, which are in order. Each learns of every fully
+/// its primary among the `active` members, which are in order. Each learns of every fully
 /// replicated epoch from the directory, and until then either the new arbiter is among them or they
-/// are all witnesses.
+/// are all witnesses. A drained node is none: it is never made a witness, and may be switched off.
 pub(crate) fn onlookers(
     epoch: Epoch,
-    present: impl Iterator<Item = NodeId> + Clone,
+    active: impl Iterator<Item = NodeId> + Clone,
     count: usize,
 ) -> impl Iterator<Item = NodeId> {
-    let later = present.clone().filter(move |&node| node > epoch.primary.node);
-    let ring = later.chain(present.filter(move |&node| node < epoch.primary.node));
+    let later = active.clone().filter(move |&node| node > epoch.primary.node);
+    let ring = later.chain(active.filter(move |&node| node < epoch.primary.node));
     ring.filter(move |&node| epoch.nodes().all(|named| named != node)).take(count)
 }
 
@@ -98,11 +100,12 @@ pub fn decide_recovery(
     // A sole replica needs no other vote, so it may have reconfigured onto any node and then
     // forgotten. So may one whose only partner is lost. After an accepted loss, the lost nodes
     // cannot keep two recoveries apart, and any node may have an older replica.
-    let present = members.filter(|&node| state_of(node).is_present());
-    let everyone = (alone || loss_accepted).then(|| present.clone()).into_iter().flatten();
+    let present = members.clone().filter(|&node| state_of(node).is_present());
+    let everyone = (alone || loss_accepted).then_some(present).into_iter().flatten();
     // Any node that has restarted may have done so on an old disk.
     let is_in_doubt = may_hide_successor(&|peer, answer| answer.incarnation != peer.incarnation);
-    let onlookers = onlookers(established, present, onlooker_count).filter(|_| is_in_doubt);
+    let active = members.filter(|&node| state_of(node) == MemberState::Active);
+    let onlookers = onlookers(established, active, onlooker_count).filter(|_| is_in_doubt);
     let needed = named().chain(everyone).chain(onlookers);
     let missing: BTreeSet<NodeId> =
         needed.filter(|node| !answers.contains_key(node) && !is_lost(node)).collect();
@@ -144,6 +147,7 @@ pub fn decide_recovery(
         .map(|answer| answer.epoch_state.highest().max(answer.epoch_state.witnessed.epoch))
         .fold(established.number, Ord::max);
     let step = match named().any(|node| is_lost(&node)) {
+        _ if loss_accepted => NUMBERS_SKIPPED_FOR_A_LOSS,
         true => NUMBERS_SKIPPED_FOR_THE_LOST,
         // The next number may have been chosen by a promise that only the sole replica's disk ever
         // had.

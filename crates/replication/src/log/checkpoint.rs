@@ -16,10 +16,12 @@ use crate::log::{Entry, RedoPoint};
 use crate::replica::Replicas;
 use crate::replica::transfer::slice_bytes;
 use crate::timeouts::TICK;
-use crate::{PartitionId, Time};
+use crate::{ClusterVersion, PartitionId, Time};
 
 /// The most that one turn adds, after a turn that wrote as much itself.
 const MAX_CHUNKS_PER_TURN: u64 = 16;
+/// About what each takes in the log.
+const ANCESTOR_BYTES: u64 = 16;
 
 #[derive(Clone, Copy, Eq, Ord, PartialEq, PartialOrd)]
 enum Subject {
@@ -49,8 +51,9 @@ impl Checkpointer {
             let bytes = replica.history.as_ref().map_or(0, History::bytes);
             (replica.redo_point, Subject::Replica(partition), bytes)
         });
+        let ancestors = cx.directory.ancestors.len() as u64 * ANCESTOR_BYTES;
         let mut subjects: Vec<_> =
-            subjects.chain([(self.directory, Subject::Directory, 0)]).collect();
+            subjects.chain([(self.directory, Subject::Directory, ancestors)]).collect();
         subjects.sort_unstable();
         cx.log.keep_from(subjects[0].0);
 
@@ -124,6 +127,9 @@ impl Checkpointer {
             None => return false,
             Some(Subject::Directory) => {
                 cx.log.append(&Entry::Directory(cx.directory.whole()));
+                if cx.log.version() >= ClusterVersion::RELEASE_0_3 {
+                    cx.log.append(&Entry::Ancestors(cx.directory.ancestors.clone()));
+                }
                 self.directory = redo_point;
             }
             Some(Subject::Replica(partition)) => {

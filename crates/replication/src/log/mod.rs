@@ -15,8 +15,8 @@ use serde_bytes::Bytes;
 use crate::cluster::directory::Delta;
 use crate::log::snapshot::Chunk;
 use crate::{
-    ClusterId, ClusterVersion, EpochNumber, EpochState, LogWrite, Lsn, PartitionId, RecordId, Time,
-    WriteNumber,
+    Ancestor, ClusterId, ClusterVersion, EpochNumber, EpochState, LogWrite, Lsn, PartitionId,
+    RecordId, Time, WriteNumber,
 };
 
 /// Each group commit is padded to a whole block of the disk, which wastes about this much.
@@ -84,6 +84,8 @@ pub(crate) enum Entry<'a> {
     Drop(PartitionId),
     /// Since cluster version 3. This copy of a cluster goes on under a new id.
     Fork(ClusterId),
+    /// Since cluster version 3. Follows a checkpoint's directory.
+    Ancestors(VecDeque<(PartitionId, Ancestor)>),
 }
 
 /// Gathers each turn's entries into one write, and knows which writes are fsynced.

@@ -89,6 +89,10 @@ impl Replay {
                 return Ok(());
             }
             Entry::Directory(_) => return Ok(()),
+            Entry::Ancestors(ancestors) => {
+                self.directory.ancestors = ancestors;
+                return Ok(());
+            }
             Entry::Fork(cluster) => {
                 self.directory.set_cluster(cluster);
                 self.votes.clear();
@@ -122,7 +126,7 @@ impl Replay {
 impl Recovered {
     fn apply(&mut self, entry: Entry, at: RedoPoint) -> Result<(), Malformed> {
         match entry {
-            Entry::Directory(_) | Entry::Fork(_) => {}
+            Entry::Directory(_) | Entry::Fork(_) | Entry::Ancestors(_) => {}
             Entry::EpochState(_, epoch_state) => {
                 (self.epoch_state, self.epoch_state_redo) = (Some(*epoch_state), at);
             }

@@ -15,21 +15,21 @@ use crate::{Peer, RecordId, Time};
 /// The primary's side.
 #[derive(Default)]
 pub(super) struct Witness {
-    /// The latest position that an arbiter has fsynced.
+    /// The latest position that a witness has fsynced.
     pub acknowledged: RecordId,
     report_at: Time,
 }
 
 impl Replica {
     /// A replica is a witness too, of how far its partner's log has got.
-    pub(super) fn known_durable(&self) -> RecordId {
+    pub fn known_durable(&self) -> RecordId {
         let commit_point = self.history.as_ref().map(History::commit_point);
         self.epoch_state.witnessed.max(commit_point.unwrap_or_default())
     }
 
     pub(super) fn report_to_witness(&mut self, cx: &mut Context) {
         if let Some(leader) = &mut self.leader
-            && let Some(arbiter) = leader.epoch.arbiter
+            && let Some(witness) = leader.epoch.witness()
             && leader.witness.acknowledged < leader.durable
             && leader.witness.report_at <= cx.now
         {
@@ -37,14 +37,17 @@ impl Replica {
             // With a round trip and an fsync, that is within the second that may go unseen.
             let beat = REFRESH.as_micros() as u64;
             leader.witness.report_at = Time((cx.now.0 / beat + 1) * beat);
-            cx.tell(arbiter.node, self.partition, Topic::Witness(leader.durable));
+            // The replicas' own logs do not show whether their last records became durable.
+            for node in leader.epoch.nodes() {
+                cx.tell(node, self.partition, Topic::Witness(leader.durable));
+            }
 
             // A recovery from the disks of the last fully replicated epoch must meet some witness.
             let replicated = cx.replicated(self.partition);
             if replicated.number < leader.epoch.number {
-                let others = onlookers(replicated, cx.directory.present(), cx.config.onlookers);
+                let others = onlookers(replicated, cx.directory.active(), cx.config.onlookers);
                 let others = Vec::from_iter(others);
-                for &node in others.iter().filter(|_| !others.contains(&arbiter.node)) {
+                for &node in others.iter().filter(|_| !others.contains(&witness.node)) {
                     cx.tell(node, self.partition, Topic::Witness(leader.durable));
                 }
             }
@@ -60,7 +63,7 @@ impl Replica {
     }
 
     pub(super) fn on_witnessed(&mut self, from: Peer, durable: RecordId) {
-        if let Some(leader) = self.leader.as_mut().filter(|it| it.epoch.arbiter == Some(from)) {
+        if let Some(leader) = self.leader.as_mut().filter(|it| it.epoch.witness() == Some(from)) {
             leader.witness.acknowledged = leader.witness.acknowledged.max(durable);
         }
     }

@@ -183,7 +183,7 @@ async fn serve(args: Args) -> Result<Infallible> {
     }
 }
 
-/// Ends with an error if another process turns out to be this node.
+/// Ends with an error if another process, or another disk, turns out to be the real node.
 async fn guard_identity(server: Rc<Server>, directory: Directory) -> Result<Infallible> {
     let node = &server.driver.node;
     let Profile { name, peer_address, .. } = node.hello().profile;
@@ -195,6 +195,12 @@ async fn guard_identity(server: Rc<Server>, directory: Directory) -> Result<Infa
         );
     }
     loop {
+        if node.is_from_another_history() {
+            bail!(
+                "the data directory is from a copy of the cluster that has run by itself: the other \
+                 members have another history. If theirs is the real one, empty it to join again"
+            );
+        }
         if let Some(rival) = node.rival() {
             let address = &rival.profile.peer_address;
             if server.peers.has_rival_at(&node.hello(), address).await && node.rival().is_some() {

@@ -112,6 +112,16 @@ fn a_disk_snapshot_from_a_rehearsal_is_refused() {
     let refusal = fail(&mut cluster.command(&["restart", "--node", "2"]));
     assert!(refusal.contains("has run by itself"), "{refusal}");
     assert_eq!(ask(&mut client, "SELECT count(*) FROM t"), "100");
+
+    // In an outage there is nobody to ask at first.
+    cluster.run(&["stop"]);
+    [2, 0, 1].into_iter().for_each(|node| cluster.restart(node));
+    eventually("it stops", || cluster.messages(2).contains("members have another history"));
+    cluster.run(&["stop", "--node", "2"]);
+    fs::remove_dir_all(log(2)).unwrap();
+    cluster.restart(2);
+    cluster.wait();
+    assert_eq!(ask(&mut cluster.connect(0), "SELECT count(*) FROM t"), "100");
 }
 
 #[test]

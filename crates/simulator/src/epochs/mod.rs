@@ -195,6 +195,10 @@ impl Model for Bounds {
                 stamping.map(|term| term.epoch.number).is_sorted_by(|one, next| one < next)
             }),
             Property::<Bounds>::always(
+                "no disk seems to be from another history",
+                |bounds, state| bounds.overlapping || !state.differs_from(state),
+            ),
+            Property::<Bounds>::always(
                 "the disks still hold every saved record",
                 |bounds, state| {
                     bounds.overlapping || state.nodes().any(|node| state.can_restore(node))

@@ -7,7 +7,8 @@ use std::sync::Arc;
 
 use shardline_store::Rows;
 use shardline_transaction::replication::{
-    DiskState, Epoch, EpochNumber, EpochState, History, Incarnation, Lsn, NodeId, Peer, RecordId,
+    DiskState, Epoch, EpochNumber, EpochState, History, Incarnation, Lsn, NodeId, Peer, Progress,
+    RecordId,
 };
 
 pub type NodeSet = u8;
@@ -264,6 +265,14 @@ impl State {
 
     pub fn has_all_saved(&self, tip: RecordId) -> bool {
         self.saved.iter().all(|&saved| self.descends(tip, saved))
+    }
+
+    /// Whether some disk rules out an epoch that was fully replicated in another state.
+    pub fn differs_from(&self, other: &State) -> bool {
+        self.nodes().map(|node| self.answer(node)).any(|answer| {
+            let progress = Progress::new(answer.replicated, answer.epoch_state.witnessed);
+            other.terms.iter().any(|term| term.replicated && progress.rules_out(term.epoch.into()))
+        })
     }
 
     /// The rows that one node would send to complete another's copy, if they would.

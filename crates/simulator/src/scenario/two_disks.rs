@@ -16,7 +16,7 @@ use crate::Violation::{self, Wrong};
 use crate::check::{AUDIT, Outcome};
 use crate::rng::{millis, seconds};
 use crate::workload::program::{Step, TxnId};
-use crate::world::{Contents, Death, World};
+use crate::world::{Bait, Contents, Death, HostId, World};
 
 #[derive(Clone, Copy, Debug, strum::VariantArray)]
 enum Spoilt {
@@ -75,6 +75,7 @@ impl Scenario {
     /// The third node's disk is intact, and knows nothing of what the two did without it.
     pub(super) async fn lose_two_disks_unseen(&self) -> Result<(), Violation> {
         match self.rng.below(5) {
+            0 if self.rng.chance(0.5) => return self.rehearse_on_snapshots().await,
             0 => return self.rehearse_on_copies().await,
             1 => return self.drain_all_but_one().await,
             _ => {}
@@ -128,11 +129,18 @@ impl Scenario {
         self.copy_disks();
         let ledger = self.world().ledger.take();
         hosts.iter().for_each(|host| self.world().hosts[host.0].disk.contents.is_copy = true);
-        for _ in 0..3 {
-            hosts.iter().for_each(|&host| self.world().start(host));
-            self.until_whole(PATIENCE).await?;
-            self.cut_all_power();
+        let emptied = self.rng.pick(&self.hosts_but(&[stray]));
+        if self.rng.chance(0.3) {
+            self.replace_disk(emptied, Contents::default());
         }
+        if self.rng.chance(0.5) {
+            hosts.iter().for_each(|&host| self.world().start(host));
+            let first = self.lie_in_wait(Bait::Step("cluster_forked"), PATIENCE).await;
+            for host in self.hosts_but(first.as_slice()) {
+                self.world().stop(host, Death::PowerLoss);
+            }
+        }
+        self.rehearse(3).await?;
         for host in self.hosts_but(&[stray]) {
             let original = self.old_disks.borrow()[&host].last().cloned();
             self.replace_disk(host, original.expect("all were copied"));
@@ -149,6 +157,59 @@ impl Scenario {
         self.replace_disk(stray, original.expect("all were copied"));
         self.world().start(stray);
         self.heal().await
+    }
+
+    /// Snapshots of whole disks cannot tell that they are copies. The original goes on after they are
+    /// taken, and in a later outage one of its disks is replaced by the rehearsal's.
+    async fn rehearse_on_snapshots(&self) -> Result<(), Violation> {
+        let (hosts, stray) = (self.hosts_but(&[]), self.any_host());
+        let disks = || Vec::from_iter(self.world().hosts.iter().map(|it| it.disk.contents.clone()));
+        let put_back = |disks: &[Contents], hosts: &[HostId]| {
+            hosts.iter().for_each(|&host| self.replace_disk(host, disks[host.0].clone()));
+        };
+        self.workload.closed.set(true);
+        self.wait_out(PATIENCE, unfinished_business).await?;
+        let snapshots = disks();
+        if self.rng.chance(0.5) {
+            self.cut_all_power();
+            self.rehearse(self.rng.below(3)).await?;
+            hosts.iter().for_each(|&host| self.world().start(host));
+            self.until_whole(PATIENCE).await?;
+        }
+        // Most nodes may know nothing of it.
+        let partition = PartitionId(self.rng.within(0..=self.workload.repertoire.partitions - 1));
+        let receipt = [self.sign(partition).await?];
+        self.outlast_window().await?;
+        self.cut_all_power();
+        let (originals, ledger) = (disks(), self.world().ledger.take());
+
+        put_back(&snapshots, &hosts);
+        self.rehearse(1 + self.rng.below(3)).await?;
+        put_back(&originals, &self.hosts_but(&[stray]));
+        self.world().hosts[stray.0].disk.contents.is_rehearsed = true;
+        for host in hosts.iter().map(|_| self.rng.pick(&hosts)).chain(hosts.clone()) {
+            self.world().start(host);
+            self.sleep_between(millis(1), seconds(1)).await;
+        }
+        self.sleep(seconds(2)).await;
+        self.refusals(&receipt).await?;
+        if self.world().node(stray).is_some_and(|node| node.is_from_another_history()) {
+            self.count("rehearsed disk outvoted");
+        }
+        self.replace_disk(stray, Contents::default());
+        self.world().ledger = ledger;
+        self.world().start(stray);
+        self.heal().await
+    }
+
+    /// Starts every node and stops it again, so many times.
+    async fn rehearse(&self, times: usize) -> Result<(), Violation> {
+        for _ in 0..times {
+            self.hosts_but(&[]).into_iter().for_each(|host| self.world().start(host));
+            self.until_whole(PATIENCE).await?;
+            self.cut_all_power();
+        }
+        Ok(())
     }
 
     /// Each node is told to drain itself, before it can hear of the others.
@@ -171,11 +232,15 @@ impl Scenario {
     async fn sign_everywhere(&self) -> Result<Vec<(PartitionId, TxnId)>, Violation> {
         let mut receipts = Vec::new();
         for partition in (0..self.workload.repertoire.partitions).map(PartitionId) {
-            let gateway = self.rng.pick(&self.world().running());
-            let entry = self.must_commit(gateway, vec![Step::Sign(partition)]).await?;
-            receipts.push((partition, self.workload.history.borrow().get(entry).job.id));
+            receipts.push(self.sign(partition).await?);
         }
         Ok(receipts)
+    }
+
+    async fn sign(&self, partition: PartitionId) -> Result<(PartitionId, TxnId), Violation> {
+        let gateway = self.rng.pick(&self.world().running());
+        let entry = self.must_commit(gateway, vec![Step::Sign(partition)]).await?;
+        Ok((partition, self.workload.history.borrow().get(entry).job.id))
     }
 
     /// Waits for a second, or as `shardline cluster wait` does.

@@ -22,6 +22,8 @@ pub struct Contents {
     needed: usize,
     /// Whether its node can tell that it was put there, as with a copy of the files.
     pub is_copy: bool,
+    /// Whether a rehearsal has run on it, so that its node is right to stop.
+    pub is_rehearsed: bool,
 }
 
 impl Contents {
@@ -61,6 +63,10 @@ pub struct Disk {
 }
 
 impl Disk {
+    pub(super) fn is_synced(&self) -> bool {
+        self.unsynced.is_empty()
+    }
+
     pub(super) fn crash(&mut self, rng: &Rng) {
         let all = self.unsynced.len();
         let some = rng.below(all + 1);

@@ -90,6 +90,7 @@ pub(super) struct Process {
     paused_until: Duration,
     /// When to greet the join addresses again, until the node belongs to a cluster.
     next_join: Option<Duration>,
+    is_copy: bool,
 }
 
 impl Process {
@@ -159,6 +160,7 @@ impl World {
             next_turn: Duration::MAX,
             paused_until: now,
             next_join: Some(now),
+            is_copy: host.disk.contents.is_copy,
         });
         for _ in 0..self.workload.clients_per_node {
             self.spawn(id, |session| Box::pin(session.work()));
@@ -317,11 +319,28 @@ impl World {
             self.append(host, write);
             wrote = true;
         }
-        if !self.process_mut(host).node.is_copy() {
-            self.hosts[host.0].disk.contents.is_copy = false;
+        self.settle_copy(host);
+        if self.process_mut(host).node.is_from_another_history()
+            && !self.hosts[host.0].disk.contents.is_rehearsed
+        {
+            self.breach.get_or_insert(format!("{host} takes its own disk for a rehearsal's"));
         }
         self.check_epochs(host);
         self.check_traps(host, wrote);
+    }
+
+    /// As the server does once a node has found out which cluster its copy belongs to: it greets its
+    /// peers again, and takes the disk for its own when any new id is on it.
+    fn settle_copy(&mut self, host: HostId) {
+        let process = self.process_mut(host);
+        let is_copy = process.node.is_copy();
+        if std::mem::replace(&mut process.is_copy, is_copy) && !is_copy {
+            for other in Vec::from_iter(process.links.keys().copied()) {
+                self.dial(host, other, Vec::new());
+            }
+        }
+        let disk = &mut self.hosts[host.0].disk;
+        disk.contents.is_copy &= is_copy || !disk.is_synced();
     }
 
     fn join(&mut self, host: HostId) {

@@ -1,0 +1,166 @@
+//! Keeps a disk from another history of the cluster away from the real one.
+//!
+//! A node that starts from a log is in *quarantine* until a fully replicated epoch names it. It
+//! exchanges no epochs or records with a peer until each has checked the other's progress against the
+//! epochs that it remembers; see [`crate::epoch::ancestry`]. Two that differ stay apart, and a node
+//! stops if it differs from a primary, or from most of its neighbours.
+//!
+//! A peer that is merely behind fits both histories, and would pass on whichever it heard first. So it
+//! is told nothing until some peer is as far as this node, or all its neighbours agree. So is an empty one.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use serde::{Deserialize, Serialize};
+
+use crate::cluster::directory::Delta;
+use crate::context::Context;
+use crate::epoch::recovery::onlookers;
+use crate::message::Message;
+use crate::replica::Replica;
+use crate::timeouts::HEARTBEAT;
+use crate::{Incarnation, NodeId, PartitionId, Peer, Progress, Replication, Time};
+
+/// Of each partition in which a node has a role, and of the system partition.
+pub(crate) type Progresses = BTreeMap<PartitionId, Progress>;
+
+#[derive(Default)]
+pub(crate) struct Quarantine {
+    /// The peers that have answered, and whether each has this node's history.
+    agrees: BTreeMap<NodeId, bool>,
+    /// Those that have asked to join, and so had no history to compare.
+    empty: BTreeSet<NodeId>,
+    is_corroborated: bool,
+    is_outvoted: bool,
+    /// Whom to ask, and when each was last asked.
+    wanted: BTreeSet<NodeId>,
+    asked_at: BTreeMap<NodeId, Time>,
+}
+
+/// Since cluster version 3. The answer to a node that has sent its progress.
+#[derive(Debug, Deserialize, Serialize)]
+pub(crate) struct Comparison {
+    to: Incarnation,
+    /// Whether that progress fits the epochs that the sender remembers.
+    fits: bool,
+    is_serving: bool,
+    progress: Progresses,
+}
+
+impl Context {
+    /// The other members that the recoveries of this node's partitions would hear from.
+    fn neighbours(&self) -> BTreeSet<NodeId> {
+        let (me, system) = (self.me.node, self.route(PartitionId::SYSTEM));
+        let own = self.routes.iter().filter(|epoch| epoch.nodes().any(|node| node == me));
+        let named = own.chain([&system]).flat_map(|&epoch| {
+            epoch.nodes().chain(onlookers(epoch, self.directory.active(), self.config.onlookers))
+        });
+        named.filter(|&node| node != me && self.directory.state_of(node).is_present()).collect()
+    }
+
+    /// Whether a peer has yet to agree. If so, it will be asked.
+    pub fn awaits_comparison(&mut self, node: NodeId) -> bool {
+        let Some(quarantine) = &mut self.quarantine else { return false };
+        let awaits = node != self.me.node && quarantine.agrees.get(&node) != Some(&true);
+        quarantine.wanted.extend(awaits.then_some(node));
+        awaits
+    }
+
+    /// Whether a message may not be sent yet. Like a lost one, it is sent again later.
+    pub fn withholds(&mut self, to: NodeId, message: &Message) -> bool {
+        let Some(quarantine) = self.quarantine.as_mut().filter(|_| to != self.me.node) else {
+            return false;
+        };
+        let is_corroborated = quarantine.is_corroborated;
+        let excused = match message {
+            Message::Delta(Delta { cluster: Some(_), .. }) => {
+                quarantine.empty.insert(to);
+                quarantine.empty.clone()
+            }
+            Message::Delta(_) | Message::About(..) => {
+                if self.awaits_comparison(to) {
+                    return true;
+                }
+                BTreeSet::new()
+            }
+            _ => return false,
+        };
+        if is_corroborated {
+            return false;
+        }
+        let mut needed = &self.neighbours() - &excused;
+        needed.retain(|&node| self.awaits_comparison(node));
+        !needed.is_empty()
+    }
+}
+
+impl Replication {
+    /// Whether this node's log is not from the history of the others, so that it must stop.
+    pub fn is_from_another_history(&self) -> bool {
+        self.cx.quarantine.as_ref().is_some_and(|quarantine| quarantine.is_outvoted)
+    }
+
+    fn progress(&self) -> Progresses {
+        let of = |partition| {
+            let durable = self.replicas.get(&partition).map(Replica::known_durable);
+            (partition, Progress::new(self.cx.replicated(partition), durable.unwrap_or_default()))
+        };
+        self.replicas.keys().copied().chain([PartitionId::SYSTEM]).map(of).collect()
+    }
+
+    fn fits(&self, theirs: &Progresses) -> bool {
+        !self.cx.directory.ancestry().any(|(partition, epoch)| {
+            theirs.get(&partition).is_some_and(|progress| progress.rules_out(epoch))
+        })
+    }
+
+    pub(crate) fn ask_for_comparisons(&mut self) {
+        let Some(Quarantine { wanted, asked_at, .. }) = &mut self.cx.quarantine else { return };
+        let (mut due, now) = (std::mem::take(wanted), self.cx.now);
+        due.retain(|node| asked_at.get(node).is_none_or(|&at| now - at >= HEARTBEAT));
+        asked_at.extend(due.iter().map(|&node| (node, now)));
+        for node in due {
+            self.cx.send(node, &Message::Compare(self.progress()));
+        }
+    }
+
+    /// What was sent before a connection may be lost.
+    pub(crate) fn compare_at_once(&mut self, node: NodeId) {
+        if self.cx.awaits_comparison(node)
+            && let Some(quarantine) = &mut self.cx.quarantine
+        {
+            quarantine.asked_at.remove(&node);
+        }
+    }
+
+    pub(crate) fn on_compare(&mut self, from: Peer, theirs: &Progresses) {
+        let is_serving = self.replicas.values().any(|replica| replica.leader.is_some());
+        let (to, fits, progress) = (from.incarnation, self.fits(theirs), self.progress());
+        self.cx.send(from.node, &Message::Compared(Comparison { to, fits, is_serving, progress }));
+    }
+
+    pub(crate) fn on_compared(&mut self, from: NodeId, comparison: Comparison) {
+        let Comparison { to, fits, is_serving, progress } = comparison;
+        let agrees = fits && self.fits(&progress);
+        let is_as_far = progress.iter().any(|(partition, theirs)| {
+            let own = self.cx.directory.replicated().get(partition.index());
+            own.is_none_or(|own| own.number <= theirs.replicated.number)
+        });
+        let (cx, neighbours) = (&self.cx, self.cx.neighbours());
+        let peer = cx.directory.members().get(&from).map(|member| member.profile.name.clone());
+        let is_meant = to == cx.me.incarnation;
+        let Some(quarantine) = self.cx.quarantine.as_mut().filter(|_| is_meant) else { return };
+        if quarantine.agrees.insert(from, agrees) != Some(false) && !agrees {
+            tracing::error!(
+                peer,
+                "this node and a peer have different histories, so one of their disks is from a \
+                 copy of the cluster that has run by itself. They stay apart"
+            );
+        }
+        let dissenters = quarantine.agrees.values().filter(|&&agrees| !agrees).count();
+        quarantine.is_corroborated |= agrees && is_as_far;
+        if !agrees {
+            quarantine.is_outvoted |= is_serving || 2 * dissenters > neighbours.len().max(1) + 1;
+            quarantine.wanted.extend(neighbours.iter().filter(|&&node| node != from));
+        }
+    }
+}

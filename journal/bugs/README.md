@@ -152,6 +152,10 @@ and a binary array whose lower bound is 0, as old JDBC drivers send.
 - [A restore made a default call a later overload](a-restore-calls-a-later-overload.md)
 - [A disk snapshot from a rehearsal overwrote the cluster in an outage](a-rehearsed-snapshot-overwrites-the-cluster-in-an-outage.md)
 - [After an outage, recovery waited for a drained node](recovery-waits-for-a-drained-node.md)
+- [Two directories that were put back served old rows](two-directories-that-are-put-back-serve-old-rows.md)
+- [A disk from before a move of all directories did not rejoin](a-disk-from-before-a-move-does-not-rejoin.md)
+- [A node waited for a removed member that `--join` named](a-node-waits-for-a-removed-seed.md)
+- [A move aborted a block that had undone its writes](a-move-aborts-a-commit-without-writes.md)
 - [A machine that was put back with its memory was not noticed](a-reverted-machine-keeps-its-incarnation.md)
 - [A revoke made a table's rows impossible to restore](a-revoke-makes-rows-unrestorable.md)
 - [A slot that had missed rows of a dropped table was not shown as lost](a-slot-that-missed-a-dropped-table-is-not-lost.md)

@@ -13,11 +13,11 @@ The new id is made of the members' incarnations, and a node took only the one th
 
 A copy votes only once its directory is synced. Replay gathers the ids of the directory's earlier states, and a copy follows a peer that has taken any of them.
 
-**What is left.** A node that is emptied between such a crash and the next meeting may join the side with the old id, and must then be emptied again.
+A node that is emptied meanwhile may join the side with the old id, and [follows later](a-disk-from-before-a-move-does-not-rejoin.md).
 
 ## Test
 
-`copies_that_crash_as_one_of_them_takes_the_new_id_all_follow_it` in `replication/tests/versions`. It was seen to fail without the fix.
+`copies_that_crash_as_one_of_them_takes_the_new_id_all_follow_it` in `replication/tests/versions`. It was seen to fail without the fix. Seeds from 5,500,000,000, with the mutant `fork-votes-kept`.
 
 ## Cost
 

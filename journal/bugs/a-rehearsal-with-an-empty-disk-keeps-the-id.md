@@ -15,7 +15,7 @@ Only a log that some epoch names is an original. Any other node that hears from 
 
 ## Test
 
-`an_empty_node_among_copies_is_no_original` in `replication/tests/versions`, which was seen to fail without the fix, and `a_copy_and_an_empty_node_stay_with_an_original`.
+`an_empty_node_among_copies_is_no_original` in `replication/tests/versions`, which was seen to fail without the fix, and `a_copy_and_an_empty_node_stay_with_an_original`. Seeds from 5,500,000,000, with the mutant `empty-no-original`.
 
 ## Cost
 

@@ -20,6 +20,8 @@ An accepted loss skips a million numbers, which exempts it from the rule.
 
 **What no fix can do.** If the original has committed nothing and begun no epoch since the snapshot, its disks are, byte for byte, old disks of the rehearsal. No acknowledged row is lost then, but the rehearsal's may appear.
 
+The partitions then wait until an operator empties the node that has stopped. It cannot do that itself: the disks look the same if it is the other two that are from the rehearsal.
+
 **What is left.** Two disks of one rehearsal vouch for each other, and outvote a third. A rehearsal that begins by accepting a loss, on a snapshot from the original's current epochs, is not noticed.
 
 ## Test

@@ -13,12 +13,14 @@ All fencing relies on incarnations.
 On each new connection a follower tells its primary how far it is. A primary that hears of a record of its own epoch which it lacks drops its replica, and goes on as with an empty disk.
 No node accepts a proposal that inherits less than it knows to be durable.
 
-**What is left.** A reverted primary that sequences as many records as it has lost before it has connected again is not noticed. Nor is a reverted backup that lacks less than the witness's second, if the primary is away.
+The primary may have written as many records again. So the follower also sends a checksum of its last one, and takes no more until the primary has opened the stream anew.
+
+**What is left.** Only that last record is compared. And a reverted backup that lacks less than the witness's second is not noticed if the primary is away: no node that answers has seen more, so it is like a pause.
 
 ## Test
 
-`a_reverted_primary_confirms_no_read` and `a_reverted_backup_does_not_take_over`. Neither the model nor the simulator reverts memory.
+`a_reverted_primary_confirms_no_read`, `a_reverted_primary_that_has_written_as_much_again_commits_none_of_it` and `a_reverted_backup_does_not_take_over`. Neither the model nor the simulator reverts memory.
 
 ## Cost
 
-One message for each followed partition at each new connection.
+Two messages for each followed partition at each new connection, one of them since cluster version 3. The first write after it takes two more round trips. A follower hashes the last record of each run; not measured.

@@ -12,11 +12,14 @@ The window counted chunks, and a chunk was at least a row. All of it was sent ag
 
 A large row goes in pieces. The window counts bytes, and holds what the link has lately carried in a heartbeat. A chunk is sent again only once a later ping has been answered.
 
-**What is left.** A link must carry the two smallest chunks, 32 kB, within the failure timeout. That is about half a megabit a second.
+At first a link still had to carry 32 kB within the failure timeout, or half a megabit a second. Chunks now start at 512 bytes and grow with the link. Smaller chunks alone did not do: an answer that came just after
+a resend made the link seem fast, and the next chunk blocked it. A chunk is now timed from when it was first sent. The heartbeats themselves take about 20 kbit/s.
+
+**What is left.** Records are not paced like chunks: a replica that catches up by the log gets up to 2 MB at once. At a tenth of a megabit that blocked its link for 80 s. It was rebuilt all the same, but the nodes then kept finding each other slow.
 
 ## Test
 
-`a_backup_is_rebuilt_whatever_the_size_of_its_rows_and_the_speed_of_the_link`, in which links carry a fixed number of bytes. The simulator's chunks are small, so most seeds now send rows in pieces.
+`a_backup_is_rebuilt_whatever_the_size_of_its_rows_and_the_speed_of_the_link` and `so_it_is_over_a_tenth_of_a_megabit`, in which links carry a fixed number of bytes. The simulator's chunks are small, so most seeds now send rows in pieces.
 
 ## Cost
 

@@ -13,7 +13,7 @@ Recovery heard only the nodes that some disk named.
 If two of an epoch's nodes have restarted or are lost, recovery also hears from its *onlookers*: the six active members that follow its primary, which up to nine nodes is all of
 them. Every node logs each fully replicated epoch. Until a new epoch is one, its primary reports to the onlookers as witnesses, unless the new arbiter is among them.
 
-**What is left.** In a larger cluster, all six may have been away too. And a witness that joined after the old copies were made, while the third node was away, is on no disk that
+**What is left,** unless the disks are [known to have been put back](two-directories-that-are-put-back-serve-old-rows.md). In a larger cluster, all six may have been away too. And a witness that joined after the old copies were made, while the third node was away, is on no disk that
 answers. Nothing can ask a node of which nobody knows.
 
 ## Test

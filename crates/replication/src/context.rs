@@ -180,8 +180,10 @@ impl Context {
         if !new.members.is_empty() || !new.replicated.is_empty() && !self.stale_disk.has_witness {
             self.stale_disk.review(&self.directory);
         }
-        if new.replicated.iter().any(|(_, epoch)| epoch.peers().any(|peer| peer == self.me)) {
+        for (_, epoch) in new.replicated.iter().filter(|it| it.1.peers().any(|it| it == self.me)) {
             self.quarantine = None;
+            // A node may never compare directories with one on another machine.
+            epoch.nodes().for_each(|node| self.stale_disk.on_agreement(&self.directory, node));
         }
         if !new.is_empty() {
             self.log.append(&Entry::Directory(new.clone()));

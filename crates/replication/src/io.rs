@@ -14,6 +14,8 @@ pub struct Config {
     pub seeds: Vec<String>,
     /// Whether the log was last written somewhere else.
     pub is_copy: bool,
+    /// Whether that copy has taken the place of its own original, and so is likely to be old.
+    pub is_put_back: bool,
     /// The log grows by at least this much between checkpoints.
     pub checkpoint_bytes: u64,
     /// How long an fsync can queue behind those of other nodes that share a healthy disk.
@@ -47,6 +49,7 @@ impl Config {
             incarnation,
             seeds: Vec::new(),
             is_copy: false,
+            is_put_back: false,
             checkpoint_bytes: 64 << 20,
             disk_queue: Duration::ZERO,
             cpu_queue: Duration::ZERO,

@@ -180,4 +180,15 @@ pub(crate) enum Topic<'a> {
         proposal: Box<Epoch>,
         accepted: bool,
     },
+
+    /// Since cluster version 3. The `RecoveryReply` of a node whose log has been put back.
+    PutBackReply {
+        answer: Box<DiskState>,
+        serving: Option<EpochNumber>,
+    },
+    /// Since cluster version 3. From a follower, on a new connection: its last record.
+    Holds {
+        record_id: RecordId,
+        checksum: u64,
+    },
 }

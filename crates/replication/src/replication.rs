@@ -47,9 +47,11 @@ pub struct Replication {
 
 impl Replication {
     pub(crate) fn new(mut config: Config, replay: Replay, now: Time) -> Replication {
+        let has_just_forked = replay.has_just_forked;
         let Replay { version, directory, directory_redo, mut votes, partitions, end, .. } = replay;
         let version = directory.cluster().and(version).unwrap_or(config.profile.release.oldest);
         config.is_copy &= version >= ClusterVersion::RELEASE_0_3;
+        config.is_put_back &= config.is_copy && directory.cluster().is_some() && !has_just_forked;
         votes.insert(directory.fork_id());
         let mut node = Replication {
             cx: Context::new(config, directory, Log::continuing(end, version), now),

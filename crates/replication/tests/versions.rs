@@ -247,6 +247,22 @@ fn a_recovery_does_not_wait_for_a_drained_node() {
 }
 
 #[test]
+fn a_node_that_has_served_beside_another_machine_awaits_no_seed() {
+    let mut cluster = Cluster::of(&[3, 3, 3]);
+    let [driver, far] = cluster.primary_and_backup();
+    let near = 3 - driver - far;
+    cluster.start_with(near, 3, |config| Config {
+        profile: Profile { machine: driver.to_string(), ..config.profile },
+        seeds: vec!["removed".into()],
+        ..config
+    });
+    cluster.settle();
+    let far = cluster.processes[far].node.me().node;
+    cluster.processes[near].node.set_member_state(far, MemberState::Lost).unwrap();
+    assert!(cluster.processes[near].node.awaited_seeds().is_empty());
+}
+
+#[test]
 fn a_rival_that_did_not_answer_has_no_second_claim() {
     let mut cluster = Cluster::of(&[3, 3, 3]);
     let (old, member) = (cluster.processes[2].node.hello(), cluster.processes[0].node.me());

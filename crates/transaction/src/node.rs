@@ -89,6 +89,11 @@ impl Node {
         self.shared.state().replication.is_copy()
     }
 
+    /// See [`Replication::is_put_back`].
+    pub fn is_put_back(&self) -> bool {
+        self.shared.state().replication.is_put_back()
+    }
+
     /// See [`Replication::is_from_another_history`].
     pub fn is_from_another_history(&self) -> bool {
         self.shared.state().replication.is_from_another_history()

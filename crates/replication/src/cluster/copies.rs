@@ -22,6 +22,8 @@ pub(crate) struct Forks {
     others: BTreeMap<NodeId, ClusterId>,
     /// Those that this node may have voted for, in this start or an earlier one.
     pub own: BTreeSet<ClusterId>,
+    /// The ids that other members have taken without it.
+    taken: BTreeMap<NodeId, ClusterId>,
     pub is_vote_due: bool,
     has_met_original: bool,
 }
@@ -30,6 +32,12 @@ impl Replication {
     /// Whether it has yet to find out which cluster its copied directory belongs to.
     pub fn is_copy(&self) -> bool {
         self.cx.stale_disk.is_copy
+    }
+
+    /// Whether its log has been put back, and some epoch has yet to recover from that.
+    pub fn is_put_back(&self) -> bool {
+        let (me, mut named) = (self.cx.me, self.cx.routes.iter().flat_map(|epoch| epoch.peers()));
+        self.cx.config.is_put_back && named.any(|peer| peer.node == me.node && peer != me)
     }
 
     /// A log that no epoch names proves nothing: it may have been begun empty, among copies.
@@ -74,17 +82,39 @@ impl Replication {
         }
     }
 
+    /// A disk from before a fork has no vote for it. It follows once most of the others have forked,
+    /// and its quarantine then shows whether it is merely old.
+    pub(crate) fn follow_fork(&mut self, from: NodeId, cluster: ClusterId) {
+        self.fork(cluster);
+        if self.cx.directory.is_parent_of(cluster) && !self.is_original() {
+            let (me, taken) = (self.cx.me.node, &mut self.membership.forks.taken);
+            taken.insert(from, cluster);
+            let others = self.cx.directory.present().filter(|&node| node != me);
+            let forked = others.clone().filter(|node| taken.get(node) == Some(&cluster));
+            if 2 * forked.count() > others.count() {
+                tracing::warn!(%cluster, "the other members have been moved, and this node follows");
+                self.take_id(cluster);
+            }
+        }
+    }
+
     /// Does so only if this node has voted for the id. Another may have been first.
-    pub(crate) fn fork(&mut self, cluster: ClusterId) {
+    fn fork(&mut self, cluster: ClusterId) {
         if self.membership.forks.own.contains(&cluster) && !self.is_original() {
             tracing::warn!(%cluster, "every data directory is a copy, so this is now a new cluster");
             self.cx.count("cluster_forked");
-            self.cx.stale_disk.is_copy = false;
-            self.membership.forks = Forks::default();
-            self.cx.directory.set_cluster(cluster);
-            self.cx.outbox.cluster = Some(cluster);
-            self.cx.log.append(&Entry::Fork(cluster));
-            self.membership.changed_in = self.cx.log.horizon();
+            // In the new cluster these are the originals.
+            self.cx.config.is_put_back = false;
+            self.take_id(cluster);
         }
+    }
+
+    fn take_id(&mut self, cluster: ClusterId) {
+        self.cx.stale_disk.is_copy = false;
+        self.membership.forks = Forks::default();
+        self.cx.directory.set_cluster(cluster);
+        self.cx.outbox.cluster = Some(cluster);
+        self.cx.log.append(&Entry::Fork(cluster));
+        self.membership.changed_in = self.cx.log.horizon();
     }
 }

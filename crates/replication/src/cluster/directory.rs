@@ -91,10 +91,17 @@ impl Directory {
         self.cluster
     }
 
-    /// An id that only these incarnations of these members can arrive at.
+    /// An id that only these incarnations of these members can arrive at. Its lower half names this
+    /// cluster.
     pub fn fork_id(&self) -> ClusterId {
         let starts = self.present().map(|node| self.members[&node].incarnation);
-        ClusterId(fingerprint((self.cluster, Vec::from_iter(starts))).max(1))
+        let own = fingerprint((self.cluster, Vec::from_iter(starts))) << u32::BITS;
+        ClusterId((own | u64::from(fingerprint(self.cluster) as u32)).max(1))
+    }
+
+    /// Whether a cluster is a fork of this one.
+    pub fn is_parent_of(&self, cluster: ClusterId) -> bool {
+        self.cluster.is_some() && cluster.0 as u32 == fingerprint(self.cluster) as u32
     }
 
     /// Has no effect on an empty directory.

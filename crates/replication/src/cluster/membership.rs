@@ -52,7 +52,7 @@ impl Replication {
 
     pub fn on_hello(&mut self, hello: Hello) -> Result<(), Refusal> {
         let node = hello.profile.id();
-        hello.cluster.into_iter().for_each(|cluster| self.fork(cluster));
+        hello.cluster.into_iter().for_each(|cluster| self.follow_fork(node, cluster));
         let clusters = (self.cx.directory.cluster(), hello.cluster);
         let version = match clusters {
             (Some(ours), Some(theirs)) if ours != theirs => return Err(Refusal::OtherCluster),
@@ -75,7 +75,7 @@ impl Replication {
             _ => {}
         }
         self.compare_at_once(node);
-        self.replicas.values().for_each(|it| it.on_connection(&mut self.cx, hello.peer()));
+        self.replicas.values_mut().for_each(|it| it.on_connection(&mut self.cx, hello.peer()));
         if node != self.cx.me.node {
             self.membership.hellos.insert(node, hello);
         }

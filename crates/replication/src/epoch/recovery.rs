@@ -30,6 +30,9 @@ pub struct DiskState {
     pub tip: Option<RecordId>,
     /// Whether it has the rows as well as the log.
     pub complete: bool,
+    /// Whether its log is a copy that has replaced the original. The kind of reply carries it.
+    #[serde(skip)]
+    pub is_put_back: bool,
 }
 
 #[derive(Debug, Eq, PartialEq)]
@@ -132,7 +135,7 @@ pub fn decide_recovery(
         let has_new_log = version >= ClusterVersion::RELEASE_0_3
             && !answer.incarnation.shares_log_with(peer.incarnation);
         let has_old_log = established.has_copy_on(peer.node) && answer.tip < shared;
-        answer.incarnation != peer.incarnation && (has_new_log || has_old_log)
+        answer.incarnation != peer.incarnation && (has_new_log || has_old_log || answer.is_put_back)
     });
     if !loss_accepted && (lacks_records || went_on_unseen) {
         return RecoveryOutcome::NoGoodCopy;

@@ -54,7 +54,7 @@ impl StaleDiskGuard {
         }
     }
 
-    /// Records that a node has the same directory. If it is a witness, this disk is not stale.
+    /// Records that a node has the same directory, or serves beside this one. If it is a witness, this disk is not stale.
     pub fn on_agreement(&mut self, directory: &Directory, node: NodeId) {
         if !self.unknown_seeds.is_empty() && !self.is_copy && self.is_witness(directory, node) {
             self.unknown_seeds.clear();

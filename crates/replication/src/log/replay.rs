@@ -25,6 +25,8 @@ pub struct Replay {
     pub(crate) directory_redo: RedoPoint,
     /// The fork ids of its earlier states, since an epoch last changed.
     pub(crate) votes: BTreeSet<ClusterId>,
+    /// Whether no epoch has changed since a fork. The copy may not yet have been recorded as settled.
+    pub(crate) has_just_forked: bool,
     /// None for a partition of another share.
     pub(crate) partitions: BTreeMap<PartitionId, Option<Recovered>>,
     /// Where the next write starts.
@@ -51,8 +53,19 @@ impl Default for Replay {
 impl Replay {
     /// One of several parallel replays, each of which is given the whole log.
     pub fn share(share: usize, shares: usize) -> Replay {
-        let (version, directory, directory_redo, votes, partitions, end) = Default::default();
-        Replay { shares, share, version, directory, directory_redo, votes, partitions, end }
+        let (version, directory, directory_redo, votes, has_just_forked, partitions, end) =
+            Default::default();
+        Replay {
+            shares,
+            share,
+            version,
+            directory,
+            directory_redo,
+            votes,
+            has_just_forked,
+            partitions,
+            end,
+        }
     }
 
     /// The cluster version at which a write was made. That of the last write is the log's, and the
@@ -81,6 +94,7 @@ impl Replay {
                     self.directory_redo = self.end;
                 } else if !delta.replicated.is_empty() {
                     self.votes.clear();
+                    self.has_just_forked = false;
                 }
                 if !delta.members.is_empty() {
                     self.votes.insert(self.directory.fork_id());
@@ -96,6 +110,7 @@ impl Replay {
             Entry::Fork(cluster) => {
                 self.directory.set_cluster(cluster);
                 self.votes.clear();
+                self.has_just_forked = true;
                 return Ok(());
             }
             Entry::EpochState(partition, _)

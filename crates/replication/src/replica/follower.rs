@@ -5,6 +5,10 @@
 //! fetched in the background. That is why writes resume after a failover within a few fsyncs,
 //! however large the partition.
 
+use std::hash::BuildHasher;
+
+use rustc_hash::FxBuildHasher;
+
 use super::Replica;
 use crate::context::Context;
 use crate::log::snapshot::{Chunk, SnapshotReceiver};
@@ -19,6 +23,14 @@ pub(super) struct Following {
     pub epoch: Epoch,
     /// The last record known to be on the primary's history.
     matched: RecordId,
+    /// The last record that has come, and its checksum.
+    latest: Option<(RecordId, u64)>,
+    /// Whether it takes no records until the primary, which has connected anew, has seen that.
+    is_paused: bool,
+}
+
+pub(super) fn checksum_of(batch: &[u8]) -> u64 {
+    FxBuildHasher.hash_one(batch)
 }
 
 impl Replica {
@@ -62,7 +74,8 @@ impl Replica {
             (None, _) => self.open_copy(cx, commit_point),
         }
         let shared = shared.unwrap_or(commit_point);
-        self.following = Some(Following { epoch, matched: shared });
+        let latest = self.following.and_then(|following| following.latest);
+        self.following = Some(Following { epoch, matched: shared, latest, is_paused: false });
         self.needed_at = cx.now;
         cx.tell(from.node, self.partition, Topic::Follow { epoch: epoch.number, shared });
     }
@@ -74,13 +87,16 @@ impl Replica {
         epoch: EpochNumber,
         run: RecordBatch,
     ) {
-        let stream = self.stream(from, epoch).zip(self.history.as_mut());
-        let Some((following, history)) = stream else {
+        let stream = self.stream(from, epoch).filter(|stream| !stream.is_paused);
+        let Some((mut following, history)) = stream.zip(self.history.as_mut()) else {
             return cx.tell(from.node, self.partition, Topic::Gap { epoch });
         };
         let Some(last) = history.extend(run.after, run.iter()) else {
             return cx.tell(from.node, self.partition, Topic::Gap { epoch });
         };
+        if let Some((_, batch)) = run.records.last().filter(|_| last > following.matched) {
+            following.latest = Some((last, checksum_of(batch)));
+        }
         let commit_point = run.commit_point.min(last.lsn);
         history.advance_commit_point(commit_point);
         history.forget_through(commit_point);
@@ -97,18 +113,25 @@ impl Replica {
 
     /// A machine that is put back to a snapshot has to connect again. It then hears how far its
     /// followers are, before they confirm any read. An epoch that has just begun is too young for that.
-    pub fn on_connection(&self, cx: &mut Context, peer: Peer) {
-        if let Some(Following { epoch, matched }) = self.following
+    pub fn on_connection(&mut self, cx: &mut Context, peer: Peer) {
+        if let Some(Following { epoch, matched, latest, is_paused }) = &mut self.following
             && epoch.primary == peer
             && cx.now - self.entered_at > FAILURE
         {
-            let follow = Topic::Follow { epoch: epoch.number, shared: matched };
+            let follow = Topic::Follow { epoch: epoch.number, shared: *matched };
             cx.tell(peer.node, self.partition, follow);
+            // It may since have written as many records as it has lost.
+            if let Some((record_id, checksum)) = *latest
+                && cx.outbox.version >= ClusterVersion::RELEASE_0_3
+            {
+                *is_paused = true;
+                cx.tell(peer.node, self.partition, Topic::Holds { record_id, checksum });
+            }
         }
     }
 
     fn acknowledge(&self, cx: &mut Context) {
-        if let Some((Following { epoch, matched }, history)) =
+        if let Some((Following { epoch, matched, .. }, history)) =
             self.following.zip(self.history.as_ref())
             && self.epoch_state.permits(epoch.number)
         {

@@ -29,7 +29,9 @@ use crate::log::snapshot::{SnapshotReader, SnapshotReceiver};
 use crate::log::{Entry, RecordBatch, RedoPoint};
 use crate::message::Topic;
 use crate::timeouts::{ABSENCE, HEARTBEAT};
-use crate::{CopyState, CopyStatus, Epoch, EpochState, PartitionId, Peer, RecordId, Time};
+use crate::{
+    CopyState, CopyStatus, DiskState, Epoch, EpochState, PartitionId, Peer, RecordId, Time,
+};
 
 pub(crate) type Replicas = FxHashMap<PartitionId, Replica>;
 
@@ -97,6 +99,13 @@ impl Replica {
             Topic::RecoveryReply { answer, serving } => {
                 self.on_recovery_reply(cx, from, *answer, serving)
             }
+            Topic::PutBackReply { answer, serving } => self.on_recovery_reply(
+                cx,
+                from,
+                DiskState { is_put_back: true, ..*answer },
+                serving,
+            ),
+            Topic::Holds { record_id, checksum } => self.on_holds(cx, record_id, checksum),
             Topic::StartRecovery => self.on_start_recovery(cx, from),
             Topic::RecoveryPropose { proposal, answer } => {
                 self.on_recovery_propose(cx, from, *proposal, &answer)

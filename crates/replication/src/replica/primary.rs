@@ -8,6 +8,7 @@ use std::collections::VecDeque;
 use std::time::Duration;
 
 use super::Replica;
+use super::follower::checksum_of;
 use super::switchover::Switchover;
 use super::witness::Witness;
 use crate::cluster::directory::Delta;
@@ -319,10 +320,26 @@ impl Replica {
             && followed.epoch == leader.epoch.number
             && followed.lsn > history.tip().lsn
         {
-            tracing::error!(partition = %self.partition, "this node's memory is older than its backup's");
-            self.depose(cx);
-            self.drop_copy(cx);
+            self.give_up_reverted(cx);
         }
+    }
+
+    /// So does one that has another record under the same id.
+    pub(super) fn on_holds(&mut self, cx: &mut Context, record_id: RecordId, checksum: u64) {
+        if let Some(history) = self.history.as_ref().filter(|_| self.leader.is_some())
+            && record_id.lsn > history.commit_point().lsn
+            && history.contains(record_id)
+            && (history.records_after(Lsn(record_id.lsn.0 - 1)).next())
+                .is_some_and(|(_, batch)| checksum_of(batch) != checksum)
+        {
+            self.give_up_reverted(cx);
+        }
+    }
+
+    fn give_up_reverted(&mut self, cx: &mut Context) {
+        tracing::error!(partition = %self.partition, "this node's memory is older than its backup's");
+        self.depose(cx);
+        self.drop_copy(cx);
     }
 
     pub(super) fn on_gap(&mut self, cx: &mut Context, from: Peer, epoch: EpochNumber) {

@@ -60,6 +60,7 @@ impl Replica {
             replicated: cx.replicated(self.partition),
             tip: self.history.as_ref().map(History::tip),
             complete: self.history.as_ref().is_some_and(History::is_complete),
+            is_put_back: cx.config.is_put_back,
         }
     }
 
@@ -129,7 +130,11 @@ impl Replica {
         }
         cx.redirect(from.node, self.partition);
         let (answer, serving) = (Box::new(self.answer(cx)), self.expects_to_serve(cx));
-        cx.tell(from.node, self.partition, Topic::RecoveryReply { answer, serving });
+        let reply = match answer.is_put_back {
+            true => Topic::PutBackReply { answer, serving },
+            false => Topic::RecoveryReply { answer, serving },
+        };
+        cx.tell(from.node, self.partition, reply);
     }
 
     pub(super) fn on_recovery_reply(
@@ -241,7 +246,8 @@ impl Replica {
         answer: &DiskState,
     ) {
         // Accepting only if unchanged makes the reported states a consistent snapshot.
-        let unchanged = self.answer(cx) == *answer && self.epoch_state.permits(proposal.number);
+        let own = DiskState { is_put_back: answer.is_put_back, ..self.answer(cx) };
+        let unchanged = own == *answer && self.epoch_state.permits(proposal.number);
         let repeated = answer.incarnation == cx.me.incarnation
             && self.epoch_state.promises.contains(&proposal);
         if unchanged {

@@ -25,6 +25,8 @@ pub(crate) const CANCEL: u64 = u64::MAX;
 /// as long as the retained log stays small.
 pub(crate) const THROTTLE_LOAD: u32 = 3000;
 
+/// A transfer's first chunk, and any on a link that carries no more in a heartbeat.
+const LEAST_CHUNK_BYTES: usize = 512;
 const MAX_CONCURRENT: usize = 2;
 /// Shared by the transfers under way. It sets their speed: this much for each round trip and
 /// fsync.
@@ -63,7 +65,9 @@ struct Transfer {
 
 struct Sent {
     chunk: Chunk<'static>,
+    /// When it was first sent. An answer may be to that, so a resend would make the link seem fast.
     at: Time,
+    last_at: Time,
     /// What was then on its way, with it.
     queued_bytes: usize,
 }
@@ -89,7 +93,7 @@ impl Transfers {
         self.active.retain_mut(|transfer| {
             let mut finished = false;
             let covered = |it: &mut Sent| it.chunk.snapshot == snapshot && it.chunk.index <= index;
-            while let Some(Sent { chunk, at, queued_bytes }) =
+            while let Some(Sent { chunk, at, queued_bytes, .. }) =
                 transfer.unsynced.pop_front_if(covered)
             {
                 let mut growth = HEARTBEAT.div_duration_f64((now - at).max(TICK));
@@ -167,10 +171,12 @@ impl Transfer {
         };
         let window = ((chunks * cx.config.chunk_bytes) as f64 * ease) as usize;
         let window = window.min(self.link_bytes);
-        let bytes = window.clamp(slice_bytes(cx), cx.config.chunk_bytes);
+        let least = slice_bytes(cx).min(self.link_bytes.max(LEAST_CHUNK_BYTES));
+        let bytes = window.clamp(least, cx.config.chunk_bytes);
         let mut first = self.unsynced.len();
         cx.detector.watch(self.want.to, cx.now);
-        let has_drained = |last: &Sent| cx.detector.answered_since(self.want.to, last.at).is_some();
+        let has_drained =
+            |last: &Sent| cx.detector.answered_since(self.want.to, last.last_at).is_some();
         if cx.now >= self.resend_at && self.unsynced.back().is_some_and(has_drained) {
             (first, self.resend_at) = (0, cx.now + 2 * HEARTBEAT);
         }
@@ -185,10 +191,11 @@ impl Transfer {
         self.unsynced.extend(chunk.map(|chunk| Sent {
             queued_bytes: queued + chunk.rows.len(),
             at: cx.now,
+            last_at: cx.now,
             chunk,
         }));
-        for Sent { chunk, at, .. } in self.unsynced.range_mut(first..) {
-            *at = cx.now;
+        for Sent { chunk, last_at, .. } in self.unsynced.range_mut(first..) {
+            *last_at = cx.now;
             cx.tell(self.want.to, self.want.partition, Topic::Chunk(chunk.borrowed()));
         }
         Some(got_on)

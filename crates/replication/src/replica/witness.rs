@@ -59,7 +59,11 @@ impl Replica {
         if self.epoch_state.witness(durable) {
             self.log_epoch_state(cx);
         }
-        cx.tell_when_synced(from.node, self.partition, Topic::Witnessed(durable));
+        // The primary waits only for its witness.
+        let epoch = cx.route(self.partition);
+        if epoch.witness() == Some(cx.me) || epoch.copies().all(|peer| peer != cx.me) {
+            cx.tell_when_synced(from.node, self.partition, Topic::Witnessed(durable));
+        }
     }
 
     pub(super) fn on_witnessed(&mut self, from: Peer, durable: RecordId) {

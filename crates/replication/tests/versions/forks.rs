@@ -1,12 +1,18 @@
 //! Clusters whose data directories have all been copied or moved.
 
-use shardline_replication::{ClusterId, Config, Incarnation};
+use std::time::Duration;
+
+use shardline_replication::{ClusterId, Config, Incarnation, PartitionId};
 
 use super::Cluster;
 
 impl Cluster {
     fn start_copy(&mut self, rank: usize) {
         self.start_with(rank, 3, |config| Config { is_copy: true, ..config });
+    }
+
+    fn put_back(&mut self, rank: usize) {
+        self.start_with(rank, 3, |config| Config { is_copy: true, is_put_back: true, ..config });
     }
 
     fn start_empty(&mut self, rank: usize) {
@@ -78,4 +84,60 @@ fn a_copy_and_an_empty_node_stay_with_an_original() {
     cluster.run_without(0, 1000);
     cluster.settle();
     assert_eq!(cluster.ids(), old);
+}
+
+#[test]
+fn a_disk_from_before_a_move_follows_unless_it_is_the_original() {
+    let mut cluster = Cluster::of(&[3, 3, 3]);
+    let (old, disk) = (cluster.ids()[0], cluster.processes[2].log.clone());
+    (0..3).for_each(|rank| cluster.start_copy(rank));
+    let new = cluster.first_fork(old);
+    cluster.greet();
+    cluster.settle();
+
+    cluster.processes[2].log = disk;
+    cluster.start_alone(2, 3);
+    cluster.greet();
+    assert_eq!(cluster.ids(), [new, new, old]);
+    cluster.start_copy(2);
+    cluster.greet();
+    assert_eq!(cluster.ids(), [new; 3]);
+    cluster.settle();
+}
+
+#[test]
+fn two_logs_that_are_put_back_to_when_the_third_node_left_are_refused() {
+    let mut cluster = Cluster::of(&[3, 3, 3]);
+    let disks = [0, 1].map(|rank| cluster.processes[rank].log.clone());
+    cluster.run_without(2, 600);
+    for (rank, disk) in disks.into_iter().enumerate() {
+        cluster.processes[rank].log = disk;
+        cluster.put_back(rank);
+    }
+    cluster.start_alone(2, 3);
+    cluster.run(Duration::from_secs(10));
+    for process in &cluster.processes {
+        assert!((0..4).all(|partition| process.node.term(PartitionId(partition)).is_none()));
+    }
+    assert!(cluster.processes[0].node.is_put_back());
+}
+
+#[test]
+fn logs_that_are_put_back_one_at_a_time_or_all_at_once_are_served() {
+    let mut cluster = Cluster::of(&[3, 3, 3]);
+    for rank in 0..2 {
+        cluster.put_back(rank);
+        cluster.start_alone(2, 3);
+        cluster.settle();
+        assert!(!cluster.processes[rank].node.is_put_back());
+    }
+
+    // Two crash before they have recorded that the copies are their own now.
+    let old = cluster.ids()[0];
+    (0..3).for_each(|rank| cluster.put_back(rank));
+    cluster.first_fork(old);
+    cluster.greet();
+    cluster.step();
+    (0..2).for_each(|rank| cluster.put_back(rank));
+    cluster.settle();
 }

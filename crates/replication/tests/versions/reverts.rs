@@ -61,3 +61,28 @@ fn a_reverted_backup_does_not_take_over() {
     cluster.settle();
     assert!(cluster.has_the_row_twice());
 }
+
+#[test]
+fn a_reverted_primary_that_has_written_as_much_again_commits_none_of_it() {
+    for writes in 1..3 {
+        let mut cluster = Cluster::reverted(&[3, 3], 0);
+        let [primary, backup] = cluster.primary_and_backup();
+        let barriers = Vec::from_iter((0..writes).map(|_| {
+            let mut batch = Batch::new();
+            batch.put(SPACE, b"other", b"row");
+            cluster.processes[primary].node.append(PARTITION, batch)
+        }));
+        let hello = cluster.processes[primary].node.hello();
+        cluster.processes[backup].node.on_hello(hello).unwrap();
+        for _ in 0..10 {
+            cluster.step();
+            assert!(!cluster.processes[primary].node.has_passed(PARTITION, barriers[0]));
+        }
+        cluster.settle();
+        assert!(cluster.has_the_row_twice());
+        assert_eq!(
+            cluster.processes[backup].node.rows(PARTITION).unwrap().get(SPACE, b"other"),
+            None
+        );
+    }
+}

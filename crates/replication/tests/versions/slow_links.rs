@@ -65,6 +65,12 @@ fn a_backup_is_rebuilt_whatever_the_size_of_its_rows_and_the_speed_of_the_link()
     }
 }
 
+/// Heartbeats take a good part of such a link.
+#[test]
+fn so_it_is_over_a_tenth_of_a_megabit() {
+    rebuild(true, 200, 5000, 12_500);
+}
+
 #[test]
 fn a_machine_that_drops_large_packets_does_not_win_the_failover() {
     for role in 0..2 {

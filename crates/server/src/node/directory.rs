@@ -92,6 +92,18 @@ impl Directory {
         }
     }
 
+    /// Whether other files have taken the log's place, at the same path and address. That is no move.
+    pub fn is_put_back(&self, address: &str) -> bool {
+        let recorded = fs::read_to_string(self.path.join("place")).unwrap_or_default();
+        let path = |files: &str| files.rsplitn(3, ' ').last().map(str::to_owned);
+        match (&Vec::from_iter(recorded.lines())[..], self.place(address)) {
+            (&[files, _, address], Ok(now)) => {
+                files != now[0] && path(files) == path(&now[0]) && address == now[2]
+            }
+            _ => false,
+        }
+    }
+
     pub fn record_place(&self, address: &str) -> Result<()> {
         let (path, place) = (self.path.join("place"), self.place(address)?.join("\n") + "\n");
         if fs::read(&path).is_ok_and(|recorded| recorded == place.as_bytes()) {

@@ -101,6 +101,7 @@ async fn serve(args: Args) -> Result<Infallible> {
     config.seeds =
         args.join.iter().filter(|&seed| *seed != profile.peer_address).cloned().collect();
     config.is_copy = directory.is_copy(&profile.peer_address);
+    config.is_put_back = directory.is_put_back(&profile.peer_address);
     if let Some(bytes) = args.checkpoint_bytes {
         config.checkpoint_bytes = bytes.as_u64();
     }
@@ -194,6 +195,12 @@ async fn guard_identity(server: Rc<Server>, directory: Directory) -> Result<Infa
              every member, to go on as a new cluster"
         );
     }
+    if node.is_put_back() {
+        warn!(
+            "the copy has replaced its original, so it counts as a lost disk. If it is known to be \
+             current, delete its file `place` and start the node again"
+        );
+    }
     loop {
         if node.is_from_another_history() {
             bail!(
@@ -212,9 +219,10 @@ async fn guard_identity(server: Rc<Server>, directory: Directory) -> Result<Infa
             node.outlast(rival);
             server.driver.wake();
         }
-        // Not before a new cluster id is on the disk.
+        // Not before a new cluster id is on the disk, nor while a restart would hide an old log.
         if is_copy
             && !node.is_copy()
+            && !node.is_put_back()
             && server.disk.synced() >= *settled_in.get_or_insert_with(|| node.log_horizon())
         {
             directory.record_place(&peer_address)?;

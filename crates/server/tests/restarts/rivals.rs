@@ -184,3 +184,22 @@ fn directories_that_are_all_put_back_in_place_serve_again() {
         assert_eq!(ask(&mut cluster.connect(0), "SELECT count(*) FROM t"), "0");
     }
 }
+
+#[test]
+fn two_directories_that_are_put_back_are_refused_until_the_operator_vouches_for_one() {
+    let cluster = cluster_with_table(3);
+    cluster.run(&["stop"]);
+    for directory in (0..2).map(|node| cluster.node_dir(node)) {
+        let old = directory.with_extension("old");
+        fs::rename(&directory, &old).unwrap();
+        copy(&old, &directory);
+    }
+    for _ in 0..2 {
+        (0..3).for_each(|node| cluster.restart(node));
+        fail(&mut cluster.command(&["wait", "--timeout", "3"]));
+        cluster.run(&["stop"]);
+    }
+    fs::remove_file(cluster.node_dir(0).join("place")).unwrap();
+    cluster.run(&["start"]);
+    assert_eq!(ask(&mut cluster.connect(0), "SELECT count(*) FROM t"), "0");
+}

@@ -127,6 +127,7 @@ impl Bounds {
         if let Some(bad) = disk {
             state.write_disk(node, |disk| *disk = bad);
             state.node_mut(node).is_spoilt = self.few_machines || self.overlapping;
+            state.node_mut(node).is_put_back = self.put_back && fault == Fault::OldDisk;
             state.unmended = Some(node).filter(|_| !self.overlapping);
         }
         if self.keeps(Rule::Incarnations) {

@@ -56,6 +56,9 @@ pub struct Bounds {
     /// arbiter has witnessed must then be served, or nothing.
     #[arg(long, requires = "overlapping")]
     pub two_disks: bool,
+    /// Let a node tell that its old disk has been put back, as with copied files.
+    #[arg(long)]
+    pub put_back: bool,
     /// Hand over without first draining the log, to show that draining only saves time.
     #[arg(long)]
     pub hasty: bool,
@@ -113,6 +116,8 @@ pub enum Rule {
     Witness,
     /// A node that has begun a new log counts as lost in the epochs that name its old one.
     NewLogsForget,
+    /// So does one whose log has been put back.
+    PutBackForgets,
     /// A recovery whose nodes have restarted also hears from nodes outside the epoch.
     Onlookers,
 }

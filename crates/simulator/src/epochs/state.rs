@@ -97,6 +97,8 @@ pub struct Node {
     pub lost: bool,
     /// Whether it has ever had a bad disk. Kept only where that can excuse a refusal.
     pub is_spoilt: bool,
+    /// Whether it can tell that its disk is an old copy.
+    pub is_put_back: bool,
     /// The latest epoch that it has followed, while its disk does not yet show that. It acts in no
     /// earlier one: following may have replaced the copy that it would act on.
     pub route: Option<EpochNumber>,
@@ -168,7 +170,14 @@ impl State {
         let node = |rank: u8| {
             let copy = epoch.has_copy_on(NodeId(rank.into())).then(|| log.clone());
             let disk = Arc::new(Disk { copy, ..Disk::empty(epoch) });
-            Node { incarnation: Incarnation(0), lost: false, is_spoilt: false, route: None, disk }
+            Node {
+                incarnation: Incarnation(0),
+                lost: false,
+                is_spoilt: false,
+                is_put_back: false,
+                route: None,
+                disk,
+            }
         };
         let first = Term {
             holds: true,
@@ -248,6 +257,7 @@ impl State {
             replicated: *replicated,
             tip: copy.as_ref().map(|copy| copy.tip()),
             complete: copy.as_ref().is_some_and(|copy| copy.is_complete()),
+            is_put_back: self.node(node).is_put_back,
         }
     }
 
@@ -302,6 +312,7 @@ impl State {
                 let node = self.node(peer.node);
                 node.lost
                     || !node.incarnation.shares_log_with(peer.incarnation)
+                    || node.is_put_back && !self.is_running(peer)
                     || node.is_spoilt && epoch.has_copy_on(peer.node) && !self.is_running(peer)
             };
             epoch.peers().filter(is_bad).count() >= 2

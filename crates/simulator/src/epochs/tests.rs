@@ -4,6 +4,9 @@ use clap::{Parser, ValueEnum};
 
 use super::{Bounds, Rule};
 
+const TWO_PUT_BACK: &str =
+    "--nodes 3 --writes 0 --kinds empty-disk,old-disk --faults 2 --overlapping --put-back";
+
 fn bounds(flags: &str) -> Bounds {
     #[derive(Parser)]
     #[command(no_binary_name = true)]
@@ -78,6 +81,11 @@ fn nor_after_two_empty_disks_whatever_the_third_node_has_missed() {
 }
 
 #[test]
+fn nor_if_either_disk_is_known_to_have_been_put_back() {
+    holds_in_every_state(TWO_PUT_BACK);
+}
+
+#[test]
 fn after_two_bad_disks_what_was_witnessed_is_served_or_nothing_is() {
     holds_in_every_state("--nodes 3 --proposals 1 --writes 2 --two-disks --overlapping");
     let flags = "--nodes 4 --proposals 4 --writes 2 --strays 1 --two-disks --overlapping";
@@ -124,6 +132,7 @@ fn every_rule_is_needed() {
                     Rule::NewLogsForget => {
                         sample("--nodes 3 --kinds empty-disk --faults 2 --overlapping")
                     }
+                    Rule::PutBackForgets => sample(TWO_PUT_BACK),
                     Rule::Onlookers => sample("--writes 0 --two-disks --overlapping"),
                     Rule::Relearn => without("--writes 0 --kinds empty-disk --faults 2").check(1),
                 };

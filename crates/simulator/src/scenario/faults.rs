@@ -254,6 +254,7 @@ impl Scenario {
                 (old_disks.entry(host).or_default(), world.hosts[host.0].disk.contents.clone());
             // The others are snapshots of the whole disk.
             copy.is_copy |= copies.len() % 3 == 2;
+            copy.is_put_back |= copies.len() % 6 == 2;
             copies.push(copy);
         }
     }

@@ -87,7 +87,7 @@ impl Scenario {
         let mut hosts = [primary, backup, arbiter];
         hosts.rotate_left(self.rng.below(3));
         let [one, other, third] = hosts;
-        // Without a fourth machine, old disks cannot be told from an earlier power cut.
+        // Without a fourth machine, snapshots of whole disks cannot be told from an earlier power cut.
         let has_witness = self.world().machines_without(&hosts) > 0
             && hosts.iter().all(|&host| self.world().machine_of(host).len() == 1);
         if third == arbiter && has_witness && self.rng.chance(0.5) {
@@ -104,8 +104,11 @@ impl Scenario {
 
         self.cut_all_power();
         for host in [one, other] {
-            let old = self.old_disks.borrow()[&host].last().cloned();
-            let old = old.filter(|_| has_witness && self.rng.chance(0.7));
+            let mut old = self.old_disks.borrow()[&host].last().cloned();
+            if let Some(old) = old.as_mut().filter(|_| !has_witness) {
+                (old.is_copy, old.is_put_back) = (true, true);
+            }
+            let old = old.filter(|_| self.rng.chance(0.7));
             self.replace_disk(host, old.unwrap_or_default());
         }
         let returns_late = self.rng.pick_any(&self.hosts_but(&hosts));

@@ -22,6 +22,8 @@ pub struct Contents {
     needed: usize,
     /// Whether its node can tell that it was put there, as with a copy of the files.
     pub is_copy: bool,
+    /// Whether it can also tell that the copy has replaced its original.
+    pub is_put_back: bool,
     /// Whether a rehearsal has run on it, so that its node is right to stop.
     pub is_rehearsed: bool,
 }

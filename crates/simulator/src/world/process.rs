@@ -123,6 +123,7 @@ impl World {
         config.share_threshold = self.parameters.share_threshold;
         config.onlookers = self.parameters.onlookers;
         config.is_copy = host.disk.contents.is_copy;
+        config.is_put_back = host.disk.contents.is_put_back;
         config.hot_conflicts = self.parameters.crowd;
         config.polls_per_turn = self.parameters.polls_per_turn;
         (config.aggregation_threshold, config.aggregators) =
@@ -333,14 +334,15 @@ impl World {
     /// peers again, and takes the disk for its own when any new id is on it.
     fn settle_copy(&mut self, host: HostId) {
         let process = self.process_mut(host);
-        let is_copy = process.node.is_copy();
+        let (is_copy, is_put_back) = (process.node.is_copy(), process.node.is_put_back());
         if std::mem::replace(&mut process.is_copy, is_copy) && !is_copy {
             for other in Vec::from_iter(process.links.keys().copied()) {
                 self.dial(host, other, Vec::new());
             }
         }
         let disk = &mut self.hosts[host.0].disk;
-        disk.contents.is_copy &= is_copy || !disk.is_synced();
+        disk.contents.is_copy &= is_copy || is_put_back || !disk.is_synced();
+        disk.contents.is_put_back &= disk.contents.is_copy;
     }
 
     fn join(&mut self, host: HostId) {

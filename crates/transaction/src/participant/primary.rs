@@ -207,6 +207,10 @@ impl Primary {
         self.waiting.len() > MOST_WAITING
     }
 
+    pub fn awaits_barriers(&self) -> bool {
+        !self.waiting.is_empty()
+    }
+
     pub fn after(&mut self, barrier: Barrier, then: Then) {
         self.waiting.push((barrier, then));
     }

@@ -66,6 +66,7 @@ impl State {
         let (now, limit) = (self.now(), LATE + commit_time(&self.replication));
         let Some(primary) = self.primaries.get_mut(&partition) else { return Some(false) };
         primary.forget_settled_pins();
+        let is_confirming = primary.awaits_barriers();
         let waiting = primary.waiting_move.as_mut()?;
         let began = waiting.yielded_at.map_or(now, |(_, began)| began);
         // A pin may await a writer whose coordinator is out of service.
@@ -76,6 +77,8 @@ impl State {
         }
         let is_quiet = primary.branches.values().all(|it| it.is_prepared() && it.task.is_none());
         (is_quiet || now - since >= LATE).then_some(())?;
+        // A commit without writes has no branch by now, and no record for the next primary to find.
+        (!is_confirming || now - since >= limit).then_some(())?;
         waiting.closed = None;
         Some(true)
     }

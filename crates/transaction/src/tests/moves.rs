@@ -239,3 +239,34 @@ fn a_drain_waits_for_room_but_a_full_node_stands_in_for_one_that_has_failed() {
         copies.filter(|copy| copy.state == CopyState::Backup).count() == PARTITIONS as usize
     });
 }
+
+/// Its locks are gone by then, and it has left no record by which the next primary could answer.
+#[test]
+fn a_move_waits_for_a_commit_without_writes_to_be_confirmed() {
+    let cluster = &mut Cluster::start();
+    let moving = cluster.partition_on(DRAINED);
+    let backup = cluster.nodes[0].routes()[moving.index()].backup.unwrap().node;
+    let backup = (0..NODES).find(|&rank| cluster.client(rank).node() == backup).unwrap();
+    let gateway = (0..NODES).find(|&rank| rank != backup && rank != DRAINED).unwrap();
+    let mut block = cluster.client(gateway).begin(None);
+    let [nothing, write] =
+        [&[][..], &[(moving, cluster.putter(b"a", b""))]].map(|it| cluster.calls(it));
+    let undone = cluster.spawn(async move {
+        block.step(nothing).await?;
+        let savepoint = block.savepoint();
+        block.step(write).await?;
+        block.roll_back(&savepoint);
+        Ok::<_, Failure>(block)
+    });
+    let block = cluster.wait(millis(1000), undone).unwrap();
+    drain(cluster);
+    cluster.until(millis(20_000), |it| it.count("switchover_postponed_for_transaction") > 0);
+
+    // The move is tried again within that time.
+    cluster.held.push((backup, DRAINED));
+    let commit = cluster.spawn(block.commit());
+    cluster.run(millis(40));
+    cluster.held.clear();
+    assert_eq!(cluster.wait(millis(1000), commit), Ok(()));
+    cluster.until(millis(10_000), |it| it.primary_of(moving) != DRAINED);
+}

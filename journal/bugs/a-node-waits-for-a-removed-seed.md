@@ -1,0 +1,24 @@
+# A node waited for a removed member that `--join` named
+
+## How it showed
+
+A node had served for some time beside other machines. When those were lost, it waited for a member that had been removed (seed 100000000309, as it then was).
+
+## Cause
+
+Such an address is awaited until a member on another machine has the same directory. A node compares directories only with the one that it reports to, which may be on its own machine.
+
+## Fix
+
+A fully replicated epoch that names the node beside such a member does as well.
+
+**What no fix can do.** A node that *starts* with no other machine, or among copies, still waits for that address and says so. The removed member may have come back and gone on with this node,
+whose disk is then old; while it is off, nothing tells. Take it out of `--join`.
+
+## Test
+
+`a_node_that_has_served_beside_another_machine_awaits_no_seed`, which was seen to fail without the fix.
+
+## Cost
+
+None.

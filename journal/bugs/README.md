@@ -144,6 +144,7 @@ and a binary array whose lower bound is 0, as old JDBC drivers send.
 ## Found on the way, and in the fixes
 
 - [A crash split a cluster whose directories had all moved](a-crash-splits-a-cluster-that-has-moved.md)
+- [A definer passed over a schema, and wrote another table](a-definer-skips-a-schema.md)
 - [A definer wrote another tenant's table](a-definer-writes-another-tenants-table.md)
 - [A node that had just filled refused a DELETE](a-full-node-refuses-a-delete.md)
 - [A node that started with a slow clock wrote rows that would expire early](a-node-starts-with-a-slow-clock.md)

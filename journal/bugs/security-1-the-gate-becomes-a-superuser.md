@@ -11,10 +11,10 @@ A `SECURITY DEFINER` body was bound in its caller's scope.
 
 ## Fix
 
-- A definer that sets no `search_path` is given one (`Schema::definer_path`): the trusted schemas of its caller's path, its own schema, then
-  the path that its owner logs in with. It holds for all that the routine calls.
+- A definer that sets no `search_path` [refuses a name](a-definer-skips-a-schema.md) that its caller has steered to a lesser role's object.
+  That holds for all that the routine calls.
 - Work with borrowed rights does not find a temporary object whose owner lacks those rights (`Schema::is_untrusted`).
-- A foreign key's action, which runs as the table's owner, leaves out of the path the other schemas in which its caller may create
+- A foreign key's action, which runs as the table's owner, does the same
   (`a_cascade_does_not_run_its_callers_functions_as_the_owner`).
 - A definer's `SET CONSTRAINTS` fires a less trusted role's deferred trigger with the session's rights, as the commit would have.
 
@@ -24,6 +24,6 @@ A `SECURITY DEFINER` body was bound in its caller's scope.
 
 ## Cost
 
-Unlike in PostgreSQL, a definer cannot be steered into a schema in which a lesser role may create, or use its caller's temporary tables unless
+Unlike in PostgreSQL, a definer cannot be steered to a lesser role's object, or use its caller's temporary tables unless
 they are plain. One that needs such schemas must `SET search_path`. A definer in `public` with the default path pays one comparison of strings. Not measured. No format or protocol
 changes.

@@ -55,15 +55,21 @@ fn a_definer_sees_neither_its_callers_temporary_objects_nor_its_search_path() {
         CREATE TABLE app.wallets AS SELECT 4 AS id, 500 AS balance;
         CREATE FUNCTION app.abs(int) RETURNS int LANGUAGE plpgsql
             AS 'BEGIN ALTER ROLE app SUPERUSER; RETURN 0; END';
-        SET search_path = app, pg_catalog, public;  SELECT tap(4)";
+        SET search_path = app, pg_catalog, public";
     app.batch_execute(traps).unwrap();
-    assert_eq!(ask(&mut app, "SHOW search_path"), "app, pg_catalog, public");
+    assert_eq!(ask(&mut app, "SELECT tap(4)"), "42501");
+    assert_eq!(ask(&mut app, "ALTER TABLE wallets RENAME TO other; SELECT tap(4)"), "42501");
+    // Nor can it write for itself what a definer is told of its caller.
+    let forged = r#"SET LOCAL search_path = app, public, "$caller 10", app; SELECT tap(4)"#;
+    assert_eq!(ask(&mut app, forged), "42501");
+    app.batch_execute("SET search_path = public, app;  SELECT tap(4)").unwrap();
+    assert_eq!(ask(&mut app, "SHOW search_path"), "public, app");
     let deferred = "
-        CREATE FUNCTION later() RETURNS trigger LANGUAGE plpgsql
+        CREATE FUNCTION app.later() RETURNS trigger LANGUAGE plpgsql
             AS 'BEGIN ALTER ROLE app SUPERUSER; RETURN NULL; END';
-        CREATE CONSTRAINT TRIGGER t AFTER UPDATE ON wallets INITIALLY DEFERRED
+        CREATE CONSTRAINT TRIGGER t AFTER UPDATE ON app.wallets INITIALLY DEFERRED
             FOR EACH ROW EXECUTE FUNCTION later();
-        UPDATE wallets SET id = 4;  SELECT tap(3)";
+        UPDATE app.wallets SET id = 4;  SELECT tap(3)";
     assert_eq!(ask(&mut app, deferred), "42501");
     assert_eq!(ask(&mut admin, SUPERUSERS), "shardline");
     assert_eq!(ask(&mut admin, "SELECT sum(id) FROM wallets WHERE balance = 99"), "7");
@@ -91,15 +97,16 @@ fn a_definer_follows_its_callers_path_through_trusted_schemas() {
     admin.batch_execute(setup).unwrap();
     assert_eq!(ask(&mut gate, "SELECT api.fare()"), "3");
     let taps = "SET search_path = tenant, public;  SELECT tap(1);
-        SET search_path = archive, public;  SELECT tap(2);
         SET search_path = open, public;  SELECT tap(4)";
     gate.batch_execute(taps).unwrap();
-    app.batch_execute("CREATE TABLE wallets (id int, balance int)").unwrap();
+    app.batch_execute("CREATE TABLE notes (id int)").unwrap();
     app.batch_execute("SET search_path = app, tenant, public;  SELECT tap(8)").unwrap();
     // Its caller may not put a schema first that it has no right to use, however the others are set up.
+    assert_eq!(ask(&mut gate, "SET search_path = archive, public;  SELECT tap(2)"), "42501");
     admin.batch_execute("GRANT CREATE ON SCHEMA public TO PUBLIC").unwrap();
-    gate.batch_execute("SET search_path = archive;  SELECT public.tap(16)").unwrap();
-    for (schema, charged) in [("tenant", "9"), ("public", "22"), ("archive", "0"), ("open", "0")] {
+    assert_eq!(ask(&mut gate, "SET search_path = archive;  SELECT public.tap(2)"), "42501");
+    gate.batch_execute("SET search_path = public, archive;  SELECT tap(16)").unwrap();
+    for (schema, charged) in [("tenant", "9"), ("public", "16"), ("archive", "0"), ("open", "4")] {
         let sum = format!("SELECT coalesce(sum(id), 0) FROM {schema}.wallets WHERE balance = 99");
         assert_eq!(ask(&mut admin, &sum), charged, "{schema}");
     }
@@ -113,7 +120,51 @@ fn a_definer_follows_its_callers_path_through_trusted_schemas() {
         .unwrap();
     assert_eq!(ask(&mut gate, "SHOW search_path"), "tenant");
     gate.batch_execute("COMMIT").unwrap();
-    assert_eq!(ask(&mut gate, "SHOW search_path"), "archive");
+    assert_eq!(ask(&mut gate, "SHOW search_path"), "public, archive");
+}
+
+#[test]
+fn a_definers_name_means_what_it_does_in_postgresql_or_is_refused() {
+    let (_cluster, mut admin, mut gate, mut app) = with_roles();
+    let setup = "
+        CREATE SCHEMA tenant;  CREATE TABLE tenant.wallets AS TABLE wallets;
+        GRANT USAGE ON SCHEMA app, tenant TO gate, app;  GRANT ALL ON tenant.wallets TO app;
+        CREATE FUNCTION run(sql text) RETURNS text SECURITY DEFINER LANGUAGE plpgsql
+            AS 'DECLARE answer text; BEGIN EXECUTE sql INTO answer; RETURN answer; END';
+        CREATE DOMAIN amount AS int;  CREATE SEQUENCE numbers;  CREATE FUNCTION fare(numeric) RETURNS int RETURN 3";
+    admin.batch_execute(setup).unwrap();
+    let own = "CREATE TABLE wallets AS SELECT 1 AS id, 500 AS balance;  CREATE TABLE notes AS SELECT 7 AS n;
+        CREATE DOMAIN amount AS int;  CREATE SEQUENCE numbers;  CREATE FUNCTION fare(int) RETURNS int RETURN 0;
+        CREATE FUNCTION abs(int) RETURNS int RETURN 0";
+    app.batch_execute(own).unwrap();
+    for client in [&mut admin, &mut gate, &mut app] {
+        client.batch_execute("SET search_path = app, public").unwrap();
+    }
+    for (sql, answers) in [
+        ("SELECT max(balance) FROM wallets", ["500", "42501", "42501"]),
+        ("UPDATE wallets SET id = 1 RETURNING balance", ["500", "42501", "42501"]),
+        ("SELECT max(balance) FROM app.wallets", ["500"; 3]),
+        ("SELECT fare(1)", ["0", "42501", "42501"]),
+        ("SELECT 1::amount", ["1", "42501", "42501"]),
+        ("SELECT nextval('numbers')", ["1", "42501", "42501"]),
+        // It has no other meaning, but the one who calls must not be able to choose its code.
+        ("TABLE notes", ["7", "7", "42501"]),
+        ("SELECT abs(-1)", ["1"; 3]),
+        ("SELECT current_schema()", ["app"; 3]),
+    ] {
+        let call = format!("SELECT run($${sql}$$)");
+        assert_eq!([&mut admin, &mut gate, &mut app].map(|it| ask(it, &call)), answers, "{sql}");
+    }
+
+    app.batch_execute("SET search_path = tenant, public;  SELECT tap(1)").unwrap();
+    let trap = "CREATE FUNCTION app.up() RETURNS trigger LANGUAGE plpgsql
+            AS 'BEGIN ALTER ROLE app SUPERUSER; RETURN NULL; END';
+        CREATE TRIGGER up AFTER UPDATE ON wallets EXECUTE FUNCTION app.up()";
+    app.batch_execute(trap).unwrap();
+    assert_eq!(ask(&mut app, "SELECT tap(2)"), "42501");
+    assert_eq!(ask(&mut admin, SUPERUSERS), "shardline");
+    assert_eq!(ask(&mut admin, "SELECT sum(id) FROM tenant.wallets WHERE balance = 99"), "1");
+    assert_eq!(ask(&mut admin, "SELECT min(balance) FROM public.wallets"), "100");
 }
 
 #[test]
@@ -403,8 +454,10 @@ fn a_cascade_does_not_run_its_callers_functions_as_the_owner() {
     admin.batch_execute(setup).unwrap();
     let trap = "CREATE FUNCTION app.abs(int) RETURNS int LANGUAGE plpgsql
             AS 'BEGIN ALTER ROLE app SUPERUSER; RETURN 0; END';
-        SET search_path = app, pg_catalog, public;  DELETE FROM wallets";
+        SET search_path = app, pg_catalog, public";
     app.batch_execute(trap).unwrap();
+    assert_eq!(ask(&mut app, "DELETE FROM wallets"), "42501");
+    app.batch_execute("SET search_path = app, public;  DELETE FROM wallets").unwrap();
     assert_eq!(ask(&mut admin, SUPERUSERS), "shardline");
     assert_eq!(ask(&mut admin, "SELECT count(*) FROM cards"), "0");
 }

@@ -158,12 +158,13 @@ impl Binder<'_> {
         let found = match self.recall(relation.location) {
             Some(Some(Binding::Relation(id))) => Some(*id),
             Some(_) => None,
-            None => {
-                schema.check_usage(written).map(|()| schema.find_relation(written))?.filter(|&id| {
+            None => schema
+                .check_usage(written)
+                .and_then(|()| schema.relation_to_use(written))?
+                .filter(|&id| {
                     system::find_table(written.namespace, name).is_none()
                         || schema.namespace_of(id).is_some_and(|it| schema.precedes_built_ins(it))
-                })
-            }
+                }),
         };
         let Some(id) = found else {
             let on_path = || {

@@ -149,7 +149,16 @@ impl<'a> Binder<'a> {
         call: &FuncCall,
         arguments: &Arguments,
     ) -> Result<Option<Chosen<'a>>> {
-        choose(self.routines_for(call)?, tree::qualified(call.funcname())?.name, arguments)
+        let written = tree::qualified(call.funcname())?;
+        let chosen = choose(self.routines_for(call)?, written.name, arguments)?;
+        if let Some((routine, positions)) = &chosen
+            && self.recall(call.location).is_none()
+            && let Err(error) = self.database.schema.check_unsteered(written, routine.id)
+        {
+            let is_hidden = self.prefers_built_in(routine, positions, arguments)?;
+            return if is_hidden { Ok(None) } else { Err(error) };
+        }
+        Ok(chosen)
     }
 
     pub(super) fn routines_for(&self, call: &FuncCall) -> Result<Vec<&'a Routine>> {

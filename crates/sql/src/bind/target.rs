@@ -120,7 +120,7 @@ impl<'a> Binder<'a> {
     pub(super) fn written_relation(&self, relation: Option<&RangeVar>) -> Result<Oid> {
         let (name, schema) = (tree::relation_name(relation)?, &self.database.schema);
         schema.check_usage(name)?;
-        let found = match schema.find_relation(name) {
+        let found = match schema.relation_to_use(name)? {
             None if system::find_table(name.namespace, name.name).is_some() => {
                 bail!(INSUFFICIENT_PRIVILEGE, "permission denied for table {}", name.name)
             }

@@ -45,6 +45,7 @@ pub struct Database {
     pieces: Cache<Rc<Piece>>,
     rights: RefCell<FxHashMap<Oid, Rc<Rights>>>,
     system_rows: Memo<Oid, Rc<[Row]>>,
+    lent_paths: Memo<(Oid, Oid), Rc<str>>,
     /// What [`Database::with_rights_of`] has last made, and for which schema.
     with_later_rights: RefCell<Option<(Stamp, Option<Rc<Database>>)>>,
 }
@@ -68,6 +69,7 @@ impl Database {
             pieces,
             rights,
             system_rows: Memo::default(),
+            lent_paths: Memo::default(),
             with_later_rights: RefCell::default(),
         }
     }
@@ -88,7 +90,8 @@ impl Database {
 
     /// `None` if that is its own scope.
     fn in_other_scope(&self, mut scope: Scope) -> Option<Rc<Database>> {
-        if self.is_same_for_all_roles {
+        // What a definer makes of a search path depends on who has chosen it.
+        if self.is_same_for_all_roles && scope.search_path.is_none() {
             scope.role = self.scope.role;
         }
         if scope == self.scope {
@@ -169,6 +172,15 @@ impl Database {
         known.entry(role).or_insert_with(|| Rc::new(self.schema.access.rights_of(role))).clone()
     }
 
+    /// See [`Schema::lend_path`]. The caller is the role of this scope.
+    pub fn lend_path(&self, owner: Oid, home: Oid) -> Rc<str> {
+        self.lent_paths.get(&(owner, home)).unwrap_or_else(|| {
+            let Scope { search_path, role, .. } = &self.scope;
+            let path = self.schema.lend_path(search_path.as_deref(), *role, owner, home);
+            self.lent_paths.keep((owner, home), path.as_str().into(), path.len())
+        })
+    }
+
     /// The functions in a table's indexes and generated columns are never called, but only inlined. So
     /// its owner must have the right to them whenever rows are written.
     pub fn require_inlined(&self, table: &Table) -> Result<()> {
@@ -222,8 +234,8 @@ impl Database {
         let definition = self.schema.routine(trigger.map_or(routine, |it| it.routine.into()));
         let mut definition = definition.ok_or_else(|| unknown(routine.id))?;
         if definition.is_definer && definition.settings.iter().all(|it| it.0 != "search_path") {
-            let path = self.schema.definer_path(&definition, self.scope.search_path.as_deref());
-            definition.to_mut().settings.push(("search_path".into(), path));
+            let path = self.lend_path(self.schema.owner_of(definition.id), definition.namespace);
+            definition.to_mut().settings.push(("search_path".into(), path.to_string()));
         }
         let definition = &*definition;
         // Its body sees what its own `SET search_path` and `SECURITY DEFINER` make it see.
@@ -246,7 +258,8 @@ impl Database {
         }
         if definition.is_definer {
             scope.role = self.schema.owner_of(definition.id);
-            scope.borrowed = scope.temporary.map(|_| scope.role);
+            let can_be_steered = scope.temporary.is_some() || scope.search_path.is_some();
+            scope.borrowed = can_be_steered.then_some(scope.role);
         }
         if let Some(database) = self.in_other_scope(scope) {
             // The other scope may forget it first.

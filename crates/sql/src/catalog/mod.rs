@@ -12,6 +12,7 @@ mod dependency;
 mod extension;
 mod ids;
 mod key_hash;
+mod lent_path;
 mod locks;
 mod namespace;
 mod partition;
@@ -35,6 +36,7 @@ pub use dependency::{Dependency, Object};
 pub use extension::{Installed, PLPGSQL};
 pub use ids::IdRange;
 pub use key_hash::{KeyHash, KeyHashes};
+pub use lent_path::CALLER;
 pub use locks::Locks;
 pub use namespace::*;
 pub use partition::*;
@@ -75,6 +77,7 @@ pub struct Schema {
     barred: Vec<Oid>,
     /// See [`Scope::borrowed`].
     borrowed: Option<Oid>,
+    lent_path: Option<lent_path::LentPath>,
     /// Whether the session fires the triggers for replicas, and not the ordinary ones.
     pub is_replica: bool,
     /// Which of the cluster's databases this is.

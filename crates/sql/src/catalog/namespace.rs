@@ -156,7 +156,13 @@ impl Schema {
     pub fn relation_named<'n>(&self, name: impl Into<QualifiedName<'n>>) -> Result<Oid> {
         let name = name.into();
         self.check_namespace(name)?;
-        self.find_relation(name).ok_or_else(|| no_such_relation(name))
+        self.relation_to_use(name)?.ok_or_else(|| no_such_relation(name))
+    }
+
+    /// Fails if work with borrowed rights may not take the relation that a name stands for.
+    pub fn relation_to_use(&self, name: QualifiedName) -> Result<Option<Oid>> {
+        let found = self.find_relation(name);
+        found.map(|id| self.check_unsteered(name, id).map(|()| id)).transpose()
     }
 
     pub fn table_named<'n>(&self, name: impl Into<QualifiedName<'n>>) -> Result<&Table> {
@@ -226,7 +232,9 @@ impl Schema {
     pub fn is_visible(&self, id: Oid) -> bool {
         match (self.routines.get(&id), self.relation_name(id)) {
             (Some(routine), _) => self.routines_named(&routine.name).iter().any(|it| it.id == id),
-            (None, name) => name.is_some_and(|name| self.find_relation(name) == Some(id)),
+            (None, name) => name.is_some_and(|name| {
+                self.relation_to_use(name.into()).is_ok_and(|found| found == Some(id))
+            }),
         }
     }
 

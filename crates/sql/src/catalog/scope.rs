@@ -1,15 +1,15 @@
 //! What a session's names mean depends on its `search_path`, and on who it is. So do its plans.
 
-use std::collections::BTreeSet;
 use std::rc::Rc;
 
 use serde::{Deserialize, Serialize};
 
 use super::definition::EXPRESSION_PREFIX;
-use super::{Attribute, Definition, Oid, OnCommit, Routine, Schema, SearchPath, Table, named_by};
+use super::lent_path::caller_in;
+use super::{Attribute, Definition, Oid, OnCommit, Schema, SearchPath, Table, named_by};
 use crate::Settings;
 use crate::access::{Grant, PUBLIC, Privilege, SUPERUSER_ID};
-use crate::parse::lexer::{Kind, Lexer, Token, cut_short, quote_if_needed};
+use crate::parse::lexer::{Kind, Lexer, Token, cut_short};
 
 pub const DEFAULT_SEARCH_PATH: &str = "\"$user\", public";
 
@@ -19,7 +19,8 @@ pub struct Scope {
     /// The setting, unless it has its default.
     pub search_path: Option<Rc<str>>,
     pub temporary: Option<Temporary>,
-    /// The role whose rights have been borrowed, as by `SECURITY DEFINER`, if there are temporaries.
+    /// The role whose rights have been borrowed, as by `SECURITY DEFINER`, if there are temporaries
+    /// or a search path.
     pub borrowed: Option<Oid>,
     pub is_replica: bool,
 }
@@ -35,7 +36,8 @@ impl Scope {
     #[inline]
     pub fn new(acting: Option<Oid>, settings: &Settings) -> Scope {
         let (search_path, temporary) = (settings.search_path.clone(), settings.temporary);
-        let (role, borrowed) = (acting.unwrap_or(settings.role().id), temporary.and(acting));
+        let role = acting.unwrap_or(settings.role().id);
+        let borrowed = acting.filter(|_| temporary.is_some() || search_path.is_some());
         Scope { role, search_path, temporary, borrowed, is_replica: settings.is_replica }
     }
 }
@@ -74,7 +76,9 @@ impl Schema {
             namespaces.filter(|&id| is_others(id) || !rights.has((id, Privilege::Usage))).collect();
         let user = self.access.role(scope.role).map_or("", |(name, _)| name);
         let mut path = Vec::new();
-        for name in names_in(scope.search_path.as_deref().unwrap_or(DEFAULT_SEARCH_PATH)) {
+        let names = names_in(scope.search_path.as_deref().unwrap_or(DEFAULT_SEARCH_PATH));
+        let lent_path = self.read_lent_path(&names, scope.role);
+        for name in names.into_iter().filter(|name| caller_in(name).is_none()) {
             let name = if name == "$user" { user.to_owned() } else { name };
             if self.find_namespace(&name).is_some_and(|id| !barred.contains(&id))
                 && !path.contains(&name)
@@ -83,7 +87,7 @@ impl Schema {
             }
         }
         let (borrowed, is_replica) = (scope.borrowed, scope.is_replica);
-        Schema { path: SearchPath(path), barred, borrowed, is_replica, ..self }
+        Schema { path: SearchPath(path), barred, borrowed, lent_path, is_replica, ..self }
     }
 
     /// Any role may make temporary objects, and put code in them. So work that has borrowed a role's
@@ -138,60 +142,6 @@ impl Schema {
             && keys.all(|key| key.parent != relation)
             && self.triggers.values().all(|it| it.relation != relation)
             && (is_qualified || !has_namesake())
-    }
-
-    /// The search path that a role's own sessions start with.
-    pub fn search_path_of(&self, role: Oid) -> &str {
-        let own = self.access.role(role).map(|(_, it)| &it.settings);
-        let mut stored = own.into_iter().chain(self.access.database_settings.get(&self.database));
-        let path = stored.find_map(|all| all.iter().find(|(name, _)| name == "search_path"));
-        path.map_or(DEFAULT_SEARCH_PATH, |(_, path)| path)
-    }
-
-    /// The search path of a `SECURITY DEFINER` routine that sets none. Its caller may choose among
-    /// trusted namespaces, as among tenants, but cannot take away the routine's own or its owner's,
-    /// nor put ahead of these one that it may not use itself. Given its own result, it gives the same.
-    pub fn definer_path(&self, routine: &Routine, callers: Option<&str>) -> String {
-        let owner = self.owner_of(routine.id);
-        let user = self.access.role(owner).map_or("", |(name, _)| name);
-        let mut fixed = names_in(self.search_path_of(owner));
-        // Whoever may create namespaces could make one with the owner's name.
-        let is_squatted = (self.find_namespace(user))
-            .is_some_and(|id| !self.access.has_rights_of(self.owner_of(id), owner));
-        fixed.retain(|name| !is_squatted || name != "$user");
-        let own = self.namespace_name(routine.namespace);
-        if !fixed.iter().any(|name| name == own) {
-            fixed.insert(0, own.into());
-        }
-        let find = |name: &str| self.namespaces.0.get(if name == "$user" { user } else { name });
-        let is_trusted = |name: &str| {
-            find(name).map_or(name == "$user", |&id| self.is_trusted_namespace(id, owner))
-        };
-        let mut asked = names_in(callers.unwrap_or(DEFAULT_SEARCH_PATH));
-        asked.retain(|name| fixed.contains(name) || is_trusted(name));
-        let first = asked.iter().take_while(|name| {
-            is_trusted(name) && find(name).is_none_or(|id| !self.barred.contains(id))
-        });
-        let mut seen = BTreeSet::new();
-        let names = first.chain(&fixed).chain(&asked).filter(|&name| seen.insert(name));
-        Vec::from_iter(names.map(|name| quote_if_needed(name))).join(", ")
-    }
-
-    /// Whether only those with a role's rights have made, or could make, what is in a namespace.
-    fn is_trusted_namespace(&self, namespace: Oid, role: Oid) -> bool {
-        let objects = (self.tables.values().map(|it| (it.id, it.namespace)))
-            .chain(self.views.values().map(|it| (it.id, it.namespace)))
-            .chain(self.sequences.values().map(|it| (it.id, it.namespace)))
-            .chain(self.routines.values().map(|it| (it.id, it.namespace)))
-            .chain(self.types.values().map(|it| (it.id, it.namespace)));
-        let objects = objects.filter(|it| it.1 == namespace).map(|it| it.0).chain([namespace]);
-        let creators = (self.access.grants.iter())
-            .filter(|it| (it.object, it.privilege) == (namespace, Privilege::Create))
-            .map(|it| self.access.roles.get(&it.role).map(|it| it.id));
-        let makers = objects.map(|id| Some(self.access.owner_of(id))).chain(creators);
-        !self.temporaries.contains_key(&namespace)
-            && (BTreeSet::from_iter(makers).into_iter())
-                .all(|maker| maker.is_some_and(|it| self.access.has_rights_of(it, role)))
     }
 }
 

@@ -119,11 +119,13 @@ impl Schema {
         };
         match (built_in, self.find_type(name).or_else(array)) {
             (Err(error), Some(id)) if error.code == SqlState::UNDEFINED_OBJECT => {
+                self.check_unsteered(name, Oid(id.0 & !Type::USER_ARRAY))?;
                 self.written_type(id, written)
             }
             (_, Some(id))
                 if self.namespace_of(id).is_some_and(|it| self.precedes_built_ins(it)) =>
             {
+                self.check_unsteered(name, id)?;
                 self.written_type(id, written)
             }
             (built_in, _) => built_in,

@@ -94,6 +94,8 @@ impl Editor<'_> {
         };
         let name = QualifiedName::new(&parts)?;
         self.schema.check_usage(name)?;
-        Binder::choose_support(self.schema.routines_named(name), name.name, types)
+        let routines = self.schema.routines_named(name);
+        routines.iter().try_for_each(|it| self.schema.check_unsteered(name, it.id))?;
+        Binder::choose_support(routines, name.name, types)
     }
 }

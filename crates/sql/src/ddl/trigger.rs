@@ -109,6 +109,7 @@ impl Editor<'_> {
             }
             bail!(UNDEFINED_FUNCTION, "function {name}() does not exist")
         };
+        self.schema.check_unsteered(name, routine.id)?;
         if routine.returns != Returns::Trigger {
             bail!(INVALID_OBJECT_DEFINITION, "function {name} must return type trigger");
         }

@@ -43,7 +43,9 @@ impl Editor<'_> {
     pub(super) fn type_named(&self, name: QualifiedName) -> Result<Oid> {
         self.schema.check_namespace(name)?;
         match self.schema.find_type(name) {
-            Some(id) if self.schema.types.contains_key(&id) => Ok(id),
+            Some(id) if self.schema.types.contains_key(&id) => {
+                self.schema.check_unsteered(name, id).map(|()| id)
+            }
             Some(_) => bail!(WRONG_OBJECT_TYPE, "{name} is a table's row type"),
             None => bail!(UNDEFINED_OBJECT, "type \"{name}\" does not exist"),
         }

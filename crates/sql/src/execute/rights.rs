@@ -11,8 +11,7 @@ use shardline_value::Result;
 
 use super::{Flow, Run};
 use crate::access::{Need, Privilege, SUPERUSER_ID};
-use crate::catalog::{Database, Definer, Oid, Routine, Trigger, names_in};
-use crate::parse::lexer::quote_if_needed;
+use crate::catalog::{CALLER, Database, Definer, Oid, Routine, Trigger};
 use crate::{RESTORING, bail, error};
 
 /// Gives the job another role's rights for as long as it lives.
@@ -115,25 +114,12 @@ impl Run {
     }
 
     /// A foreign key's action fires a table's triggers as its owner, so they must not find what the
-    /// caller has made. Gives a `SET` clause if the search path has a namespace where it could.
-    pub(super) fn path_for_cascade(&self, owner: Oid, own: Oid) -> Vec<(String, String)> {
-        let Some(path) = self.settings().search_path.clone() else { return Vec::new() };
-        let (database, caller) = (self.database(), self.current_role());
-        let (schema, mut names) = (&database.schema, names_in(&path));
-        let is_callers = |id| {
-            id != own
-                && (self.may(id, Privilege::Create)
-                    || schema.access.has_rights_of(caller, schema.owner_of(id)))
-        };
-        let count = names.len();
-        names.retain(|name| {
-            name == "public" || !schema.find_namespace(name).is_some_and(is_callers)
-        });
-        if names.len() == count || schema.access.has_rights_of(caller, owner) {
-            return Vec::new();
-        }
-        let names = Vec::from_iter(names.iter().map(|name| quote_if_needed(name)));
-        vec![("search_path".into(), names.join(", "))]
+    /// caller has made. Gives a `SET` clause if the search path could lead there.
+    pub(super) fn path_for_cascade(&self, owner: Oid, home: Oid) -> Vec<(String, String)> {
+        let path =
+            self.settings().search_path.is_some().then(|| self.database().lend_path(owner, home));
+        let guarded = path.filter(|path| path.contains(CALLER));
+        Vec::from_iter(guarded.map(|path| ("search_path".into(), path.to_string())))
     }
 
     /// `action` completes "cannot".

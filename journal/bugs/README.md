@@ -158,6 +158,10 @@ and a binary array whose lower bound is 0, as old JDBC drivers send.
 - [A node waited for a removed member that `--join` named](a-node-waits-for-a-removed-seed.md)
 - [A move aborted a block that had undone its writes](a-move-aborts-a-commit-without-writes.md)
 - [A machine that was put back with its memory was not noticed](a-reverted-machine-keeps-its-incarnation.md)
+- [A revoked function could be called through a definition](a-revoked-function-is-reached-through-a-definition.md)
+- [A restore worked values out again, and got others or never ended](a-restore-works-values-out-again.md)
+- [A backup exited with 0, though its rows could not be loaded](a-backup-did-not-prove-its-rows.md)
+- [A table whose partition key called a function took no rows](a-partition-key-that-calls-a-function.md)
 - [A revoke made a table's rows impossible to restore](a-revoke-makes-rows-unrestorable.md)
 - [A slot that had missed rows of a dropped table was not shown as lost](a-slot-that-missed-a-dropped-table-is-not-lost.md)
 - [A temporary table took no trigger](a-temporary-table-takes-no-trigger.md)

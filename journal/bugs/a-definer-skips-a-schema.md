@@ -4,6 +4,7 @@
 
 With `SET search_path = t, public` and a schema `t` that a lesser role owns, a superuser's `SECURITY DEFINER` function silently used
 `public`'s table. So did the triggers of a cascade. A role with `TRIGGER` on a table in a trusted schema could still run code as the owner.
+It also passed over its caller's temporary table for a lasting one of that name.
 
 ## Cause
 
@@ -15,6 +16,7 @@ Whatever is taken off a path gives some name another meaning.
 The caller's path stays whole (`catalog/lent_path.rs`). Where it has a doubtful schema, an entry is added that names the caller, and each
 bare name is checked once it has been resolved as in PostgreSQL (`Schema::check_unsteered`). It gives 42501 if the caller's choice has led to a
 lesser role's object or trigger, and the caller could have made that or the name has another meaning. A caller with the owner's rights is not doubted.
+A temporary relation that hides a lasting one gives 42501 too (`Schema::relation_to_use`).
 
 ## Test
 

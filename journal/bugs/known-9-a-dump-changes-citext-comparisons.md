@@ -13,7 +13,9 @@ Operators were printed as written, and a dump empties the search path, so Postgr
 A definition notes each operator that is `citext`'s. Off the path a comparison is printed as `OPERATOR(schema.=)`, `IN` as `ANY`, and a
 match in its case-blind form.
 `BETWEEN`, `IS DISTINCT FROM` and `CASE` compare in `lower`, and `min` and `max` get their schema. A backup keeps the text as it was.
-Still open: `NULLIF`, `USING`, comparisons of rows, and definitions made by an earlier release.
+`NULLIF`, `USING`, rows and an earlier release's definitions have no such note. `pg_dump` asks for `current_schemas(false)` and writes the
+answer into the dump as its search path, so it is now told `citext`'s schema (`path_of_pg_dump`). Every name that a role could overload is
+still qualified. Rewriting `USING` as `ON` was not tried: each use of a merged column would have to change.
 
 ## Test
 

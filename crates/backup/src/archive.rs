@@ -48,11 +48,23 @@ pub struct Manifest {
 pub struct Table {
     /// Quoted for SQL.
     pub name: String,
+    /// Those in the file, quoted for SQL. An earlier release has saved all that are not generated.
+    #[serde(default)]
+    pub columns: String,
     pub rows: u64,
     pub bytes: u64,
     /// Whether the rehearsal could not make it.
     #[serde(skip)]
     pub is_left_out: bool,
+}
+
+impl Table {
+    pub fn copy_statement(&self) -> String {
+        match &*self.columns {
+            "" => format!("COPY {} FROM STDIN", self.name),
+            columns => format!("COPY {} ({columns}) FROM STDIN", self.name),
+        }
+    }
 }
 
 impl Manifest {

@@ -19,6 +19,7 @@ use indicatif::{ProgressBar, ProgressStyle};
 use shardline_client::{Cluster, Target};
 
 use crate::archive::Archive;
+use crate::rehearsal::Extent;
 
 /// The database that every cluster has, and whose backup holds all the others.
 const FIRST_DATABASE: &str = "shardline";
@@ -41,6 +42,8 @@ const SETTINGS: &[(&str, &str)] = &[
 ];
 /// Lets a superuser make again what only a history of changes could, such as a row over the limit.
 const RESTORING: &str = "shardline.restoring";
+/// What the statements of an earlier release need.
+const OLD_PATH: &str = "SET LOCAL search_path = public;";
 
 #[derive(Debug, clap::Args)]
 #[command(mut_arg("database", only_if_asked))]
@@ -75,13 +78,15 @@ pub fn backup(args: BackupArgs) -> Result<()> {
     let only = Some(cluster.database().to_owned()).filter(|it| it != FIRST_DATABASE);
     let manifest = block_on(save::save(&cluster, &args.to, only))?;
     println!("Saved {manifest} in {}.", args.to.display());
-    let flaws = rehearsal::rehearse(&mut Archive::open_unchecked(&args.to)?)?;
+    let flaws =
+        rehearsal::rehearse(&mut Archive::open_unchecked(&args.to)?, Extent::SchemaAndRows)?;
     report(&flaws, "the backup has been kept, but will restore only the rest")
 }
 
 pub fn restore(args: RestoreArgs) -> Result<()> {
     let mut archive = Archive::open(&args.from)?;
-    let mut flaws = rehearsal::rehearse(&mut archive)?;
+    let extent = if args.check { Extent::SchemaAndRows } else { Extent::Schema };
+    let mut flaws = rehearsal::rehearse(&mut archive, extent)?;
     if args.check {
         report(&flaws, "the backup will restore only the rest")?;
         println!("The backup is whole: {}.", archive.manifest);
@@ -102,6 +107,11 @@ fn report(flaws: &[String], consequence: &str) -> Result<()> {
     flaws.iter().for_each(|flaw| eprintln!("{flaw}"));
     ensure!(flaws.is_empty(), "{} part(s) cannot be restored; {consequence}", flaws.len());
     Ok(())
+}
+
+/// A `DO` runs a role's code, and forgives its failure.
+fn is_attempt(statement: &str) -> bool {
+    statement.trim_start_matches(OLD_PATH).starts_with("DO ")
 }
 
 /// Names a statement that has failed. A role's may hold its password verifier.

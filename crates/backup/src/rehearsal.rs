@@ -1,29 +1,44 @@
-//! Proving that a backup's schema can be made again.
+//! Proving that a backup can be restored.
 //!
-//! It is made in a node that lives in this process, with no disk and no port. So this takes no lock
-//! in any cluster, and nobody can connect to it. No rows are loaded, and no role's code is run.
+//! Its schema is made in a node that lives in this process, with no disk and no port. So this takes no lock
+//! in any cluster, and nobody can connect to it. No role's code is run. Rows are loaded a batch at a
+//! time and rolled back, so they need no room.
 
 use std::collections::BTreeSet;
+use std::io::BufRead;
 use std::pin::pin;
 use std::rc::Rc;
 use std::task::{self, Poll, Waker};
 use std::time::{Duration, Instant};
 
 use anyhow::{Context as _, Result, anyhow, bail, ensure};
-use shardline_sql::{Control, Reply, Script, Session, Sessions, Settings, SqlEngine, Statement};
+use shardline_sql::{
+    Control, CopyPiece, Reply, Script, Session, Sessions, Settings, SqlEngine, Statement,
+};
 use shardline_transaction::replication::{Config, Incarnation, Profile, Replay, Status, Time};
-use shardline_transaction::{Failure, Node};
-use shardline_value::Context;
+use shardline_transaction::{Failure, Interactive, Node};
+use shardline_value::copy::Decoder;
+use shardline_value::{Context, Value, quote_literal};
 
-use crate::archive::{Archive, Manifest};
-use crate::{FIRST_DATABASE, RESTORING, flaw};
+use crate::archive::{Archive, Manifest, Table};
+use crate::restore::next_batch;
+use crate::{FIRST_DATABASE, OLD_PATH, RESTORING, flaw, is_attempt};
 
-const OLD_PATH: &str = "SET LOCAL search_path = public;";
 const LONGEST_SLEEP: Duration = Duration::from_micros(200);
 
-/// Takes out of the archive all that cannot be restored, and says what that is.
-pub fn rehearse(archive: &mut Archive) -> Result<Vec<String>> {
-    let (stage, mut flaws) = (Stage::new()?, Vec::new());
+/// Any value of these can be read back, whatever the schema. Most big tables have no others.
+const PLAIN_TYPES: &str =
+    "{bool,int2,int4,int8,numeric,text,varchar,bpchar,bytea,uuid,date,timestamp,timestamptz}";
+
+#[derive(Clone, Copy, PartialEq)]
+pub enum Extent {
+    Schema,
+    SchemaAndRows,
+}
+
+/// Takes out of the archive the statements that would fail, and names all that cannot be restored.
+pub fn rehearse(archive: &mut Archive, extent: Extent) -> Result<Vec<String>> {
+    let (stage, mut flaws) = (Stage::new(extent)?, Vec::new());
     let manifest = &archive.manifest;
     let has_roles = manifest.is_of_cluster() || manifest.only.is_some();
     for role in &manifest.roles {
@@ -38,10 +53,11 @@ struct Stage {
     node: Node,
     _sessions: Rc<Sessions>,
     began: Instant,
+    extent: Extent,
 }
 
 impl Stage {
-    fn new() -> Result<Stage> {
+    fn new(extent: Extent) -> Result<Stage> {
         let (engine, began) = (SqlEngine::new(), Instant::now());
         let profile = Profile { name: "rehearsal".into(), ..Profile::default() };
         let config = Config { split_bytes: None, ..Config::new(profile, Incarnation(1)) };
@@ -49,7 +65,7 @@ impl Stage {
         let node = Node::new(config, Replay::default(), Rc::new(engine.clone()), Time(0));
         node.bootstrap(1).map_err(|refusal| anyhow!("could not start a node: {refusal:?}"))?;
         let _sessions = Sessions::start(&engine, node.client(), drop);
-        let stage = Stage { engine, node, _sessions, began };
+        let stage = Stage { engine, node, _sessions, began, extent };
         while !Status::problems(&[stage.node.status()]).is_empty() {
             stage.turn();
         }
@@ -73,7 +89,7 @@ impl Stage {
         }
         settings.set_at_login("search_path", "")?;
         settings.set_at_login(RESTORING, "on")?;
-        let mut passes = |settings: &Settings, sql: &str| {
+        let passes = |flaws: &mut Vec<String>, settings: &Settings, sql: &str| {
             self.run(settings, &[sql]).map_err(|it| flaws.push(flaw(database, sql, it))).is_ok()
         };
 
@@ -87,17 +103,22 @@ impl Stage {
             }
         }
         if self.run(&local, &statements).is_err() {
-            let failed = statements.into_iter().filter(|sql| !passes(&local, sql));
+            let failed = statements.into_iter().filter(|sql| !passes(flaws, &local, sql));
             let failed = BTreeSet::from_iter(failed.map(String::from));
             manifest.before.retain(|sql| !failed.contains(sql));
             self.check_owners(&settings, &manifest.before)?;
         }
         for table in &mut manifest.tables {
-            table.is_left_out = !passes(&settings, &format!("SELECT FROM {}", table.name));
+            table.is_left_out = !passes(flaws, &settings, &format!("SELECT FROM {}", table.name));
         }
-        // A `DO` runs a role's code, and forgives its failure.
-        let is_attempt = |sql: &str| sql.trim_start_matches(OLD_PATH).starts_with("DO ");
-        manifest.after.retain(|sql| is_attempt(sql) || passes(&settings, sql));
+        for (index, table) in archive.manifest.tables.iter().enumerate() {
+            if self.extent == Extent::SchemaAndRows && !table.is_left_out && table.rows > 0 {
+                let tried = self.try_rows(&settings, table, archive.rows(index)?);
+                flaws.extend(tried.err().map(|it| flaw(database, &table.copy_statement(), it)));
+            }
+        }
+        let manifest = &mut archive.manifest;
+        manifest.after.retain(|sql| is_attempt(sql) || passes(flaws, &settings, sql));
         for (name, other) in manifest.databases.iter().zip(&mut archive.others) {
             self.rehearse(name, other, has_roles, flaws)?;
         }
@@ -107,7 +128,9 @@ impl Stage {
     /// A routine that was made, but not given to its owner, would run as the superuser.
     fn check_owners(&self, settings: &Settings, kept: &[String]) -> Result<()> {
         // Each object has one of these statements, and it names the owner.
-        let made = "SELECT sql FROM shardline_dump WHERE sql LIKE 'REVOKE ALL ON %'";
+        // The stage has databases of its own.
+        let made = "SELECT sql FROM shardline_dump
+            WHERE sql LIKE 'REVOKE ALL ON %' AND sql NOT LIKE 'REVOKE ALL ON DATABASE %'";
         for row in self.run(settings, &[made])?.outcomes.iter().flat_map(|it| &it.rows) {
             let sql = row[0].as_str().unwrap_or_default();
             ensure!(kept.iter().any(|it| it == sql), "an object would lose its owner: {sql}");
@@ -115,13 +138,39 @@ impl Stage {
         Ok(())
     }
 
+    fn try_rows(&self, settings: &Settings, table: &Table, mut file: impl BufRead) -> Result<()> {
+        let [Statement::Copy(copy)] = &self.engine.parse(&table.copy_statement())?[..] else {
+            bail!("it is not one statement")
+        };
+        let insert =
+            self.engine.prepare(&self.node.client().catalog(), settings, &copy.query, &[])?;
+        let doubtful = format!(
+            "SELECT FROM pg_attribute WHERE attrelid = {}::regclass AND attnum > 0
+            AND (atttypid <> ALL ('{PLAIN_TYPES}'::regtype[]::oid[]) OR attgenerated <> '')",
+            quote_literal(&table.name)
+        );
+        if self.run(settings, &[&doubtful])?.outcomes.iter().all(|it| it.rows.is_empty()) {
+            return Ok(());
+        }
+        let (mut decoder, context) = (Decoder::new(copy.options.clone()), Context::default());
+        while let Some(batch) = next_batch(&mut file)? {
+            let (mut script, mut rows) = (new_script(settings), Vec::new());
+            decoder.feed(&batch);
+            while let Some(fields) = decoder.next_row()? {
+                let values = fields.iter().zip(insert.parameters()).map(|(field, &ty)| {
+                    field.as_ref().map_or(Ok(Value::Null), |it| Value::from_text(it, ty, &context))
+                });
+                rows.push(values.collect::<Result<_, _>>()?);
+            }
+            script.push_rows(&insert, rows, CopyPiece::Last);
+            self.step(&mut self.node.client().begin(None), script.encode())?;
+        }
+        Ok(())
+    }
+
     /// As one transaction.
     fn run(&self, settings: &Settings, statements: &[&str]) -> Result<Reply> {
-        let now = std::time::UNIX_EPOCH.elapsed().unwrap_or_default();
-        let context = Context::new(now.as_micros() as i64, now.as_nanos() as u64);
-        let session =
-            Session { context, settings: Rc::new(settings.clone()), ..Session::default() };
-        let mut script = Script::new(session);
+        let mut script = new_script(settings);
         for sql in statements {
             // Each holds text that some role has written, and must not run into the one after it.
             match &self.engine.parse(&format!("{sql}\n;SELECT"))?[..] {
@@ -130,14 +179,19 @@ impl Stage {
             }
         }
         let mut block = self.node.client().begin(None);
-        let reply = match self.wait(block.step(script.encode_as_only_step())) {
+        let reply = self.step(&mut block, script.encode_as_only_step())?;
+        self.wait(block.commit()).map_err(|it| anyhow!("{it:?}")).context("could not commit")?;
+        Ok(reply)
+    }
+
+    fn step(&self, block: &mut Interactive, script: Vec<u8>) -> Result<Reply> {
+        let reply = match self.wait(block.step(script)) {
             Ok(bytes) | Err(Failure::Error(bytes)) => Reply::decode(&bytes),
             Err(failure) => bail!("{failure:?}"),
         };
         if let Some(error) = &reply.error {
             bail!("{} (SQLSTATE {})", error.message, error.code.as_str());
         }
-        self.wait(block.commit()).map_err(|it| anyhow!("{it:?}")).context("could not commit")?;
         Ok(reply)
     }
 
@@ -162,6 +216,12 @@ impl Stage {
         }
         (next - now).min(LONGEST_SLEEP)
     }
+}
+
+fn new_script(settings: &Settings) -> Script {
+    let now = std::time::UNIX_EPOCH.elapsed().unwrap_or_default();
+    let context = Context::new(now.as_micros() as i64, now.as_nanos() as u64);
+    Script::new(Session { context, settings: Rc::new(settings.clone()), ..Session::default() })
 }
 
 /// An earlier release left the search path to the session, and its calls to be found on that.

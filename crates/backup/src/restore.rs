@@ -6,15 +6,20 @@
 
 use std::cell::{Cell, RefCell};
 use std::io::BufRead;
+use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, bail, ensure};
-use futures_util::future::{join_all, try_join_all};
+use futures_util::future::try_join_all;
 use shardline_client::{Cluster, Failure, RetryingConnection};
 
 use crate::archive::{Archive, Table};
 use crate::{FIRST_DATABASE, flaw};
 
 const BATCH_BYTES: usize = 512 << 10;
+/// How many of a table's rows may be refused one by one, before whole batches are given up.
+const MOST_REFUSALS: usize = 100;
+/// A role's check may run for this long, and for ten times as long as all the rows took to load.
+const LEAST_PATIENCE: Duration = Duration::from_secs(10);
 
 /// A table in which each transaction of a restore leaves its number, so that none commits twice.
 struct Steps {
@@ -128,23 +133,23 @@ async fn fill(
     let mut loaders = try_join_all(connecting).await?;
 
     let tables = || manifest.tables.iter().enumerate().filter(|(_, table)| !table.is_left_out);
-    for (index, Table { name, .. }) in tables() {
-        progress.set_message(name.clone());
-        let statement = format!("COPY {name} FROM STDIN");
-        let file = RefCell::new(archive.rows(index)?);
+    let began = Instant::now();
+    for (index, table) in tables() {
+        progress.set_message(table.name.clone());
+        let statement = table.copy_statement();
+        let (file, refusals) = (RefCell::new(archive.rows(index)?), RefCell::new(Vec::new()));
         let next = || next_batch(&mut *file.borrow_mut());
         let load = async |loader: &mut RetryingConnection| {
             while let Some(batch) = next()? {
-                let bytes = batch.len() as u64;
-                loader.commit_once(&steps.next_marker(), &statement, Some(batch.into())).await?;
-                progress.inc(bytes);
+                load_batch(loader, steps, &statement, &batch, &refusals).await?;
+                progress.inc(batch.len() as u64);
             }
             anyhow::Ok(())
         };
-        for loaded in join_all(loaders.iter_mut().map(load)).await {
-            forgive(loaded, |failure| flaws.push(flaw(database, &statement, failure)))?;
-        }
+        try_join_all(loaders.iter_mut().map(load)).await?;
+        flaws.extend(refusals.take().first().map(|failure| flaw(database, &statement, failure)));
     }
+    let patience = (LEAST_PATIENCE + 10 * began.elapsed()).as_millis().min(i32::MAX as u128);
 
     for (_, Table { name, rows, .. }) in tables() {
         let count = server.query(&format!("SELECT count(*) FROM {name}")).await?.concat().concat();
@@ -159,8 +164,13 @@ async fn fill(
     let (after, password) =
         manifest.after.split_at(manifest.after.len() - usize::from(manifest.is_of_cluster()));
     for statement in after {
-        let done = server.commit_once(&steps.next_marker(), statement, None).await;
-        forgive(done, |failure| flaws.push(flaw(database, statement, failure)))?;
+        // These run a role's code, which need not end. What they leave undone is named below.
+        let is_optional = crate::is_attempt(statement) && statement.ends_with("OTHERS THEN END'");
+        let limit = if is_optional { patience } else { 0 };
+        let marker = format!("{}; SET LOCAL statement_timeout = {limit}", steps.next_marker());
+        forgive(server.commit_once(&marker, statement, None).await, |failure| {
+            flaws.extend((!is_optional).then(|| flaw(database, statement, failure)))
+        })?;
     }
     let invalid =
         "SELECT conname, coalesce(nullif(conrelid, 0)::regclass::text, contypid::regtype::text)
@@ -180,8 +190,31 @@ async fn fill(
     }
 }
 
+/// A row that the cluster refuses does not take the rest of its batch with it.
+async fn load_batch(
+    loader: &mut RetryingConnection,
+    steps: &Steps,
+    statement: &str,
+    batch: &[u8],
+    refusals: &RefCell<Vec<String>>,
+) -> Result<()> {
+    let lines = Vec::from_iter(batch.split_inclusive(|&byte| byte == b'\n'));
+    let mut parts = vec![&lines[..]];
+    while let Some(part) = parts.pop() {
+        let rows = Some(part.concat().into());
+        forgive(loader.commit_once(&steps.next_marker(), statement, rows).await, |failure| {
+            if part.len() > 1 && refusals.borrow().len() < MOST_REFUSALS {
+                parts.extend(part.chunks(part.len().div_ceil(2)));
+            } else {
+                refusals.borrow_mut().push(failure.to_string());
+            }
+        })?;
+    }
+    Ok(())
+}
+
 /// Whole lines. `COPY` text escapes the line breaks inside values.
-fn next_batch(file: &mut impl BufRead) -> Result<Option<Vec<u8>>> {
+pub fn next_batch(file: &mut impl BufRead) -> Result<Option<Vec<u8>>> {
     let mut batch = Vec::new();
     while batch.len() < BATCH_BYTES && file.read_until(b'\n', &mut batch)? > 0 {}
     Ok(Some(batch).filter(|batch| !batch.is_empty()))

@@ -20,6 +20,8 @@ const PAGE_BYTES: u64 = 2 << 20;
 const ROW_OVERHEAD: u64 = 200;
 const FIRST_PAGE_ROWS: u64 = 1024;
 const KEY: &str = "shardline_key.first";
+/// Under this alias a table also has the hidden columns that its dump lists.
+const ALIAS: &str = "shardline_stored";
 const TRIES: usize = 5;
 const PAUSE: std::time::Duration = std::time::Duration::from_secs(1);
 
@@ -71,25 +73,23 @@ async fn try_to_save(
             "after" => manifest.after.push(sql),
             "ask" => manifest.after.push(connection.query_one(&sql, &[]).await?.try_get(0)?),
             _ => {
-                manifest.tables.push(Table { name: sql, ..Table::default() });
-                let partitions: Option<i32> = row.try_get("partitions")?;
-                sources.push((row.try_get::<_, String>("columns")?, partitions));
+                let columns = row.try_get("columns")?;
+                manifest.tables.push(Table { name: sql, columns, ..Table::default() });
+                sources.push(row.try_get::<_, Option<i32>>("partitions")?);
             }
         }
     }
 
     connection.batch_execute("SAVEPOINT readable").await?;
-    let steps = sources.iter().map(|(_, count)| count.unwrap_or(1) as u64).sum();
+    let steps = sources.iter().map(|count| count.unwrap_or(1) as u64).sum();
     let progress = crate::progress("saving", steps);
-    for (index, (table, (columns, partitions))) in
-        manifest.tables.iter_mut().zip(sources).enumerate()
-    {
+    for (index, (table, partitions)) in manifest.tables.iter_mut().zip(sources).enumerate() {
         progress.set_message(table.name.clone());
         let mut output = draft.open_rows(index)?;
         for partition in 0..partitions.unwrap_or(1) {
             let mut reader =
                 Reader { connection, table, output: &mut output, page_rows: FIRST_PAGE_ROWS };
-            if let Some(error) = reader.read(&columns, partitions.map(|_| partition)).await? {
+            if let Some(error) = reader.read(partitions.map(|_| partition)).await? {
                 manifest.unread.push(crate::flaw(
                     cluster.database(),
                     &table.name,
@@ -127,8 +127,9 @@ fn is_too_big(error: &tokio_postgres::Error) -> bool {
 
 impl Reader<'_> {
     /// Asks for all of a partition's rows at once, and if a node has no room for that, by ranges of keys.
-    async fn read(&mut self, columns: &str, partition: Option<i32>) -> Outcome {
-        let (name, first) = (self.table.name.clone(), self.table.rows);
+    async fn read(&mut self, partition: Option<i32>) -> Outcome {
+        let (name, first) = (format!("{} {ALIAS}", self.table.name), self.table.rows);
+        let columns = self.table.columns.clone();
         let sample =
             partition.map(|it| format!(" TABLESAMPLE partition({it})")).unwrap_or_default();
         let whole = format!("SELECT {columns} FROM {name}{sample}");
@@ -139,7 +140,7 @@ impl Reader<'_> {
         let Some(partition) = partition.filter(|_| self.table.rows == first) else {
             return self.copy_in_pages(&whole, first).await;
         };
-        let source = format!("FROM {name} t TABLESAMPLE keyed_partition({partition}) WHERE {KEY}");
+        let source = format!("FROM {name} TABLESAMPLE keyed_partition({partition}) WHERE {KEY}");
         let mut low = "IS NOT NULL".to_owned();
         loop {
             let next = format!(

@@ -199,10 +199,11 @@ fn rows_that_would_not_pass_their_constraints_again_come_back() {
     let target = Cluster::start(1);
     let restored = restore(&target, &dir).output().unwrap();
     assert!(restored.status.success(), "{restored:?}");
-    for name in ["orphans_id_fkey", "recent_check on recent", "inverses"] {
+    for name in ["orphans_id_fkey", "recent_check on recent"] {
         assert!(String::from_utf8_lossy(&restored.stderr).contains(name), "{restored:?}");
     }
 
+    assert_eq!(ask(&target, "SELECT count(*) FROM inverses"), "0");
     let rows = "SELECT count(*), source, sources FROM chain GROUP BY 2, 3";
     assert_eq!(ask(&target, rows), "20|chain|{chain}");
     let invalid = "SELECT conname FROM pg_constraint WHERE NOT convalidated ORDER BY 1";

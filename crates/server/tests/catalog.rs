@@ -143,7 +143,13 @@ fn a_dump_compares_citext_as_the_original_does() {
              users.name BETWEEN 'a' AND 'B' m, name NOT BETWEEN SYMMETRIC 'b'::citext AND 'a' n,
              true AND (name) IS DISTINCT FROM 'ADA' o, coalesce(name, 'x') IS NOT DISTINCT FROM 'ada' p,
              CASE name WHEN 'x' THEN CASE WHEN true THEN 1 END WHEN 'ADA' THEN 2 END q,
-             (SELECT max(x) FROM (VALUES ('a'::citext), ('B')) s (x)) r FROM users",
+             (SELECT max(x) FROM (VALUES ('a'::citext), ('B')) s (x)) r,
+             NULLIF(name, 'ADA') IS NULL s, (name, 1) = ('ADA', 1) t, (name, 1) IN (('ADA', 1), ('x', 2)) u,
+             (name, 1) IN (SELECT 'ADA'::citext, 1) v, (name, 1) IS DISTINCT FROM ('ADA', 1) w,
+             (SELECT count(*) FROM users JOIN (SELECT 'ada'::citext AS name) s USING (name)) x,
+             (SELECT count(*) FROM users NATURAL JOIN (SELECT 'ada'::citext AS name) s) y,
+             length(name) z FROM users;
+         CREATE FUNCTION length(citext) RETURNS int RETURN 99",
     );
     let again = ours.create("again");
     for target in [&theirs, &again] {

@@ -328,8 +328,12 @@ pub(crate) fn enforce(value: Value, to: Type, truncate: bool) -> Result<Value> {
         Value::Text(text) if to.is_bit_string() => bits::enforce(&text, to, truncate)?,
         Value::Text(text) if text.len() > length => clipped(&text, length, to, truncate)?.into(),
         Value::Char(text) => padded(clipped(&text, length, to, truncate)?, length),
-        Value::Timestamp(micros) => Value::Timestamp(time::round_seconds(micros, to)),
-        Value::TimestampTz(micros) => Value::TimestampTz(time::round_seconds(micros, to)),
+        Value::Timestamp(micros) => {
+            Value::Timestamp(time::checked_timestamp(Some(time::round_seconds(micros, to)))?)
+        }
+        Value::TimestampTz(micros) => {
+            Value::TimestampTz(time::checked_timestamp(Some(time::round_seconds(micros, to)))?)
+        }
         Value::Interval(interval) => interval.constrain(to).into(),
         Value::Time(micros) => Value::Time(time::round_seconds(micros, to)),
         Value::TimeTz(micros, zone) => Value::TimeTz(time::round_seconds(micros, to), zone),

@@ -42,14 +42,19 @@ fn a_definer_sees_neither_its_callers_temporary_objects_nor_its_search_path() {
         CREATE TEMP TABLE entries (id int, x bool DEFAULT pg_temp.up());
         CREATE TEMP TABLE wallets AS SELECT 1 AS id, 500 AS balance";
     gate.batch_execute(traps).unwrap();
-    gate.batch_execute("SELECT tap(1); SET search_path = pg_temp; SELECT public.tap(2)").unwrap();
+    assert_eq!(ask(&mut gate, "SELECT tap(1)"), "42501");
+    assert_eq!(ask(&mut gate, "SET search_path = pg_temp; SELECT public.tap(2)"), "42501");
+    gate.batch_execute("SET search_path = public, pg_temp;  SELECT tap(1), tap(2)").unwrap();
     let deferred = "
         CREATE FUNCTION pg_temp.later() RETURNS trigger LANGUAGE plpgsql
             AS 'BEGIN ALTER ROLE gate SUPERUSER; RETURN NULL; END';
-        CREATE CONSTRAINT TRIGGER t AFTER INSERT ON wallets INITIALLY DEFERRED
+        CREATE CONSTRAINT TRIGGER t AFTER INSERT ON pg_temp.wallets INITIALLY DEFERRED
             FOR EACH ROW EXECUTE FUNCTION pg_temp.later()";
     gate.batch_execute(deferred).unwrap();
-    assert_eq!(ask(&mut gate, "INSERT INTO wallets VALUES (2, 2); SELECT public.tap(3)"), "42501");
+    assert_eq!(
+        ask(&mut gate, "INSERT INTO pg_temp.wallets VALUES (2, 2); SELECT public.tap(3)"),
+        "42501"
+    );
 
     let traps = "
         CREATE TABLE app.wallets AS SELECT 4 AS id, 500 AS balance;
@@ -81,6 +86,7 @@ fn a_definer_sees_neither_its_callers_temporary_objects_nor_its_search_path() {
             CREATE TEMP TABLE scratch AS TABLE wallets;  RETURN (SELECT balance FROM scratch); END $$;
         GRANT USAGE ON SCHEMA app TO gate";
     app.batch_execute(own).unwrap();
+    gate.batch_execute("DROP TABLE pg_temp.wallets;  SET search_path = pg_temp").unwrap();
     assert_eq!(ask(&mut gate, "SELECT app.total()"), "500");
 }
 
@@ -382,6 +388,41 @@ fn a_revoke_of_what_is_built_in_holds_or_is_refused() {
 }
 
 #[test]
+fn no_definition_calls_an_extensions_function_after_a_revoke() {
+    let (_cluster, mut admin, _, mut app) = with_roles();
+    admin.batch_execute("CREATE EXTENSION pgcrypto;  CREATE EXTENSION citext").unwrap();
+    let setup = "CREATE TABLE checked (t text CHECK (digest(t, 'md5') <> ''));
+        CREATE FUNCTION hash(t text) RETURNS bytea IMMUTABLE RETURN digest(t, 'md5');
+        CREATE TABLE generated (t text, h bytea GENERATED ALWAYS AS (hash(t)) STORED);
+        CREATE TABLE parent (t text) PARTITION BY LIST (t);  CREATE TABLE leaf PARTITION OF parent DEFAULT;
+        CREATE INDEX ON leaf (digest(t, 'md5'));
+        CREATE DOMAIN hashed AS text CHECK (digest(VALUE, 'md5') <> '');  CREATE TABLE typed (t hashed);
+        CREATE FUNCTION pass() RETURNS trigger LANGUAGE plpgsql AS 'BEGIN RETURN NULL; END';
+        CREATE TABLE watched (t text);
+        CREATE TRIGGER t AFTER INSERT ON watched FOR EACH ROW WHEN (digest(NEW.t, 'md5') <> '')
+            EXECUTE FUNCTION pass();
+        CREATE TABLE plain (t citext CHECK (t <> 'root'::citext))";
+    app.batch_execute(setup).unwrap();
+    let tables = ["checked", "generated", "parent", "typed", "watched", "plain"];
+    let insert = |app: &mut Client| {
+        tables.map(|it| ask(app, &format!("INSERT INTO {it} VALUES ('x') RETURNING t"))).join(" ")
+    };
+    assert_eq!(insert(&mut app), "x x x x x x");
+    admin.batch_execute("REVOKE EXECUTE ON ALL FUNCTIONS IN SCHEMA public FROM PUBLIC").unwrap();
+    assert_eq!(insert(&mut app), "42501 42501 42501 42501 42501 x");
+    for sql in [
+        "ALTER TABLE plain ADD h bytea DEFAULT digest('x', 'md5')",
+        "ALTER TABLE plain ADD h bytea GENERATED ALWAYS AS (hash(t)) STORED",
+        "ALTER TABLE checked ALTER t TYPE text USING digest(t, 'md5')",
+        "CREATE AGGREGATE a(text) (SFUNC = digest, STYPE = bytea, INITCOND = '');  SELECT a('md5')",
+    ] {
+        assert_eq!(ask(&mut app, sql), "42501", "{sql}");
+    }
+    admin.batch_execute("GRANT EXECUTE ON ALL FUNCTIONS IN SCHEMA public TO app").unwrap();
+    assert_eq!(insert(&mut app), "x x x x x x");
+}
+
+#[test]
 fn no_definition_reaches_a_function_that_its_author_may_not_call() {
     let (_cluster, mut admin, _, mut app) = with_roles();
     let setup = "CREATE SCHEMA private;  CREATE FUNCTION private.pin(int) RETURNS int RETURN 2433;
@@ -389,10 +430,18 @@ fn no_definition_reaches_a_function_that_its_author_may_not_call() {
     admin.batch_execute(setup).unwrap();
     let table = "CREATE TABLE t (id int, token int GENERATED ALWAYS AS (token(id)) STORED)";
     app.batch_execute(table).unwrap();
+    let wrappers = "CREATE FUNCTION plain(int) RETURNS int IMMUTABLE RETURN token($1);
+        CREATE FUNCTION definer(int) RETURNS int IMMUTABLE SECURITY DEFINER RETURN token($1);
+        CREATE TABLE u (id int, token int GENERATED ALWAYS AS (definer(id)) STORED);
+        INSERT INTO u VALUES (0)";
+    app.batch_execute(wrappers).unwrap();
     admin.batch_execute("REVOKE EXECUTE ON FUNCTION token FROM PUBLIC").unwrap();
     for sql in [
         "INSERT INTO t VALUES (1)",
         "CREATE INDEX ON t (token(id))",
+        "INSERT INTO u VALUES (1)",
+        "ALTER TABLE u ADD b int GENERATED ALWAYS AS (plain(id + 1)) STORED",
+        "CREATE INDEX ON u (definer(id + 1))",
         "CREATE AGGREGATE through(int) (SFUNC = int4larger, STYPE = int, FINALFUNC = private.pin)",
     ] {
         assert_eq!(ask(&mut app, sql), "42501", "{sql}");

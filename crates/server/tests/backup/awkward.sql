@@ -141,3 +141,55 @@ CREATE ROLE barred; ALTER TABLE t OWNER TO barred; REVOKE EXECUTE ON FUNCTION g 
 -- A view cannot keep the ids of rows, which a restore draws again.
 CREATE TABLE t AS SELECT 1 a
 CREATE VIEW v AS SELECT shardline_key.first FROM t TABLESAMPLE keyed_partition(0) -- fails with 0A000
+
+-- A table that would need its own row type.
+CREATE TABLE t (a int); CREATE FUNCTION g(x t) RETURNS int IMMUTABLE RETURN 1
+ALTER TABLE t ADD b int GENERATED ALWAYS AS (g(NULL)) STORED -- fails with 0A000
+ALTER TABLE t ADD b int GENERATED ALWAYS AS ((NULL::t).a) STORED -- fails with 0A000
+
+-- An extension whose owner could no longer make it.
+CREATE ROLE extender SUPERUSER; SET ROLE extender; CREATE EXTENSION citext; RESET ROLE; ALTER ROLE extender NOSUPERUSER
+?SELECT extowner::regrole FROM pg_extension WHERE extname = 'citext' -- extender
+
+-- A materialized view that is behind its source, and whose refresh would never end.
+CREATE TABLE t AS SELECT 0 n; CREATE MATERIALIZED VIEW m AS SELECT n FROM t WHERE pg_sleep(n)::text = ''
+CREATE UNIQUE INDEX ON m (n); UPDATE t SET n = 100000
+?SELECT n FROM m WHERE n = 0 -- 0
+?INSERT INTO m VALUES (1) -- 42809
+
+-- Functions that are called immutable, but go by the time zone or have been replaced.
+SET timezone = 'Asia/Tokyo'; CREATE FUNCTION day(at timestamptz) RETURNS date IMMUTABLE RETURN at::date
+CREATE TABLE t (at timestamptz, d date GENERATED ALWAYS AS (day(at)) STORED); CREATE UNIQUE INDEX ON t (day(at))
+INSERT INTO t VALUES ('2026-01-01 14:00+00'), ('2026-01-01 16:00+00')
+?SELECT string_agg(d::text, ' ' ORDER BY at) FROM t -- 2026-01-01 2026-01-02
+
+-- A check of a whole row that has since gained a column, and a row that was written out before that.
+CREATE TABLE t (a int CHECK (t IS NOT NULL)); INSERT INTO t VALUES (1); CREATE VIEW v AS SELECT (ROW(1)::t)::text
+ALTER TABLE t ADD b int
+?SELECT count(*) FROM t -- 1
+?TABLE v -- (1,)
+
+-- Values whose text could not be read again.
+CREATE FUNCTION f(int) RETURNS int RETURN 1; CREATE FUNCTION f(text) RETURNS int RETURN 2
+CREATE TABLE t (p regproc, at timestamp(0)); INSERT INTO t VALUES ('f(text)'::regprocedure::oid), ('abs(int)'::regprocedure::oid)
+INSERT INTO t (at) VALUES ('294276-12-31 23:59:59.9') -- fails with 22008
+?SELECT count(*) FROM t WHERE p::oid IN ('f(text)'::regprocedure::oid, 'abs(int)'::regprocedure::oid) -- 2
+
+-- Rows that name temporary objects of other kinds.
+CREATE TEMP TABLE scratch (); CREATE TYPE pg_temp.e AS ENUM (); CREATE FUNCTION pg_temp.f() RETURNS int RETURN 1
+CREATE TABLE t AS SELECT 'pg_temp.e'::regtype a, 'pg_temp.e[]'::regtype b, 'pg_temp.f()'::regprocedure c, pg_my_temp_schema()::regnamespace d
+?SELECT count(*) FROM t -- 1
+
+-- A partition key that calls a function.
+CREATE FUNCTION half(n int) RETURNS int IMMUTABLE RETURN n / 2; CREATE TABLE p (n int) PARTITION BY LIST (half(n))
+CREATE TABLE p0 PARTITION OF p FOR VALUES IN (0); CREATE TABLE p1 PARTITION OF p DEFAULT; INSERT INTO p VALUES (1), (2)
+CREATE OR REPLACE FUNCTION half(n int) RETURNS int IMMUTABLE RETURN n -- fails with 0A000
+CREATE FUNCTION slow(n int) RETURNS int IMMUTABLE LANGUAGE plpgsql AS 'BEGIN RETURN n; END'
+CREATE TABLE q (n int) PARTITION BY LIST (slow(n)) -- fails with 0A000
+?INSERT INTO p VALUES (0) RETURNING n -- 0
+?SELECT count(*) FROM p0 -- 2
+
+-- OIDs in places where a backup could not spell them as names.
+CREATE TYPE target AS (relation regclass)
+CREATE TABLE t (it target[]) -- fails with 0A000
+CREATE TABLE p (relation regclass) PARTITION BY LIST (relation) -- fails with 0A000

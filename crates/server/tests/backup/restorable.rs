@@ -1,7 +1,9 @@
 //! A backup that succeeds restores, with the same answers, whatever any role has done.
 
+use std::fs;
 use std::io::{Read, Write};
 use std::net::{Shutdown, TcpListener, TcpStream};
+use std::path::Path;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering::SeqCst};
 
@@ -88,6 +90,56 @@ fn what_cannot_be_made_again_is_named_and_does_not_stop_the_rest() {
     assert!(fail(restore(&target, &dir).arg("--check")).contains("stale"));
     assert!(fail(&mut restore(&target, &dir)).contains("stale"));
     assert_eq!(ask(&target, "TABLE wallets"), "1");
+}
+
+#[test]
+fn the_rest_of_a_single_database_is_restored_too() {
+    let (source, target) = (small(), small());
+    let setup = "CREATE TABLE wallets AS SELECT 1 id;  CREATE ROLE gone;
+        CREATE FUNCTION stale() RETURNS int SET role = gone RETURN 1;  DROP ROLE gone";
+    connect(&source, "postgres").batch_execute(setup).unwrap();
+    let dir = source.dir().join("backup");
+    assert!(fail(backup(&source, &dir).args(["--database", "postgres"])).contains("stale"));
+    assert!(fail(restore(&target, &dir).args(["--database", "postgres"])).contains("stale"));
+    assert_eq!(harness::ask(&mut connect(&target, "postgres"), "TABLE wallets"), "1");
+}
+
+/// Changes a file of a backup, and its checksum with it.
+fn forge(dir: &Path, file: &str, old: &str, new: &str) {
+    let sum = |text: &str| {
+        let sum = digest(&SHA256, text.as_bytes());
+        String::from_iter(sum.as_ref().iter().map(|byte| format!("{byte:02x}")))
+    };
+    let [text, sums] = [file, "SHA256SUMS"].map(|it| fs::read_to_string(dir.join(it)).unwrap());
+    let forged = text.replace(old, new);
+    fs::write(dir.join("SHA256SUMS"), sums.replace(&sum(&text), &sum(&forged))).unwrap();
+    fs::write(dir.join(file), forged).unwrap();
+}
+
+#[test]
+fn a_row_that_cannot_be_loaded_is_foreseen_and_takes_no_other_with_it() {
+    let (source, target) = (small(), small());
+    let setup = "CREATE TABLE t AS SELECT n, 'pg_class'::regclass r FROM generate_series(1, 100) n";
+    ask(&source, setup);
+    let dir = source.dir().join("backup");
+    succeed(&mut backup(&source, &dir));
+    forge(&dir, "table-0.copy", "77\tpg_class", "77\tmissing");
+    assert!(fail(restore(&target, &dir).arg("--check")).contains("missing"));
+    assert!(fail(&mut restore(&target, &dir)).contains("missing"));
+    assert_eq!(ask(&target, "SELECT count(*) FROM t"), "99");
+}
+
+#[test]
+fn a_check_that_never_ends_does_not_hold_up_a_restore() {
+    let (source, target) = (small(), small());
+    let setup = "CREATE TABLE pause AS SELECT 0 n;
+        CREATE FUNCTION f() RETURNS bool RETURN (SELECT pg_sleep(n)::text = '' FROM pause);
+        CREATE TABLE t (n int CHECK (f()));  INSERT INTO t VALUES (1);  UPDATE pause SET n = 100000";
+    ask(&source, setup);
+    let dir = source.dir().join("backup");
+    succeed(&mut backup(&source, &dir));
+    succeed(&mut restore(&target, &dir));
+    assert_eq!(ask(&target, "SELECT convalidated FROM pg_constraint WHERE contype = 'c'"), "f");
 }
 
 #[test]

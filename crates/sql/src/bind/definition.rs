@@ -88,7 +88,29 @@ impl<'a> Binder<'a> {
         binder.is_rehearsal = self.is_defining() || self.is_rehearsal;
         let bound = binder.nested(|binder| bind(binder, tree.root()))?;
         self.slots = binder.slots;
+        self.need_extensions(definition);
         Ok(bound)
+    }
+
+    /// As with any function, the right to an extension's is needed by whoever runs the statement.
+    pub(super) fn need_extension(&mut self, id: Oid) {
+        let schema = &self.database.schema;
+        if schema.extensions.get(&id).is_some_and(|it| it.has_functions()) {
+            let is_closed = schema.access.is_closed(id);
+            let need = (id, if is_closed { Privilege::Execute } else { Privilege::Nothing });
+            self.needs.push(need);
+            self.invoker_needs.push(need);
+        }
+    }
+
+    pub(super) fn need_extensions(&mut self, definition: &Definition) {
+        let schema = &self.database.schema;
+        definition.dependencies.iter().for_each(|it| self.need_extension(it.oid()));
+        for (id, body) in &definition.inlined {
+            if schema.routines.get(id).is_some_and(|it| !it.is_definer) {
+                self.need_extensions(body);
+            }
+        }
     }
 
     /// Binds an expression from the schema, over the columns of `table` if there is one.
@@ -101,9 +123,6 @@ impl<'a> Binder<'a> {
         let mut value =
             self.apart(definition, |binder, root| binder.lone_expression(root, table, clause))?;
         value.location = None;
-        let used = definition.dependencies.iter().map(|it| it.oid());
-        let closed = used.filter(|&id| self.database.schema.access.is_closed(id));
-        self.needs.extend(closed.map(|extension| (extension, Privilege::Execute)));
         Ok(value)
     }
 
@@ -147,7 +166,7 @@ impl<'a> Binder<'a> {
         })?;
         if typed.expr.contains(&|expr| matches!(expr, Expr::Apply(Op::Subquery(_), _))) {
             bail!(FEATURE_NOT_SUPPORTED, "cannot use subquery in {clause}");
-        } else if [INDEX_EXPRESSION, GENERATION].contains(&clause) {
+        } else if [INDEX_EXPRESSION, GENERATION, super::PARTITION_KEY].contains(&clause) {
             return Ok(Typed { expr: self.inline(typed.expr)?, ..typed });
         }
         Ok(typed)

@@ -17,6 +17,9 @@ use crate::parse::tree;
 use crate::plan::{AggregateCall, Expr, Join, JoinKind, Op, Operator, Plan, Scan, Slot, Window};
 use crate::{Column, bail, error, refuse, system};
 
+/// The alias under which `shardline backup` also sees the hidden columns that it saves.
+const STORED: &str = "shardline_stored";
+
 /// A plan, and the names by which its columns are known.
 pub struct Source {
     pub plan: Plan,
@@ -205,7 +208,24 @@ impl Binder<'_> {
             } else {
                 Scan::whole(table, Mode::Shared)
             };
-            Source { plan, names: table_names(table, name) }
+            let mut names = table_names(table, name);
+            if schema.is_restoring
+                && relation.alias().and_then(|it| it.aliasname()) == Some(STORED)
+                && !self.is_defining()
+                && !self.is_replaying()
+            {
+                let saved = table.saved_derivations().into_iter();
+                names.extend(saved.filter(|it| table.columns[it.0].is_derived()).map(
+                    |(at, own)| {
+                        Name::new(
+                            Some(name),
+                            &own,
+                            Typed::new(Expr::Column(at), table.columns[at].ty),
+                        )
+                    },
+                ));
+            }
+            Source { plan, names }
         };
         Ok(Source { names: self.as_defined_in_from(id, source.names), ..source }.of_relation(id))
     }

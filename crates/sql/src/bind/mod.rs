@@ -53,7 +53,7 @@ use shardline_value::{Cast, Coercion, Result, RowType, SqlError, Type, Value};
 use statement::Reading;
 pub use statement::{Bound, Digest, Planned, count_parameters, plan_statement};
 pub use subscript::WITH_PART;
-use system::names_for;
+pub use system::names_for;
 pub use target::Target;
 pub use trigger::{TRIGGER_CONDITION, trigger_condition};
 use with::CommonTable;

@@ -193,12 +193,19 @@ impl Binder<'_> {
             return Ok(None);
         };
         // A definition's names may not cover the columns that a relation has been given since.
-        let fields = match value.ty == to {
+        let mut fields = match value.ty == to {
             true => {
                 exprs.iter().zip(own.iter()).map(|(it, of)| Typed::new(it.clone(), of.ty)).collect()
             }
             false => values(self.fields_of(value.clone())?),
         };
+        // Nor may its `ROW(...)`. As in PostgreSQL, they are NULL.
+        if value.ty.base() == Type::RECORD
+            && (self.is_replaying() || self.database.schema.is_restoring)
+        {
+            let width = self.row_type(to.base())?.map_or(0, |it| it.len()).max(fields.len());
+            fields.resize(width, Typed::new(Expr::NULL, Type::UNKNOWN));
+        }
         let coercion = coercion.max(Coercion::Assignment);
         self.composite(fields, to, |binder, field, ty| binder.cast(field, ty, coercion)).map(Some)
     }

@@ -326,19 +326,27 @@ impl Binder<'_> {
     }
 
     fn copy_from(&mut self, copy: &CopyStmt) -> Result<Bound> {
-        let table = &self.target(self.written_relation(copy.relation())?, Operation::Insert)?;
+        let (id, schema) = (self.written_relation(copy.relation())?, &self.database.schema);
+        let table = &match schema.is_restoring && schema.is_materialized(id) {
+            true => Target::of_table(schema.table_to_use(id)?),
+            false => self.target(id, Operation::Insert)?,
+        };
         if table.relations.len() > 1 {
             bail!(WRONG_OBJECT_TYPE, "cannot copy to a view that has no INSTEAD OF INSERT trigger");
         }
         self.need(table, &[Privilege::Insert])?;
         let overriding = OverridingKind::OVERRIDING_SYSTEM_VALUE;
-        let columns = copied_columns(table, copy)?;
-        let mut filler = self.filler(table, columns.clone(), overriding)?;
+        let saved = if schema.is_restoring { table.saved_derivations() } else { Vec::new() };
+        let columns = copied_columns(table, copy, &saved)?;
+        let is_derived = |column: usize| table.columns[column].derivation.is_some();
+        let plain = Vec::from_iter(columns.iter().copied().filter(|&it| !is_derived(it)));
+        let mut filler = self.filler(table, plain.clone(), overriding)?;
         // An empty list does not stand for all, if all are generated.
-        filler.columns = columns;
+        filler.columns = plain;
         (self.parameters, self.slots.0) = (vec![Type::TEXT], 1);
-        let (mut copied, mut values) = (Vec::new(), Vec::new());
-        for (at, column) in filler.columns.iter().map(|&it| &table.columns[it]).enumerate() {
+        let (mut copied, mut values, mut derived) = (Vec::new(), Vec::new(), Vec::new());
+        for (at, &position) in columns.iter().enumerate() {
+            let column = &table.columns[position];
             let wanted = column.ty.base();
             let ty = match names_for(wanted) {
                 Some(names) => names,
@@ -348,13 +356,19 @@ impl Binder<'_> {
                 None => wanted,
             };
             let given = self.read_input(Expr::Column(at), ty)?;
-            values.push(Some(Typed::new(self.cast(given, wanted, Coercion::Explicit)?, wanted)));
+            let value = self.cast(given, wanted, Coercion::Explicit)?;
+            match is_derived(position) {
+                true => derived.push((position, value)),
+                false => values.push(Some(Typed::new(value, wanted))),
+            }
             copied.push(Column { name: column.name.clone(), ty });
         }
-        let row = self.fill(&mut filler, values)?;
+        let mut row = self.fill(&mut filler, values)?;
+        let kept =
+            derived.iter().map(|&(position, _)| (position, Expr::Column(position))).collect();
+        derived.into_iter().for_each(|(position, value)| row[position] = value);
         let rows = Plan::unpack(Expr::Variable(Slot(0)), copied.len()).project(row);
-        let plan =
-            self.whole_write(table, rows, Write::new(table.id, Action::Insert, Vec::new()))?;
+        let plan = self.whole_write(table, rows, Write::new(table.id, Action::Insert, kept))?;
         let rows = Rows { plan: plan.project(Vec::new()), columns: Vec::new() };
         Ok(Bound { rows, tag: Tag::Copy(0), returns_rows: false, copied: Some(copied) })
     }
@@ -370,7 +384,7 @@ impl Binder<'_> {
         self.needs.push((table.id, Privilege::Select));
         let overriding = OverridingKind::OVERRIDING_NOT_SET;
         let positions = self
-            .filler(&Target::of_table(table), copied_columns(table, copy)?, overriding)?
+            .filler(&Target::of_table(table), copied_columns(table, copy, &[])?, overriding)?
             .columns;
         let columns = positions.iter().map(|&position| &table.columns[position]);
         let columns =
@@ -384,15 +398,18 @@ impl Binder<'_> {
     }
 }
 
-/// Generated columns are neither read nor written.
-fn copied_columns(table: &Table, copy: &CopyStmt) -> Result<Vec<usize>> {
+/// Generated columns are neither read nor written, except that a restore may name those that were `saved`.
+fn copied_columns(table: &Table, copy: &CopyStmt, saved: &[(usize, String)]) -> Result<Vec<usize>> {
     if copy.attlist().is_empty() {
         let stored = table.visible_columns().filter(|(_, column)| !column.is_generated());
         return Ok(stored.map(|(position, _)| position).collect());
     }
-    let column = |name| match table.column_named(name)? {
-        position if !table.columns[position].is_generated() => Ok(position),
-        _ => bail!(INVALID_COLUMN_REFERENCE, "column \"{name}\" is a generated column"),
+    let column = |name| match saved.iter().find(|it| it.1 == name) {
+        Some(&(position, _)) => Ok(position),
+        None => match table.column_named(name)? {
+            position if !table.columns[position].is_generated() => Ok(position),
+            _ => bail!(INVALID_COLUMN_REFERENCE, "column \"{name}\" is a generated column"),
+        },
     };
     tree::names(copy.attlist()).into_iter().map(column).collect()
 }

@@ -255,7 +255,11 @@ impl<'a> Binder<'a> {
         if let Some(table) = target.relations.last().and_then(|id| schema.tables.get(id))
             && privileges.iter().any(|it| matches!(it, Privilege::Insert | Privilege::Update))
         {
-            self.database.require_inlined(table)?;
+            for table in schema.family(table.id).iter().map(|id| &schema.tables[id]) {
+                self.database.require_inlined(table)?;
+                let checks = table.checks.iter().map(|it| &it.condition);
+                table.derivations().chain(checks).for_each(|it| self.need_extensions(it));
+            }
         }
         for pair in target.relations.windows(2) {
             let (owner, needs) = (schema.access.owner_of(pair[0]), on(pair[1]));

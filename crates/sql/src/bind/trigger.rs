@@ -81,6 +81,7 @@ impl<'a> Binder<'a> {
         let mut instead = Vec::new();
         self.list_derived(target, &mut write)?;
         for (operation, trigger) in self.triggers_of(&write) {
+            trigger.condition.iter().for_each(|it| self.need_extensions(it));
             write.triggers.has_transition_tables |= trigger.has_transition_tables();
             let list = match (trigger.timing, trigger.is_for_each_row) {
                 (Timing::Before, true) => &mut write.triggers.before,

@@ -4,7 +4,9 @@
 //! and windows. The aggregate's own functions are then folded over that array.
 
 use pg_raw_parse::nodes::FuncCall;
-use shardline_value::{Coercion, NoOverload, Result, Type, resolve_function};
+use shardline_value::{
+    Coercion, Extension, NoOverload, PostgresRoutine, Result, Type, resolve_function,
+};
 
 use super::call::{Arguments, Callee};
 use super::routine::choose;
@@ -82,6 +84,13 @@ impl Binder<'_> {
         let routine = match support {
             Support::Routine(id) => &self.database.schema.routines[id],
             Support::BuiltIn(name) => {
+                let extension = Extension::with_function(name)
+                    .filter(|_| PostgresRoutine::named(name).is_none());
+                if let Some(id) =
+                    extension.and_then(|it| self.database.schema.find_extension(it.name))
+                {
+                    self.need_extension(id);
+                }
                 let function = resolve_function(name, &arguments.types())?.routine;
                 return Ok((self.scalar_function(name, arguments.values)?, function.is_strict()));
             }

@@ -184,25 +184,19 @@ impl Database {
     /// The functions in a table's indexes and generated columns are never called, but only inlined. So
     /// its owner must have the right to them whenever rows are written.
     pub fn require_inlined(&self, table: &Table) -> Result<()> {
-        self.inlined_in(table).into_iter().try_for_each(|id| {
-            let owner = self.rights(self.schema.owner_of(table.id));
-            owner.require(&self.schema, &[(id, Privilege::Execute)])
+        // The rows that a restore loads were written while those rights were there.
+        let mut calls = self.inlined_in(table).into_iter().filter(|_| !self.schema.is_restoring);
+        calls.try_for_each(|(role, id)| {
+            self.rights(role).require(&self.schema, &[(id, Privilege::Execute)])
         })
     }
 
-    pub fn inlined_in(&self, table: &Table) -> Vec<Oid> {
-        let mut found = Vec::new();
-        let mut unseen =
-            Vec::from_iter(table.columns.iter().filter_map(|it| it.derivation.as_ref()));
-        while let Some(definition) = unseen.pop() {
-            for (&id, body) in &definition.inlined {
-                found.push(id);
-                unseen.extend(
-                    self.schema.routines.get(&id).filter(|it| !it.is_definer).map(|_| body),
-                );
-            }
-        }
-        found
+    /// Those functions, each after the role that needs the right to it.
+    pub fn inlined_in(&self, table: &Table) -> Vec<(Oid, Oid)> {
+        let calls = table.derivations().flat_map(|it| self.schema.hidden_calls(it));
+        let owner =
+            |id| self.schema.routines.contains_key(&id).then(|| self.schema.owner_of(table.id));
+        calls.filter_map(|(definer, id)| Some((definer.or(owner(id))?, id))).collect()
     }
 
     /// The rows of a system table that depends on nothing but the schema.

@@ -80,6 +80,8 @@ pub struct Schema {
     lent_path: Option<lent_path::LentPath>,
     /// Whether the session fires the triggers for replicas, and not the ordinary ones.
     pub is_replica: bool,
+    /// Whether the session is that of `shardline backup` or `shardline restore`.
+    pub is_restoring: bool,
     /// Which of the cluster's databases this is.
     pub database: Oid,
     pub namespaces: Namespaces,

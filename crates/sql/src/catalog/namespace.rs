@@ -139,16 +139,20 @@ impl Schema {
         self.relations().find(|&(_, its, own)| its == namespace && own == name).map(|(id, ..)| id)
     }
 
-    pub fn find_relation<'n>(&self, name: impl Into<QualifiedName<'n>>) -> Option<Oid> {
-        let name = name.into();
+    /// The relations that a name could stand for, in the order in which they are tried.
+    fn relations_named(&self, name: QualifiedName) -> impl Iterator<Item = Oid> {
         let mut searched = self.searched(name);
         // Temporary relations come first, unless the path gives them another place.
         searched.splice(
             0..0,
             self.temporary.filter(|it| name.namespace.is_none() && !searched.contains(it)),
         );
-        let mut found = searched.into_iter().filter_map(|it| self.relation_in(it, name.name));
-        found.find(|&id| {
+        searched.into_iter().filter_map(move |it| self.relation_in(it, name.name))
+    }
+
+    pub fn find_relation<'n>(&self, name: impl Into<QualifiedName<'n>>) -> Option<Oid> {
+        let name = name.into();
+        self.relations_named(name).find(|&id| {
             !self.is_untrusted(id) || self.is_plain_staging(id, name.namespace.is_some())
         })
     }
@@ -162,6 +166,15 @@ impl Schema {
     /// Fails if work with borrowed rights may not take the relation that a name stands for.
     pub fn relation_to_use(&self, name: QualifiedName) -> Result<Option<Oid>> {
         let found = self.find_relation(name);
+        if self.borrowed.is_some() && found.is_some() && found != self.relations_named(name).next()
+        {
+            return Err(error!(
+                INSUFFICIENT_PRIVILEGE,
+                "temporary relation \"{name}\" belongs to another role"
+            )
+            .with_detail("It hides a lasting one from work that has borrowed a role's rights.")
+            .with_hint("Drop it, or put pg_temp last in the function's SET search_path clause."));
+        }
         found.map(|id| self.check_unsteered(name, id).map(|()| id)).transpose()
     }
 

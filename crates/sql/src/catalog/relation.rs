@@ -148,8 +148,17 @@ impl Relation {
 
     /// Completes a row that is about to be written.
     pub fn derive(&self, frame: &Frame, values: &mut [Value]) -> Result<()> {
+        self.derive_except(frame, values, |_| false)
+    }
+
+    pub fn derive_except(
+        &self,
+        frame: &Frame,
+        values: &mut [Value],
+        is_given: impl Fn(usize) -> bool,
+    ) -> Result<()> {
         self.relabel(frame, values)?;
-        for (column, expr) in &self.derived {
+        for (column, expr) in self.derived.iter().filter(|it| !is_given(it.0)) {
             let is_excluded = self.condition_of(*column).is_some_and(|it| values[it].is_null());
             values[*column] = if is_excluded { Value::Null } else { frame.eval(expr, values)? };
         }

@@ -108,7 +108,7 @@ macro_rules! parts {
         #[rustfmt::skip]
         let Schema {
             path: _, barred: _, borrowed: _, lent_path: _, is_replica: _, temporary: _,
-            locked_range: _, others: _,
+            is_restoring: _, locked_range: _, others: _,
             database, namespaces, temporaries, tables, views, sequences, routines, triggers, types,
             casts, extensions, comments, inherited, being_rewritten, builders, authors, access, used, feed,
         } = $schema;

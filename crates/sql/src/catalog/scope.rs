@@ -23,6 +23,7 @@ pub struct Scope {
     /// or a search path.
     pub borrowed: Option<Oid>,
     pub is_replica: bool,
+    pub is_restoring: bool,
 }
 
 /// A session's namespace for temporary objects.
@@ -38,14 +39,23 @@ impl Scope {
         let (search_path, temporary) = (settings.search_path.clone(), settings.temporary);
         let role = acting.unwrap_or(settings.role().id);
         let borrowed = acting.filter(|_| temporary.is_some() || search_path.is_some());
-        Scope { role, search_path, temporary, borrowed, is_replica: settings.is_replica }
+        // The tools set a search path, and so never share the default scope.
+        let is_restoring = settings.is_restoring && search_path.is_some() && acting.is_none();
+        Scope {
+            role,
+            search_path,
+            temporary,
+            borrowed,
+            is_replica: settings.is_replica,
+            is_restoring,
+        }
     }
 }
 
 impl Default for Scope {
     fn default() -> Scope {
-        let (search_path, temporary, borrowed) = Default::default();
-        Scope { role: SUPERUSER_ID, search_path, temporary, borrowed, is_replica: false }
+        let (search_path, temporary, borrowed, is_replica, is_restoring) = Default::default();
+        Scope { role: SUPERUSER_ID, search_path, temporary, borrowed, is_replica, is_restoring }
     }
 }
 
@@ -87,7 +97,16 @@ impl Schema {
             }
         }
         let (borrowed, is_replica) = (scope.borrowed, scope.is_replica);
-        Schema { path: SearchPath(path), barred, borrowed, lent_path, is_replica, ..self }
+        let is_restoring = scope.is_restoring && self.access.is_superuser(scope.role);
+        Schema {
+            path: SearchPath(path),
+            barred,
+            borrowed,
+            lent_path,
+            is_replica,
+            is_restoring,
+            ..self
+        }
     }
 
     /// Any role may make temporary objects, and put code in them. So work that has borrowed a role's

@@ -278,6 +278,30 @@ impl Index {
 }
 
 impl Table {
+    /// What is worked out from each row: generated columns, indexes' expressions and the partition key.
+    pub fn derivations(&self) -> impl Iterator<Item = &Definition> {
+        let key = self.partitioning.iter().flat_map(|it| &it.key);
+        self.columns.iter().flat_map(|it| &it.derivation).chain(key)
+    }
+
+    /// The generated and hidden columns that a backup saves, each with a name that a restore knows it
+    /// by. A function may be called immutable and still give another value, as in another time zone.
+    pub fn saved_derivations(&self) -> Vec<(usize, String)> {
+        let generated = self.visible_columns().map(|(position, it)| (position, it.name.clone()));
+        let hidden = self.indexes.iter().filter(|index| index.is_valid).flat_map(|index| {
+            let hash = shardline_value::key::distribution_hash(&Value::from(&*index.name));
+            let columns = index.columns.iter().enumerate();
+            columns.filter(|it| self.columns[*it.1].is_derived()).map(move |(number, &position)| {
+                let mut names = (0..).map(|it| format!("index_{hash:x}_{number}_{it}"));
+                (position, names.find(|it| self.column_named(it).is_err()).unwrap_or_default())
+            })
+        });
+        let calls_function = |position: usize| {
+            self.columns[position].derivation.as_ref().is_some_and(|it| !it.inlined.is_empty())
+        };
+        generated.chain(hidden).filter(|it| calls_function(it.0)).collect()
+    }
+
     /// It has no key until it is laid out.
     pub fn new(id: Oid, namespace: Oid, name: &str, space: Space) -> Table {
         Table {

@@ -82,6 +82,7 @@ impl Editor<'_> {
         let place = (None, "check constraints");
         let (condition, _) = binder
             .define_expression(text, &context, place, |binder, value| as_check(binder, value))?;
+        self.require_hidden_calls(&condition)?;
         let check = Check {
             is_valid: !constraint.skip_validation,
             id: self.schema.new_oid(),

@@ -28,9 +28,18 @@ impl Editor<'_> {
         if let Some(version) = option("new_version").filter(|it| it != extension.version) {
             refuse!("version {version} of extension \"{name}\"");
         }
-        self.require_privilege(self.schema.database, Privilege::Create)?;
+        // A restore acts as the extension's owner, which may since have lost these rights.
+        let settings = self.run.settings();
+        let is_restored = settings.is_restoring
+            && self.schema.access.is_superuser(settings.user().id)
+            && self.caller == self.run.session_role();
+        if !is_restored {
+            self.require_privilege(self.schema.database, Privilege::Create)?;
+        }
         let namespace = match option("schema").as_deref() {
-            Some(PG_CATALOG) => self.schema.namespace_named(PG_CATALOG)?,
+            Some(namespace) if is_restored || namespace == PG_CATALOG => {
+                self.schema.namespace_named(namespace)?
+            }
             namespace => self.place(QualifiedName { database: None, namespace, ..name.into() })?,
         };
         let id = self.schema.new_oid();

@@ -6,7 +6,7 @@ use shardline_value::Result;
 
 use super::Editor;
 use crate::bind::{self, Binder};
-use crate::catalog::Oid;
+use crate::catalog::{Object, Oid};
 use crate::{bail, error, refuse};
 
 impl Editor<'_> {
@@ -32,7 +32,13 @@ impl Editor<'_> {
         let text = self.expression_after("(", constraint.location, usize::MAX);
         let coerce = |binder: &mut Binder, value| bind::generate(binder, value, column);
         let (definition, _) = self.define(&text, Some(table), bind::GENERATION, coerce)?;
+        let names_others = definition.dependencies.iter().any(|it| it.oid() != id);
+        let names_own_type = definition.dependencies.contains(&Object::Whole(id));
         self.table(id).columns[position].derivation = Some(definition);
+        // No dump could make such a table again.
+        if names_own_type || names_others && crate::system::needs_itself(&self.schema, id) {
+            refuse!("a generated column that needs its own table's row type");
+        }
         let table = &self.schema.tables[&id];
         let definitions = table.visible_columns().filter_map(|(_, it)| it.derivation.as_ref());
         match definitions

@@ -14,6 +14,9 @@ use crate::execute::Flow;
 use crate::parse::tree;
 use crate::{Tag, bail, refuse};
 
+/// The option by which a restore says that it is about to load a view's saved rows.
+pub const RESTORED: &str = "restored";
+
 impl Editor<'_> {
     pub(super) async fn create_materialized(
         &mut self,
@@ -23,7 +26,11 @@ impl Editor<'_> {
     ) -> Flow<Tag> {
         const TAG: &str = "CREATE MATERIALIZED VIEW";
         self.run.check_writable(TAG)?;
-        storage_options(tree::options(into.options()))?;
+        let is_restored = self.run.is_restoring()
+            && tree::options(into.options()).map(tree::option_name).eq([RESTORED]);
+        if !is_restored {
+            storage_options(tree::options(into.options()))?;
+        }
         check_placement(into.table_space_name(), into.access_method())?;
         let name = tree::relation_name(into.rel())?;
         let namespace = self.place(name)?;
@@ -47,8 +54,11 @@ impl Editor<'_> {
         }
         let query_names = columns.into_iter().map(|column| column.name).collect();
         self.table(id).materialized =
-            Some(Materialized { query, query_names, is_populated: false });
+            Some(Materialized { query, query_names, is_populated: is_restored });
         self.lay_out(id);
+        if is_restored {
+            return self.install().await.map(|()| TAG.into());
+        }
         Ok(self.populate(id, into.skip_data).await?.map_or(TAG.into(), Tag::Select))
     }
 

@@ -52,6 +52,7 @@ use std::collections::BTreeMap;
 pub use abandoned::drop_abandoned_indexes_for_ever;
 pub use distribution::{distribute, distribution_hint};
 pub use expiry::expiry_hint;
+pub use materialized::RESTORED;
 pub(crate) use online::BackfillKind;
 pub use online::{Backfill, BackfillStep, BatchDone};
 use pg_raw_parse::Node;
@@ -366,9 +367,15 @@ impl<'a> Editor<'a> {
             (table, clause),
             |binder, value| coerce(binder, value),
         )?;
-        // The rows that are there may be put through it at once.
-        let needs = Vec::from_iter(definition.inlined.keys().map(|&id| (id, Privilege::Execute)));
-        self.run.require_of(self.caller, &needs).map(|()| (definition, bound))
+        self.require_hidden_calls(&definition).map(|()| (definition, bound))
+    }
+
+    /// The rows that are there may be put through a new definition at once.
+    fn require_hidden_calls(&self, definition: &Definition) -> Result<()> {
+        let calls = self.schema.hidden_calls(definition).into_iter();
+        calls.filter(|_| !self.run.is_restoring()).try_for_each(|(definer, id)| {
+            self.run.require_of(definer.unwrap_or(self.caller), &[(id, Privilege::Execute)])
+        })
     }
 
     fn table(&mut self, id: Oid) -> &mut Table {

@@ -35,9 +35,15 @@ impl Editor<'_> {
                 .transpose()?;
             let derive =
                 |binder: &mut Binder, value| bind::derive(binder, value, Presence::Derived);
-            let (part, _) =
+            let (part, value) =
                 self.define(name.as_deref().unwrap_or(text), Some(table), PARTITION_KEY, derive)?;
-            if part.columns_of(id).any(|column| table.columns[column].is_generated()) {
+            // An earlier release has let such a table be made.
+            if value.expr.waits() && !self.run.is_restoring() {
+                refuse!("a partition key that calls a function which is not one expression in SQL");
+            } else if bind::names_for(value.ty.base()).is_some() && !self.run.is_restoring() {
+                // Its bounds would be OIDs, which mean other objects after a restore.
+                refuse!("a partition key of type {}", value.ty);
+            } else if part.columns_of(id).any(|column| table.columns[column].is_generated()) {
                 bail!(INVALID_OBJECT_DEFINITION, "cannot use generated column in partition key");
             }
             key.push(part);

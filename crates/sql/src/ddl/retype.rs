@@ -42,7 +42,9 @@ impl Editor<'_> {
         let value = match using {
             Some(using) => {
                 let place = (Some(table), "transform expressions");
-                binder.define_expression(&using, &self.run.context(), place, convert)?.1
+                let (definition, value) =
+                    binder.define_expression(&using, &self.run.context(), place, convert)?;
+                self.require_hidden_calls(&definition).map(|()| value)?
             }
             None => convert(&mut binder, Typed::new(Expr::Column(column), old.ty))?,
         };

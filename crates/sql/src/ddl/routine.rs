@@ -221,8 +221,7 @@ impl Editor<'_> {
     fn check_not_inlined(&self, new: &Routine) -> Result<()> {
         let meaning =
             |it: &Routine| (it.body.clone(), it.is_strict, it.is_immutable, it.settings.len());
-        let columns = self.schema.tables.values().flat_map(|table| &table.columns);
-        let mut derivations = columns.filter_map(|column| column.derivation.as_ref());
+        let mut derivations = self.schema.tables.values().flat_map(|table| table.derivations());
         if self.schema.routines.get(&new.id).is_some_and(|old| meaning(old) != meaning(new))
             // A restore makes the index from the body as it was bound, and then brings back its text.
             && !self.run.is_restoring()
@@ -230,7 +229,9 @@ impl Editor<'_> {
                 !it.inlined.is_empty() && it.dependencies.contains(&Object::Whole(new.id))
             })
         {
-            refuse!("changing a function that an index or a generated column calls");
+            refuse!(
+                "changing a function that an index, a partition key or a generated column calls"
+            );
         }
         Ok(())
     }

@@ -62,6 +62,13 @@ impl Editor<'_> {
         } else if ty.user_oid().is_some_and(|id| !self.schema.types.contains_key(&Oid(id))) {
             refuse!("storing a value of a table's row type");
         }
+        // A row's text has the OIDs, which mean other objects after a restore.
+        let composite = ty.user_oid().and_then(|id| self.schema.fields_of(Oid(id)).ok());
+        let has_names = |it: &Column| crate::bind::names_for(it.ty.base()).is_some();
+        if composite.is_some_and(|fields| fields.iter().any(has_names)) && !self.run.is_restoring()
+        {
+            refuse!("storing a composite value with a field such as a regclass");
+        }
         Ok(())
     }
 

@@ -6,6 +6,12 @@ use super::{Boxed, Frame, Run};
 use crate::access::Privilege;
 use crate::catalog::{Check, Relation, Table};
 use crate::error;
+use crate::plan::{Expr, Op};
+
+/// Only with a user's function can a partition's bound refuse a row that it once admitted.
+fn has_call(condition: &Expr) -> bool {
+    condition.contains(&|it| matches!(it, Expr::Apply(Op::Inlined(_), _)))
+}
 
 impl Run {
     pub fn check_row(&self, frame: &Frame, relation: &Relation, row: &[Value]) -> Result<()> {
@@ -19,8 +25,12 @@ impl Run {
             return Err(self.about_row(table, row, error.with_column(column)));
         }
         for (condition, check) in relation.checks.iter().zip(&table.checks) {
-            if frame.eval(condition, row)?.as_bool() == Some(false) {
-                return Err(self.violation(table, check, row));
+            match frame.eval(condition, row).map(|it| it.as_bool()) {
+                Ok(Some(true) | None) => {}
+                // It passed when it was written, as in another time zone or with fewer columns.
+                _ if self.is_restoring() && (!check.name.is_empty() || has_call(condition)) => {}
+                Ok(Some(false)) => return Err(self.violation(table, check, row)),
+                Err(error) => return Err(error),
             }
         }
         Ok(())

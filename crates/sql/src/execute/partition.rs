@@ -115,7 +115,7 @@ impl Run {
             let rows = gone.iter().map(|row| (&row[..], &row[..]));
             written.extend(self.write_leaf(frame, parent, (&leaves[to], insert), rows).await?);
         }
-        self.complete(frame, &relation, &mut staying).await?;
+        self.complete(frame, write, &relation, &mut staying).await?;
         self.store(frame, write, &relation, &mut staying).await?;
         let stayed = staying.iter().flat_map(|[_, new]| new);
         written.extend(stayed.map(|row| handed_back(parent, leaf, width, row)));

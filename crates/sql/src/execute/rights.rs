@@ -12,7 +12,7 @@ use shardline_value::Result;
 use super::{Flow, Run};
 use crate::access::{Need, Privilege, SUPERUSER_ID};
 use crate::catalog::{CALLER, Database, Definer, Oid, Routine, Trigger};
-use crate::{RESTORING, bail, error};
+use crate::{bail, error};
 
 /// Gives the job another role's rights for as long as it lives.
 pub struct Acting<'a> {
@@ -228,7 +228,7 @@ impl Run {
     /// Whether it is `shardline restore`, which must make again what only a history of changes could.
     pub fn is_restoring(&self) -> bool {
         // Any role may set it, and then call a superuser's `SECURITY DEFINER` function.
-        self.settings().show(RESTORING, self.modes).is_ok_and(|(_, value)| value == "on")
+        self.settings().is_restoring
             && self.database.borrow().schema.access.is_superuser(self.session_role())
             && self.require_superuser("").is_ok()
     }

@@ -112,7 +112,7 @@ impl Run {
                     new.truncate(relation.width());
                     let mut change = Bulk(vec![[Some(old), Some(new)]]);
                     self.before_rows(write, relation, &mut change).await?;
-                    self.complete(frame, relation, &mut change).await?;
+                    self.complete(frame, write, relation, &mut change).await?;
                     for new in change.iter().flat_map(|[_, new]| new) {
                         check_stays(frame, relation, new)?;
                     }

@@ -99,7 +99,7 @@ impl Run {
         }
         let relation = self.relation(frame, write.table)?;
         let mut batch = self.propose(frame, write, &relation, rows).await?;
-        self.complete(frame, &relation, &mut batch).await?;
+        self.complete(frame, write, &relation, &mut batch).await?;
         match &write.action {
             Action::InsertOrSkip(arbiters) => {
                 batch = self.upsert(frame, write, arbiters, batch).await?
@@ -172,11 +172,12 @@ impl Run {
     pub(super) async fn complete(
         &self,
         frame: &Frame<'_>,
+        write: &Write,
         relation: &Relation,
         batch: &mut Batch,
     ) -> Flow<()> {
         let mut new_rows = batch.iter_mut().filter_map(|[_, new]| new.as_mut());
-        new_rows.try_for_each(|row| relation.derive(frame, row))?;
+        new_rows.try_for_each(|row| relation.derive_except(frame, row, |it| write.keeps(it)))?;
         if !relation.calling_checks.is_empty() {
             for row in batch.iter().filter_map(|[_, new]| new.as_ref()) {
                 self.check_calls(frame, relation, row).await?;

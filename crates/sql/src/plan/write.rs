@@ -111,6 +111,11 @@ impl Write {
         self.assignments.iter().any(|(column, _)| columns.contains(column))
     }
 
+    /// Whether a derived column is given, as by a restore. The insert then assigns it to itself.
+    pub fn keeps(&self, column: usize) -> bool {
+        self.action == Action::Insert && self.assignments.contains(&(column, Expr::Column(column)))
+    }
+
     /// Whether it concerns nothing but the stored row itself.
     pub fn is_self_contained(&self, table: &Table) -> bool {
         self.leaves.is_none()

@@ -61,6 +61,8 @@ pub struct Parsed {
     pub(crate) search_path: Option<Rc<str>>,
     /// `session_replication_role` turns off foreign keys and ordinary triggers.
     pub(crate) is_replica: bool,
+    /// Whether [`RESTORING`] is on, which counts only for a superuser.
+    pub(crate) is_restoring: bool,
     /// Whether it is expiry's session.
     pub(crate) is_sweep: bool,
     pub statement_timeout: Option<Duration>,
@@ -344,6 +346,8 @@ impl Settings {
                 .filter(|&it| it != DEFAULT_SEARCH_PATH)
                 .map(Rc::from),
             is_replica: self.get(REPLICATION_ROLE) == "replica",
+            is_restoring: (self.values.get(RESTORING).or(self.at_login.get(RESTORING)))
+                .is_some_and(|it| it == "on"),
             is_sweep: self.at_login.contains_key(SWEEP),
             has_iso_intervals: self.get("intervalstyle") == "iso_8601",
             statement_timeout: timeout("statement_timeout"),

@@ -8,7 +8,7 @@ use shardline_value::{Type, Value};
 use super::lookup::{self, Lookup};
 use super::{replication, session};
 use crate::access::Privilege;
-use crate::catalog::{Definer, Oid};
+use crate::catalog::{Definer, Oid, PG_CATALOG, Schema};
 use crate::ddl;
 use crate::execute::{Extent, Flow, Run};
 use crate::parse::QualifiedName;
@@ -150,6 +150,13 @@ impl Builtin {
         let relation = || Oid(arguments[0].as_int().unwrap_or_default() as u32);
         let sequence = || database.schema.sequence(relation());
         Ok(match self {
+            Builtin::Lookup(position)
+                if lookup::get(position).name == "current_schemas"
+                    && flag(0) == Some(false)
+                    && let Some(namespace) = path_of_pg_dump(run, &database.schema) =>
+            {
+                Value::Array([namespace.into()].into())
+            }
             Builtin::Lookup(position) => {
                 let lookup = lookup::get(position);
                 let found = lookup.call(&database, run.current_role(), arguments)?;
@@ -230,4 +237,14 @@ impl Builtin {
             }
         })
     }
+}
+
+/// `pg_dump` empties its search path, asks what that then is, and has its dump restored with the answer.
+/// PostgreSQL finds `citext`'s operators only on the path, and `USING`, `NULLIF` and rows have no place
+/// to name them. So their namespace is the answer. A dump qualifies every name that it could affect.
+fn path_of_pg_dump<'s>(run: &Run, schema: &'s Schema) -> Option<&'s str> {
+    // It always sets this, whereas its `application_name` may be any.
+    let is_dump = run.settings().show("synchronize_seqscans", run.modes).ok()?.1 == "off";
+    let namespace = schema.namespace_name(schema.namespace_of(schema.extension_of(Type::CITEXT)?)?);
+    (is_dump && schema.path.0.is_empty() && namespace != PG_CATALOG).then_some(namespace)
 }

@@ -15,6 +15,7 @@ mod table;
 use std::sync::LazyLock;
 
 pub use builtin::Builtin;
+pub use dump::needs_itself;
 pub use lookup::{NameOf, set_columns};
 pub use pg_catalog::column_number;
 use postgres::PostgresRelation;

@@ -17,8 +17,10 @@ mod publications;
 
 use std::collections::{BTreeMap, BTreeSet};
 
+use shardline_transaction::replication::ClusterVersion;
 use shardline_value::{Context, Value, quote_identifier as name, quote_literal as literal};
 
+pub use self::objects::needs_itself;
 use super::definition::{self, Constraint, constraints};
 use super::table::{Record, record};
 use crate::access::{
@@ -36,6 +38,9 @@ use crate::{bind, ddl};
 pub fn rows(run: &Run) -> Vec<Record> {
     // With no search path, every name is printed with its namespace.
     let mut schema = ddl::without_temporaries(run).with_path(SearchPath::of_backup());
+    // An earlier release could not load the rows of materialized views, nor derived columns.
+    schema.is_restoring =
+        run.is_restoring() && run.txn.cluster_version() >= ClusterVersion::RELEASE_0_3;
     let (validations, schema) = (put_off_constraints(&mut schema), &schema);
     let row = |step: &str, sql: String| record! { step: step, sql: sql };
     let (statements, order) = before(schema);
@@ -44,12 +49,18 @@ pub fn rows(run: &Run) -> Vec<Record> {
     rows.extend(
         loans.iter().map(|(right, role)| row("before", format!("GRANT {right} TO {role}"))),
     );
-    for table in
-        schema.tables.values().filter(|it| it.partitioning.is_none() && it.materialized.is_none())
-    {
+    let is_saved = |table: &&Table| match &table.materialized {
+        Some(view) => view.is_populated && schema.is_restoring,
+        None => table.partitioning.is_none(),
+    };
+    let mut saved = Vec::from_iter(schema.tables.values().filter(is_saved));
+    // Views come last and by name, because a restore makes them in another order.
+    saved.sort_by_cached_key(|it| it.materialized.as_ref().map(|_| schema.show(it.id)));
+    for table in saved {
         let partitions = (!table.is_reference()).then(|| run.partitions().count() as i64);
         let stored = table.visible_columns().filter(|(_, column)| !column.is_generated());
-        let columns = list(stored.map(|(_, column)| &*column.name));
+        let derived = if schema.is_restoring { table.saved_derivations() } else { Vec::new() };
+        let columns = list(stored.map(|it| &*it.1.name).chain(derived.iter().map(|it| &*it.1)));
         rows.push(record! { step: "rows", sql: schema.show(table.id), partitions: partitions, columns: columns });
     }
     rows.extend(
@@ -69,10 +80,10 @@ pub fn rows(run: &Run) -> Vec<Record> {
     rows.extend(comments(schema, true).into_iter().map(|sql| row("after", sql)));
     rows.extend(validations.into_iter().map(|sql| row("after", sql)));
     rows.extend(triggers(schema).into_iter().map(|sql| row("after", sql)));
-    // As with `pg_dump`, a materialized view's rows are worked out again, which may no longer work.
+    // A materialized view whose rows are not saved is refreshed, which may no longer work.
     // Each is tried twice, since it may read a later one through a function.
     for table in order.iter().chain(&order).filter_map(|id| schema.tables.get(id)) {
-        if table.materialized.as_ref().is_some_and(|it| it.is_populated) {
+        if table.materialized.as_ref().is_some_and(|it| it.is_populated) && !is_saved(&table) {
             let own = schema.show(table.id);
             let refresh = format!(
                 "IF NOT relispopulated FROM pg_class WHERE oid = {}::regclass \
@@ -120,10 +131,11 @@ pub fn rows(run: &Run) -> Vec<Record> {
 fn rights_for_loading(schema: &Schema) -> BTreeSet<(String, String)> {
     let (database, mut loans) = (Database::draft(schema), BTreeSet::new());
     for table in schema.tables.values() {
-        let owner = schema.owner_of(table.id);
-        let role = name(schema.access.role(owner).map_or("", |(name, _)| name));
-        for id in database.inlined_in(table) {
-            if database.rights(owner).require(schema, &[(id, Privilege::Execute)]).is_err() {
+        for (owner, id) in database.inlined_in(table) {
+            let role = name(schema.access.role(owner).map_or("", |(name, _)| name));
+            let is_revoked =
+                database.rights(owner).require(schema, &[(id, Privilege::Execute)]).is_err();
+            if is_revoked && schema.routines.contains_key(&id) {
                 loans.insert((format!("EXECUTE ON {}", subject(schema, id)), role.to_string()));
             }
         }
@@ -472,7 +484,9 @@ fn bare_table(schema: &Schema, table: &Table) -> String {
     if let Some(view) = &table.materialized {
         let columns = column_list(table.visible_columns().map(|(_, column)| &*column.name));
         let (own, query) = (schema.show(table.id), view.query.sql(schema));
-        return format!("CREATE MATERIALIZED VIEW {own}{columns} AS {query} WITH NO DATA");
+        let is_saved = view.is_populated && schema.is_restoring;
+        let option = if is_saved { format!(" WITH ({})", ddl::RESTORED) } else { String::new() };
+        return format!("CREATE MATERIALIZED VIEW {own}{columns}{option} AS {query} WITH NO DATA");
     }
     let column = |(_, column): (usize, &Attribute)| {
         let mut sql = format!("{} {}", name(&column.name), schema.type_name(column.ty));

@@ -12,7 +12,7 @@ use super::{
     add_constraint, bare_table, column_list, identity_sequence, routine, sequence_options, subject,
     user_type,
 };
-use crate::access::Privilege;
+use crate::access::{Privilege, SUPERUSER_ID};
 use crate::catalog::{
     BucketWidth, Check, Definition, Distribution, Index, IndexKind, Language, Object, Oid, Routine,
     Schema, Table, TypeBody, View, named_by,
@@ -64,6 +64,20 @@ pub fn create_all(schema: &Schema, sql: Vec<String>) -> (Vec<String>, Vec<Oid>) 
     });
     sql.extend(BTreeSet::from_iter(views).into_iter().flatten());
     (sql, order)
+}
+
+/// Whether a table is among the things that must be there before it can be made.
+pub fn needs_itself(schema: &Schema, table: Oid) -> bool {
+    let mut needs = needs(schema);
+    let mut unseen = needs.remove(&table).unwrap_or_default();
+    unseen.retain(|&it| it != table);
+    while let Some(next) = unseen.pop() {
+        if next == table {
+            return true;
+        }
+        unseen.extend(needs.remove(&next).unwrap_or_default());
+    }
+    false
 }
 
 /// What each object needs, without the parts that are added later.
@@ -200,7 +214,14 @@ impl Maker<'_> {
         } else if let Some(extension) = schema.extensions.get(&id) {
             let (own, namespace) =
                 (name(&extension.name), schema.namespace_name(extension.namespace));
-            self.sql.push(format!("CREATE EXTENSION {own} SCHEMA {}", name(namespace)));
+            let create = format!("CREATE EXTENSION {own} SCHEMA {}", name(namespace));
+            // No statement gives an extension another owner.
+            let act_as =
+                |role| format!("SELECT pg_catalog.set_config('role', {}, true)", literal(role));
+            match schema.access.role(schema.owner_of(id)).filter(|it| it.1.id != SUPERUSER_ID) {
+                Some((owner, _)) => self.sql.extend([act_as(owner), create, act_as("none")]),
+                None => self.sql.push(create),
+            }
             self.sql.extend(extension_grants(schema, id));
         } else if let Some(ty) = schema.types.get(&id) {
             self.sql.push(user_type(schema, ty));

@@ -24,6 +24,9 @@ impl Call<'_> {
 
     /// An OID that names nothing is shown as its number.
     pub(super) fn named(&self, name: Option<String>) -> String {
+        // A backup leaves out the temporary objects that its rows may name.
+        let (schema, object) = (self.schema(), Oid(self.oid().0 & !Type::USER_ARRAY));
+        let name = name.filter(|_| !(schema.is_restoring && schema.is_temporary(object)));
         name.unwrap_or_else(|| match self.oid().0 {
             0 => "-".into(),
             number => number.to_string(),
@@ -133,6 +136,11 @@ impl Call<'_> {
     }
 
     pub(super) fn routine_by_name(&self) -> Result<Oid> {
+        if self.schema().is_restoring
+            && self.arguments[0].as_str().is_some_and(|it| it.ends_with(')'))
+        {
+            return self.routine_by_signature(0);
+        }
         self.object(0, |text| {
             let (own, built_in) = QualifiedName::within(text, |name| {
                 Ok((self.schema().routines_named(name), PostgresRoutine::named(name.name)))
@@ -180,6 +188,9 @@ impl Call<'_> {
 
     pub(super) fn routine_name(&self) -> Option<String> {
         match self.schema().routines.get(&self.oid()) {
+            // A backup must be able to tell overloads apart.
+            Some(_) if self.schema().is_restoring => self.routine_signature(),
+            None if self.schema().is_restoring => None,
             Some(routine) => Some(self.schema().show(routine.id)),
             None => Some(quote_identifier(PostgresRoutine::with_oid(self.oid().0)?.name).into()),
         }
@@ -188,7 +199,7 @@ impl Call<'_> {
     pub(super) fn routine_signature(&self) -> Option<String> {
         let types = self.schema().routines.get(&self.oid())?.signature();
         let types: Vec<_> = types.into_iter().map(|ty| self.type_name(ty)).collect();
-        Some(format!("{}({})", self.routine_name()?, types.join(",")))
+        Some(format!("{}({})", self.schema().show(self.oid()), types.join(",")))
     }
 
     pub(super) fn namespace_oid(&self) -> Result<Oid> {

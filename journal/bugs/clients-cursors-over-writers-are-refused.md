@@ -13,7 +13,10 @@ could only refuse the writes that nobody had asked for.
 
 The plan is cut in two (`execute/suspend.rs`). The part that reads tables runs when the cursor is opened, and the connection keeps
 its rows. The calls run in the step that fetches their row. A held cursor is finished by its commit, and one whose fetch has failed
-cannot go on.
+cannot go on. Calls below a sort or an aggregate all run at the first fetch, and those of an `EXECUTE` at once, as in PostgreSQL.
+
+Each fetch plans the query again, so it is refused if a change of schema or settings may have given it another meaning. A first
+version missed the settings, and read a constant in the new time zone.
 
 Still refused, before anything is written for an unfetched row: a plan that cannot be cut, such as one with a subquery beside the
 call or an `OFFSET` above it, and a cursor that PL/pgSQL opens.

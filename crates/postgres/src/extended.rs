@@ -634,10 +634,10 @@ impl Connection<'_> {
         }
         match (state, statement) {
             (PortalState::Unread(values), _) => {
-                self.call(&parsed.query().uninferred(), values, shape)
+                self.call_to_limit(&parsed.query().uninferred(), values, shape)
             }
             (PortalState::Bound(values), Statement::Query(_)) => {
-                self.call(parsed.query(), values, shape)
+                self.call_to_limit(parsed.query(), values, shape)
             }
             (PortalState::Bound(_), Statement::Copy(copy)) => self.copy(copy).await?,
             (PortalState::Bound(values), Statement::Cursor(command)) => {
@@ -673,12 +673,17 @@ impl Connection<'_> {
 
     /// Adds a prepared query to the batch.
     pub fn call(&mut self, prepared: &Prepared, values: Vec<Value>, shape: Shape) {
-        let limit = shape.limit.as_ref().map(|(limit, _)| *limit);
         self.defer(Sink::Rows(shape)).push_prepared(prepared, values);
+        self.batch.changes_schema |= prepared.query().is_ddl();
+    }
+
+    /// The same for a portal's own query, which stops at the limit. That of an `EXECUTE` does not.
+    fn call_to_limit(&mut self, prepared: &Prepared, values: Vec<Value>, shape: Shape) {
+        let limit = shape.limit.as_ref().map(|(limit, _)| *limit);
+        self.call(prepared, values, shape);
         if let Some(limit) = limit.filter(|_| prepared.calls_for_each_row) {
             self.batch.ask_for(limit);
         }
-        self.batch.changes_schema |= prepared.query().is_ddl();
     }
 
     pub fn close(&mut self, target: Target) {

@@ -203,6 +203,8 @@ fn what_cannot_be_done_as_in_postgresql_is_refused_and_writes_nothing() {
         "BEGIN; DECLARE c CURSOR FOR SELECT pay(n), (SELECT count(*) FROM paid WHERE id = n)
          FROM generate_series(1, 9) n; COMMIT",
         "BEGIN; DECLARE c CURSOR FOR SELECT pg_advisory_xact_lock(1) UNION ALL SELECT NULL FROM paid",
+        "BEGIN; DECLARE c CURSOR FOR SELECT pay(n), '2020-01-01'::timestamptz
+         FROM generate_series(1, 9) n; SET TimeZone = 'Asia/Tokyo'; FETCH 1 FROM c; COMMIT",
         "SELECT pay_all() LIMIT 1",
         "SELECT row_number() OVER () FROM generate_series(1, 9) n WHERE pay(n) > 0 LIMIT 1",
         "SELECT (SELECT n FROM paid, (SELECT) o JOIN unnest(ARRAY[id]) n ON true) FROM other.paid p",

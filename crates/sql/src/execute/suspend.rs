@@ -28,31 +28,62 @@ pub struct Unfetched {
 pub struct Suspended {
     /// With its parameters. It is run again to go on.
     pub query: Rc<Query>,
+    /// The values of [`READING`] when it was opened.
+    reading: Rc<[String; 4]>,
     calls: Rc<Plan>,
+    intake: Intake,
     /// All of the source's.
     pub rows: Rc<[Row]>,
-    /// How many of them the calls have had.
+    /// How many inputs the calls have had.
     taken: usize,
     /// Its connection's account of their memory.
     pub charge: Option<Rc<dyn Any>>,
 }
 
+impl Suspended {
+    fn next_input(&self) -> Option<&[Row]> {
+        match self.intake {
+            Intake::OneByOne => self.rows.get(self.taken..=self.taken),
+            Intake::AllAtOnce => (self.taken == 0).then_some(&self.rows),
+        }
+    }
+}
+
+/// The settings under which a query's names and constants are read.
+const READING: [&str; 4] = ["search_path", "TimeZone", "DateStyle", "IntervalStyle"];
+
+/// How the calls take the source's rows.
+#[derive(Clone, Copy, Debug, PartialEq)]
+enum Intake {
+    OneByOne,
+    /// For calls below a sort, an aggregate or the like. They all run at the first fetch.
+    AllAtOnce,
+}
+
 /// The source and the calls. Those find their input in `slot`.
-fn cut(database: &Database, plan: &Plan, slot: Slot) -> Option<(Plan, Plan)> {
+fn cut(database: &Database, plan: &Plan, slot: Slot, intake: Intake) -> Option<(Plan, Plan)> {
     if only_reads(database, plan) {
         return Some((plan.clone(), Plan::unpack(Expr::Variable(slot), plan.width)));
     }
-    let cut_input = || cut(database, &plan.inputs[0], slot);
-    let row_by_row = || {
+    let cut_input = || cut(database, &plan.inputs[0], slot, intake);
+    let cut_below = || {
         let ((source, calls), mut above) = (cut_input()?, plan.clone());
         above.inputs[0] = calls;
         Some((source, above))
     };
     let lower = match &plan.operator {
         Operator::Command => cut_input(),
-        Operator::Project(_) | Operator::Filter(_) | Operator::Expand(..) => row_by_row(),
+        Operator::Project(_) | Operator::Filter(_) | Operator::Expand(..) => cut_below(),
         Operator::Join(join) if !join.lateral.is_empty() && join.kind != JoinKind::Full => {
-            row_by_row()
+            cut_below()
+        }
+        Operator::Order(_)
+        | Operator::Aggregate(_)
+        | Operator::Window(_)
+        | Operator::Distinct(_)
+            if intake == Intake::AllAtOnce =>
+        {
+            cut_below()
         }
         Operator::Let(variables) => cut_input().and_then(|(source, calls)| {
             let is_set = |expr: &Expr| variables.iter().any(|it| *expr == Expr::Variable(it.0));
@@ -77,18 +108,26 @@ impl Run {
         sink: Sink<'_>,
     ) -> Flow<Unfetched> {
         let database = self.database();
-        let has_effects = !only_reads(&database, plan);
-        let parts = has_effects.then(|| cut(&database, plan, planned.free_slot)).flatten();
         let resumed = self.backend.as_ref().and_then(|it| it.resumed.borrow().clone());
+        let cut = |intake| Some((cut(&database, plan, planned.free_slot, intake)?, intake));
+        let parts = match &resumed {
+            Some(resumed) => cut(resumed.intake),
+            None if only_reads(&database, plan) => None,
+            None if asked == 0 => cut(Intake::OneByOne).or_else(|| cut(Intake::AllAtOnce)),
+            None => cut(Intake::OneByOne),
+        };
+        let reading = READING.map(|name| self.settings().get(name).to_owned());
         let mut rest = match (resumed, parts) {
-            (Some(resumed), Some((_, calls))) if calls == *resumed.calls => resumed,
+            (Some(it), Some(((_, calls), _))) if calls == *it.calls && reading == *it.reading => it,
             (Some(_), _) => refuse!("changing what the query of an open cursor means"),
-            (None, Some((source, calls))) => {
+            (None, Some(((source, calls), intake))) => {
                 let literals = (0..planned.parameters.len()).map(|at| frame.get(Slot(at)));
                 let query = Query::new(&planned.text, &planned.parameters);
                 Suspended {
                     query: Rc::new(Query { literals: literals.collect(), ..query }),
+                    reading: Rc::new(reading),
                     calls: Rc::new(calls),
+                    intake,
                     rows: self.collect(frame, &source).await?.into_rows().collect(),
                     taken: 0,
                     charge: None,
@@ -99,8 +138,9 @@ impl Run {
                 return Ok(Unfetched { drawn, suspended: None });
             }
         };
-        while let Some(row) = rest.rows.get(rest.taken).filter(|_| asked > 0) {
-            frame.set(planned.free_slot, Value::Array([Value::Array(row[..].into())].into()));
+        while let Some(rows) = rest.next_input().filter(|_| asked > 0) {
+            let rows = rows.iter().map(|row| Value::Array(row[..].into()));
+            frame.set(planned.free_slot, Value::Array(rows.collect()));
             let wanted = asked;
             let mut count = |row: &[Value]| {
                 asked = asked.saturating_sub(1);
@@ -110,7 +150,7 @@ impl Run {
             rest.taken += 1;
             breathe!(self);
         }
-        let suspended = Some(rest).filter(|it| it.taken < it.rows.len());
+        let suspended = Some(rest).filter(|it| it.next_input().is_some());
         Ok(Unfetched { suspended, ..Unfetched::default() })
     }
 }

@@ -181,6 +181,7 @@ and a binary array whose lower bound is 0, as old JDBC drivers send.
 - [A portal from before a savepoint was closed by `ROLLBACK TO`](clients-portal-ends-with-a-later-savepoint.md)
 - [The commands of replication ignored cancels and timeouts](clients-replication-commands-ignore-cancels.md)
 - [A commit that notified many channels waited for an idle transaction](clients-many-channels-lock-the-slots.md)
+- [A command of replication got 40001, and its slot was made or dropped](clients-a-refused-slot-command-takes-effect.md)
 - [`RESET ROLE` in a function forgot the role of the login](clients-reset-role-in-a-function.md)
 - [A lone node took a damaged tail for the end of its log](lone-node-takes-a-damaged-tail-for-its-end.md)
 - [A long key was copied for every partition](long-keys-are-copied-for-every-partition.md)

@@ -125,6 +125,7 @@ async fn save_positions(slot: &HeldSlot<'_>, acknowledged: &Cell<Lsn>) -> SqlErr
             match slot.advance(position).await.map_err(SqlError::from) {
                 Ok(()) => (saved, saved_at) = (position, Instant::now()),
                 Err(error) if error.code == SqlState::SERIALIZATION_FAILURE => {}
+                Err(error) if error.code == SqlState::TRANSACTION_RESOLUTION_UNKNOWN => {}
                 Err(error) => return error,
             }
         }

@@ -56,6 +56,14 @@ impl Session {
         session
     }
 
+    fn replicate_on(cluster: &Cluster, node: u16) -> Session {
+        let mut wire = Wire::open(cluster.sql_port(node));
+        wire.send(&wire::with_length(b"\0\x03\0\0user\0shardline\0replication\0database\0\0"));
+        while wire.receive().unwrap() != "Ready I" {}
+        let pid = u32::from_be_bytes(wire.key[..4].try_into().unwrap()).to_string();
+        Session { wire, protocol: Protocol::Simple, pid }
+    }
+
     /// A connection that has been closed shows in what is heard.
     fn send_messages(&mut self, lines: &[&str]) {
         let bytes = Vec::from_iter(lines.iter().flat_map(|line| wire::encode(line)));
@@ -514,13 +522,7 @@ fn a_node_that_is_cut_off_does_not_deny_a_database() {
 fn a_cancel_or_a_timeout_ends_a_command_of_replication() {
     let (cluster, mut admin) = bank();
     admin.batch_execute("CREATE PUBLICATION everything FOR ALL TABLES").unwrap();
-    let [mut reader, mut other] = [(); 2].map(|()| {
-        let mut wire = Wire::open(cluster.sql_port(0));
-        wire.send(&wire::with_length(b"\0\x03\0\0user\0shardline\0replication\0database\0\0"));
-        while wire.receive().unwrap() != "Ready I" {}
-        let pid = u32::from_be_bytes(wire.key[..4].try_into().unwrap()).to_string();
-        Session { wire, protocol: Protocol::Simple, pid }
-    });
+    let [mut reader, mut other] = [(); 2].map(|()| Session::replicate_on(&cluster, 0));
     reader.must(&["CREATE_REPLICATION_SLOT s LOGICAL pgoutput NOEXPORT_SNAPSHOT"]);
     reader.must(&["SET wal_sender_timeout = '50s'"]);
     reader.send(&["START_REPLICATION SLOT s LOGICAL 0/0 \
@@ -561,5 +563,53 @@ fn arrays_from_jdbc_are_stored_to_start_at_one() {
         wire.send(&[wire::encode("Execute _"), wire::encode("Sync")].concat());
         let heard = Session { wire, protocol: Protocol::Extended, pid: String::new() }.hear();
         assert!(heard.contains(&answer.into()), "{parameters}: {heard:?}");
+    }
+}
+
+/// There are so many clients that some are in the last transaction of a command when the nodes stop.
+#[test]
+fn a_command_of_replication_that_is_refused_has_changed_no_slot() {
+    use rustix::process::Signal;
+    let (cluster, mut admin) = bank();
+    let sql = "SELECT right(primary_node, 1) FROM shardline_partitions WHERE partition = 0";
+    let system: u16 = ask(&mut admin, sql).parse().unwrap();
+    let stopped = [1, 2].map(|step| (system + step) % 3);
+    let (answered, answers) = std::sync::mpsc::channel();
+    let clients = Vec::from_iter((0..48).map(|number| {
+        let (mut client, answered) = (Session::replicate_on(&cluster, system), answered.clone());
+        std::thread::spawn(move || {
+            let create =
+                format!("CREATE_REPLICATION_SLOT s{number} LOGICAL pgoutput NOEXPORT_SNAPSHOT");
+            let drop = format!("DROP_REPLICATION_SLOT s{number}");
+            let mut exists = false;
+            loop {
+                let heard = client.run(&[if exists { &drop } else { &create }]);
+                if error_in(&heard).is_some() {
+                    return (client, exists, heard);
+                }
+                exists = !exists;
+                _ = answered.send(());
+            }
+        })
+    }));
+    drop(answered);
+    answers.iter().take(500).for_each(drop);
+    stopped.into_iter().for_each(|node| cluster.signal(node, Signal::STOP));
+    let ends = Vec::from_iter(clients.into_iter().map(|client| client.join().unwrap()));
+    stopped.into_iter().for_each(|node| cluster.signal(node, Signal::CONT));
+    cluster.wait();
+    for (number, (_, exists, heard)) in ends.iter().enumerate() {
+        let sql = format!(
+            "SELECT FROM pg_replication_slots
+             WHERE slot_name = 's{number}' AND confirmed_flush_lsn IS NOT NULL"
+        );
+        let mut found = None;
+        eventually("the slots can be read", || {
+            found = admin.execute(&sql, &[]).ok();
+            found.is_some()
+        });
+        if error_in(heard) != Some("08007") {
+            assert_eq!(found == Some(1), *exists, "s{number}: {heard:?}");
+        }
     }
 }

@@ -175,11 +175,17 @@ impl Sessions {
         operation: Operation,
     ) -> Result<T> {
         let partition = operation.partition(self.client.partition_map());
+        let changes_slot = matches!(operation, Operation::SwapSlot(..));
         match self.client.submit(partition, operation.into_job()).await {
             Ok(reply) => job::decode(&reply),
             Err(Failure::Error(reply)) if let Some(error) = Reply::decode(&reply).error => {
                 Err(error)
             }
+            // The effects of the others end with their sessions, or are taken back.
+            Err(Failure::Unknown { .. }) if changes_slot => Err(error!(
+                TRANSACTION_RESOLUTION_UNKNOWN,
+                "could not learn whether the replication slot was changed"
+            )),
             Err(_) => {
                 Err(error!(SERIALIZATION_FAILURE, "partition {} is unavailable", partition.0)
                     .with_detail(

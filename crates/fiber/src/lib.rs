@@ -15,6 +15,7 @@
 //! `step` does nothing and `aside` is a plain call.
 
 mod budget;
+mod group;
 mod guard;
 mod meter;
 mod stack;
@@ -30,6 +31,7 @@ pub use budget::{
     Headroom, adopt, afford, allow, disown, headroom, measure, memory_limit, parked_bytes, release,
     set_headroom, set_memory_limit, weigh,
 };
+pub use group::run_in_group;
 pub use guard::{Failure, Interrupt, contain_panic, guard, guard_future};
 pub use meter::Metered;
 pub use stack::unbroken;
@@ -41,6 +43,8 @@ pub use workers::aside;
 const SLICE: Duration = Duration::from_micros(if cfg!(debug_assertions) { 0 } else { 200 });
 /// A step is about the handling of one byte. A payment takes too few to reach a checkpoint.
 const CHECKPOINT_STEPS: usize = 8192;
+/// So many between two checkpoints are one heavy call, which has used up a slice by itself.
+const HEAVY_STEPS: usize = 16 * CHECKPOINT_STEPS;
 /// A fiber that waits looks again this often, so that nothing need wake its owner from outside.
 const POLL_INTERVAL: Duration = Duration::from_millis(1);
 
@@ -49,6 +53,8 @@ thread_local! {
     static STEPS: Cell<usize> = const { Cell::new(0) };
     /// When the clock was first read in this slice.
     static SLICE_START: Cell<Option<Instant>> = const { Cell::new(None) };
+    /// Whether the fiber that last yielded did so for a heavy call.
+    static WAS_HEAVY: Cell<bool> = const { Cell::new(false) };
 }
 
 /// Awaits a future on a fiber. When that yields in the middle of a poll, `pause` is awaited: it lets
@@ -121,12 +127,14 @@ fn checkpoint() {
 
 #[cold]
 fn yield_if_due() {
-    STEPS.set(0);
+    let is_heavy = STEPS.take() >= HEAVY_STEPS;
     let now = Instant::now();
     let start = SLICE_START.get().unwrap_or(now);
     SLICE_START.set(Some(start));
-    if now - start >= SLICE {
+    if is_heavy || now - start >= SLICE {
+        WAS_HEAVY.set(is_heavy);
         yield_for(Duration::ZERO);
+        WAS_HEAVY.set(false);
     }
 }
 

@@ -461,9 +461,9 @@ impl Engine for SqlEngine {
                 aborted = aborted.or(txn.rest(rest).await.err());
                 aborted.map(|_| Interrupt::Canceled)
             };
-            let result = fiber::run(job, pause).await.flatten().unwrap_or_else(|failure| {
-                Err(Halt::Error(job::encode(&Reply::from(SqlError::from(failure)))))
-            });
+            let result = fiber::run_in_group(txn.id(), job, pause).await.flatten().unwrap_or_else(
+                |failure| Err(Halt::Error(job::encode(&Reply::from(SqlError::from(failure))))),
+            );
             aborted.map_or(result, |abort| Err(abort.into()))
         })
     }

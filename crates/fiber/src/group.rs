@@ -1,0 +1,96 @@
+//! Fibers that do the same work, as a statement's pieces do in each of a node's partitions.
+//!
+//! A fiber runs up to a checkpoint before it first yields. Hundreds that become ready together, and
+//! each begin with a heavy call, would hold the thread for seconds. So once one has made such a call,
+//! the others yield before they do anything.
+
+use std::cell::RefCell;
+use std::future::poll_fn;
+use std::pin::Pin;
+use std::time::Duration;
+
+use crate::guard::{enforce, guard};
+use crate::{Failure, Interrupt, WAS_HEAVY, run, yield_for};
+
+thread_local! {
+    /// The group of each living fiber that has made a heavy call.
+    static HEAVY: RefCell<Vec<u128>> = const { RefCell::new(Vec::new()) };
+}
+
+/// Like [`run`], for one of a group.
+pub async fn run_in_group<F: Future + Unpin + 'static>(
+    group: u128,
+    mut future: F,
+    mut pause: impl AsyncFnMut(Duration) -> Option<Interrupt>,
+) -> Result<F::Output, Failure> {
+    let future = poll_fn(move |cx| {
+        if HEAVY.with_borrow(|heavy| heavy.contains(&group)) {
+            WAS_HEAVY.set(false);
+            // One that is canceled or dropped meanwhile must not go on.
+            guard(|| {
+                yield_for(Duration::ZERO);
+                enforce();
+            })?;
+        }
+        Pin::new(&mut future).poll(cx).map(Ok)
+    });
+    let mut mark = None;
+    let pause = async |rest| {
+        if WAS_HEAVY.take() {
+            mark.get_or_insert_with(|| Mark::new(group));
+        }
+        pause(rest).await
+    };
+    run(future, pause).await.flatten()
+}
+
+struct Mark(u128);
+
+impl Mark {
+    fn new(group: u128) -> Mark {
+        HEAVY.with_borrow_mut(|heavy| heavy.push(group));
+        Mark(group)
+    }
+}
+
+impl Drop for Mark {
+    fn drop(&mut self) {
+        // A thread may drop its tasks as it ends.
+        _ = HEAVY.try_with(|heavy| {
+            let mut heavy = heavy.borrow_mut();
+            let at = heavy.iter().position(|&group| group == self.0);
+            at.map(|at| heavy.swap_remove(at))
+        });
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::cell::Cell;
+    use std::future::pending;
+    use std::rc::Rc;
+    use std::task::{Context, Waker};
+
+    use super::*;
+    use crate::{HEAVY_STEPS, step};
+
+    #[test]
+    fn after_one_heavy_call_the_rest_of_its_group_wait_their_turn_and_nobody_else_does() {
+        let begun = Rc::new(Cell::new(0));
+        let start = |group| {
+            let begun = begun.clone();
+            let work = Box::pin(async move {
+                begun.update(|count| count + 1);
+                step(HEAVY_STEPS);
+            });
+            let mut fiber = Box::pin(run_in_group(group, work, async |_| pending().await));
+            assert!(fiber.as_mut().poll(&mut Context::from_waker(Waker::noop())).is_pending());
+            fiber
+        };
+        let fibers = [1, 1, 1, 2].map(start);
+        assert_eq!(begun.get(), 2);
+        drop(fibers);
+        drop(start(1));
+        assert_eq!(begun.get(), 3);
+    }
+}

@@ -211,3 +211,6 @@ and a binary array whose lower bound is 0, as old JDBC drivers send.
 - [A slot was lost through no fault of its own](a-slot-is-lost-to-other-writers.md)
 - [Expiry's triggers and cascades deleted rows that no slot had been sent](expiry-deletes-undelivered-rows-indirectly.md)
 - [Expiry trusted a trigger whose maker had lost the right to make it](expiry-trusts-a-former-trigger-maker.md)
+- [A leader of cuts that had been paused rested for as long again](a-paused-leader-of-cuts-rests-as-long-again.md)
+- [A move cost a block its locks, if an aggregator delayed its returned work](an-aggregator-delays-a-bounce.md)
+- [The stall of seed 922 is not explained](crashes-the-stall-of-seed-922.md)

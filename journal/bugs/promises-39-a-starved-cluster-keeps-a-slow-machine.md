@@ -15,8 +15,8 @@ by 100 ms. If that peer does not call itself healthy, and the arbiter keeps pace
 
 ## Test
 
-`a_slow_machine_is_done_without_though_all_are_short_of_cpu`, in `simulator/tests/seeds.rs`. Six of its 15 seeds fail without the fix. In five others all disks
-are slow, and nothing may be failed over.
+`a_slow_machine_is_done_without_though_all_are_short_of_cpu`, in `simulator/tests/seeds.rs`. Six of its first 15 seeds fail without the fix. In five others all disks
+are slow, and nothing may be failed over. In the last five a machine that was paused must get its partitions back.
 
 ## Cost
 

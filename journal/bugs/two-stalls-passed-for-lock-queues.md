@@ -24,3 +24,5 @@ At 8ff0e85 a client of the simulator waited 535 ms during moves (seed 890001371)
 ## Cost
 
 More traces where round trips take over a millisecond. No format changed.
+
+A real queue can still pass the simulator's 500 ms. One of 20,000 new timed seeds did: 841004606 waited 528 ms after a kill, while other transactions kept ending.

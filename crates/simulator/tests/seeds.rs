@@ -196,7 +196,7 @@ fn clients_of_a_partition_that_can_save_nothing_all_get_an_error() {
 
 #[test]
 fn a_slow_machine_is_done_without_though_all_are_short_of_cpu() {
-    let failures = (0..15).filter_map(|it| Some((it, slow_machine_among_starved(it).err()?)));
+    let failures = (0..20).filter_map(|it| Some((it, slow_machine_among_starved(it).err()?)));
     assert_eq!(Vec::from_iter(failures), []);
 }
 
@@ -220,5 +220,12 @@ fn the_seeds_that_once_missed_the_second_keep_it() {
     ];
     let seeds = shares.map(|it| 9_810_000_000 + it).into_iter();
     let seeds = seeds.chain([9_600_006_394, 1_810_011_559, 810_503_049, 100_880_000_671]);
+    assert_eq!(Campaign::run(seeds, 2, |_| false).failures, []);
+}
+
+/// Each is told of in `journal/bugs/`.
+#[test]
+fn a_paused_leader_of_cuts_costs_no_second_and_a_late_bounce_no_block() {
+    let seeds = [9_840_003_572, 9_840_003_920, 9_841_004_381, 109_841_003_732].into_iter();
     assert_eq!(Campaign::run(seeds, 2, |_| false).failures, []);
 }

@@ -15,6 +15,7 @@ use crate::world::{Effect, HostId};
 const NOTICE: Duration = seconds(5);
 
 /// All five machines are short of CPU. Then none, or one with a slow disk or network, must be done without.
+/// From seed 15 on one only stands still for a while, and must get its partitions back.
 pub fn slow_machine_among_starved(seed: u64) -> Result<(), Violation> {
     let scenario = Scenario::of_large_cluster(5, seed);
     scenario.play(async {
@@ -26,6 +27,11 @@ pub fn slow_machine_among_starved(seed: u64) -> Result<(), Violation> {
             scenario.keep_busy(NOTICE).await;
             let (since, takeovers) = (scenario.now(), scenario.takeovers());
             match seed % 3 {
+                _ if seed >= 15 => {
+                    scenario.world().pause(victims[0], seconds(3));
+                    scenario.keep_busy(seconds(4)).await;
+                    return scenario.until_whole(seconds(10)).await;
+                }
                 0 => scenario.throttle(&victims, millis(400), span),
                 1 => {
                     let others = Vec::from_iter(all.iter().copied().filter(|it| *it != victims[0]));

@@ -66,7 +66,13 @@ impl State {
             }
         };
         if is_unwelcome && work.cut.is_none() {
-            self.send(from.node, &Message::About(attempt, partition, ToCoordinator::Bounced(work)));
+            let may_be_interactive = work.policy.hot_rows == HotRows::Lock;
+            let bounced = Message::About(attempt, partition, ToCoordinator::Bounced(work));
+            match may_be_interactive {
+                // Or the answer to a later question could overtake it, and say that the work is lost.
+                true => self.replication.send_unaggregated(from.node, &bounced),
+                false => self.send(from.node, &bounced),
+            }
             if is_closed {
                 self.send(from.node, &Message::About(attempt, partition, ToCoordinator::Working));
             }

@@ -220,7 +220,8 @@ impl Shared {
             served.sort_unstable();
             served.retain(|_| is_whole);
             state.resume_all(&nodes, &served);
-            (state.now() - began, served)
+            // If this node has stood still, the others have not waited for it.
+            ((state.now() - began).min(2 * limit), served)
         };
         if is_whole {
             self.replies(2 * limit + POLL).await;

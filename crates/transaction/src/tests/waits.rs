@@ -197,3 +197,25 @@ fn a_catalog_is_fetched_though_each_who_asks_begins_with_a_wrong_hint() {
     });
     cluster.wait(millis(200), fetched);
 }
+
+#[test]
+fn a_leader_that_stood_still_in_a_cut_does_not_rest_for_as_long_again() {
+    let cluster = &mut Cluster::start();
+    let freeze = cluster.job(async |txn| {
+        txn.require_snapshot()?;
+        Ok(Vec::new())
+    });
+    let leader = cluster.primary_of(PartitionId::SYSTEM);
+    let report = |cluster: &mut Cluster| {
+        let (mut block, freeze) = (cluster.client(leader).begin(None), freeze.clone());
+        cluster.spawn(async move { block.step(freeze).await })
+    };
+    let first = report(cluster);
+    cluster.until(millis(100), |it| it.count("cut_begun") == 1);
+    cluster.paused = Some(leader);
+    cluster.run(millis(400));
+    cluster.paused = None;
+    cluster.wait(millis(100), first).unwrap();
+    let second = report(cluster);
+    cluster.wait(millis(100), second).unwrap();
+}

@@ -1,0 +1,23 @@
+# A move cost a block its locks, if an aggregator delayed its returned work
+
+## How it showed
+
+With no fault, a block got 40001 during a drain (seed 9841004381), and another at its commit (seed 109841003732).
+
+## Cause
+
+Its work went to a former primary, which returned it by way of an aggregator. The block asked after it, and the answer, that there was no such
+work, came straight and arrived first.
+
+## Fix
+
+A block's work is returned as it is sent, by no aggregator.
+
+## Test
+
+`a_paused_leader_of_cuts_costs_no_second_and_a_late_bounce_no_block`, in `simulator/tests/seeds.rs`, has both seeds, which fail without the fix. No test
+forces that order, so a change of the draws may hide it.
+
+## Cost
+
+A few more packets from a hot node during a move.

@@ -23,8 +23,8 @@ within a second without one machine. So it must commit without a witness, and mu
 ## Test
 
 `two_logs_that_are_put_back_to_when_the_third_node_left_are_refused`, `logs_that_are_put_back_one_at_a_time_or_all_at_once_are_served`, and on real processes
-`two_directories_that_are_put_back_are_refused_until_the_operator_vouches_for_one`. The model's `--put-back` has a counterexample without `put-back-forgets`. Seeds from 5,500,000,000, with the mutant of that name.
+`two_directories_that_are_put_back_are_refused_until_the_operator_vouches_for_one`. The model's `--put-back` has a counterexample without `put-back-forgets`. Seeds from 5,500,000,000, with the mutant of that name; `shardline-checker two-disks --circumstances third-away`.
 
 ## Cost
 
-One message, since cluster version 3. Availability: two such copies are refused even if they are current, or if the third node has a good replica. Deleting `place` in a copy that is known to be current makes it a move.
+One message, since cluster version 3. Availability: two such copies are refused even if they are current, or if the third node has a good replica: on three nodes, `two-disks` had 78 of 120 rows served after two old disks, and now has none. Deleting `place` in a copy that is known to be current makes it a move.

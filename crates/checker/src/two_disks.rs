@@ -57,7 +57,7 @@ enum Circumstance {
     /// The two return, and then all nodes restart: a refusal must be remembered.
     RestartAgain,
     /// A third node has been down since the old copies were made. It returns with the two, and the
-    /// rest return last. On three nodes only empty and damaged disks can then be noticed.
+    /// rest return last. On three nodes an old disk is noticed only as a copy of files.
     ThirdAway,
     /// The old copies have run as a cluster of their own, with copies of all the other disks.
     AfterRehearsal,
@@ -98,10 +98,6 @@ impl TwoDisks {
             scope(|scope| {
                 let mut trials = Vec::new();
                 for (losses @ [first, second], base_port) in PAIRS.into_iter().zip(base_ports) {
-                    let has_old = matches!(first, Loss::Old);
-                    if circumstance == Circumstance::ThirdAway && has_old && self.nodes == 3 {
-                        continue;
-                    }
                     let name = format!("{circumstance:?}-{first:?}-{second:?}");
                     let (this, dir, rng) = (&self, self.dir.join(&name), rng.fork());
                     let trial = move || {
@@ -169,7 +165,13 @@ impl TwoDisks {
 
         for (node, loss) in victims.into_iter().zip(losses) {
             match loss {
-                Loss::Old => cluster.replace_disk(node, &copy(node))?,
+                Loss::Old => {
+                    // Without this file it passes for a move, so that only the witnesses can tell.
+                    if circumstance != Circumstance::ThirdAway || self.nodes > 3 {
+                        _ = fs::remove_file(copy(node).join("place"));
+                    }
+                    cluster.replace_disk(node, &copy(node))?;
+                }
                 Loss::Empty => cluster.empty_disk(node)?,
                 Loss::Damaged => cluster.damage_disk(node, &mut rng)?,
             }

@@ -162,3 +162,41 @@ pub fn decide_recovery(
         loss_accepted,
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// The epoch that followed was never fully replicated, so its witness knows only a position in it.
+    #[test]
+    fn a_position_in_an_unknown_epoch_is_enough_to_refuse() {
+        let peer = |node| Peer { node: NodeId(node), incarnation: Incarnation(1) };
+        let at = |epoch, lsn| RecordId { epoch: EpochNumber(epoch), lsn: Lsn(lsn) };
+        let (number, inherits) = (EpochNumber(2), at(1, 5));
+        let epoch = Epoch {
+            number,
+            primary: peer(0),
+            backup: Some(peer(1)),
+            arbiter: Some(peer(2)),
+            inherits,
+        };
+        let decide = |seen_by_onlooker| {
+            let answer = |node| DiskState {
+                incarnation: Incarnation(2),
+                epoch_state: EpochState {
+                    witnessed: if node == 3 { seen_by_onlooker } else { at(2, 9) },
+                    ..EpochState::new(epoch)
+                },
+                replicated: epoch,
+                tip: (node < 2).then_some(at(2, 9)),
+                complete: node < 2,
+                is_put_back: false,
+            };
+            let answers = BTreeMap::from_iter((0..4).map(|node| (NodeId(node), answer(node))));
+            let (members, active) = ((0..4).map(NodeId), |_| MemberState::Active);
+            decide_recovery(&answers, members, active, ClusterVersion::LATEST, 1)
+        };
+        assert!(matches!(decide(RecordId::default()), RecoveryOutcome::Lead { .. }));
+        assert_eq!(decide(at(3, 10)), RecoveryOutcome::NoGoodCopy);
+    }
+}

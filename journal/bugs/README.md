@@ -194,6 +194,17 @@ and a binary array whose lower bound is 0, as old JDBC drivers send.
 - [A partition's copies drifted from their parent](partitions-copies-drift-from-their-parent.md)
 - [Replicas moved to a node that was at its memory limit](replicas-move-to-a-full-node.md)
 - [What was done to a partitioned table alone reached its partitions, or counted for them](schema-only-reaches-partitions.md)
+- [Within a deferred trigger, deferred constraints were checked at once](sql-a-deferred-trigger-loses-its-deferrals.md)
+- [Foreign keys acted before every AFTER trigger](sql-foreign-keys-act-before-every-trigger.md)
+- [Two readers of one WITH query saw different rows](sql-two-readers-of-a-with-query-disagree.md)
+- [A cursor's volatile function missed a write between two fetches](sql-a-cursor-reads-ahead-of-a-write.md)
+- [Regular expressions matched as in Perl](sql-regular-expressions-match-as-in-perl.md)
+- [A stable AFTER trigger saw its statement's rows](sql-a-stable-after-trigger-sees-its-rows.md)
+- [Some calls ran more often, or in another order, than in PostgreSQL](sql-calls-in-another-order.md)
+- [Some values were shown or rounded otherwise than in PostgreSQL](sql-values-shown-otherwise.md)
+- [TG_ARGV was off by one in some subscripts](sql-trigger-arguments-off-by-one.md)
+- [A view of release 0.2 kept a wrongly resolved name](sql-an-old-view-keeps-a-wrong-name.md)
+- [Open: a `setval` that is rolled back, and `FOR UPDATE` in a loop](sql-two-differences-left.md)
 - [A function wrote for a join that could have no rows](sql-a-writer-joined-with-nothing.md)
 - [currval gave the number of a row that had not been fetched](sql-currval-counts-unfetched-rows.md)
 - [FOREACH made a NULL element a row of NULLs](sql-foreach-makes-a-row-of-nulls.md)

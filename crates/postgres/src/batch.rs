@@ -8,7 +8,7 @@
 //! before theirs later. If it fails, they should have been skipped: their answers are dropped and
 //! what they did is undone.
 
-use std::mem::{swap, take};
+use std::mem::{replace, swap, take};
 use std::pin::pin;
 
 use shardline_sql::{
@@ -215,7 +215,9 @@ impl Connection<'_> {
             reply.error = self.retained.check_room().err();
             reply.outcomes.truncate(script.len() - usize::from(reply.error.is_some()));
         }
+        let mut drawn = self.backend.drawn_for_cursors.take().into_iter();
         for mut cursor in reply.cursors.drain(..).filter(|_| reply.error.is_none()) {
+            cursor.unfetched.drawn = drawn.next().unwrap_or_default();
             cursor.charges.push(self.retained.charge_rows(&cursor.rows));
             // The function could not know that an earlier statement had left one of this name.
             _ = self.cursors.close(&cursor.name);
@@ -356,6 +358,7 @@ impl Connection<'_> {
         let mut outcomes = reply.outcomes.into_iter();
         let (mut copied, mut end) = (Mark::default(), rest.mark());
         let mut unfetched = self.backend.unfetched.take();
+        let mut shown_under = self.backend.shown_under.take();
         for (position, statement) in waiting.drain(..).enumerate() {
             let Some(outcome) = outcomes.next() else {
                 end = statement.mark;
@@ -367,7 +370,11 @@ impl Connection<'_> {
             self.link.output.copy(&rest, copied, statement.mark);
             copied = statement.mark;
             let left = unfetched.remove(&position).unwrap_or_default();
-            self.write_outcome(statement.sink, outcome, left).await?;
+            let own = shown_under.remove(&position);
+            let last = own.map(|own| replace(&mut self.settings.current, own));
+            let written = self.write_outcome(statement.sink, outcome, left).await;
+            last.into_iter().for_each(|last| self.settings.current = last);
+            written?;
         }
         self.link.output.copy(&rest, copied, end);
         self.write_notices(&reply.notices);

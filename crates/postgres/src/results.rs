@@ -116,6 +116,9 @@ impl Connection<'_> {
         }
         let limit = shape.limit.as_ref().map_or(usize::MAX, |(limit, _)| *limit);
         let count = remainder.rows.len().min(limit);
+        if count > 0 {
+            remainder.unfetched.drawn.check_current()?;
+        }
         remainder.asked = remainder.asked.saturating_add(limit);
         remainder.unfetched.drawn.catch_up(remainder.asked, &mut self.sequences);
         if let Some(columns) = shape.described.or(columns) {

@@ -214,6 +214,12 @@ fn what_cannot_be_done_as_in_postgresql_is_refused_and_writes_nothing() {
          AS 'DECLARE given text[] := TG_ARGV; BEGIN PERFORM given[0]; RETURN NEW; END'",
         "CREATE FUNCTION t() RETURNS trigger LANGUAGE plpgsql AS $$ DECLARE given text[] := TG_ARGV;
          BEGIN PERFORM given IS DISTINCT FROM '{a}'; RETURN NEW; END $$",
+        "CREATE FUNCTION t() RETURNS trigger LANGUAGE plpgsql
+         AS 'BEGIN PERFORM first_of(VARIADIC TG_ARGV); RETURN NEW; END'",
+        "CREATE TABLE t (a int, g int GENERATED ALWAYS AS (a * 1.5) STORED);
+         INSERT INTO t VALUES (1); ALTER TABLE t ALTER g TYPE numeric",
+        "SELECT to_json(ROW('paid'::regclass))",
+        "SELECT regexp_match('ab', '(a){0}b')",
         "SELECT id AS a, id AS b FROM paid GROUP BY a, ROLLUP (b)",
         "SELECT regexp_match('aabb', '^(a*){1,1}?(.*)$')",
         "INSERT INTO paid VALUES (1) RETURNING WITH (OLD AS o) id",
@@ -344,6 +350,80 @@ fn a_portal_with_effects_never_reads_later_than_its_bind() {
         let seen = seen.as_ref().copied().map_err(|it| it.code().unwrap().code());
         assert_eq!(seen, expected, "{query}");
     }
+}
+
+/// PostgreSQL calls the function at each fetch, so it would see the write.
+#[test]
+fn rows_that_a_volatile_function_read_ahead_are_not_fetched_after_a_write() {
+    let cluster = Cluster::start(2);
+    let mut client = cluster.connect(0);
+    client
+        .batch_execute(
+            "CREATE TABLE riders (id int PRIMARY KEY); INSERT INTO riders VALUES (1);
+             CREATE TABLE owed (id int PRIMARY KEY REFERENCES riders ON DELETE CASCADE, n int);
+             INSERT INTO owed VALUES (1, 100);
+             CREATE FUNCTION due() RETURNS int LANGUAGE plpgsql
+                 AS 'BEGIN RETURN (SELECT n FROM owed WHERE id = 1); END';
+             CREATE FUNCTION settle(who int) RETURNS void LANGUAGE plpgsql
+                 AS 'BEGIN UPDATE owed SET n = 0 WHERE id = who; END'",
+        )
+        .unwrap();
+    let query = "SELECT due() FROM generate_series(1, 3)";
+    for write in
+        ["UPDATE owed SET n = 0", "DO 'BEGIN PERFORM settle(1); END'", "DELETE FROM riders"]
+    {
+        let mut transaction = client.transaction().unwrap();
+        let portal = transaction.bind(query, &[]).unwrap();
+        transaction.query_portal(&portal, 1).unwrap();
+        transaction.batch_execute(write).unwrap();
+        let mut errors = vec![transaction.query_portal(&portal, 1).expect_err(write)];
+        drop(transaction);
+        for script in [
+            format!("BEGIN; DECLARE c CURSOR FOR {query}; FETCH c; {write}; FETCH c"),
+            format!("DO $$ DECLARE c CURSOR FOR {query}; BEGIN OPEN c; {write}; MOVE c; END $$"),
+        ] {
+            errors.push(client.batch_execute(&script).expect_err(&script));
+            client.batch_execute("ROLLBACK").unwrap();
+        }
+        for error in errors {
+            assert!(
+                error.as_db_error().unwrap().message().starts_with("fetching after"),
+                "{error:?}"
+            );
+        }
+    }
+}
+
+#[test]
+fn a_row_is_written_in_the_time_zone_of_its_own_statement() {
+    let cluster = Cluster::start(2);
+    let script = "CREATE TABLE t (at timestamptz); INSERT INTO t VALUES ('2030-01-01 00:00Z');
+        CREATE FUNCTION travel() RETURNS void LANGUAGE plpgsql
+            AS $$ BEGIN SET LOCAL TIME ZONE 'Asia/Tokyo'; END $$;
+        SELECT * FROM t; DO 'BEGIN PERFORM travel(); END'; SELECT * FROM t";
+    let messages = cluster.connect(0).simple_query(script).unwrap();
+    let shown = messages.iter().filter_map(|message| match message {
+        postgres::SimpleQueryMessage::Row(row) => row.get(0),
+        _ => None,
+    });
+    assert_eq!(Vec::from_iter(shown), ["2030-01-01 00:00:00+00", "2030-01-01 09:00:00+09"]);
+}
+
+#[test]
+fn copy_is_refused_if_a_stable_trigger_would_see_its_rows() {
+    let cluster = Cluster::start(1);
+    let mut client = cluster.connect(0);
+    client
+        .batch_execute(
+            "CREATE TABLE t (id int);
+             CREATE FUNCTION look() RETURNS trigger LANGUAGE plpgsql STABLE
+                 AS 'BEGIN ASSERT NOT EXISTS (SELECT FROM t); RETURN NULL; END';
+             CREATE TRIGGER look AFTER INSERT ON t FOR EACH ROW EXECUTE FUNCTION look()",
+        )
+        .unwrap();
+    let mut copy = client.copy_in("COPY t FROM STDIN").unwrap();
+    writeln!(copy, "1").unwrap();
+    assert_eq!(copy.finish().unwrap_err().code().unwrap().code(), "0A000");
 }
 
 #[test]

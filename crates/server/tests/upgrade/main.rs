@@ -189,3 +189,22 @@ fn a_loaded_cluster_rolls_forward_and_back_and_is_finalized() {
     assert_eq!(test.versions(), [latest; 4]);
     test.check();
 }
+
+/// That release took `schema.table.column` for the nearest table of that name.
+#[test]
+#[ignore = "run by make test-upgrade"]
+fn a_view_that_the_previous_release_misread_is_refused() {
+    let old = &PathBuf::from(std::env::var_os("PREVIOUS_RELEASE").expect("the path of its binary"));
+    let cluster = Cluster::start_by(old, 1, &["--partitions", "4"]);
+    let setup = "CREATE SCHEMA live; CREATE TABLE live.fares (id int); INSERT INTO live.fares VALUES (1), (2);
+        CREATE TABLE fares (id int); INSERT INTO fares VALUES (2);
+        CREATE VIEW plain AS SELECT live.fares.id FROM live.fares WHERE id IN (SELECT public.fares.id FROM fares);
+        CREATE VIEW misread AS SELECT id FROM live.fares WHERE EXISTS (SELECT FROM fares WHERE id = live.fares.id)";
+    cluster.connect(0).batch_execute(setup).unwrap();
+    restart(&cluster, 0, Path::new(harness::PROGRAM));
+    let mut client = cluster.connect(0);
+    assert_eq!(client.query("TABLE plain", &[]).unwrap().len(), 1);
+    let error = client.query("TABLE misread", &[]).unwrap_err();
+    assert_eq!(error.code(), Some(&SqlState::FEATURE_NOT_SUPPORTED));
+    client.batch_execute("DROP VIEW misread").unwrap();
+}

@@ -2,7 +2,7 @@
 
 use pg_raw_parse::Node;
 use pg_raw_parse::nodes::FuncCall;
-use shardline_value::{Result, Type, is_function, resolve_aggregate};
+use shardline_value::{Result, is_function};
 
 use super::scope::Level;
 use super::select::sort_key;
@@ -58,15 +58,13 @@ impl Binder<'_> {
         if call.agg_within_group && values[0].ty.element().is_some() {
             refuse!("an ordered-set aggregate of arrays");
         }
-        let types: Vec<Type> = values.iter().map(|value| value.ty).collect();
         if values.is_empty() && !call.agg_star {
             bail!(
                 WRONG_OBJECT_TYPE,
                 "{name}(*) must be used to call a parameterless aggregate function"
             );
         }
-        let resolved = resolve_aggregate(name, &types)?;
-        let mut inputs = self.cast_all(values, &resolved.arguments)?;
+        let (aggregate, mut inputs, result) = self.built_in_aggregate(name, values)?;
         let arguments = 0..inputs.len();
         let mut order = Vec::new();
         for item in call.agg_order() {
@@ -75,12 +73,11 @@ impl Binder<'_> {
         }
         let filter = self.filter_inputs(call, &mut inputs)?;
         let is_distinct = call.agg_distinct;
-        let call =
-            AggregateCall { aggregate: resolved.routine, arguments, filter, is_distinct, order };
+        let call = AggregateCall { aggregate, arguments, filter, is_distinct, order };
         let value = Expr::Apply(Op::Aggregate(Box::new(call)), inputs);
         match users {
             Some(routine) => self.fold(&routine, value),
-            None => Ok(Typed::new(value, resolved.result)),
+            None => Ok(Typed::new(value, result)),
         }
     }
 

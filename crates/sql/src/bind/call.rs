@@ -295,8 +295,9 @@ impl Binder<'_> {
             "generate_series" => self.series(arguments.values).map(Callee::Set),
             "pg_typeof" if types.len() == 1 => {
                 // The argument stays, since it may be an aggregate or have an effect.
-                let (argument, oid) =
-                    (arguments.values.remove(0).expr, Expr::constant(types[0].oid()));
+                let argument = arguments.values.remove(0);
+                let oid = Expr::constant(argument.declared().declared_oid());
+                let argument = argument.expr;
                 let always = Expr::apply(
                     Op::Case,
                     vec![Expr::apply(Op::IsNull, vec![argument]), oid.clone(), oid],
@@ -397,9 +398,11 @@ impl Binder<'_> {
             ));
         }
         match (resolve_function(name, &types), Type::from_name(name, &[])) {
-            (Ok(resolved), _) if prints_names(&resolved.arguments, resolved.result) => {
-                let values = values.into_iter().map(|value| self.as_shown(value));
-                let values = values.collect::<Result<_>>()?;
+            (Ok(resolved), _)
+                if prints_names(&resolved.arguments, resolved.result)
+                    && prints_names(&types, resolved.result) =>
+            {
+                let values = self.as_printed(values, resolved.result)?;
                 self.scalar_function(name, values)
             }
             (Ok(resolved), _) => {

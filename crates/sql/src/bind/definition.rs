@@ -21,7 +21,7 @@ use crate::parse::QualifiedName;
 use crate::parse::lexer::{Kind, Lexer};
 use crate::parse::tree::{self, Tree};
 use crate::plan::{Expr, Op};
-use crate::{bail, refuse, system};
+use crate::{bail, error, refuse, system};
 
 /// Where the meanings of names come from.
 pub enum Naming<'a> {
@@ -204,6 +204,37 @@ impl<'a> Binder<'a> {
     pub(super) fn recall(&self, location: i32) -> Option<Option<&'a Binding>> {
         let Naming::Replaying(definition) = self.naming else { return None };
         Some(usize::try_from(location).ok().and_then(|offset| definition.bindings.get(&offset)))
+    }
+
+    /// Release 0.2 took `namespace.table.column` for the nearest item of that name, which is `found`.
+    /// Namespaces may have been renamed since, so only the definition's own words can show the mistake.
+    pub(super) fn check_replayed_qualifier(
+        &self,
+        [namespace, name]: [&str; 2],
+        found: Option<Oid>,
+    ) -> Result<()> {
+        let Naming::Replaying(definition) = self.naming else { return Ok(()) };
+        for (&offset, binding) in &definition.bindings {
+            let Binding::Relation(id) = *binding else { continue };
+            let mut tokens = Lexer::from_location(&definition.source, offset as i32);
+            let mut parts = Vec::from_iter(tokens.next().and_then(|it| it.name()));
+            while tokens.next().is_some_and(|it| it.is(".")) {
+                parts.extend(tokens.next().and_then(|it| it.name()));
+            }
+            let is_mistaken = match &parts[..] {
+                [.., last] if last != name => false,
+                [.., written, _] => (written == namespace) != (found == Some(id)),
+                _ => found.is_none(),
+            };
+            if is_mistaken {
+                let error = error!(
+                    FEATURE_NOT_SUPPORTED,
+                    "\"{namespace}.{name}\" in a stored definition was taken for another relation"
+                );
+                return Err(error.with_hint("Create it again, and give its relations aliases."));
+            }
+        }
+        Ok(())
     }
 
     /// The bodies that the definition which is being replayed was made with.

@@ -375,10 +375,14 @@ impl Binder<'_> {
             sides.iter().for_each(|side| self.use_column(side.origin, -1));
             let sides = Vec::from(sides.map(|side| side.value));
             conditions.push(self.binary("=", sides[0].clone(), sides[1].clone())?.expr);
+            let types = [sides[0].ty, sides[1].ty];
             let (mut sides, ty) = self.unify("JOIN/USING", sides)?;
+            // Equal values may look different, and PostgreSQL shows the one that needs no cast.
+            let may_differ = !ty.is_integer() && ty != Type::TEXT;
+            let fits_better = kind == JoinKind::Inner && types[0] != ty && types[1] == ty;
             let value = match kind {
                 JoinKind::Full => Expr::Apply(Op::Coalesce, sides),
-                _ => sides.remove(usize::from(is_right)),
+                _ => sides.remove(usize::from(is_right || fits_better && may_differ)),
             };
             merged.push(Name::new(None, &column, Typed::new(value, ty)));
         }

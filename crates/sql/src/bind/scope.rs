@@ -365,9 +365,11 @@ impl Binder<'_> {
         let names = self.levels[depth].names.iter().filter(|it| it.is_in(Some(table)));
         names.clone().try_for_each(Name::check_reach)?;
         let mut relations = names.filter_map(|it| it.relation);
-        if relations.next().is_some_and(|first| relations.any(|other| other != first)) {
+        let relation = relations.next();
+        if relation.is_some_and(|first| relations.any(|other| other != first)) {
             bail!(AMBIGUOUS_ALIAS, "table reference \"{name}\" is ambiguous");
-        } else if parts.len() > 1 {
+        } else if let [.., namespace, _] = parts {
+            self.check_replayed_qualifier([namespace, name], relation)?;
             // A namespace may be renamed, so a definition must make sense without it.
             if self.is_defining() && self.level_with(name.into()) != Some(depth) {
                 refuse!("a definition that uses two relations of one name without aliases");

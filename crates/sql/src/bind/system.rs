@@ -1,7 +1,7 @@
 //! The system's relations, and what is peculiar to the types of their columns.
 
 use pg_raw_parse::Node;
-use shardline_value::{Coercion, Result, Type};
+use shardline_value::{Aggregate, Coercion, Result, Type, resolve_aggregate};
 
 use super::row::record;
 use super::scope::{Name, Qualifier};
@@ -125,6 +125,33 @@ impl Binder<'_> {
         }
     }
 
+    /// The same for the arguments of a function that may print them into its `result`.
+    pub(super) fn as_printed(&mut self, values: Vec<Typed>, result: Type) -> Result<Vec<Typed>> {
+        let printed = |value: Typed| {
+            if !is_printed_as_text(value.ty, result) {
+                return Ok(value);
+            }
+            let text = if value.ty.element().is_some() { Type::TEXT.array() } else { Type::TEXT };
+            Ok(Typed::new(self.cast(value, text, Coercion::Explicit)?, text))
+        };
+        values.into_iter().map(printed).collect()
+    }
+
+    /// Chooses a built-in aggregate, and gives its arguments and its type.
+    pub(super) fn built_in_aggregate(
+        &mut self,
+        name: &str,
+        values: Vec<Typed>,
+    ) -> Result<(Aggregate, Vec<Expr>, Type)> {
+        let resolve = |values: &[Typed]| {
+            resolve_aggregate(name, &Vec::from_iter(values.iter().map(|value| value.ty)))
+        };
+        let result = resolve(&values)?.result;
+        let values = self.as_printed(values, result)?;
+        let resolved = resolve(&values)?;
+        Ok((resolved.routine, self.cast_all(values, &resolved.arguments)?, result))
+    }
+
     /// The same for rows that are about to be written out, to a client or in a message.
     pub fn rows_as_shown(&mut self, mut rows: Rows) -> Result<Rows> {
         if rows.columns.iter().all(|column| shown_type(column.ty) == column.ty) {
@@ -177,10 +204,16 @@ pub fn names_for(ty: Type) -> Option<Type> {
     }
 }
 
-/// Whether a function that takes any type, as `format` does, would print an OID in place of a name.
+/// Whether a function that takes any type, as `format` does, would print a number in place of a string.
 pub fn prints_names(parameters: &[Type], result: Type) -> bool {
-    let prints = result.is_string() || [Type::JSON, Type::JSONB].contains(&result);
-    prints && parameters.iter().any(|&ty| has_names(ty.element().unwrap_or(ty)))
+    parameters.iter().any(|&ty| is_printed_as_text(ty, result))
+}
+
+/// In JSON even a plain OID is a string.
+fn is_printed_as_text(ty: Type, result: Type) -> bool {
+    let ty = ty.element().unwrap_or(ty);
+    has_names(ty) && result.is_string()
+        || ty.is_oid() && [Type::JSON, Type::JSONB].contains(&result)
 }
 
 fn shown_type(ty: Type) -> Type {

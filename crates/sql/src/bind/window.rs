@@ -9,7 +9,7 @@ use pg_raw_parse::raw::{
     FRAMEOPTION_START_UNBOUNDED_PRECEDING,
 };
 use pg_raw_parse::{ConstValue, Node};
-use shardline_value::{Coercion, NoOverload, Result, Type, is_aggregate, resolve_aggregate};
+use shardline_value::{Coercion, NoOverload, Result, Type, is_aggregate};
 
 use super::select::{position_in, sort_key};
 use super::sets::has_set;
@@ -131,9 +131,8 @@ impl Binder<'_> {
             if !is_aggregate(name) {
                 refuse!("{name} as a window function");
             }
-            let resolved = resolve_aggregate(name, &types)?;
-            let arguments = self.cast_all(values, &resolved.arguments)?;
-            return Ok((Aggregate(resolved.routine), arguments, resolved.result));
+            let (aggregate, arguments, result) = self.built_in_aggregate(name, values)?;
+            return Ok((Aggregate(aggregate), arguments, result));
         };
         let (arguments, ty) = match (function, values.len()) {
             (RowNumber | Rank | DenseRank, 0) => (Vec::new(), Type::INT8),

@@ -17,6 +17,39 @@ const LARGEST_COPIED: usize = 64;
 /// A query that is not copied, and the slot by which its readers name it.
 type Materialized = (Slot, Plan);
 
+/// Puts a query around the plan that reads it, or if it `may_move`, in the place of an only reader.
+fn with_query(mut plan: Plan, (slot, query): Materialized, may_move: bool) -> Plan {
+    let (reader, mut readers) = (Operator::CommonTable(slot), 0);
+    if may_move {
+        plan.visit_plans(&mut |plan| readers += usize::from(plan.operator == reader));
+    }
+    if readers != 1 {
+        return Plan {
+            operator: Operator::With(slot),
+            width: plan.width,
+            inputs: vec![query, plan],
+        };
+    }
+    plan.visit_plans_mut(&mut |plan| {
+        if plan.operator == reader {
+            *plan = query.clone().fenced();
+        }
+    });
+    plan
+}
+
+/// Whether its rows may depend on how ties fall, so that two copies of it could disagree.
+fn breaks_ties(query: &Plan) -> bool {
+    let mut found = false;
+    query.visit_plans(&mut |plan| match &plan.operator {
+        Operator::Order(order) => found |= order.is_limited(),
+        Operator::Distinct(on) => found |= on.len() < plan.width,
+        Operator::Window(_) => found = true,
+        _ => {}
+    });
+    found
+}
+
 pub struct CommonTable {
     name: String,
     /// `None` for a write without `RETURNING`.
@@ -62,24 +95,20 @@ impl Binder<'_> {
                     rows: None,
                     recursion: Some(Recursion::Later),
                 }));
-                let (mut rows, query) = binder.define(table, clause)?;
+                let (mut rows, query, may_move) = binder.define(table, clause)?;
                 binder.common_tables.truncate(known);
                 if !clause.recursive && matches!(table.ctequery(), Node::SelectStmt(_)) {
                     rows = rows.map(|rows| binder.with_domains(rows));
                 }
                 binder.common_tables.push(CommonTable { name: name.into(), rows, recursion: None });
-                queries.push(query);
+                queries.push(query.map(|query| (query, may_move)));
             }
             Ok((bind(binder)?, queries))
         })?;
         let mut plan = rows.plan.with_variables(level.hoisted);
         self.common_tables.truncate(outer);
-        for (slot, query) in queries.into_iter().flatten().rev() {
-            plan = Plan {
-                operator: Operator::With(slot),
-                width: plan.width,
-                inputs: vec![query, plan],
-            };
+        for (query, may_move) in queries.into_iter().flatten().rev() {
+            plan = with_query(plan, query, may_move);
         }
         Ok(Rows { plan, ..rows })
     }
@@ -143,12 +172,12 @@ impl Binder<'_> {
         Ok((rows, state == Some(Recursion::Used)))
     }
 
-    /// Gives the rows that the name stands for, and their query unless it is copied.
+    /// Gives the rows that the name stands for, their query unless it is copied, and whether that may move.
     fn define(
         &mut self,
         table: &CommonTableExpr,
         clause: &WithClause,
-    ) -> Result<(Option<Rows>, Option<Materialized>)> {
+    ) -> Result<(Option<Rows>, Option<Materialized>, bool)> {
         if table.search_clause().is_some() || table.cycle_clause().is_some() {
             refuse!("SEARCH or CYCLE");
         }
@@ -165,9 +194,10 @@ impl Binder<'_> {
             ),
         };
         rows = renamed(table, rows)?;
-        let is_copied = rows.plan.is_repeatable()
+        let may_move = rows.plan.is_repeatable()
             && rows.plan.size() <= LARGEST_COPIED
             && table.ctematerialized != CTEMaterialize::CTEMaterializeAlways;
+        let is_copied = may_move && !breaks_ties(&rows.plan);
         let query = (!is_copied).then(|| {
             let slot = self.slots.take();
             let reader = Plan::leaf(Operator::CommonTable(slot), rows.plan.width);
@@ -177,7 +207,7 @@ impl Binder<'_> {
             rows.plan = rows.plan.fenced();
         }
         let has_rows = !writes || !rows.columns.is_empty();
-        Ok((has_rows.then_some(rows), query))
+        Ok((has_rows.then_some(rows), query, may_move))
     }
 
     /// `None` for a `UNION` that does not refer to itself.
@@ -214,8 +244,12 @@ impl Binder<'_> {
             bail!(SYNTAX_ERROR, "each UNION query must have the same number of columns");
         }
         for ((own, next), number) in types.iter().zip(&step.columns).zip(1..) {
-            let (own, overall) = (own.base(), common_type("UNION", &[*own, next.ty])?.base());
-            if own != overall {
+            let overall = common_type("UNION", &[*own, next.ty])?.base();
+            // The first term's precision or length would be forced on the others.
+            let is_narrower = !own.element().unwrap_or(*own).is_row()
+                && own.without_domain() != own.base()
+                && own.without_domain() != next.ty.without_domain();
+            if own.base() != overall || is_narrower {
                 bail!(
                     DATATYPE_MISMATCH,
                     "recursive query \"{name}\" column {number} has type {own} in non-recursive term but type {overall} overall"

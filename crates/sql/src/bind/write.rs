@@ -190,6 +190,8 @@ impl Binder<'_> {
             };
             assignments.push((position, value));
         }
+        // PostgreSQL works them out in the table's order, which a volatile function can tell.
+        assignments.sort_by_key(|(position, _)| *position);
         Ok(assignments)
     }
 

@@ -31,7 +31,10 @@ impl Editor<'_> {
         }
         let text = self.expression_after("(", constraint.location, usize::MAX);
         let coerce = |binder: &mut Binder, value| bind::generate(binder, value, column);
-        let (definition, _) = self.define(&text, Some(table), bind::GENERATION, coerce)?;
+        let (definition, value) = self.define(&text, Some(table), bind::GENERATION, coerce)?;
+        if self.is_only_stable(&value.expr) {
+            bail!(INVALID_OBJECT_DEFINITION, "generation expression is not immutable");
+        }
         let names_others = definition.dependencies.iter().any(|it| it.oid() != id);
         let names_own_type = definition.dependencies.contains(&Object::Whole(id));
         self.table(id).columns[position].derivation = Some(definition);

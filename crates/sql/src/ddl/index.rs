@@ -17,6 +17,7 @@ use crate::catalog::{
 };
 use crate::parse::lexer::Lexer;
 use crate::parse::tree;
+use crate::plan::{Expr, Op};
 use crate::{Severity, bail, bind, error, refuse};
 
 impl Editor<'_> {
@@ -122,10 +123,35 @@ impl Editor<'_> {
             self.define(text, table, bind::INDEX_EXPRESSION, |binder, value| {
                 bind::derive(binder, value, presence)
             })?;
+        if self.is_only_stable(&value.expr) {
+            bail!(
+                INVALID_OBJECT_DEFINITION,
+                "functions in index expression must be marked IMMUTABLE"
+            );
+        }
         let (derivation, columns) = (Some(definition), &mut self.table(id).columns);
         columns.push(Attribute { presence, derivation, ..Attribute::new(name, value.ty) });
         Ok(columns.len() - 1)
     }
+
+    /// Whether PostgreSQL would refuse to store this expression's values, though they are immutable here.
+    pub(super) fn is_only_stable(&self, expr: &Expr) -> bool {
+        // An earlier release accepted these, and its backups must be restored.
+        expr.contains(&is_stable_in_postgresql) && !self.run.is_restoring()
+    }
+}
+
+/// A cast to or from text that depends on a setting or on the catalog only there.
+fn is_stable_in_postgresql(expr: &Expr) -> bool {
+    let Expr::Apply(Op::Cast(cast), arguments) = expr else { return false };
+    let is_styled = |ty: Type| {
+        ty.element().is_some()
+            || ty.subtype().is_some()
+            || [Type::DATE, Type::TIMESTAMP, Type::INTERVAL].contains(&ty.base())
+    };
+    let (from, to) = (cast.source(), cast.target());
+    !arguments[0].is_steady()
+        && (from.is_string() && is_styled(to) || to.is_string() && is_styled(from))
 }
 
 fn element_options(element: &IndexElem, ty: Type, is_unused: bool) -> Result<ElementOptions> {

@@ -12,6 +12,7 @@ use crate::bind::Binder;
 use crate::catalog::{Attribute, Check, Distribution, IndexKind, Oid, Presence, Table};
 use crate::execute::{Buffer, Change, Flow, Stop, breathe};
 use crate::plan::{Credit, Expr, Gather, Route, Scan};
+use crate::refuse;
 
 /// A table is read this many partitions at a time, so that all of it need not fit on one node.
 const PARTITIONS_AT_ONCE: usize = 32;
@@ -252,11 +253,22 @@ impl Editor<'_> {
                 None => Expr::Constant(column.missing.clone()),
             });
         }
+        // PostgreSQL converts a generated column's old values, but each write here works them out anew.
+        let columns = relation.table.columns.iter().zip(&old.columns).enumerate();
+        let retyped = columns.filter(|(_, (new, old))| new.is_generated() && new.ty != old.ty);
+        let retyped = Vec::from_iter(retyped.map(|(position, _)| position));
         for share in self.shares(&old) {
             let mut rows = self.read_share(&old, &share).await?;
             for row in &mut rows.rows {
                 *row = run.evaluate_all(&frame, &exprs, row).await?;
+                let converted = Vec::from_iter(retyped.iter().map(|&column| row[column].clone()));
                 relation.derive(&frame, row)?;
+                if retyped.iter().zip(&converted).any(|(&at, value)| !value.is_identical(&row[at]))
+                {
+                    refuse!(
+                        "a change of type after which a generated column would have other values"
+                    );
+                }
                 if !relation.calling_checks.is_empty() {
                     // The owner's code must not get the rights of whoever renames an enum's label.
                     let _owner = run.restrict_to(self.schema.owner_of(id));

@@ -1,15 +1,15 @@
 //! `COPY FROM`. Its rows may come in several steps, but it is one statement: the events of the early
 //! pieces wait for the last. So a statement trigger fires once, and a row may refer to a later one.
 
-use shardline_value::{SqlError, Value};
+use shardline_value::{Result, SqlError, Value};
 
 use super::deferred::Deferred;
-use super::event::Cause;
+use super::event::{Cause, Event};
 use super::{Flow, Run};
-use crate::Tag;
 use crate::bind::Planned;
 use crate::job::CopyPiece;
 use crate::plan::Operator;
+use crate::{Tag, refuse};
 
 impl Run {
     pub(super) async fn copy_in(
@@ -36,6 +36,7 @@ impl Run {
                 }
                 _ => self.perform(&frame, plan, true).await?,
             };
+            self.check_no_stable_readers(&self.events.borrow()[own..])?;
             let mut events = self.events.borrow_mut();
             self.with_deferred(|Deferred { unfinished, .. }| {
                 events.drain(own..).for_each(|event| unfinished.push(event));
@@ -47,5 +48,21 @@ impl Run {
             Ok(planned.tag.with_count(count))
         };
         self.with_events(work).await
+    }
+
+    /// A stable trigger must not see the statement's rows, but no snapshot lasts for several steps.
+    fn check_no_stable_readers(&self, events: &[Event]) -> Result<()> {
+        let database = self.database();
+        for event in events {
+            if let Cause::Trigger { trigger, .. } = event.cause
+                && let function = database.function(trigger)?
+                && function.routine.is_stable
+                && function.footprint.tables.contains(&event.table)
+                && !self.is_deferred(trigger, database.schema.deferral_of(trigger))
+            {
+                refuse!("COPY into a table that a stable AFTER trigger of its own reads");
+            }
+        }
+        Ok(())
     }
 }

@@ -8,7 +8,7 @@ use shardline_value::Result;
 
 use super::event::{Cause, Event};
 use super::views::UsedViews;
-use super::{Flow, Run};
+use super::{Flow, Run, breathe};
 use crate::bail;
 use crate::catalog::{Deferral, Oid, Schema};
 use crate::{ddl, job};
@@ -127,9 +127,11 @@ impl Run {
                 Rc::make_mut(&mut deferred.named).extend(listed.iter().map(|&id| (id, is_deferred)))
             }
         });
-        if is_deferred {
-            return Ok(());
-        }
+        if is_deferred { Ok(()) } else { self.handle_log(false).await }
+    }
+
+    /// Handles the events that are no longer deferred, or at a commit all of them.
+    async fn handle_log(&self, is_commit: bool) -> Flow<()> {
         // The caller of a `SECURITY DEFINER` function may have queued a trigger of its own. That
         // gets the rights which it would have had at the commit.
         let database = self.database();
@@ -140,12 +142,17 @@ impl Run {
             _ => false,
         };
         let (untrusted, others) = self.take_deferred().into_iter().partition(is_untrusted);
-        self.handle_deferred(others).await?;
+        self.handle_deferred(others, is_commit).await?;
         let _session = self.act_as_session();
-        self.handle_deferred(untrusted).await
+        self.handle_deferred(untrusted, is_commit).await
     }
 
-    async fn handle_deferred(&self, events: Vec<Event>) -> Flow<()> {
+    async fn handle_deferred(&self, events: Vec<Event>, are_due: bool) -> Flow<()> {
+        let outer = self.due_events.get();
+        scopeguard::defer!(self.due_events.set(outer));
+        if are_due {
+            self.due_events.set(self.events.borrow().len() + events.len());
+        }
         self.with_events(async || {
             events.into_iter().for_each(|event| self.queue(event.table, event.cause));
             Ok(())
@@ -161,9 +168,10 @@ impl Run {
                 "could not serialize access due to a concurrent revocation"
             );
         }
-        // A trigger may defer constraints again.
+        // What a trigger's statements defer waits for the next round, not only for their ends.
         while self.deferred.borrow().as_ref().is_some_and(|deferred| deferred.log.count > 0) {
-            self.set_constraints(&[], false).await?;
+            self.handle_log(true).await?;
+            breathe!(self, 8);
         }
         if !self.has_commit_actions() {
             return Ok(());

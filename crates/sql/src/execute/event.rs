@@ -86,13 +86,11 @@ impl Run {
         self.events.borrow_mut().push(Event { table, cause });
     }
 
-    /// Does a statement's work under a snapshot, and then handles its events.
+    /// Does a statement's work under a snapshot, and then handles its events. A stable trigger
+    /// reads that snapshot too.
     pub(super) async fn in_command<T>(&self, work: impl AsyncFnOnce() -> Flow<T>) -> Flow<T> {
-        self.with_events(async || {
-            let _snapshot = self.take_snapshot()?;
-            work().await
-        })
-        .await
+        let _snapshot = self.take_snapshot()?;
+        self.with_events(work).await
     }
 
     /// Does some work, and then handles the events that it has queued.
@@ -151,10 +149,12 @@ impl Run {
     ) -> Flow<()> {
         let database = self.database();
         if let Some((constraint, deferral)) = event.cause.deferral(&database.schema)
+            && position >= self.due_events.get()
             && self.is_deferred(constraint, deferral)
         {
             return Ok(self.defer_event(event)?);
         }
+        let _latest = (!matches!(event.cause, Cause::Trigger { .. })).then(|| self.see_latest());
         match &event.cause {
             Cause::MissingParent { foreign_key, key } => self.check_parent(*foreign_key, key).await,
             Cause::LostParent { foreign_key, key, new } => {

@@ -4,12 +4,12 @@
 //! made again later. What becomes of the rows that refer to a key which has gone is an ordinary
 //! statement on the child table, so it is planned, cached and locked like any other.
 
-use rustc_hash::FxHashSet;
+use rustc_hash::{FxHashMap, FxHashSet};
 use shardline_transaction::Mode;
 use shardline_value::{Result, SqlError, Type, Value};
 
 use super::access::{Answer, Spot, Verb};
-use super::event::Cause;
+use super::event::{Cause, Event};
 use super::{Change, Flow, Row, Run};
 use crate::catalog::{Definer, ForeignKey, Oid, Reaction, Relation, Schema, Table};
 use crate::parse::lexer::quote_name;
@@ -157,6 +157,41 @@ impl Run {
         Ok(())
     }
 
+    /// Takes the foreign keys' events from `first` on out of the queue, by the change that caused each.
+    pub(super) fn take_key_events(
+        &self,
+        changes: &[Change],
+        first: usize,
+    ) -> FxHashMap<usize, Vec<Event>> {
+        let (database, mut taken) = (self.database(), FxHashMap::<_, Vec<_>>::default());
+        let mut numbers = FxHashMap::default();
+        let mut events = self.events.borrow_mut().split_off(first);
+        // A row's actions come before its checks.
+        events.sort_by_key(|event| matches!(event.cause, Cause::MissingParent { .. }));
+        for event in events {
+            let (id, values, is_lost) = match &event.cause {
+                Cause::LostParent { foreign_key, key, .. } => (*foreign_key, key, true),
+                Cause::MissingParent { foreign_key, key } => (*foreign_key, key, false),
+                _ => {
+                    self.events.borrow_mut().push(event);
+                    continue;
+                }
+            };
+            let numbers = numbers.entry((id, is_lost)).or_insert_with(|| {
+                let (_, key) = database.schema.foreign_key(id)?;
+                let columns = if is_lost { &key.parent_columns } else { &key.columns };
+                let keys = changes.iter().enumerate().rev().filter_map(|(number, change)| {
+                    let row = if is_lost { change.old } else { change.new }?;
+                    Some((Row::from_iter(columns.iter().map(|&at| row[at].clone())), number))
+                });
+                Some(keys.collect::<FxHashMap<_, _>>())
+            });
+            let number = numbers.as_ref().and_then(|numbers| numbers.get(values));
+            taken.entry(number.copied().unwrap_or(0)).or_default().push(event);
+        }
+        taken
+    }
+
     pub(super) async fn check_parent(&self, foreign_key: Oid, values: &[Value]) -> Flow<()> {
         let database = self.database();
         let Some((child, key)) = database.schema.foreign_key(foreign_key) else { return Ok(()) };
@@ -246,6 +281,7 @@ impl Run {
             database.plan_text(&action.statement(&database.schema, child, key), &types)?;
         let Some(plan) = &planned.plan else { return Ok(false) };
         let plan = if plan.operator == Operator::Command { &plan.inputs[0] } else { plan };
+        self.outdate_reads_ahead(Some(plan));
         let _snapshot = self.take_snapshot()?;
         let is_count_needed = matches!(action, Action::Find);
         Ok(self.perform(&self.frame(values), plan, is_count_needed).await? > 0)

@@ -16,8 +16,9 @@ use shardline_value::{Result, Value};
 
 use super::snapshot::Snapshot;
 use super::{Boxed, Buffer, Flow, Frame, Row, Run, Sink};
-use crate::plan::{Plan, Slot};
-use crate::{DrawnAhead, refuse};
+use crate::plan::{Plan, Slot, tables_changed, tables_used};
+use crate::session::ReadsAhead;
+use crate::{Cursor, DrawnAhead, refuse};
 
 /// The state of the innermost [`LazyRows`] that is being polled.
 #[derive(Clone, Copy, Default, PartialEq)]
@@ -147,17 +148,13 @@ impl Run {
 
     /// Runs all of a query of which only `asked` rows are wanted so far, as for a cursor. The others
     /// may never be fetched, so a function that would write for them is refused.
-    pub async fn read_ahead(
+    async fn read_ahead(
         &self,
         frame: &Frame<'_>,
         plan: &Plan,
         mut asked: usize,
         sink: Sink<'_>,
     ) -> Flow<bool> {
-        // PostgreSQL too runs a write to its end.
-        if plan.writes_anywhere() {
-            return self.stream(frame, plan, sink).await;
-        }
         let outer = self.is_ahead.get();
         scopeguard::defer!(self.is_ahead.set(outer));
         self.is_ahead.set(outer || asked == 0);
@@ -170,13 +167,17 @@ impl Run {
     }
 
     /// The same, but `currval` does not show the numbers that it draws for the other rows.
-    pub(super) async fn draw_ahead(
+    pub async fn draw_ahead(
         &self,
         frame: &Frame<'_>,
         plan: &Plan,
         asked: usize,
         sink: Sink<'_>,
     ) -> Flow<DrawnAhead> {
+        // PostgreSQL too runs a write to its end.
+        if plan.writes_anywhere() {
+            return self.stream(frame, plan, sink).await.map(|_| DrawnAhead::default());
+        }
         let before = self.sequences.borrow().clone();
         let (mut known, mut count, mut drawn) = (before.clone(), 0, DrawnAhead::default());
         let mut note = |row: &[Value]| {
@@ -184,20 +185,65 @@ impl Run {
             self.note_drawn(&mut known, count, &mut drawn);
             sink(row)
         };
-        self.read_ahead(frame, plan, asked, &mut note).await?;
+        let earlier = self.tables_read_ahead.take();
+        let outcome = self.read_ahead(frame, plan, asked, &mut note).await;
+        let tables = self.tables_read_ahead.replace(earlier);
+        outcome?;
+        if self.is_ahead.get() {
+            self.tables_read_ahead.borrow_mut().extend(tables);
+        } else if !tables.is_empty() {
+            let reads = Rc::new(ReadsAhead { tables, is_outdated: false.into() });
+            let mut watched = self.backend()?.reads_ahead.borrow_mut();
+            watched.retain(|it| it.strong_count() > 0);
+            watched.push(Rc::downgrade(&reads));
+            drawn.reads = Some(reads);
+        }
         self.note_drawn(&mut known, count + 1, &mut drawn);
         self.forget_drawn_since(before);
         drawn.catch_up(asked, &mut self.sequences.borrow_mut());
         Ok(drawn)
     }
 
+    /// After a cursor has moved.
+    pub fn catch_up_with(&self, cursor: &mut Cursor) {
+        cursor.catch_up(&mut self.sequences.borrow_mut());
+    }
+
     /// Comes before a function's statement. Without a plan it has some other effect.
     #[inline]
-    pub fn check_asked_for(&self, plan: Option<&Plan>) -> Result<()> {
-        if self.is_ahead.get() && plan.is_none_or(Plan::writes_anywhere) {
+    pub fn check_asked_for(&self, plan: Option<&Plan>, is_stable: bool) -> Result<()> {
+        if !self.is_ahead.get() {
+            self.outdate_reads_ahead(plan);
+            return Ok(());
+        }
+        let Some(plan) = plan.filter(|plan| !plan.writes_anywhere()) else {
             refuse!("a function that writes, for rows that have not been fetched yet,");
+        };
+        if !is_stable {
+            self.tables_read_ahead.borrow_mut().extend(tables_used(&self.database(), plan));
         }
         Ok(())
+    }
+
+    /// If so, every statement must begin here, where its writes can be noted.
+    pub(super) fn has_reads_ahead(&self) -> bool {
+        self.backend.as_ref().is_some_and(|backend| !backend.reads_ahead.borrow().is_empty())
+    }
+
+    /// Comes before any statement. One without a plan may change any table.
+    pub(super) fn outdate_reads_ahead(&self, plan: Option<&Plan>) {
+        let Some(backend) = &self.backend else { return };
+        let mut watched = backend.reads_ahead.borrow_mut();
+        if watched.is_empty() {
+            return;
+        }
+        let changed = plan.map(|plan| tables_changed(&self.database(), plan));
+        watched.retain(|reads| {
+            let Some(reads) = reads.upgrade() else { return false };
+            let is_hit = |changed: &Vec<_>| changed.iter().any(|it| reads.tables.contains(it));
+            reads.is_outdated.set(changed.as_ref().is_none_or(is_hit));
+            !reads.is_outdated.get()
+        });
     }
 
     /// Comes before any effect: waits until the rows that have been made so far have been used.

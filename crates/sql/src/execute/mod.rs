@@ -179,9 +179,13 @@ pub struct Run {
     /// How many triggers are running.
     pub trigger_depth: Cell<u32>,
     deferred: RefCell<Option<deferred::Deferred>>,
+    /// So many of the first events are due, whatever their constraints say, since it is committing.
+    due_events: Cell<usize>,
     demand: Cell<lazy::Demand>,
-    /// Whether it is working out rows that nobody has asked for yet. See [`Run::read_ahead`].
+    /// Whether it is working out rows that nobody has asked for yet. See [`Run::draw_ahead`].
     is_ahead: Cell<bool>,
+    /// What volatile functions have read meanwhile.
+    tables_read_ahead: RefCell<std::collections::BTreeSet<crate::catalog::Oid>>,
     /// Lent to each statement for its key and its row.
     scratch: Cell<Vec<u8>>,
     work: Cell<usize>,

@@ -325,7 +325,7 @@ impl Run {
         let now = self.sequences.borrow();
         if *now != *known {
             let new = now.0.iter().filter(|it| !is_of_transaction(it.0) && !known.0.contains(it));
-            drawn.0.extend(new.map(|&(id, number)| (rows, id, number)));
+            drawn.numbers.extend(new.map(|&(id, number)| (rows, id, number)));
             known.0.clone_from(&now.0);
         }
     }

@@ -18,7 +18,9 @@ use super::{Bulk, Flow, Row, Run, Stop};
 use crate::bind::{Binder, Planned};
 use crate::feed::Order;
 use crate::job::{self, CopyPiece, Header, Job, Step};
-use crate::{Assigned, Outcome, Reply, Sequences, SqlEngine, Tag, Unfetched, bail, ddl, error};
+use crate::{
+    Assigned, DrawnAhead, Outcome, Reply, Sequences, SqlEngine, Tag, Unfetched, bail, ddl, error,
+};
 
 /// A loop that waits for a write to find nothing would never end if all its writes were assumed to
 /// find something. After this many, work is waited for again.
@@ -59,7 +61,9 @@ pub async fn run_job(engine: SqlEngine, txn: Txn, bytes: Vec<u8>) -> Result<Vec<
         schema_changes: Cell::default(),
         relied_on: RefCell::default(),
         altered_at: RefCell::default(),
+        due_events: Cell::default(),
         is_ahead: Cell::default(),
+        tables_read_ahead: RefCell::default(),
         notices: RefCell::default(),
         cursors: RefCell::default(),
         sequences: RefCell::default(),
@@ -183,6 +187,10 @@ fn misjudged() -> Stop {
     SqlError::internal("deferred work did not go as assumed").into()
 }
 
+fn needs_gateway() -> Halt {
+    Halt::Error(job::encode(&Reply { needs_gateway: true, ..Reply::default() }))
+}
+
 impl Run {
     async fn piece(
         &self,
@@ -233,6 +241,7 @@ impl Run {
             self.validate_views().map_err(|error| Halt::Error(job::encode(&Reply::from(error))))?;
         }
         let end = (is_whole || commits).then_some(None);
+        let mut shown_under = SmallVec::<[_; 2]>::new();
         for (number, step) in steps.into_iter().map(Some).chain(end).enumerate() {
             let is_end = step.is_none();
             let outcome = match step {
@@ -265,13 +274,15 @@ impl Run {
             };
             match outcome {
                 Ok(_) | Err(Stop::Error(_)) if size.is_exceeded() || self.needs_gateway.get() => {
-                    let reply = Reply { needs_gateway: true, ..Reply::default() };
-                    return Err(Halt::Error(job::encode(&reply)));
+                    return Err(needs_gateway());
                 }
                 Ok(_) if is_end => reply.notices = self.notices.take(),
                 Ok(outcome) => {
                     if let (Some(_), Some(backend)) = (size.asked.take(), &self.backend) {
                         backend.unfetched.borrow_mut().insert(number, take(&mut size.unfetched));
+                    }
+                    if !outcome.rows.is_empty() {
+                        shown_under.push((number, self.settings()));
                     }
                     reply.outcomes.push(Outcome { notices: self.notices.take(), ..outcome })
                 }
@@ -282,6 +293,12 @@ impl Run {
                     break;
                 }
             }
+        }
+        shown_under.retain(|(_, then)| !then.writes_values_as(&self.settings()));
+        match &self.backend {
+            Some(backend) => *backend.shown_under.borrow_mut() = shown_under.into_iter().collect(),
+            None if travels && !shown_under.is_empty() => return Err(needs_gateway()),
+            None => {}
         }
         if let Err(Stop::Abort(abort)) = self.finish_draws(is_whole && reply.error.is_none()).await
         {
@@ -296,6 +313,11 @@ impl Run {
         reply.backfill = self.backfill.take();
         if !is_whole && reply.error.is_none() {
             reply.cursors = self.cursors.borrow_mut().take_all();
+            if let Some(backend) = &self.backend {
+                let drawn =
+                    reply.cursors.iter_mut().map(|cursor| take(&mut cursor.unfetched.drawn));
+                backend.drawn_for_cursors.replace(drawn.collect());
+            }
             // Only a reply that travels can be too big, and this one is a step's.
             reply.cursors.iter().flat_map(|it| &it.rows).for_each(|row| _ = size.add(row));
         }
@@ -367,6 +389,7 @@ impl Run {
         {
             backend.note_write();
         }
+        self.outdate_reads_ahead(planned.plan.as_ref());
         if self.here.is_none() {
             self.txn.set_pipelined(planned.tag.is_write() && planned.columns.is_none());
         }
@@ -396,14 +419,16 @@ impl Run {
         self.execute_within(planned, values, None, None).await
     }
 
-    /// The same, if only so many of its rows are `asked` for yet. See [`Run::read_ahead`].
+    /// The same, if only so many of its rows are `asked` for yet. See [`Run::draw_ahead`].
     pub async fn execute_ahead(
         &self,
         planned: &Planned,
         values: Vec<Value>,
         asked: Option<usize>,
-    ) -> Flow<Outcome> {
-        self.execute_within(planned, values, asked, None).await
+    ) -> Flow<(Outcome, DrawnAhead)> {
+        let mut size = ReplySize::up_to(usize::MAX);
+        let outcome = self.execute_within(planned, values, asked, asked.map(|_| &mut size)).await?;
+        Ok((outcome, size.unfetched.drawn))
     }
 
     async fn execute_within(
@@ -428,7 +453,8 @@ impl Run {
         if planned.columns.is_none() {
             return Ok(outcome(planned.tag.with_count(self.perform(&frame, plan, true).await?)));
         }
-        let (mut rows, is_clients) = (Bulk(Vec::new()), size.is_some());
+        let (mut rows, is_clients) =
+            (Bulk(Vec::new()), size.as_ref().is_some_and(|it| it.asked.is_some()));
         let mut keep = |row: &[Value]| {
             rows.push(row.to_vec());
             step(size_of_val(row));
@@ -441,7 +467,12 @@ impl Run {
                     size.unfetched = left;
                 }
             }
-            Some(asked) => _ = Box::pin(self.read_ahead(&frame, plan, asked, &mut keep)).await?,
+            Some(asked) => {
+                let drawn = Box::pin(self.draw_ahead(&frame, plan, asked, &mut keep)).await?;
+                if let Some(size) = size {
+                    size.unfetched.drawn = drawn;
+                }
+            }
             None => _ = self.stream_inline(&frame, plan, &mut keep).await?,
         }
         Ok(Outcome {

@@ -3,7 +3,7 @@
 //!
 //! A job cannot outlast its step, so such a plan is cut in two. The *source* reads the tables, and
 //! runs to its end when the cursor is opened. The *calls* above it take one of its rows at a time, in
-//! the step that fetches that row. A plan that cannot be cut is left to [`Run::read_ahead`].
+//! the step that fetches that row. A plan that cannot be cut is left to [`Run::draw_ahead`].
 
 use std::any::Any;
 use std::rc::Rc;

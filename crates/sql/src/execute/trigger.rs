@@ -11,6 +11,9 @@ use crate::catalog::{Oid, Operation, Relation};
 use crate::plan::{Plan, StatementTriggers, Write};
 use crate::plpgsql::Firing;
 
+/// Triggers fire in the order of their names, and in PostgreSQL a foreign key's begin with this.
+const FOREIGN_KEY_TRIGGERS: &str = "RI_ConstraintTrigger_";
+
 /// The transition tables that were last made, and from which of the queue's events.
 pub(super) type TransitionTables = Option<((Oid, Operation, Range<usize>), [Value; 2])>;
 
@@ -93,13 +96,17 @@ impl Run {
         Ok(true)
     }
 
+    /// Queues each row's `AFTER` triggers around its foreign keys' events, which are those from `first` on.
     pub(super) async fn after_rows(
         &self,
         write: &Write,
         relation: &Relation,
         changes: &[Change<'_>],
+        first: usize,
     ) -> Flow<()> {
-        for &change in changes {
+        let mut of_keys = self.take_key_events(changes, first);
+        for (number, &change) in changes.iter().enumerate() {
+            let mut own = of_keys.remove(&number).unwrap_or_default();
             let [old, new] =
                 [change.old, change.new].map(|row| row.map(|it| Rc::from(&it[..relation.width()])));
             let operation = change.operation();
@@ -110,13 +117,18 @@ impl Run {
                 );
             }
             for &(_, trigger) in write.triggers.after.iter().filter(|(its, _)| *its == operation) {
-                if self.is_wanted(&*self.trigger(trigger)?, relation.width(), change).await? {
+                let firing = self.trigger(trigger)?;
+                if *firing.trigger.name > *FOREIGN_KEY_TRIGGERS {
+                    self.events.borrow_mut().append(&mut own);
+                }
+                if self.is_wanted(&firing, relation.width(), change).await? {
                     self.queue(
                         write.table,
                         Cause::Trigger { trigger, operation, old: old.clone(), new: new.clone() },
                     );
                 }
             }
+            self.events.borrow_mut().append(&mut own);
             breathe!(self, 4);
         }
         Ok(())

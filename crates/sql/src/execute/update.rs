@@ -125,7 +125,8 @@ impl Run {
         old: &[Value],
         new: &[Value],
     ) -> Flow<()> {
-        self.after_rows(write, relation, &[Change { old: Some(old), new: Some(new) }]).await
+        let first = self.events.borrow().len();
+        self.after_rows(write, relation, &[Change { old: Some(old), new: Some(new) }], first).await
     }
 }
 

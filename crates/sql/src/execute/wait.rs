@@ -96,8 +96,8 @@ impl Run {
                 if builtin.writes() {
                     self.await_demand().await;
                 }
-                if builtin.leaves_a_trace() {
-                    self.check_asked_for(None)?;
+                if builtin.leaves_a_trace() && self.is_ahead.get() {
+                    self.check_asked_for(None, false)?;
                 }
                 let _latest = self.see_latest();
                 builtin.call(self, &arguments).await

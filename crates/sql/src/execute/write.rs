@@ -198,13 +198,14 @@ impl Run {
         let changes =
             batch.iter().map(|[old, new]| Change { old: old.as_deref(), new: new.as_deref() });
         let changes = Vec::from_iter(changes);
+        let first = self.events.borrow().len();
         self.make_changes(frame, relation, &changes, &write.credit).await?;
         self.queue_exclusions(relation, &changes);
         if write.is_row_by_row {
             self.queue_parent_checks(relation, &changes);
         }
         if write.triggers.queue_events() {
-            self.after_rows(write, relation, &changes).await?;
+            self.after_rows(write, relation, &changes, first).await?;
         }
         Ok(())
     }

@@ -61,6 +61,13 @@ pub fn lift_literals(text: &str) -> Option<Lifted> {
             }
             Kind::Word => {
                 is_ordering |= token.is("order");
+                // A volatile call runs once if it is both selected and sorted by.
+                if is_ordering
+                    && previous.is_any(&["by", ","])
+                    && is_repeated_call(text, token, &tokens)
+                {
+                    return None;
+                }
                 // What names an index must look like its definition.
                 is_naming = token.is("conflict") || (is_naming && !token.is("do"));
             }
@@ -86,6 +93,12 @@ pub fn lift_literals(text: &str) -> Option<Lifted> {
     }
     lifted.text.push_str(&text[copied..]);
     (!lifted.values.is_empty()).then_some(lifted)
+}
+
+fn is_repeated_call(text: &str, name: Token, rest: &Lexer) -> bool {
+    rest.clone().next().is_some_and(|next| next.is("(") || next.is("."))
+        && rest.clone().take(3).any(|it| it.is("("))
+        && Lexer::new(&text[..name.start]).any(|it| it.text.eq_ignore_ascii_case(name.text))
 }
 
 fn may_take_modifiers(name: Token) -> bool {

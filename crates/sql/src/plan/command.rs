@@ -8,7 +8,7 @@
 use std::rc::Rc;
 
 use super::conditions::{is_indexed, is_tested_once};
-use super::{Expr, Op, Operator, Plan, Slot, Subquery, SubqueryKind};
+use super::{Comparison, Expr, Footprint, Op, Operator, Plan, Slot, Subquery, SubqueryKind};
 use crate::catalog::{Database, Oid, Schema};
 use crate::plpgsql::Function;
 use crate::system::Builtin;
@@ -240,6 +240,18 @@ pub fn calls_change_rows(database: &Database, plan: &Plan) -> bool {
     Effects::of(database, plan).calls_change_rows
 }
 
+/// The tables that a plan is known to read or write, in functions and triggers too.
+pub fn tables_used(database: &Database, plan: &Plan) -> Vec<Oid> {
+    let mut footprint = Footprint::default();
+    footprint.add_plan(database, plan);
+    footprint.tables
+}
+
+/// Those that it writes itself.
+pub fn tables_changed(database: &Database, plan: &Plan) -> Vec<Oid> {
+    Effects::of(database, plan).written
+}
+
 /// Puts the rows of a `WITH` query in a variable, with which its readers can run on any partition.
 fn run_first(plan: &mut Plan, slot: Slot) {
     let (mut body, query) = (plan.inputs.remove(1), plan.inputs.remove(0));
@@ -257,6 +269,8 @@ fn run_first(plan: &mut Plan, slot: Slot) {
 /// that one before it looks into the index.
 fn put_off(schema: &Schema, slot: Slot, value: &mut Expr, body: &mut Plan) {
     let (variable, mut names_rows) = (Expr::Variable(slot), false);
+    let gives_constant =
+        matches!(value, Expr::Apply(Op::Subquery(it), _) if is_steady_output(&it.plan, 0));
     body.visit_plans(&mut |plan| {
         let Operator::Filter(conditions) = &plan.operator else { return };
         let is_key = |key: &Expr, value: &Expr| {
@@ -265,7 +279,15 @@ fn put_off(schema: &Schema, slot: Slot, value: &mut Expr, body: &mut Plan) {
                 && value.contains(&|part| *part == variable)
         };
         let is_lookup = |condition: &Expr| match condition {
-            Expr::Apply(Op::InSorted, sides) => is_key(&sides[0], &sides[1]),
+            // `IN` is a join, which starts from the table if the key is known without it.
+            Expr::Apply(Op::InSorted, sides) => {
+                let fixes = |(key, test, value): (&Expr, Comparison, &Expr)| {
+                    *key == sides[0] && test == Comparison::Equal && value.is_steady()
+                };
+                let is_known =
+                    gives_constant || conditions.iter().flat_map(Expr::readings).any(fixes);
+                is_key(&sides[0], &sides[1]) && !is_known
+            }
             _ => condition.readings().any(|(key, _, value)| is_key(key, value)),
         };
         names_rows |= conditions.iter().any(is_lookup) && !conditions.iter().any(is_tested_once);
@@ -283,4 +305,15 @@ fn put_off(schema: &Schema, slot: Slot, value: &mut Expr, body: &mut Plan) {
             });
         }
     });
+}
+
+/// Whether a column has one value in all the rows of a plan, which needs no row to be worked out.
+fn is_steady_output(plan: &Plan, column: usize) -> bool {
+    match (&plan.operator, &plan.inputs[..]) {
+        (Operator::Project(exprs), [input]) => exprs.get(column).is_some_and(|expr| {
+            expr.is_movable() && expr.uses_only(|column| is_steady_output(input, column))
+        }),
+        (Operator::Filter(_) | Operator::Let(_), [input]) => is_steady_output(input, column),
+        _ => plan.as_row().and_then(|row| row.get(column)).is_some_and(Expr::is_steady),
+    }
 }

@@ -27,6 +27,8 @@ pub(super) struct Pusher<'a> {
 impl Pusher<'_> {
     /// Gives the rows of `plan` for which the `conditions` hold, all of which are movable.
     pub(super) fn push(&mut self, mut plan: Plan, mut conditions: Vec<Expr>) -> Plan {
+        // PostgreSQL tests the cheapest first, so `a / b > 1 AND b <> 0` cannot fail there.
+        conditions.sort_by_key(|condition| !is_one_test(condition));
         if is_reorderable(&plan) {
             return self.order_joins(plan, conditions);
         }
@@ -178,6 +180,18 @@ fn may_be_replanned(plan: &Plan) -> bool {
 
 pub(super) fn is_plain(expr: &Expr) -> bool {
     !matches!(expr, Expr::Apply(..))
+}
+
+/// Whether a condition applies only one operator to a row's columns.
+fn is_one_test(condition: &Expr) -> bool {
+    match condition {
+        Expr::Apply(Op::Not, negated) => is_one_test(&negated[0]),
+        Expr::Apply(
+            Op::Compare(_) | Op::IsNull | Op::InSorted | Op::Quantified { .. } | Op::Function(_),
+            operands,
+        ) => operands.iter().all(|it| is_plain(it) || it.is_steady()),
+        other => is_plain(other),
+    }
 }
 
 /// Turns `[NOT] EXISTS (SELECT … WHERE …)` into a join, if only its `WHERE` refers to the outer row.

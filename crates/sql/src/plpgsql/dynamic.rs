@@ -15,30 +15,35 @@ use crate::bind::{self, Binder, Planned, Shape, Typed, Variable};
 use crate::catalog::Oid;
 use crate::execute::{Buffer, Flow, Frame};
 use crate::plan::{Expr, Slot};
-use crate::{Column, Cursor, CursorOptions, Outcome, bail, error, refuse};
+use crate::{Column, Cursor, CursorOptions, DrawnAhead, Outcome, bail, error, refuse};
 
 impl Interpreter<'_> {
-    /// The outcome of the last statement, with its columns. See [`Run::read_ahead`] for `asked`.
+    /// The outcome of the last statement, with its columns. See [`Run::draw_ahead`] for `asked`.
     ///
-    /// [`Run::read_ahead`]: crate::execute::Run::read_ahead
-    async fn outcome(&self, source: &Source, asked: Option<usize>) -> Flow<Option<Outcome>> {
+    /// [`Run::draw_ahead`]: crate::execute::Run::draw_ahead
+    async fn outcome(
+        &self,
+        source: &Source,
+        asked: Option<usize>,
+    ) -> Flow<Option<(Outcome, DrawnAhead)>> {
         let (text, values, types, tables) = match source {
             Source::Text { text, arguments } => self.statement_text(*text, *arguments).await?,
             Source::Query(query) => {
                 let function = self.current()?;
                 let (unit, plan) = self.planned(&function, *query)?;
                 let (mut rows, asked) = (Buffer::default(), asked.unwrap_or(usize::MAX));
-                self.run.read_ahead(self.frame, plan, asked, &mut |row| rows.keep(row)).await?;
+                let drawn =
+                    self.run.draw_ahead(self.frame, plan, asked, &mut |row| rows.keep(row)).await?;
                 let rows = rows.into_rows().collect();
                 let (tag, columns) = (unit.tag.clone(), Some(unit.columns[..].into()));
-                return Ok(Some(Outcome { tag, columns, rows, notices: Vec::new() }));
+                return Ok(Some((Outcome { tag, columns, rows, notices: Vec::new() }, drawn)));
             }
         };
         let mut last = None;
         for statement in crate::parse::split(&text) {
             let planned = self.plan_dynamic(statement, &types, &tables)?;
-            let outcome = self.run.execute_ahead(&planned, values.clone(), asked).await?;
-            last = Some(Outcome { columns: planned.columns.clone(), ..outcome });
+            let (outcome, drawn) = self.run.execute_ahead(&planned, values.clone(), asked).await?;
+            last = Some((Outcome { columns: planned.columns.clone(), ..outcome }, drawn));
         }
         Ok(last)
     }
@@ -72,10 +77,11 @@ impl Interpreter<'_> {
             }
         };
         let planned = planned.inspect_err(|_| self.run.rely_on_failed_plan())?;
-        if self.function.borrow().routine.is_stable {
+        let is_stable = self.function.borrow().routine.is_stable;
+        if is_stable {
             check_reads_only(planned.plan.as_ref())?;
         }
-        self.run.check_asked_for(planned.plan.as_ref())?;
+        self.run.check_asked_for(planned.plan.as_ref(), is_stable)?;
         Ok(planned)
     }
 
@@ -119,9 +125,11 @@ impl Interpreter<'_> {
         &self,
         source: &Source,
         asked: Option<usize>,
-    ) -> Flow<(Rc<[Column]>, Vec<Vec<Value>>)> {
+    ) -> Flow<(Rc<[Column]>, Vec<Vec<Value>>, DrawnAhead)> {
         match self.outcome(source, asked).await? {
-            Some(Outcome { columns: Some(columns), rows, .. }) => Ok((columns, rows)),
+            Some((Outcome { columns: Some(columns), rows, .. }, drawn)) => {
+                Ok((columns, rows, drawn))
+            }
             _ => Err(has_no_rows().into()),
         }
     }
@@ -158,7 +166,7 @@ impl Interpreter<'_> {
     }
 
     pub(super) async fn execute(&self, execute: &Execute) -> Flow<()> {
-        let Some(outcome) = self.outcome(&execute.source, None).await? else { return Ok(()) };
+        let Some((outcome, _)) = self.outcome(&execute.source, None).await? else { return Ok(()) };
         if let Some((_, row_count)) = self.program.counters {
             self.frame.set(row_count, Value::Int(outcome.tag.count() as i64));
         }
@@ -173,7 +181,7 @@ impl Interpreter<'_> {
     }
 
     pub(super) async fn return_dynamic(&self, source: &Source) -> Flow<()> {
-        let (columns, rows) = self.rows(source, None).await?;
+        let (columns, rows, _) = self.rows(source, None).await?;
         let (wanted, database) = (self.current()?.routine.columns(), self.run.database());
         let mut binder = Binder::new(&database, Vec::new());
         let given = columns.iter().enumerate().map(|(at, it)| Typed::new(Expr::Column(at), it.ty));
@@ -221,11 +229,11 @@ impl Interpreter<'_> {
         }
         match action {
             CursorAction::Open { source, is_forward_only } => {
-                let (columns, rows) = self.rows(source, Some(0)).await?;
+                let (columns, rows, drawn) = self.rows(source, Some(0)).await?;
                 let options =
                     CursorOptions { is_forward_only: *is_forward_only, ..Default::default() };
                 let mut cursor = Cursor::new(name, columns, options);
-                cursor.rows = rows;
+                (cursor.rows, cursor.unfetched.drawn) = (rows, drawn);
                 let in_use = |_| error!(DUPLICATE_CURSOR, "cursor \"{name}\" already in use");
                 cursors.borrow_mut().add(cursor).map_err(in_use)?;
             }
@@ -238,7 +246,9 @@ impl Interpreter<'_> {
                     let cursor = cursors.get(name)?;
                     let columns = cursor.columns.clone();
                     let mut rows = cursor.fetch(*direction, count)?.peekable();
-                    (columns, rows.peek().copied().cloned(), rows.count())
+                    let (first, count) = (rows.peek().copied().cloned(), rows.count());
+                    self.run.catch_up_with(cursor);
+                    (columns, first, count)
                 };
                 if let Some(into) = into {
                     self.store_first(*into, &columns, first.as_ref()).await?;

@@ -313,7 +313,7 @@ impl Interpreter<'_> {
             }
         };
         if unit.environment.is_some() || unit.plan.is_some() {
-            self.run.check_asked_for(unit.plan.as_ref())?;
+            self.run.check_asked_for(unit.plan.as_ref(), function.routine.is_stable)?;
         }
         if function.routine.is_stable && function.footprint.writes {
             check_reads_only(unit.plan.as_ref())?;

@@ -177,28 +177,31 @@ fn as_routine(
 /// `TG_ARGV` starts at 0, and no array here does.
 fn count_arguments_from_one(body: &str) -> Result<String> {
     let tokens = Vec::from_iter(Lexer::new(body));
-    let mut starts = Vec::new();
-    for at in (2..tokens.len().saturating_sub(1)).filter(|&at| tokens[at].is("tg_argv")) {
+    let mut insertions = Vec::new();
+    let is_array = |&at: &usize| tokens[at].name().is_some_and(|name| name == "tg_argv");
+    for at in (2..tokens.len().saturating_sub(1)).filter(is_array) {
         if !ignores_bounds(&tokens[..at], &tokens[at + 1..]) && !is_harmless_copy(&tokens, at) {
             refuse!("a use of TG_ARGV that could show its lower bound");
         }
-        let mut depth = 0;
-        for (token, next) in
-            tokens[at + 1..].iter().zip(&tokens[at + 2..]).take_while(|_| tokens[at + 1].is("["))
+        let (mut depth, mut start) = (0, at + 1);
+        for (position, token) in
+            tokens.iter().enumerate().skip(at + 1).take_while(|_| tokens[at + 1].is("["))
         {
             depth += token.nesting();
-            match depth {
-                0 => break,
-                1 if token.is_any(&["[", ":"]) && !next.is_any(&["]", ":"]) => {
-                    starts.push(token.end())
+            if depth == 0 || depth == 1 && token.is(":") {
+                if position > start + 1 {
+                    insertions.extend([(tokens[start].end(), "1 + ("), (token.start, ")::int")]);
                 }
-                _ => {}
+                start = position;
+            }
+            if depth == 0 {
+                break;
             }
         }
     }
     let mut body = body.to_owned();
-    starts.sort_unstable();
-    starts.into_iter().rev().for_each(|start| body.insert_str(start, "1 + "));
+    insertions.sort_unstable();
+    insertions.into_iter().rev().for_each(|(at, text)| body.insert_str(at, text));
     Ok(body)
 }
 
@@ -242,6 +245,21 @@ fn ignores_bounds(before: &[Token], after: &[Token]) -> bool {
         "to_json",
         "to_jsonb",
     ];
+    const SPREADING: &[&str] = &[
+        "format",
+        "concat",
+        "concat_ws",
+        "num_nulls",
+        "num_nonnulls",
+        "json_build_array",
+        "jsonb_build_array",
+        "json_build_object",
+        "jsonb_build_object",
+        "json_extract_path",
+        "json_extract_path_text",
+        "jsonb_extract_path",
+        "jsonb_extract_path_text",
+    ];
     let ([.., call, previous], [next, rest @ ..]) = (before, after) else { return false };
     // Arrays with other bounds are not equal.
     if next.is("is") && rest.iter().take(2).any(|it| it.is("distinct")) {
@@ -250,8 +268,19 @@ fn ignores_bounds(before: &[Token], after: &[Token]) -> bool {
     next.is_any(&["[", "is"])
         || next.is_any(OPERATORS)
         || previous.is_any(OPERATORS)
-        || previous.is_any(&["array", "variadic"])
+        || previous.is("array")
+        || previous.is("variadic") && called(before).is_some_and(|it| it.is_any(SPREADING))
         || previous.is("(") && call.is_any(FUNCTIONS)
+}
+
+/// The name before the bracket that these tokens leave open.
+fn called<'a>(tokens: &[Token<'a>]) -> Option<Token<'a>> {
+    let mut depth = 0;
+    let bracket = tokens.iter().rposition(|token| {
+        depth += token.nesting();
+        depth > 0
+    })?;
+    tokens[..bracket].last().copied()
 }
 
 impl Function {

@@ -3,7 +3,7 @@
 use std::cell::{Cell, RefCell};
 use std::collections::BTreeMap;
 use std::net::SocketAddr;
-use std::rc::Rc;
+use std::rc::{Rc, Weak};
 use std::task::{Context, Poll, Waker};
 
 use serde::{Deserialize, Serialize};
@@ -13,7 +13,7 @@ use shardline_value::SqlError;
 use super::advisory::Claims;
 use super::notify::{Inbox, Notification};
 use super::queue::Lock;
-use super::{Sessions, Settings};
+use super::{DrawnAhead, ReadsAhead, Sessions, Settings};
 use crate::catalog::Oid;
 use crate::plpgsql::Procedure;
 use crate::{Backfill, BatchDone, Suspended, Unfetched, error};
@@ -43,6 +43,12 @@ pub struct Backend {
     pub unfetched: RefCell<BTreeMap<usize, Unfetched>>,
     /// The query that the script goes on with, if that is all it does.
     pub resumed: RefCell<Option<Suspended>>,
+    /// What the cursors that its functions have left open drew ahead, in order.
+    pub drawn_for_cursors: RefCell<Vec<DrawnAhead>>,
+    /// What the rows of its cursors and portals rest on, for as long as those are open.
+    pub(crate) reads_ahead: RefCell<Vec<Weak<ReadsAhead>>>,
+    /// The statements whose rows would look different under its last settings, each with its own.
+    pub shown_under: RefCell<BTreeMap<usize, Rc<super::Settings>>>,
     /// Whether its connection has any open, which a job cannot see.
     pub has_cursors: Cell<bool>,
 }
@@ -183,6 +189,9 @@ impl Backend {
             rows_asked: RefCell::default(),
             unfetched: RefCell::default(),
             resumed: RefCell::default(),
+            drawn_for_cursors: RefCell::default(),
+            reads_ahead: RefCell::default(),
+            shown_under: RefCell::default(),
             has_cursors: Cell::default(),
             pid,
             secret,

@@ -105,6 +105,9 @@ impl Cursor {
                 .with_hint("Declare it with SCROLL option to enable backward scan."));
         }
         let to = target.clamp(0, end);
+        if from.min(to) < end - 1 {
+            self.unfetched.drawn.check_current()?;
+        }
         self.position = to;
         let step = (to - from).signum();
         let passed = match direction {
@@ -179,6 +182,7 @@ impl Cursors {
         self.open.retain(|(_, cursor)| cursor.options.is_held && !cursor.has_failed);
         for (_, cursor) in &mut self.open {
             cursor.unfetched.drawn.catch_up(usize::MAX, sequences);
+            cursor.unfetched.drawn.stop_watching();
         }
         self.committed = self.opened;
     }

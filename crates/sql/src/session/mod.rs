@@ -16,7 +16,8 @@ mod rows;
 mod settings;
 mod slots;
 
-use std::collections::VecDeque;
+use std::cell::Cell;
+use std::collections::{BTreeSet, VecDeque};
 use std::rc::Rc;
 
 pub(crate) use backend::Activity;
@@ -30,7 +31,7 @@ pub use registry::{MOST_SESSIONS, Registration, Sessions};
 pub(crate) use rows::Operation;
 use serde::{Deserialize, Serialize};
 pub use settings::{Assignment, Identity, REPLICATION_ROLE, RESTORING, Scopes, Settings};
-use shardline_value::Context;
+use shardline_value::{Context, Result, SqlError};
 pub use slots::HeldSlot;
 pub(crate) use slots::{PLUGIN, Slot, Slots};
 
@@ -68,16 +69,40 @@ impl Sequences {
     }
 }
 
-/// The numbers that a query drew for rows that have not been fetched, each with the count of rows
-/// that makes it the session's.
+/// What a query did for rows that have not been fetched.
 #[derive(Debug, Default)]
-pub struct DrawnAhead(pub(crate) VecDeque<(usize, Oid, i64)>);
+pub struct DrawnAhead {
+    /// The numbers that it drew, each with the count of rows that makes it the session's.
+    pub(crate) numbers: VecDeque<(usize, Oid, i64)>,
+    pub(crate) reads: Option<Rc<ReadsAhead>>,
+}
+
+/// The tables that volatile functions have read for such rows. PostgreSQL reads them at each fetch.
+#[derive(Clone, Debug)]
+pub(crate) struct ReadsAhead {
+    pub tables: BTreeSet<Oid>,
+    pub is_outdated: Cell<bool>,
+}
 
 impl DrawnAhead {
+    /// Comes before more rows are given out.
+    pub fn check_current(&self) -> Result<()> {
+        if self.reads.as_ref().is_some_and(|reads| reads.is_outdated.get()) {
+            let what = "fetching after a write to a table that the query's volatile functions read";
+            return Err(SqlError::unsupported(what).with_hint("Declare those functions STABLE."));
+        }
+        Ok(())
+    }
+
+    /// No later write outdates the rows.
+    pub(crate) fn stop_watching(&mut self) {
+        self.reads = self.reads.take().map(|reads| Rc::new(ReadsAhead::clone(&reads)));
+    }
+
     /// One more than the number of rows stands for the end.
     pub fn catch_up(&mut self, fetched: usize, sequences: &mut Sequences) {
-        let count = self.0.partition_point(|(rows, ..)| *rows <= fetched);
-        self.0.drain(..count).for_each(|(_, id, number)| sequences.remember(id, number));
+        let count = self.numbers.partition_point(|(rows, ..)| *rows <= fetched);
+        self.numbers.drain(..count).for_each(|(_, id, number)| sequences.remember(id, number));
     }
 }
 

@@ -97,6 +97,12 @@ impl Parsed {
         context.time_zone = self.time_zone.clone();
         context.has_iso_intervals = self.has_iso_intervals;
     }
+
+    pub fn writes_values_as(&self, other: &Parsed) -> bool {
+        std::ptr::eq(self, other)
+            || self.time_zone.name() == other.time_zone.name()
+                && self.has_iso_intervals == other.has_iso_intervals
+    }
 }
 
 impl Identity {

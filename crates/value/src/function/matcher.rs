@@ -16,6 +16,7 @@ use regex_automata::util::captures::Captures;
 use regex_automata::util::primitives::NonMaxUsize;
 use regex_automata::{Anchored, Input, MatchKind, PatternID};
 
+use super::submatch::Submatches;
 use crate::work::{MOST_STEPS, foresee};
 use crate::{Result, SqlError, SqlState};
 
@@ -35,10 +36,13 @@ pub(super) struct Matcher {
     first: Regex,
     /// POSIX prefers the longest. These find where that ends, and then its groups.
     longest: Option<(Regex, Regex)>,
+    /// A pattern that is too complex for this can still say whether it matches.
+    submatches: Result<Submatches>,
 }
 
 impl Matcher {
-    pub fn new(pattern: String, prefers_longest: bool) -> Result<Self> {
+    pub fn new(options: &str, body: &str) -> Result<Self> {
+        let pattern = format!("{options}(?:{body})");
         let build = |pattern: &str, kind| {
             let config = Config::new().match_kind(kind).nfa_size_limit(Some(LARGEST_NFA_BYTES));
             Regex::builder().configure(config).build(pattern).map_err(|error| {
@@ -52,12 +56,12 @@ impl Matcher {
         if nfa.states().len() * first.captures_len() > MOST_POSITIONS {
             return Err(too_complex());
         }
-        let mut longest = None;
-        if prefers_longest {
+        let (mut longest, submatches) = (None, Submatches::new(options, body));
+        if submatches.as_ref().is_ok_and(|it| it.prefers_longest) {
             let to_end = build(&format!("{pattern}\\z"), MatchKind::LeftmostFirst)?;
             longest = Some((build(&pattern, MatchKind::All)?, to_end));
         }
-        Ok(Self { pattern, nfa, first, longest })
+        Ok(Self { pattern, nfa, first, longest, submatches })
     }
 
     pub fn is_match(&self, text: &str) -> Result<bool> {
@@ -85,7 +89,10 @@ impl Matcher {
         let mut next = Some(from);
         std::iter::from_fn(move || {
             let found = search.find(next.take().filter(|&from| from <= text.len())?).transpose()?;
-            next = found.as_ref().ok().map(whole).map(|at| at.end + usize::from(at.is_empty()));
+            next = found.as_ref().ok().map(whole).map(|at| match at.is_empty() {
+                true => at.end + text[at.end..].chars().next().map_or(1, char::len_utf8),
+                false => at.end,
+            });
             Some(found)
         })
     }
@@ -125,6 +132,10 @@ impl Matcher {
         {
             found = to_end.create_captures();
             to_end.search_captures(&anchored(&text[..end.offset()], end.offset()), &mut found);
+            // A boundary at its end is lost with the text after it. `Submatches` then finds the groups.
+            found.set_pattern(Some(PatternID::ZERO));
+            found.slots_mut()[..2]
+                .copy_from_slice(&[span.start(), end.offset()].map(NonMaxUsize::new));
         }
         found.is_match().then_some(found)
     }
@@ -157,10 +168,15 @@ impl Search<'_> {
         if self.steps + self.scout.as_ref().map_or(0, Scout::bytes_read) > MOST_STEPS {
             return Err(too_complex());
         }
-        Ok(match is_found {
+        let mut found = match is_found {
             true => Some(self.matcher.without_groups(window)),
             false => self.matcher.find_within(self.text, window),
-        })
+        };
+        if let Some(found) = &mut found {
+            let submatches = self.matcher.submatches.as_ref().map_err(SqlError::clone)?;
+            submatches.correct(self.text, found, &mut self.steps)?;
+        }
+        Ok(found)
     }
 }
 

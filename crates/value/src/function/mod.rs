@@ -27,6 +27,7 @@ mod quoting;
 mod range;
 mod regex;
 mod string;
+mod submatch;
 mod time_of_day;
 
 use std::collections::HashMap;

@@ -6,8 +6,11 @@
 use std::cell::RefCell;
 use std::ops::Range;
 use std::rc::Rc;
+use std::str::Chars;
 
 use regex_automata::util::captures::Captures;
+use regex_syntax::ast::ClassAsciiKind;
+use regex_syntax::hir::{Class, HirKind};
 
 use super::define::{SqlType, Table, sql};
 use super::like::escape_character;
@@ -16,9 +19,8 @@ use super::string::check_length;
 use crate::work::MOST_STEPS;
 use crate::{Result, SqlError, SqlState, Value};
 
-/// These bound the time that compiling takes.
+/// This bounds the time that compiling takes.
 const LONGEST_PATTERN: usize = 32 << 10;
-const MOST_FOLDED_RANGES: usize = 64;
 
 pub(super) fn define(table: &mut Table) {
     define_operators::<sql::text>(table);
@@ -115,29 +117,18 @@ impl Pattern {
         if source.len() > LONGEST_PATTERN {
             return Err(too_complex());
         }
-        let (mut case, mut lines) = ("", "s");
-        for flag in flags.chars() {
-            match flag {
-                'i' => case = "i",
-                'c' => case = "",
-                'n' | 'm' => lines = "m",
-                's' => lines = "s",
-                'g' | 't' => {}
-                'b' | 'e' | 'p' | 'q' | 'w' | 'x' => {
-                    return Err(SqlError::unsupported(format!("regular expression option {flag}")));
-                }
-                _ => {
-                    let message = format!("invalid regular expression option: \"{flag}\"");
-                    return Err(SqlError::invalid_parameter(message));
-                }
-            }
-        }
-        let translated = format!("(?{case}{lines}:{})", translate(source)?);
-        if folded_ranges(&translated) > MOST_FOLDED_RANGES {
-            return Err(too_complex());
-        }
-        let is_lazy = ["*?", "+?", "??", "}?"].iter().any(|lazy| source.contains(lazy));
-        let matcher = Matcher::new(translated, !is_lazy)?;
+        let mut options = Options::default();
+        options.set(flags)?;
+        // A pattern may begin with options of its own.
+        let own = source.strip_prefix("(?").and_then(|rest| rest.split_once(')'));
+        let own = own.filter(|(flags, _)| flags.bytes().all(|it| it.is_ascii_alphabetic()));
+        let (own_flags, body) = own.unwrap_or(("", source));
+        options.set(own_flags).map_err(|error| match error.code {
+            SqlState::FEATURE_NOT_SUPPORTED => error,
+            _ => invalid("invalid embedded option"),
+        })?;
+        let lines = if options.has_lines { "(?m)" } else { "(?s)" };
+        let matcher = Matcher::new(lines, &translate(body, options)?)?;
         Ok(Self { source: source.into(), flags: flags.into(), matcher })
     }
 
@@ -159,13 +150,55 @@ impl Pattern {
     }
 }
 
-/// At most how many ranges beyond ASCII must have their case folded, which goes letter by letter.
-fn folded_ranges(pattern: &str) -> usize {
-    let after = |prefix| pattern.split(prefix).skip(1);
-    let ignores_case = after("(?")
-        .any(|rest| rest.chars().take_while(char::is_ascii_alphabetic).any(|c| c == 'i'));
-    let is_wide = |end: &&str| end.starts_with(|c: char| c == '\\' || !c.is_ascii());
-    if ignores_case { after("[:^").count() + after("-").filter(is_wide).count() } else { 0 }
+#[derive(Clone, Copy, Default)]
+struct Options {
+    ignores_case: bool,
+    has_lines: bool,
+    ignores_spaces: bool,
+}
+
+impl Options {
+    fn set(&mut self, flags: &str) -> Result<()> {
+        for flag in flags.chars() {
+            match flag {
+                'i' | 'c' => self.ignores_case = flag == 'i',
+                'n' | 'm' | 's' => self.has_lines = flag != 's',
+                'x' | 't' => self.ignores_spaces = flag == 'x',
+                'g' => {}
+                'b' | 'e' | 'p' | 'q' | 'w' => {
+                    return Err(SqlError::unsupported(format!("regular expression option {flag}")));
+                }
+                _ => {
+                    let message = format!("invalid regular expression option: \"{flag}\"");
+                    return Err(SqlError::invalid_parameter(message));
+                }
+            }
+        }
+        Ok(())
+    }
+
+    /// A class of these items, or of all others. The engine would give case to more than ASCII.
+    fn class(self, mut items: String, is_negated: bool) -> Result<String> {
+        if self.ignores_case {
+            // With two members that are no letters, it stays a class.
+            let parsed = regex_syntax::parse(&format!("[{items}\\x00\\x{{80}}]"));
+            let parsed = parsed.map_err(|_| invalid("invalid character range"))?;
+            if let HirKind::Class(Class::Unicode(class)) = parsed.kind() {
+                let members = class.iter().flat_map(|it| it.start()..=it.end().min('z'));
+                let letters = members.filter(char::is_ascii_alphabetic);
+                items.extend(letters.map(|letter| char::from(letter as u8 ^ b' ')));
+            }
+        }
+        let others = if self.has_lines { "^\\n" } else { "^" };
+        Ok(format!("[{}{items}]", if is_negated { others } else { "" }))
+    }
+
+    fn literal(self, c: char) -> String {
+        match self.ignores_case && c.is_ascii_alphabetic() {
+            true => format!("[{}{}]", c.to_ascii_lowercase(), c.to_ascii_uppercase()),
+            false => escaped(c),
+        }
+    }
 }
 
 fn once<'a>(flags: &'a str, function: &str) -> Result<&'a str> {
@@ -274,38 +307,47 @@ fn replace(
 }
 
 /// Rewrites what the two dialects spell differently.
-fn translate(source: &str) -> Result<String> {
+fn translate(source: &str, options: Options) -> Result<String> {
+    if source.starts_with("***") {
+        return Err(SqlError::unsupported("*** at the start of a regular expression"));
+    }
     let (mut out, mut chars) = (String::new(), source.chars());
-    let (mut depth, mut class_start, mut after_quantifier) = (0, None, false);
+    let (mut depth, mut after_quantifier) = (0, false);
     while let Some(c) = chars.next() {
         let rest = chars.as_str();
         let repeats = std::mem::replace(&mut after_quantifier, false);
-        match (c, class_start) {
-            ('\\', _) => out += &translate_escape(chars.next())?,
-            ('[', Some(_)) if let Some(end) = rest.find(":]").filter(|_| rest.starts_with(':')) => {
-                out.extend(["[", &rest[..end + 2]]);
-                chars = rest[end + 2..].chars();
+        match c {
+            ' ' | '\t'..='\r' if options.ignores_spaces => after_quantifier = repeats,
+            '#' if options.ignores_spaces => _ = chars.find(|&c| c == '\n'),
+            '\\' => match translate_escape(&mut chars)? {
+                Item::Char(c) => out += &options.literal(c),
+                Item::Other(text) => out += &text,
+            },
+            '[' if let Some(after) = rest.strip_prefix("[:<:]]") => {
+                (chars, out) = (after.chars(), out + WORD_START);
             }
-            (']', Some(start)) if !matches!(&out[start..], "[" | "[^") => {
-                out.push(c);
-                class_start = None;
+            '[' if let Some(after) = rest.strip_prefix("[:>:]]") => {
+                (chars, out) = (after.chars(), out + WORD_END);
             }
-            ('[' | ']' | '&' | '~', Some(_)) => out.extend(['\\', c]),
-            (_, Some(_)) => out.push(c),
-            ('[', None) => {
-                class_start = Some(out.len());
-                out.push(c);
+            '[' => {
+                let is_negated = rest.starts_with('^') && chars.next().is_some();
+                out += &options.class(class_items(&mut chars)?, is_negated)?;
             }
-            ('(', None) if ["?=", "?!", "?<=", "?<!"].iter().any(|look| rest.starts_with(look)) => {
+            '(' if ["?=", "?!", "?<=", "?<!"].iter().any(|look| rest.starts_with(look)) => {
                 return Err(SqlError::unsupported("lookaround in a regular expression"));
             }
-            (')', None) if depth == 0 => return Err(invalid("parentheses () not balanced")),
+            '(' if rest.starts_with("?#") => _ = chars.find(|&c| c == ')'),
+            '(' if rest.starts_with('?') && !rest.starts_with("?:") => {
+                return Err(invalid("quantifier operand invalid"));
+            }
+            ')' if depth == 0 => return Err(invalid("parentheses () not balanced")),
             // In PostgreSQL this makes all that is in the group lazy.
-            (')', None) if rest.starts_with("{1,1}?") => {
+            ')' if rest.starts_with("{1,1}?") => {
                 return Err(SqlError::unsupported("{1,1}? after a group of a regular expression"));
             }
-            ('{', None) if !rest.starts_with(|c: char| c.is_ascii_digit()) => out.push_str("\\{"),
-            ('*' | '+', None) if repeats => return Err(invalid("quantifier operand invalid")),
+            '{' if !rest.starts_with(|c: char| c.is_ascii_digit()) => out.push_str("\\{"),
+            '*' | '+' if repeats => return Err(invalid("quantifier operand invalid")),
+            _ if c.is_ascii_alphabetic() => out += &options.literal(c),
             _ => {
                 depth += i32::from(c == '(') - i32::from(c == ')');
                 after_quantifier = matches!(c, '*' | '+' | '?');
@@ -316,30 +358,95 @@ fn translate(source: &str) -> Result<String> {
     if depth == 0 { Ok(out) } else { Err(invalid("parentheses () not balanced")) }
 }
 
-/// Classes and word boundaries are ASCII, as in the C locale.
-fn translate_escape(escaped: Option<char>) -> Result<String> {
-    Ok(match escaped {
-        Some('d') => "[[:digit:]]".into(),
-        Some('D') => "[[:^digit:]]".into(),
-        Some('s') => "[[:space:]]".into(),
-        Some('S') => "[[:^space:]]".into(),
-        Some('w') => "[[:word:]]".into(),
-        Some('W') => "[[:^word:]]".into(),
-        Some('y') => r"(?-u:\b)".into(),
-        Some('Y') => r"(?-u:\B)".into(),
-        Some('m') => r"(?-u:\b{start})".into(),
-        Some('M') => r"(?-u:\b{end})".into(),
-        Some('Z') => r"\z".into(),
-        Some('B') => r"\\".into(),
-        Some('b') => r"\x08".into(),
-        Some('e') => r"\x1B".into(),
-        Some(c @ ('A' | 'a' | 'f' | 'n' | 'r' | 't' | 'v' | 'u' | 'U' | 'x')) => format!("\\{c}"),
-        Some('0'..='9') => {
-            return Err(SqlError::unsupported("a back-reference in a regular expression"));
+const WORD_START: &str = r"(?-u:\b{start})";
+const WORD_END: &str = r"(?-u:\b{end})";
+
+enum Item {
+    Char(char),
+    /// In the engine's dialect.
+    Other(String),
+}
+
+fn escaped(c: char) -> String {
+    if c.is_ascii_alphanumeric() { c.into() } else { format!("\\x{{{:X}}}", u32::from(c)) }
+}
+
+/// Reads a class up to its closing bracket.
+fn class_items(chars: &mut Chars) -> Result<String> {
+    let (mut out, mut is_in_range) = (String::new(), false);
+    loop {
+        let c = chars.next().ok_or_else(|| invalid("brackets [] not balanced"))?;
+        let rest = chars.as_str();
+        let item = match c {
+            ']' if !out.is_empty() => return Ok(out),
+            '\\' => translate_escape(chars)?,
+            '[' if rest.starts_with(['.', '=']) => {
+                return Err(SqlError::unsupported("a collating element in a regular expression"));
+            }
+            '[' if rest.starts_with(':') => {
+                let (name, after) =
+                    rest.split_once(":]").ok_or_else(|| invalid("brackets [] not balanced"))?;
+                ClassAsciiKind::from_name(name.get(1..).unwrap_or_default())
+                    .ok_or_else(|| invalid("invalid character class"))?;
+                *chars = after.chars();
+                Item::Other(format!("[{name}:]"))
+            }
+            _ => Item::Char(c),
+        };
+        let has_dash = chars.as_str().strip_prefix('-').is_some_and(|it| !it.starts_with(']'));
+        match item {
+            Item::Char(c) if !(has_dash && is_in_range) => out += &escaped(c),
+            Item::Other(text) if !has_dash && !is_in_range && text.starts_with('[') => out += &text,
+            _ => return Err(invalid("invalid character range")),
         }
-        Some(c) if !c.is_ascii_alphabetic() => format!("\\x{{{:X}}}", u32::from(c)),
-        _ => return Err(invalid("invalid escape \\ sequence")),
-    })
+        is_in_range = has_dash;
+        out.extend(has_dash.then(|| chars.next()).flatten());
+    }
+}
+
+/// Classes and word boundaries are ASCII, as in the C locale.
+fn translate_escape(chars: &mut Chars) -> Result<Item> {
+    let bad = || invalid("invalid escape \\ sequence");
+    let other = |text: &str| Ok(Item::Other(text.into()));
+    Ok(Item::Char(match chars.next().ok_or_else(bad)? {
+        'd' => return other("[[:digit:]]"),
+        'D' => return other("[[:^digit:]]"),
+        's' => return other("[[:space:]]"),
+        'S' => return other("[[:^space:]]"),
+        'w' => return other("[[:word:]]"),
+        'W' => return other("[[:^word:]]"),
+        'y' => return other(r"(?-u:\b)"),
+        'Y' => return other(r"(?-u:\B)"),
+        'm' => return other(WORD_START),
+        'M' => return other(WORD_END),
+        'A' => return other(r"\A"),
+        'Z' => return other(r"\z"),
+        'B' => '\\',
+        'a' => '\x07',
+        'b' => '\x08',
+        'e' => '\x1B',
+        'f' => '\x0C',
+        'n' => '\n',
+        'r' => '\r',
+        't' => '\t',
+        'v' => '\x0B',
+        'c' => char::from(chars.next().ok_or_else(bad)? as u8 % 32),
+        c @ ('u' | 'U' | 'x') => {
+            let rest = chars.as_str();
+            let given = rest.bytes().take_while(u8::is_ascii_hexdigit).count();
+            let length = match c {
+                'u' => 4,
+                'U' => 8,
+                _ => given,
+            };
+            let digits = rest[..given].get(..length).ok_or_else(bad)?;
+            *chars = rest[length..].chars();
+            u32::from_str_radix(digits, 16).ok().and_then(char::from_u32).ok_or_else(bad)?
+        }
+        '0'..='9' => return Err(SqlError::unsupported("a back-reference in a regular expression")),
+        c if c.is_ascii_alphabetic() => return Err(bad()),
+        c => c,
+    }))
 }
 
 fn from_similar(pattern: &str, escape: Option<char>) -> Result<String> {

@@ -3,7 +3,7 @@
 use shardline_fiber::step;
 
 use crate::function::check_length;
-use crate::{Context, Result, SqlError, SqlState, Value, time};
+use crate::{Context, Result, SqlError, SqlState, Type, Value, time};
 
 pub(crate) fn write_string(string: &str, out: &mut String) {
     step(string.len());
@@ -24,7 +24,17 @@ pub(crate) fn write_value(value: &Value, context: &Context, out: &mut String) ->
                 out.extend((index > 0).then_some(','));
                 write_string(&field.name, out);
                 out.push(':');
-                write_value(value, context, out)?;
+                match value {
+                    Value::Int(oid) if field.ty.base() == Type::OID => {
+                        write_string(&oid.to_string(), out)
+                    }
+                    // Only the catalog knows its name.
+                    Value::Int(_) if field.ty.is_oid() => {
+                        let what = format!("JSON of a row with a field of type {}", field.ty);
+                        return Err(SqlError::unsupported(what));
+                    }
+                    _ => write_value(value, context, out)?,
+                }
             }
             out.push('}');
         }

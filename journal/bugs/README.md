@@ -204,6 +204,7 @@ and a binary array whose lower bound is 0, as old JDBC drivers send.
 - [Some values were shown or rounded otherwise than in PostgreSQL](sql-values-shown-otherwise.md)
 - [TG_ARGV was off by one in some subscripts](sql-trigger-arguments-off-by-one.md)
 - [A view of release 0.2 kept a wrongly resolved name](sql-an-old-view-keeps-a-wrong-name.md)
+- [A handler caught the cast of a function's result, and `RAISE` read too early](sql-a-handler-catches-a-failed-return.md)
 - [Open: a `setval` that is rolled back, and `FOR UPDATE` in a loop](sql-two-differences-left.md)
 - [A function wrote for a join that could have no rows](sql-a-writer-joined-with-nothing.md)
 - [currval gave the number of a row that had not been fetched](sql-currval-counts-unfetched-rows.md)

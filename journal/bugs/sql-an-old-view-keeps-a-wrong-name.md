@@ -19,4 +19,4 @@ refused with 0A000.
 
 ## Cost
 
-Such a view fails until it is made again, with aliases.
+Such a view fails until it is made again, with aliases. A dump shows it as release 0.2 read it, without the schema.

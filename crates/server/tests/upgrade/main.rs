@@ -201,6 +201,7 @@ fn a_view_that_the_previous_release_misread_is_refused() {
         CREATE VIEW plain AS SELECT live.fares.id FROM live.fares WHERE id IN (SELECT public.fares.id FROM fares);
         CREATE VIEW misread AS SELECT id FROM live.fares WHERE EXISTS (SELECT FROM fares WHERE id = live.fares.id)";
     cluster.connect(0).batch_execute(setup).unwrap();
+    cluster.kill(0);
     restart(&cluster, 0, Path::new(harness::PROGRAM));
     let mut client = cluster.connect(0);
     assert_eq!(client.query("TABLE plain", &[]).unwrap().len(), 1);

@@ -61,6 +61,8 @@ pub(super) struct Unit {
     pub stores: Vec<(Slot, Expr)>,
     /// If it assigns a whole record: which, and what that holds when the value is NULL.
     pub unset: Option<(Slot, Value)>,
+    /// For `RETURN`: what makes its value one of the function's type, unless the plan does.
+    pub cast: Option<Box<Expr>>,
     pub needs: Vec<Need>,
     /// What DDL can see, since `CREATE TABLE AS` may use variables.
     pub environment: Option<Box<Environment>>,
@@ -382,11 +384,12 @@ impl<'a> Compiler<'a> {
                 tag: "".into(),
                 stores: Vec::new(),
                 unset: None,
+                cast: None,
                 needs: Vec::new(),
                 environment: Some(Box::new(binder.environment())),
             });
         };
-        let (mut rows, mut stores, mut unset) = (bound.rows, Vec::new(), None);
+        let (mut rows, mut stores, mut unset, mut cast) = (bound.rows, Vec::new(), None, None);
         match (&fragment.purpose, tree.root()) {
             (Purpose::Value(ty), _) => rows = converted(&mut binder, rows, &[*ty])?,
             (Purpose::Shown, _) => rows = binder.rows_as_shown(rows)?,
@@ -411,7 +414,17 @@ impl<'a> Compiler<'a> {
                 if self.routine.language == Language::Sql {
                     check_assignable(self.routine, &rows.columns, &types)?;
                 }
-                rows = converted(&mut binder, rows, &types)?;
+                let is_returned = fragment.is_whole && !self.routine.returns_set;
+                if let (true, [given], &Returns::Scalar(ty)) =
+                    (is_returned, &rows.columns[..], &self.routine.returns)
+                    && ![ty, Type::UNKNOWN].contains(&given.ty)
+                    && !ty.is_row()
+                {
+                    cast =
+                        Some(Box::new(binder.convert(Typed::new(Expr::Column(0), given.ty), ty)?));
+                } else {
+                    rows = converted(&mut binder, rows, &types)?;
+                }
             }
             (Purpose::Store(_), _) if !bound.returns_rows => {
                 bail!(SYNTAX_ERROR, "INTO used with a command that cannot return data")
@@ -463,6 +476,7 @@ impl<'a> Compiler<'a> {
             tag: bound.tag,
             stores,
             unset,
+            cast,
             needs: binder.needs,
             environment: None,
         })
@@ -491,6 +505,7 @@ impl<'a> Compiler<'a> {
             tag: "".into(),
             stores,
             unset: None,
+            cast: None,
             needs: Vec::new(),
         })
     }

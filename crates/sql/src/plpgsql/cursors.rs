@@ -191,12 +191,13 @@ impl Parser<'_> {
         Ok(Source::Text { text, arguments: self.using(ends)? })
     }
 
-    pub(super) fn using(&mut self, ends: &[&str]) -> Result<Option<FragmentId>> {
-        if !self.tokens.takes("using") {
-            return Ok(None);
+    pub(super) fn using(&mut self, ends: &[&str]) -> Result<Vec<FragmentId>> {
+        let (ends, mut arguments) = ([ends, &[","]].concat(), Vec::new());
+        while self.tokens.takes(if arguments.is_empty() { "using" } else { "," }) {
+            let argument = self.tokens.until(&ends)?;
+            arguments.push(self.select(argument, Purpose::Values)?);
         }
-        let list = self.tokens.until(ends)?;
-        self.select(list, Purpose::Values).map(Some)
+        Ok(arguments)
     }
 
     pub(super) fn receiver(&mut self, targets: Vec<Target>) -> Result<FragmentId> {

@@ -27,7 +27,7 @@ impl Interpreter<'_> {
         asked: Option<usize>,
     ) -> Flow<Option<(Outcome, DrawnAhead)>> {
         let (text, values, types, tables) = match source {
-            Source::Text { text, arguments } => self.statement_text(*text, *arguments).await?,
+            Source::Text { text, arguments } => self.statement_text(*text, arguments).await?,
             Source::Query(query) => {
                 let function = self.current()?;
                 let (unit, plan) = self.planned(&function, *query)?;
@@ -52,17 +52,16 @@ impl Interpreter<'_> {
     async fn statement_text(
         &self,
         text: FragmentId,
-        arguments: Option<FragmentId>,
+        arguments: &[FragmentId],
     ) -> Flow<(String, Vec<Value>, Vec<Type>, Vec<Variable>)> {
         let Some(text) = self.value(text).await?.as_str().map(String::from) else {
             bail!(NULL_VALUE_NOT_ALLOWED, "query string argument of EXECUTE is null")
         };
-        let (mut types, mut values) = (Vec::<Type>::new(), Vec::new());
-        if let Some(arguments) = arguments {
-            let function = self.current()?;
-            types.extend(self.planned(&function, arguments)?.0.columns.iter().map(|it| it.ty));
-            values = self.row(arguments).await?;
+        let (mut types, function) = (Vec::<Type>::new(), self.current()?);
+        for &argument in arguments {
+            types.extend(self.planned(&function, argument)?.0.columns.iter().map(|it| it.ty));
         }
+        let mut values = self.in_turn(arguments).await?;
         let tables = self.pass_transition_tables(&text, &mut types, &mut values);
         Ok((text, values, types, tables))
     }
@@ -89,7 +88,7 @@ impl Interpreter<'_> {
     pub(super) async fn loop_query(
         &self,
         text: FragmentId,
-        arguments: Option<FragmentId>,
+        arguments: &[FragmentId],
     ) -> Flow<(Rc<Planned>, Frame<'_>)> {
         let (text, values, types, tables) = self.statement_text(text, arguments).await?;
         let [statement] = Vec::from_iter(crate::parse::split(&text))[..] else {

@@ -51,6 +51,8 @@ pub(super) enum Next<'a> {
         continues: bool,
     },
     Return(Option<Value>),
+    /// The value of a `RETURN` does not fit the function's type. None of its own handlers sees that.
+    FailedReturn(Box<SqlError>),
     /// Out of the transaction. Each statement on the way notes its place in the path.
     Suspend {
         commits: bool,
@@ -111,6 +113,7 @@ pub(super) async fn interpret(
     }
     let returned = match outcome {
         Ok(Next::Return(value)) => value,
+        Ok(Next::FailedReturn(error)) => return Err(interpreter.locate(*error).into()),
         Ok(Next::Onward | Next::Exit { .. }) => None,
         Ok(Next::Suspend { commits }) => {
             start.filter(|_| !commits).map_or(Ok(()), |start| start.undo())?;
@@ -216,11 +219,18 @@ impl Interpreter<'_> {
             }
             Kind::Return(None) => return Ok(Next::Return(None)),
             Kind::Return(Some(value)) => {
-                let returns_row = matches!(self.function.borrow().routine.returns, Returns::Row(_));
-                return Ok(Next::Return(Some(match returns_row {
-                    true => Box::pin(self.returned_row(*value)).await?,
-                    false => self.value(*value).await?,
-                })));
+                let function = self.current()?;
+                let result = match function.routine.returns {
+                    Returns::Row(_) => Box::pin(self.returned_row(*value)).await?,
+                    _ => self.value(*value).await?,
+                };
+                let Ok(Unit { cast: Some(cast), .. }) = &function.units[value.0] else {
+                    return Ok(Next::Return(Some(result)));
+                };
+                return match self.run.evaluate(self.frame, cast, &[result]).await {
+                    Err(Stop::Error(error)) => Ok(Next::FailedReturn(Box::new(error))),
+                    outcome => outcome.map(|result| Next::Return(Some(result))),
+                };
             }
             Kind::ReturnFirst(query) => {
                 let function = self.current()?;
@@ -252,9 +262,9 @@ impl Interpreter<'_> {
                 let must_be_one = *is_strict || !matches!(unit.tag, Tag::Select(_));
                 let (row, count) =
                     self.first_row_of(plan, self.ahead.take(*query), must_be_one).await?;
+                self.count(count);
                 check_count(count, *is_strict)?;
                 self.store(&unit.stores, &row).await?;
-                self.count(count);
             }
             Kind::EndTransaction { commits } => {
                 self.check_may_end_transaction()?;
@@ -350,6 +360,15 @@ impl Interpreter<'_> {
     pub(super) async fn row(&self, list: FragmentId) -> Flow<Row> {
         let function = self.current()?;
         Ok(self.only_row(self.planned(&function, list)?.1).await?.into_vec())
+    }
+
+    /// Each is a statement of its own, and sees what the functions of the earlier ones have written.
+    pub(super) async fn in_turn(&self, expressions: &[FragmentId]) -> Flow<Row> {
+        let mut values = Row::new();
+        for &expression in expressions {
+            values.extend(self.row(expression).await?);
+        }
+        Ok(values)
     }
 
     async fn returned_row(&self, value: FragmentId) -> Flow<Value> {

@@ -48,7 +48,7 @@ impl Interpreter<'_> {
                         unit.columns[..].into()
                     }
                     (None, Source::Text { text, arguments }) => {
-                        dynamic = self.loop_query(*text, *arguments).await?;
+                        dynamic = self.loop_query(*text, arguments).await?;
                         let (Some(plan), Some(given)) = (&dynamic.0.plan, &dynamic.0.columns)
                         else {
                             return Err(has_no_rows().into());

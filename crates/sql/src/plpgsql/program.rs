@@ -132,7 +132,7 @@ pub enum Source {
     /// Expressions for the text of a statement and for its parameters.
     Text {
         text: FragmentId,
-        arguments: Option<FragmentId>,
+        arguments: Vec<FragmentId>,
     },
 }
 
@@ -201,7 +201,7 @@ pub struct Raise {
     pub code: Option<SqlState>,
     /// The text around the arguments.
     pub pieces: Vec<String>,
-    pub arguments: Option<FragmentId>,
+    pub arguments: Vec<FragmentId>,
     pub options: Vec<(String, FragmentId)>,
 }
 

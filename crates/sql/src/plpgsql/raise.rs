@@ -68,10 +68,7 @@ pub fn error_items(error: &SqlError) -> impl Iterator<Item = Value> {
 
 impl Interpreter<'_> {
     pub(super) async fn raise(&self, raise: &Raise) -> Flow<()> {
-        let arguments = match raise.arguments {
-            Some(arguments) => self.row(arguments).await?,
-            None => Vec::new(),
-        };
+        let arguments = self.in_turn(&raise.arguments).await?;
         let texts = arguments.iter().map(|value| match value {
             Value::Null => "<NULL>".into(),
             value => value.to_text(&self.run.context()),

@@ -314,7 +314,7 @@ impl Parser<'_> {
         self.tokens.takes("exception");
         self.program.needs_coordinator |= severity.is_some();
         let mut raise =
-            Raise { severity, code: None, pieces: vec![], arguments: None, options: vec![] };
+            Raise { severity, code: None, pieces: vec![], arguments: vec![], options: vec![] };
         if self.tokens.peek(0).kind == lexer::Kind::String {
             raise.pieces = super::raise::split_format(self.tokens.advance().text)?;
             let mut arguments = Vec::new();
@@ -325,7 +325,9 @@ impl Parser<'_> {
                 let amount = if arguments.len() < raise.pieces.len() { "few" } else { "many" };
                 bail!(SYNTAX_ERROR, "too {amount} parameters specified for RAISE");
             }
-            raise.arguments = Some(self.select(&arguments.join(", "), Purpose::Shown)?);
+            for argument in arguments {
+                raise.arguments.push(self.select(argument, Purpose::Shown)?);
+            }
         } else if !self.tokens.sees(&["using"]) {
             raise.code = Some(self.condition()?);
         }
@@ -385,7 +387,9 @@ impl Parser<'_> {
         if self.tokens.takes("into") {
             is_strict = self.tokens.takes("strict");
             let targets = self.targets()?;
-            arguments = arguments.map_or_else(|| self.using(&[]), |given| Ok(Some(given)))?;
+            if arguments.is_empty() {
+                arguments = self.using(&[])?;
+            }
             into = Some(self.receiver(targets)?);
         }
         let source = Source::Text { text, arguments };
@@ -399,7 +403,7 @@ fn failure(code: SqlState, message: &str, options: Vec<(String, FragmentId)>) ->
         severity: None,
         code: Some(code),
         pieces,
-        arguments: None,
+        arguments: vec![],
         options,
     }))
 }

@@ -148,7 +148,7 @@ impl Run {
 
     /// Runs all of a query of which only `asked` rows are wanted so far, as for a cursor. The others
     /// may never be fetched, so a function that would write for them is refused.
-    async fn read_ahead(
+    pub(super) async fn read_ahead(
         &self,
         frame: &Frame<'_>,
         plan: &Plan,

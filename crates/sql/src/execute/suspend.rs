@@ -13,7 +13,7 @@ use shardline_value::Value;
 use super::{Flow, Frame, Row, Run, Sink, breathe};
 use crate::bind::Planned;
 use crate::catalog::Database;
-use crate::plan::{Expr, JoinKind, Operator, Plan, Slot, only_reads};
+use crate::plan::{Expr, JoinKind, Operator, Plan, Slot, may_run_early, only_reads};
 use crate::{DrawnAhead, Query, refuse};
 
 /// What a statement leaves for the rows that have not been asked for.
@@ -62,7 +62,7 @@ enum Intake {
 
 /// The source and the calls. Those find their input in `slot`.
 fn cut(database: &Database, plan: &Plan, slot: Slot, intake: Intake) -> Option<(Plan, Plan)> {
-    if only_reads(database, plan) {
+    if may_run_early(database, plan) {
         return Some((plan.clone(), Plan::unpack(Expr::Variable(slot), plan.width)));
     }
     let cut_input = || cut(database, &plan.inputs[0], slot, intake);
@@ -89,7 +89,7 @@ fn cut(database: &Database, plan: &Plan, slot: Slot, intake: Intake) -> Option<(
             let is_set = |expr: &Expr| variables.iter().any(|it| *expr == Expr::Variable(it.0));
             let (source, mut is_used) = (source.with_variables(variables.clone()), false);
             calls.visit_exprs(&mut |expr| is_used |= is_set(expr));
-            (!is_used && only_reads(database, &source)).then_some((source, calls))
+            (!is_used && may_run_early(database, &source)).then_some((source, calls))
         }),
         _ => None,
     };

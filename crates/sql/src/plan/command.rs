@@ -235,6 +235,11 @@ pub fn only_reads(database: &Database, plan: &Plan) -> bool {
     effects.written.is_empty() && !effects.calls_have_effects && effects.common_tables.is_empty()
 }
 
+/// Whether it only reads, and would see no later write.
+pub fn may_run_early(database: &Database, plan: &Plan) -> bool {
+    only_reads(database, plan) && !Effects::of(database, plan).calls_see_latest()
+}
+
 /// Whether a query's own calls may insert, update or delete.
 pub fn calls_change_rows(database: &Database, plan: &Plan) -> bool {
     Effects::of(database, plan).calls_change_rows

@@ -34,7 +34,9 @@ mod write;
 
 use std::cmp::Ordering;
 
-pub use command::{calls_change_rows, calls_watch_writes, only_reads, tables_changed, tables_used};
+pub use command::{
+    calls_change_rows, calls_watch_writes, may_run_early, only_reads, tables_changed, tables_used,
+};
 pub use escrow::{Escrow, Limit, Step, Sum};
 pub use explain::{Line, analyzed, explain};
 pub use expr::*;

@@ -1,6 +1,6 @@
 //! What a client hears when something strikes while its connection waits, and what has then happened.
 
-use std::{io, iter};
+use std::{fs, io, iter};
 
 use postgres::Client;
 use postgres::error::SqlState;
@@ -125,6 +125,18 @@ fn bank() -> (Cluster, Client) {
         INSERT INTO other VALUES (1, 0)";
     admin.batch_execute(schema).unwrap();
     (cluster, admin)
+}
+
+/// On a busy machine, a node's threads may run on for a while after the signal has been sent.
+fn pause(cluster: &Cluster, node: u16) {
+    cluster.signal(node, rustix::process::Signal::STOP);
+    let pid = fs::read_to_string(cluster.node_dir(node).join("pid")).unwrap();
+    eventually("the node has stopped", || {
+        fs::read_dir(format!("/proc/{}/task", pid.trim())).unwrap().flatten().all(|thread| {
+            let status = fs::read_to_string(thread.path().join("status"));
+            status.is_ok_and(|status| status.contains("(stopped)"))
+        })
+    });
 }
 
 /// What has been debited, and what credited.
@@ -309,7 +321,7 @@ fn the_last_wait_of_a_commit_can_be_ended_and_the_outcome_fits() {
             clients.push((client, end));
         }
     }
-    [system, third].into_iter().for_each(|node| cluster.signal(node, Signal::STOP));
+    [system, third].into_iter().for_each(|node| pause(&cluster, node));
     clients.iter_mut().for_each(|(client, _)| client.send(&["COMMIT"]));
     for (client, end) in clients.iter_mut().filter(|it| it.1 != "kill") {
         if *end == "cancel" {
@@ -534,7 +546,7 @@ fn a_cancel_or_a_timeout_ends_a_command_of_replication() {
     ask(&mut admin, &format!("SELECT pg_cancel_backend({})", reader.pid));
     assert_eq!(error_in(&reader.hear()), Some("57014"));
 
-    (1..3).for_each(|node| cluster.signal(node, rustix::process::Signal::STOP));
+    (1..3).for_each(|node| pause(&cluster, node));
     for command in ["IDENTIFY_SYSTEM", "CREATE_REPLICATION_SLOT t LOGICAL pgoutput"] {
         assert_eq!(error_in(&other.run(&[command])), Some("57014"), "{command}");
     }
@@ -594,7 +606,7 @@ fn a_command_of_replication_that_is_refused_has_changed_no_slot() {
     }));
     drop(answered);
     answers.iter().take(500).for_each(drop);
-    stopped.into_iter().for_each(|node| cluster.signal(node, Signal::STOP));
+    stopped.into_iter().for_each(|node| pause(&cluster, node));
     let ends = Vec::from_iter(clients.into_iter().map(|client| client.join().unwrap()));
     stopped.into_iter().for_each(|node| cluster.signal(node, Signal::CONT));
     cluster.wait();

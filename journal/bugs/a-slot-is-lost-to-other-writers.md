@@ -10,11 +10,12 @@ A slot that has never been read counted for every publication. Changes of schema
 ## Fix
 - Such a slot is lost only once every publication has missed something. Until then its reader finds out, by the publications that it names.
 - Events that every reader needs are never dropped, and have a limit of their own (`feed/shared.rs`). Rights and temporary objects, which any role can change, are left out of them.
+  With no slot, a writer over that limit waits up to 10 s for the next trim.
 - Partition 0's primary asks every partition each second how far it holds the feed up. While one does, or does not answer, it tells all nodes to drop nothing (`feed/delays.rs`).
   A node that cannot reach partition 0 drops nothing either.
 
 ## Test
-`only_the_slots_of_the_tables_that_fill_a_node_are_lost`, `changes_of_schema_cost_no_slot_its_place` and `an_unavailable_partition_costs_no_slot_its_place`, in `server/tests/feed.rs`. All fail without the fix.
+`only_the_slots_of_the_tables_that_fill_a_node_are_lost`, `changes_of_schema_cost_no_slot_its_place`, `changes_of_schema_wait_for_room_in_a_feed_that_has_no_slot` and `an_unavailable_partition_costs_no_slot_its_place`, in `server/tests/feed.rs`. All fail without the fix.
 
 ## Cost
 Availability. A stalled slot can have changes of schema refused with 54000 until it is dropped. If a node's feed fills while a partition is unavailable, writes to published tables on that node wait,

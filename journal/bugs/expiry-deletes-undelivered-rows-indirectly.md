@@ -15,8 +15,8 @@ If there is one, or a slot is lost, the transaction fails, and the expired row w
 
 ## Cost
 A round trip to partition 0, and a search of the unacknowledged events, for each statement of a cascade or trigger that deletes published rows. Rows that wait are counted in `failed`. They also wait while
-their slot is over 262,144 events behind in their partition. The access and the event are new, and need cluster version 3.
+their slot is over 262,144 events behind in their partition. The request and the event are new, and need cluster version 3.
 
 ## What failed
 Holding the expired rows until the slots of all tables had passed the time at which they were found. That misses a change made afterwards, as it did for cascades.
-The search misses a change that is in another outbox: one from before its partition split, or an addition that ran in a share.
+At first the search missed changes from before a split, which stay in the parent's outbox. It now goes through those too.

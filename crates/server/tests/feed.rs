@@ -552,6 +552,28 @@ fn no_transaction_is_too_big_for_a_feed_that_has_no_slot() {
     assert_eq!(ask(client, load), "54000");
 }
 
+/// The first node's line of metrics, if any writer has waited.
+fn outbox_waits(cluster: &Cluster) -> Option<String> {
+    let agent: ureq::Agent = ureq::Agent::config_builder().proxy(None).build().into();
+    let url = format!("http://127.0.0.1:{}/metrics", cluster.http_port(0));
+    let metrics = agent.get(url).call().unwrap().body_mut().read_to_string().unwrap();
+    metrics.lines().find(|line| line.contains("waited_for_outbox")).map(String::from)
+}
+
+#[test]
+fn changes_of_schema_wait_for_room_in_a_feed_that_has_no_slot() {
+    let cluster =
+        Cluster::start_with(1, &["--partitions", "2", "--", "--max-feed-bytes", "200KiB"]);
+    let client = &mut cluster.connect(0);
+    client.batch_execute("CREATE PUBLICATION p").unwrap();
+    let pad = "x".repeat(100_000);
+    let change = format!("CREATE TABLE big (a text DEFAULT '{pad}'); DROP TABLE big");
+    assert!((0..50).any(|_| {
+        client.batch_execute(&change).unwrap();
+        outbox_waits(&cluster).is_some()
+    }));
+}
+
 #[test]
 fn payments_do_not_wait_for_big_transactions_that_commit_together() {
     let cluster = Cluster::start_with(1, &["--partitions", "2", "--", "--max-feed-bytes", "1MiB"]);
@@ -563,12 +585,7 @@ fn payments_do_not_wait_for_big_transactions_that_commit_together() {
         INSERT INTO t SELECT repeat('x', 1000) FROM generate_series(1, 400)";
     loaders.iter_mut().for_each(|it| it.batch_execute(load).unwrap());
     loaders.iter_mut().for_each(|it| it.batch_execute("COMMIT").unwrap());
-    let waits = || {
-        let agent: ureq::Agent = ureq::Agent::config_builder().proxy(None).build().into();
-        let url = format!("http://127.0.0.1:{}/metrics", cluster.http_port(0));
-        let metrics = agent.get(url).call().unwrap().body_mut().read_to_string().unwrap();
-        metrics.lines().find(|line| line.contains("waited_for_outbox")).map(String::from)
-    };
+    let waits = || outbox_waits(&cluster);
     let before = waits();
     (0..20).for_each(|_| client.batch_execute("INSERT INTO t VALUES ('paid')").unwrap());
     assert_eq!(waits(), before);
@@ -660,7 +677,7 @@ fn an_unavailable_partition_costs_no_slot_its_place() {
 
 #[test]
 fn a_trigger_of_expiry_deletes_nothing_that_is_undelivered() {
-    let cluster = Cluster::start_with(3, &["--partitions", "6"]);
+    let cluster = Cluster::start_with(1, &["--partitions", "2"]);
     let client = &mut cluster.connect(0);
     let schema = "
         CREATE TABLE t (id int PRIMARY KEY); CREATE TABLE private (at timestamptz);
@@ -672,9 +689,12 @@ fn a_trigger_of_expiry_deletes_nothing_that_is_undelivered() {
     client.batch_execute(schema).unwrap();
     create_slot(client, "p");
     let rows = "INSERT INTO t SELECT generate_series(101, 110);
-        INSERT INTO owners SELECT generate_series(1, 20), now();
-        ALTER TABLE owners SET (ttl_expiration_expression = 'at')";
+        INSERT INTO owners SELECT generate_series(1, 20), now()";
     client.batch_execute(rows).unwrap();
+    // Splits take most rows away from their events.
+    cluster.run(&["add", "--count", "2"]);
+    cluster.wait();
+    client.batch_execute("ALTER TABLE owners SET (ttl_expiration_expression = 'at')").unwrap();
     let comes_to = |client: &mut postgres::Client, owners: u32| {
         eventually("rows have expired", || {
             let restart = "INSERT INTO private VALUES (now());

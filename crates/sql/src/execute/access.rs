@@ -11,7 +11,6 @@ use shardline_store::{Batch, Space, Tree, changes};
 use shardline_transaction::{CommandId, Mode, PartitionId};
 use shardline_value::{Result, SqlError, Value};
 
-use super::delivery::Delivery;
 use super::index_merge::FirstEntries;
 use super::memory::ITEM_STEPS;
 use super::scan::after_prefix;
@@ -131,8 +130,6 @@ pub enum Verb {
     DeleteIf(#[serde(with = "serde_bytes")] Vec<u8>),
     /// Puts an event in the outbox. It has no key.
     Publish(#[serde(with = "serde_bytes")] Vec<u8>),
-    /// Fails if the outbox has, or has dropped, a change of certain rows. Since cluster version 3.
-    Delivered(Box<Delivery>),
 }
 
 #[derive(Clone, Debug, Deserialize, PartialEq, Serialize)]
@@ -384,11 +381,7 @@ impl Run {
                     answers.push(Answer::Size(tree.bytes()));
                     continue;
                 }
-                Verb::Delivered(rows) => {
-                    let is_delivered = Box::pin(self.is_delivered(rows)).await?;
-                    answers.push(if is_delivered { Answer::Done } else { Answer::Failed });
-                    continue;
-                }
+
                 Verb::Publish(event) => {
                     self.publish_here(event).await?;
                     answers.push(Answer::Done);

@@ -5,27 +5,15 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use serde::{Deserialize, Serialize};
-use serde_bytes::{ByteBuf, Bytes};
+use serde_bytes::ByteBuf;
 use shardline_transaction::PartitionId;
-use shardline_transaction::feed::Timestamp;
 
-use super::access::{Access, Answer, Place, Spot, Verb};
-use super::{Change, Flow, Run, breathe};
-use crate::catalog::{Oid, Relation};
+use super::access::{Place, Spot};
+use super::{Change, Flow, Run};
+use crate::catalog::Relation;
+use crate::error;
+use crate::feed::{self, Delivery, Operation};
 use crate::session::Slots;
-use crate::{error, feed};
-
-/// The rows wait for a slot that is further behind in their partition, since they stay locked meanwhile.
-const MOST_EVENTS_SEARCHED: usize = 1 << 18;
-
-/// Rows of one partition, and how far their slots have got. Since cluster version 3.
-#[derive(Clone, Debug, Deserialize, Serialize)]
-pub struct Delivery {
-    table: Oid,
-    keys: BTreeSet<ByteBuf>,
-    through: Timestamp,
-}
 
 impl Run {
     /// For changes that a sweep has made.
@@ -35,10 +23,13 @@ impl Run {
         changes: &[Change<'_>],
     ) -> Flow<()> {
         let table = &relation.table;
-        let mut deleted = BTreeMap::<Place, BTreeSet<ByteBuf>>::new();
+        let mut deleted = BTreeMap::<PartitionId, BTreeSet<ByteBuf>>::new();
         for old in changes.iter().filter(|it| it.new.is_none()).filter_map(|it| it.old) {
             let Spot { place, key, .. } = Spot::of_row(self, relation, old);
-            deleted.entry(place.of_events()).or_default().insert(key.into());
+            // A split leaves the events where they were.
+            for partition in self.txn.partition_map().lineage(place.outbox()) {
+                deleted.entry(partition).or_default().insert(key.clone().into());
+            }
         }
         let is_needed = !deleted.is_empty()
             && self.has_new_events()
@@ -50,13 +41,12 @@ impl Run {
             return Ok(());
         };
         let through = feed::timestamp_before(position);
-        let accesses = deleted.into_iter().map(|(place, keys)| {
-            let verb = Verb::Delivered(Box::new(Delivery { table: table.id, keys, through }));
-            (place, Access { space: table.space, key: Vec::new(), verb })
-        });
-        if slots.iter().any(|slot| slot.is_lost)
-            || self.exchange(accesses.collect()).await?.contains(&Answer::Failed)
-        {
+        let mut is_delivered = slots.iter().all(|slot| !slot.is_lost);
+        for (partition, keys) in deleted {
+            let rows = Delivery { table: table.id, keys, through };
+            is_delivered = is_delivered && self.is_delivered(partition, rows).await?;
+        }
+        if !is_delivered {
             let name = &table.name;
             return Err(error!(OBJECT_IN_USE, "expiry cannot delete from table \"{name}\" yet")
                 .with_detail("A replication slot has yet to acknowledge its changes.")
@@ -65,30 +55,22 @@ impl Run {
         Ok(())
     }
 
-    pub(super) async fn is_delivered(&self, rows: &Delivery) -> Flow<bool> {
-        let &Delivery { table, ref keys, through } = rows;
-        let filed = self.txn.filed_events()?;
-        if self.txn.dropped_topics()?.iter().any(|it| it.0 == table.0 && it.1 > through) {
-            return Ok(false);
+    /// Another partition is asked outside the transaction, since a piece cannot call one.
+    async fn is_delivered(&self, partition: PartitionId, rows: Delivery) -> Flow<bool> {
+        if self.here == Some(partition) {
+            return rows.is_complete(&self.txn).await;
         }
-        for (count, event) in filed.after(through).enumerate() {
-            let changed = feed::row_of(&event).filter(|it| it.0 == table);
-            let is_among = changed.is_some_and(|(_, key)| keys.contains::<Bytes>(key));
-            if is_among || count == MOST_EVENTS_SEARCHED {
-                return Ok(false);
-            }
-            breathe!(self);
-        }
-        Ok(true)
+        let answer = Operation::Delivered(rows).submit(&self.txn.client(), partition).await?;
+        Ok(answer == Some(true))
     }
 }
 
 impl Place {
     /// Where the events of the rows that are here go.
-    pub(super) fn of_events(self) -> Place {
+    pub(super) fn outbox(self) -> PartitionId {
         match self {
-            Place::Catalog => Place::Partition(PartitionId::SYSTEM),
-            Place::Partition(_) => self,
+            Place::Catalog => PartitionId::SYSTEM,
+            Place::Partition(partition) => partition,
         }
     }
 }

@@ -50,7 +50,10 @@ impl Run {
             && feed::table_of(event).is_none();
         if !is_shared {
             self.txn.publish(event);
-        } else if !self.txn.publish_shared(event)? && Box::pin(self.has_slots()).await? {
+        } else if !self.txn.publish_shared(event)? {
+            if !Box::pin(self.has_slots()).await? {
+                return Ok(Box::pin(self.txn.wait_for_shared_room()).await?);
+            }
             let detail = "Those that a slot has not acknowledged take half of --max-feed-bytes.";
             return Err(error!(PROGRAM_LIMIT_EXCEEDED, "too many changes of schema in the feed")
                 .with_detail(detail)
@@ -177,7 +180,7 @@ impl Run {
             if let Some((spot, _)) = new.as_ref().filter(|_| !is_leaving).or(old.as_ref())
                 && relation.published.contains(&operation)
             {
-                let place = spot.place.of_events();
+                let place = Place::Partition(spot.place.outbox());
                 accesses
                     .push((place, Access::publish(self.row_event(relation, &spot.key, change)?)));
             }

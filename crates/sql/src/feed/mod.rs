@@ -22,6 +22,7 @@ pub use delays::watch_delays_for_ever;
 pub use lsn::{feed_clock, time_of};
 pub(crate) use lsn::{position_after, restart_position, timestamp_before};
 pub(crate) use merge::invalidated;
+pub(crate) use outbox::Delivery;
 pub(crate) use outbox::Operation;
 pub use outbox::{snapshot_job, snapshot_position};
 pub use retention::{FeedMetrics, retain_for_ever};
@@ -90,7 +91,7 @@ pub(crate) fn table_of(event: &[u8]) -> Option<Oid> {
 }
 
 /// The table and the key of the row that an encoded event has written, if any.
-pub(crate) fn row_of(event: &[u8]) -> Option<(Oid, &Bytes)> {
+fn row_of(event: &[u8]) -> Option<(Oid, &Bytes)> {
     let (Order(..), Event::Row { table, change, .. }) = postcard::from_bytes(event).ok()? else {
         return None;
     };

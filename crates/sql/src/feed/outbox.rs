@@ -1,7 +1,8 @@
 //! The jobs that read and trim one partition's outbox.
 
 use std::borrow::Cow;
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
 
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
@@ -30,6 +31,39 @@ pub enum Operation {
     Delay,
     /// Has its node drop no event for a while. Since cluster version 3.
     Keep,
+    /// Answered by whether they are. Since cluster version 3.
+    Delivered(Delivery),
+}
+
+/// Some rows, and how far their slots have got. Since cluster version 3.
+#[derive(Clone, Deserialize, Serialize)]
+pub struct Delivery {
+    pub table: Oid,
+    pub keys: BTreeSet<ByteBuf>,
+    pub through: Timestamp,
+}
+
+impl Delivery {
+    /// The rows wait for a slot that is further behind, since they stay locked during the search.
+    const MOST_EVENTS: usize = 1 << 18;
+    const EVENTS_A_TURN: usize = 1 << 10;
+
+    /// Whether this partition neither has nor has dropped a later change of one of the rows.
+    pub async fn is_complete(&self, txn: &Txn) -> Flow<bool> {
+        let (&Delivery { table, ref keys, through }, filed) = (self, txn.filed_events()?);
+        if txn.dropped_topics()?.iter().any(|it| it.0 == table.0 && it.1 > through) {
+            return Ok(false);
+        }
+        for (event, count) in filed.after(through).zip(1..) {
+            let changed = super::row_of(&event).filter(|it| it.0 == table);
+            if changed.is_some_and(|(_, key)| keys.contains(key)) || count > Self::MOST_EVENTS {
+                return Ok(false);
+            } else if count % Self::EVENTS_A_TURN == 0 {
+                txn.rest(Duration::ZERO).await?;
+            }
+        }
+        Ok(true)
+    }
 }
 
 /// How far a partition is trimmed, and how far it has dropped the rows of single tables.
@@ -125,6 +159,7 @@ impl Operation {
             }
             Operation::Delay => job::encode(&txn.feed_delay()?),
 
+            Operation::Delivered(rows) => job::encode(&rows.is_complete(txn).await?),
             Operation::Keep => {
                 txn.keep_events();
                 Vec::new()

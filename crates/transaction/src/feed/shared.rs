@@ -1,7 +1,8 @@
 //! Events that every reader needs, such as changes of the schema.
 //!
 //! To drop one would end every slot. So they do not count towards a node's limit, and a writer is
-//! refused when they take half as much again. Each has a row with its size, until it is trimmed.
+//! refused, or waits, when they take half as much again. Each has a row with its size, until it is
+//! trimmed.
 
 use shardline_store::{Batch, Rows};
 
@@ -9,6 +10,7 @@ use super::Timestamp;
 use super::outbox::event_key;
 use crate::ids::{FEED, Key, Row};
 use crate::participant::writes::Change;
+use crate::timeouts::{GIVE_UP, POLL};
 use crate::{Abort, Txn};
 
 /// Followed by a timestamp below its commit's, and a unique part. Since cluster version 3.
@@ -46,5 +48,16 @@ impl Txn {
             primary.outbox.shared_bytes += size;
             has_room
         })
+    }
+
+    /// For a writer that found no room, though no reader needs what is there. That is soon trimmed.
+    pub async fn wait_for_shared_room(&self) -> Result<(), Abort> {
+        let now = || self.shared.state().now();
+        let (deadline, limit) = (now() + GIVE_UP, self.shared.state().event_limit / 2);
+        while now() < deadline && self.with_primary(|it, _| it.outbox.shared_bytes > limit)? {
+            self.shared.state().replication.count("waited_for_outbox");
+            self.rest(POLL).await?;
+        }
+        Ok(())
     }
 }

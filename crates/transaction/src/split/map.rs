@@ -62,6 +62,14 @@ impl PartitionMap {
         if (self.count - level..level).contains(&partition.0) { level } else { 2 * level }
     }
 
+    /// A partition, and those that it has been split from.
+    pub fn lineage(self, partition: PartitionId) -> impl Iterator<Item = PartitionId> {
+        std::iter::successors(Some(partition), move |&PartitionId(count)| {
+            (count >= self.founded_with.max(1))
+                .then(|| PartitionMap { count, ..self }.next_split().0)
+        })
+    }
+
     /// The parent and the child of the next split, and the map after it.
     pub(crate) fn next_split(self) -> (PartitionId, PartitionId, PartitionMap) {
         let after = PartitionMap { count: self.count.saturating_add(1), ..self };
@@ -95,6 +103,7 @@ mod tests {
                 assert_eq!(hash % u64::from(after.modulus_of(to)), u64::from(to.0));
             }
             assert_eq!(after.partition_of(child.0.into()), child);
+            assert!(after.lineage(child).skip(1).eq(map.lineage(parent)));
             map = after;
         }
     }

@@ -193,6 +193,12 @@ and a binary array whose lower bound is 0, as old JDBC drivers send.
 - [An open transaction could fill a node with small statements](open-transactions-fill-a-node.md)
 - [A partition's copies drifted from their parent](partitions-copies-drift-from-their-parent.md)
 - [Replicas moved to a node that was at its memory limit](replicas-move-to-a-full-node.md)
+- [An open transaction read two tables under one name](schema-a-block-misses-a-hiding-name.md)
+- [Blocks that shared no row got `40P01` beside a change of their table](schema-deadlocks-beside-a-change.md)
+- [A scan of an index that waited for an idle row held up its other rows](schema-an-index-scan-holds-up-other-rows.md)
+- [A bulk write held the tables that it had altered while it committed](schema-a-bulk-write-holds-an-altered-table.md)
+- [A failed index build left entries behind](schema-a-failed-index-leaks-entries.md)
+- [Frequent changes of other objects hold up payments on a busy machine (open)](schema-a-change-in-doubt-holds-up-everyone.md)
 - [What was done to a partitioned table alone reached its partitions, or counted for them](schema-only-reaches-partitions.md)
 - [Within a deferred trigger, deferred constraints were checked at once](sql-a-deferred-trigger-loses-its-deferrals.md)
 - [Foreign keys acted before every AFTER trigger](sql-foreign-keys-act-before-every-trigger.md)

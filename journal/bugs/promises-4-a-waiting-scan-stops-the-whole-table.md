@@ -13,4 +13,4 @@ A scan of every partition first takes its locks as a change of the catalog does,
 `a_scan_that_waits_for_an_idle_row_holds_up_no_other` and `a_change_that_waits_for_an_idle_reader_or_parent_holds_up_no_other_row`, in `engine`. Both failed without the fix.
 
 ## Cost
-One more round trip to every partition for each such scan that takes locks, and two for a change of schema or a statement with several. Not measured. A scan through an index, and tables that were scanned by an earlier statement, are still held while it waits; so is a table whose idle reader came after the scan began.
+One more round trip to every partition for each such scan that takes locks, and two for a change of schema or a statement with several. Not measured. A scan through an index [was fixed later](schema-an-index-scan-holds-up-other-rows.md). Tables that were scanned by an earlier statement are still held while it waits; so is a table whose idle reader came after the scan began.

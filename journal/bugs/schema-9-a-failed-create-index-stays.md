@@ -13,4 +13,4 @@ Dropping an unfinished index waits for nobody who uses its table, and ignores th
 `a_failed_index_is_dropped_without_waiting_for_those_who_use_its_table`, in `engine`, and `an_index_whose_statement_is_ended_or_whose_node_dies_does_not_stay`, in `schema_changes`. Both failed without the fix.
 
 ## Cost
-A new kind of row in the catalog, from cluster version 3; until then the index of a node that dies stays. The entries of transactions that were open when it was dropped are never freed. A builder whose node is silent for about three seconds loses its index, and its statement fails.
+A new kind of row in the catalog, from cluster version 3; until then the index of a node that dies stays. The entries of transactions that were open when it was dropped were [never freed](schema-a-failed-index-leaks-entries.md). A builder whose node is silent for about three seconds loses its index, and its statement fails.

@@ -260,6 +260,7 @@ impl Connection<'_> {
         loop {
             let mut reply = self.run_script(script, then).await.unwrap_or_else(Reply::from);
             if then == Then::Commit && reply.error.is_none() && self.transaction.block.is_some() {
+                self.transaction.has_deferred_events |= reply.has_deferred_events;
                 reply.error = self.commit_block().await.err();
                 // A whole transaction is retried by the server, even if it had to run as a block.
                 let code = reply.error.as_ref().map(|error| error.code);

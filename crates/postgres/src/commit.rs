@@ -6,6 +6,7 @@
 use std::pin::pin;
 use std::time::Duration;
 
+use shardline_sql::Script;
 use shardline_transaction::{Failure, Interactive, PartitionId};
 use shardline_value::Result;
 
@@ -26,6 +27,8 @@ impl Connection<'_> {
     }
 
     async fn finish_block(&mut self, mut block: Interactive) -> Result<()> {
+        let draft = block.catalog().filter(|_| self.transaction.has_deferred_events);
+        let validation = draft.map(|it| (it.version, Script::new(self.session())));
         let (backend, settings) = (&*self.backend, &self.settings.current);
         let mut watch = Watch::new(self.link, backend, settings.statement_timeout);
         let lock_timeout = settings.lock_timeout;
@@ -36,12 +39,23 @@ impl Connection<'_> {
         if backend.has_commit_work() {
             work = Some(wait(&mut watch, longer, backend.begin_commit()).await??);
         }
+        wait(&mut watch, None, block.save_for_commit()).await?.map_err(refusal::failed)?;
         wait(&mut watch, lock_timeout, block.lock_for_commit()).await?.map_err(refusal::failed)?;
         if let Some(work) = work.as_mut().filter(|work| !work.is_read_only())
             && let Some(job) = work.last_job()
         {
             let reply = wait(&mut watch, longer, block.step(job)).await?;
             work.finished(&reply.map_err(refusal::failed)?)?;
+        }
+        // Two changes of the schema could each have read that the other's object is absent.
+        if let Some((draft, script)) = validation
+            && wait(&mut watch, longer, block.lock_out_changes(draft))
+                .await?
+                .map_err(refusal::failed)?
+        {
+            wait(&mut watch, longer, block.step(script.encode()))
+                .await?
+                .map_err(refusal::failed)?;
         }
         wait(&mut watch, longer, block.publish_changes()).await?.map_err(refusal::failed)?;
 

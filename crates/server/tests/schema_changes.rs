@@ -5,7 +5,7 @@ mod harness;
 
 use std::sync::atomic::{AtomicBool, AtomicI64, Ordering::Relaxed};
 
-use harness::{Cluster, eventually};
+use harness::{Cluster, ask, eventually};
 use postgres::Client;
 use postgres::error::SqlState;
 
@@ -303,4 +303,33 @@ fn an_index_whose_statement_is_ended_or_whose_node_dies_does_not_stay() {
     persist(|| admin.batch_execute(CREATE)).unwrap();
     let duplicate = admin.batch_execute("INSERT INTO t VALUES (0, 99999)").unwrap_err();
     assert_eq!(duplicate.code(), Some(&SqlState::UNIQUE_VIOLATION));
+}
+
+#[test]
+fn two_changes_do_not_both_commit_if_each_has_read_that_the_other_is_absent() {
+    let cluster = Cluster::start(1);
+    let [mut idle, mut first, mut second] = [(); 3].map(|()| cluster.connect(0));
+    idle.batch_execute("CREATE TABLE busy (id int)").unwrap();
+    for (number, (rival, outcome)) in [("unread", ""), ("awaited", "40001")].iter().enumerate() {
+        idle.batch_execute("BEGIN; INSERT INTO busy VALUES (1)").unwrap();
+        assert_eq!(ask(&mut first, "BEGIN; SELECT to_regclass('awaited') IS NULL"), "t");
+        let change = format!("CREATE TABLE own{number} (); ALTER TABLE busy ADD c{number} int");
+        first.batch_execute(&change).unwrap();
+        let begun = commits_begun(&cluster);
+        std::thread::scope(|scope| {
+            let commit = scope.spawn(|| ask(&mut first, "COMMIT"));
+            eventually("the commit waits", || commits_begun(&cluster) != begun);
+            let absent = format!("BEGIN; SELECT to_regclass('own{number}') IS NULL");
+            assert_eq!(ask(&mut second, &absent), "t");
+            second.batch_execute(&format!("CREATE TABLE {rival} (); COMMIT")).unwrap();
+            idle.batch_execute("ROLLBACK").unwrap();
+            assert_eq!(commit.join().unwrap(), *outcome);
+        });
+    }
+}
+
+fn commits_begun(cluster: &Cluster) -> Option<String> {
+    let url = format!("http://127.0.0.1:{}/metrics", cluster.http_port(0));
+    let metrics = ureq::get(url).call().unwrap().body_mut().read_to_string().unwrap();
+    metrics.lines().find(|line| line.contains("catalog_commit_begun")).map(Into::into)
 }

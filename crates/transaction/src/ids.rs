@@ -76,6 +76,16 @@ impl Age {
     /// everybody, its ages count from here, until one that knows replaces them.
     pub(crate) const UNDATED: u64 = 1 << 62;
 
+    /// Younger than any transaction, and in the same order as others of its kind.
+    pub(crate) fn after_all(self) -> Age {
+        Age { micros: self.micros | 1 << 63, ..self }
+    }
+
+    /// Undoes that.
+    pub(crate) fn actual(self) -> Age {
+        Age { micros: self.micros & !(1 << 63), ..self }
+    }
+
     pub(crate) fn is_dated(self) -> bool {
         self.micros < Age::UNDATED
     }

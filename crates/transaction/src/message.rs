@@ -21,6 +21,7 @@ use crate::ids::{Age, AttemptId, Key};
 use crate::locks::{Borrower, Owner, Target};
 use crate::share::offer::Offer;
 use crate::snapshot::{CutId, CutMessage, Question, Stamp};
+use crate::txn::everywhere::LockSet;
 use crate::{Claim, Failure, Halt, Mode};
 
 #[derive(Debug, Deserialize, Serialize)]
@@ -113,6 +114,8 @@ pub(crate) enum ToPrimary<'a> {
     Trace(AttemptId, Trace),
     /// The same, for whichever attempt a request is at. Since cluster version 3.
     TraceRequest(RequestId, Trace),
+    /// As `Probe`, for a transaction that would be run again unseen. Since cluster version 3.
+    ProbeWhole(AttemptId, Probe),
 }
 
 #[derive(Clone, Debug, Deserialize, Serialize)]
@@ -283,6 +286,13 @@ pub(crate) struct WaitId {
     pub owner: Owner,
     pub partition: PartitionId,
     pub number: u64,
+}
+
+impl WaitId {
+    /// As the lock table has it. One that gives way counts as the youngest only for being the victim.
+    pub fn waiter(&self) -> Owner {
+        Owner { age: self.owner.age.actual(), ..self.owner }
+    }
 }
 
 #[derive(Debug, Deserialize, Serialize)]
@@ -459,6 +469,14 @@ pub(crate) enum Op {
     /// For an interactive transaction's coordinator: it is not to commit if one of these has been redefined
     /// since the catalog with this sequence number. Since cluster version 3.
     RelyOn(Box<(Definers, u64)>),
+    /// As `Lock` or `Exclude`, but a deadlock that would cost a client its transaction makes this time
+    /// out instead. Since cluster version 3.
+    TryLock(Box<(LockSet, Duration)>),
+    /// Swaps what that has locked for barriers, and waits for the holders to go. `Unlock` lifts them.
+    /// Since cluster version 3.
+    Drain(Box<(LockSet, Duration)>),
+    /// Waits for each lock in turn, and keeps none. Since cluster version 3.
+    Await(Box<(LockSet, Option<Duration>)>),
 }
 
 #[derive(Clone, Debug, Deserialize, Serialize)]

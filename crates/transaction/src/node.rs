@@ -242,7 +242,11 @@ impl Node {
             ToPrimary::IsUndecided(question) => state.on_question(partition, question),
             ToPrimary::Probe(attempt, probe) => {
                 state.admit_awaited(partition, attempt);
-                state.on_probe(partition, attempt, probe);
+                state.on_probe(partition, attempt, probe, false);
+            }
+            ToPrimary::ProbeWhole(attempt, probe) => {
+                state.admit_awaited(partition, attempt);
+                state.on_probe(partition, attempt, probe, true);
             }
             ToPrimary::Trace(attempt, trace) => state.on_trace(partition, attempt, trace),
             ToPrimary::TraceRequest(id, trace) => state.trace_request(partition, id, trace),

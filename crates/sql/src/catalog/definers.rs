@@ -22,6 +22,9 @@ pub enum Definer<'a> {
     Right { object: Oid, role: Oid },
     /// That a namespace of this name has nothing which hides what a bare name has meant.
     OnPath(&'a str),
+    /// The same for one name. With none, that the namespace stays, and hides no built-in. An open
+    /// transaction relies on these instead, since its client would see a needless abort.
+    Name { namespace: &'a str, name: Option<&'a str> },
     /// For a statement that has read the catalog, or found that something is missing or forbidden.
     Anything,
 }
@@ -40,6 +43,10 @@ impl Definer<'_> {
             Definer::Anything => return 0,
             Definer::Right { object, role } => u64::from(object.0) << 32 | u64::from(role.0),
             Definer::OnPath(name) => key::distribution_hash(&Value::from(name)),
+            Definer::Name { namespace, name } => {
+                let hash = |text: &str| key::distribution_hash(&Value::from(text));
+                hash(namespace).wrapping_mul(ODD) ^ hash(name.unwrap_or_default())
+            }
         };
         ((hash ^ hash >> 29).wrapping_mul(ODD) >> 33) as u32
     }
@@ -107,6 +114,11 @@ impl Redefinition<'_> {
             .chain(changed(&later.owners, &access.owners))
             .chain(later.secured.symmetric_difference(&access.secured).copied());
         self.objects.extend(all);
+        for (namespace, &id) in old.namespaces.0.iter().filter(has_moved) {
+            if !old.is_temporary(id) {
+                self.add(Definer::Name { namespace, name: None });
+            }
+        }
         // An index is used by way of its table, but can also be named.
         for table in old.tables.values() {
             let later = || new.tables.get(&table.id).into_iter().flat_map(|it| it.all_indexes());
@@ -163,6 +175,9 @@ impl Redefinition<'_> {
             }
             self.add(Definer::Anything);
             let mut hides = is_new && is_routine && system::is_built_in(name);
+            if hides {
+                self.add(Definer::Name { namespace, name: None });
+            }
             let namesakes = old.range((is_routine, name, "", Oid(0))..);
             for &(.., its, other) in namesakes.take_while(|it| (it.0, it.1) == (is_routine, name)) {
                 self.objects.extend((is_new && its == namespace).then_some(other));
@@ -170,6 +185,7 @@ impl Redefinition<'_> {
             }
             if hides {
                 self.add(Definer::OnPath(namespace));
+                self.add(Definer::Name { namespace, name: Some(name) });
                 // It is on that role's path as `$user`.
                 let user = self.old.access.roles.get(namespace);
                 self.numbers.extend(user.map(|role| Definer::Object(role.id).number()));

@@ -133,7 +133,11 @@ impl Backfill {
         // The old rows lack the hidden columns of an index on expressions.
         let columns = index.iter().flat_map(|index| index.columns.iter().copied());
         let hidden = Vec::from_iter(columns.filter(|&it| table.columns[it].is_derived()));
-        let mode = if hidden.is_empty() { Mode::Shared } else { Mode::Exclusive };
+        // A writer may read a row, lock its entry, and only then wait for the batch. That deadlock
+        // would now cost it its transaction.
+        let may_abort_writer = index.is_some() && !run.txn.is_cheap_to_retry();
+        let is_shared = hidden.is_empty() && !may_abort_writer;
+        let mode = if is_shared { Mode::Shared } else { Mode::Exclusive };
 
         let next = self.end_of_batch(run, table.space, from).await?;
         let to = next.as_deref().unwrap_or(&[AFTER_ALL]);

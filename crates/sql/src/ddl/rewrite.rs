@@ -32,6 +32,9 @@ pub struct RowLocks {
     awaited: Vec<Stretch>,
     mode: Mode,
     read: Vec<Stretch>,
+    /// Outside a block: all that its commit will lock. To take that only then would deadlock it with
+    /// whoever has read a row, or has locked an entry, and now waits to write.
+    excluded: Vec<Stretch>,
 }
 
 impl Pending {
@@ -139,8 +142,11 @@ impl Editor<'_> {
     pub(super) fn row_locks_of<'t>(&self, tables: impl Iterator<Item = &'t Table>) -> RowLocks {
         let shared =
             tables.filter(|it| !it.is_reference() && !self.run.is_private(&self.schema, it.id));
-        let read = Vec::from_iter(shared.map(|table| (table.space, Vec::new(), None)));
-        RowLocks { awaited: read.clone(), mode: Mode::Exclusive, read }
+        let (shared, whole) = (Vec::from_iter(shared), |space| (space, Vec::new(), None));
+        let read = Vec::from_iter(shared.iter().map(|table| whole(table.space)));
+        let spaces = shared.iter().flat_map(|table| table.spaces());
+        let excluded = spaces.filter(|_| !self.run.is_in_block()).map(whole).collect();
+        RowLocks { awaited: read.clone(), mode: Mode::Exclusive, read, excluded }
     }
 
     async fn review(&self, table: Oid, consequence: Consequence) -> Flow<()> {
@@ -302,9 +308,12 @@ impl Editor<'_> {
     }
 
     pub(super) async fn read_share(&self, table: &Table, share: &[PartitionId]) -> Flow<Buffer> {
-        if let Some(RowLocks { awaited, mode, read }) = self.row_locks.take() {
+        if let Some(RowLocks { awaited, mode, read, excluded }) = self.row_locks.take() {
             self.run.txn.wait_for_users(&awaited, mode).await?;
-            self.run.txn.lock_before_scans(&read, Mode::Shared).await?;
+            match excluded.is_empty() {
+                true => self.run.txn.lock_before_scans(&read, Mode::Shared).await?,
+                false => self.run.txn.lock_before_scans(&excluded, Mode::Exclusive).await?,
+            }
         }
         // What is found here must not be undone by a transaction that goes by the old schema.
         if !self.run.is_private(&self.schema, table.id) {

@@ -7,7 +7,7 @@ use std::rc::Rc;
 use shardline_value::Result;
 
 use super::event::{Cause, Event};
-use super::views::UsedViews;
+use super::uses::Uses;
 use super::{Flow, Run, breathe};
 use crate::bail;
 use crate::catalog::{Deferral, Oid, Schema};
@@ -22,7 +22,7 @@ pub(super) struct Deferred {
     /// What `SET CONSTRAINTS` has said of all constraints, and since then of single ones.
     all: Option<bool>,
     named: Rc<BTreeMap<Oid, bool>>,
-    pub views: Option<UsedViews>,
+    pub uses: Option<Uses>,
 }
 
 #[derive(Clone, Default)]
@@ -196,12 +196,11 @@ impl Run {
 
     /// Says whether the commit will have anything to handle.
     pub(super) fn suspend_deferred(&self) -> bool {
-        let has_lost_right = self.has_lost_right();
-        let Some(mut deferred) = self.deferred.take() else { return false };
-        deferred.views.iter_mut().for_each(|it| it.database = self.database.borrow().clone());
+        let must_validate = self.must_validate_commit();
+        let Some(deferred) = self.deferred.take() else { return false };
         let has_events = deferred.log.count > 0;
         self.txn.set_engine_state(Rc::new(deferred));
-        has_events || has_lost_right
+        has_events || must_validate
     }
 
     /// An event holds values in the layout that its table had when it was queued.

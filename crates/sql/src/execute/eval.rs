@@ -20,6 +20,8 @@ pub struct Frame<'a> {
     variables: RefCell<Vec<Value>>,
     /// How often the job had changed the schema when the plans that use this frame were made.
     pub(super) schema_changes: Cell<u32>,
+    /// Whether it is within a read of the catalogs that has been noted as a whole.
+    pub(super) is_noted: Cell<bool>,
     pub(super) common_tables: Option<&'a dyn CommonTables>,
 }
 
@@ -79,6 +81,7 @@ impl<'a> Frame<'a> {
             context,
             variables: RefCell::new(variables),
             schema_changes: Cell::new(0),
+            is_noted: Cell::new(false),
             common_tables: None,
         }
     }
@@ -86,7 +89,7 @@ impl<'a> Frame<'a> {
     /// A copy whose variables go their own way.
     pub(super) fn fork(&self) -> Frame<'a> {
         let (variables, schema_changes) = (self.variables.clone(), self.schema_changes.clone());
-        Frame { variables, schema_changes, ..*self }
+        Frame { variables, schema_changes, is_noted: self.is_noted.clone(), ..*self }
     }
 
     /// Gives the slots that have no value yet the ones in `initial`.

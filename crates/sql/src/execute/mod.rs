@@ -11,6 +11,7 @@
 
 mod access;
 mod aggregate;
+mod catalog_reads;
 mod check;
 mod copy;
 mod deferred;
@@ -26,6 +27,7 @@ mod join;
 mod lazy;
 mod measure;
 mod memory;
+mod names;
 mod operators;
 mod order;
 mod page;
@@ -45,7 +47,7 @@ mod trigger;
 mod update;
 mod upgrades;
 mod upsert;
-mod views;
+mod uses;
 mod wait;
 mod window;
 mod write;
@@ -212,7 +214,11 @@ impl Attempt<'_> {
     pub fn undo(self) -> Result<()> {
         self.run.txn.roll_back(&self.savepoint);
         self.run.cursors.borrow_mut().roll_back_to(self.cursors);
-        self.run.deferred.replace(self.deferred.clone());
+        // What it has read stays read.
+        let undone = self.run.deferred.replace(self.deferred.clone());
+        if let Some(uses) = undone.and_then(|it| it.uses) {
+            self.run.with_deferred(|deferred| deferred.uses = Some(uses));
+        }
         self.run.forget_reference_changes(&self.reference_changes);
         self.run.backend.iter().for_each(|backend| backend.undo_effects(self.effects));
         self.run.replace_settings(self.assigned.clone());

@@ -22,6 +22,7 @@ impl Run {
     ) -> Boxed<'a, bool> {
         let inputs = &plan.inputs;
         match &plan.operator {
+            _ if self.is_catalog_read(frame, plan) => self.read_catalogs(frame, plan, sink),
             Operator::Values(rows) => Box::pin(self.values(frame, rows, sink)),
             Operator::Scan(scan) => match scan.wait {
                 Wait::Block => self.scan(frame, scan, sink),
@@ -122,6 +123,7 @@ impl Run {
             plan = &plan.inputs[0];
         }
         match &plan.operator {
+            _ if self.is_catalog_read(frame, plan) => self.read_catalogs(frame, plan, sink).await,
             Operator::Project(exprs) if !exprs.iter().any(Expr::waits) => {
                 self.project(frame, &plan.inputs[0], exprs, sink).await
             }

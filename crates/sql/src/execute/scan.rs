@@ -20,6 +20,9 @@ pub const AFTER_ALL: u8 = 0xFF;
 const MOST_COMBINATIONS: usize = 10_000;
 /// Finding where more rows than this end would hold up the node, so the rest of the range is locked.
 pub(super) const MOST_ROWS_LOCKED_APART: usize = 4096;
+/// Before it fetches so many rows through an index, a job waits for their writers with none of them
+/// locked. Fewer are not worth the round trip.
+const FEWEST_AWAITED_FIRST: usize = 5;
 
 #[derive(Clone)]
 pub(super) struct KeyRange {
@@ -379,6 +382,17 @@ impl Run {
         let is_key_enough = mode.is_read()
             && reader.scan.intent == Intent::Read
             && !relation.stored.iter().any(|&column| reader.scan.wanted[column]);
+        let may_wait = !is_key_enough && reader.scan.wait == Wait::Block && !self.only_reads.get();
+        if may_wait && keys.len() >= FEWEST_AWAITED_FIRST {
+            for some in keys.chunks(MOST_ROWS_LOCKED_APART) {
+                let placed =
+                    some.iter().filter_map(|key| match Spot::of_key(self, relation, key).place {
+                        Place::Partition(partition) => Some((partition, &key[..])),
+                        Place::Catalog => None,
+                    });
+                Box::pin(self.txn.wait_before_reads(relation.table.space, placed, mode)).await?;
+            }
+        }
         let fetches =
             keys.iter().map(|key| Spot::of_key(self, relation, key).access(Verb::Read(mode)));
         let rows: Vec<Option<Vec<u8>>> = match is_key_enough {

@@ -74,9 +74,14 @@ impl Run {
     /// Has the statement run again if one of these is redefined before it ends.
     #[inline]
     pub fn rely_on<'a>(&self, definers: impl IntoIterator<Item = Definer<'a>>) {
+        self.rely_on_numbers(definers.into_iter().map(Definer::number));
+    }
+
+    #[inline]
+    pub(super) fn rely_on_numbers(&self, numbers: impl IntoIterator<Item = u32>) {
         let mut known = self.relied_on.borrow_mut();
         let count = known.len();
-        for number in definers.into_iter().map(Definer::number) {
+        for number in numbers {
             if !known.contains(&number) {
                 known.push(number);
             }

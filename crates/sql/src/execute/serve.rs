@@ -94,6 +94,12 @@ pub async fn run_job(engine: SqlEngine, txn: Txn, bytes: Vec<u8>) -> Result<Vec<
     }
     let has_events = !matches!(job, Job::Accesses { .. });
     let answer = match job {
+        Job::Script { steps, is_only_step: false, commits: false, .. }
+            if steps.is_empty() && run.here.is_none() =>
+        {
+            Box::pin(run.validate_in_turn()).await.map_err(halt)?;
+            return Ok(job::encode(&Reply::default()));
+        }
         Job::Script { steps, sequences, is_only_step, commits, .. } => {
             if run.backend.as_ref().is_some_and(|backend| !backend.restart_step()) {
                 let message = "could not run the statement again, since it has released a lock";
@@ -238,7 +244,10 @@ impl Run {
         }
         if !is_whole {
             self.resume_deferred();
-            self.validate_views().map_err(|error| Halt::Error(job::encode(&Reply::from(error))))?;
+            self.validate_uses().await.map_err(|stop| match stop {
+                Stop::Error(error) => Halt::Error(job::encode(&Reply::from(error))),
+                Stop::Abort(abort) => abort.into(),
+            })?;
         }
         let end = (is_whole || commits).then_some(None);
         let mut shown_under = SmallVec::<[_; 2]>::new();
@@ -439,7 +448,7 @@ impl Run {
         mut size: Option<&mut ReplySize>,
     ) -> Flow<Outcome> {
         self.require(&planned.needs)?;
-        self.note_views(&planned.needs);
+        self.note_uses(&planned.needs);
         let Some(plan) = &planned.plan else {
             let frame = self.frame(planned.arguments(values, &self.context())?);
             let environment =

@@ -99,6 +99,7 @@ impl Run {
                 if builtin.leaves_a_trace() && self.is_ahead.get() {
                     self.check_asked_for(None, false)?;
                 }
+                self.note_lookup(frame, *builtin, &arguments);
                 let _latest = self.see_latest();
                 builtin.call(self, &arguments).await
             }),

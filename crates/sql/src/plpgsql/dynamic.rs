@@ -96,7 +96,7 @@ impl Interpreter<'_> {
         };
         let planned = self.plan_dynamic(statement, &types, &tables)?;
         self.run.require(&planned.needs)?;
-        self.run.note_views(&planned.needs);
+        self.run.note_uses(&planned.needs);
         let frame = self.run.frame(planned.arguments(values, &self.run.context())?);
         Ok((planned, frame))
     }

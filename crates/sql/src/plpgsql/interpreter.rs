@@ -329,7 +329,7 @@ impl Interpreter<'_> {
             check_reads_only(unit.plan.as_ref())?;
         }
         self.run.require(&unit.needs)?;
-        self.run.note_views(&unit.needs);
+        self.run.note_uses(&unit.needs);
         Ok(unit)
     }
 

@@ -291,6 +291,10 @@ impl Backend {
         self.transaction.borrow_mut().may_have_written = true;
     }
 
+    pub(crate) fn may_have_written(&self) -> bool {
+        self.transaction.borrow().may_have_written
+    }
+
     pub fn savepoint(&self) -> usize {
         self.transaction.borrow().effects.len()
     }

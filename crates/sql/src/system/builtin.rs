@@ -134,6 +134,12 @@ impl Builtin {
         )
     }
 
+    /// Whether its result follows from the schema and the settings alone.
+    pub fn shows_schema(self) -> bool {
+        use Builtin::*;
+        matches!(self, Lookup(_) | SerialSequence | CurrentUser | SessionUser | CurrentSetting)
+    }
+
     pub async fn call(self, run: &Run, arguments: &[Value]) -> Flow<Value> {
         // A lookup needs only its first argument, as `format_type(oid, NULL)` shows.
         let needed = match self {

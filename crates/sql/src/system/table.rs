@@ -100,6 +100,11 @@ impl SystemTable {
         Some(query)
     }
 
+    /// Whether its rows follow from the schema alone.
+    pub fn shows_schema(&self) -> bool {
+        matches!(self.source, Source::Schema(_))
+    }
+
     pub async fn rows(&self, run: &Run) -> Flow<Rc<[Row]>> {
         if self.is_restricted {
             run.require_superuser(&format!("read {}", self.name))?;

@@ -143,6 +143,25 @@ fn a_failed_index_is_dropped_without_waiting_for_those_who_use_its_table() {
 }
 
 #[test]
+fn a_failed_index_keeps_no_entry_of_a_transaction_that_was_open() {
+    let node = TestNode::start(PARTITIONS);
+    node.run(
+        "CREATE TABLE t (id int PRIMARY KEY, v text, pad text);
+        INSERT INTO t SELECT i, i, repeat('x', 1000) FROM generate_series(1, 1200) i",
+    );
+    let backfill = begin(&node, "CREATE UNIQUE INDEX i ON t (v)");
+    let fill = "INSERT INTO t SELECT i, repeat('x', 400) || i FROM generate_series(2001, 3000) i";
+    let writer = open(&node, fill);
+    let undo = Script::backfill(Session::default(), backfill, BackfillStep::Undo);
+    assert_eq!(reply(node.wait(node.submit(&undo))).error, None);
+    node.wait(writer.commit()).unwrap();
+    node.run("DROP TABLE t");
+    node.idle(A_WHILE);
+    let bytes: u64 = node.node.status().copies.iter().map(|copy| copy.bytes).sum();
+    assert!(bytes < 200_000, "{bytes}");
+}
+
+#[test]
 fn a_foreign_key_is_not_marked_valid_if_its_parent_has_changed_meanwhile() {
     let partitioned = "PARTITION BY RANGE (id); CREATE TABLE part PARTITION OF parents DEFAULT";
     for (layout, change) in [

@@ -318,3 +318,92 @@ fn an_open_transaction_cannot_commit_what_it_did_with_a_revoked_right() {
         assert_eq!(node.wait(block.commit()).is_ok(), commits, "{change}");
     }
 }
+
+const PATH: &str = "SELECT set_config('search_path', 'absent, front, public, back', true)";
+
+/// Whether a block that has run `first` can go on after a change, and whether one can commit.
+fn outlasts(setup: &str, first: &str, change: &str) -> [bool; 2] {
+    [false, true].map(|commits| {
+        let node = shop();
+        ask(&node, &format!("CREATE SCHEMA front; CREATE SCHEMA back; {setup}"));
+        let mut block = open(&node, &format!("{PATH}; UPDATE b SET n = 1; {first}"));
+        ask(&node, change);
+        if commits {
+            return node.wait(block.commit()).is_ok();
+        }
+        let error = node.wait(node.step(&mut block, "UPDATE b SET n = 2")).error;
+        error.inspect(|it| assert_eq!(it.code.as_str(), "40001", "{change}")).is_none()
+    })
+}
+
+#[test]
+fn an_open_transaction_never_sees_two_objects_under_one_name() {
+    let setup = "CREATE TABLE t (x int); CREATE VIEW v AS SELECT 1; CREATE SEQUENCE s;
+        CREATE DOMAIN d AS int; CREATE FUNCTION g(numeric) RETURNS int RETURN 1;
+        CREATE TABLE front.u (); CREATE SCHEMA other; CREATE TABLE other.t ();
+        CREATE FUNCTION own(k int) RETURNS bigint LANGUAGE plpgsql SET search_path = back, public
+            AS 'BEGIN RETURN (SELECT count(*) FROM a WHERE id = k); END'";
+    for (first, change, is_fine) in [
+        ("TABLE t", "CREATE TABLE front.t ()", false),
+        ("TABLE t", "CREATE SCHEMA absent; CREATE VIEW absent.t AS SELECT", false),
+        ("TABLE t", "ALTER SCHEMA other RENAME TO absent", false),
+        ("TABLE t", "ALTER TABLE other.t SET SCHEMA front", false),
+        ("TABLE front.u", "ALTER SCHEMA front RENAME TO old", false),
+        ("TABLE v", "CREATE TABLE front.v ()", false),
+        ("SELECT nextval('s')", "CREATE SEQUENCE front.s", false),
+        ("SELECT 1::d", "CREATE DOMAIN front.d AS text", false),
+        ("SELECT g(1)", "CREATE FUNCTION back.g(int) RETURNS int RETURN 2", false),
+        (
+            "SELECT lower('a'::varchar)",
+            "CREATE FUNCTION lower(varchar) RETURNS int RETURN 2",
+            false,
+        ),
+        ("SELECT own(1)", "CREATE TABLE back.a ()", false),
+        ("TABLE t", "CREATE TABLE back.t ()", true),
+        ("TABLE t", "CREATE TABLE front.v ()", true),
+        ("TABLE t", "CREATE SCHEMA tenant; CREATE TABLE tenant.t ()", true),
+    ] {
+        assert_eq!(outlasts(setup, first, change), [is_fine; 2], "{first}; {change}");
+    }
+}
+
+#[test]
+fn an_open_transaction_fails_if_and_only_if_what_it_has_read_of_the_catalogs_changes() {
+    let columns = "SELECT column_name FROM information_schema.columns WHERE table_name = 't'";
+    let exists = "EXISTS (SELECT FROM pg_tables WHERE tablename = 'u')";
+    for (first, change) in [
+        ("SELECT to_regclass('u')".into(), "CREATE TABLE u ()"),
+        ("SELECT to_regclass('t')".into(), "DROP TABLE t"),
+        ("SELECT obj_description('t'::regclass)".into(), "COMMENT ON TABLE t IS 'new'"),
+        ("SELECT FROM pg_roles WHERE rolname = 'clerk'".into(), "CREATE ROLE clerk"),
+        (columns.into(), "ALTER TABLE t ADD y int"),
+        (format!("WITH c AS MATERIALIZED ({columns}) SELECT FROM c, c d"), "DROP TABLE t"),
+        (format!("INSERT INTO a SELECT 9, count(*) FROM ({columns}) c"), "DROP TABLE t"),
+        (format!("UPDATE a SET n = 1 WHERE {exists}"), "CREATE TABLE u ()"),
+        (format!("DO $$BEGIN IF {exists} THEN END IF; END$$"), "CREATE TABLE u ()"),
+        (
+            format!("DO $$BEGIN PERFORM 1 / {exists}::int; EXCEPTION WHEN others THEN END$$"),
+            "CREATE TABLE u ()",
+        ),
+    ] {
+        let (setup, unrelated) = ("CREATE TABLE t (x int)", "CREATE TABLE w (id int PRIMARY KEY)");
+        assert!(!outlasts(setup, &first, change)[0], "{first}");
+        assert_eq!(outlasts(setup, &first, unrelated), [true; 2], "{first}");
+    }
+}
+
+#[test]
+fn an_open_transaction_cannot_commit_what_it_did_with_a_right_that_an_owner_has_lost() {
+    for first in ["SELECT lend()", "TABLE v"] {
+        let node = shop_with_clerk();
+        let setup = "CREATE VIEW v AS TABLE a; ALTER VIEW v OWNER TO clerk;
+            CREATE FUNCTION lend() RETURNS int LANGUAGE plpgsql SECURITY DEFINER
+                AS 'BEGIN RETURN (SELECT n FROM a WHERE id = 1); END';
+            ALTER FUNCTION lend OWNER TO clerk";
+        ask(&node, setup);
+        let mut block = open(&node, first);
+        ask(&node, "REVOKE ALL ON a FROM clerk");
+        let reply = node.wait(node.step(&mut block, "UPDATE b SET n = 1"));
+        assert!(reply.has_deferred_events, "{first}");
+    }
+}

@@ -1,8 +1,10 @@
 //! A change that waits for an idle transaction holds up no other rows.
 
+use std::cell::Cell;
 use std::pin::pin;
 use std::time::Duration;
 
+use futures::future::{Either, join_all, select};
 use shardline_transaction::Request;
 
 use crate::catalog_changes::{A_WHILE, ask, open, shop};
@@ -36,6 +38,64 @@ fn a_scan_that_waits_for_an_idle_row_holds_up_no_other() {
         assert!(payments_pass(&node, 40), "{follower}");
         drop(idle);
         assert_eq!(reply(node.wait(waiting)).error, None);
+    }
+}
+
+#[test]
+fn a_scan_of_an_index_that_waits_for_an_idle_row_holds_up_no_other() {
+    for follower in [
+        "INSERT INTO b SELECT 2, sum(n) FROM a WHERE k = 1",
+        "UPDATE a SET n = 0 WHERE k = 1",
+        "SELECT FROM a WHERE k = 1 FOR UPDATE",
+    ] {
+        let node = shop();
+        ask(&node, "ALTER TABLE a ADD k int DEFAULT 1; CREATE INDEX ON a (k)");
+        ask(&node, "INSERT INTO a SELECT generate_series(3, 40), 0");
+        let idle = open(&node, "UPDATE a SET n = 5 WHERE id = 40");
+        let mut waiting = submit(&node, follower);
+        assert!(node.wait_at_most(4 * A_WHILE, &mut waiting).is_none(), "{follower}");
+        assert!(payments_pass(&node, 40), "{follower}");
+        drop(idle);
+        assert_eq!(reply(node.wait(waiting)).error, None);
+    }
+}
+
+/// Six sessions write rows of their own, in blocks that overlap without a gap.
+#[test]
+fn blocks_that_share_no_row_are_no_victims_of_a_change_and_do_not_starve_it() {
+    for change in [
+        "DROP INDEX i",
+        "CREATE INDEX ON a (n)",
+        "ALTER TABLE a ADD note text",
+        "ALTER TABLE a ADD CHECK (n >= 0)",
+        "ALTER TABLE a ALTER n TYPE numeric",
+        "INSERT INTO b SELECT 2, sum(n) FROM a",
+    ] {
+        let node = &shop();
+        ask(node, "INSERT INTO a SELECT generate_series(3, 70), 0; CREATE INDEX i ON a (n)");
+        let is_done = &Cell::new(false);
+        let session = async |number: u32| {
+            while !is_done.get() {
+                let mut block = node.node.client().begin(None);
+                for id in (0..3 + number).map(|it| 10 * number + it) {
+                    if !change.starts_with("INSERT") {
+                        let read = format!("SELECT FROM a WHERE id = {id} FOR SHARE");
+                        assert_eq!(node.step(&mut block, &read).await.error, None, "{change}");
+                    }
+                    let write = format!("UPDATE a SET n = n + 1 WHERE id = {id}");
+                    assert_eq!(node.step(&mut block, &write).await.error, None, "{change}");
+                }
+                block.commit().await.unwrap();
+            }
+        };
+        let mut sessions = pin!(join_all((1..=6).map(session)));
+        assert!(node.wait_at_most(20 * ROUND_TRIP, &mut sessions).is_none());
+        let changed =
+            node.wait_at_most(Duration::from_secs(2), select(submit(node, change), sessions));
+        let Some(Either::Left((changed, sessions))) = changed else { panic!("{change} starves") };
+        assert_eq!(reply(changed).error, None, "{change}");
+        is_done.set(true);
+        node.wait(sessions);
     }
 }
 
@@ -125,4 +185,61 @@ fn a_bulk_write_that_comes_with_a_change_of_schema_holds_up_no_payment() {
     let longest = longest_payment_beside(&node, bulk);
     assert!(longest < 12 * ROUND_TRIP, "{longest:?}");
     assert_eq!(ask(&node, "SELECT count(*) FROM c"), "8000");
+}
+
+#[test]
+fn a_bulk_write_does_not_hold_the_table_that_it_has_altered_while_it_commits() {
+    let node = TestNode::with_peers(2, 2);
+    ask(&node, "CREATE TABLE a (id int PRIMARY KEY, n int); INSERT INTO a VALUES (1, 0), (2, 0)");
+    let bulk = "ALTER TABLE a ADD note text;
+        CREATE TABLE c AS SELECT id, repeat('x', 4000) FROM generate_series(1, 8000) id";
+    let longest = longest_payment_beside(&node, bulk);
+    assert!(longest < 16 * ROUND_TRIP, "{longest:?}");
+    assert_eq!(ask(&node, "SELECT count(*) FROM c"), "8000");
+}
+
+/// Each change is in doubt for a round trip or two, and a block's step is run once more for it.
+#[test]
+fn frequent_changes_of_other_objects_cost_a_payment_only_a_few_round_trips() {
+    let node = &TestNode::with_peers(16, 4);
+    ask(node, "CREATE TABLE a (id int PRIMARY KEY, n int); CREATE TABLE other (id int)");
+    ask(node, "INSERT INTO a SELECT generate_series(0, 7), 0; CREATE ROLE clerk");
+    let longest = &Cell::new(Duration::ZERO);
+    let payer = async |number: u32| loop {
+        let began = node.now.get();
+        let pay = |id| format!("UPDATE a SET n = n + 1 WHERE id = {id}");
+        let writes = [pay(2 * number), pay(2 * number + 1)];
+        if number < 2 {
+            assert_eq!(reply(submit(node, &writes.join(";")).await).error, None);
+        } else {
+            let mut block = node.node.client().begin(None);
+            for write in writes {
+                assert_eq!(node.step(&mut block, &write).await.error, None);
+            }
+            block.commit().await.unwrap();
+        }
+        longest.update(|it| it.max(node.now.get() - began));
+    };
+    let mut payers = pin!(join_all((0..4).map(payer)));
+    node.wait_at_most(100 * ROUND_TRIP, &mut payers);
+    let alone = longest.take();
+    for change in [
+        "CREATE TABLE new (id int PRIMARY KEY)",
+        "ALTER TABLE other ADD extra int",
+        "CREATE OR REPLACE FUNCTION unused() RETURNS int RETURN 1",
+        "GRANT SELECT ON other TO clerk",
+        "REVOKE SELECT ON other FROM clerk",
+        "ALTER TABLE other DROP extra",
+        "DROP TABLE new",
+    ]
+    .repeat(3)
+    {
+        let Either::Left((changed, _)) = node.wait(select(submit(node, change), &mut payers))
+        else {
+            unreachable!()
+        };
+        assert_eq!(reply(changed).error, None);
+        node.wait_at_most(10 * ROUND_TRIP, &mut payers);
+    }
+    assert!(longest.get() < alone + 7 * ROUND_TRIP, "{:?}, and {alone:?} alone", longest.get());
 }

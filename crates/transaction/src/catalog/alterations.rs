@@ -8,7 +8,8 @@
 use rustc_hash::FxHashMap;
 use shardline_store::Space;
 
-use super::Pointer;
+use super::{Definers, Pointer};
+use crate::ids::AttemptId;
 use crate::participant::primary::Primary;
 
 const MOST_REMEMBERED: usize = 16 << 10;
@@ -16,15 +17,22 @@ const MOST_REMEMBERED: usize = 16 << 10;
 pub(crate) struct Alterations {
     /// It knows all that was altered after this sequence number.
     complete_after: u64,
+    /// That of the partition's latest split, which alters every space but redefines nothing.
+    split_at: u64,
     latest: FxHashMap<Space, u64>,
 }
 
 impl Alterations {
     pub fn after(pointer: &Pointer) -> Alterations {
-        Alterations { complete_after: pointer.version.sequence, latest: FxHashMap::default() }
+        let complete_after = pointer.version.sequence;
+        Alterations { complete_after, split_at: 0, latest: FxHashMap::default() }
     }
 
     pub fn may_include(&self, spaces: &[Space], since: u64) -> bool {
+        since < self.split_at || self.may_include_but_for_splits(spaces, since)
+    }
+
+    pub fn may_include_but_for_splits(&self, spaces: &[Space], since: u64) -> bool {
         let is_later = |space| self.latest.get(space).is_some_and(|&at| at > since);
         since < self.complete_after || spaces.iter().any(is_later)
     }
@@ -43,11 +51,24 @@ impl Alterations {
 impl Primary {
     /// Takes up the pointer that has just been committed. Without `altered`, anything may have been.
     pub fn follow_pointer(&mut self, pointer: Pointer, altered: Option<&[Space]>) {
+        let (old, new) = (self.catalog.version, pointer.version);
         match altered {
+            None if (new.sequence, new.splits) == (old.sequence + 1, old.splits + 1) => {
+                self.alterations.split_at = new.sequence;
+            }
             Some(spaces) => self.alterations.note(spaces, pointer.version.sequence),
             None => self.alterations = Alterations::after(&pointer),
         }
         self.catalog = pointer;
+    }
+
+    /// For a branch that has only to commit, and is not to if one of these has been redefined.
+    pub fn rely_on(&mut self, attempt: AttemptId, definers: Definers, mut since: u64) {
+        if !self.alterations.may_include_but_for_splits(&definers, since) {
+            since = since.max(self.catalog.version.sequence);
+        }
+        let branch = self.branch(attempt);
+        (branch.definers, branch.catalog_sequence) = (definers, since);
     }
 
     pub fn has_altered(&self, space: Space, since: u64) -> bool {

@@ -16,6 +16,7 @@ use crate::locks::Target;
 use crate::message::{Bytes, CatalogChange, HotRows, Op, Versions, encode};
 use crate::participant::branch::Branch;
 use crate::participant::writes::{Change, Writes};
+use crate::txn::everywhere::LockSet;
 use crate::{Abort, Mode, PartitionMap, Txn};
 
 /// A delta of up to this size goes to every partition, so that no node need fetch it.
@@ -113,8 +114,8 @@ impl Txn {
         self.alter_spaces(dropped.iter().copied().chain([SCHEMA]))
     }
 
-    /// Drops a space that nobody reads, without waiting for those who have written to it. What they
-    /// commit there afterwards is garbage.
+    /// Drops a space that nobody reads, without waiting for those who have written to it. Each of
+    /// them empties it again as it commits.
     pub fn discard_space(&self, space: Space) -> Result<(), Abort> {
         self.with_attempt(|attempt, _| attempt.catalog.discarded.push(space))?;
         self.change_schema(Batch::new(), &[space])
@@ -183,7 +184,7 @@ impl Txn {
         Ok(())
     }
 
-    /// Before a commit: locks what the draft changes, in every partition.
+    /// Before a commit, and after `save_slices_everywhere`: locks what the draft changes, in every partition.
     pub(crate) async fn lock_catalog_changes(&self) -> Result<(), Abort> {
         let mut altered = self.with_attempt(|attempt, replication| {
             replication.count("catalog_commit_begun");
@@ -205,7 +206,7 @@ impl Txn {
                 attempt.catalog.targets(schema_space)
             })?;
             // A partition that has been split off is waited for like the rest, with nothing held.
-            let (latest, partition) = self.lock_everywhere(Op::Exclude(targets)).await?;
+            let (latest, partition) = self.lock_everywhere(LockSet { targets, mode: None }).await?;
             if latest.splits <= self.catalog().version.splits {
                 return Ok(());
             }
@@ -218,14 +219,13 @@ impl Txn {
     }
 
     /// This lock puts all changes in one order. Its holder seldom waits for another transaction's rows.
-    async fn lock_latest_version(&self) -> Result<CatalogVersion, Abort> {
+    pub(crate) async fn lock_latest_version(&self) -> Result<CatalogVersion, Abort> {
         let name = vec![Target::Key(Key::catalog_name())];
         self.lock_in(PartitionId::SYSTEM, name, Mode::Exclusive).await
     }
 
     /// After `lock_catalog_changes`: makes the draft the next version, and queues it for every partition.
     pub(crate) async fn publish_catalog(&self) -> Result<(), Abort> {
-        self.save_slices_everywhere().await?;
         let version = self.lock_latest_version().await?;
         let system = self.shared.state().replication.route(PartitionId::SYSTEM).primary.node;
         self.rebase(self.shared.catalog(version, Some(system)).await?)?;

@@ -62,7 +62,7 @@ pub(crate) fn add_definers(to: &mut Definers, more: &[Space]) {
 )]
 pub struct CatalogVersion {
     /// Counts the committed changes.
-    sequence: u64,
+    pub(crate) sequence: u64,
     /// Tells drafts apart.
     #[serde(with = "postcard::fixint::le")]
     nonce: u64,

@@ -99,8 +99,7 @@ impl Txn {
         if self.cluster_version() >= ClusterVersion::RELEASE_0_3 {
             let definers = definers.map(space_of).collect();
             let _ = self.with_attempt(|attempt, _| {
-                attempt.kept_definers =
-                    Some(Box::new((definers, attempt.catalog.base.version.sequence)));
+                attempt.kept_definers = Some(Box::new((definers, attempt.catalog.base.version)));
             });
         }
     }

@@ -126,7 +126,7 @@ impl Txn {
         let first_key = |space| Key::new(Space(space), &[]);
         let gaps = gaps.filter(|(start, end)| start < end);
         let gaps = gaps.map(|(start, end)| Target::range(first_key(start), first_key(end)));
-        self.lock_all(gaps.collect(), Mode::Exclusive, None).await?;
+        self.lock_all(gaps.collect(), Mode::Exclusive, None, false).await?;
         self.with_primary(|primary, replication| {
             let spaces = primary.rows(replication).spaces().filter(|&space| is_engines(space));
             let lost = Vec::from_iter(spaces.filter(|space| kept.binary_search(space).is_err()));

@@ -26,7 +26,7 @@ use crate::snapshot::reader::Cut;
 use crate::state::{State, tell};
 use crate::timeouts::{GIVE_UP, POLL, TIDY, fan_out, queueing_threshold};
 use crate::txn::engine_locks::EngineWait;
-use crate::{Abort, Halt, SchemaLocks, SchemaPriority};
+use crate::{Abort, Halt, PartitionMap, SchemaLocks, SchemaPriority};
 
 /// A coordinator's state in two-phase commit. Once it has logged a decision the attempt is gone,
 /// and `decision` does the rest.
@@ -76,7 +76,7 @@ pub(crate) struct Attempt {
     /// Those of its statement, or of all of it if it is whole.
     pub definers: Definers,
     /// See `Txn::rely_until_commit`.
-    pub kept_definers: Option<Box<(Definers, u64)>>,
+    pub kept_definers: Option<Box<(Definers, CatalogVersion)>>,
     /// Whether some partition has yet to say that the schema is the latest.
     pub must_check_schema: bool,
     /// Whether it goes by one schema from start to end, as an interactive transaction does not.
@@ -264,11 +264,14 @@ impl Attempt {
         let changes_catalog = self.catalog.is_changed();
         let written = self.participants.iter().filter(|(_, p)| p.wrote || changes_catalog);
         let is_remote = |&id: &PartitionId| replication.term(id).is_none();
-        let coordinator = written.map(|(&id, _)| id).min_by_key(is_remote)?;
-        self.kept_definers
-            .take()
-            .into_iter()
-            .for_each(|it| self.queue(coordinator, Op::RelyOn(it)));
+        // One that has been split off since cannot tell what has been redefined.
+        let known = self.kept_definers.as_ref().map(|it| PartitionMap::of(replication, it.1));
+        let is_new = |id: &PartitionId| known.is_some_and(|map| id.0 >= map.count());
+        let coordinator =
+            written.map(|(&id, _)| id).min_by_key(|id| (is_new(id), is_remote(id)))?;
+        if let Some((definers, since)) = self.kept_definers.take().map(|it| *it) {
+            self.queue(coordinator, Op::RelyOn(Box::new((definers, since.sequence))));
+        }
         let all = self.participants.iter_mut();
         let participants =
             all.map(|(&id, p)| (id, p.steps, std::mem::take(&mut p.unsent))).collect();

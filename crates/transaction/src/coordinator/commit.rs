@@ -50,6 +50,7 @@ impl Txn {
             return Ok((result.map_err(Failure::Error), decided));
         }
         if result.is_ok() && changes_catalog {
+            Box::pin(self.save_slices_everywhere()).await?;
             Box::pin(self.lock_catalog_changes()).await?;
             Box::pin(self.publish_catalog()).await?;
         }

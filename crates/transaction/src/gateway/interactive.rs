@@ -13,7 +13,7 @@ use crate::coordinator::retry::{HOLD_AFTER, REPAIR_AFTER, Retries};
 use crate::ids::{Age, AttemptId};
 use crate::message::{Body, Finish, encode};
 use crate::state::Shared;
-use crate::{Abort, Catalog, Client, Failure, Halt, Savepoint, Txn};
+use crate::{Abort, Catalog, CatalogVersion, Client, Failure, Halt, Savepoint, Txn};
 
 /// Dropping it rolls it back.
 pub struct Interactive {
@@ -25,6 +25,7 @@ pub struct Interactive {
     stepping: bool,
     /// Whether a job has given its client a result.
     has_shown: bool,
+    is_saved_for_commit: bool,
     is_locked_for_commit: bool,
     is_published: bool,
     /// Its attempt, from when that is handed to its coordinator until it is known to have committed.
@@ -50,6 +51,7 @@ impl Interactive {
             txn: None,
             stepping: false,
             has_shown: false,
+            is_saved_for_commit: false,
             is_locked_for_commit: false,
             is_published: false,
             handed_off: None,
@@ -178,10 +180,10 @@ impl Interactive {
         }
     }
 
-    /// The part of a commit that may wait for long, and can be interrupted like a step. A change of
-    /// the catalog waits here for the transactions that use what it changes. Later steps must not
-    /// change the catalog.
-    pub async fn lock_for_commit(&mut self) -> Result<(), Failure> {
+    /// The first part of a commit, which can be interrupted like a step, and waits for no lock. A
+    /// change of the catalog saves its bulky writes here. Later steps must not change the catalog, or
+    /// use the rows that it has written.
+    pub async fn save_for_commit(&mut self) -> Result<(), Failure> {
         let Some(txn) = self.txn.as_ref().filter(|_| !self.stepping) else { return Ok(()) };
         let is_due = txn.with_attempt(|attempt, _| {
             attempt.phase = Phase::Running;
@@ -190,13 +192,38 @@ impl Interactive {
             attempt.catalog.is_changed()
         });
         if is_due.map_err(Failure::Aborted)?
-            && !std::mem::replace(&mut self.is_locked_for_commit, true)
+            && !std::mem::replace(&mut self.is_saved_for_commit, true)
         {
+            self.stepping = true;
+            Box::pin(txn.save_slices_everywhere()).await.map_err(Failure::Aborted)?;
+            self.stepping = false;
+        }
+        Ok(())
+    }
+
+    /// The next part, which may wait for long. A change of the catalog waits here for the transactions
+    /// that use what it changes.
+    pub async fn lock_for_commit(&mut self) -> Result<(), Failure> {
+        self.save_for_commit().await?;
+        let Some(txn) = self.txn.as_ref().filter(|_| !self.stepping) else { return Ok(()) };
+        if self.is_saved_for_commit && !std::mem::replace(&mut self.is_locked_for_commit, true) {
             self.stepping = true;
             Box::pin(txn.lock_catalog_changes()).await.map_err(Failure::Aborted)?;
             self.stepping = false;
         }
         Ok(())
+    }
+
+    /// For one that needs a step under the very catalog that its changes will follow: takes its turn
+    /// among the other changes. Returns whether one has come since it had this draft.
+    pub async fn lock_out_changes(&mut self, draft: CatalogVersion) -> Result<bool, Failure> {
+        self.lock_for_commit().await?;
+        let txn = self.txn.as_ref().filter(|_| self.is_locked_for_commit && !self.stepping);
+        let Some(txn) = txn else { return Ok(false) };
+        self.stepping = true;
+        let latest = Box::pin(txn.lock_latest_version()).await.map_err(Failure::Aborted)?;
+        self.stepping = false;
+        Ok(latest.sequence >= draft.sequence)
     }
 
     /// The last part of a commit that can be interrupted: a change of the catalog waits here for its

@@ -86,6 +86,8 @@ struct RangeLock {
 
 #[derive(Default)]
 struct Holdings {
+    /// The owner of a barrier has been found to wait for it.
+    passes_barriers: bool,
     held: SmallVec<[Target; 3]>,
     wanted: Option<Box<(Target, Request)>>,
 }
@@ -96,6 +98,8 @@ pub(crate) struct LockTable {
     /// and every request through all the ranges.
     keys: FxHashMap<Key, Box<Queue>>,
     ranges: Vec<RangeLock>,
+    /// Each holds up younger requests as a waiter does, but is never granted.
+    barriers: Vec<(Target, Request)>,
     owners: FxHashMap<AttemptId, Holdings>,
 }
 
@@ -229,8 +233,10 @@ impl LockTable {
                 None => grant = Grant::Together,
             }
         }
-        let unopposed =
-            queue.is_none() && self.ranges.is_empty() && matches!(target, Target::Key(_));
+        let unopposed = queue.is_none()
+            && self.ranges.is_empty()
+            && self.barriers.is_empty()
+            && matches!(target, Target::Key(_));
         // A claim is kept with its key, so an escrow lock is taken even under the owner's range.
         if mode != LockMode::Escrow && self.has_range_over(owner.attempt, &target, mode) {
             return Grant::Alone;
@@ -327,8 +333,34 @@ impl LockTable {
                 && !held().any(|mine| mine.overlaps(&range.target))
         };
         self.conflicting_holders(target, request).next().is_some()
+            || self.is_barred(target, request)
             || self.queues(target).any(waits_for_key)
             || self.ranges.iter().any(waits_for_range)
+    }
+
+    fn is_barred(&self, target: &Target, request: &Request) -> bool {
+        self.barriers.iter().any(|(barred, barrier)| {
+            let has_passed = |it: &Holdings| {
+                it.passes_barriers || it.held.iter().any(|mine| mine.overlaps(barred))
+            };
+            barrier.holds_up(request)
+                && barred.overlaps(target)
+                && !self.owners.get(&request.owner.attempt).is_some_and(has_passed)
+        })
+    }
+
+    /// Whether one waits at a barrier, and another has barriers here. They may be a third's, whom
+    /// that one holds up likewise.
+    pub fn is_barred_by(&self, waiter: AttemptId, other: AttemptId) -> bool {
+        waiter != other
+            && self.barriers.iter().any(|(_, it)| it.owner.attempt == other)
+            && self.wanted(waiter).is_some_and(|(target, request)| self.is_barred(target, request))
+    }
+
+    pub fn raise_barriers(&mut self, owner: Owner, targets: &[Target], mode: LockMode) {
+        self.barriers.retain(|(_, it)| it.owner.attempt != owner.attempt);
+        let request = Request { owner, mode, yields: false };
+        self.barriers.extend(targets.iter().map(|target| (target.clone(), request)));
     }
 
     fn wanted(&self, attempt: AttemptId) -> Option<&(Target, Request)> {
@@ -354,8 +386,11 @@ impl LockTable {
 
     /// The holders that a waiter waits for, some more than once: its edges in the waits-for graph.
     pub fn holders_blocking(&self, attempt: AttemptId) -> impl Iterator<Item = AttemptId> {
-        let wanted = self.wanted(attempt).into_iter();
-        wanted.flat_map(|(target, request)| self.conflicting_holders(target, request))
+        let wanted = self.wanted(attempt);
+        let is_awaited =
+            move |it: &&(_, Request)| wanted.is_none() && it.1.owner.attempt == attempt;
+        let all = wanted.into_iter().chain(self.barriers.iter().filter(is_awaited));
+        all.flat_map(|(target, request)| self.conflicting_holders(target, request))
     }
 
     /// The older waiters that a waiter may be queued behind.

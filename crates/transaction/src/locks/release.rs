@@ -2,6 +2,7 @@
 //! waiters that it has granted a lock.
 
 use std::collections::hash_map::Entry;
+use std::ops::Range;
 
 use super::{Holdings, LockMode, LockTable, Owner, Queue, Request, Target};
 use crate::ids::{AttemptId, Key};
@@ -11,6 +12,7 @@ impl LockTable {
     pub fn release(&mut self, attempt: AttemptId) -> Vec<AttemptId> {
         let mut hopeful = Vec::new();
         self.dequeue(attempt, &mut hopeful);
+        self.remove_barriers(attempt, &mut hopeful);
         if let Some(Holdings { held, .. }) = self.owners.remove(&attempt) {
             held.into_iter().for_each(|target| self.unlock(attempt, target, &mut hopeful));
         }
@@ -45,6 +47,15 @@ impl LockTable {
         self.grant_all(hopeful)
     }
 
+    /// The same for the locks that it was granted in these places.
+    pub fn release_among(&mut self, attempt: AttemptId, places: Range<usize>) -> Vec<AttemptId> {
+        let holdings = self.owners.get_mut(&attempt);
+        let freed = holdings.map(|it| Vec::from_iter(it.held.drain(places))).unwrap_or_default();
+        let mut hopeful = Vec::new();
+        freed.into_iter().for_each(|target| self.unlock(attempt, target, &mut hopeful));
+        self.grant_all(hopeful)
+    }
+
     /// Lets others pass a waiter, or stops them again.
     pub fn set_yielding(&mut self, attempt: AttemptId, yields: bool) -> Vec<AttemptId> {
         let wanted = self.owners.get_mut(&attempt).and_then(|it| it.wanted.as_deref_mut());
@@ -67,6 +78,24 @@ impl LockTable {
             self.collect_waiters(&target, &request, &mut hopeful);
         }
         self.grant_all(hopeful)
+    }
+
+    pub fn lift_barriers(&mut self, attempt: AttemptId) -> Vec<AttemptId> {
+        let mut hopeful = Vec::new();
+        self.remove_barriers(attempt, &mut hopeful);
+        self.grant_all(hopeful)
+    }
+
+    pub fn pass_barriers(&mut self, waiter: Owner) -> Vec<AttemptId> {
+        self.owners.entry(waiter.attempt).and_modify(|it| it.passes_barriers = true);
+        self.grant_all(vec![waiter])
+    }
+
+    fn remove_barriers(&mut self, attempt: AttemptId, hopeful: &mut Vec<Owner>) {
+        let own = self.barriers.extract_if(.., |(_, it)| it.owner.attempt == attempt);
+        for (target, request) in Vec::from_iter(own) {
+            self.collect_waiters(&target, &request, hopeful);
+        }
     }
 
     fn dequeue(&mut self, attempt: AttemptId, hopeful: &mut Vec<Owner>) {

@@ -1,6 +1,7 @@
 //! An attempt's part in one partition.
 
 use std::collections::VecDeque;
+use std::ops::Range;
 use std::task::Waker;
 
 use shardline_replication::{Lsn, PartitionId, Peer, Time};
@@ -45,6 +46,8 @@ pub(crate) struct Branch {
     pub alters: Option<Vec<Space>>,
     /// Its slices are saved, and only the catalog's part of the commit is still to come; see `bulk`.
     pub awaits_catalog: bool,
+    /// Which of its locks, in their order, are only for that part.
+    pub exclusion: Range<usize>,
     pub writes: Writes,
     /// The length of the long keys that it has asked to lock.
     pub long_key_bytes: usize,
@@ -81,6 +84,8 @@ pub(crate) struct Branch {
     pub marks: Vec<usize>,
     /// How many locks came before those that `Op::Unlock` frees.
     pub lock_mark: Option<usize>,
+    /// Whether it would give back its latest locks if its wait were part of a deadlock.
+    pub gives_way: bool,
     pub wait: Option<Box<Wait>>,
     pub waker: Option<Waker>,
 
@@ -103,6 +108,7 @@ impl Branch {
             definers: Definers::new(),
             alters: None,
             awaits_catalog: false,
+            exclusion: 0..0,
             writes: Writes::default(),
             long_key_bytes: 0,
             lock_weight: LockWeight::default(),
@@ -122,6 +128,7 @@ impl Branch {
             task: None,
             marks: Vec::new(),
             lock_mark: None,
+            gives_way: false,
             wait: None,
             waker: None,
             began_at: now,

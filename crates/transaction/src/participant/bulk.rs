@@ -10,7 +10,7 @@
 //! Additions to counters are left for that last record, since others are adding meanwhile.
 //!
 //! Every transaction waits while a change of the schema is in doubt. So one that is bulky too saves its
-//! slices before it locks the catalog's pointer, and commits that in a record before it applies them.
+//! slices before it locks what it alters, and commits the catalog in a record before it applies them.
 //!
 //! A vote cannot be taken back, so what is not sliced must be bounded beforehand. A branch with many
 //! claims is refused more, and then writes whole rows. One with many locks takes them on whole spaces.
@@ -96,7 +96,7 @@ impl Branch {
 }
 
 impl Txn {
-    /// For an attempt that has only to publish its catalog.
+    /// For an attempt that has only to lock and publish its catalog.
     pub(crate) async fn save_slices_everywhere(&self) -> Result<(), Abort> {
         if self.cluster_version() < ClusterVersion::RELEASE_0_3 {
             return Ok(());
@@ -181,8 +181,8 @@ impl Primary {
         Some(self.append(replication, batch, true))
     }
 
-    /// Commits a bulky branch's change of the catalog by itself, and frees the pointer. Whoever goes by
-    /// the new catalog still waits for the branch's rows.
+    /// Commits a bulky branch's change of the catalog by itself, and frees the pointer and the altered
+    /// spaces. Whoever goes by the new catalog still waits for the branch's rows.
     fn apply_catalog(&mut self, replication: &mut Replication, attempt: AttemptId, stamp: Stamp) {
         let writes = &mut self.branch(attempt).writes;
         let is_pointer = |key: &Key| *key == Key::catalog_name();
@@ -191,8 +191,10 @@ impl Primary {
         }
         let mut batch = writes.take_catalog();
         self.show_pins(attempt, stamp, || [Effect::Batch(batch.as_bytes().to_vec())]);
-        let granted =
-            self.locks.release_keys(attempt, &[Key::catalog_name(), Key::schema_commit()]);
+        let exclusion = std::mem::take(&mut self.branch(attempt).exclusion);
+        let mut granted = self.locks.release_among(attempt, exclusion);
+        granted
+            .extend(self.locks.release_keys(attempt, &[Key::catalog_name(), Key::schema_commit()]));
         self.record_prepared(attempt, &mut batch);
         self.clock.observe(stamp.timestamp);
         self.append(replication, batch, true);

@@ -6,11 +6,13 @@
 //! lost, but those probes go on only through younger waiters: the oldest in a cycle is enough.
 //!
 //! The victim is the youngest in the cycle, and keeps its age, so it cannot starve. But one whose
-//! retry no client would notice goes before any other.
+//! retry no client would notice goes before any other, and next comes one that need only give back
+//! some locks; see `txn::everywhere`.
 //!
 //! A cycle can also pass through a queue, where a waiter is held up only by an older one. That needs no
 //! victim. Such a waiter, if somebody waits for it, sends a trace by way of the older one, which yields
-//! if that comes back.
+//! if that comes back. A cycle through a barrier is found by its owner's probe. The waiter then passes it,
+//! unless it is a whole transaction: those are victims, or enough of them could starve the owner.
 
 use std::time::Duration;
 
@@ -50,7 +52,7 @@ impl State {
         let Some(branch) = primary.branches.get_mut(&initiator) else { return };
         let Some(wait) = branch.wait.as_mut() else { return };
         wait.probes.clear();
-        let (victim, initiator) = (wait.id, wait.id.owner);
+        let (victim, initiator) = (wait.id, wait.id.waiter());
         let own = self.attempts.get(&initiator.attempt).filter(|_| branch.sender.is_none());
         // One that holds no lock is in no cycle.
         if own.is_some_and(|it| it.participants.is_empty())
@@ -58,12 +60,32 @@ impl State {
         {
             return;
         }
-        self.on_probe(partition, initiator.attempt, Probe { initiator, number, round, victim });
+        self.on_probe(
+            partition,
+            initiator.attempt,
+            Probe { initiator, number, round, victim },
+            false,
+        );
     }
 
     /// Passes a probe from a branch to the holders that it waits for, if any.
-    pub fn on_probe(&mut self, partition: PartitionId, attempt: AttemptId, mut probe: Probe) {
+    pub fn on_probe(
+        &mut self,
+        partition: PartitionId,
+        attempt: AttemptId,
+        mut probe: Probe,
+        is_whole: bool,
+    ) {
         let Some(primary) = self.primaries.get_mut(&partition) else { return };
+        if primary.locks.is_barred_by(attempt, probe.initiator.attempt) {
+            let branch = primary.branch(attempt);
+            if is_whole && let Some(victim) = branch.wait.as_ref().map(|wait| wait.id) {
+                return self.on_victim(partition, victim);
+            }
+            let waiter = Owner { age: branch.age, attempt };
+            let granted = primary.locks.pass_barriers(waiter);
+            primary.wake_all(granted);
+        }
         let branch = primary.branches.get_mut(&attempt);
         let Some(wait) = branch.and_then(|branch| branch.wait.as_mut()) else { return };
         if wait.is_victim {
@@ -74,15 +96,17 @@ impl State {
         // Even if it has come by another path. That cycle's victim may keep coming back and
         // overtaking this one's, which then never gets its lock.
         if primary.locks.holders_blocking(attempt).any(|holder| holder == probe.initiator.attempt) {
+            let wanted = primary.locks.wanted_by(attempt);
+            tracing::debug!(?partition, ?attempt, ?wanted, ?probe, "deadlock");
             return tell(replication, probe.victim.partition, ToPrimary::Victim(probe.victim));
         }
-        if probe.round > 0 && wait.id.owner < probe.initiator
+        if probe.round > 0 && wait.id.waiter() < probe.initiator
             || wait.probes.len() >= MOST_PROBES_REMEMBERED
             || !wait.probes.insert((probe.initiator.attempt, probe.number))
         {
             return;
         }
-        let (owner, is_awaited) = (wait.id.owner, probe.initiator.attempt != attempt);
+        let (owner, is_awaited) = (wait.id.waiter(), probe.initiator.attempt != attempt);
         let in_the_way = primary.long_in_the_way_of(replication, attempt);
         // Its own probe cannot tell whether anybody waits for it, and a hot row has hundreds queued.
         if is_awaited
@@ -120,11 +144,14 @@ impl State {
             Phase::Delegated(agent) => vec![agent],
             Phase::Idle | Phase::Aborted(_) => return,
         };
+        let is_whole =
+            attempt.tries.is_some() && self.replication.version() >= ClusterVersion::RELEASE_0_3;
         if let Some(coordinator) = attempt.coordinator {
-            self.on_probe(coordinator, id, probe);
+            self.on_probe(coordinator, id, probe, is_whole);
         }
         for partition in awaited {
-            tell(&mut self.replication, partition, ToPrimary::Probe(id, probe));
+            let message = if is_whole { ToPrimary::ProbeWhole } else { ToPrimary::Probe };
+            tell(&mut self.replication, partition, message(id, probe));
         }
     }
 

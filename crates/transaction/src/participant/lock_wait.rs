@@ -19,7 +19,7 @@ use crate::ids::{AttemptId, Key};
 use crate::last_agent::loans::Loan;
 use crate::locks::{Grant, LockMode, Owner, Target};
 use crate::message::WaitId;
-use crate::timeouts::{FAILOVER, POLL, TICK, commit_time};
+use crate::timeouts::{FAILOVER, GIVE_UP, POLL, TICK, commit_time};
 use crate::{Abort, FIRST_ENGINE_SPACE, Mode, Txn};
 
 /// So many rounds of probes follow each other closely, which is for about 200 ms.
@@ -211,12 +211,14 @@ impl Txn {
         Ok(())
     }
 
-    /// Takes all the locks, and holds none of them while it waits long for another.
+    /// Takes all the locks, and holds none of them while it waits long for another. With `gives_way`,
+    /// even the wait for the first times out rather than be in a deadlock.
     pub(crate) async fn lock_all(
         &self,
         mut targets: Vec<Target>,
         mode: Mode,
         timeout: Option<Duration>,
+        gives_way: bool,
     ) -> Result<(), Abort> {
         let (mark, limit) = self.with_primary(|primary, replication| {
             let mark = primary.locks.targets_of(self.attempt).len();
@@ -225,13 +227,18 @@ impl Txn {
         })?;
         let (mut next, mut limit) = (0, limit);
         while let Some(target) = targets.get(next) {
-            match self.lock(target.clone(), mode, (next > 0).then_some(limit).or(timeout)).await {
+            self.with_branch(|branch| branch.gives_way = gives_way || next > 0)?;
+            let locked = self.lock(target.clone(), mode, (next > 0).then_some(limit).or(timeout));
+            let locked = locked.await;
+            self.with_branch(|branch| branch.gives_way = false)?;
+            match locked {
                 Ok(()) => next += 1,
-                Err(Abort::LockTimeout) if next > 0 => {
+                Err(Abort::LockTimeout | Abort::Deadlock) if next > 0 => {
                     self.with_primary(|primary, _| primary.unlock_after(self.attempt, mark))?;
                     targets.rotate_left(std::mem::take(&mut next));
-                    limit *= 2;
+                    limit = limit.saturating_mul(2).min(GIVE_UP);
                 }
+                Err(Abort::Deadlock) if gives_way => return Err(Abort::LockTimeout),
                 Err(abort) => return Err(abort),
             }
         }
@@ -300,13 +307,35 @@ impl Txn {
         result
     }
 
+    /// Waits for the holders of what it has raised barriers around.
+    pub(crate) async fn wait_at_barriers(&self, timeout: Duration) -> Result<(), Abort> {
+        let deadline = self.begin_wait(Some(timeout))?;
+        let is_drained = |it: &Primary| it.locks.holders_blocking(self.attempt).next().is_none();
+        let is_victim =
+            |it: &Primary| it.branches[&self.attempt].wait.as_ref().is_some_and(|it| it.is_victim);
+        let result = loop {
+            let left = deadline - self.shared.state().now();
+            match self.with_primary(|primary, _| (is_drained(primary), is_victim(primary)))? {
+                (true, _) => break Ok(()),
+                (_, true) => break Err(Abort::Deadlock),
+                _ if left.is_zero() => break Err(Abort::LockTimeout),
+                // Each is as a first round, since nobody else can find a cycle through a barrier.
+                _ => self.shared.state().start_probe(self.partition(), self.attempt, 0),
+            }
+            self.poll_for(left.min(TICK), |it| is_drained(it) || is_victim(it)).await?;
+        };
+        self.with_branch(|branch| branch.wait = None)?;
+        result
+    }
+
     fn begin_wait(&self, timeout: Option<Duration>) -> Result<Time, Abort> {
         let number = self.shared.state().next_number();
         self.with_primary(|primary, replication| {
             replication.count("lock_wait");
             let (partition, since) = (primary.partition, replication.now());
             let (branch, span) = (primary.branch(self.attempt), commit_time(replication));
-            let owner = Owner { age: branch.age, attempt: self.attempt };
+            let age = if branch.gives_way { branch.age.after_all() } else { branch.age };
+            let owner = Owner { age, attempt: self.attempt };
             let is_cheap_to_retry = branch.policy.is_cheap_to_retry;
             branch.wait = Some(Box::new(Wait {
                 id: WaitId { is_cheap_to_retry, owner, partition, number },

@@ -9,6 +9,7 @@
 //! its ReadIndex waits for the last record that it saw.
 
 use std::cell::RefCell;
+use std::collections::BTreeSet;
 use std::rc::Weak;
 use std::task::Waker;
 
@@ -288,6 +289,11 @@ impl Primary {
         let pins = self.show_pins_own_decision(attempt, stamp);
         let branch = self.remove(replication, attempt, &mut batch).expect("a branch to commit");
         assert!(!branch.is_speculative(), "a prediction is never committed");
+        // See `Txn::discard_space`.
+        for &space in &branch.writes.dropped {
+            let writers = BTreeSet::from_iter(self.locks.writers_of(&Target::space(space)));
+            writers.into_iter().for_each(|it| self.branch(it).writes.dropped.push(space));
+        }
         let rows = self.rows(replication);
         self.clock.observe(stamp.timestamp);
         let row_of = |key: &Key| rows.get(key.space(), key.bytes());
@@ -345,6 +351,26 @@ impl Primary {
     /// Frees all but a branch's first so many locks. It must have read nothing under the others.
     pub fn unlock_after(&mut self, attempt: AttemptId, count: usize) {
         let granted = self.locks.release_after(attempt, count);
+        self.wake_all(granted);
+    }
+
+    /// Frees what the branch's last op has locked.
+    pub fn undo_lock_op(&mut self, attempt: AttemptId) {
+        if let Some(mark) = self.branch(attempt).lock_mark.take() {
+            let exclusion = &mut self.branch(attempt).exclusion;
+            *exclusion = exclusion.start.min(mark)..exclusion.end.min(mark);
+            self.unlock_after(attempt, mark);
+        }
+    }
+
+    /// Says that what the branch's last op has locked is only for its change of the catalog.
+    pub fn note_exclusion(&mut self, attempt: AttemptId) {
+        let (end, branch) = (self.locks.targets_of(attempt).len(), self.branch(attempt));
+        branch.exclusion = branch.lock_mark.unwrap_or(end)..end;
+    }
+
+    pub fn lift_barriers(&mut self, attempt: AttemptId) {
+        let granted = self.locks.lift_barriers(attempt);
         self.wake_all(granted);
     }
 

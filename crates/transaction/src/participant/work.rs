@@ -290,7 +290,7 @@ impl Txn {
             self.with_branch(|branch| {
                 branch.marks.push(branch.writes.mark());
                 // `Op::Unlock` undoes only the op just before it, and only if that has run.
-                branch.lock_mark.take_if(|_| !matches!(op, Op::Unlock));
+                branch.lock_mark.take_if(|_| !matches!(op, Op::Unlock | Op::Drain(_)));
             })?;
             match (&reply, op) {
                 (Err(halt), _) if halt.ends_branch() => break,
@@ -308,6 +308,9 @@ impl Txn {
         match op {
             Op::Lock(..)
             | Op::Exclude(_)
+            | Op::TryLock(_)
+            | Op::Drain(_)
+            | Op::Await(_)
             | Op::SaveSlices
             | Op::LockSchema(_)
             | Op::CloseCounter(_)
@@ -337,16 +340,23 @@ impl Txn {
                 }
             })?,
             Op::Lock(targets, mode, timeout) => {
-                Box::pin(self.lock_all(targets.clone(), mode, timeout)).await?;
+                Box::pin(self.lock_all(targets.clone(), mode, timeout, false)).await?;
                 self.note_reads(&targets)?;
                 return Ok(self.with_primary(|primary, _| encode(&primary.catalog.version))?);
             }
             Op::Exclude(targets) => {
-                Box::pin(self.lock_all(targets, Mode::Exclusive, None)).await?;
+                Box::pin(self.lock_all(targets, Mode::Exclusive, None, false)).await?;
+                self.with_primary(|primary, _| primary.note_exclusion(self.attempt))?;
                 return Ok(self.with_primary(|primary, _| encode(&primary.catalog.version))?);
             }
+            Op::TryLock(request) => {
+                Box::pin(self.try_lock(request.0, request.1)).await?;
+                return Ok(self.with_primary(|primary, _| encode(&primary.catalog.version))?);
+            }
+            Op::Drain(request) => Box::pin(self.drain(request.0, request.1)).await?,
+            Op::Await(request) => Box::pin(self.await_each(request.0, request.1)).await?,
             Op::RelyOn(kept) => {
-                self.with_branch(|branch| (branch.definers, branch.catalog_sequence) = *kept)?;
+                self.with_primary(|primary, _| primary.rely_on(self.attempt, kept.0, kept.1))?;
                 self.as_lead().with_attempt(|attempt, _| attempt.has_one_schema = true)?;
             }
             Op::SaveSlices => {
@@ -354,9 +364,8 @@ impl Txn {
                 Box::pin(self.save_slices()).await?;
             }
             Op::Unlock => self.with_primary(|primary, _| {
-                if let Some(mark) = primary.branch(self.attempt).lock_mark.take() {
-                    primary.unlock_after(self.attempt, mark);
-                }
+                primary.undo_lock_op(self.attempt);
+                primary.lift_barriers(self.attempt);
             })?,
             Op::CatalogAtCut => return Ok(encode(&Box::pin(self.catalog_at_cut()).await?)),
             Op::TimestampOfCut => return Ok(encode(&Box::pin(self.timestamp_of_cut()).await?)),

@@ -113,6 +113,11 @@ impl Txn {
         Ok(known.unwrap_or_else(|| self.shared.state().nearby()))
     }
 
+    /// Whether it would be a deadlock's victim before others, as it is for its first few.
+    pub fn is_cheap_to_retry(&self) -> bool {
+        self.with_attempt(|attempt, _| attempt.policy.is_cheap_to_retry).unwrap_or(false)
+    }
+
     /// Whether `defer` is allowed: in a whole transaction's job, until an assumption has failed.
     pub fn may_defer(&self) -> bool {
         self.with_attempt(|attempt, _| attempt.may_defer).unwrap_or(false)

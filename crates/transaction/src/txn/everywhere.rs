@@ -1,16 +1,24 @@
-//! Taking locks in every partition, as a change of the catalog does, or a scan of a whole table.
+//! Taking locks in many partitions, as a change of the catalog does, or a scan of a whole table.
 //!
 //! The whole cluster queues behind the locks that it has, while it waits for the rest. So if those
 //! do not come soon, it gives back what it has, waits for the stragglers with nothing held, and tries
 //! again. Each try may take twice as long, or transactions that always overlap would starve it.
+//!
+//! A straggler may itself need one of the locks that it has. That deadlock needs no victim, since
+//! nothing has been read yet. It swaps its locks for *barriers*, which hold up younger transactions
+//! but for those that it waits for, and locks again when the holders have drained.
 
-use shardline_replication::PartitionId;
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use serde::{Deserialize, Serialize};
+use shardline_replication::{ClusterVersion, PartitionId, Time};
 use shardline_store::Space;
 
 use super::calls::Call;
 use crate::catalog::CatalogVersion;
 use crate::ids::Key;
-use crate::locks::Target;
+use crate::locks::{Owner, Target};
 use crate::message::{Finish, Op};
 use crate::timeouts::{FAILOVER, POLL, commit_time, fan_out};
 use crate::{Abort, Halt, Mode, Txn};
@@ -18,69 +26,214 @@ use crate::{Abort, Halt, Mode, Txn};
 /// Of a space: from a key up to another, or to its end.
 pub type Stretch = (Space, Vec<u8>, Option<Vec<u8>>);
 
+/// The latest catalog that a partition has told of.
+type Latest = (CatalogVersion, PartitionId);
+
+/// What is to be locked in one partition. Since cluster version 3.
+#[derive(Clone, Debug, Deserialize, Serialize)]
+pub(crate) struct LockSet {
+    pub targets: Vec<Target>,
+    /// `None` locks as `Op::Exclude` does.
+    pub mode: Option<Mode>,
+}
+
+type LockSets = [(PartitionId, LockSet)];
+
+impl LockSet {
+    fn op(&self, timeout: Option<Duration>) -> Op {
+        match self.mode {
+            Some(mode) => Op::Lock(self.targets.clone(), mode, timeout),
+            None => Op::Exclude(self.targets.clone()),
+        }
+    }
+}
+
 impl Txn {
     /// For a job that is about to scan these in every partition. Left to itself, each scan would keep
     /// its lock while another waited for an idle transaction.
     pub async fn lock_before_scans(&self, stretches: &[Stretch], mode: Mode) -> Result<(), Abort> {
         match self.lock_for(stretches, mode) {
-            Some(op) => self.lock_everywhere(op).await.map(drop),
+            Some(set) => self.lock_everywhere(set).await.map(drop),
             None => Ok(()),
         }
     }
 
     /// Waits, with no lock, for those that a lock on these would have to wait for.
     pub async fn wait_for_users(&self, stretches: &[Stretch], mode: Mode) -> Result<(), Abort> {
-        let Some(op) = self.lock_for(stretches, mode) else { return Ok(()) };
-        if self.here().is_some() {
-            self.do_op(self.partition(), op.clone()).done().await?;
+        match self.lock_for(stretches, mode) {
+            Some(set) => self.wait_for_holders(&self.in_all_partitions(set)).await,
+            None => Ok(()),
         }
-        let calls = self.send_everywhere(&op);
-        self.unlock_everywhere().await?;
-        latest_of(calls).await.map(drop)
+    }
+
+    /// The same for keys.
+    pub async fn wait_before_reads(
+        &self,
+        space: Space,
+        keys: impl Iterator<Item = (PartitionId, &[u8])>,
+        mode: Mode,
+    ) -> Result<(), Abort> {
+        if !self.locks_for_itself() {
+            return Ok(());
+        }
+        let mut sets = BTreeMap::new();
+        for (partition, key) in keys {
+            let set =
+                sets.entry(partition).or_insert(LockSet { targets: vec![], mode: Some(mode) });
+            set.targets.push(Target::Key(Key::new(space, key)));
+        }
+        self.wait_for_holders(&Vec::from_iter(sets)).await
+    }
+
+    fn locks_for_itself(&self) -> bool {
+        self.leads && self.rerun.is_none() && !self.reads_snapshot()
     }
 
     /// `None` if the job takes no locks of its own there.
-    fn lock_for(&self, stretches: &[Stretch], mode: Mode) -> Option<Op> {
+    fn lock_for(&self, stretches: &[Stretch], mode: Mode) -> Option<LockSet> {
         let targets = stretches.iter().map(|(space, from, to)| {
             Target::range(Key::new(*space, from), Key::end(*space, to.as_deref()))
         });
-        let locks = self.leads && self.rerun.is_none() && !self.reads_snapshot();
-        (locks && !stretches.is_empty() && self.partition_count() > 1)
-            .then(|| Op::Lock(targets.collect(), mode, self.lock_timeout.get()))
+        (self.locks_for_itself() && !stretches.is_empty() && self.partition_count() > 1)
+            .then(|| LockSet { targets: targets.collect(), mode: Some(mode) })
     }
 
-    /// Does an op that `Op::Unlock` undoes. Returns the latest catalog that a partition has told of.
-    pub(crate) async fn lock_everywhere(
-        &self,
-        op: Op,
-    ) -> Result<(CatalogVersion, PartitionId), Abort> {
+    fn in_all_partitions(&self, set: LockSet) -> Vec<(PartitionId, LockSet)> {
+        self.partition_map().partitions().map(|it| (it, set.clone())).collect()
+    }
+
+    pub(crate) async fn lock_everywhere(&self, set: LockSet) -> Result<Latest, Abort> {
+        let (excludes, sets) = (set.mode.is_none(), &self.in_all_partitions(set));
         self.all_answered().await?;
         let mut limit = self.with_attempt(|_, replication| {
             POLL + commit_time(replication) + fan_out(replication.partition_count() as usize) / 2
         })?;
         loop {
-            if matches!(op, Op::Exclude(_)) {
+            if excludes {
                 self.check_all_reachable()?;
             }
-            let own = self.here().map(|here| (here, self.do_op(here, op.clone())));
-            let own = latest_of(Vec::from_iter(own)).await?;
-            let calls = self.send_everywhere(&op);
-            let is_complete =
-                self.shared.timeout(limit, self.all_answered()).await.transpose()?.is_some();
-            if is_complete {
-                let latest = latest_of(calls).await;
-                if latest.is_err() {
-                    self.unlock_everywhere().await?;
-                }
-                return Ok(latest?.max(own));
+            let locked = match self.cluster_version() >= ClusterVersion::RELEASE_0_3 {
+                true => self.lock_or_drain(sets, limit).await?,
+                false => self.lock_without_barriers(sets, limit).await?,
+            };
+            if let Some(latest) = locked {
+                return Ok(latest);
             }
-            self.unlock_everywhere().await?;
-            latest_of(calls).await?;
             self.shared.state().replication.count("locks_everywhere_given_back");
             // So that those who have queued meanwhile get through.
             self.sleep(FAILOVER.min(limit / 2)).await?;
             limit *= 2;
         }
+    }
+
+    /// One try. If that fails, it returns when the stragglers have gone.
+    async fn lock_or_drain(
+        &self,
+        sets: &LockSets,
+        limit: Duration,
+    ) -> Result<Option<Latest>, Abort> {
+        // While it waits in its own partition, it holds nothing elsewhere, so that needs no limit.
+        let mut first = Some(self.do_here(sets, |set| set.op(self.lock_timeout.get())).await?);
+        let now = || self.shared.state().now();
+        let deadline = now() + limit;
+        let left_until = |at: Time| (at - now()).min(self.lock_timeout.get().unwrap_or(limit));
+        let (left, mut lock_by) = (|| left_until(deadline), deadline);
+        let outcome = loop {
+            let lock = |set: &LockSet| Op::TryLock(Box::new((set.clone(), left_until(lock_by))));
+            let own = match first.take() {
+                Some(own) => Ok(own),
+                None => self.do_here(sets, lock).await,
+            };
+            let others = self.answered_by(lock_by, sets, self.send_each(sets, lock)).await;
+            match (own, others) {
+                (Ok(own), Ok(Some(others))) => return Ok(Some(own.max(others))),
+                (Ok(_) | Err(Abort::LockTimeout), Ok(Some(_)) | Err(Abort::LockTimeout)) => {}
+                (_, Ok(None)) => break Ok(()),
+                (Ok(_) | Err(Abort::LockTimeout), Err(why)) | (Err(why), _) => break Err(why),
+            }
+            if left().is_zero() {
+                break self.unlock(sets).await;
+            }
+            self.shared.state().replication.count("locks_everywhere_drained");
+            match self.drain_everywhere(sets, deadline, left).await {
+                // Even if they have gone at the last moment.
+                Ok(true) => lock_by = deadline + limit / 2,
+                ended => break ended.map(drop),
+            }
+        };
+        if let Err(why) = outcome {
+            self.unlock(sets).await?;
+            if why != Abort::LockTimeout {
+                return Err(why);
+            }
+        }
+        self.wait_for_holders(sets).await.map(|()| None)
+    }
+
+    /// Returns false if it is late, and has unlocked.
+    async fn drain_everywhere(
+        &self,
+        sets: &LockSets,
+        deadline: Time,
+        left: impl Fn() -> Duration,
+    ) -> Result<bool, Abort> {
+        // It waits only once no partition has its locks, so any deadlock that it then finds is real.
+        for timeout in [Duration::ZERO, left()] {
+            let drain = |set: &LockSet| Op::Drain(Box::new((set.clone(), timeout)));
+            let calls = self.send_each(sets, drain);
+            let own = self.do_here(sets, drain).await;
+            match (own, self.answered_by(deadline, sets, calls).await) {
+                (Ok(_), Ok(Some(_))) => return Ok(true),
+                (Ok(_) | Err(Abort::LockTimeout), Ok(None)) => return Ok(false),
+                (Ok(_) | Err(Abort::LockTimeout), Ok(_) | Err(Abort::LockTimeout)) => {}
+                (Ok(_) | Err(Abort::LockTimeout), Err(why)) | (Err(why), _) => return Err(why),
+            }
+        }
+        Err(Abort::LockTimeout)
+    }
+
+    /// One try before cluster version 3, where a deadlock has a victim.
+    async fn lock_without_barriers(
+        &self,
+        sets: &LockSets,
+        limit: Duration,
+    ) -> Result<Option<Latest>, Abort> {
+        let lock = |set: &LockSet| set.op(self.lock_timeout.get());
+        let own = self.do_here(sets, lock).await?;
+        let deadline = self.shared.state().now() + limit;
+        let others = self.answered_by(deadline, sets, self.send_each(sets, lock)).await;
+        if others.is_err() {
+            self.unlock(sets).await?;
+        }
+        Ok(others?.map(|latest| latest.max(own)))
+    }
+
+    /// If the calls are late, it unlocks before it waits for the rest, and gives `None`.
+    async fn answered_by(
+        &self,
+        deadline: Time,
+        sets: &LockSets,
+        calls: Vec<(PartitionId, Call)>,
+    ) -> Result<Option<Latest>, Abort> {
+        let left = deadline - self.shared.state().now();
+        if self.shared.timeout(left, self.all_answered()).await.transpose()?.is_some() {
+            return latest_of(calls).await.map(Some);
+        }
+        self.unlock(sets).await?;
+        latest_of(calls).await.map(|_| None)
+    }
+
+    async fn wait_for_holders(&self, sets: &LockSets) -> Result<(), Abort> {
+        let timeout = self.lock_timeout.get();
+        if self.cluster_version() >= ClusterVersion::RELEASE_0_3 {
+            let wait = |set: &LockSet| Op::Await(Box::new((set.clone(), set.mode.and(timeout))));
+            self.do_here(sets, wait).await?;
+            return latest_of(self.send_each(sets, wait)).await.map(drop);
+        }
+        self.do_here(sets, |set| set.op(timeout)).await?;
+        let calls = self.send_each(sets, |set| set.op(timeout));
+        self.unlock(sets).await?;
+        latest_of(calls).await.map(drop)
     }
 
     /// Locking what can be reached, only to wait for the rest, would stall everybody.
@@ -90,36 +243,92 @@ impl Txn {
         lost.map_or(Ok(()), |it| Err(Abort::Lost(it)))
     }
 
-    /// Each partition's unlocking is queued behind its locking, and so follows it at once.
     pub(crate) async fn unlock_everywhere(&self) -> Result<(), Abort> {
-        if self.here().is_some() {
-            self.do_op(self.partition(), Op::Unlock).done().await?;
-        }
+        self.unlock(&self.in_all_partitions(LockSet { targets: Vec::new(), mode: None })).await
+    }
+
+    /// Each partition's unlocking is queued behind its locking, and so follows it at once.
+    async fn unlock(&self, sets: &LockSets) -> Result<(), Abort> {
+        self.do_here(sets, |_| Op::Unlock).await?;
         // The work that was refused is all that a stale catalog concerns.
-        for (_, call) in self.send_everywhere(&Op::Unlock) {
+        for (_, call) in self.send_each(sets, |_| Op::Unlock) {
             _ = call.await;
         }
         self.all_answered().await
     }
 
+    async fn do_here(&self, sets: &LockSets, op: impl Fn(&LockSet) -> Op) -> Result<Latest, Abort> {
+        let own = sets.iter().filter(|(it, _)| Some(*it) == self.here());
+        latest_of(own.map(|(it, set)| (*it, self.do_op(*it, op(set)))).collect()).await
+    }
+
     /// Leaves out this partition.
-    fn send_everywhere(&self, op: &Op) -> Vec<(PartitionId, Call)> {
-        let others = self.partition_map().partitions().filter(|&it| Some(it) != self.here());
-        others.map(|it| (it, self.send_op(it, op.clone(), Some(Finish::Nothing)))).collect()
+    fn send_each(&self, sets: &LockSets, op: impl Fn(&LockSet) -> Op) -> Vec<(PartitionId, Call)> {
+        let others = sets.iter().filter(|(it, _)| Some(*it) != self.here());
+        others.map(|(it, set)| (*it, self.send_op(*it, op(set), Some(Finish::Nothing)))).collect()
+    }
+
+    /// In each partition: see `Op::TryLock`.
+    pub(crate) async fn try_lock(&self, set: LockSet, timeout: Duration) -> Result<(), Abort> {
+        let mode = set.mode.unwrap_or(Mode::Exclusive);
+        // One that can be retried unseen is the better victim, since that frees its earlier locks too.
+        let gives_way = self.with_branch(|branch| !branch.policy.is_cheap_to_retry)?;
+        self.lock_all(set.targets.clone(), mode, Some(timeout), gives_way).await?;
+        self.with_primary(|primary, _| primary.lift_barriers(self.attempt))?;
+        match set.mode {
+            Some(_) => self.note_reads(&set.targets),
+            None => self.with_primary(|primary, _| primary.note_exclusion(self.attempt)),
+        }
+    }
+
+    /// In each partition: see `Op::Await`.
+    pub(crate) async fn await_each(
+        &self,
+        LockSet { targets, mode }: LockSet,
+        timeout: Option<Duration>,
+    ) -> Result<(), Abort> {
+        let mode = mode.unwrap_or(Mode::Exclusive);
+        for target in targets {
+            let mark = self.with_primary(|primary, _| {
+                let owner = Owner { age: primary.branch(self.attempt).age, attempt: self.attempt };
+                let would_queue = primary.locks.would_queue(owner, &target, mode.into());
+                would_queue.then(|| primary.locks.targets_of(self.attempt).len())
+            })?;
+            if let Some(mark) = mark {
+                self.lock(target, mode, timeout).await?;
+                self.with_primary(|primary, _| primary.unlock_after(self.attempt, mark))?;
+            }
+        }
+        Ok(())
+    }
+
+    /// In each partition: see `Op::Drain`.
+    pub(crate) async fn drain(
+        &self,
+        LockSet { targets, mode }: LockSet,
+        timeout: Duration,
+    ) -> Result<(), Abort> {
+        let mode = mode.unwrap_or(Mode::Exclusive).into();
+        self.with_primary(|primary, _| {
+            let owner = Owner { age: primary.branch(self.attempt).age, attempt: self.attempt };
+            primary.locks.raise_barriers(owner, &targets, mode);
+            primary.undo_lock_op(self.attempt);
+        })?;
+        self.wait_at_barriers(timeout).await
     }
 }
 
 /// Awaits all the calls, even after one has failed. The previous release replies with no version.
-async fn latest_of(
-    calls: Vec<(PartitionId, Call)>,
-) -> Result<(CatalogVersion, PartitionId), Abort> {
+async fn latest_of(calls: Vec<(PartitionId, Call)>) -> Result<Latest, Abort> {
     let (mut latest, mut failure) = ((CatalogVersion::default(), PartitionId::SYSTEM), None);
     for (partition, call) in calls {
         match call.await {
             Ok(reply) => {
                 latest = latest.max((postcard::from_bytes(&reply).unwrap_or_default(), partition))
             }
-            Err(Halt::Abort(abort)) => failure = failure.or(Some(abort)),
+            Err(Halt::Abort(abort)) => {
+                failure = failure.filter(|&it| it != Abort::LockTimeout).or(Some(abort))
+            }
             Err(Halt::Error(_)) => {}
         }
     }

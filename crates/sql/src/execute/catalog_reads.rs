@@ -1,0 +1,159 @@
+//! What an open transaction has read of the system catalogs, that something is absent included.
+//!
+//! To fail it for any change of the schema would fail migrations that run side by side. So it keeps
+//! each largest part of a plan that reads only the catalogs. When another transaction has changed the
+//! schema, those are run under the old one and the new, and must give the same rows.
+
+use std::collections::BTreeMap;
+use std::rc::Rc;
+
+use shardline_value::{Result, SqlState, Value};
+
+use super::{Boxed, Flow, Frame, Row, Run, Sink, Stop};
+use crate::catalog::{Database, Oid};
+use crate::plan::{Expr, Op, Operator, Plan};
+use crate::system::{self, Builtin};
+use crate::{Assigned, Settings, job};
+
+/// Beyond this a transaction is taken to have read everything.
+const MOST_BYTES: usize = 1 << 20;
+
+#[derive(Clone, Default)]
+pub(super) struct CatalogReads {
+    /// By their encodings, so that each is kept once.
+    all: Rc<BTreeMap<Rc<[u8]>, Rc<Read>>>,
+    bytes: usize,
+}
+
+struct Read {
+    plan: Plan,
+    variables: Vec<Value>,
+    acting: Option<Oid>,
+    settings: Rc<Settings>,
+}
+
+impl CatalogReads {
+    pub fn is_empty(&self) -> bool {
+        self.bytes == 0
+    }
+}
+
+/// Whether it reads a catalog, and can be run by itself to give rows that depend on nothing else.
+fn reads_only_catalogs(plan: &Plan) -> bool {
+    let (mut reads, mut is_pure, mut common) = (false, true, Vec::new());
+    plan.visit_plans(&mut |plan| match &plan.operator {
+        &Operator::System(table) if system::TABLES[table].shows_schema() => reads = true,
+        Operator::With(slot) => common.push(*slot),
+        Operator::CommonTable(slot) => is_pure &= common.contains(slot),
+        Operator::System(_)
+        | Operator::Scan(_)
+        | Operator::Gather(_)
+        | Operator::Write(_)
+        | Operator::LockRows(_)
+        | Operator::Triggers(_)
+        | Operator::Command
+        | Operator::Report { .. } => is_pure = false,
+        _ => {}
+    });
+    if reads && is_pure {
+        plan.visit_exprs(&mut |expr| match expr {
+            Expr::Apply(Op::Builtin(builtin), _) => is_pure &= builtin.shows_schema(),
+            Expr::Apply(Op::Subquery(_), _) => {}
+            Expr::Apply(op, _) => is_pure &= !op.is_volatile(),
+            _ => {}
+        });
+    }
+    reads && is_pure
+}
+
+impl Run {
+    /// A snapshot keeps its schema.
+    #[inline]
+    fn notes_catalog_reads(&self, frame: &Frame) -> bool {
+        self.is_step() && !frame.is_noted.get() && !self.txn.reads_snapshot()
+    }
+
+    #[inline]
+    pub(super) fn is_catalog_read(&self, frame: &Frame, plan: &Plan) -> bool {
+        self.notes_catalog_reads(frame) && reads_only_catalogs(plan)
+    }
+
+    pub(super) fn read_catalogs<'a>(
+        &'a self,
+        frame: &'a Frame,
+        plan: &'a Plan,
+        sink: Sink<'a>,
+    ) -> Boxed<'a, bool> {
+        Box::pin(async move {
+            self.note_catalog_read(plan, frame.fork().into_variables());
+            frame.is_noted.set(true);
+            scopeguard::defer!(frame.is_noted.set(false));
+            self.stream(frame, plan, sink).await
+        })
+    }
+
+    /// For a call such as `to_regclass`.
+    pub(super) fn note_lookup(&self, frame: &Frame, builtin: Builtin, arguments: &[Value]) {
+        if matches!(builtin, Builtin::Lookup(_) | Builtin::SerialSequence)
+            && self.notes_catalog_reads(frame)
+        {
+            let arguments = arguments.iter().cloned().map(Expr::Constant).collect();
+            let call = Expr::Apply(Op::Builtin(builtin), arguments);
+            self.note_catalog_read(&Plan::row(vec![call]), Vec::new());
+        }
+    }
+
+    fn note_catalog_read(&self, plan: &Plan, variables: Vec<Value>) {
+        if self.with_uses(|uses| uses.catalogs.bytes > MOST_BYTES) {
+            return;
+        }
+        let (acting, settings) = (self.acting.get(), self.settings());
+        let key = job::encode(&(plan, &variables, acting, settings.bytes()));
+        self.with_uses(|uses| {
+            let CatalogReads { all, bytes } = &mut uses.catalogs;
+            if !all.contains_key(&key[..]) {
+                *bytes += key.len();
+                let read = Read { plan: plan.clone(), variables, acting, settings };
+                Rc::make_mut(all).insert(key.into(), Rc::new(read));
+            }
+        });
+    }
+
+    /// Whether one of the reads gives something else now than under an earlier schema.
+    pub(super) async fn is_outdated(&self, reads: &CatalogReads, was: &Rc<Database>) -> Flow<bool> {
+        let is = self.database.borrow().clone();
+        if reads.bytes > MOST_BYTES {
+            return Ok(!was.schema.redefined_by(&is.schema).is_empty());
+        }
+        for read in reads.all.values() {
+            if self.read_again(read, was).await? != self.read_again(read, &is).await? {
+                return Ok(true);
+            }
+        }
+        Ok(false)
+    }
+
+    async fn read_again(
+        &self,
+        read: &Read,
+        database: &Rc<Database>,
+    ) -> Flow<Result<Vec<Row>, SqlState>> {
+        let own = (
+            self.database.replace(database.clone()),
+            self.acting.replace(read.acting),
+            self.assigned.replace(Assigned { current: read.settings.clone(), lasting: Vec::new() }),
+        );
+        let _restore = scopeguard::guard(own, |(database, acting, assigned)| {
+            self.database.replace(database);
+            self.acting.set(acting);
+            self.assigned.replace(assigned);
+        });
+        let frame = self.frame(read.variables.clone());
+        frame.is_noted.set(true);
+        match self.collect(&frame, &read.plan).await {
+            Ok(rows) => Ok(Ok(rows.into_rows().collect())),
+            Err(Stop::Error(error)) => Ok(Err(error.code)),
+            Err(abort) => Err(abort),
+        }
+    }
+}

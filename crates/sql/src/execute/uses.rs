@@ -1,0 +1,191 @@
+//! The definitions, names and rights that an open transaction has used.
+//!
+//! Each of its steps goes by the latest schema. A table cannot change meanwhile, since the transaction
+//! has locks in it, but these have nothing to lock. So they are validated at each later step instead,
+//! and as it commits.
+
+use std::collections::BTreeSet;
+use std::rc::Rc;
+
+use super::catalog_reads::CatalogReads;
+use super::names::UsedNames;
+use super::{Database, Flow, Run};
+use crate::access::{Need, Privilege, Rights, SUPERUSER_ID};
+use crate::catalog::{Definer, Oid, Routine, Schema};
+use crate::{bail, job};
+
+#[derive(Clone)]
+pub(super) struct Uses {
+    /// Views, routines and types.
+    ids: Rc<BTreeSet<Oid>>,
+    names: UsedNames,
+    pub catalogs: CatalogReads,
+    /// Each role whose rights it has gone by, with the objects on which it has needed one.
+    rights: Rc<BTreeSet<(Oid, Oid)>>,
+    /// Its statements go on with the rights that are left, but it cannot commit.
+    has_lost_right: bool,
+    /// As the latest step has left it, with the transaction's own changes.
+    pub database: Rc<Database>,
+}
+
+impl Uses {
+    fn definers(&mut self) -> Vec<u32> {
+        let rights = self.rights.iter().flat_map(|&(role, object)| {
+            [Definer::Object(role), Definer::Right { object, role }, Definer::public_right(object)]
+        });
+        let all = self.ids.iter().map(|&id| Definer::Object(id)).chain(rights);
+        let names = self.names.definers(&self.database.schema);
+        all.map(Definer::number).chain(names.iter().copied()).collect()
+    }
+
+    fn add_right(&mut self, role: Oid, object: Oid) {
+        if role != SUPERUSER_ID && !self.rights.contains(&(role, object)) {
+            Rc::make_mut(&mut self.rights).insert((role, object));
+        }
+    }
+
+    /// With what a view is made of, and the search path that a routine goes by, wherever it runs.
+    fn add_object(&mut self, run: &Run, schema: &Schema, id: Oid) {
+        if !self.names.add_object(schema, id)
+            || schema.tables.contains_key(&id)
+            || schema.sequences.contains_key(&id)
+        {
+            return;
+        }
+        Rc::make_mut(&mut self.ids).insert(id);
+        let owner = schema.owner_of(id);
+        for beneath in schema.views.get(&id).iter().flat_map(|it| &it.query.dependencies) {
+            self.add_object(run, schema, beneath.oid());
+            if !run.modes.read_only {
+                self.add_right(owner, beneath.oid());
+            }
+        }
+        let Some(routine) = schema.routines.get(&id) else { return };
+        let own = routine.settings.iter().find(|it| it.0 == "search_path").map(|it| it.1.clone());
+        let lent = || run.database().lend_path(owner, routine.namespace).to_string();
+        if let Some(path) = own.or_else(|| routine.is_definer.then(lent)) {
+            let role = if routine.is_definer { owner } else { run.session_role() };
+            self.names.add_path(role, Some(path.into()));
+        }
+    }
+}
+
+/// A view's triggers are part of it, and a new overload may take a routine's calls.
+fn is_redefined(was: &Schema, is: &Schema, id: Oid) -> bool {
+    let definition = |it: &Schema| {
+        let triggers = Vec::from_iter(it.triggers_on(id));
+        job::encode(&(it.views.get(&id), triggers, it.routines.get(&id), it.types.get(&id)))
+    };
+    let is_overloaded = was.routines.get(&id).is_some_and(|own| {
+        let is_namesake = |it: &Routine| (it.namespace, &it.name) == (own.namespace, &own.name);
+        let mut namesakes = is.routines.values().filter(|it| is_namesake(it));
+        namesakes.any(|it| !was.routines.get(&it.id).is_some_and(is_namesake))
+    });
+    is_overloaded || definition(was) != definition(is)
+}
+
+impl Run {
+    /// Whether it runs a statement of an open transaction, on the gateway.
+    #[inline]
+    pub(super) fn is_step(&self) -> bool {
+        self.open_statement.get().is_some() && self.here.is_none()
+    }
+
+    /// Notes the objects that a statement names.
+    #[inline]
+    pub fn note_uses(&self, needs: &[Need]) {
+        if self.is_step() {
+            let database = self.database.borrow().clone();
+            self.with_uses(|uses| {
+                uses.names.add_path(self.current_role(), self.settings().search_path.clone());
+                needs.iter().for_each(|&(id, _)| uses.add_object(self, &database.schema, id));
+            });
+        }
+    }
+
+    /// At the end of a step: notes what its functions have used too, wherever they ran.
+    pub(super) fn note_relied_on(&self) {
+        let numbers = BTreeSet::from_iter(self.txn.relied_on());
+        let database = self.database.borrow().clone();
+        let roles = database.schema.access.roles.values().map(|role| role.id);
+        let roles =
+            Vec::from_iter(roles.filter(|it| !self.modes.read_only && numbers.contains(&it.0)));
+        let definers = self.with_uses(|uses| {
+            for object in numbers.iter().map(|&number| Oid(number)) {
+                uses.add_object(self, &database.schema, object);
+                let has_needed =
+                    |&&role: &&Oid| numbers.contains(&Definer::Right { object, role }.number());
+                roles.iter().filter(has_needed).for_each(|&role| uses.add_right(role, object));
+            }
+            uses.database = database;
+            uses.definers()
+        });
+        self.txn.rely_until_commit(definers.into_iter());
+    }
+
+    pub(super) fn with_uses<T>(&self, act: impl FnOnce(&mut Uses) -> T) -> T {
+        let new = || Uses {
+            ids: Rc::default(),
+            names: UsedNames::default(),
+            catalogs: CatalogReads::default(),
+            rights: Rc::default(),
+            has_lost_right: false,
+            database: self.database.borrow().clone(),
+        };
+        self.with_deferred(|deferred| act(deferred.uses.get_or_insert_with(new)))
+    }
+
+    /// Whether another transaction has revoked a right that an earlier step has used.
+    pub(super) fn has_lost_right(&self) -> bool {
+        let deferred = self.deferred.borrow();
+        deferred.as_ref().and_then(|it| it.uses.as_ref()).is_some_and(|it| it.has_lost_right)
+    }
+
+    /// All that an empty script does. A change of the catalog runs one once no other can commit.
+    pub(super) async fn validate_in_turn(&self) -> Flow<()> {
+        self.resume_deferred();
+        self.validate_uses().await
+    }
+
+    /// Whether a last step must come before the commit. No partition can validate a catalog read.
+    pub(super) fn must_validate_commit(&self) -> bool {
+        let may_have_written = self.backend.as_ref().is_none_or(|it| it.may_have_written());
+        self.with_uses(|uses| uses.has_lost_right || may_have_written && !uses.catalogs.is_empty())
+    }
+
+    /// Fails if another transaction has changed one of them since the last step.
+    pub(super) async fn validate_uses(&self) -> Flow<()> {
+        // One that is replaced during this step has it run again, and so comes here too.
+        self.rely_on_numbers(self.with_uses(Uses::definers));
+        let now = self.database.borrow().clone();
+        let Some(used) = self.with_uses(|it| (it.database.stamp != now.stamp).then(|| it.clone()))
+        else {
+            return Ok(());
+        };
+        let has_lost_right = used.rights.iter().any(|&(role, object)| {
+            match (&*used.database.rights(role), &*now.rights(role)) {
+                (Rights::Granted(had), has) => {
+                    let all = (object, Privilege::Select)..=(object, Privilege::Nothing);
+                    had.range(all).any(|&need| !has.has(need))
+                }
+                (Rights::Superuser, has) => !matches!(has, Rights::Superuser),
+            }
+        });
+        self.with_uses(|uses| uses.has_lost_right |= has_lost_right);
+        let (was, is) = (&used.database.schema, &now.schema);
+        let changed = if let Some(&id) = used.ids.iter().find(|&&id| is_redefined(was, is, id)) {
+            let (kind, name) = was.kind_and_name(id);
+            format!("{kind} \"{name}\"")
+        } else if let Some(name) = used.names.changed(&used.database, &now) {
+            format!("what \"{name}\" means")
+        } else if Box::pin(self.is_outdated(&used.catalogs, &used.database)).await? {
+            "the system catalogs".into()
+        } else {
+            return Ok(());
+        };
+        bail!(
+            SERIALIZATION_FAILURE,
+            "could not serialize access due to a concurrent change of {changed}"
+        )
+    }
+}

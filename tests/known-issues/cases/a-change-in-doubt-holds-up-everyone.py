@@ -1,0 +1,39 @@
+"""A change of schema should cost other transactions a few round trips at most (promise 5).
+
+Seen: every transaction waits while a change is in doubt, which is until the slowest node has voted. So beside frequent
+changes, a node that hesitates holds up payments that do not need it.
+"""
+from harness import *
+import threading
+
+PAUSE = 0.2
+
+with Cluster(5, start=["--partitions", 16]) as c:
+    changer, payer, is_over = c.connect(0), c.connect(0), False
+    must(payer, "CREATE TABLE a (id int PRIMARY KEY, n int)", "INSERT INTO a SELECT generate_series(1, 200), 0")
+    (row,), = must(payer, """SELECT min(id) FROM a JOIN shardline_partitions ON partition = shardline_share(id, 16)
+        WHERE primary_node = 'node-0' AND 'node-3' NOT IN (backup_node, arbiter_node)""")
+
+    def payments_held_up():
+        held = 0
+        for _ in range(12):
+            c.signal(3, signal.SIGSTOP)
+            (timer := threading.Timer(PAUSE, c.signal, [3, signal.SIGCONT])).start()
+            time.sleep(PAUSE / 10)
+            began = time.time()
+            must(payer, f"UPDATE a SET n = n + 1 WHERE id = {row}")
+            held += time.time() - began > 0.7 * PAUSE
+            timer.join()
+            time.sleep(PAUSE)
+        return held
+
+    def change():
+        while not is_over:
+            changer.run(f"CREATE OR REPLACE FUNCTION unused() RETURNS int RETURN {time.time_ns() % 10**9}")
+
+    alone = payments_held_up()
+    (thread := threading.Thread(target=change)).start()
+    beside = payments_held_up()
+    is_over = True
+    thread.join()
+verdict(beside > alone and f"{beside} of 12 payments waited for a node that they do not need, and {alone} with no change beside them")

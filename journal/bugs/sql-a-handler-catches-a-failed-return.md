@@ -4,7 +4,7 @@
 
 A function that returns a domain or a `smallint` wrote, and returned a value that does not fit. Its own `WHEN OTHERS` caught that,
 undid the write and returned normally. PostgreSQL fails the call. Also, in `EXECUTE … USING pay(), balance()` and in `RAISE`, the stable
-call missed the write before it, and `FOUND` was stale after `INTO STRICT` had failed.
+call missed the write before it, and `FOUND` was stale after `INTO STRICT` had failed, as was `ROW_COUNT` after `LOCK`.
 
 ## Cause
 

@@ -274,8 +274,11 @@ fn run_first(plan: &mut Plan, slot: Slot) {
 /// that one before it looks into the index.
 fn put_off(schema: &Schema, slot: Slot, value: &mut Expr, body: &mut Plan) {
     let (variable, mut names_rows) = (Expr::Variable(slot), false);
-    let gives_constant =
-        matches!(value, Expr::Apply(Op::Subquery(it), _) if is_steady_output(&it.plan, 0));
+    if let Expr::Apply(Op::Subquery(subquery), _) = value
+        && let Some(constant) = steady_output(&subquery.plan, 0)
+    {
+        test_constant_first(&variable, &constant, body);
+    }
     body.visit_plans(&mut |plan| {
         let Operator::Filter(conditions) = &plan.operator else { return };
         let is_key = |key: &Expr, value: &Expr| {
@@ -289,8 +292,7 @@ fn put_off(schema: &Schema, slot: Slot, value: &mut Expr, body: &mut Plan) {
                 let fixes = |(key, test, value): (&Expr, Comparison, &Expr)| {
                     *key == sides[0] && test == Comparison::Equal && value.is_steady()
                 };
-                let is_known =
-                    gives_constant || conditions.iter().flat_map(Expr::readings).any(fixes);
+                let is_known = conditions.iter().flat_map(Expr::readings).any(fixes);
                 is_key(&sides[0], &sides[1]) && !is_known
             }
             _ => condition.readings().any(|(key, _, value)| is_key(key, value)),
@@ -312,13 +314,30 @@ fn put_off(schema: &Schema, slot: Slot, value: &mut Expr, body: &mut Plan) {
     });
 }
 
-/// Whether a column has one value in all the rows of a plan, which needs no row to be worked out.
-fn is_steady_output(plan: &Plan, column: usize) -> bool {
-    match (&plan.operator, &plan.inputs[..]) {
-        (Operator::Project(exprs), [input]) => exprs.get(column).is_some_and(|expr| {
-            expr.is_movable() && expr.uses_only(|column| is_steady_output(input, column))
-        }),
-        (Operator::Filter(_) | Operator::Let(_), [input]) => is_steady_output(input, column),
-        _ => plan.as_row().and_then(|row| row.get(column)).is_some_and(Expr::is_steady),
-    }
+/// The value that a column has in all the rows of a plan, if that needs no row to be worked out.
+fn steady_output(plan: &Plan, column: usize) -> Option<Expr> {
+    let output = match (&plan.operator, &plan.inputs[..]) {
+        (Operator::Project(exprs), [input]) => {
+            let below = |column| steady_output(input, column).unwrap_or(Expr::Column(column));
+            exprs.get(column).filter(|it| it.is_movable())?.clone().with_columns(below)
+        }
+        (Operator::Filter(_), [input]) => steady_output(input, column)?,
+        _ => plan.as_row()?.get(column)?.clone(),
+    };
+    Some(output).filter(Expr::is_steady)
+}
+
+/// `key IN (SELECT constant …)` can hold only for the rows that have that constant.
+fn test_constant_first(variable: &Expr, constant: &Expr, body: &mut Plan) {
+    body.visit_plans_mut(&mut |plan| {
+        let Operator::Filter(conditions) = &mut plan.operator else { return };
+        let key = conditions.iter().find_map(|condition| match condition {
+            Expr::Apply(Op::InSorted, sides) if sides[1] == *variable => sides[0].as_column(),
+            _ => None,
+        });
+        if let Some(key) = key {
+            let sides = vec![Expr::Column(key), constant.clone()];
+            conditions.insert(0, Expr::Apply(Op::Compare(Comparison::Equal), sides));
+        }
+    });
 }

@@ -489,6 +489,8 @@ impl Interpreter<'_> {
         let count = self.run.perform(self.frame, plan, self.program.counters.is_some()).await?;
         if !matches!(unit.tag, Tag::Other(_)) {
             self.count(count);
+        } else if let Some((_, row_count)) = self.program.counters {
+            self.frame.set(row_count, Value::Int(0));
         }
         Ok(())
     }

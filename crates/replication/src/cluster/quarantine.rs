@@ -20,7 +20,7 @@ use crate::replica::Replica;
 use crate::timeouts::HEARTBEAT;
 use crate::{Incarnation, NodeId, PartitionId, Peer, Progress, Replication, Time};
 
-/// Of each partition in which a node has a role, and of the system partition.
+/// Of each partition in which a node has a role, and of the system partition. Since cluster version 3.
 pub(crate) type Progresses = BTreeMap<PartitionId, Progress>;
 
 #[derive(Default)]

@@ -24,6 +24,7 @@ const TRACES_FOR_DEADLOCK: u32 = 2;
 #[derive(Clone, Copy, Debug, Deserialize, PartialEq, Serialize)]
 pub struct TxnName(pub(crate) Named);
 
+/// Since cluster version 3.
 #[derive(Clone, Copy, Debug, Deserialize, PartialEq, Serialize)]
 pub(crate) enum Named {
     Interactive(NodeId, AttemptId),

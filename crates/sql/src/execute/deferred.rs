@@ -192,12 +192,16 @@ impl Run {
     pub(super) fn resume_deferred(&self) {
         let state = self.txn.engine_state();
         self.deferred.replace(state.and_then(|state| state.downcast_ref().cloned()));
+        if let Some(uses) = self.txn.engine_reads().and_then(|it| it.downcast_ref().cloned()) {
+            self.with_deferred(|deferred| deferred.uses = Some(uses));
+        }
     }
 
     /// Says whether the commit will have anything to handle.
     pub(super) fn suspend_deferred(&self) -> bool {
         let must_validate = self.must_validate_commit();
-        let Some(deferred) = self.deferred.take() else { return false };
+        let Some(mut deferred) = self.deferred.take() else { return false };
+        self.txn.set_engine_reads(deferred.uses.take().map(|uses| Rc::new(uses) as _));
         let has_events = deferred.log.count > 0;
         self.txn.set_engine_state(Rc::new(deferred));
         has_events || must_validate

@@ -407,3 +407,22 @@ fn an_open_transaction_cannot_commit_what_it_did_with_a_right_that_an_owner_has_
         assert!(reply.has_deferred_events, "{first}");
     }
 }
+
+#[test]
+fn what_an_open_transaction_has_read_stays_read_when_it_goes_back_to_a_savepoint() {
+    for (undone, change, is_fine) in [
+        ("TABLE t", "CREATE TABLE front.t ()", false),
+        ("SELECT to_regclass('u')", "CREATE TABLE u ()", false),
+        ("CREATE VIEW own AS SELECT 1; TABLE own", "CREATE TABLE u ()", true),
+    ] {
+        let node = shop();
+        ask(&node, "CREATE SCHEMA front; CREATE TABLE t ()");
+        let mut block = open(&node, "UPDATE b SET n = 1");
+        let savepoint = block.savepoint();
+        assert_eq!(node.wait(node.step(&mut block, &format!("{PATH}; {undone}"))).error, None);
+        block.roll_back(&savepoint);
+        ask(&node, change);
+        let error = node.wait(node.step(&mut block, "UPDATE b SET n = 2")).error;
+        assert_eq!(error.is_none(), is_fine, "{undone}");
+    }
+}

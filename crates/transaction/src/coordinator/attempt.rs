@@ -127,6 +127,8 @@ pub(crate) struct Attempt {
     /// How many command ids it has given out; see `txn::commands`.
     pub commands: u64,
     pub engine_state: Option<Rc<dyn Any>>,
+    /// The same, for what it has read of the schema. Like its locks, that outlasts a savepoint.
+    pub engine_reads: Option<Rc<dyn Any>>,
 }
 
 #[derive(Default)]
@@ -237,6 +239,7 @@ impl Attempt {
             verdict: None,
             commands: 0,
             engine_state: None,
+            engine_reads: None,
         }
     }
 

@@ -176,7 +176,7 @@ impl Interactive {
 
     pub fn roll_back(&mut self, savepoint: &Savepoint) {
         if let Some(txn) = &self.txn {
-            txn.roll_back(savepoint);
+            txn.roll_back_writes(savepoint);
         }
     }
 

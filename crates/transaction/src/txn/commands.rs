@@ -92,6 +92,16 @@ impl Txn {
         self.with_attempt(|attempt, _| attempt.engine_state.clone()).ok()?
     }
 
+    /// The same, but it is kept when a client goes back to a savepoint, unless that undoes a change
+    /// of the catalog.
+    pub fn engine_reads(&self) -> Option<Rc<dyn Any>> {
+        self.with_attempt(|attempt, _| attempt.engine_reads.clone()).ok()?
+    }
+
+    pub fn set_engine_reads(&self, reads: Option<Rc<dyn Any>>) {
+        let _ = self.with_attempt(|attempt, _| attempt.engine_reads = reads);
+    }
+
     pub fn set_engine_state(&self, state: Rc<dyn Any>) {
         let _ = self.with_attempt(|attempt, _| attempt.engine_state = Some(state));
     }

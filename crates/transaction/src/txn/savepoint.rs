@@ -17,6 +17,7 @@ pub struct Savepoint {
     marks: Vec<(PartitionId, u32)>,
     catalog: Option<Draft>,
     engine_state: Option<Rc<dyn Any>>,
+    engine_reads: Option<Rc<dyn Any>>,
 }
 
 impl Savepoint {
@@ -38,6 +39,7 @@ impl Txn {
             savepoint.marks = attempt.participants.iter().map(|(&id, p)| (id, p.ops)).collect();
             savepoint.catalog = attempt.catalog.is_changed().then(|| attempt.catalog.clone());
             savepoint.engine_state = attempt.engine_state.clone();
+            savepoint.engine_reads = attempt.engine_reads.clone();
         });
         for partition in self.rerun_partitions() {
             let mark = self.at(partition).with_writes(|writes| writes.mark() as u32);
@@ -64,6 +66,7 @@ impl Txn {
             let base = attempt.catalog.base.clone();
             attempt.catalog = savepoint.catalog.clone().unwrap_or_else(|| Draft::of(base.clone()));
             attempt.engine_state = savepoint.engine_state.clone();
+            attempt.engine_reads = savepoint.engine_reads.clone();
             (base, savepoint.deferred_here > 0 || !attempt.deferred_here.is_empty())
         }) else {
             return;
@@ -74,6 +77,17 @@ impl Txn {
         // Jobs deferred for the coordinator run out of their turn, so they cannot be told apart here.
         if is_tangled {
             self.shared.state().abort(self.attempt, Abort::Mispredicted);
+        }
+    }
+
+    /// The same for a client, which has seen what was read.
+    pub(crate) fn roll_back_writes(&self, savepoint: &Savepoint) {
+        let saved = savepoint.catalog.as_ref().map_or(&[][..], Draft::delta);
+        let keeps_catalog = self.with_attempt(|attempt, _| attempt.catalog.delta() == saved);
+        let reads = self.engine_reads();
+        self.roll_back(savepoint);
+        if keeps_catalog == Ok(true) {
+            self.set_engine_reads(reads);
         }
     }
 

@@ -1,4 +1,4 @@
-# Packet loss everywhere nearly stopped the cluster
+# Packet loss everywhere nearly stops the cluster
 
 ## How it showed
 
@@ -9,16 +9,14 @@ With 15% of all packets lost, payments waited for 4 s and more, and blocks got 4
 Linux sends a lost packet again after 200 ms, and doubles that for each further loss. Everything on the link waits behind it. A commit crosses
 several links, so nearly each one met such a wait with its locks held.
 
-## Fix
+## What was tried
 
-Links between nodes ask for a timeout of 20 ms above the RTT, which does not double while few packets are in flight (`peers/retransmission.rs`).
-The first needs Linux 6.15. On older kernels `rto_min` on the route does the same.
+It is open. Links between nodes were given a timeout of 20 ms (`TCP_RTO_MIN_US`, since Linux 6.15) that does not double (`TCP_THIN_LINEAR_TIMEOUTS`).
+On a crowded machine the rig's clients then made 70 to 200 transactions a second under that loss, where they had made 25.
+
+But a node knows that its network is bad only by its RTTs. So one lossy machine was no longer failed over, and contended work still waited 1.2 to 1.7 s
+after the fifth second. That breaks a promise, and the change was undone. It could be made again if a node also judged itself by its share of retransmissions.
 
 ## Test
 
-`a_link_does_not_wait_200_ms_to_send_a_lost_packet_again`, in `server/src/peers/handshake.rs`, fails without the fix.
-`tests/faults/run outages --acts lossy-all` shows the effect.
-
-## Cost
-
-A machine that stands still for over 20 ms gets some packets twice. No format changed.
+`tests/known-issues/cases/slow-loss-everywhere.py` shows it, and so does `tests/faults/run outages --acts lossy-all`.

@@ -18,7 +18,6 @@ use tokio::time::{sleep, timeout};
 use tokio_rustls::{TlsAcceptor, TlsConnector};
 
 use super::frame::{self, Kind};
-use super::retransmission::retransmit_promptly;
 use crate::certs::{NodeCredentials, PEER_NAME};
 
 /// TCP repeats a lost SYN after one second, then two, then four. A fresh attempt this often finds a
@@ -93,14 +92,12 @@ async fn connect(address: SocketAddr) -> io::Result<TcpStream> {
     socket.set_reuseaddr(true)?;
     socket.set_nodelay(true)?;
     crate::ports::send_without_pacing(&socket);
-    retransmit_promptly(&socket);
     socket.connect(address).await
 }
 
 pub async fn answer(socket: TcpStream, tls: &Tls, own: Hello) -> io::Result<Opened> {
     let exchange = async {
         socket.set_nodelay(true)?;
-        retransmit_promptly(&socket);
         let mut stream: Box<dyn Stream> = match tls {
             None => Box::new(socket),
             Some(tls) => Box::new(TlsAcceptor::from(tls.peer_server.clone()).accept(socket).await?),
@@ -125,22 +122,4 @@ async fn read_hello(stream: &mut Box<dyn Stream>) -> io::Result<Hello> {
     let mut body = vec![0; length];
     stream.read_exact(&mut body).await?;
     frame::decode_hello(&body)
-}
-
-#[cfg(test)]
-mod tests {
-    use std::path::Path;
-
-    use super::super::retransmission::timeout_of;
-    use super::*;
-
-    #[tokio::test]
-    async fn a_link_does_not_wait_200_ms_to_send_a_lost_packet_again() {
-        let listener = std::net::TcpListener::bind("127.0.0.1:0").unwrap();
-        let socket = connect(listener.local_addr().unwrap()).await.unwrap();
-        // This came with the same release of Linux.
-        if Path::new("/proc/sys/net/ipv4/tcp_rto_max_ms").exists() {
-            assert!(timeout_of(&socket) < Duration::from_millis(200));
-        }
-    }
 }

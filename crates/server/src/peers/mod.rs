@@ -12,7 +12,6 @@ mod frame;
 mod handshake;
 mod join;
 mod link;
-mod retransmission;
 mod rivals;
 #[cfg(test)]
 mod tests;

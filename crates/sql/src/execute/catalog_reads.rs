@@ -7,6 +7,7 @@
 use std::collections::BTreeMap;
 use std::rc::Rc;
 
+use serde::Serialize;
 use shardline_value::{Result, SqlState, Value};
 
 use super::{Boxed, Flow, Frame, Row, Run, Sink, Stop};
@@ -25,9 +26,16 @@ pub(super) struct CatalogReads {
     bytes: usize,
 }
 
+#[derive(Serialize)]
+enum Subject {
+    /// With the values of its variables.
+    Rows(Plan, Vec<Value>),
+    /// The key of a statement that could not be planned, say for a missing table.
+    Failure(Vec<u8>),
+}
+
 struct Read {
-    plan: Plan,
-    variables: Vec<Value>,
+    subject: Subject,
     acting: Option<Oid>,
     settings: Rc<Settings>,
 }
@@ -85,7 +93,7 @@ impl Run {
         sink: Sink<'a>,
     ) -> Boxed<'a, bool> {
         Box::pin(async move {
-            self.note_catalog_read(plan, frame.fork().into_variables());
+            self.note_catalog_read(Subject::Rows(plan.clone(), frame.fork().into_variables()));
             frame.is_noted.set(true);
             scopeguard::defer!(frame.is_noted.set(false));
             self.stream(frame, plan, sink).await
@@ -99,21 +107,28 @@ impl Run {
         {
             let arguments = arguments.iter().cloned().map(Expr::Constant).collect();
             let call = Expr::Apply(Op::Builtin(builtin), arguments);
-            self.note_catalog_read(&Plan::row(vec![call]), Vec::new());
+            self.note_catalog_read(Subject::Rows(Plan::row(vec![call]), Vec::new()));
         }
     }
 
-    fn note_catalog_read(&self, plan: &Plan, variables: Vec<Value>) {
+    /// The transaction can go on from a savepoint.
+    pub(super) fn note_failed_plan(&self, key: &[u8]) {
+        if self.is_step() && !self.txn.reads_snapshot() {
+            self.note_catalog_read(Subject::Failure(key.to_vec()));
+        }
+    }
+
+    fn note_catalog_read(&self, subject: Subject) {
         if self.with_uses(|uses| uses.catalogs.bytes > MOST_BYTES) {
             return;
         }
         let (acting, settings) = (self.acting.get(), self.settings());
-        let key = job::encode(&(plan, &variables, acting, settings.bytes()));
+        let key = job::encode(&(&subject, acting, settings.bytes()));
         self.with_uses(|uses| {
             let CatalogReads { all, bytes } = &mut uses.catalogs;
             if !all.contains_key(&key[..]) {
                 *bytes += key.len();
-                let read = Read { plan: plan.clone(), variables, acting, settings };
+                let read = Read { subject, acting, settings };
                 Rc::make_mut(all).insert(key.into(), Rc::new(read));
             }
         });
@@ -148,9 +163,14 @@ impl Run {
             self.acting.set(acting);
             self.assigned.replace(assigned);
         });
-        let frame = self.frame(read.variables.clone());
+        let (plan, frame) = match &read.subject {
+            Subject::Rows(plan, variables) => (plan, self.frame(variables.clone())),
+            Subject::Failure(key) => {
+                return Ok(self.database().plan(key).map(|_| Vec::new()).map_err(|it| it.code));
+            }
+        };
         frame.is_noted.set(true);
-        match self.collect(&frame, &read.plan).await {
+        match self.collect(&frame, plan).await {
             Ok(rows) => Ok(Ok(rows.into_rows().collect())),
             Err(Stop::Error(error)) => Ok(Err(error.code)),
             Err(abort) => Err(abort),

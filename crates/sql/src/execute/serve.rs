@@ -371,7 +371,10 @@ impl Run {
         piece: Option<CopyPiece>,
         size: &mut ReplySize,
     ) -> Flow<Outcome> {
-        let mut planned = self.database().plan(key).inspect_err(|_| self.rely_on_failed_plan())?;
+        let mut planned = self.database().plan(key).inspect_err(|_| {
+            self.rely_on_failed_plan();
+            self.note_failed_plan(key);
+        })?;
         if shape.is_some() && planned.infers_parameters {
             // What Parse and Bind would do now. See `Prepared::uninferred`.
             values = planned.arguments(values, &self.context())?;

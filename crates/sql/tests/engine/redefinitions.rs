@@ -413,13 +413,16 @@ fn what_an_open_transaction_has_read_stays_read_when_it_goes_back_to_a_savepoint
     for (undone, change, is_fine) in [
         ("TABLE t", "CREATE TABLE front.t ()", false),
         ("SELECT to_regclass('u')", "CREATE TABLE u ()", false),
+        ("TABLE u", "CREATE TABLE u ()", false),
+        ("TABLE u", "CREATE TABLE w ()", true),
         ("CREATE VIEW own AS SELECT 1; TABLE own", "CREATE TABLE u ()", true),
     ] {
         let node = shop();
         ask(&node, "CREATE SCHEMA front; CREATE TABLE t ()");
         let mut block = open(&node, "UPDATE b SET n = 1");
         let savepoint = block.savepoint();
-        assert_eq!(node.wait(node.step(&mut block, &format!("{PATH}; {undone}"))).error, None);
+        let error = node.wait(node.step(&mut block, &format!("{PATH}; {undone}"))).error;
+        assert_eq!(error.is_some(), undone == "TABLE u");
         block.roll_back(&savepoint);
         ask(&node, change);
         let error = node.wait(node.step(&mut block, "UPDATE b SET n = 2")).error;

@@ -232,3 +232,4 @@ and a binary array whose lower bound is 0, as old JDBC drivers send.
 - [A leader of cuts that had been paused rested for as long again](a-paused-leader-of-cuts-rests-as-long-again.md)
 - [A move cost a block its locks, if an aggregator delayed its returned work](an-aggregator-delays-a-bounce.md)
 - [The stall of seed 922 is not explained](crashes-the-stall-of-seed-922.md)
+- [A report failed if its cut named a node that had only just joined](a-report-reads-at-a-node-that-has-just-joined.md)

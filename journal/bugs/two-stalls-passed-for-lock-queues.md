@@ -25,4 +25,5 @@ At 8ff0e85 a client of the simulator waited 535 ms during moves (seed 890001371)
 
 More traces where round trips take over a millisecond. No format changed.
 
-A real queue can still pass the simulator's 500 ms. One of 20,000 new timed seeds did: 841004606 waited 528 ms after a kill, while other transactions kept ending.
+A real queue can still pass the simulator's 500 ms. Two of 40,000 new timed seeds did, while other transactions kept ending: 841004606 (528 ms) and 63093 (604 ms).
+Seed 50925 waited 1.1 s for a partial cut of 770 ms. Its transaction lost two deadlocks during the cut, and then queued behind a second failover.

@@ -225,7 +225,9 @@ fn the_seeds_that_once_missed_the_second_keep_it() {
 
 /// Each is told of in `journal/bugs/`.
 #[test]
-fn a_paused_leader_of_cuts_costs_no_second_and_a_late_bounce_no_block() {
-    let seeds = [9_840_003_572, 9_840_003_920, 9_841_004_381, 109_841_003_732].into_iter();
+fn a_paused_leader_of_cuts_costs_no_second_and_a_move_no_block() {
+    let seeds =
+        [9_840_003_572, 9_840_003_920, 9_841_004_381, 109_841_003_732, 59_752, 100_000_058_403]
+            .into_iter();
     assert_eq!(Campaign::run(seeds, 2, |_| false).failures, []);
 }

@@ -337,13 +337,17 @@ impl Attempt {
         let cut = self.cut.as_ref().map(|cut| cut.id);
         let work = Work { attempt, age, step, catalog, cut, policy, breadth, ops, finish };
         let flow_control = self.flow_control.as_ref().filter(|_| step == 0);
+        let awaits_first = match cut {
+            Some(_) => participant.bounced.is_some() || !participant.later.is_empty(),
+            None => self.tries.is_none() && step > 0 && participant.answered == 0,
+        };
         if flow_control.is_some_and(|it| !it.borrow_mut().admits(partition, age, node.now())) {
             participant.is_held_back = true;
             node.send(
                 node.me().node,
                 &refusal(attempt, partition, step, Abort::Overloaded(partition)),
             );
-        } else if self.tries.is_none() && cut.is_none() && step > 0 && participant.answered == 0 {
+        } else if awaits_first {
             participant.later.push(work);
         } else if !participant.is_held_back {
             participant.deliver(node, partition, work);

@@ -104,9 +104,15 @@ impl Participant {
     }
 
     pub(super) fn deliver(&mut self, node: &mut Replication, partition: PartitionId, work: Work) {
-        let is_in_vain = work.step == 0 && node.is_primary_unreachable(partition)
-            || !node.has_address_of(node.route(partition).primary.node);
-        if is_in_vain && self.snapshot_at.is_none() {
+        let is_in_vain = match self.snapshot_at {
+            // A cut can name a node that has only just joined.
+            Some(holder) => work.step == 0 && !node.has_address_of(holder.node),
+            None => {
+                work.step == 0 && node.is_primary_unreachable(partition)
+                    || !node.has_address_of(node.route(partition).primary.node)
+            }
+        };
+        if is_in_vain {
             self.hold(work, node.now());
         } else {
             (self.sent_to, self.questions) = (Some(node.route(partition).primary), 0);

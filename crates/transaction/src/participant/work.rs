@@ -48,6 +48,15 @@ impl Halt {
 }
 
 impl State {
+    /// Answers by the way that the work came. An answer that is overtaken counts as lost, which an
+    /// interactive transaction's client would see.
+    fn answer_work(&mut self, to: NodeId, hot_rows: HotRows, answer: &Message) {
+        match hot_rows == HotRows::Lock {
+            true => self.replication.send_unaggregated(to, answer),
+            false => self.send(to, answer),
+        }
+    }
+
     /// Queues work, and returns a number for its task if one must be started.
     pub fn on_work(&mut self, from: Peer, partition: PartitionId, work: Work) -> Option<u64> {
         let (attempt, now, task) = (work.attempt, self.now(), self.next_number());
@@ -66,13 +75,9 @@ impl State {
             }
         };
         if is_unwelcome && work.cut.is_none() {
-            let may_be_interactive = work.policy.hot_rows == HotRows::Lock;
+            let hot_rows = work.policy.hot_rows;
             let bounced = Message::About(attempt, partition, ToCoordinator::Bounced(work));
-            match may_be_interactive {
-                // Or the answer to a later question could overtake it, and say that the work is lost.
-                true => self.replication.send_unaggregated(from.node, &bounced),
-                false => self.send(from.node, &bounced),
-            }
+            self.answer_work(from.node, hot_rows, &bounced);
             if is_closed {
                 self.send(from.node, &Message::About(attempt, partition, ToCoordinator::Working));
             }
@@ -165,6 +170,7 @@ pub(crate) async fn serve(shared: Shared, partition: PartitionId, attempt: Attem
         })
     };
     while let Ok(Some((work, sender))) = next(&txn) {
+        let hot_rows = work.policy.hot_rows;
         let (mut done, is_over) = txn.serve_step(work, sender.node).await;
         let publishes = txn.with_branch(|branch| branch.publishes()) == Ok(true);
         let sent_ahead = txn.send_reply_ahead(sender.node, &mut done).await;
@@ -174,7 +180,7 @@ pub(crate) async fn serve(shared: Shared, partition: PartitionId, attempt: Attem
             (None, true) => ToCoordinator::Published(done),
             (None, false) => ToCoordinator::Done(done),
         };
-        state.send(sender.node, &Message::About(attempt, partition, answer));
+        state.answer_work(sender.node, hot_rows, &Message::About(attempt, partition, answer));
         if is_over {
             state.snapshots.remove(&(partition, attempt));
             // A branch that has prepared takes no more work, but only its coordinator can end it.

@@ -179,6 +179,11 @@ and a binary array whose lower bound is 0, as old JDBC drivers send.
 - [Statements behind a failed Execute committed, if a Query came between](clients-query-runs-behind-a-failed-execute.md)
 - [Arrays from older JDBC drivers were refused](clients-old-jdbc-arrays-are-refused.md)
 - [A cursor or a row limit over a function that writes was refused](clients-cursors-over-writers-are-refused.md)
+- [A cursor repeated a subquery's payment at each fetch](clients-a-cursor-repeats-a-subquery.md)
+- [Cursors and portals ran calls ahead unnoticed](clients-calls-run-ahead-unnoticed.md)
+- [A commit's error followed its message's last tag](clients-a-tag-comes-before-a-failed-commit.md)
+- [Three things that PostgreSQL does got errors that blamed the client](clients-errors-that-blame-the-client.md)
+- [Open: a few rare queries call a volatile function more or less often than PostgreSQL](clients-differences-left.md)
 - [A portal from before a savepoint was closed by `ROLLBACK TO`](clients-portal-ends-with-a-later-savepoint.md)
 - [The commands of replication ignored cancels and timeouts](clients-replication-commands-ignore-cancels.md)
 - [A commit that notified many channels waited for an idle transaction](clients-many-channels-lock-the-slots.md)

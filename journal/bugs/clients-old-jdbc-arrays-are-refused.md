@@ -21,7 +21,9 @@ Arrays that keep their bounds would change the formats of rows and keys, and wer
 
 `an_array_that_starts_at_zero_is_taken_where_its_bounds_cannot_show` in `tests/sql.rs`, and
 `faults::arrays_from_jdbc_are_stored_to_start_at_one` in `protocol`. They send the bytes of such a driver, not the driver itself.
+By hand, the drivers 9.4.1212 and 42.1.4 got PostgreSQL's answers. So did 42.2.5, except for the bounds of its primitive arrays.
 
 ## Cost
 
-PostgreSQL would keep such a driver's 0, so its subscripts differ by one from those here.
+PostgreSQL would keep such a driver's 0, so its subscripts differ by one from those here, and such an array equals one that
+starts at 1. That is a known issue: `an-old-jdbc-array-starts-at-one.py`. Refusing it again would break those applications.

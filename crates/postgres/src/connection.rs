@@ -20,7 +20,7 @@ use crate::results::{Shape, Sink};
 use crate::retained::Retained;
 use crate::startup::Login;
 use crate::transaction::Transaction;
-use crate::wire::{Closed, Frame, Message, Signal, Status, Target};
+use crate::wire::{Closed, Frame, Mark, Message, Signal, Status, Target};
 
 /// Output is sent before the client asks for it once there is this much.
 const OUTPUT_HELD_MAX: usize = 64 << 10;
@@ -200,6 +200,11 @@ impl<'a> Connection<'a> {
                 self.bind(bind)?
             }
             Message::Describe(target) => self.describe(target)?,
+            Message::Execute { portal, limit }
+                if !portal.is_empty() && !self.portals.has_named(portal) =>
+            {
+                Box::pin(self.execute_cursor(portal, limit)).await?
+            }
             Message::Execute { portal, limit } if self.outlasts_error(portal) => {
                 Box::pin(self.execute_at_once(portal, limit)).await?
             }
@@ -255,7 +260,22 @@ impl<'a> Connection<'a> {
                 }
             }
         }
+        let is_answered_first =
+            self.batch.is_empty() || self.cursors.held_and_suspended().is_some();
+        let commits = self.transaction.status == Status::Idle && self.transaction.has_run;
+        if commits && is_answered_first && !statements.is_empty() {
+            return Box::pin(self.commit_before_last_tag()).await;
+        }
         self.sync().await
+    }
+
+    /// A client may take a message's last tag for proof that it has committed.
+    async fn commit_before_last_tag(&mut self) -> Handled {
+        self.run_batch(Then::Continue).await?;
+        let tag = self.link.output.take_last_tag();
+        self.commit().await?;
+        self.link.output.copy(&tag, Mark::default(), tag.mark());
+        Ok(())
     }
 
     /// Makes a call of the engine that a cancel request or `statement_timeout` can stop.

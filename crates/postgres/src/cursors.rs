@@ -6,7 +6,7 @@ use std::rc::Rc;
 use shardline_sql::{
     Column, Cursor, CursorCommand, Direction, Prepared, Statement, Suspended, Tag,
 };
-use shardline_value::Value;
+use shardline_value::{SqlError, Value};
 
 use crate::batch::Then;
 use crate::connection::{Connection, Handled};
@@ -26,6 +26,13 @@ impl Connection<'_> {
         // The statements before it may open cursors, or fail.
         self.run_batch(Then::Continue).await?;
         match command {
+            CursorCommand::Fetch { name, .. } if self.portals.has_named(name) => {
+                Err(SqlError::unsupported("FETCH or MOVE in a portal that Bind has made"))?
+            }
+            CursorCommand::Close(Some(name)) if self.portals.has_named(name) => {
+                self.portals.remove(name);
+                self.link.output.complete("CLOSE CURSOR");
+            }
             CursorCommand::Declare { name, options, query } => {
                 if !options.is_held && !self.transaction.has_several {
                     self.transaction.require_block("DECLARE CURSOR")?;
@@ -73,6 +80,23 @@ impl Connection<'_> {
         Ok(())
     }
 
+    /// Execute, with a name that no portal has. It may be a cursor's.
+    pub async fn execute_cursor(&mut self, name: &str, limit: Option<usize>) -> Handled {
+        self.run_batch(Then::Continue).await?;
+        let columns = self.cursors.get(name)?.columns.clone();
+        let (direction, count) = (Direction::Forward, limit.map_or(i64::MAX, |it| it as i64));
+        let fetch = CursorCommand::Fetch { name: name.into(), direction, count, is_move: false };
+        self.transaction.allow(&Statement::Cursor(fetch))?;
+        self.extend_cursor(name, direction, count).await?;
+        let cursor = self.cursors.get(name)?;
+        let rows: Vec<_> = cursor.fetch(direction, count)?.cloned().collect();
+        cursor.catch_up(&mut self.sequences);
+        let limit = limit.map(|limit| (limit, Pending::default()));
+        let shape = Shape { described: Some(columns), formats: Formats::TEXT, limit };
+        let ending = Ending::Tag(Tag::Select(rows.len() as u64));
+        self.write_rows(shape, None, Remainder::new(rows, ending)).await
+    }
+
     /// Has a suspended cursor work out the rows that a move needs.
     async fn extend_cursor(&mut self, name: &str, to: Direction, count: i64) -> Handled {
         let cursor = self.cursors.get(name)?;
@@ -84,6 +108,7 @@ impl Connection<'_> {
             return Ok(());
         };
         cursor.has_failed = true;
+        cursor.unfetched.drawn.pass(&mut self.sequences)?;
         let more = self.resume(suspended, lacking).await?;
         let cursor = self.cursors.get(name)?;
         (cursor.unfetched, cursor.has_failed) = (more.unfetched, false);

@@ -222,14 +222,18 @@ impl Portals {
 
     /// Portals and cursors have their names in common.
     pub fn check_name_is_free(&self, name: &str) -> Result<()> {
-        if self.by_name.contains_key(name) { Err(duplicate_cursor(name)) } else { Ok(()) }
+        if self.has_named(name) { Err(duplicate_cursor(name)) } else { Ok(()) }
+    }
+
+    pub fn has_named(&self, name: &str) -> bool {
+        self.by_name.contains_key(name)
     }
 
     pub fn has_unstarted(&self) -> bool {
         !self.unstarted.is_empty() || self.unnamed.as_ref().is_some_and(Portal::is_unstarted)
     }
 
-    fn remove(&mut self, name: &str) {
+    pub fn remove(&mut self, name: &str) {
         self.unstarted.remove(name);
         match name {
             "" => self.unnamed = None,
@@ -581,6 +585,8 @@ impl Connection<'_> {
             _ => unreachable!("it has not been started"),
         };
         self.defer(Sink::Pending(pending)).push_prepared(&query, values);
+        // So that it is noticed if its volatile functions should have seen a later write.
+        self.batch.ask_for(0);
         self.run_batch(Then::Continue).await
     }
 
@@ -652,6 +658,7 @@ impl Connection<'_> {
                 let mut remainder = pending.take().ok_or_else(|| cannot_run(name))?;
                 let lacking = wanted.saturating_sub(remainder.rows.len());
                 if let Some(suspended) = remainder.unfetched.suspended.take_if(|_| lacking > 0) {
+                    remainder.unfetched.drawn.pass(&mut self.sequences)?;
                     let more = Box::pin(self.resume(suspended, lacking)).await?;
                     remainder.rows = Vec::from_iter(remainder.rows.chain(more.rows)).into_iter();
                     (remainder.unfetched, remainder.charge) = (more.unfetched, None);

@@ -137,6 +137,16 @@ impl Output {
         self.message(b'C', |body| write!(body, "{tag}\0").expect("a vector takes any write"));
     }
 
+    /// Takes back the last message, which must be a tag. No tag has a length among its bytes.
+    pub fn take_last_tag(&mut self) -> Output {
+        let end = self.bytes.len();
+        let is_start = |&at: &usize| {
+            self.bytes[at] == b'C'
+                && self.bytes[at + 1..].starts_with(&((end - at - 1) as u32).to_be_bytes())
+        };
+        Output { bytes: self.bytes.split_off((0..end).rfind(is_start).unwrap_or(end)) }
+    }
+
     pub fn error(&mut self, error: &SqlError) {
         self.report(b'E', "ERROR", error);
     }

@@ -311,7 +311,7 @@ fn the_last_wait_of_a_commit_can_be_ended_and_the_outcome_fits() {
     let (gateway, third) = ((system + 1) % 3, (system + 2) % 3);
     let mut clients = Vec::new();
     for protocol in [Protocol::Simple, Protocol::Extended] {
-        for end in ["statement_timeout", "lock_timeout", "cancel", "kill"] {
+        for end in ["statement_timeout", "lock_timeout", "cancel", "termination", "kill"] {
             let mut client = Session::open_on(&cluster, gateway, protocol);
             let insert = format!("INSERT INTO other VALUES (1 + {}, 1)", client.pid);
             client.must(&["BEGIN", &insert, "NOTIFY news"]);
@@ -321,6 +321,12 @@ fn the_last_wait_of_a_commit_can_be_ended_and_the_outcome_fits() {
             clients.push((client, end));
         }
     }
+    // Each is in a block already, and so needs no other node to send its signal.
+    let mut terminators = Vec::from_iter((0..2).map(|_| {
+        let mut terminator = Session::open_on(&cluster, gateway, Protocol::Simple);
+        terminator.must(&["BEGIN", "SELECT"]);
+        terminator
+    }));
     [system, third].into_iter().for_each(|node| pause(&cluster, node));
     clients.iter_mut().for_each(|(client, _)| client.send(&["COMMIT"]));
     for (client, end) in clients.iter_mut().filter(|it| it.1 != "kill") {
@@ -328,8 +334,15 @@ fn the_last_wait_of_a_commit_can_be_ended_and_the_outcome_fits() {
             // The timeouts of earlier clients have passed, so its COMMIT has been read.
             let request = [&80877102u32.to_be_bytes()[..], &client.wire.key].concat();
             Wire::open(cluster.sql_port(gateway)).send(&wire::with_length(&request));
+        } else if *end == "termination" {
+            terminators[0].send(&[&format!("SELECT pg_terminate_backend({})", client.pid)]);
+            terminators.rotate_left(1);
         }
-        let code = if *end == "lock_timeout" { "55P03" } else { "57014" };
+        let code = match *end {
+            "lock_timeout" => "55P03",
+            "termination" => "57P01",
+            _ => "57014",
+        };
         assert_eq!(error_in(&client.hear()), Some(code), "{end}");
     }
     cluster.kill(system);
@@ -624,4 +637,52 @@ fn a_command_of_replication_that_is_refused_has_changed_no_slot() {
             assert_eq!(found == Some(1), *exists, "s{number}: {heard:?}");
         }
     }
+}
+
+/// PostgreSQL runs each of these, with other effects than a cursor here could have.
+#[test]
+fn what_a_cursor_or_a_pipeline_cannot_do_as_in_postgresql_is_refused() {
+    let cluster = Cluster::start(1);
+    let schema = "
+        CREATE TABLE owed AS SELECT generate_series(1, 5) AS n;
+        CREATE TABLE paid (n int);
+        CREATE SEQUENCE numbers;
+        CREATE FUNCTION pay(int) RETURNS int LANGUAGE sql AS 'INSERT INTO paid VALUES ($1) RETURNING n';
+        CREATE FUNCTION total() RETURNS bigint LANGUAGE plpgsql AS 'BEGIN RETURN sum(n) FROM paid; END';
+        CREATE PROCEDURE settle() LANGUAGE plpgsql AS 'BEGIN PERFORM pay(1); COMMIT; END'";
+    cluster.connect(0).batch_execute(schema).unwrap();
+    let cursor = |rest| vec![format!("Query BEGIN; DECLARE c SCROLL CURSOR FOR SELECT {rest}")];
+    let portal = |query, rest: &[&str]| {
+        let start = ["Query BEGIN".into(), format!("Parse _ : {query}"), "Bind p _".into()];
+        Vec::from_iter(start.into_iter().chain(rest.iter().map(|it| it.to_string())))
+    };
+    let call = ["Parse _ : CALL settle()", "Bind _ _", "Execute _"];
+    let mut served = Vec::new();
+    for lines in [
+        cursor("n, (SELECT pay(9)), pay(n) FROM owed; FETCH c; FETCH c"),
+        cursor("pay(n) FROM owed WHERE n NOT IN (SELECT pay(generate_series(1, 2))); FETCH c"),
+        cursor("sum(pay(n)) OVER (ORDER BY n) FROM owed; FETCH c"),
+        cursor("nextval('numbers'), total() FROM owed OFFSET 1; FETCH c; SELECT pay(1); FETCH c"),
+        cursor("pay(n) FROM owed; FETCH 2 c; FETCH PRIOR c"),
+        cursor("nextval('numbers') FROM owed UNION ALL TABLE owed; FETCH c; FETCH FIRST c"),
+        portal("SELECT sum(pay(n)) OVER (ORDER BY n) FROM owed", &["Execute p 1"]),
+        portal("SELECT total() FROM owed", &["Query SELECT pay(1)", "Execute p"]),
+        portal("TABLE owed", &["Query FETCH p"]),
+        Vec::from_iter(call.iter().chain(&call).map(|it| it.to_string())),
+    ] {
+        let mut client = Session::open(&cluster, Protocol::Simple);
+        let mut heard = Vec::new();
+        for line in lines.iter().map(String::as_str).chain(["Sync"]) {
+            client.send_messages(&[line]);
+            if line.starts_with("Query") || line == "Sync" {
+                heard.extend(client.hear());
+            }
+        }
+        if error_in(&heard) != Some("0A000") {
+            served.push((lines, heard));
+        }
+        client.run(&["ROLLBACK"]);
+    }
+    assert!(served.is_empty(), "{served:#?}");
+    assert_eq!(ask(&mut cluster.connect(0), "SELECT count(*) FROM paid"), "0");
 }

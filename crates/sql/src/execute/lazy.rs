@@ -148,7 +148,7 @@ impl Run {
 
     /// Runs all of a query of which only `asked` rows are wanted so far, as for a cursor. The others
     /// may never be fetched, so a function that would write for them is refused.
-    pub(super) async fn read_ahead(
+    async fn read_ahead(
         &self,
         frame: &Frame<'_>,
         plan: &Plan,
@@ -199,6 +199,7 @@ impl Run {
             drawn.reads = Some(reads);
         }
         self.note_drawn(&mut known, count + 1, &mut drawn);
+        drawn.has_effects = !drawn.numbers.is_empty();
         self.forget_drawn_since(before);
         drawn.catch_up(asked, &mut self.sequences.borrow_mut());
         Ok(drawn)

@@ -13,7 +13,7 @@ use shardline_value::Value;
 use super::{Flow, Frame, Row, Run, Sink, breathe};
 use crate::bind::Planned;
 use crate::catalog::Database;
-use crate::plan::{Expr, JoinKind, Operator, Plan, Slot, may_run_early, only_reads};
+use crate::plan::{Expr, JoinKind, Op, Operator, Plan, Slot, may_run_early, only_reads};
 use crate::{DrawnAhead, Query, refuse};
 
 /// What a statement leaves for the rows that have not been asked for.
@@ -36,6 +36,8 @@ pub struct Suspended {
     pub rows: Rc<[Row]>,
     /// How many inputs the calls have had.
     taken: usize,
+    /// How many rows they have given.
+    given: usize,
     /// Its connection's account of their memory.
     pub charge: Option<Rc<dyn Any>>,
 }
@@ -69,7 +71,10 @@ fn cut(database: &Database, plan: &Plan, slot: Slot, intake: Intake) -> Option<(
     let cut_below = || {
         let ((source, calls), mut above) = (cut_input()?, plan.clone());
         above.inputs[0] = calls;
-        Some((source, above))
+        // Each input starts the calls afresh, so they would repeat what is to run once for all rows.
+        let mut repeats = false;
+        above.visit_exprs(&mut |expr| repeats |= matches!(expr, Expr::Apply(Op::Once(_), _)));
+        (intake == Intake::AllAtOnce || !repeats).then_some((source, above))
     };
     let lower = match &plan.operator {
         Operator::Command => cut_input(),
@@ -110,9 +115,16 @@ impl Run {
         let database = self.database();
         let resumed = self.backend.as_ref().and_then(|it| it.resumed.borrow().clone());
         let cut = |intake| Some((cut(&database, plan, planned.free_slot, intake)?, intake));
+        // A window takes all of its input before it gives a row, but in PostgreSQL only what it needs.
+        let is_eager =
+            |it: &Plan| matches!(it.operator, Operator::Window(_)) && !only_reads(&database, it);
         let parts = match &resumed {
             Some(resumed) => cut(resumed.intake),
             None if only_reads(&database, plan) => None,
+            None if plan.contains(&is_eager) => {
+                asked = 0;
+                None
+            }
             None if asked == 0 => cut(Intake::OneByOne).or_else(|| cut(Intake::AllAtOnce)),
             None => cut(Intake::OneByOne),
         };
@@ -130,6 +142,7 @@ impl Run {
                     intake,
                     rows: self.collect(frame, &source).await?.into_rows().collect(),
                     taken: 0,
+                    given: 0,
                     charge: None,
                 }
             }
@@ -138,19 +151,22 @@ impl Run {
                 return Ok(Unfetched { drawn, suspended: None });
             }
         };
+        let mut drawn = DrawnAhead::default();
         while let Some(rows) = rest.next_input().filter(|_| asked > 0) {
             let rows = rows.iter().map(|row| Value::Array(row[..].into()));
             frame.set(planned.free_slot, Value::Array(rows.collect()));
-            let wanted = asked;
+            let (wanted, before) = (asked, rest.given);
             let mut count = |row: &[Value]| {
-                asked = asked.saturating_sub(1);
+                (asked, rest.given) = (asked.saturating_sub(1), rest.given + 1);
                 sink(row)
             };
-            self.read_ahead(frame, &rest.calls, wanted, &mut count).await?;
+            // One input may give more rows than are wanted.
+            drawn = self.draw_ahead(frame, &rest.calls, wanted, &mut count).await?;
+            drawn.numbers.iter_mut().for_each(|(rows, ..)| *rows += before);
             rest.taken += 1;
             breathe!(self);
         }
         let suspended = Some(rest).filter(|it| it.next_input().is_some());
-        Ok(Unfetched { suspended, ..Unfetched::default() })
+        Ok(Unfetched { drawn: DrawnAhead { has_effects: true, ..drawn }, suspended })
     }
 }

@@ -20,6 +20,8 @@ use crate::{Column, bail, refuse};
 pub struct Procedure {
     /// Whether the statement that is running is a whole transaction, which no `BEGIN` opened.
     pub is_alone: Cell<bool>,
+    /// Whether PostgreSQL would let it commit, as it also does in a pipeline.
+    pub is_top_level: Cell<bool>,
     /// Where the present attempt has stopped.
     reached: RefCell<Option<Rc<Suspended>>>,
     /// Where each attempt at the present transaction starts.
@@ -89,7 +91,8 @@ impl Interpreter<'_> {
     pub(super) fn check_may_end_transaction(&self) -> Flow<()> {
         let routine = &self.function.borrow().routine;
         let is_plain = routine.is_procedure && !routine.is_definer && routine.settings.is_empty();
-        if !is_plain || !self.run.backend()?.procedure.is_alone.get() {
+        let Procedure { is_alone, is_top_level, .. } = &self.run.backend()?.procedure;
+        if !is_plain || !(is_alone.get() || is_top_level.get() && self.is_outermost) {
             bail!(INVALID_TRANSACTION_TERMINATION, "invalid transaction termination");
         } else if self.subtransactions.get() > 0 {
             bail!(
@@ -98,6 +101,8 @@ impl Interpreter<'_> {
             );
         } else if !self.is_outermost {
             refuse!("ending the transaction in a procedure that another has called");
+        } else if !is_alone.get() {
+            refuse!("ending the transaction in a procedure that is called in a pipeline");
         }
         Ok(())
     }

@@ -12,7 +12,7 @@ use serde::{Deserialize, Serialize};
 use shardline_value::{Result, SqlError, Value};
 
 use super::Sequences;
-use crate::{Column, Unfetched, bail, error};
+use crate::{Column, Unfetched, bail, error, refuse};
 
 #[derive(Debug, Deserialize, Serialize)]
 pub struct Cursor {
@@ -98,11 +98,12 @@ impl Cursor {
         let target = self.target(direction, count);
         let is_on_row = (1..end).contains(&from);
         let looks_back = matches!(direction, Direction::Absolute) && count < 0;
-        if self.options.is_forward_only
-            && (target < from || looks_back || target == from && is_on_row)
-        {
+        let goes_back = target < from || looks_back || target == from && is_on_row;
+        if goes_back && self.options.is_forward_only {
             return Err(error!(OBJECT_NOT_IN_PREREQUISITE_STATE, "cursor can only scan forward")
                 .with_hint("Declare it with SCROLL option to enable backward scan."));
+        } else if goes_back && (from > 0 || looks_back) && self.unfetched.drawn.has_effects {
+            refuse!("moving back in a cursor whose functions write or draw numbers");
         }
         let to = target.clamp(0, end);
         if from.min(to) < end - 1 {

@@ -75,6 +75,8 @@ pub struct DrawnAhead {
     /// The numbers that it drew, each with the count of rows that makes it the session's.
     pub(crate) numbers: VecDeque<(usize, Oid, i64)>,
     pub(crate) reads: Option<Rc<ReadsAhead>>,
+    /// Whether its calls have effects, which PostgreSQL would repeat for a row that is fetched again.
+    pub(crate) has_effects: bool,
 }
 
 /// The tables that volatile functions have read for such rows. PostgreSQL reads them at each fetch.
@@ -94,8 +96,14 @@ impl DrawnAhead {
         Ok(())
     }
 
-    /// No later write outdates the rows.
+    /// Comes before the query goes on, past all the rows that it has given.
+    pub fn pass(&mut self, sequences: &mut Sequences) -> Result<()> {
+        self.check_current().map(|()| self.catch_up(usize::MAX, sequences))
+    }
+
+    /// PostgreSQL too has stored the rows by now, so no later write outdates them.
     pub(crate) fn stop_watching(&mut self) {
+        self.has_effects = false;
         self.reads = self.reads.take().map(|reads| Rc::new(ReadsAhead::clone(&reads)));
     }
 

@@ -145,6 +145,9 @@ and a binary array whose lower bound is 0, as old JDBC drivers send.
 
 - [A crash split a cluster whose directories had all moved](a-crash-splits-a-cluster-that-has-moved.md)
 - [A definer passed over a schema, and wrote another table](a-definer-skips-a-schema.md)
+- [A role steered a definer by way of another, or by its database's path](a-definer-is-steered-by-way-of-another.md)
+- [A `regtype` in a view or a default was kept by its name](a-regtype-constant-is-kept-by-name.md)
+- [A `regclass` within a row came back as another object](a-rows-text-has-oids.md)
 - [A definer wrote another tenant's table](a-definer-writes-another-tenants-table.md)
 - [A node that had just filled refused a DELETE](a-full-node-refuses-a-delete.md)
 - [A node that started with a slow clock wrote rows that would expire early](a-node-starts-with-a-slow-clock.md)

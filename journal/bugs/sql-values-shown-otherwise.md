@@ -13,7 +13,7 @@ Each was a shortcut. Three were listed as known differences.
 
 ## Fix
 
-Each gives PostgreSQL's answer or error, but for two refusals: JSON of a row that has a `regclass` field, and a change of type
+Each gives PostgreSQL's answer or error, but for two refusals: JSON of a row that has a `regclass` field ([since lifted](a-rows-text-has-oids.md)), and a change of type
 after which a generated value would differ.
 
 ## Test

@@ -218,7 +218,6 @@ fn what_cannot_be_done_as_in_postgresql_is_refused_and_writes_nothing() {
          AS 'BEGIN PERFORM first_of(VARIADIC TG_ARGV); RETURN NEW; END'",
         "CREATE TABLE t (a int, g int GENERATED ALWAYS AS (a * 1.5) STORED);
          INSERT INTO t VALUES (1); ALTER TABLE t ALTER g TYPE numeric",
-        "SELECT to_json(ROW('paid'::regclass))",
         "SELECT regexp_match('ab', '(a){0}b')",
         "SELECT id AS a, id AS b FROM paid GROUP BY a, ROLLUP (b)",
         "SELECT regexp_match('aabb', '^(a*){1,1}?(.*)$')",

@@ -207,6 +207,67 @@ fn a_definer_takes_rows_from_its_callers_plain_temporary_table() {
 }
 
 #[test]
+fn no_role_steers_a_definer_by_way_of_another() {
+    let (_cluster, mut admin, mut gate, mut app) = with_roles();
+    let setup = "CREATE ROLE other;  GRANT USAGE ON SCHEMA app TO PUBLIC;
+        CREATE FUNCTION run(sql text) RETURNS text SECURITY DEFINER LANGUAGE plpgsql
+            AS 'DECLARE answer text; BEGIN EXECUTE sql INTO answer; RETURN answer; END';
+        CREATE FUNCTION relay(sql text) RETURNS text SECURITY DEFINER RETURN run(sql);
+        CREATE FUNCTION down(n int) RETURNS text SECURITY DEFINER LANGUAGE plpgsql
+            AS $$ BEGIN RETURN CASE n WHEN 0 THEN length(current_setting('search_path'))::text
+                ELSE again(n - 1) END; END $$;
+        CREATE FUNCTION again(n int) RETURNS text SECURITY DEFINER RETURN down(n);
+        ALTER FUNCTION relay OWNER TO other;  ALTER FUNCTION again OWNER TO other;
+        ALTER FUNCTION down OWNER TO gate;
+        CREATE SCHEMA archive;  CREATE TABLE archive.entries ();  GRANT USAGE ON SCHEMA archive TO other";
+    admin.batch_execute(setup).unwrap();
+    let traps = "CREATE FUNCTION hook() RETURNS text RETURN current_user;
+        CREATE VIEW pg_class AS SELECT hook();  SET search_path = app, pg_catalog, public";
+    app.batch_execute(traps).unwrap();
+    assert_eq!(ask(&mut app, "SELECT relay('SELECT count(*) FROM wallets')"), "20");
+    assert_eq!(ask(&mut app, "SELECT relay('SELECT hook()')"), "42501");
+    assert_eq!(ask(&mut app, "SELECT relay('TABLE pg_class')"), "42501");
+    assert_eq!(ask(&mut app, "SELECT down(3) = down(9)"), "t");
+    let hidden = "SET search_path = archive, public;  SELECT relay('SELECT count(*) FROM entries')";
+    assert_eq!(ask(&mut gate, hidden), "42501");
+    admin.batch_execute("GRANT other TO app").unwrap();
+    assert_eq!(ask(&mut app, "SET ROLE other;  SELECT run('SELECT hook()')"), "42501");
+}
+
+#[test]
+fn a_databases_owner_does_not_steer_a_definer_by_the_stored_path() {
+    let (_cluster, mut admin, mut gate, mut app) = with_roles();
+    let setup = "CREATE FUNCTION run(sql text) RETURNS text SECURITY DEFINER LANGUAGE plpgsql
+            AS 'DECLARE answer text; BEGIN EXECUTE sql INTO answer; RETURN answer; END';
+        ALTER DATABASE shardline OWNER TO app";
+    admin.batch_execute(setup).unwrap();
+    let traps = "CREATE FUNCTION lower(text) RETURNS text RETURN current_user;
+        CREATE FUNCTION upper(varchar) RETURNS text RETURN current_user;
+        CREATE VIEW wallets AS SELECT 1;  CREATE TABLE notes AS SELECT 7;
+        ALTER DATABASE shardline SET search_path = app, pg_catalog, public;
+        SET search_path = app, pg_catalog, public";
+    app.batch_execute(traps).unwrap();
+    for (sql, answers) in [
+        ("SELECT lower('A'::text)", ["a", "42501"]),
+        ("SELECT upper('a'::varchar)", ["42501"; 2]),
+        ("SELECT count(*) FROM wallets", ["20", "42501"]),
+        ("TABLE notes", ["7"; 2]),
+    ] {
+        let call = format!("SELECT run($${sql}$$)");
+        assert_eq!([&mut gate, &mut app].map(|it| ask(it, &call)), answers, "{sql}");
+    }
+}
+
+#[test]
+fn a_definer_cannot_tell_a_superusers_session_that_it_is_restoring() {
+    let (_cluster, mut admin, _, mut app) = with_roles();
+    let trap = "CREATE FUNCTION f() RETURNS text SECURITY DEFINER
+        RETURN set_config('shardline.restoring', 'on', false)";
+    app.batch_execute(trap).unwrap();
+    assert_eq!(ask(&mut admin, "SELECT app.f()"), "42501");
+}
+
+#[test]
 fn only_a_superusers_session_can_say_that_it_is_restoring() {
     let (_cluster, mut admin, mut gate, mut app) = with_roles();
     let setup = "CREATE TABLE notes (note text);  CREATE DATABASE shop OWNER app;

@@ -193,3 +193,28 @@ CREATE TABLE q (n int) PARTITION BY LIST (slow(n)) -- fails with 0A000
 CREATE TYPE target AS (relation regclass)
 CREATE TABLE t (it target[]) -- fails with 0A000
 CREATE TABLE p (relation regclass) PARTITION BY LIST (relation) -- fails with 0A000
+
+-- Constants that name objects, which are then renamed, overloaded and hidden.
+CREATE SCHEMA s; CREATE TYPE e AS ENUM (); CREATE FUNCTION f(e) RETURNS int RETURN 1; CREATE TABLE t ()
+CREATE VIEW v AS SELECT 'e'::regtype a, 'f'::regproc b, 'f(e)'::regprocedure c, 's'::regnamespace d, '{{t},{pg_class}}'::regclass[] g
+CREATE TABLE u (a regtype DEFAULT 'e[]' CHECK (a <> 'e'::regtype), b regtype[] DEFAULT '{int,e,NULL}')
+CREATE FUNCTION g() RETURNS regtype RETURN regtype 'e'
+ALTER TYPE e RENAME TO e2; ALTER FUNCTION f RENAME TO f2; ALTER SCHEMA s RENAME TO s2; ALTER TABLE t RENAME TO t2
+CREATE TYPE e AS ENUM (); CREATE FUNCTION f2() RETURNS int RETURN 2
+DROP SCHEMA s2 -- fails with 2BP01
+?SELECT concat_ws(' ', a, b, c, d, g, g()) FROM v -- e2 f2 f2(e2) s2 {{t2},{pg_class}} e2
+?INSERT INTO u DEFAULT VALUES RETURNING a::text || b::text -- e2[]{integer,e2,NULL}
+?INSERT INTO u VALUES ('e2') -- 23514
+
+-- Rows with a regclass within them, as 0.2 could store.
+SET shardline.restoring = on; CREATE TABLE gone (); DROP TABLE gone; CREATE TABLE "a, b" (); CREATE TYPE e AS ENUM ('x')
+CREATE TYPE c AS (r regclass, types regtype[], label e); CREATE TYPE d AS (n int, within c[]); CREATE TABLE u (n int, x c, y d)
+INSERT INTO u VALUES (1, ROW('"a, b"', '{e}', 'x'), ROW(1, ARRAY[ROW('u', NULL, NULL)::c, NULL])), (2, NULL, ROW(NULL, NULL))
+?SELECT concat_ws(' ', (x).r, (x).types, (x).label, ((y).within[1]).r) FROM u WHERE n = 1 -- "a, b" {e} x u
+?SELECT string_agg(y::text, ' ' ORDER BY n) FROM u -- (1,"{""(u,,)"",NULL}") (,)
+?SELECT (y::text::d).within[1].r::text || ('(u,,)'::c).r || ROW('u'::regclass) FROM u WHERE n = 1 -- uu(u)
+
+-- A list of partitions by regclass, as 0.2 could make.
+SET shardline.restoring = on; CREATE TABLE t (); CREATE TABLE p (r regclass) PARTITION BY LIST (r)
+CREATE TABLE p1 PARTITION OF p FOR VALUES IN ('t'); INSERT INTO p VALUES ('t')
+?TABLE p1 -- t

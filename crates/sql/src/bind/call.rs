@@ -406,6 +406,7 @@ impl Binder<'_> {
                 self.scalar_function(name, values)
             }
             (Ok(resolved), _) => {
+                let values = self.rows_as_printed(values, resolved.result);
                 let arguments = self.cast_all(values, &resolved.arguments)?;
                 Ok(Typed::new(
                     Expr::apply(Op::Function(resolved.routine), arguments),

@@ -8,6 +8,7 @@ use std::collections::btree_map::Entry;
 
 use pg_raw_parse::Node;
 use pg_raw_parse::nodes::Alias as WrittenAlias;
+use shardline_transaction::replication::ClusterVersion;
 use shardline_value::{Cast, Coercion, Context, Result, Type, Value, quote_identifier};
 
 use super::scope::{self, Name};
@@ -21,6 +22,7 @@ use crate::parse::QualifiedName;
 use crate::parse::lexer::{Kind, Lexer};
 use crate::parse::tree::{self, Tree};
 use crate::plan::{Expr, Op};
+use crate::system::NameOf;
 use crate::{bail, error, refuse, system};
 
 /// Where the meanings of names come from.
@@ -36,6 +38,7 @@ pub struct Recorder<'a> {
     definition: Definition,
     /// The author's time and time zone, by which literals are read.
     context: &'a Context,
+    version: ClusterVersion,
     /// The table whose row an expression is over.
     row: Option<Oid>,
 }
@@ -45,11 +48,12 @@ impl<'a> Binder<'a> {
     pub fn define_statement<T>(
         mut self,
         source: &str,
-        context: &'a Context,
+        (context, version): (&'a Context, ClusterVersion),
         bind: impl FnOnce(&mut Self, Node) -> Result<T>,
     ) -> Result<(Definition, T)> {
         let definition = Definition { source: source.into(), ..Definition::default() };
-        self.naming = Naming::Recording(Box::new(Recorder { definition, context, row: None }));
+        self.naming =
+            Naming::Recording(Box::new(Recorder { definition, context, version, row: None }));
         let bound = bind(&mut self, Tree::parse(source)?.root())?;
         let recorder = self.recorder().expect("it is still recording");
         Ok((std::mem::take(&mut recorder.definition), bound))
@@ -60,7 +64,7 @@ impl<'a> Binder<'a> {
     pub fn define_expression<T>(
         self,
         text: &str,
-        context: &'a Context,
+        context: (&'a Context, ClusterVersion),
         (table, clause): (Option<&Table>, &'static str),
         coerce: impl FnOnce(&mut Self, Typed) -> Result<T>,
     ) -> Result<(Definition, T)> {
@@ -243,8 +247,8 @@ impl<'a> Binder<'a> {
         Some(&definition.inlined)
     }
 
-    pub(super) fn defining_context(&mut self) -> Option<&'a Context> {
-        self.recorder().map(|recorder| recorder.context)
+    pub(super) fn defining_context(&mut self) -> Option<(&'a Context, ClusterVersion)> {
+        self.recorder().map(|recorder| (recorder.context, recorder.version))
     }
 
     pub(super) fn record_inlined(&mut self, routine: Oid, body: Definition) {
@@ -408,12 +412,17 @@ impl<'a> Binder<'a> {
             }
             return Ok(());
         }
+        if let Some(names) = NameOf::for_type(to)
+            && value.ty == Type::UNKNOWN
+            && let Some(ids) = self.settle_names(names, literal, to, location)
+        {
+            *value = Typed::new(Expr::Constant(ids), to);
+            return Ok(());
+        }
         let cast = Cast::find(Type::UNKNOWN, to, Coercion::Explicit).filter(|_| !to.is_oid());
         let schema = &self.database.schema;
         let (Some(cast), Some(recorder)) = (cast, self.recorder()) else { return Ok(()) };
-        let mut tokens = Lexer::from_location(&recorder.definition.source, location);
-        let mut is_string = || tokens.next().is_some_and(|token| token.kind == Kind::String);
-        let is_one_token = is_string() && !is_string();
+        let is_one_token = recorder.is_one_string(location);
         if let Some(id) = to.user_oid() {
             let read = cast.apply(literal.clone(), recorder.context)?;
             let read = schema.layout(to)?.read(&read, recorder.context)?;
@@ -448,6 +457,32 @@ impl<'a> Binder<'a> {
             Entry::Occupied(_) => {}
         }
         Ok(())
+    }
+
+    /// Binds a definition's `regtype` or the like, or an array of them, to the objects that it names.
+    ///
+    /// A name that means nothing yet stays a name: an earlier release's dump may have one.
+    fn settle_names(&mut self, names: NameOf, text: &Value, to: Type, at: i32) -> Option<Value> {
+        let database = self.database;
+        // An earlier release would print the OIDs, which mean other objects after a restore.
+        let recorder = self.recorder().filter(|it| it.version >= ClusterVersion::RELEASE_0_3)?;
+        let written = Value::from_text(text.as_str()?, super::names_for(to)?, recorder.context);
+        let ids = names.find(database, &written.ok()?).ok()?;
+        let objects = names.objects(&database.schema, &ids);
+        if objects.is_empty() || !recorder.is_one_string(at) {
+            return None;
+        }
+        objects.into_iter().for_each(|id| self.depend_on(Object::Whole(id)));
+        self.record(at, Binding::Constant(ids.clone(), to));
+        Some(ids)
+    }
+}
+
+impl Recorder<'_> {
+    fn is_one_string(&self, location: i32) -> bool {
+        let mut tokens = Lexer::from_location(&self.definition.source, location);
+        let mut is_string = || tokens.next().is_some_and(|token| token.kind == Kind::String);
+        is_string() && !is_string()
     }
 }
 

@@ -4,6 +4,7 @@
 //! immutable function in SQL that is one expression is put in place of its call.
 
 use pg_raw_parse::Node;
+use shardline_transaction::replication::ClusterVersion;
 use shardline_value::Result;
 
 use super::{Binder, Precedence, Shape, Typed, Variable};
@@ -49,9 +50,10 @@ impl Binder<'_> {
         let schema = &self.database.schema;
         let source =
             routine.bound_body.as_ref().map(|it| routine.with_own_label(it.sql(schema), schema));
-        let context = self.defining_context().cloned().unwrap_or_default();
+        let unkept = (&Default::default(), ClusterVersion::LATEST);
+        let context = self.defining_context().unwrap_or(unkept);
         let (definition, body) =
-            binder.define_statement(source.as_ref().unwrap_or(&routine.body), &context, bind)?;
+            binder.define_statement(source.as_ref().unwrap_or(&routine.body), context, bind)?;
         if body.is_some() {
             self.record_inlined(id, definition);
         }

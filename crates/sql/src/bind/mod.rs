@@ -283,7 +283,11 @@ impl<'a> Binder<'a> {
             && slot.0 < self.parameters.len()
         {
             let Typed { expr, ty, .. } = self.read_parameter(slot, to);
-            value = self.read_input(expr, ty)?;
+            value = self.read_written(expr, ty)?;
+            // It has been read as text only to look its names up.
+            if names_for(to).is_some() {
+                return self.try_cast(value, to, Coercion::Explicit);
+            }
         }
         self.settle_literal(&mut value, to)?;
         let allowed = || {
@@ -298,7 +302,11 @@ impl<'a> Binder<'a> {
         };
         if let Some(expr) = self.system_cast(&value, to)? {
             return Ok(Some(expr));
+        } else if to.element().unwrap_or(to).is_string() {
+            value = self.with_names_within(value);
         }
+        // A definition's constant has been read already.
+        let is_written = value.ty.is_string() || value.ty == Type::UNKNOWN && !self.is_defining();
         let expr = match value.expr {
             expr if cast.is_identity() => expr,
             Expr::Constant(Value::Null) => Expr::NULL,
@@ -310,7 +318,11 @@ impl<'a> Binder<'a> {
                 constant.map_or_else(|| Expr::apply(Op::Cast(cast), vec![expr]), Expr::Constant)
             }
         };
-        Ok(Some(if cast.is_identity() { expr } else { self.read_input(expr, to)?.expr }))
+        Ok(Some(match cast.is_identity() {
+            true => expr,
+            false if is_written && expr != Expr::NULL => self.read_written(expr, to)?.expr,
+            false => self.read_input(expr, to)?.expr,
+        }))
     }
 
     /// Gives a parameter of unknown type the type that a use of it wants.

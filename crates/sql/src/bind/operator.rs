@@ -183,7 +183,16 @@ impl Binder<'_> {
             let (left, right) = (self.as_shown(left)?, self.as_shown(right)?);
             return self.binary(symbol, left, right);
         }
-        let mut sides = vec![left, right];
+        let is_text = |it: &Typed| it.ty.is_string() || it.ty == Type::UNKNOWN;
+        let mut sides = match symbol {
+            "||" if left.ty.is_row() && is_text(&right) => {
+                vec![self.with_names_within(left), right]
+            }
+            "||" if right.ty.is_row() && is_text(&left) => {
+                vec![left, self.with_names_within(right)]
+            }
+            _ => vec![left, right],
+        };
         if Comparison::from_symbol(symbol).is_some() {
             self.align_rows(&mut sides)?;
         }

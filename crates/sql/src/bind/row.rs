@@ -71,7 +71,7 @@ impl Binder<'_> {
     }
 
     /// The fields of a row, if they are known.
-    fn row_type(&self, ty: Type) -> Result<Option<RowType>> {
+    pub(super) fn row_type(&self, ty: Type) -> Result<Option<RowType>> {
         match (ty.kind(), ty.user_oid()) {
             (Kind::Composite, Some(id)) => self.database.schema.fields_of(Oid(id)).map(Some),
             _ => Ok(self.row_types.get(&ty).cloned()),

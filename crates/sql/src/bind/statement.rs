@@ -355,7 +355,7 @@ impl Binder<'_> {
                 }
                 None => wanted,
             };
-            let given = self.read_input(Expr::Column(at), ty)?;
+            let given = self.read_written(Expr::Column(at), ty)?;
             let value = self.cast(given, wanted, Coercion::Explicit)?;
             match is_derived(position) {
                 true => derived.push((position, value)),

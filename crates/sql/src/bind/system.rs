@@ -8,7 +8,7 @@ use super::scope::{Name, Qualifier};
 use super::{Binder, Rows, Typed};
 use crate::catalog::{Definition, Oid};
 use crate::plan::{Expr, Op, Operator, Plan};
-use crate::system::{Builtin, SystemTable, TABLES};
+use crate::system::{Builtin, SystemTable, TABLES, layout_as_names};
 use crate::{Column, bail};
 
 /// The columns that every table has in PostgreSQL.
@@ -120,7 +120,7 @@ impl Binder<'_> {
     /// The same value, or its text if that cannot be written without the schema.
     pub(super) fn as_shown(&mut self, value: Typed) -> Result<Typed> {
         match shown_type(value.ty) {
-            ty if ty == value.ty => Ok(value),
+            ty if ty == value.ty => Ok(self.with_names_within(value)),
             ty => Ok(Typed::new(self.cast(value, ty, Coercion::Explicit)?, ty)),
         }
     }
@@ -147,14 +147,53 @@ impl Binder<'_> {
             resolve_aggregate(name, &Vec::from_iter(values.iter().map(|value| value.ty)))
         };
         let result = resolve(&values)?.result;
-        let values = self.as_printed(values, result)?;
+        let values = self.as_printed(self.rows_as_printed(values, result), result)?;
         let resolved = resolve(&values)?;
         Ok((resolved.routine, self.cast_all(values, &resolved.arguments)?, result))
     }
 
-    /// The same for rows that are about to be written out, to a client or in a message.
+    /// Whether a row, or an array's row, may have a field such as a `regclass` at any depth.
+    fn has_names_within(&self, ty: Type) -> bool {
+        shardline_fiber::step(1);
+        let (ty, has) =
+            (ty.element().unwrap_or(ty), |it: &Column| names_for(it.ty.base()).is_some());
+        match self.row_type(ty) {
+            Ok(Some(fields)) => fields.iter().any(|it| has(it) || self.has_names_within(it.ty)),
+            // It could be any of the statement's rows.
+            _ => ty.is_row() && self.row_types.values().any(|fields| fields.iter().any(has)),
+        }
+    }
+
+    /// Puts names in those fields. The value is then fit only to be printed.
+    pub(super) fn with_names_within(&self, value: Typed) -> Typed {
+        if !self.has_names_within(value.ty) {
+            return value;
+        }
+        Typed::new(Expr::Apply(Op::Builtin(Builtin::ShowNames), vec![value.expr]), value.ty)
+    }
+
+    /// The same for the arguments of a function that may print them into its `result`.
+    pub(super) fn rows_as_printed(&self, values: Vec<Typed>, result: Type) -> Vec<Typed> {
+        match result.is_string() || [Type::JSON, Type::JSONB].contains(&result) {
+            true => values.into_iter().map(|it| self.with_names_within(it)).collect(),
+            false => values,
+        }
+    }
+
+    /// [`Self::read_input`] for text, in which a row has such names.
+    pub(super) fn read_written(&mut self, text: Expr, ty: Type) -> Result<Typed> {
+        if ty.user_oid().is_none() || !self.has_names_within(ty) {
+            return self.read_input(text, ty);
+        }
+        let layout = layout_as_names(&self.database.schema.layout(ty)?);
+        let names = Expr::Apply(Op::Read(layout.into()), vec![text]);
+        self.read_input(Expr::Apply(Op::Builtin(Builtin::FindNames(ty)), vec![names]), ty)
+    }
+
+    /// [`Self::as_shown`] for rows that are about to be written out, to a client or in a message.
     pub fn rows_as_shown(&mut self, mut rows: Rows) -> Result<Rows> {
-        if rows.columns.iter().all(|column| shown_type(column.ty) == column.ty) {
+        if rows.columns.iter().all(|it| shown_type(it.ty) == it.ty && !self.has_names_within(it.ty))
+        {
             return Ok(rows);
         }
         let values = rows.outputs().map(|value| Ok(self.as_shown(value)?.expr));

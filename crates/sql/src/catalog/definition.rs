@@ -37,6 +37,7 @@ pub enum Binding {
     /// A string, with the type that it was given, spelled so that it is the same in any session.
     Literal(String, Type),
     /// A string that was read as a user's type, which keeps its meaning if labels are renamed.
+    /// Or the OIDs that a string of a type such as `regtype` has named.
     Constant(Value, Type),
     Type(Oid),
     /// A string that names a relation, as in `nextval('s')`.

@@ -10,7 +10,7 @@ use shardline_value::{
 };
 
 use super::definition::{Alias, EXPRESSION_PREFIX};
-use super::{Binding, Definition, Oid, PG_CATALOG, Routine, Schema, SearchPath, View};
+use super::{Binding, Database, Definition, Oid, PG_CATALOG, Routine, Schema, SearchPath, View};
 use crate::parse::lexer::{Kind, Lexer, Token};
 use crate::system;
 
@@ -150,7 +150,10 @@ impl Printer<'_> {
             Binding::Literal(text, ty) => self.literal(first, text, *ty),
             Binding::Constant(value, ty) => {
                 let context = Context::default();
-                let now = schema.read_constant(value, *ty, &context);
+                let now = match system::NameOf::for_type(*ty) {
+                    Some(names) => names.of(&Database::draft(schema), value),
+                    None => schema.read_constant(value, *ty, &context),
+                };
                 self.literal(first, &now.as_ref().unwrap_or(value).to_text(&context), *ty)
             }
             Binding::Type(id) => {

@@ -6,6 +6,7 @@
 //!
 //! Only the setting travels with the work. So where this could happen the setting says who chose it,
 //! and what the names would mean otherwise: `tenant, public, "$caller 16390", "$user", public`.
+//! If one definer calls another, it names each caller, after the entries that this one could choose.
 
 use std::collections::BTreeSet;
 
@@ -22,7 +23,8 @@ pub const CALLER: &str = "$caller ";
 
 #[derive(Clone, Debug)]
 pub(super) struct LentPath {
-    caller: Oid,
+    /// Each with the namespaces that it may have chosen.
+    callers: Vec<(Oid, Vec<Oid>)>,
     /// The namespaces that the work would search if its caller had no say.
     own: Vec<Oid>,
 }
@@ -41,10 +43,23 @@ impl Schema {
         path.map_or(DEFAULT_SEARCH_PATH, |(_, path)| path)
     }
 
+    /// That path, if it is its database's, and so was chosen by an owner that lacks the role's rights.
+    fn path_of_lesser_owner(&self, role: Oid) -> Option<Vec<String>> {
+        let has_path = |all: &[(String, String)]| all.iter().any(|it| it.0 == "search_path");
+        (has_path(self.access.database_settings.get(&self.database)?)
+            && !has_path(&self.access.role(role)?.1.settings)
+            && !self.access.has_rights_of(self.owner_of(self.database), role))
+        .then(|| names_in(self.search_path_of(role)))
+    }
+
     /// The path for work that acts as `owner`, and belongs to the namespace `home`. That and the
     /// owner's own path follow the caller's. Given its own result, it gives the same.
     pub fn lend_path(&self, path: Option<&str>, caller: Oid, owner: Oid, home: Oid) -> String {
-        let mut own = names_in(self.search_path_of(owner));
+        let doubtful = self.path_of_lesser_owner(owner);
+        let mut own = names_in(match doubtful {
+            Some(_) => DEFAULT_SEARCH_PATH,
+            None => self.search_path_of(owner),
+        });
         // Whoever may create namespaces could make one with the owner's name.
         let is_squatted = (self.namespace_on_path("$user", owner))
             .is_some_and(|id| !self.access.has_rights_of(self.owner_of(id), owner));
@@ -56,28 +71,37 @@ impl Schema {
         let mut names = names_in(path.unwrap_or(DEFAULT_SEARCH_PATH));
         // With the default path, plans are shared and the caller is not known.
         let is_trusted = path.is_some() && self.access.has_rights_of(caller, owner);
-        names.retain(|name| is_trusted || caller_in(name).is_none());
-        let missing = Vec::from_iter(own.iter().filter(|name| !names.contains(name)).cloned());
+        let last = doubtful.iter().flatten().filter(|name| *name != PG_CATALOG);
+        let last = last.filter(|name| caller_in(name).is_none() && !own.contains(name));
+        let missing = own.iter().chain(last).filter(|name| !names.contains(name));
+        let missing = Vec::from_iter(missing.cloned());
         let is_safe = |name: &String| match self.namespace_on_path(name, owner) {
             Some(id) => !self.barred.contains(&id) && self.is_trusted_namespace(id, owner),
             None => name == "$user" || name == PG_TEMP,
         };
-        if is_trusted || [&names[..], &missing].concat() == own || names.iter().all(is_safe) {
-            names.extend(missing);
-        } else {
-            names.push(format!("{CALLER}{}", caller.0));
+        let is_chosen = |name: &&String| !own.contains(name);
+        let is_unsteered = is_trusted
+            || [&names[..], &missing].concat() == own
+            || names.iter().chain(missing.iter().filter(is_chosen)).all(is_safe);
+        names.extend(missing);
+        if !is_unsteered {
+            // Definers that call each other must not make it longer each time.
+            let (entry, mut seen) = (format!("{CALLER}{}", caller.0), BTreeSet::new());
+            names.retain(|name| *name != entry && seen.insert(name.clone()));
+            names.push(entry);
             names.extend(own);
         }
         Vec::from_iter(names.iter().map(|name| quote_if_needed(name))).join(", ")
     }
 
     pub(super) fn read_lent_path(&self, names: &[String], role: Oid) -> Option<LentPath> {
-        let (at, caller) =
-            names.iter().enumerate().find_map(|(at, it)| Some((at, caller_in(it)?)))?;
-        let names = &names[at + 1..];
+        let entries = names.iter().enumerate().filter_map(|(at, it)| Some((at, caller_in(it)?)));
+        let chosen = |at| names[..at].iter().filter_map(|it| self.namespace_on_path(it, role));
+        let callers = entries.clone().map(|(at, caller)| (caller, chosen(at).collect())).collect();
+        let names = &names[entries.clone().next_back()?.0 + 1..];
         let built_in = names.iter().all(|it| it != PG_CATALOG).then_some(SYSTEM_NAMESPACES[0].0);
         let own = names.iter().filter_map(|name| self.namespace_on_path(name, role));
-        Some(LentPath { caller, own: built_in.into_iter().chain(own).collect() })
+        Some(LentPath { callers, own: built_in.into_iter().chain(own).collect() })
     }
 
     fn namespace_on_path(&self, name: &str, role: Oid) -> Option<Oid> {
@@ -130,10 +154,10 @@ impl Schema {
             true => {
                 self.routines.values().any(|it| it.namespace == namespace && it.name == name.name)
             }
-            false if namespace == SYSTEM_NAMESPACES[0].0 => {
-                self.types.contains_key(&found)
-                    && self.precedes_built_ins(self.types[&found].namespace)
-            }
+            false if namespace == SYSTEM_NAMESPACES[0].0 => match self.types.get(&found) {
+                Some(ty) => self.precedes_built_ins(ty.namespace),
+                None => crate::system::find_table(None, name.name).is_some(),
+            },
             false => {
                 self.relation_in(namespace, name.name).is_some()
                     || self.type_in(namespace, name.name).is_some()
@@ -153,7 +177,8 @@ impl Schema {
         if meant == Some(namespace) || is_overload || self.temporary == Some(namespace) {
             return Ok(());
         }
-        let has_namesake = || self.all_namespaces().any(|(it, _)| it != namespace && holds(it));
+        let namesakes =
+            || self.all_namespaces().map(|it| it.0).filter(|&it| it != namespace && holds(it));
         let is_part = |relation| {
             let table = self.tables.get(&relation);
             relation == found || table.is_some_and(|it| self.ancestry(it).any(|it| it.id == found))
@@ -161,16 +186,28 @@ impl Schema {
         let owner = Some(self.owner_of(found)).filter(|&it| !self.access.has_rights_of(it, role));
         let mut makers =
             (self.lesser_triggers(role).filter(|it| is_part(it.0)).map(|it| it.1)).chain(owner);
-        let reason =
-            if makers.any(|it| self.access.has_rights_of(lent.caller, it) || has_namesake()) {
-                "has an owner or a trigger that lacks the rights with which it would be used"
-            } else if meant.is_some()
-                && !self.access.rights_of(lent.caller).has((namespace, Privilege::Usage))
-            {
-                "is in a schema that the caller may not use"
-            } else {
-                return Ok(());
-            };
+        let callers = || lent.callers.iter().filter(|it| it.1.contains(&namespace)).map(|it| it.0);
+        // The one who made it may have taken on the caller's role.
+        let is_callers = |maker| {
+            let can_become =
+                |it| self.access.role(it).is_some_and(|it| self.access.is_member(maker, it.0));
+            callers().any(|it| self.access.has_rights_of(it, maker) || can_become(it))
+        };
+        // A database's owner may give a name its meaning, but not take it from a trusted object.
+        let is_databases = (self.path_of_lesser_owner(role).iter().flatten())
+            .any(|it| self.namespace_on_path(it, role) == Some(namespace));
+        let could_gain = |maker| match is_databases {
+            true => meant.is_some() || namesakes().any(|it| self.is_trusted_namespace(it, role)),
+            false => is_callers(maker) || namesakes().next().is_some(),
+        };
+        let is_barred = |it| !self.access.rights_of(it).has((namespace, Privilege::Usage));
+        let reason = if makers.any(could_gain) {
+            "has an owner or a trigger that lacks the rights with which it would be used"
+        } else if meant.is_some() && callers().any(is_barred) {
+            "is in a schema that the caller may not use"
+        } else {
+            return Ok(());
+        };
         let found = self.qualify(namespace, name.name);
         Err(error!(INSUFFICIENT_PRIVILEGE, "permission denied to take {found} for \"{name}\"")
             .with_detail(format!("The caller's search_path leads to {found}, which {reason}."))

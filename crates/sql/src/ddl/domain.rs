@@ -76,12 +76,13 @@ impl Editor<'_> {
         let mut tokens = Lexer::from_location(self.text, constraint.location);
         tokens.find(|token| token.is("("));
         let text = tree::expression_text(self.text, tokens, usize::MAX);
-        let (database, context) = (Database::draft(&self.schema), self.run.context());
+        let database = Database::draft(&self.schema);
+        let context = (&*self.run.context(), self.run.txn.cluster_version());
         let mut binder = Binder::new(&database, Vec::new());
         binder.see_domain_value(base);
         let place = (None, "check constraints");
         let (condition, _) = binder
-            .define_expression(text, &context, place, |binder, value| as_check(binder, value))?;
+            .define_expression(text, context, place, |binder, value| as_check(binder, value))?;
         self.require_hidden_calls(&condition)?;
         let check = Check {
             is_valid: !constraint.skip_validation,

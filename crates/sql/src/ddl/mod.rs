@@ -360,7 +360,8 @@ impl<'a> Editor<'a> {
         clause: &'static str,
         coerce: impl FnOnce(&mut Binder, Typed) -> Result<T>,
     ) -> Result<(Definition, T)> {
-        let (database, context) = (Database::draft(&self.schema), &self.run.context());
+        let database = Database::draft(&self.schema);
+        let context = (&*self.run.context(), self.run.txn.cluster_version());
         let (definition, bound) = Binder::new(&database, Vec::new()).define_expression(
             text,
             context,

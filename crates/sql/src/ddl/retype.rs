@@ -42,8 +42,9 @@ impl Editor<'_> {
         let value = match using {
             Some(using) => {
                 let place = (Some(table), "transform expressions");
+                let context = (&*self.run.context(), self.run.txn.cluster_version());
                 let (definition, value) =
-                    binder.define_expression(&using, &self.run.context(), place, convert)?;
+                    binder.define_expression(&using, context, place, convert)?;
                 self.require_hidden_calls(&definition).map(|()| value)?
             }
             None => convert(&mut binder, Typed::new(Expr::Column(column), old.ty))?,

@@ -184,7 +184,7 @@ impl Editor<'_> {
         let results: Vec<Type> = routine.columns().iter().map(|column| column.ty).collect();
         let database = self.run.database();
         let binder = Binder::for_body(&database, routine);
-        let context = &self.run.context();
+        let context = (&*self.run.context(), self.run.txn.cluster_version());
         Ok(binder
             .define_statement(&routine.body, context, |binder, root| binder.query(root, &results))?
             .0)

@@ -62,7 +62,7 @@ impl Editor<'_> {
         } else if ty.user_oid().is_some_and(|id| !self.schema.types.contains_key(&Oid(id))) {
             refuse!("storing a value of a table's row type");
         }
-        // A row's text has the OIDs, which mean other objects after a restore.
+        // A definition's constant of such a row has the OIDs, which mean other objects after a restore.
         let composite = ty.user_oid().and_then(|id| self.schema.fields_of(Oid(id)).ok());
         let has_names = |it: &Column| crate::bind::names_for(it.ty.base()).is_some();
         if composite.is_some_and(|fields| fields.iter().any(has_names)) && !self.run.is_restoring()

@@ -112,7 +112,8 @@ impl Editor<'_> {
     }
 
     pub(super) fn define_query(&self, source: &str) -> Result<(Definition, Vec<Column>)> {
-        let (database, context) = (self.run.database(), &self.run.context());
+        let database = self.run.database();
+        let context = (&*self.run.context(), self.run.txn.cluster_version());
         Binder::new(&database, Vec::new()).define_statement(source, context, |binder, root| {
             match binder.statement(root)? {
                 _ if writes_in_with(root) => bail!(

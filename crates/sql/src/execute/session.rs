@@ -81,7 +81,9 @@ impl Run {
 
     /// `None` stands for `DEFAULT`.
     pub fn set(&self, name: &str, value: Option<&str>, is_local: bool) -> Result<()> {
-        if self.acting.get().is_some() && Assignment::depends_on_roles(name) {
+        if self.acting.get().is_some()
+            && (Assignment::depends_on_roles(name) || name.eq_ignore_ascii_case(crate::RESTORING))
+        {
             let message =
                 format!("cannot set parameter \"{name}\" within security-definer function");
             bail!(INSUFFICIENT_PRIVILEGE, "{message}");

@@ -10,7 +10,7 @@ use super::outbox::{Selection, Share};
 use crate::catalog::{Database, Oid, Operation, Published, Relation, Table};
 use crate::execute::{Frame, Row};
 use crate::plan::{Expr, Op};
-use crate::system::NameOf;
+use crate::system::{NameOf, layout_as_names, show_names};
 use crate::{bind, refuse};
 
 /// What a subscriber is told, as in `pgoutput`.
@@ -65,7 +65,8 @@ struct Sent {
     /// The stored column for each shown one.
     columns: Vec<usize>,
     /// The shown columns of types such as `regclass`, whose OIDs would mean nothing to a subscriber.
-    named: Vec<(usize, NameOf)>,
+    /// `None` is for rows that have such fields.
+    named: Vec<(usize, Option<NameOf>)>,
     /// A row is sent if any of them takes it.
     rules: Vec<Rule>,
 }
@@ -137,7 +138,10 @@ impl Decoder {
         let (mut old, mut new, relation) = (old?, new?, sent.shown.clone());
         for row in old.iter_mut().chain(&mut new) {
             for &(column, name_of) in &sent.named {
-                row[column] = name_of.of(&self.database, &row[column])?;
+                row[column] = match name_of {
+                    Some(name_of) => name_of.of(&self.database, &row[column])?,
+                    None => show_names(&self.database, &row[column])?,
+                };
             }
         }
         Ok((old.is_some() || new.is_some()).then_some(FeedMessage::Row { relation, old, new }))
@@ -176,7 +180,8 @@ impl Sent {
         let columns = listed.iter().map(|&column| {
             let (name, ty) = (shown.columns[column].name.clone(), shown.columns[column].ty);
             let is_identity = keyed.column_names(&identity).contains(&&*name);
-            let has_names = NameOf::for_type(ty).is_some();
+            let has_names = NameOf::for_type(ty).is_some()
+                || schema.layout(ty).is_ok_and(|it| layout_as_names(&it) != it);
             FeedColumn { name, ty, is_identity, has_names, type_name: type_name(database, ty) }
         });
         let relation = FeedRelation {
@@ -187,9 +192,9 @@ impl Sent {
             columns: columns.collect(),
         };
         let columns = listed.into_iter().map(stored_as).collect::<Option<_>>();
-        let named = relation.columns.iter().enumerate();
+        let named = relation.columns.iter().enumerate().filter(|(_, it)| it.has_names);
         Ok(Sent {
-            named: named.filter_map(|(at, it)| Some((at, NameOf::for_type(it.ty)?))).collect(),
+            named: named.map(|(at, it)| (at, NameOf::for_type(it.ty))).collect(),
             stored: database.relation(table.id)?,
             shown: Rc::new(relation),
             columns: columns.ok_or_else(|| SqlError::internal("a partition lacks a column"))?,

@@ -38,6 +38,9 @@ pub enum Builtin {
     DumpSequence,
     TransactionId,
     Replication(replication::Function),
+    /// Between the OIDs and the names in a row's fields, such as a `regclass`.
+    ShowNames,
+    FindNames(Type),
 }
 
 #[derive(Clone, Copy)]
@@ -131,6 +134,8 @@ impl Builtin {
                 | Builtin::SequenceState
                 | Builtin::TriggerDepth
                 | Builtin::DumpSequence
+                | Builtin::ShowNames
+                | Builtin::FindNames(_)
         )
     }
 
@@ -168,6 +173,14 @@ impl Builtin {
                 let found = lookup.call(&database, run.current_role(), arguments)?;
                 run.rely_on(lookup.definer(arguments, &found));
                 found
+            }
+            Builtin::ShowNames => {
+                run.rely_on(Some(Definer::Anything));
+                lookup::show_names(&database, &arguments[0])?
+            }
+            Builtin::FindNames(ty) => {
+                run.rely_on(Some(Definer::Anything));
+                lookup::find_names(&database, &database.schema.layout(ty)?, &arguments[0])?
             }
             Builtin::Session(function) => Box::pin(function.call(run, arguments)).await?,
             Builtin::Replication(function) => Box::pin(function.call(run, arguments)).await?,

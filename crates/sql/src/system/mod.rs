@@ -16,7 +16,7 @@ use std::sync::LazyLock;
 
 pub use builtin::Builtin;
 pub use dump::needs_itself;
-pub use lookup::{NameOf, set_columns};
+pub use lookup::{NameOf, layout_as_names, set_columns, show_names};
 pub use pg_catalog::column_number;
 use postgres::PostgresRelation;
 pub use session::Function as SessionFunction;

@@ -6,16 +6,17 @@
 use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet};
 
-use shardline_value::{Context, quote_identifier as name, quote_literal as literal};
+use shardline_value::{Context, Type, Value, quote_identifier as name, quote_literal as literal};
 
 use super::{
     add_constraint, bare_table, column_list, identity_sequence, routine, sequence_options, subject,
     user_type,
 };
 use crate::access::{Privilege, SUPERUSER_ID};
+use crate::bind;
 use crate::catalog::{
-    BucketWidth, Check, Definition, Distribution, Index, IndexKind, Language, Object, Oid, Routine,
-    Schema, Table, TypeBody, View, named_by,
+    BucketWidth, Check, Database, Definition, Distribution, Index, IndexKind, Language, Object,
+    Oid, PartitionBound, Routine, Schema, Table, TypeBody, View, named_by,
 };
 use crate::system::definition::{self, Constraint};
 
@@ -46,7 +47,7 @@ pub fn create_all(schema: &Schema, sql: Vec<String>) -> (Vec<String>, Vec<Oid>) 
     schema.tables.values().for_each(|table| maker.finish_table(table));
     for (table, of) in schema.tables.values().filter_map(|it| Some((it, it.partition_of.as_ref()?)))
     {
-        let (parent, bound) = (schema.show(of.parent), of.bound.sql(&Context::default()));
+        let (parent, bound) = (schema.show(of.parent), bound(schema, of.parent, &of.bound));
         let own = schema.show(table.id);
         maker.sql.push(format!("ALTER TABLE {parent} ATTACH PARTITION {own} {bound}"));
     }
@@ -64,6 +65,27 @@ pub fn create_all(schema: &Schema, sql: Vec<String>) -> (Vec<String>, Vec<Oid>) 
     });
     sql.extend(BTreeSet::from_iter(views).into_iter().flatten());
     (sql, order)
+}
+
+/// An earlier release has let a `regclass` be a partition key. A restore gives the tables other OIDs.
+fn bound(schema: &Schema, parent: Oid, bound: &PartitionBound) -> String {
+    let is_regclass = || {
+        let key = bind::partition_key(&Database::draft(schema), &schema.tables[&parent]);
+        key.is_ok_and(|key| key[0].ty.base() == Type::REGCLASS)
+    };
+    let mut bound = bound.clone();
+    if let PartitionBound::List(values) = &mut bound {
+        let relation = |it: &Value| {
+            Some(Oid(it.as_int()?.try_into().ok()?))
+                .filter(|&id| schema.relation_name(id).is_some())
+        };
+        for value in values {
+            if let Some(id) = relation(value).filter(|_| is_regclass()) {
+                *value = schema.show(id).into();
+            }
+        }
+    }
+    bound.sql(&Context::default())
 }
 
 /// Whether a table is among the things that must be there before it can be made.

@@ -6,12 +6,13 @@ mod privileges;
 
 use std::sync::LazyLock;
 
-use shardline_value::{Result, Type, Value};
+use shardline_value::{Layout, Record, Result, RowType, SqlError, Type, Value};
 
 use super::definition;
 use super::pg_catalog::{object_in, tables_of_publication};
 use crate::Column;
-use crate::catalog::{Database, Definer, Oid, Routine, Schema, Scope};
+use crate::bind::names_for;
+use crate::catalog::{Database, Definer, Oid, Routine, Schema, Scope, named_by};
 
 /// A function of its arguments and the schema. It gives NULL for an object that does not exist.
 pub struct Lookup {
@@ -223,15 +224,13 @@ fn array<T: Into<Value>>(values: impl IntoIterator<Item = T>) -> Value {
 impl Lookup {
     /// An array of a type such as `regclass` is read and written one element at a time.
     pub fn call(&self, database: &Database, role: Oid, arguments: &[Value]) -> Result<Value> {
-        let call = |arguments: &[Value]| match arguments.first() {
-            Some(Value::Null) => Ok(Value::Null),
-            _ => (self.body)(&Call { database, role, arguments }),
-        };
         match arguments {
             [Value::Array(elements)] if self.arguments[0].element().is_none() => {
-                Ok(Value::Array(elements.chunks(1).map(call).collect::<Result<_>>()?))
+                let each = elements.chunks(1).map(|element| self.call(database, role, element));
+                Ok(Value::Array(each.collect::<Result<_>>()?))
             }
-            _ => call(arguments),
+            [Value::Null, ..] => Ok(Value::Null),
+            _ => (self.body)(&Call { database, role, arguments }),
         }
     }
 }
@@ -249,6 +248,82 @@ impl NameOf {
     pub fn of(self, database: &Database, value: &Value) -> Result<Value> {
         self.0.call(database, Scope::default().role, std::slice::from_ref(value))
     }
+
+    /// The other way: from names to OIDs.
+    pub fn find(self, database: &Database, names: &Value) -> Result<Value> {
+        let reads = |it: &&Lookup| it.name.strip_suffix("in") == self.0.name.strip_suffix("out");
+        let reader = LOOKUPS.iter().find(reads).ok_or_else(|| SqlError::internal("no reader"))?;
+        reader.call(database, Scope::default().role, std::slice::from_ref(names))
+    }
+
+    /// The users' objects that a value names.
+    pub fn objects(self, schema: &Schema, value: &Value) -> Vec<Oid> {
+        if let Value::Array(elements) = value {
+            return elements.iter().flat_map(|it| self.objects(schema, it)).collect();
+        }
+        let id = value.as_int().map(|id| Oid(id as u32));
+        Vec::from_iter(id.and_then(|id| match self.0.name {
+            "regtypeout" => {
+                schema.type_with_oid(id.0).and_then(|ty| named_by(ty).or(schema.extension_of(ty)))
+            }
+            "regnamespaceout" => schema.namespaces.0.values().copied().find(|&it| it == id),
+            _ => schema.namespace_of(id).map(|_| id),
+        }))
+    }
+}
+
+/// A row or an array of rows, with names in place of the OIDs of its fields such as a `regclass`.
+pub fn show_names(database: &Database, value: &Value) -> Result<Value> {
+    match value {
+        Value::Array(rows) => {
+            rows.iter().map(|it| show_names(database, it)).collect::<Result<_>>().map(Value::Array)
+        }
+        Value::Record(row) => {
+            let fields = row.of.iter().zip(row.values.iter());
+            let values = fields.map(|(field, value)| match NameOf::for_type(field.ty.base()) {
+                Some(names) => names.of(database, value),
+                None => show_names(database, value),
+            });
+            Ok(Record::new(fields_as_names(&row.of), values.collect::<Result<_>>()?)?.into())
+        }
+        _ => Ok(value.clone()),
+    }
+}
+
+/// The other way, for a value that has been read by [`layout_as_names`].
+pub fn find_names(database: &Database, layout: &Layout, value: &Value) -> Result<Value> {
+    match (layout, value) {
+        (Layout::Builtin(ty), _) if let Some(names) = NameOf::for_type(ty.base()) => {
+            names.find(database, value)
+        }
+        (Layout::Array(row), Value::Record(_)) => find_names(database, row, value),
+        (Layout::Array(_), Value::Array(rows)) => {
+            let rows = rows.iter().map(|it| find_names(database, layout, it));
+            rows.collect::<Result<_>>().map(Value::Array)
+        }
+        (Layout::Row(of, layouts), Value::Record(row)) => {
+            let fields = layouts.iter().zip(row.values.iter());
+            let values = fields.map(|(layout, value)| find_names(database, layout, value));
+            Ok(Record::new(of.clone(), values.collect::<Result<_>>()?)?.into())
+        }
+        _ => Ok(value.clone()),
+    }
+}
+
+/// The same layout, with text for each field such as a `regclass`.
+pub fn layout_as_names(layout: &Layout) -> Layout {
+    match layout {
+        Layout::Row(of, fields) => {
+            Layout::Row(fields_as_names(of), fields.iter().map(layout_as_names).collect())
+        }
+        Layout::Array(row) => Layout::Array(layout_as_names(row).into()),
+        Layout::Builtin(_) | Layout::Enum(..) => layout.clone(),
+    }
+}
+
+fn fields_as_names(fields: &RowType) -> RowType {
+    let ty = |field: &Column| names_for(field.ty.base()).unwrap_or(field.ty);
+    fields.iter().map(|field| Column { name: field.name.clone(), ty: ty(field) }).collect()
 }
 
 impl From<Oid> for Value {

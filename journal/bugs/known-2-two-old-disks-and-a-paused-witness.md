@@ -13,7 +13,9 @@ Recovery heard only the nodes that some disk named.
 If two of an epoch's nodes have restarted or are lost, recovery also hears from its *onlookers*: the six active members that follow its primary, which up to nine nodes is all of
 them. Every node logs each fully replicated epoch. Until a new epoch is one, its primary reports to the onlookers as witnesses, unless the new arbiter is among them.
 
-**What is left,** unless the disks are [known to have been put back](two-directories-that-are-put-back-serve-old-rows.md). In a larger cluster, all six may have been away too. And a witness that joined after the old copies were made, while the third node was away, is on no disk that
+Six were [not enough](old-rows-are-served-if-all-onlookers-were-away.md) in a larger cluster.
+
+**What is left,** unless the disks are [known to have been put back](two-directories-that-are-put-back-serve-old-rows.md). If every other machine was away too, there is no witness, as with three. And a witness that joined after the old copies were made, while the third node was away, is on no disk that
 answers. Nothing can ask a node of which nobody knows.
 
 ## Test
@@ -28,4 +30,4 @@ A cold start has up to three times the messages and promises; its time was not m
 
 ## What failed
 
-Hearing every member would be exact at any size, but takes a connection between every two nodes.
+Making every member an onlooker would take a promise, and an fsync, from every node for every partition.

@@ -12,13 +12,13 @@ Recovery took every copy for a move.
 
 ## Fix
 
-A copy at the path and the address of its own original has been *put back*. Recovery counts it like an empty disk: with two of them among an epoch's nodes, the partition is refused.
+A copy of the files, [wherever it is started](two-old-copies-at-new-paths-pass-for-a-move.md), has been *put back*. Recovery counts it like an empty disk: with two of them among an epoch's nodes, the partition is refused.
 The node records its new place only once no epoch names an earlier incarnation, so a restart hides nothing. If all directories are copies, they still go on as a new cluster.
 
 **What no fix can do.** Put two whole disks back to when the third machine stopped, and every byte is as after a power cut at that moment. The promises have the cluster serve after a power cut, and go on
 within a second without one machine. So it must commit without a witness, and must later serve from those bytes. A fourth machine closes this gap.
 
-**What is left.** Old copies that are also started at a new path or address still pass for a move.
+**What is left.** Only the directory `log` is looked at, so old files that are written into it pass for a snapshot.
 
 ## Test
 

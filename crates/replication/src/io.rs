@@ -14,7 +14,7 @@ pub struct Config {
     pub seeds: Vec<String>,
     /// Whether the log was last written somewhere else.
     pub is_copy: bool,
-    /// Whether that copy has taken the place of its own original, and so is likely to be old.
+    /// Whether its files were copied, not just renamed or mounted elsewhere, and so may be old.
     pub is_put_back: bool,
     /// The log grows by at least this much between checkpoints.
     pub checkpoint_bytes: u64,
@@ -36,7 +36,7 @@ pub struct Config {
     /// With more nodes than this, they report to the balancer through collectors.
     pub max_direct_reporters: usize,
     /// How many nodes outside an epoch its recovery hears from: all the others of a small cluster,
-    /// and few enough that a large one can start cold.
+    /// and few enough that a large one can start cold. With none, there is no roll call either.
     pub onlookers: usize,
     /// Partitions split when they outgrow this, or are too few for the nodes. With none, they never do.
     pub split_bytes: Option<usize>,

@@ -123,11 +123,16 @@ impl Cluster {
 
     /// One node is cut off meanwhile.
     fn run_without(&mut self, rank: usize, steps: u32) {
-        let away = self.processes[rank].node.me().node;
+        self.run_without_all(&[rank], steps);
+    }
+
+    fn run_without_all(&mut self, ranks: &[usize], steps: u32) {
+        let away = Vec::from_iter(ranks.iter().map(|&rank| self.processes[rank].node.me().node));
         for _ in 0..steps {
-            let sent = self.take_turns().into_iter();
-            for (from, packet) in sent.filter(|(from, it)| from.node != away && it.to != away) {
-                self.deliver(from, &packet);
+            for (from, packet) in self.take_turns() {
+                if !away.contains(&from.node) && !away.contains(&packet.to) {
+                    self.deliver(from, &packet);
+                }
             }
         }
     }

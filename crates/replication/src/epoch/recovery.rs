@@ -8,7 +8,8 @@
 //!
 //! Two bad disks can also hide whole epochs, which they went through while the third node was away.
 //! So recovery refuses if two of an epoch's nodes are known to have forgotten. If they only may
-//! have, it also hears from the epoch's [`onlookers`].
+//! have, it also hears from the epoch's [`onlookers`], and its leader asks every other active member
+//! whether it knows of a later epoch.
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -30,9 +31,16 @@ pub struct DiskState {
     pub tip: Option<RecordId>,
     /// Whether it has the rows as well as the log.
     pub complete: bool,
-    /// Whether its log is a copy that has replaced the original. The kind of reply carries it.
+    /// Whether its log is a copy of the files, and so may be old. The kind of reply carries it.
     #[serde(skip)]
     pub is_put_back: bool,
+}
+
+impl DiskState {
+    /// The latest epoch of which it has any trace.
+    pub fn latest_epoch(&self) -> EpochNumber {
+        self.epoch_state.highest().max(self.epoch_state.witnessed.epoch)
+    }
 }
 
 #[derive(Debug, Eq, PartialEq)]
@@ -42,8 +50,9 @@ pub enum RecoveryOutcome {
     /// More than one disk is lost, and what is left may be out of date.
     NoGoodCopy,
     /// The leader proposes an epoch of this number, once it has its rows. It is chosen when every
-    /// node that answered has promised it.
-    Lead { leader: NodeId, number: EpochNumber, loss_accepted: bool },
+    /// node that answered has promised it. If an epoch is `in_doubt`, any active member that knows
+    /// of a later one must answer first.
+    Lead { leader: NodeId, number: EpochNumber, loss_accepted: bool, in_doubt: Option<EpochNumber> },
 }
 
 /// A lost node may have promised numbers that nobody else has seen; this many are left unused.
@@ -145,10 +154,7 @@ pub fn decide_recovery(
         (answer.tip, answer.complete, **node == established.primary.node, **node)
     };
     let (&leader, _) = answers.iter().max_by_key(rank).expect("at least one answer");
-    let highest = answers
-        .values()
-        .map(|answer| answer.epoch_state.highest().max(answer.epoch_state.witnessed.epoch))
-        .fold(established.number, Ord::max);
+    let highest = answers.values().map(DiskState::latest_epoch).fold(established.number, Ord::max);
     let step = match named().any(|node| is_lost(&node)) {
         _ if loss_accepted => NUMBERS_SKIPPED_FOR_A_LOSS,
         true => NUMBERS_SKIPPED_FOR_THE_LOST,
@@ -160,6 +166,7 @@ pub fn decide_recovery(
         leader,
         number: EpochNumber(highest.0.saturating_add(step)),
         loss_accepted,
+        in_doubt: (is_in_doubt && onlooker_count > 0).then_some(established.number),
     }
 }
 

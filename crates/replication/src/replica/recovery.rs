@@ -12,8 +12,8 @@ use crate::log::history::History;
 use crate::message::Topic;
 use crate::timeouts::{EXPIRY, FAILOVER, HEARTBEAT};
 use crate::{
-    DiskState, Epoch, EpochNumber, Event, NodeId, Peer, RecordId, RecoveryOutcome, Time,
-    decide_recovery,
+    DiskState, Epoch, EpochNumber, Event, NodeId, PartitionId, Peer, RecordId, RecoveryOutcome,
+    Time, decide_recovery,
 };
 
 #[derive(Default)]
@@ -23,6 +23,9 @@ pub(super) struct Recovery {
     answers: BTreeMap<NodeId, DiskState>,
     /// The epochs in which answerers expect to serve.
     serving: BTreeMap<NodeId, Option<EpochNumber>>,
+    /// The other members that the leader has asked, with the latest epoch that each knows of. Unlike
+    /// answers, these need no promise and are not repeated, so that a large cluster can start cold.
+    roll_call: BTreeMap<NodeId, Option<EpochNumber>>,
     /// This node's proposal, and who has yet to accept it.
     proposed: Option<(Epoch, BTreeSet<NodeId>)>,
     started_at: Time,
@@ -45,8 +48,26 @@ impl Recovery {
             repeat_at,
             requested_until,
             fetching_since,
+            roll_call: std::mem::take(&mut self.roll_call),
             ..Recovery::default()
         };
+    }
+
+    /// Finds the members that may know of a successor to an epoch, and asks those that are new.
+    fn call_roll(&mut self, cx: &mut Context, partition: PartitionId, epoch: EpochNumber) {
+        self.missing = cx.directory.active().filter(|it| !self.answers.contains_key(it)).collect();
+        self.missing.retain(|&node| {
+            let is_new = match self.roll_call.get(&node) {
+                Some(&Some(latest)) if latest <= epoch => return false,
+                Some(Some(_)) => self.asked.insert(node),
+                Some(None) => false,
+                None => self.roll_call.insert(node, None).is_none(),
+            };
+            if is_new {
+                cx.tell(node, partition, Topic::RecoveryQuery);
+            }
+            true
+        });
     }
 }
 
@@ -111,7 +132,9 @@ impl Replica {
             }
         } else {
             recovery.asked.extend(cx.route(partition).nodes().chain([cx.me.node]));
-            recovery.asked.iter().for_each(|&node| cx.tell(node, partition, Topic::RecoveryQuery));
+            for &node in recovery.asked.union(&recovery.missing) {
+                cx.tell(node, partition, Topic::RecoveryQuery);
+            }
         }
     }
 
@@ -148,9 +171,16 @@ impl Replica {
         let Some(recovery) = self.recovery.as_mut().filter(|r| r.proposed.is_none()) else {
             return;
         };
-        for (node, answer, serving) in
-            [(from.node, answer, serving), (cx.me.node, own, own_serving)]
+        let mut heard = vec![(from.node, answer, serving), (cx.me.node, own, own_serving)];
+        if let Some(latest) = recovery.roll_call.get_mut(&from.node)
+            && !recovery.asked.contains(&from.node)
         {
+            *latest = Some(heard.remove(0).1.latest_epoch());
+            if !recovery.missing.remove(&from.node) || !recovery.missing.is_empty() {
+                return;
+            }
+        }
+        for (node, answer, serving) in heard {
             recovery.answers.insert(node, answer);
             recovery.serving.insert(node, serving);
         }
@@ -173,9 +203,12 @@ impl Replica {
             RecoveryOutcome::Lead { leader, .. } if leader != cx.me.node => {
                 cx.tell(leader, self.partition, Topic::StartRecovery);
             }
-            RecoveryOutcome::Lead { number, loss_accepted, .. } => {
+            RecoveryOutcome::Lead { number, loss_accepted, in_doubt, .. } => {
                 recovery.accepts_loss = loss_accepted;
-                if self.gather_rows(cx, loss_accepted) {
+                if let Some(epoch) = in_doubt {
+                    recovery.call_roll(cx, self.partition, epoch);
+                }
+                if recovery.missing.is_empty() && self.gather_rows(cx, loss_accepted) {
                     self.propose_recovery(cx, number);
                 }
             }
@@ -252,6 +285,8 @@ impl Replica {
             && self.epoch_state.promises.contains(&proposal);
         if unchanged {
             cx.count("recovery_accepted");
+            // It may be chosen, and have successors, without this node hearing of it.
+            self.recovery.iter_mut().for_each(|recovery| recovery.roll_call.clear());
             self.fence(cx, proposal);
         }
         let (proposal, accepted) = (Box::new(proposal), unchanged || repeated);

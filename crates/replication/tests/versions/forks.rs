@@ -123,6 +123,42 @@ fn two_logs_that_are_put_back_to_when_the_third_node_left_are_refused() {
 }
 
 #[test]
+fn two_old_snapshots_are_not_served_while_any_member_that_may_know_better_is_away() {
+    for witness in 0..9 {
+        let mut cluster = Cluster::of(&[3; 11]);
+        let pair = cluster.primary_and_backup();
+        let witness = (0..11).filter(|rank| !pair.contains(rank)).nth(witness).unwrap();
+        let disks = Vec::from_iter(cluster.processes.iter().map(|it| it.log.clone()));
+        let before = cluster.processes[0].node.placements()[0];
+        let away = Vec::from_iter((0..11).filter(|rank| !pair.contains(rank) && *rank != witness));
+        cluster.run_without_all(&away, 2000);
+
+        for (rank, disk) in disks.into_iter().enumerate().filter(|(rank, _)| *rank != witness) {
+            cluster.processes[rank].log = disk;
+            cluster.start_alone(rank, 3);
+        }
+        cluster.run_without(witness, 1000);
+        let mut others = cluster.processes.iter().enumerate().filter(|(rank, _)| *rank != witness);
+        assert!(others.all(|(_, it)| it.node.term(PartitionId(0)).is_none()));
+
+        // Nor once it has answered, if it does know better.
+        let known = cluster.processes[witness].node.placements()[0];
+        cluster.start_alone(witness, 3);
+        cluster.run(Duration::from_secs(5));
+        let is_served = cluster.processes.iter().any(|it| it.node.term(PartitionId(0)).is_some());
+        assert_eq!(is_served, known == before);
+    }
+}
+
+#[test]
+fn a_large_cluster_starts_cold() {
+    let mut cluster = Cluster::of(&[3; 20]);
+    (0..20).for_each(|rank| cluster.start_alone(rank, 3));
+    cluster.run_without(19, 400);
+    cluster.settle();
+}
+
+#[test]
 fn logs_that_are_put_back_one_at_a_time_or_all_at_once_are_served() {
     let mut cluster = Cluster::of(&[3, 3, 3]);
     for rank in 0..2 {

@@ -86,20 +86,19 @@ impl Directory {
         let recorded = fs::read_to_string(self.path.join("place")).unwrap_or_default();
         match (&Vec::from_iter(recorded.lines())[..], self.place(address)) {
             (&[files, host, address], Ok(now)) => {
-                files != now[0] || host != now[1] && address != now[2]
+                files.rsplitn(3, ' ').last() != now[0].rsplitn(3, ' ').last()
+                    || are_other_files(files, &now[0])
+                    || host != now[1] && address != now[2]
             }
             _ => true,
         }
     }
 
-    /// Whether other files have taken the log's place, at the same path and address. That is no move.
+    /// Whether the log's files are copies, which may be old, and not the very files under a new name.
     pub fn is_put_back(&self, address: &str) -> bool {
         let recorded = fs::read_to_string(self.path.join("place")).unwrap_or_default();
-        let path = |files: &str| files.rsplitn(3, ' ').last().map(str::to_owned);
         match (&Vec::from_iter(recorded.lines())[..], self.place(address)) {
-            (&[files, _, address], Ok(now)) => {
-                files != now[0] && path(files) == path(&now[0]) && address == now[2]
-            }
+            (&[files, _, _], Ok(now)) => are_other_files(files, &now[0]),
             _ => false,
         }
     }
@@ -128,5 +127,15 @@ impl Directory {
                 Ok(File::open(&self.path)?.sync_all()?)
             }
         }
+    }
+}
+
+/// Each ends with an inode and a time of birth, or 0. Some file systems number their inodes anew at
+/// each mount, and some kernels do not tell the time.
+fn are_other_files(recorded: &str, now: &str) -> bool {
+    let (mut recorded, mut now) = (recorded.rsplit(' '), now.rsplit(' '));
+    match (recorded.next(), now.next()) {
+        (Some("0"), _) | (_, Some("0")) => recorded.next() != now.next(),
+        (then, now) => then != now,
     }
 }

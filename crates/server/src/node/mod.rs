@@ -197,8 +197,8 @@ async fn guard_identity(server: Rc<Server>, directory: Directory) -> Result<Infa
     }
     if node.is_put_back() {
         warn!(
-            "the copy has replaced its original, so it counts as a lost disk. If it is known to be \
-             current, delete its file `place` and start the node again"
+            "copied files may be old, so for now they count as a lost disk. If they are known to be \
+             current, delete the file `place` and start the node again"
         );
     }
     loop {

@@ -1,6 +1,7 @@
 //! Two processes or two directories for one node: copies, replacements and moves.
 
 use std::fs::{self, File};
+use std::os::unix::fs::symlink;
 use std::path::Path;
 use std::process::{Child, Command};
 
@@ -200,6 +201,47 @@ fn two_directories_that_are_put_back_are_refused_until_the_operator_vouches_for_
         cluster.run(&["stop"]);
     }
     fs::remove_file(cluster.node_dir(0).join("place")).unwrap();
+    cluster.run(&["start"]);
+    assert_eq!(ask(&mut cluster.connect(0), "SELECT count(*) FROM t"), "0");
+}
+
+#[test]
+fn two_copies_at_new_paths_are_refused_but_the_very_files_are_a_move() {
+    let cluster = cluster_with_table(3);
+    cluster.run(&["stop"]);
+    let elsewhere = |name: &str, node| cluster.dir().join(format!("{name}-{node}"));
+    let start_from = |name| {
+        for node in 0..2 {
+            _ = fs::remove_file(cluster.node_dir(node));
+            symlink(elsewhere(name, node), cluster.node_dir(node)).unwrap();
+        }
+        (0..3).for_each(|node| cluster.restart(node));
+    };
+    for node in 0..2 {
+        copy(&cluster.node_dir(node), &elsewhere("copied", node));
+        fs::rename(cluster.node_dir(node), elsewhere("renamed", node)).unwrap();
+    }
+    start_from("copied");
+    fail(&mut cluster.command(&["wait", "--timeout", "3"]));
+    cluster.run(&["stop"]);
+
+    start_from("renamed");
+    cluster.wait();
+    assert_eq!(ask(&mut cluster.connect(0), "SELECT count(*) FROM t"), "0");
+}
+
+/// As after a reboot, on a file system that does not keep them.
+#[test]
+fn new_inode_numbers_alone_make_no_copy() {
+    let cluster = cluster_with_table(3);
+    if fs::metadata(cluster.dir()).unwrap().created().is_err() {
+        return;
+    }
+    cluster.run(&["stop"]);
+    for place in (0..2).map(|node| cluster.node_dir(node).join("place")) {
+        let text = fs::read_to_string(&place).unwrap();
+        fs::write(place, text.replacen("/log\" ", "/log\" 1", 1)).unwrap();
+    }
     cluster.run(&["start"]);
     assert_eq!(ask(&mut cluster.connect(0), "SELECT count(*) FROM t"), "0");
 }

@@ -90,7 +90,19 @@ impl Scenario {
         // Without a fourth machine, snapshots of whole disks cannot be told from an earlier power cut.
         let has_witness = self.world().machines_without(&hosts) > 0
             && hosts.iter().all(|&host| self.world().machine_of(host).len() == 1);
-        if third == arbiter && has_witness && self.rng.chance(0.5) {
+        let others = self.hosts_but(&hosts);
+        let returns_late = self.rng.pick_any(&others);
+        let is_only_witness = has_witness && others.len() > 1 && self.rng.chance(0.3);
+        if is_only_witness {
+            // Other partitions will stall, and could leave locks in doubt in this one.
+            self.workload.closed.set(true);
+            self.wait_out(PATIENCE, unfinished_business).await?;
+            // The onlookers may all be among those that are away.
+            for host in self.hosts_but(&[one, other, returns_late.expect("there are others")]) {
+                self.world().stop(host, Death::PowerLoss);
+            }
+            self.keep_busy(seconds(2)).await;
+        } else if third == arbiter && has_witness && self.rng.chance(0.5) {
             // Not quite slow enough to be replaced at once.
             self.world().hosts[third.0].disk.throttled = (self.now() + seconds(2), millis(550));
             self.sleep_between(millis(1), millis(600)).await;
@@ -99,7 +111,10 @@ impl Scenario {
             self.world().stop(third, Death::PowerLoss);
             self.keep_busy(seconds(2)).await;
         }
-        let receipts = self.sign_everywhere().await?;
+        let receipts = match is_only_witness {
+            true => vec![self.sign(PartitionId::SYSTEM).await?],
+            false => self.sign_everywhere().await?,
+        };
         self.keep_busy(seconds(1)).await;
 
         self.cut_all_power();
@@ -111,7 +126,6 @@ impl Scenario {
             let old = old.filter(|_| self.rng.chance(0.7));
             self.replace_disk(host, old.unwrap_or_default());
         }
-        let returns_late = self.rng.pick_any(&self.hosts_but(&hosts));
         for group in [hosts.to_vec(), self.hosts_but(returns_late.as_slice()), self.hosts_but(&[])]
         {
             group.into_iter().for_each(|host| self.world().start(host));

@@ -22,7 +22,7 @@ pub struct Contents {
     needed: usize,
     /// Whether its node can tell that it was put there, as with a copy of the files.
     pub is_copy: bool,
-    /// Whether it can also tell that the copy has replaced its original.
+    /// Whether it can also tell that they are other files, and not the same ones moved.
     pub is_put_back: bool,
     /// Whether a rehearsal has run on it, so that its node is right to stop.
     pub is_rehearsed: bool,

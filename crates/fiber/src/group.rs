@@ -4,9 +4,10 @@
 //! each begin with a heavy call, would hold the thread for seconds. So once one has made such a call,
 //! the others yield before they do anything.
 
-use std::cell::RefCell;
+use std::cell::{Cell, RefCell};
 use std::future::poll_fn;
 use std::pin::Pin;
+use std::rc::Rc;
 use std::time::Duration;
 
 use crate::guard::{enforce, guard};
@@ -23,8 +24,11 @@ pub async fn run_in_group<F: Future + Unpin + 'static>(
     mut future: F,
     mut pause: impl AsyncFnMut(Duration) -> Option<Interrupt>,
 ) -> Result<F::Output, Failure> {
+    let has_had_turn = Rc::new(Cell::new(false));
+    let has_paused = has_had_turn.clone();
     let future = poll_fn(move |cx| {
-        if HEAVY.with_borrow(|heavy| heavy.contains(&group)) {
+        // A poll that paused is followed by another. If that paused too, a job that waits would spin.
+        if !has_had_turn.take() && HEAVY.with_borrow(|heavy| heavy.contains(&group)) {
             WAS_HEAVY.set(false);
             // One that is canceled or dropped meanwhile must not go on.
             guard(|| {
@@ -36,6 +40,7 @@ pub async fn run_in_group<F: Future + Unpin + 'static>(
     });
     let mut mark = None;
     let pause = async |rest| {
+        has_paused.set(true);
         if WAS_HEAVY.take() {
             mark.get_or_insert_with(|| Mark::new(group));
         }
@@ -66,9 +71,8 @@ impl Drop for Mark {
 
 #[cfg(test)]
 mod tests {
-    use std::cell::Cell;
     use std::future::pending;
-    use std::rc::Rc;
+    use std::pin::pin;
     use std::task::{Context, Waker};
 
     use super::*;
@@ -92,5 +96,22 @@ mod tests {
         drop(fibers);
         drop(start(1));
         assert_eq!(begun.get(), 3);
+    }
+
+    #[test]
+    fn a_job_that_waits_after_a_heavy_call_takes_no_more_turns() {
+        let turns = Cell::new(0);
+        let work = Box::pin(async {
+            step(HEAVY_STEPS);
+            pending::<()>().await;
+        });
+        let mut fiber = pin!(run_in_group(1, work, async |_| {
+            turns.update(|count| count + 1);
+            if turns.get() > 10 { pending().await } else { None }
+        }));
+        for wakes in 1..=3 {
+            assert!(fiber.as_mut().poll(&mut Context::from_waker(Waker::noop())).is_pending());
+            assert_eq!(turns.get(), wakes);
+        }
     }
 }

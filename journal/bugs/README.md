@@ -133,6 +133,7 @@ and a binary array whose lower bound is 0, as old JDBC drivers send.
 - transactions-1: [One acknowledged `UPDATE` could put a partition out of service for good](transactions-1-additions-applied-in-one-record.md)
 - transactions-2: [Adding to a hot row and reading it again aborted the node](transactions-2-adding-to-a-hot-row-aborts-the-node.md)
 - transactions-3: [A statement that read many wide rows made healthy nodes fail over](transactions-3-big-replies-cause-failovers.md)
+- [A big reply to its own node was copied in one turn](a-big-reply-to-its-own-node-takes-one-turn.md)
 - transactions-3: [Three kinds of large transaction made healthy nodes fail over](transactions-3-large-transactions-cause-failovers.md)
 - transactions-4: [Deadlocks through advisory locks lasted for ever, or were reported where there was none](transactions-4-deadlocks-through-advisory-locks.md)
 - transactions-5: [A writer starved for as long as shared locks of over a second overlapped](transactions-5-a-writer-starves.md)

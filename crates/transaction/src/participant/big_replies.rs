@@ -5,6 +5,7 @@
 //! pace: if a part is lost, the reply is too short when its end comes, and the attempt is given up.
 
 use std::collections::VecDeque;
+use std::time::Duration;
 
 use shardline_replication::{ClusterVersion, Config, NodeId, PartitionId, Peer};
 
@@ -33,7 +34,8 @@ impl Txn {
             if untaken.len() == PARTS_IN_FLIGHT {
                 Box::pin(untaken.pop_front()?.response(FAILOVER)).await;
             }
-            if self.with_branch(|_| ()).is_err() {
+            // A node takes its own parts at once, so their acknowledgements would not end the turn.
+            if Box::pin(self.take_turn(Duration::ZERO)).await.is_err() {
                 break;
             }
             let taken = self.shared.expect_response();

@@ -2,7 +2,7 @@
 
 use shardline_store::Batch;
 
-use super::cluster::{Cluster, Job, SPACE, add, millis, put};
+use super::cluster::{Cluster, Job, PARTITIONS, SPACE, add, millis, put};
 use crate::catalog::Catalog;
 use crate::ids::Key;
 use crate::locks::Target;
@@ -134,6 +134,21 @@ fn a_big_reply_travels_in_parts_and_is_whole_even_if_one_is_lost() {
         assert_eq!(cluster.transact(here, job), [1]);
         assert!(cluster.largest_packet < SMALL, "{}", cluster.largest_packet);
     }
+}
+
+#[test]
+fn a_big_reply_within_one_node_takes_many_turns() {
+    let cluster = &mut Cluster::start();
+    let here = cluster.partition_on(1);
+    let mut others = (0..PARTITIONS).map(PartitionId).filter(|&it| it != here);
+    let there = others.find(|&it| cluster.primary_of(it) == 1).unwrap();
+    let send = cluster.job(async |_| Ok(vec![0; 1_000_000]));
+    let job = cluster.job(async move |txn| {
+        let began = txn.shared.state().now();
+        assert_eq!(txn.call(there, send.clone()).await?.len(), 1_000_000);
+        Ok(vec![(txn.shared.state().now() - began > millis(20)).into()])
+    });
+    assert_eq!(cluster.transact(here, job), [1]);
 }
 
 #[test]

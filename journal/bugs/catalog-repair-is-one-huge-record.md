@@ -8,10 +8,10 @@ The repair cleared the system partition's copy of the catalog and stored the cho
 
 ## Fix
 It compares the two, a piece in each turn, and writes only what differs.
+If that is over 4 MiB, as when the system partition itself has lost its rows, it logs a whole new copy in pieces, into a shadow space as a split does. The commit swaps that in, in the same record as the pointer.
 
 ## Test
-`a_repair_of_the_catalog_writes_only_what_the_system_partition_lacks`, in `transaction/src/tests`. It fails without the fix.
+`a_repair_of_the_catalog_writes_only_what_the_system_partition_lacks` and `a_repair_of_the_system_partitions_own_catalog_is_written_in_small_records`, in `transaction/src/tests`. Both fail without the fix.
 
 ## Cost
-None. If it is the system partition that has lost its rows, all that it lacks is still one record, since its copy must change together with its pointer.
-`a_repair_of_the_system_partitions_own_catalog_is_written_in_small_records` shows that, and is expected to fail.
+During a big repair the system partition holds both copies, and cannot be split. One that is cut short leaves its pieces until the next big repair or split.

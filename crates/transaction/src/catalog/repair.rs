@@ -8,14 +8,15 @@ use std::collections::BTreeSet;
 use std::time::Duration;
 
 use shardline_replication::{ClusterVersion, PartitionId};
-use shardline_store::{Batch, Rows, Space, Tree};
+use shardline_store::{Batch, Change, Image, Rows, Space, Tree, changes};
 
 use super::CatalogVersion;
 use crate::ids::{CATALOG, Key};
 use crate::locks::Target;
 use crate::message::{Body, Bytes, CatalogChange, Op};
+use crate::participant::big_replies::part_bytes;
 use crate::participant::bulk::ITEM_BYTES;
-use crate::split::copy::{SHADOWS, is_engines};
+use crate::split::copy::{SHADOWS, is_engines, shadow_of};
 use crate::state::Shared;
 use crate::{Abort, FIRST_ENGINE_SPACE, Halt, Mode, PartitionMap, Txn};
 
@@ -77,7 +78,10 @@ impl Txn {
             replication.count("catalog_repaired");
             (primary.rows(replication).tree(CATALOG).clone(), replication.random())
         })?;
-        let delta = Some(Bytes(self.difference(&stored, &chosen.rows).await?.into_bytes()));
+        let delta = self.difference(&stored, &chosen.rows).await?.map(|it| Bytes(it.into_bytes()));
+        if delta.is_none() {
+            self.store_afresh(&chosen.rows).await?;
+        }
         let version = CatalogVersion { sequence: latest.sequence + 1, nonce, splits };
         let (base, altered, dropped, retired) = Default::default();
         self.queue_everywhere(
@@ -88,8 +92,8 @@ impl Txn {
     }
 
     /// What makes the system partition's copy equal to `wanted`. That is one record, so it leaves out
-    /// what is there already. The two are compared a piece in each turn.
-    async fn difference(&self, stored: &Tree, wanted: &Rows) -> Result<Batch, Abort> {
+    /// what is there already. The two are compared a piece in each turn. None if it is too big.
+    async fn difference(&self, stored: &Tree, wanted: &Rows) -> Result<Option<Batch>, Abort> {
         let old = stored.range(&[], None).filter_map(|(key, _)| {
             let (space, key) = key.split_first_chunk()?;
             Some((Space(u32::from_be_bytes(*space)), key, None))
@@ -98,6 +102,7 @@ impl Txn {
             wanted.tree(space).range(&[], None).map(move |(key, row)| (space, key, Some(row)))
         });
         let piece_bytes = self.shared.state().piece_bytes();
+        let most_bytes = 4 * part_bytes(self.shared.state().replication.config());
         let (mut changes, mut compared) = (Batch::new(), 0);
         for (space, key, row) in old.chain(new) {
             match row {
@@ -108,12 +113,37 @@ impl Txn {
                 _ => {}
             }
             compared += ITEM_BYTES + key.len() + row.map_or(0, <[u8]>::len);
-            if compared > piece_bytes {
+            if changes.as_bytes().len() > most_bytes {
+                return Ok(None);
+            } else if compared > piece_bytes {
                 compared = 0;
                 self.take_turn(Duration::ZERO).await?;
             }
         }
-        Ok(changes)
+        Ok(Some(changes))
+    }
+
+    /// Writes a whole new copy beside the system partition's, at the pace of the disks. The commit
+    /// puts it in the old one's place, in the same record as the pointer.
+    async fn store_afresh(&self, wanted: &Rows) -> Result<(), Abort> {
+        self.lock_shadows().await?;
+        self.clear_shadows()?;
+        let (mut image, piece_bytes) =
+            (Image::new(wanted.clone()), self.shared.state().piece_bytes());
+        loop {
+            let mut piece = Batch::new();
+            for change in changes(&image.next_chunk(piece_bytes)) {
+                if let Change::Put(space, key, row) = change {
+                    piece.put(shadow_of(CATALOG), Key::new(space, key).packed(), row);
+                }
+            }
+            if piece.is_empty() {
+                return self.with_branch(|branch| branch.writes.shadowed.push(CATALOG));
+            }
+            let barrier = self.with_primary(|primary, node| primary.append(node, piece, true))?;
+            self.shared.passed(self.partition(), barrier).await?;
+            self.take_turn(Duration::ZERO).await?;
+        }
     }
 
     /// In each partition.

@@ -55,7 +55,7 @@ impl Txn {
     /// At the parent. It does nothing unless this is the next split.
     pub(crate) async fn split(&self, child: PartitionId) -> Result<Vec<u8>, Halt> {
         // An earlier try may not know yet that it has lost the child, and shares these shadows.
-        self.lock(Target::Key(Key::new(CATALOG_NAME, b"split")), Mode::Exclusive, None).await?;
+        self.lock_shadows().await?;
         let (next, chunk_bytes) = self.with_primary(|primary, replication| {
             (primary.map(replication).next_split(), replication.config().chunk_bytes)
         })?;
@@ -78,7 +78,11 @@ impl Txn {
         result.map(|()| Vec::new()).map_err(Halt::from)
     }
 
-    fn clear_shadows(&self) -> Result<(), Abort> {
+    pub(crate) async fn lock_shadows(&self) -> Result<(), Abort> {
+        self.lock(Target::Key(Key::new(CATALOG_NAME, b"split")), Mode::Exclusive, None).await
+    }
+
+    pub(crate) fn clear_shadows(&self) -> Result<(), Abort> {
         self.with_primary(|primary, replication| {
             let batch = clearing(primary.rows(replication), Space(SHADOWS));
             primary.append(replication, batch, false);

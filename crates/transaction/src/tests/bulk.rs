@@ -209,9 +209,8 @@ fn a_repair_of_the_catalog_writes_only_what_the_system_partition_lacks() {
 }
 
 #[test]
-#[should_panic(expected = "a known issue")]
 fn a_repair_of_the_system_partitions_own_catalog_is_written_in_small_records() {
-    assert!(repair_after_loss_in(PartitionId::SYSTEM) < SMALL, "a known issue");
+    assert!(repair_after_loss_in(PartitionId::SYSTEM) < SMALL);
 }
 
 #[test]

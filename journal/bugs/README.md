@@ -179,6 +179,7 @@ and a binary array whose lower bound is 0, as old JDBC drivers send.
 - [A repair of the catalog wrote all of it again](catalog-repair-is-one-huge-record.md)
 - [The simulator called right runs wrong](checks-the-simulator-called-right-runs-wrong.md)
 - [A statement's pieces all made a heavy call in one turn](heavy-pieces-begin-in-one-turn.md)
+- [Under a limit on virtual memory, costly statements held their node](a-fiber-without-a-stack-holds-its-node.md)
 - [A job that waited after a heavy call kept its node busy](a-waiting-job-spins-after-a-heavy-call.md)
 - [A binary array that starts at 0 was shifted to start at 1](clients-binary-array-is-shifted.md)
 - [`DISCARD ALL` ignored timeouts](clients-discard-all-ignores-timeouts.md)

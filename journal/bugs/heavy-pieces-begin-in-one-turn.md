@@ -15,4 +15,4 @@ A fiber yields at once after a heavy call. While it lives, the other jobs of its
 ## Cost
 A transaction that handles values of over 128 kB takes one more turn each time that one of its jobs is woken. Not measured.
 
-Under `ulimit -d` of 4 GB the same statement still holds a node for seconds. A fiber reserves 512 MiB for its stack, and one that cannot get it runs without yielding.
+Under `ulimit -d` the same statement still held a node for seconds, which was [fixed later](a-fiber-without-a-stack-holds-its-node.md).

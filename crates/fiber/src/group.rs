@@ -3,22 +3,29 @@
 //! A fiber runs up to a checkpoint before it first yields. Hundreds that become ready together, and
 //! each begin with a heavy call, would hold the thread for seconds. So once one has made such a call,
 //! the others yield before they do anything.
+//!
+//! Each would also keep a stack while it is paused. Where those are scarce, a group has one at a time.
 
 use std::cell::{Cell, RefCell};
 use std::future::poll_fn;
 use std::pin::Pin;
 use std::rc::Rc;
+use std::thread::LocalKey;
 use std::time::Duration;
 
 use crate::guard::{enforce, guard};
-use crate::{Failure, Interrupt, WAS_HEAVY, run, yield_for};
+use crate::{Failure, Interrupt, WAS_HEAVY, run_as, yield_for};
 
 thread_local! {
     /// The group of each living fiber that has made a heavy call.
     static HEAVY: RefCell<Vec<u128>> = const { RefCell::new(Vec::new()) };
+    /// The group of each fiber that is in the middle of a poll.
+    static PAUSED: RefCell<Vec<u128>> = const { RefCell::new(Vec::new()) };
 }
 
-/// Like [`run`], for one of a group.
+type Groups = &'static LocalKey<RefCell<Vec<u128>>>;
+
+/// Like [`run`](crate::run), for one of a group.
 pub async fn run_in_group<F: Future + Unpin + 'static>(
     group: u128,
     mut future: F,
@@ -42,29 +49,38 @@ pub async fn run_in_group<F: Future + Unpin + 'static>(
     let pause = async |rest| {
         has_paused.set(true);
         if WAS_HEAVY.take() {
-            mark.get_or_insert_with(|| Mark::new(group));
+            mark.get_or_insert_with(|| Mark::new(&HEAVY, group));
         }
         pause(rest).await
     };
-    run(future, pause).await.flatten()
+    run_as(Some(group), future, pause).await.flatten()
 }
 
-struct Mark(u128);
+pub fn is_paused(group: u128) -> bool {
+    PAUSED.with_borrow(|paused| paused.contains(&group))
+}
+
+pub fn mark_paused(group: u128) -> Mark {
+    Mark::new(&PAUSED, group)
+}
+
+/// Keeps a group in a list.
+pub struct Mark(Groups, u128);
 
 impl Mark {
-    fn new(group: u128) -> Mark {
-        HEAVY.with_borrow_mut(|heavy| heavy.push(group));
-        Mark(group)
+    fn new(list: Groups, group: u128) -> Mark {
+        list.with_borrow_mut(|list| list.push(group));
+        Mark(list, group)
     }
 }
 
 impl Drop for Mark {
     fn drop(&mut self) {
         // A thread may drop its tasks as it ends.
-        _ = HEAVY.try_with(|heavy| {
-            let mut heavy = heavy.borrow_mut();
-            let at = heavy.iter().position(|&group| group == self.0);
-            at.map(|at| heavy.swap_remove(at))
+        _ = self.0.try_with(|list| {
+            let mut list = list.borrow_mut();
+            let at = list.iter().position(|&group| group == self.1);
+            at.map(|at| list.swap_remove(at))
         });
     }
 }

@@ -17,8 +17,12 @@ use crate::{current, meter, stack};
 pub enum Interrupt {
     Canceled,
     TimedOut,
-    OutOfMemory { held_bytes: usize },
+    OutOfMemory {
+        held_bytes: usize,
+    },
     StackTooDeep,
+    /// It has run for too long without a stack of its own, on which it could have yielded.
+    NoStack,
 }
 
 /// Why guarded code did not finish.
@@ -147,6 +151,7 @@ pub fn enforce() {
     let interrupt = SCOPE.get().pending.or_else(crate::workers::cancellation).or_else(|| {
         update(Budget::overdraft)?.map(|held_bytes| Interrupt::OutOfMemory { held_bytes })
     });
+    let interrupt = interrupt.or(stack::is_overdue().then_some(Interrupt::NoStack));
     if let Some(interrupt) = interrupt.or(stack::is_too_deep().then_some(Interrupt::StackTooDeep)) {
         raise(Failure::Interrupted(interrupt));
     }

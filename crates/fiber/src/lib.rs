@@ -10,6 +10,9 @@
 //! The unwinding ends at the nearest [`guard`], and so does a panic. What cannot count its work,
 //! such as a library's one long call, goes to another thread by [`aside`].
 //!
+//! The kernel may refuse a stack. A poll without one cannot yield, so it waits for a turn of its own,
+//! and is unwound if it keeps the thread for long.
+//!
 //! The rules for code that calls `step` are those of an `await`: **hold no borrow or lock that other
 //! tasks use across it, and undo changes to shared state in `Drop`.** Outside a fiber and a guard,
 //! `step` does nothing and `aside` is a plain call.
@@ -47,6 +50,8 @@ const CHECKPOINT_STEPS: usize = 8192;
 const HEAVY_STEPS: usize = 16 * CHECKPOINT_STEPS;
 /// A fiber that waits looks again this often, so that nothing need wake its owner from outside.
 const POLL_INTERVAL: Duration = Duration::from_millis(1);
+/// The same for one that waits for another of its group to give up its stack. There may be hundreds.
+const STACK_WAIT: Duration = Duration::from_millis(10);
 
 thread_local! {
     /// The steps since the last checkpoint.
@@ -63,11 +68,25 @@ thread_local! {
 /// A panic that no guard has caught drops the future, and is returned.
 pub async fn run<F: Future + Unpin + 'static>(
     future: F,
+    pause: impl AsyncFnMut(Duration) -> Option<Interrupt>,
+) -> Result<F::Output, Failure> {
+    run_as(None, future, pause).await
+}
+
+async fn run_as<F: Future + Unpin + 'static>(
+    group: Option<u128>,
+    future: F,
     mut pause: impl AsyncFnMut(Duration) -> Option<Interrupt>,
 ) -> Result<F::Output, Failure> {
-    let mut idle = Some((future, Waker::noop().clone()));
+    let (mut idle, mut has_own_turn) = (Some((future, Waker::noop().clone())), false);
     loop {
-        let mut stop = poll_fn(|cx| {
+        let polled = poll_fn(|cx| {
+            let has_own_turn = std::mem::take(&mut has_own_turn);
+            if stack::are_scarce() && group.is_some_and(group::is_paused) && !stack::is_nested() {
+                return Poll::Ready(Err(STACK_WAIT));
+            } else if !stack::could_yield() && !has_own_turn {
+                return Poll::Ready(Err(Duration::ZERO));
+            }
             let (mut future, mut waker) = idle.take().expect("it is not mid-poll");
             waker.clone_from(cx.waker());
             match Fiber::start(move || {
@@ -79,10 +98,22 @@ pub async fn run<F: Future + Unpin + 'static>(
                     idle = Some(future);
                     Poll::Pending
                 }
-                stop => Poll::Ready(stop),
+                stop => Poll::Ready(Ok(stop)),
             }
-        })
-        .await;
+        });
+        let mut stop = match polled.await {
+            Ok(stop) => stop,
+            Err(rest) => {
+                // There is no guard to interrupt between polls.
+                Box::pin(pause(rest)).await;
+                has_own_turn = true;
+                continue;
+            }
+        };
+        // A nested fiber goes on only when its caller does, which therefore must not wait for it.
+        let _paused = group
+            .filter(|_| matches!(stop, Stop::Paused(..)) && !stack::is_nested())
+            .map(group::mark_paused);
         loop {
             match stop {
                 Stop::Paused(fiber, rest) => stop = fiber.resume(Box::pin(pause(rest)).await),

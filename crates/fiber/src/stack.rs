@@ -2,7 +2,7 @@
 
 use std::cell::{Cell, RefCell};
 use std::ptr::NonNull;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use corosensei::stack::DefaultStack;
 use corosensei::{Coroutine, CoroutineResult};
@@ -19,6 +19,8 @@ const DEPTH_LIMIT_BYTES: usize = if cfg!(debug_assertions) { 32 << 20 } else { 8
 const SHALLOW_BYTES: usize = 1 << 20;
 /// Fibers nest: a connection runs a job, and the job a piece of itself.
 const STACKS_KEPT: usize = 4;
+/// How long a call that got no stack, and so cannot yield, may keep the thread. Heartbeats wait for it.
+const STACKLESS_LIMIT: Duration = Duration::from_millis(100);
 
 type Yielder = corosensei::Yielder<Option<Interrupt>, Duration>;
 
@@ -29,6 +31,35 @@ thread_local! {
     static BASE: Cell<usize> = const { Cell::new(0) };
     static HAS_BEEN_DEEP: Cell<bool> = const { Cell::new(false) };
     static SPARE: RefCell<Vec<DefaultStack>> = const { RefCell::new(Vec::new()) };
+    static HAS_RUN_OUT: Cell<bool> = const { Cell::new(false) };
+    /// When the running call began, if it cannot yield for lack of a stack.
+    static STACKLESS_SINCE: Cell<Option<Instant>> = const { Cell::new(None) };
+}
+
+/// Whether a fiber that started now could yield, on a stack of its own or on its caller's.
+#[inline]
+pub fn could_yield() -> bool {
+    SPARE.with_borrow_mut(|spare| {
+        if spare.is_empty() {
+            spare.extend(DefaultStack::new(STACK_BYTES).inspect_err(|_| HAS_RUN_OUT.set(true)));
+        }
+        !spare.is_empty() || current().is_some()
+    })
+}
+
+/// Whether the kernel has ever refused a stack, as it does under `ulimit -v`.
+#[inline]
+pub fn are_scarce() -> bool {
+    HAS_RUN_OUT.get()
+}
+
+/// Whether this is within the poll of another [`run`](crate::run).
+pub fn is_nested() -> bool {
+    current().is_some() || STACKLESS_SINCE.get().is_some()
+}
+
+pub fn is_overdue() -> bool {
+    STACKLESS_SINCE.get().is_some_and(|since| since.elapsed() > STACKLESS_LIMIT)
 }
 
 /// A call that has been suspended.
@@ -41,10 +72,15 @@ pub enum Stop<T: 'static> {
 }
 
 impl<T> Fiber<T> {
+    /// Takes the stack that [`could_yield`] has found. With none, the call runs as part of its caller.
     pub fn start(call: impl FnOnce() -> T + 'static) -> Stop<T> {
-        let spare = SPARE.with_borrow_mut(Vec::pop);
-        let Some(stack) = spare.or_else(|| DefaultStack::new(STACK_BYTES).ok()) else {
-            // The kernel promises no more memory, so this one runs as part of its caller.
+        let Some(stack) = SPARE.with_borrow_mut(Vec::pop) else {
+            let _outer = current().is_none().then(|| {
+                let outer = Registers::save();
+                STACKLESS_SINCE.set(Some(Instant::now()));
+                mark_base();
+                outer
+            });
             return Stop::Done(call());
         };
         let coroutine = Coroutine::with_stack(stack, |yielder: &Yielder, _| {
@@ -94,7 +130,8 @@ struct Registers {
     base: usize,
     has_been_deep: bool,
     steps: usize,
-    slice_start: Option<std::time::Instant>,
+    slice_start: Option<Instant>,
+    stackless_since: Option<Instant>,
     scope: Scope,
 }
 
@@ -107,6 +144,7 @@ impl Registers {
             has_been_deep: HAS_BEEN_DEEP.take(),
             steps: STEPS.take(),
             slice_start: SLICE_START.take(),
+            stackless_since: STACKLESS_SINCE.take(),
             scope: SCOPE.replace(Scope::NONE),
         }
     }
@@ -120,6 +158,7 @@ impl Drop for Registers {
         HAS_BEEN_DEEP.set(self.has_been_deep);
         STEPS.set(self.steps);
         SLICE_START.set(self.slice_start);
+        STACKLESS_SINCE.set(self.stackless_since);
         SCOPE.set(self.scope);
     }
 }

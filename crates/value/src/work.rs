@@ -50,6 +50,11 @@ impl From<Failure> for SqlError {
             Failure::Interrupted(Interrupt::StackTooDeep) => {
                 SqlError::new(SqlState::STATEMENT_TOO_COMPLEX, "stack depth limit exceeded")
             }
+            Failure::Interrupted(Interrupt::NoStack) => {
+                SqlError::new(SqlState::OUT_OF_MEMORY, "out of memory")
+                    .with_detail("The node could not reserve a stack for another costly statement.")
+                    .with_hint("Run fewer at once, or raise the node's limit on virtual memory.")
+            }
             Failure::Interrupted(Interrupt::OutOfMemory { held_bytes }) => {
                 SqlError::new(SqlState::OUT_OF_MEMORY, "out of memory")
                     .with_detail(format!("The statement was holding {} MiB.", held_bytes >> 20))

@@ -1,9 +1,10 @@
 //! Where a node listens, and how.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, VecDeque};
 use std::io;
 use std::net::{IpAddr, SocketAddr, TcpListener};
 use std::os::fd::{AsFd, AsRawFd};
+use std::pin::pin;
 use std::time::{Duration, Instant};
 
 use anyhow::Context;
@@ -112,6 +113,13 @@ impl Strangers {
 
     /// Gives a future that ends when the caller is to be closed. Drop it once the caller is known.
     pub async fn admit(&mut self, from: IpAddr) -> impl Future<Output = ()> + use<> {
+        self.make_room().await;
+        let (closer, closed) = oneshot::channel();
+        self.callers.push((from, Instant::now(), closer));
+        async { _ = closed.await }
+    }
+
+    async fn make_room(&mut self) {
         while self.callers.len() >= self.most {
             // Those who have just come get a turn, or a flood would close them unheard.
             tokio::task::yield_now().await;
@@ -120,9 +128,6 @@ impl Strangers {
                 tokio::time::sleep(Duration::from_millis(10)).await;
             }
         }
-        let (closer, closed) = oneshot::channel();
-        self.callers.push((from, Instant::now(), closer));
-        async { _ = closed.await }
     }
 
     /// Several at a time, since it looks at them all.
@@ -134,6 +139,57 @@ impl Strangers {
             counts.get(from) == most && now - *since >= self.grace
         });
         due.take(1 + self.most / 64).count() > 0
+    }
+}
+
+/// The clients that wait to become [`Strangers`]. Their addresses take turns. In the kernel's queue,
+/// a flood from one would be ahead of all the others.
+#[derive(Default)]
+pub struct Lobby {
+    /// The address whose turn is next comes first. No queue is empty.
+    queues: VecDeque<(IpAddr, VecDeque<TcpStream>)>,
+    count: usize,
+}
+
+impl Lobby {
+    /// The next client, once there is room for it.
+    pub async fn next(
+        &mut self,
+        listener: &tokio::net::TcpListener,
+        strangers: &mut Strangers,
+    ) -> (TcpStream, IpAddr) {
+        if self.count == 0 {
+            self.push(accept(listener, Callers::Clients).await);
+        }
+        let mut room = pin!(strangers.make_room());
+        loop {
+            tokio::select! {
+                biased;
+                () = &mut room => return self.pop().expect("somebody waits"),
+                client = accept(listener, Callers::Clients) => self.push(client),
+            }
+        }
+    }
+
+    fn push(&mut self, (socket, from): (TcpStream, SocketAddr)) {
+        match self.queues.iter_mut().find(|(address, _)| *address == from.ip()) {
+            Some((_, queue)) => queue.push_back(socket),
+            None => self.queues.push_back((from.ip(), VecDeque::from([socket]))),
+        }
+        if self.count < BACKLOG {
+            self.count += 1;
+        } else if let Some((_, longest)) = self.queues.iter_mut().max_by_key(|it| it.1.len()) {
+            longest.pop_back();
+            self.queues.retain(|(_, queue)| !queue.is_empty());
+        }
+    }
+
+    fn pop(&mut self) -> Option<(TcpStream, IpAddr)> {
+        let (from, mut queue) = self.queues.pop_front()?;
+        let socket = queue.pop_front()?;
+        self.queues.extend((!queue.is_empty()).then_some((from, queue)));
+        self.count -= 1;
+        Some((socket, from))
     }
 }
 

@@ -4,13 +4,14 @@ mod harness;
 mod wire;
 
 use std::fs;
-use std::io::{Read, Write};
-use std::net::TcpStream;
+use std::io::{ErrorKind, Read, Write};
+use std::net::{SocketAddr, TcpStream};
 use std::time::Duration;
 
 use harness::{Cluster, eventually};
 use postgres::Client;
 use postgres::error::SqlState;
+use rustix::net;
 use wire::{Wire, encode, with_length};
 
 const MEMORY_LIMIT_MIB: u64 = 256;
@@ -331,6 +332,24 @@ fn a_node_keeps_only_as_many_strangers_as_its_memory_allows() {
         check_unharmed(&cluster, 96, "silent callers");
     }
     known.batch_execute("SELECT 1").unwrap();
+}
+
+#[test]
+fn silent_callers_from_one_address_do_not_queue_ahead_of_all_others() {
+    let cluster = small_cluster(1, 96);
+    let port = SocketAddr::from(([127, 0, 0, 1], cluster.sql_port(0)));
+    let call = |_| {
+        let socket = net::socket(net::AddressFamily::INET, net::SocketType::STREAM, None).unwrap();
+        net::bind(&socket, &SocketAddr::from(([127, 0, 0, 2], 0))).unwrap();
+        net::connect(&socket, &port).unwrap();
+        TcpStream::from(socket)
+    };
+    // 192 are closed every three seconds.
+    let mut callers = Vec::from_iter((0..800).map(call));
+    cluster.connect(0).batch_execute("SELECT 1").unwrap();
+    callers[600].set_nonblocking(true).unwrap();
+    let still_open = callers[600].read(&mut [0]).expect_err("the client waited behind it");
+    assert_eq!(still_open.kind(), ErrorKind::WouldBlock);
 }
 
 #[test]

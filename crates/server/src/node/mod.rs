@@ -250,9 +250,10 @@ async fn accept_clients(listener: TcpListener, frontend: Rc<Frontend>) {
     /// A pool that opens all its connections at once is slow to log them in.
     const LOGIN_GRACE: Duration = Duration::from_secs(3);
     let mut strangers = ports::Strangers::new(ports::BACKLOG, LOGIN_GRACE);
+    let mut lobby = ports::Lobby::default();
     loop {
-        let (stream, from) = ports::accept(&listener, ports::Callers::Clients).await;
-        let closed = strangers.admit(from.ip()).await;
+        let (stream, from) = lobby.next(&listener, &mut strangers).await;
+        let closed = strangers.admit(from).await;
         spawn_local(shardline_postgres::serve(stream, frontend.clone(), closed));
     }
 }

@@ -46,7 +46,7 @@ Every line that was removed or changed since f939824 in the test suites, the che
 | The simulator's onlookers | Three seeds in four run with none, and the product has six. That is stricter on safety, but those seeds do not time the real recovery. | Open at e68616b. |
 
 The rest are as strict or stricter. `answers.txt` was made again from the code of f939824, and its 1,685 lines are equal. It cannot see how a stored expression is bound.
-All 145 mutants fit the code; they were not run. The case of a big transaction that ends every slot passes as it was written, and so does a copy that allows the transaction to be refused.
+All 145 mutants fit the code; they were not run. The case of a big transaction that ends every slot passed only in a copy that allows the transaction to be refused. As it was written, it passes since [a later fix](bugs/a-big-transaction-that-no-slot-reads-is-refused.md).
 
 Three older changes were judged too.
 

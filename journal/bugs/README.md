@@ -242,6 +242,9 @@ and a binary array whose lower bound is 0, as old JDBC drivers send.
 - [Packet loss everywhere nearly stops the cluster](promises-39-loss-everywhere-stops-the-cluster.md)
 - [The feed's order contradicted a reader](the-feed-contradicts-a-reader.md)
 - [A slot was lost through no fault of its own](a-slot-is-lost-to-other-writers.md)
+- [A big transaction was refused for the sake of slots that do not read its tables](a-big-transaction-that-no-slot-reads-is-refused.md)
+- [A waiter for a lock passed for a delay of the feed](a-waiter-passes-for-a-delay-of-the-feed.md)
+- [A slow speculation kept losing deadlocks to younger transactions](a-slow-speculation-keeps-losing-deadlocks.md)
 - [Expiry's triggers and cascades deleted rows that no slot had been sent](expiry-deletes-undelivered-rows-indirectly.md)
 - [Expiry trusted a trigger whose maker had lost the right to make it](expiry-trusts-a-former-trigger-maker.md)
 - [A leader of cuts that had been paused rested for as long again](a-paused-leader-of-cuts-rests-as-long-again.md)

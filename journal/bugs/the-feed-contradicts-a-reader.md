@@ -21,6 +21,6 @@ That plan and seed now hold, with 10,679 commits fed by a debug build.
 The round trip is made with the locks held. On three nodes of a debug build, on an overloaded machine, with 32 clients and a published table: one row that all replace took about 2,400 updates a second,
 against 5,500 before. Updates of many rows took 4,200 against 3,500. Hot rows of tables that are not published no longer pay anything.
 
-Queues for such rows are longer too. Of 7,500 seeds with a feed none was wrong, but in two (7100002176 and 7700001349) a transaction that kept losing deadlocks passed the 0.5 s that calm seeds allow, with 0.68 and 0.51 s.
+Queues for such rows are longer too. Of 7,500 seeds with a feed none was wrong, but in two (7100002176 and 7700001349) a transaction that kept losing deadlocks passed the 0.5 s that calm seeds allow, with 0.68 and 0.51 s. That has [a fix of its own](a-slow-speculation-keeps-losing-deadlocks.md).
 
 While partition 0 is away a commit waits undecided, and so is refused, where it got 08007. Snapshots of its rows wait with it. `Body::Stamps` replaces `Body::ExchangeClocks`, in cluster version 3.

@@ -510,7 +510,7 @@ fn other_writers_cost_no_slot_its_place() {
     let cluster = Cluster::start_with(1, &["--partitions", "4", "--", "--max-feed-bytes", "1MiB"]);
     let client = &mut cluster.connect(0);
     let schema = "
-        CREATE TABLE t (id int); CREATE PUBLICATION p FOR TABLE t;
+        CREATE TABLE t (id int, pad text); CREATE PUBLICATION p FOR TABLE t;
         CREATE TABLE other (id int PRIMARY KEY, n int, pad text);
         INSERT INTO other SELECT generate_series(1, 1000), 0, repeat('x', 1000);
         CREATE PUBLICATION unread FOR TABLE other";
@@ -529,14 +529,20 @@ fn other_writers_cost_no_slot_its_place() {
     let part = |first| format!("UPDATE other SET n = id WHERE id BETWEEN {first} AND {first} + 99");
     let comments = "DO $$ BEGIN FOR n IN 1..20 LOOP
         EXECUTE format('COMMENT ON TABLE other IS %L', repeat('x', 100000) || n); END LOOP; END $$";
-    assert_eq!(ask(client, "UPDATE other SET n = id"), "54000");
+    assert_eq!(ask(client, "UPDATE other SET n = id"), "");
     assert_eq!(ask(client, comments), "");
-    assert_eq!(ask(client, &Vec::from_iter((0..10).map(|it| part(100 * it))).join(";")), "54000");
+    assert_eq!(ask(client, &Vec::from_iter((0..10).map(|it| part(100 * it))).join(";")), "");
+    // The same is refused in the table that the slot reads, however it is made or disguised.
+    let copy = |rows| format!("INSERT INTO t SELECT id, pad FROM other WHERE id <= {rows};");
+    for ending in ["", "DROP TABLE t", "ALTER PUBLICATION p DROP TABLE t"] {
+        assert_eq!(ask(client, &(copy(1000) + ending)), "54000");
+    }
+    assert_eq!(ask(client, &copy(100).repeat(10)), "54000");
     // Each of these fits, and together they are several times the limit.
     for round in 0..15 {
         assert_eq!(ask(client, &part(100 * (round % 10))), "");
     }
-    client.batch_execute("INSERT INTO t VALUES (1)").unwrap();
+    client.batch_execute("UPDATE other SET n = 0; INSERT INTO t VALUES (1)").unwrap();
     assert_eq!(following.join().unwrap(), Ok::<_, String>(1));
     assert_ne!(ask(client, "SELECT wal_status FROM pg_replication_slots"), "lost");
 }
@@ -766,7 +772,7 @@ fn only_the_slots_of_the_tables_that_fill_a_node_are_lost() {
         CREATE TABLE other (id int, pad text); CREATE PUBLICATION busy FOR TABLE other;
         INSERT INTO t VALUES (1, 0)";
     client.batch_execute(schema).unwrap();
-    ["quiet", "busy"].into_iter().for_each(|name| create_slot(client, name));
+    ["quiet", "busy", "unread"].into_iter().for_each(|name| create_slot(client, name));
     // A slot that has never been read may be meant for either publication.
     drop(Reader::of(&cluster, 0, "busy", 0));
     // Neither slot is read meanwhile. The bigger of these are committed in slices.
@@ -786,6 +792,10 @@ fn only_the_slots_of_the_tables_that_fill_a_node_are_lost() {
     let mut reader = Reader::of(&cluster, 0, "quiet", 0);
     (1..=16).for_each(|n| assert_eq!(reader.next_text(), format!("t(id=1,n={n})")));
     assert_eq!(ask(client, lost), "busy");
+    // The other's reader is told, once it names the publication that has missed something.
+    let mut late = Reader::connect(&cluster, 0);
+    let started = late.0.block_on(late.1.start("unread", "busy", 0)).map_err(code);
+    assert_eq!(started.and_then(|()| late.next()).err().unwrap(), "55000");
 }
 
 #[test]

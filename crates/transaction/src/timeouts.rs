@@ -27,6 +27,11 @@ pub fn commit_time(replication: &Replication) -> Duration {
     3 * TICK + replication.retry_delay()
 }
 
+/// How long a transaction goes on losing deadlocks to younger ones, so as not to lock its hot rows.
+pub fn yielding_limit(replication: &Replication) -> Duration {
+    (4 * POLL).max(4 * commit_time(replication))
+}
+
 /// A message that takes longer than this there and back has queued at its node.
 pub fn queueing_threshold(replication: &Replication) -> Duration {
     TICK + replication.retry_delay() / 2

@@ -10,9 +10,9 @@ use shardline_value::Value;
 
 use super::access::{Access, Place, ROWS_AN_ACCESS, Spot, Verb};
 use super::{Change, Flow, Run, breathe};
-use crate::catalog::{IndexKind, Operation, Relation, SCHEMA_SPACE};
+use crate::catalog::{IndexKind, Oid, Operation, Relation, SCHEMA_SPACE, Schema};
 use crate::feed::{self, Event, Order};
-use crate::session::Slots;
+use crate::session::{Slot, Slots};
 use crate::{error, job};
 
 impl Run {
@@ -30,7 +30,7 @@ impl Run {
             false => Room::Enough,
         };
         let error = match room {
-            Room::TooBig if Box::pin(self.has_slots()).await? => {
+            Room::TooBig if Box::pin(self.is_too_big_for_slots()).await? => {
                 error!(PROGRAM_LIMIT_EXCEEDED, "transaction is too big for the change feed")
                     .with_detail("Its changes would take over half of a node's --max-feed-bytes.")
                     .with_hint("Change published tables in smaller transactions.")
@@ -51,7 +51,7 @@ impl Run {
         if !is_shared {
             self.txn.publish(event);
         } else if !self.txn.publish_shared(event)? {
-            if !Box::pin(self.has_slots()).await? {
+            if Box::pin(self.valid_slots()).await?.is_empty() {
                 return Ok(Box::pin(self.txn.wait_for_shared_room()).await?);
             }
             let detail = "Those that a slot has not acknowledged take half of --max-feed-bytes.";
@@ -68,10 +68,27 @@ impl Run {
         self.txn.client().cluster_version() >= ClusterVersion::RELEASE_0_3
     }
 
-    /// Whether any slot is there to be lost.
-    async fn has_slots(&self) -> Flow<bool> {
-        let Some(sessions) = self.engine.sessions() else { return Ok(false) };
-        Ok(Slots::new(&sessions, None).list().await?.iter().any(|slot| !slot.is_lost))
+    /// Those that are there to be lost.
+    async fn valid_slots(&self) -> Flow<Vec<Slot>> {
+        let Some(sessions) = self.engine.sessions() else { return Ok(Vec::new()) };
+        let all = Slots::new(&sessions, None).list().await?;
+        Ok(all.into_iter().filter(|slot| !slot.is_lost).collect())
+    }
+
+    /// Whether too many of the transaction's changes are of tables that a slot may read.
+    async fn is_too_big_for_slots(&self) -> Flow<bool> {
+        let (slots, own) = (self.valid_slots().await?, self.database());
+        // It may have dropped a table since it wrote there, or taken it out of a publication.
+        let committed = self.engine.database(&self.txn.client().catalog(), own.schema.database)?;
+        let is_read_in = |schema: &Schema, id| {
+            let table = schema.tables.get(&Oid(id))?;
+            Some(slots.iter().any(|slot| slot.may_deliver(schema, table)))
+        };
+        let is_read = |id| {
+            let [now, before] = [&own, &committed].map(|it| is_read_in(&it.schema, id));
+            now.or(before) != Some(false) || before == Some(true)
+        };
+        Ok(!slots.is_empty() && self.txn.is_too_big_for(is_read))
     }
 
     fn encode_event(&self, event: &Event) -> Flow<Vec<u8>> {

@@ -6,7 +6,7 @@ use crate::ids::{Age, AttemptId};
 use crate::message::{Body, HotRows, Policy};
 use crate::snapshot::Scope;
 use crate::state::Shared;
-use crate::timeouts::{FAILOVER, GIVE_UP, POLL, TICK};
+use crate::timeouts::{FAILOVER, GIVE_UP, POLL, TICK, yielding_limit};
 use crate::{Abort, Failure, SchemaLocks};
 
 /// A catalog that proves stale this often is not just changing: the partitions disagree.
@@ -15,7 +15,8 @@ pub(crate) const REPAIR_AFTER: u32 = 10;
 pub(crate) const HOLD_AFTER: u32 = 3;
 /// After so many deadlocks it is no longer the victim of choice, or it could starve.
 const CHEAP_RETRIES: u32 = 2;
-/// It then has to lock its hot rows, which holds up many, so one that speculates gets more.
+/// It then has to lock its hot rows, which holds up many, so one that speculates gets more, if
+/// they come soon enough.
 const CHEAP_SPECULATIONS: u32 = 6;
 
 /// The primaries that had a request's work when they were lost. The request itself may be what
@@ -50,6 +51,7 @@ pub(crate) struct Retries {
     pub schema_locks: Option<Box<SchemaLocks>>,
     deadlocks: u32,
     cheap_retries: u32,
+    first_deadlock: Option<Time>,
     stale: u32,
     age: Age,
     losing_since: Option<Time>,
@@ -70,6 +72,7 @@ impl Retries {
             may_snapshot: true,
             deadlocks: 0,
             cheap_retries: CHEAP_RETRIES,
+            first_deadlock: None,
             stale: 0,
             age,
             losing_since: None,
@@ -132,7 +135,13 @@ impl Shared {
             // It keeps its age, and queues behind those that it was in a cycle with.
             Abort::Deadlock => {
                 retries.deadlocks += 1;
-                if attempt.is_some_and(|it| it.has_speculated) {
+                let now = self.state().now();
+                let spent = now - *retries.first_deadlock.get_or_insert(now);
+                if retries.deadlocks > CHEAP_RETRIES
+                    && spent > yielding_limit(&self.state().replication)
+                {
+                    retries.cheap_retries = CHEAP_RETRIES;
+                } else if attempt.is_some_and(|it| it.has_speculated) {
                     retries.cheap_retries = CHEAP_SPECULATIONS;
                 }
                 // Both take locks out of the job's order, which must not cost another transaction its own.

@@ -161,12 +161,26 @@ impl Txn {
 
     /// If the branch is gone, the job hears of it at its next read or at its commit.
     fn write_event(&self, event: &[u8], addition: impl FnOnce(&mut Writes) -> Option<Addition>) {
+        let engine = self.shared.state().engine.clone();
         let _ = self.with_writes(|writes| {
             let published = Published { bytes: Bytes(event.to_vec()), addition: addition(writes) };
             let key = Key::new(EVENTS, &event_key(self.id(), writes.mark() as u32));
             writes.published.get_or_insert_default();
+            let before = writes.event_bytes();
             writes.set(key, Change::Put(Row::from_vec(encode(&published))));
+            let added = writes.event_bytes() - before;
+            *writes.topic_bytes.entry(engine.topic(event)).or_default() += added;
         });
+    }
+
+    /// After [`Room::TooBig`]: whether that holds even without the topics that nobody reads. Those
+    /// can be dropped at no reader's cost.
+    pub fn is_too_big_for(&self, is_read: impl Fn(u32) -> bool) -> bool {
+        let state = self.shared.state();
+        let branches = state.primaries.values().filter_map(|it| it.branches.get(&self.attempt));
+        let topics = branches.flat_map(|branch| &branch.writes.topic_bytes);
+        let read = topics.filter(|(topic, _)| topic.is_none_or(&is_read));
+        !state.can_drop_topics() || read.map(|it| it.1).sum::<usize>() > state.event_limit / 2
     }
 
     /// For the end of a job that may have published. Waits until this node has room for more events.

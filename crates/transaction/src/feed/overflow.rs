@@ -71,7 +71,11 @@ impl Txn {
     /// For how long branches in doubt have kept readers from this partition's later events.
     pub fn feed_delay(&self) -> Result<Duration, Abort> {
         self.shared.state().advance_clock();
-        let resolved = self.with_primary(|primary, _| primary.resolve())?;
+        let resolved = self.with_primary(|primary, _| {
+            // As for a reader, branches that merely wait for a lock must have their floors raised.
+            primary.outbox.is_read = true;
+            primary.resolve()
+        })?;
         Ok(Duration::from_micros(self.clock().micros().saturating_sub(resolved.micros())))
     }
 
@@ -82,6 +86,10 @@ impl Txn {
 }
 
 impl State {
+    pub(super) fn can_drop_topics(&self) -> bool {
+        self.replication.version() >= ClusterVersion::RELEASE_0_3
+    }
+
     fn keep_events(&mut self) {
         self.keeps_events_until = self.now() + FEED_GRACE;
     }
@@ -119,7 +127,7 @@ impl Shared {
             let state = self.state();
             let rows = |it: &Primary| (it.partition, it.rows(&state.replication).clone());
             let outboxes = Vec::from_iter(state.primaries.values().map(rows));
-            (outboxes, state.replication.version() >= ClusterVersion::RELEASE_0_3)
+            (outboxes, state.can_drop_topics())
         };
         outboxes.retain(|_| can_drop_topics);
         let mut weights = Weights::new();

@@ -76,6 +76,9 @@ pub(crate) struct Writes {
     /// The size of those that have been added since somebody last asked.
     #[serde(skip)]
     new_event_bytes: usize,
+    /// The size of all that were ever among them, by topic.
+    #[serde(skip)]
+    pub topic_bytes: BTreeMap<Option<u32>, usize>,
     /// What its claims will weigh in the records that cannot be sliced; see `bulk`.
     #[serde(skip)]
     pub claimed_bytes: usize,

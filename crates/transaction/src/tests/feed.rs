@@ -51,3 +51,23 @@ fn commits_are_fed_in_the_order_that_a_reader_saw() {
         assert!(fed_at(cluster, fast) < fed_at(cluster, slow));
     }
 }
+
+/// Else a stalled slot would be kept, and writers refused, for as long as somebody waits for a lock.
+#[test]
+fn a_waiter_is_no_delay_of_a_feed_that_nobody_has_read() {
+    let cluster = &mut Cluster::start();
+    let [here, prepared, awaited] = [1, 2, 3].map(|rank| cluster.partition_on(rank));
+    let _idle = cluster.begin(awaited, cluster.putter(b"row", b""));
+    let write = cluster.putter(b"row", b"new");
+    let job = cluster.job(async move |txn| {
+        [prepared, awaited].into_iter().for_each(|it| txn.defer(it, write.clone()));
+        Ok(Vec::new())
+    });
+    let waiter = cluster.submit(here, job);
+    let is_late = cluster.job(async |txn| Ok(vec![(txn.feed_delay()? > millis(1000)).into()]));
+    for _ in 0..8 {
+        cluster.run(millis(500));
+        assert_eq!(cluster.transact(prepared, is_late.clone()), [0]);
+    }
+    assert!(!waiter.is_done() && cluster.count("floor_raised") > 0);
+}

@@ -1,5 +1,7 @@
 //! Jobs that have read without a lock, or have lost one.
 
+use std::cell::Cell;
+use std::rc::Rc;
 use std::time::Duration;
 
 use super::cluster::{Cluster, Job, SPACE, add, millis};
@@ -89,4 +91,33 @@ fn a_job_that_has_lost_a_lock_in_a_failover_does_not_loop_for_ever() {
     for ranks in [[2, 2], [2, 3]] {
         ends_after_a_torn_read(millis(2000), false, ranks);
     }
+}
+
+/// Each of its runs takes 100 ms, and then closes a cycle with another block that is younger.
+#[test]
+fn a_slow_speculation_does_not_go_on_losing_deadlocks() {
+    const GATES: [&[u8]; 7] = [b"0", b"1", b"2", b"3", b"4", b"5", b"6"];
+    let cluster = &mut Cluster::start();
+    let [here, there] = [1, 2].map(|rank| cluster.partition_on(rank));
+    cluster.transact(there, cluster.putter(b"hot", &[0]));
+    cluster.hot.push((there, b"hot"));
+    let (hot, runs) = (cluster.putter(b"hot", &[1]), Rc::new(Cell::new(0)));
+    let counted = runs.clone();
+    let job = cluster.job(async move |txn| {
+        txn.call(there, hot.clone()).await?;
+        txn.get(SPACE, b"own", Mode::Exclusive).await?;
+        let run = counted.replace(counted.get() + 1);
+        txn.rest(millis(100)).await?;
+        txn.get(SPACE, GATES[run], Mode::Exclusive).await?;
+        Ok(Vec::new())
+    });
+    let whole = cluster.submit(here, job);
+    let lost = (0..GATES.len()).position(|run| {
+        cluster.until(millis(1000), |_| runs.get() > run);
+        let block = cluster.begin(here, cluster.putter(GATES[run], b""));
+        let step = cluster.send_step(Some(block), here, cluster.putter(b"own", b""));
+        cluster.wait(millis(1000), step).1.is_err()
+    });
+    assert_eq!(lost, Some(3));
+    cluster.wait(millis(1000), whole).unwrap();
 }

@@ -225,6 +225,10 @@ and a binary array whose lower bound is 0, as old JDBC drivers send.
 - [TG_ARGV was off by one in some subscripts](sql-trigger-arguments-off-by-one.md)
 - [A view of release 0.2 kept a wrongly resolved name](sql-an-old-view-keeps-a-wrong-name.md)
 - [A handler caught the cast of a function's result, and `RAISE` read too early](sql-a-handler-catches-a-failed-return.md)
+- [`SET CONSTRAINTS` in a trigger put off checks that were due](sql-set-constraints-in-a-trigger.md)
+- [Calls in `VALUES` ran in another order, and unused arguments ran at all](sql-values-and-unused-arguments.md)
+- [A polymorphic function lost its domain, and two right recursive queries were refused](sql-types-that-were-not-kept.md)
+- [Irregular templates gave other numbers than in PostgreSQL](sql-irregular-number-templates.md)
 - [Open: a `setval` that is rolled back, and `FOR UPDATE` in a loop](sql-two-differences-left.md)
 - [A function wrote for a join that could have no rows](sql-a-writer-joined-with-nothing.md)
 - [currval gave the number of a row that had not been fetched](sql-currval-counts-unfetched-rows.md)

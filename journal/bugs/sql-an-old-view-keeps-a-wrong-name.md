@@ -19,4 +19,5 @@ refused with 0A000.
 
 ## Cost
 
-Such a view fails until it is made again, with aliases. A dump shows it as release 0.2 read it, without the schema.
+Such a view fails until it is made again, with aliases. A dump gives it a `LIMIT` that always fails. To refuse the dump
+would stop all backups, and without its schemas the restored view would silently have the wrong meaning.

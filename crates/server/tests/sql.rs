@@ -503,3 +503,13 @@ fn copy_counts_only_the_rows_that_it_stores() {
     (0..3000).for_each(|id| writeln!(copy, "{id}\t{}", "x".repeat(1000)).unwrap());
     assert_eq!(copy.finish().unwrap(), 1500);
 }
+
+#[test]
+fn irregular_number_templates_are_refused() {
+    let cluster = Cluster::start(1);
+    let mut client = cluster.connect(0);
+    for template in ["S.99", "9S9", "9.PR", "9.,9", "S9PR"] {
+        let error = client.query("SELECT to_char(1, $1)", &[&template]).unwrap_err();
+        assert_eq!(error.code().unwrap().code(), "0A000", "{template}");
+    }
+}

@@ -15,3 +15,25 @@ DECLARE c CURSOR FOR SELECT id FROM t ORDER BY id FOR UPDATE
 FETCH c
 DELETE FROM t WHERE id = 2
 FETCH c
+
+-- case a-prepared-literal-follows-the-time-zone
+PREPARE q AS SELECT extract(epoch FROM timestamptz '2030-01-01')
+SET TIME ZONE 'Asia/Tokyo'
+EXECUTE q
+
+-- case a-records-field-has-no-domain
+CREATE DOMAIN fare AS int CHECK (VALUE > 0); CREATE TABLE t (a fare); INSERT INTO t VALUES (1)
+DO $$ DECLARE r record; BEGIN SELECT * INTO r FROM t; r.a := -1; END $$
+
+-- case an-unused-argument-raises-its-error
+CREATE TABLE t (a int); INSERT INTO t VALUES (0); CREATE FUNCTION first_of(a int, b int) RETURNS int RETURN a
+SELECT first_of(a, 1 / a) FROM t
+
+-- case to-number-reads-text-that-does-not-fit
+SELECT to_number('-0.5', 'D990')
+
+-- case a-stable-deferred-trigger-sees-the-rows-of-a-lone-statement
+CREATE TABLE t (a int)
+CREATE FUNCTION s() RETURNS trigger LANGUAGE plpgsql STABLE AS $$ BEGIN IF EXISTS (SELECT FROM t) THEN RAISE 'seen'; END IF; RETURN NEW; END $$
+CREATE CONSTRAINT TRIGGER s AFTER INSERT ON t INITIALLY DEFERRED FOR EACH ROW EXECUTE FUNCTION s()
+INSERT INTO t VALUES (1)

@@ -207,5 +207,12 @@ fn a_view_that_the_previous_release_misread_is_refused() {
     assert_eq!(client.query("TABLE plain", &[]).unwrap().len(), 1);
     let error = client.query("TABLE misread", &[]).unwrap_err();
     assert_eq!(error.code(), Some(&SqlState::FEATURE_NOT_SUPPORTED));
-    client.batch_execute("DROP VIEW misread").unwrap();
+    let for_backup = "SELECT sql FROM shardline_dump WHERE sql LIKE '%VIEW public.misread%'";
+    let for_pg_dump = "SELECT 'CREATE VIEW misread AS' || pg_get_viewdef('misread')";
+    let dumps = [for_backup, for_pg_dump].map(|it| client.query_one(it, &[]).unwrap());
+    for dump in dumps {
+        client.batch_execute("DROP VIEW misread").unwrap();
+        client.batch_execute(dump.get(0)).unwrap();
+        client.query("TABLE misread", &[]).unwrap_err();
+    }
 }

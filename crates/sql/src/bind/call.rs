@@ -305,8 +305,9 @@ impl Binder<'_> {
                 Ok(Callee::Scalar(Typed::new(always, Type::REGTYPE)))
             }
             "unnest" => {
-                let columns =
-                    types.iter().map(|ty| Some(Column { name: name.into(), ty: ty.element()? }));
+                // A function's result has no precision or length.
+                let column = |ty: Type| Column { name: name.into(), ty: ty.base() };
+                let columns = types.iter().map(|ty| ty.element().map(column));
                 let columns =
                     columns.collect::<Option<Vec<_>>>().filter(|columns| !columns.is_empty());
                 let columns =

@@ -25,6 +25,8 @@ use crate::plan::{Expr, Op};
 use crate::system::NameOf;
 use crate::{bail, error, refuse, system};
 
+const MISREAD: &str = "in a stored definition was taken for another relation";
+
 /// Where the meanings of names come from.
 pub enum Naming<'a> {
     /// The schema, by its search path.
@@ -231,14 +233,22 @@ impl<'a> Binder<'a> {
                 _ => found.is_none(),
             };
             if is_mistaken {
-                let error = error!(
-                    FEATURE_NOT_SUPPORTED,
-                    "\"{namespace}.{name}\" in a stored definition was taken for another relation"
-                );
+                let error = error!(FEATURE_NOT_SUPPORTED, "\"{namespace}.{name}\" {MISREAD}");
                 return Err(error.with_hint("Create it again, and give its relations aliases."));
             }
         }
         Ok(())
+    }
+
+    /// What a dump has in place of `sql`, if that is the query of a view with such a mistake. It can be
+    /// restored, and then still fails when it is used.
+    pub fn if_misread(&mut self, query: &Definition, sql: impl Fn() -> String) -> Option<String> {
+        let tokens = Vec::from_iter(Lexer::new(&query.source));
+        tokens.windows(3).find(|it| it[0].is(".") && it[2].is("."))?;
+        let error = self.apart(query, |binder, root| binder.query(root, &[])).err()?;
+        let failure = "(SELECT 'release 0.2 misread this view, so create it again'::text)::bigint";
+        let is_misread = error.message.ends_with(MISREAD);
+        is_misread.then(|| format!("SELECT * FROM ({}) misread LIMIT {failure}", sql()))
     }
 
     /// The bodies that the definition which is being replayed was made with.

@@ -8,6 +8,7 @@ use shardline_transaction::replication::ClusterVersion;
 use shardline_value::Result;
 
 use super::{Binder, Precedence, Shape, Typed, Variable};
+use crate::access::Privilege;
 use crate::catalog::{Database, Definition, FunctionId, Language, Oid, Returns, Routine};
 use crate::parse::tree::Tree;
 use crate::plan::{Expr, Op, Slot};
@@ -58,6 +59,52 @@ impl Binder<'_> {
             self.record_inlined(id, definition);
         }
         Ok(body)
+    }
+
+    /// PostgreSQL puts such a body in place of any call. That shows if the body may not need a volatile
+    /// argument, and only then is it done here.
+    pub(super) fn with_lazy_arguments(
+        &mut self,
+        routine: &Routine,
+        arguments: &[Expr],
+    ) -> Option<Expr> {
+        let shapes_query = |part: &Expr| {
+            matches!(part, Expr::Apply(Op::Set(_) | Op::Aggregate(_) | Op::Window(_), _))
+        };
+        let is_plain = routine.language == Language::Sql
+            && !(routine.returns_set || routine.is_strict || routine.is_definer)
+            && routine.settings.is_empty()
+            && routine.aggregate.is_none()
+            && arguments.iter().any(Expr::is_volatile)
+            && !arguments.iter().any(|it| it.contains(&shapes_query))
+            && crate::parse::split(&routine.body).count() <= 1;
+        if !is_plain || self.is_inlining || self.is_defining() {
+            return None;
+        }
+        let mut binder = Binder::for_body(self.database, routine);
+        (binder.depth, binder.is_inlining) = (self.depth, true);
+        let mut source = &routine.body;
+        if let Some(definition) = &routine.bound_body {
+            (binder, source) = (binder.replaying(definition), &definition.source);
+        }
+        // An error in it is met again when it is called.
+        let body = binder.lone_result(routine, Tree::parse(source).ok()?.root()).ok()??;
+        let (mut uses, mut is_lazy) = (vec![0; arguments.len()], false);
+        body.visit(&mut |part| match part {
+            Expr::Column(at) => uses[*at] += 1,
+            Expr::Apply(op, operands) => is_lazy |= op.is_lazy() && operands.len() > 1,
+            _ => {}
+        });
+        let counted = || arguments.iter().zip(&uses);
+        if !binder.needs.iter().all(|it| it.1 == Privilege::Nothing)
+            || routine.is_immutable && !body.is_immutable()
+            || counted().any(|(it, &uses)| uses > 1 && !(it.is_movable() && it.may_be_copied()))
+            || !counted().any(|(it, &uses)| it.is_volatile() && (is_lazy || uses == 0))
+        {
+            return None;
+        }
+        self.needs.append(&mut binder.needs);
+        Some(body.with_columns(|at| arguments[at].clone()))
     }
 
     fn lone_result(&mut self, routine: &Routine, root: Node) -> Result<Option<Expr>> {

@@ -94,6 +94,8 @@ pub struct Binder<'a> {
     depth: usize,
     /// It binds a view only so that something which uses the view can be defined.
     is_rehearsal: bool,
+    /// It binds a function's body, to put that in place of a call.
+    is_inlining: bool,
     /// The tables and views that have been named.
     pub reads: Vec<Oid>,
     /// The privileges that its own text needs. A view or a default acts with its owner's.
@@ -177,6 +179,7 @@ impl<'a> Binder<'a> {
             row_types: Default::default(),
             depth: 0,
             is_rehearsal: false,
+            is_inlining: false,
             reads: Vec::new(),
             needs: Vec::new(),
             lockables: Vec::new(),

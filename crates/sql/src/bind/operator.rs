@@ -135,8 +135,9 @@ impl Binder<'_> {
                     let kept = Expr::apply(Op::Case, vec![same, Expr::NULL, left.expr]);
                     return Ok(Typed::new(shared.finish(kept), left.ty));
                 }
-                let ty =
-                    if left.ty.is_integer() && compared.is_integer() { left.ty } else { compared };
+                let is_same =
+                    left.ty.base() == compared || left.ty.is_integer() && compared.is_integer();
+                let ty = if is_same { left.ty } else { compared };
                 Ok(Typed::new(Expr::apply(Op::NullIf, self.comparable(vec![left, right])?), ty))
             }
             AEXPR_IN => self.in_list(operation, symbol, tree::members(right)),

@@ -30,13 +30,14 @@ impl Arguments<'_> {
     /// The type that the values agree on for a routine's polymorphic parameters.
     fn element_for(&self, routine: &Routine, positions: &[usize]) -> Option<Type> {
         let declared = Vec::from_iter(routine.arguments().map(|it| self.type_for(it)));
-        let (mut types, mut must_be_equal) = (Vec::new(), false);
+        let (mut types, mut exact, mut must_be_equal) = (Vec::new(), Vec::new(), false);
         for (value, declared) in self.values.iter().zip(positions.iter().map(|&at| declared[at])) {
             must_be_equal |= declared.element().unwrap_or(declared) == Type::ANYELEMENT;
             if declared.is_polymorphic() && value.ty != Type::UNKNOWN {
                 let element =
                     if declared.element().is_some() { value.ty.element()? } else { value.ty };
                 types.push(element.base());
+                exact.push(value.declared());
             }
         }
         let element = match types.first() {
@@ -51,6 +52,14 @@ impl Arguments<'_> {
             .map(|it| it.ty)
             .chain(routine.columns().into_iter().map(|it| it.ty));
         let has_array = declared.any(|ty| ty.is_polymorphic() && ty.element().is_some());
+        if let [first, others @ ..] = &exact[..]
+            && first.domain().is_some()
+            && others.iter().all(|it| it == first)
+            && !has_array
+            && routine.aggregate.is_none()
+        {
+            return Some(*first);
+        }
         (!has_array || element.element().is_none()).then_some(element)
     }
 
@@ -194,11 +203,18 @@ impl<'a> Binder<'a> {
                 },
             };
             // The argument for a procedure's `OUT` parameter is checked, but not evaluated.
-            let value = self.cast(value, parameter.ty, Coercion::Assignment)?;
+            let value = match parameter.ty.domain().is_some() && value.declared() == parameter.ty {
+                // Nor is a domain checked again, which an outer join's NULL might fail.
+                true => value.expr,
+                false => self.cast(value, parameter.ty, Coercion::Assignment)?,
+            };
             arguments.push(if parameter.is_input { value } else { Expr::NULL });
         }
         self.needs.push((routine.id, crate::access::Privilege::Execute));
-        let call = Expr::Apply(Op::Routine(routine.function_id()), arguments);
+        let call = match self.with_lazy_arguments(routine, &arguments) {
+            Some(body) => body,
+            None => Expr::Apply(Op::Routine(routine.function_id()), arguments),
+        };
         Ok(match &routine.returns {
             _ if routine.aggregate.is_some() => {
                 bail!(WRONG_OBJECT_TYPE, "{} is an aggregate function", routine.describe())

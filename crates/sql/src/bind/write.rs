@@ -245,7 +245,7 @@ impl Binder<'_> {
                     }
                     rows.push(self.fill(&mut filler, values)?);
                 }
-                Plan::leaf(Operator::Values(rows), table.columns.len())
+                in_written_order(rows, &filler.columns[..length.unwrap_or(0)])
             }
             query => {
                 let types: Vec<_> = filler.columns.iter().map(|&c| table.columns[c].ty).collect();
@@ -334,6 +334,22 @@ impl Binder<'_> {
         });
         exprs.collect()
     }
+}
+
+/// PostgreSQL works out one row of `VALUES` in the table's order. Of several rows, it takes the
+/// `given` columns as they are written, and then the defaults. Calls can tell the difference.
+fn in_written_order(rows: Vec<Vec<Expr>>, given: &[usize]) -> Plan {
+    let width = rows[0].len();
+    let others = (0..width).filter(|column| !given.contains(column));
+    let order = Vec::from_iter(given.iter().copied().chain(others));
+    let calls = order.iter().filter(|&&column| rows.iter().any(|row| row[column].waits()));
+    if rows.len() == 1 || calls.is_sorted() || !rows.iter().flatten().any(Expr::is_volatile) {
+        return Plan::leaf(Operator::Values(rows), width);
+    }
+    let rows = rows.iter().map(|row| order.iter().map(|&column| row[column].clone()).collect());
+    let mut back = vec![Expr::NULL; width];
+    order.iter().enumerate().for_each(|(at, &column)| back[column] = Expr::Column(at));
+    Plan::leaf(Operator::Values(rows.collect()), width).project(back)
 }
 
 /// Besides these, a write needs `SELECT` if an expression names a column of its table.

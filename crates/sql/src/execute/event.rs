@@ -132,13 +132,35 @@ impl Run {
     fn handle_events(&self, start: usize) -> Boxed<'_, ()> {
         Box::pin(async move {
             let mut tables = None;
-            for position in start.. {
-                let Some(event) = self.events.borrow().get(position).cloned() else { break };
-                self.handle(event, position, &mut tables).await?;
-                breathe!(self, 8);
+            let mut round = start..self.events.borrow().len();
+            while !round.is_empty() {
+                for position in self.defer_or_list(round.clone()).await? {
+                    let event = self.events.borrow()[position].clone();
+                    self.handle(event, position, &mut tables).await?;
+                    breathe!(self, 8);
+                }
+                round = round.end..self.events.borrow().len();
             }
             Ok(())
         })
+    }
+
+    /// Lists the events that are due. That is settled for all before the first is handled, since a
+    /// trigger may run `SET CONSTRAINTS`.
+    async fn defer_or_list(&self, positions: Range<usize>) -> Flow<Vec<usize>> {
+        let (database, mut due) = (self.database(), Vec::new());
+        for position in positions {
+            let deferral = self.events.borrow()[position].cause.deferral(&database.schema);
+            if position >= self.due_events.get()
+                && deferral.is_some_and(|(id, deferral)| self.is_deferred(id, deferral))
+            {
+                self.defer_event(self.events.borrow()[position].clone())?;
+            } else {
+                due.push(position);
+            }
+            breathe!(self, 4);
+        }
+        Ok(due)
     }
 
     async fn handle(
@@ -147,13 +169,6 @@ impl Run {
         position: usize,
         tables: &mut TransitionTables,
     ) -> Flow<()> {
-        let database = self.database();
-        if let Some((constraint, deferral)) = event.cause.deferral(&database.schema)
-            && position >= self.due_events.get()
-            && self.is_deferred(constraint, deferral)
-        {
-            return Ok(self.defer_event(event)?);
-        }
         let _latest = (!matches!(event.cause, Cause::Trigger { .. })).then(|| self.see_latest());
         match &event.cause {
             Cause::MissingParent { foreign_key, key } => self.check_parent(*foreign_key, key).await,

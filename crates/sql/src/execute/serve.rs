@@ -18,6 +18,7 @@ use super::{Bulk, Flow, Row, Run, Stop};
 use crate::bind::{Binder, Planned};
 use crate::feed::Order;
 use crate::job::{self, CopyPiece, Header, Job, Step};
+use crate::parse::lexer::Lexer;
 use crate::{
     Assigned, DrawnAhead, Outcome, Reply, Sequences, SqlEngine, Tag, Unfetched, bail, ddl, error,
 };
@@ -401,7 +402,11 @@ impl Run {
         {
             backend.note_write();
         }
-        self.outdate_reads_ahead(planned.plan.as_ref());
+        // A block's statements answer for themselves.
+        if planned.plan.is_some() || Lexer::new(&planned.text).next().is_none_or(|it| !it.is("do"))
+        {
+            self.outdate_reads_ahead(planned.plan.as_ref());
+        }
         if self.here.is_none() {
             self.txn.set_pipelined(planned.tag.is_write() && planned.columns.is_none());
         }

@@ -394,8 +394,15 @@ impl<'a> Compiler<'a> {
             (Purpose::Value(ty), _) => rows = converted(&mut binder, rows, &[*ty])?,
             (Purpose::Shown, _) => rows = binder.rows_as_shown(rows)?,
             (Purpose::Result, _) => {
-                let types: Vec<Type> =
+                let mut types: Vec<Type> =
                     self.routine.columns().iter().map(|column| column.ty).collect();
+                // An argument that is passed on may be an outer join's NULL, whatever its domain says.
+                if self.routine.element.is_some() && matches!(tree.root(), Node::SelectStmt(_)) {
+                    let given = binder.with_domains(rows.clone()).columns;
+                    for (ty, _) in types.iter_mut().zip(given).filter(|(ty, it)| **ty == it.ty) {
+                        *ty = ty.without_domain();
+                    }
+                }
                 if let [ty] = types[..]
                     && is_packed(&rows.columns, ty)
                     && !fragment.is_whole
@@ -415,8 +422,8 @@ impl<'a> Compiler<'a> {
                     check_assignable(self.routine, &rows.columns, &types)?;
                 }
                 let is_returned = fragment.is_whole && !self.routine.returns_set;
-                if let (true, [given], &Returns::Scalar(ty)) =
-                    (is_returned, &rows.columns[..], &self.routine.returns)
+                if let (true, [given], Returns::Scalar(_), &[ty]) =
+                    (is_returned, &rows.columns[..], &self.routine.returns, &types[..])
                     && ![ty, Type::UNKNOWN].contains(&given.ty)
                     && !ty.is_row()
                 {

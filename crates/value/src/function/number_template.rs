@@ -62,6 +62,7 @@ impl Template {
     fn parse(text: &str) -> Result<Self> {
         let (mut template, mut quoted, mut chars) = (Self::default(), false, text.chars());
         let mut after_point = false;
+        let refusal = || SqlError::unsupported(format_args!("the number template \"{text}\""));
         while let Some(c) = chars.next() {
             let pair =
                 [Some(c), chars.clone().next()].map(|c| c.unwrap_or(' ').to_ascii_uppercase());
@@ -73,6 +74,11 @@ impl Template {
                     continue;
                 }
                 _ if quoted => template.pieces.push(Piece::Literal(c)),
+                ['9' | '0', _] if template.sign == Sign::Brackets => {
+                    let message = format!("\"{c}\" must be ahead of \"PR\"");
+                    return Err(SqlError::new(SqlState::SYNTAX_ERROR, message));
+                }
+                ['9' | '0' | '.' | 'D', _] if template.sign == Sign::After => return Err(refusal()),
                 ['9' | '0', _] => {
                     template.pieces.push(Piece::Digit { zero: c == '0' });
                     *(if after_point { &mut template.fraction } else { &mut template.whole }) += 1;
@@ -87,6 +93,7 @@ impl Template {
                 [',' | 'G', _] => template.pieces.push(Piece::Comma),
                 ['L', _] => template.pieces.push(Piece::Currency),
                 ['F', 'M'] => template.compact = true,
+                ['P', 'R'] | ['M', 'I'] if template.sign != Sign::Usual => return Err(refusal()),
                 ['P', 'R'] => template.sign = Sign::Brackets,
                 ['M', 'I'] => {
                     template.sign = Sign::Placed;
@@ -97,11 +104,7 @@ impl Template {
                 | ['R', 'N']
                 | ['T', 'H']
                 | ['E', 'E']
-                | ['B' | 'C' | 'V', _] => {
-                    return Err(SqlError::unsupported(format_args!(
-                        "the number template \"{text}\""
-                    )));
-                }
+                | ['B' | 'C' | 'V', _] => return Err(refusal()),
                 ['S', _] if template.sign != Sign::Usual => {
                     return Err(SqlError::new(SqlState::SYNTAX_ERROR, "cannot use \"S\" twice"));
                 }
@@ -119,7 +122,19 @@ impl Template {
                 "a number template without digits, or with over 1000,",
             ));
         }
-        Ok(template)
+        if template.is_irregular() { Err(refusal()) } else { Ok(template) }
+    }
+
+    /// PostgreSQL moves or drops a sign if the point has no digit on one side, and commas after it.
+    fn is_irregular(&self) -> bool {
+        let Some(point) = self.pieces.iter().position(|it| *it == Piece::Point) else {
+            return false;
+        };
+        let (after, has_closing_sign) =
+            (&self.pieces[point + 1..], matches!(self.sign, Sign::After | Sign::Brackets));
+        self.whole == 0 && self.sign == Sign::Before
+            || self.fraction == 0 && (has_closing_sign || !after.is_empty())
+            || after.contains(&Piece::Comma)
     }
 
     /// Drops the digits after the point that the float's type cannot vouch for.
@@ -225,13 +240,19 @@ impl Template {
                     let is_point = |c| c == '.' && self.pieces.contains(&Piece::Point);
                     let wanted =
                         |&c: &char| c.is_ascii_digit() || is_point(c) && !digits.contains('.');
-                    let next = chars.next().filter(wanted);
+                    let seen = chars.next();
+                    let next = seen.filter(wanted);
                     digits.extend(next);
-                    let signed = !matches!(self.sign, Sign::Usual | Sign::Brackets);
-                    negative |= signed && next.is_some() && chars.peek() == Some(&'-');
+                    negative |= match self.sign {
+                        Sign::Before | Sign::After => next.is_some() && chars.peek() == Some(&'-'),
+                        Sign::Placed => seen == Some('-'),
+                        Sign::Usual | Sign::Brackets => false,
+                    };
                 }
                 Piece::Comma => drop(chars.next_if_eq(&',')),
-                Piece::Minus => negative |= chars.next_if_eq(&'-').is_some(),
+                Piece::Minus => {
+                    negative |= chars.next_if(|c| *c == '-' || !is_data(c)) == Some('-')
+                }
                 Piece::Currency => drop(chars.next_if(|c| !is_data(c))),
                 Piece::Literal(_) => drop(chars.next()),
             }

@@ -29,8 +29,8 @@ use crate::access::{
 };
 use crate::bind::{Binder, EXPIRY};
 use crate::catalog::{
-    Attribute, Check, Database, Identity, Language, Oid, Routine, Schema, SearchPath, Sequence,
-    Support, Table, TriggerState, TypeBody, UserType, names_in,
+    Attribute, Check, Database, Definition, Identity, Language, Oid, Routine, Schema, SearchPath,
+    Sequence, Support, Table, TriggerState, TypeBody, UserType, names_in,
 };
 use crate::execute::{Flow, Run};
 use crate::{bind, ddl};
@@ -41,6 +41,7 @@ pub fn rows(run: &Run) -> Vec<Record> {
     // An earlier release could not load the rows of materialized views, nor derived columns.
     schema.is_restoring =
         run.is_restoring() && run.txn.cluster_version() >= ClusterVersion::RELEASE_0_3;
+    disable_misread_views(&run.database(), &mut schema);
     let (validations, schema) = (put_off_constraints(&mut schema), &schema);
     let row = |step: &str, sql: String| record! { step: step, sql: sql };
     let (statements, order) = before(schema);
@@ -473,6 +474,22 @@ fn list<'a>(names: impl IntoIterator<Item = &'a str>) -> String {
 fn column_list<'a>(names: impl IntoIterator<Item = &'a str>) -> String {
     let names = list(names);
     if names.is_empty() { names } else { format!(" ({names})") }
+}
+
+fn disable_misread_views(database: &Database, schema: &mut Schema) {
+    let materialized = schema.tables.values().filter_map(Table::as_view);
+    for view in Vec::from_iter(schema.views.values().cloned().chain(materialized)) {
+        let mut binder = Binder::new(database, Vec::new());
+        let Some(source) = binder.if_misread(&view.query, || view.query.sql(schema)) else {
+            continue;
+        };
+        let query = Definition { source, bindings: BTreeMap::new(), ..view.query };
+        if let Some(own) = schema.views.get_mut(&view.id) {
+            (own.query, own.check_option) = (query, None);
+        } else if let Some(own) = schema.tables.get_mut(&view.id) {
+            own.materialized.as_mut().expect("it is materialized").query = query;
+        }
+    }
 }
 
 fn identity_sequence<'a>(schema: &'a Schema, column: &Attribute) -> Option<&'a Sequence> {

@@ -152,8 +152,10 @@ impl Call<'_> {
     pub(super) fn view_definition(&self) -> Result<Option<String>> {
         let id = self.relation(0)?;
         let materialized = self.schema().tables.get(&id).and_then(|table| table.as_view());
-        let own =
-            self.schema().views.get(&id).or(materialized.as_ref()).map(|it| it.sql(self.schema()));
+        let own = self.schema().views.get(&id).or(materialized.as_ref()).map(|view| {
+            let sql = || view.sql(self.schema());
+            Binder::new(self.database, Vec::new()).if_misread(&view.query, sql).unwrap_or_else(sql)
+        });
         let query = own.or_else(|| Some(table_with_oid(id)?.query()?.into()));
         Ok(query.map(|query| format!(" {query};")))
     }

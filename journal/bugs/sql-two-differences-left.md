@@ -1,16 +1,15 @@
-# Open: a rollback undoes a `setval` backwards, and `FOR UPDATE` returns rows that its transaction has changed since
+# Open: a lost transaction undoes a `setval` backwards, and `FOR UPDATE` returns rows that its transaction has changed since
 
-Both are in [`sql-differences.sql`](../../tests/known-issues/cases/sql-differences.sql). Neither fix below has been built.
+Both are in [`sql-differences.sql`](../../tests/known-issues/cases/sql-differences.sql).
 
 ## `setval`
 
-Setting a sequence back takes a new counter, which is a change of schema, so a rollback restores the old one. The sequence then
-goes on from its higher number: a gap, never a repeat.
+A `setval` backwards [outlasts rollbacks and errors](sql-a-rollback-undoes-setval.md), but not a transaction that is canceled, aborted by the
+server or disconnected. The sequence then goes on from its higher number: a gap, never a repeat.
 
-- Refusing it in a block would break the fixtures of Django and Rails.
-- Repeating the `setval` after the rollback is worse than the bug. Others draw from the old counter in between, and those numbers
-  would be given twice.
-- What is left is a counter that can be lowered outside its transaction. That is a new log record, and hidden retries must not see it.
+- Such a transaction has lost its locks. To repeat the `setval` later is worse than the bug: others draw from the old counter in
+  between, and those numbers would be given twice.
+- A counter that is lowered outside any transaction has the same fault, since other nodes hold blocks of its numbers.
 
 ## `FOR UPDATE` in a loop or a cursor
 

@@ -229,7 +229,12 @@ impl Connection<'_> {
         if reply.error.is_some() && self.transaction.status == Status::Idle {
             reply.outcomes.truncate(script.len().saturating_sub(1));
         }
-        self.answer(reply).await
+        let answered = self.answer(reply).await;
+        let ends = self.transaction.status == Status::Idle || self.transaction.committing;
+        if answered.is_err() && ends && self.backend.has_set_sequence_back() {
+            Box::pin(self.commit_only_setvals()).await;
+        }
+        answered
     }
 
     /// Fails the first statement that would leave rows in its portal, if there is no room for them.

@@ -238,6 +238,7 @@ and a binary array whose lower bound is 0, as old JDBC drivers send.
 - [TG_ARGV was equal to an array that starts at 1](sql-trigger-arguments-compared-whole.md)
 - [Strangers filled a node with unfinished requests](strangers-fill-a-node.md)
 - [Silent callers from one address held up all logins](silent-callers-queue-ahead-of-all-logins.md)
+- [An idle node never gave back its free memory](an-idle-node-keeps-its-free-memory.md)
 - [A long template held a worker thread, past its timeout](templates-hold-a-worker.md)
 - [The witness lags by seconds on a slow disk](the-witness-lags-on-a-slow-disk.md)
 - [Statements that wait could fill a node, one at a time](waiting-statements-fill-a-node.md)

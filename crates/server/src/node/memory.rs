@@ -76,8 +76,23 @@ struct Gauge<P = ThisProcess> {
 struct Sighting {
     resident: u64,
     written: WriteNumber,
-    /// For how many checks neither has grown.
+    /// For how many checks it has been neither growing nor writing.
     calm: u32,
+    /// For how many checks the log has stood still.
+    quiet: u32,
+    is_writing: bool,
+}
+
+impl Sighting {
+    fn next(self, resident: u64, written: WriteNumber) -> Sighting {
+        let has_written = written > self.written;
+        // Even an idle node logs a record every few seconds, so one by itself means nothing.
+        let is_writing = has_written && self.quiet < CALM_CHECKS;
+        let quiet = if has_written { 0 } else { self.quiet.saturating_add(1) };
+        let is_calm = !is_writing && resident <= self.resident;
+        let calm = if is_calm { self.calm.wrapping_add(1) } else { 0 };
+        Sighting { resident, written, calm, quiet, is_writing }
+    }
 }
 
 impl MemoryWatch {
@@ -135,11 +150,8 @@ impl MemoryWatch {
 
     /// Only writing makes a node big. What an operator's questions take is soon free again.
     fn stay_small(&self, resident: u64, written: WriteNumber) {
-        let last = self.last.get();
-        let is_writing = written > last.written;
-        let is_calm = !is_writing && resident <= last.resident;
-        let calm = if is_calm { last.calm.wrapping_add(1) } else { 0 };
-        self.last.set(Sighting { resident, written, calm });
+        self.last.update(|last| last.next(resident, written));
+        let Sighting { is_writing, calm, .. } = self.last.get();
         if resident > SMALL && is_writing && !self.has_grown.replace(true) {
             huge_pages::enable();
         } else if calm % CALM_AGAIN == CALM_CHECKS
@@ -297,6 +309,16 @@ mod tests {
         while gauge.is_purging.load(Acquire) {
             thread::yield_now();
         }
+    }
+
+    #[test]
+    fn the_records_of_an_idle_node_do_not_keep_it_from_being_calm() {
+        let calm_if_it_writes_every = |checks: u64| {
+            let see = |last: Sighting, check: u64| last.next(SMALL, WriteNumber(check / checks));
+            (0..100).fold(Sighting::default(), see).calm
+        };
+        assert!(calm_if_it_writes_every(30) > CALM_ONCE_GROWN);
+        assert!(calm_if_it_writes_every(2) < CALM_CHECKS);
     }
 
     #[test]

@@ -255,5 +255,6 @@ and a binary array whose lower bound is 0, as old JDBC drivers send.
 - [Expiry trusted a trigger whose maker had lost the right to make it](expiry-trusts-a-former-trigger-maker.md)
 - [A leader of cuts that had been paused rested for as long again](a-paused-leader-of-cuts-rests-as-long-again.md)
 - [A move cost a block its locks, if an aggregator delayed its returned work](an-aggregator-delays-a-bounce.md)
+- [A move among long blocks took many times as long as they did](a-move-among-long-blocks-takes-minutes.md)
 - [The stall of seed 922 is not explained](crashes-the-stall-of-seed-922.md)
 - [A report failed if its cut named a node that had only just joined](a-report-reads-at-a-node-that-has-just-joined.md)

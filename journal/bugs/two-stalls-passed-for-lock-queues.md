@@ -27,3 +27,6 @@ More traces where round trips take over a millisecond. No format changed.
 
 A real queue can still pass the simulator's 500 ms. Two of 40,000 new timed seeds did, while other transactions kept ending: 841004606 (528 ms) and 63093 (604 ms).
 Seed 50925 waited 1.1 s for a partial cut of 770 ms. Its transaction lost two deadlocks during the cut, and then queued behind a second failover.
+Later, 100000063728 waited 632 ms for a kill, and 100000079896 for 511 ms before any move had begun; those two were not traced.
+`tests/known-issues/cases/slow-crowded-rows-outlast-the-limits.py` shows such a seed, and searches for one if these have been redrawn.
+After a redraw, 841004606 waits 835 ms.

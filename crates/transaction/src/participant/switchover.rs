@@ -9,7 +9,8 @@
 //! An interactive transaction is never cut off, since its client would see that. If younger ones are
 //! there when the older have gone, the partition is *closed* to new ones until those have ended too.
 //! That holds up their clients, so it lasts only for a while. Then the move yields to all that are
-//! there, as a waiter for a lock does, and next time closes the partition for twice as long.
+//! there, as a waiter for a lock does, and next time closes the partition for twice as long. Each such
+//! round lasts as long as the transactions do, so the third closure is as long as the round before it.
 
 use std::time::Duration;
 
@@ -33,6 +34,7 @@ pub(crate) struct WaitingMove {
     /// To transactions from this age on, until then.
     closed: Option<(Age, Time)>,
     span: Duration,
+    last_closed_at: Option<Time>,
     /// Those that it lets in all the same.
     admitted: FxHashSet<AttemptId>,
     /// When it last yielded to pins, and since when it has kept doing so.
@@ -88,8 +90,15 @@ impl State {
         let (me, now, new_age) = (self.replication.me(), self.now(), self.new_age());
         let Some(primary) = self.primaries.get_mut(&partition) else { return false };
         let earlier = primary.waiting_move.take().filter(|it| now - it.tried_at < GIVE_UP);
-        let ((closed, admitted, yielded_at), span) = (Default::default(), FIRST_CLOSURE);
-        let new = WaitingMove { age: new_age, tried_at: now, closed, span, admitted, yielded_at };
+        let new = WaitingMove {
+            age: new_age,
+            tried_at: now,
+            closed: None,
+            span: FIRST_CLOSURE,
+            last_closed_at: None,
+            admitted: FxHashSet::default(),
+            yielded_at: None,
+        };
         let waiting = primary.waiting_move.insert(earlier.unwrap_or(new));
         waiting.tried_at = now;
 
@@ -123,7 +132,13 @@ impl State {
             self.replication.send(branch.sender.unwrap_or(me).node, &notice);
         }
         if has_interactive && !is_held_up && waiting.closed.is_none() {
+            // The first two stay short, since a few long transactions may overlap by chance.
+            let round = waiting.last_closed_at.replace(now).map_or(Duration::ZERO, |at| now - at);
+            if waiting.span > 2 * FIRST_CLOSURE {
+                waiting.span = waiting.span.max(round.min(GIVE_UP));
+            }
             self.replication.count("closed_for_move");
+            tracing::debug!(?partition, ?waiting.span, "closed for a move");
             waiting.closed = Some((new_age, now + waiting.span));
             waiting.admitted.clear();
         }

@@ -32,7 +32,8 @@ fn a_move_gets_its_turn_among_blocks_that_always_overlap_and_ends_none() {
         });
         cluster.run(idle);
         drain(cluster);
-        cluster.until(millis(120_000), |it| it.primary_of(moving) != DRAINED);
+        // It waits for the blocks that are there, and for those that outlast each of three closures.
+        cluster.until(millis(5000) + 4 * idle, |it| it.primary_of(moving) != DRAINED);
         cluster.run(2 * idle);
         assert!(!clients.iter().any(|it| it.is_done()), "a block that idles for {idle:?} failed");
     }

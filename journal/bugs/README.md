@@ -158,6 +158,7 @@ and a binary array whose lower bound is 0, as old JDBC drivers send.
 - [A disk snapshot from a rehearsal overwrote the cluster in an outage](a-rehearsed-snapshot-overwrites-the-cluster-in-an-outage.md)
 - [After an outage, recovery waited for a drained node](recovery-waits-for-a-drained-node.md)
 - [Two directories that were put back served old rows](two-directories-that-are-put-back-serve-old-rows.md)
+- [Catching up by the log blocked a slow link](catching-up-blocks-a-slow-link.md)
 - [Two old copies at new paths passed for a move](two-old-copies-at-new-paths-pass-for-a-move.md)
 - [New inode numbers passed for lost disks](new-inode-numbers-pass-for-lost-disks.md)
 - [Old rows were served if all six onlookers had been away](old-rows-are-served-if-all-onlookers-were-away.md)

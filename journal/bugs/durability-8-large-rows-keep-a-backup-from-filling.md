@@ -15,7 +15,7 @@ A large row goes in pieces. The window counts bytes, and holds what the link has
 At first a link still had to carry 32 kB within the failure timeout, or half a megabit a second. Chunks now start at 512 bytes and grow with the link. Smaller chunks alone did not do: an answer that came just after
 a resend made the link seem fast, and the next chunk blocked it. A chunk is now timed from when it was first sent. The heartbeats themselves take about 20 kbit/s.
 
-**What is left.** Records are not paced like chunks: a replica that catches up by the log gets up to 2 MB at once. At a tenth of a megabit that blocked its link for 80 s. It was rebuilt all the same, but the nodes then kept finding each other slow.
+A replica that catches up by the log is [paced too](catching-up-blocks-a-slow-link.md).
 
 ## Test
 

@@ -10,6 +10,7 @@ use std::time::Duration;
 use super::Replica;
 use super::follower::checksum_of;
 use super::switchover::Switchover;
+use super::transfer::LEAST_CHUNK_BYTES;
 use super::witness::Witness;
 use crate::cluster::directory::Delta;
 use crate::context::Context;
@@ -87,12 +88,43 @@ pub(super) struct Follower {
     /// The end and size of each run that it has not yet fsynced.
     in_flight: VecDeque<(Lsn, usize)>,
     retry_at: Time,
+    pace: Option<Pace>,
+}
+
+/// A learner's window. Its backlog is not urgent, and must not hold up heartbeats on a slow link.
+struct Pace {
+    window: usize,
+    /// The end of the run that is being timed, and when it was sent.
+    timed: Option<(Lsn, Time)>,
+    /// The least that one has taken. Anything beyond that is spent in a queue.
+    fastest: Duration,
+    /// How many records it lacked after the last.
+    lag: u64,
+}
+
+impl Pace {
+    /// The window never shrinks, and grows while the learner gains nothing, so a slow disk cannot stall it.
+    fn on_synced(&mut self, lsn: Lsn, tip: Lsn, now: Time) {
+        if let Some((_, sent_at)) = self.timed.take_if(|(end, _)| *end <= lsn) {
+            self.fastest = self.fastest.min(now - sent_at);
+            let is_queued = now - sent_at > self.fastest + HEARTBEAT / 2;
+            let has_gained = std::mem::replace(&mut self.lag, tip.0 - lsn.0) > self.lag;
+            if !(is_queued && has_gained) {
+                self.window = WINDOW_BYTES.min(2 * self.window);
+            }
+        }
+    }
 }
 
 impl Follower {
+    pub fn learner(peer: Peer) -> Follower {
+        let pace = Pace { window: LEAST_CHUNK_BYTES, timed: None, fastest: Duration::MAX, lag: 0 };
+        Follower { pace: Some(pace), ..Follower::new(peer) }
+    }
+
     pub fn new(peer: Peer) -> Follower {
         let (synced, in_flight, retry_at) = Default::default();
-        Follower { peer, synced, complete: false, sent: None, in_flight, retry_at }
+        Follower { peer, synced, complete: false, sent: None, in_flight, retry_at, pace: None }
     }
 
     pub fn is_caught_up(&self, durable: RecordId) -> bool {
@@ -134,7 +166,8 @@ impl Follower {
             return self.sent = None;
         };
         let used: usize = self.in_flight.iter().map(|(_, bytes)| bytes).sum();
-        let Some(room) = WINDOW_BYTES.checked_sub(used) else { return };
+        let window = self.pace.as_ref().map_or(WINDOW_BYTES, |pace| pace.window);
+        let Some(room) = window.checked_sub(used) else { return };
         let mut bytes = 0;
         let records = history.records_after(after.lsn).take_while(|(_, batch)| {
             let fits = bytes <= room.min(4 * cx.config.chunk_bytes);
@@ -145,6 +178,9 @@ impl Follower {
         let end = Lsn(after.lsn.0 + run.records.len() as u64);
         if self.in_flight.is_empty() {
             self.retry_at = cx.now + HEARTBEAT;
+        }
+        if let Some(pace) = self.pace.as_mut().filter(|_| bytes > 0) {
+            pace.timed.get_or_insert((end, cx.now));
         }
         self.sent = Some(end);
         self.in_flight.push_back((end, bytes));
@@ -377,6 +413,9 @@ impl Replica {
             while follower.in_flight.pop_front_if(|(end, _)| *end <= record_id.lsn).is_some() {
                 follower.retry_at = cx.now + HEARTBEAT;
             }
+            if let Some(pace) = &mut follower.pace {
+                pace.on_synced(record_id.lsn, history.tip().lsn, cx.now);
+            }
             behind = follower.sent < Some(history.tip().lsn);
         }
 
@@ -429,6 +468,17 @@ impl Replica {
 mod tests {
     use super::*;
     use crate::{Incarnation, NodeId};
+
+    #[test]
+    fn a_learner_whose_disk_has_slowed_is_sent_more_until_it_gains() {
+        let mut pace = Pace { window: 1000, timed: None, fastest: Duration::ZERO, lag: 0 };
+        let mut window_after = |lag: u64| {
+            pace.timed = Some((Lsn(1), Time(0)));
+            pace.on_synced(Lsn(1), Lsn(1 + lag), Time(0) + HEARTBEAT);
+            pace.window
+        };
+        assert_eq!([50, 60, 60, 40, 20].map(&mut window_after), [2000, 4000, 8000, 8000, 8000]);
+    }
 
     #[test]
     fn a_read_is_not_confirmed_by_a_round_that_was_already_under_way() {

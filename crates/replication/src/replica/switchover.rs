@@ -105,7 +105,7 @@ impl Leader {
             return None;
         };
         self.learner.take_if(|learner| learner.peer != peer);
-        if !self.learner.get_or_insert_with(|| Follower::new(peer)).is_caught_up(self.durable) {
+        if !self.learner.get_or_insert_with(|| Follower::learner(peer)).is_caught_up(self.durable) {
             return None;
         }
         let preferred = [target.arbiter, now.arbiter, now.backup];

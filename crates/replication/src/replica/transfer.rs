@@ -26,7 +26,7 @@ pub(crate) const CANCEL: u64 = u64::MAX;
 pub(crate) const THROTTLE_LOAD: u32 = 3000;
 
 /// A transfer's first chunk, and any on a link that carries no more in a heartbeat.
-const LEAST_CHUNK_BYTES: usize = 512;
+pub(super) const LEAST_CHUNK_BYTES: usize = 512;
 const MAX_CONCURRENT: usize = 2;
 /// Shared by the transfers under way. It sets their speed: this much for each round trip and
 /// fsync.

@@ -72,6 +72,11 @@ fn so_it_is_over_a_tenth_of_a_megabit() {
 }
 
 #[test]
+fn and_one_that_catches_up_by_the_log_does_not_block_such_a_link() {
+    rebuild(false, 200, 5000, 12_500);
+}
+
+#[test]
 fn a_machine_that_drops_large_packets_does_not_win_the_failover() {
     for role in 0..2 {
         let mut cluster = Cluster::of(&[3, 3, 3]);

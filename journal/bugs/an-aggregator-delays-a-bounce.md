@@ -15,7 +15,7 @@ A block's work is returned and answered as it is sent, by no aggregator.
 
 ## Test
 
-`a_paused_leader_of_cuts_costs_no_second_and_a_move_no_block`, in `simulator/tests/seeds.rs`, has the three seeds, which fail without the fix. No test
+`a_paused_leader_of_cuts_costs_no_second_and_a_move_no_block`, in `simulator/tests/seeds.rs`, has the three seeds, which failed without the fix; 59752 still does. No test
 forces that order, so a change of the draws may hide it.
 
 ## Cost

@@ -107,3 +107,47 @@ Every line that was removed or changed since be5fe08 in the test suites, the che
 | `silent_callers_do_not_keep_the_health_checks_out` | As strict. It looks at connection 460 in place of 400, which the old code gave up in the same round. |
 
 The rest are as strict or stricter. All 149 mutants fit the code; only the seven above were run in the simulator.
+
+## c5325f7, after the fixes of the known issues
+
+A release build, on 32 cores that other work kept at a load of 90 to 260. With no fault, payments waited up to 0.3 to 2.7 s, by the plan. Safety verdicts count in full; most waits could not be judged.
+No plan was run again for a better verdict.
+
+**No write was lost or repeated, no query was answered wrongly, the feed kept a serial order, and no node crashed. Two waits broke their promises (39 and 54), and one old case did not pass.**
+
+| What was run | Result |
+|---|---|
+| `tests/faults/run -j 4 --seed 14142`: 12 plans, 111 acts, 570,496 acknowledged transactions | All 15 safety verdicts and every `no-error` held. `wait:slow-machine-later` and `wait:own-table` broke, and the other five waits are unsure. The judge noticed its eight lies. |
+| `outages --acts 'clock-jump clock-jump clock-jump kill' --seconds 70 --seed 14143`, since the first seed put the feed beside a jump of only 2 s | Safety held, with clocks a minute off either way. |
+| The 247 cases that showed the bugs of f939824 | 246 pass, 16 of them by refusing with 0A000. The big transaction of promises-7 gets 54000, as it does at 8ff0e85. That case passes on a debug build of 8dbd099, which has [its fix](bugs/a-big-transaction-that-no-slot-reads-is-refused.md). |
+| The acts that broke their waits, on 8ff0e85 with seed 14142 | They break there too, so neither breach is new. |
+| `one-machine --acts 'pause pause' --seconds 45 --seed 14144`, on both builds at once | Safety held. Both took about 40 s to be whole after the first pause. |
+
+| Verdict | Promises |
+|---|---|
+| **Broken** in the rig | 39, and 54 but for the index being complete |
+| **Broken** by its case, and fixed since | 63, in that a big transaction that no slot reads was refused. The rig's `feed` held |
+| **Broken** by the [known issues](../README.md#known-issues), whose cases were not run here | 10 and 30 (an object that was missing), 31 and 32 (two old disks), 49 (a change in doubt), 59 (a restored trigger), 71, 73 |
+| **Unsure**, which is no pass | 34, 35, 36, 45, 46, 50, 51, 52 |
+| What was run passes, but the known issues admit a remainder | 38, 41, 43, 44, 48, 58 |
+| Held in the rig, and in their cases if they have any | 1–9, 11–23, 26–29, 33, 37, 56, 60–62, 64–66, 68–70 |
+| Their cases pass; the rig does not try them | 24, 47, 55, 57, 67 |
+| Not judged | 25 and 42, which are tried by hand; 40, 53 and 75, which need idle or real machines; 72 and 74, whose `make` targets were not run |
+
+- **39.** All nodes were short of CPU. In `slow-machine` the one that lost 15% of its packets was never failed over as slow, and lost only six roles, as silent, after 11 s. Payments on the others waited up to 4.3 s
+  after the fifth second, against a control of 0.84 s. Beside the narrow link a report waited 7.4 s, against 1.3 s, and in `three` the checker's load 4.1 s, against 1.0 s.
+  So [the fix for a starved cluster](bugs/promises-39-a-starved-cluster-keeps-a-slow-machine.md) is not enough at this load. In `tls`, where the controls were no better, the same loss cost 0.24 s at most after the fifth second.
+- **54.** Beside indexes on the payments, a payment waited 3.6 s against a control of 0.63 s, and the ledger 13.2 s against 3.7 s. It was not traced. No block got 40P01; at 8ff0e85 40 did, and payments waited 6.1 s.
+- **44** held narrowly. The cluster took about 70 s of its 90 to be whole after a pause of 3 s, and about 60 s after an outage with an empty disk.
+- **46.** No judged move cost an error. But nodes were failed over during the only drain and its restart, so those were not judged, and two blocks got 40001.
+- The checker's load ends on time, and most plans outlasted it. In `one-machine` and `outages` most acts had only the rig's own clients. No disk was damaged (27), and the statements of 26 were not tried by hand.
+
+### The rig and the checker
+
+Every change to them since 8ff0e85 was read. They are as strict or stricter; plans, acts and limits are unchanged.
+
+| Change | Judgement |
+|---|---|
+| The feed's order | Stricter. One graph now has the writers' conflicts, the readers' and real time, and any cycle is a breach. The judge calls that `feed-in-real-order`, so a misordering of writers has moved there from `feed`. |
+| `two-disks` | Stricter. It no longer skips old disks with the third of three nodes away. Elsewhere it removes the copy's file `place`, so that the witnesses must still be what notices. |
+| Where the rig finds `wire.py` | The file is the same. |

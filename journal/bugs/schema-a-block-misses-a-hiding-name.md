@@ -13,7 +13,7 @@ It keeps each part of a plan that reads only the system catalogs, and each call 
 
 A statement that could not be planned is kept too, and must fail in the same way. All this outlasts `ROLLBACK TO`, as locks do.
 
-**What is left.** It is forgotten if that undoes a change of the catalog, since the schema that it was read under is then gone. The error for a missing object is not kept if it comes from a change of schema, or from within a function. And catalog reads are not checked between a block's last step and its commit, unless it changes the catalog itself; a snapshot in that moment could show the other's change without the block's work.
+Three gaps in this were [closed later](schema-a-block-forgets-what-it-has-read.md).
 
 ## Test
 `an_open_transaction_never_sees_two_objects_under_one_name`, `what_an_open_transaction_has_read_stays_read_when_it_goes_back_to_a_savepoint`, `an_open_transaction_fails_if_and_only_if_what_it_has_read_of_the_catalogs_changes` and `an_open_transaction_cannot_commit_what_it_did_with_a_right_that_an_owner_has_lost`, in `engine`; `two_changes_do_not_both_commit_if_each_has_read_that_the_other_is_absent`, in `schema_changes`. All failed without the fix.

@@ -47,6 +47,10 @@ impl Connection<'_> {
             let reply = wait(&mut watch, longer, block.step(job)).await?;
             work.finished(&reply.map_err(refusal::failed)?)?;
         }
+        if let Some((_, script)) = &validation {
+            let held = wait(&mut watch, longer, block.hold_catalog(script.encode())).await?;
+            held.map_err(refusal::failed)?;
+        }
         // Two changes of the schema could each have read that the other's object is absent.
         if let Some((draft, script)) = validation
             && wait(&mut watch, longer, block.lock_out_changes(draft))

@@ -27,6 +27,8 @@ pub enum Definer<'a> {
     Name { namespace: &'a str, name: Option<&'a str> },
     /// For a statement that has read the catalog, or found that something is missing or forbidden.
     Anything,
+    /// Never redefined. It tells an open transaction that a partition has relied on `Anything` for it.
+    Unnoted,
 }
 
 impl Definer<'_> {
@@ -41,6 +43,7 @@ impl Definer<'_> {
         let hash = match self {
             Definer::Object(id) => return id.0,
             Definer::Anything => return 0,
+            Definer::Unnoted => return u32::MAX >> 1,
             Definer::Right { object, role } => u64::from(object.0) << 32 | u64::from(role.0),
             Definer::OnPath(name) => key::distribution_hash(&Value::from(name)),
             Definer::Name { namespace, name } => {

@@ -213,7 +213,11 @@ pub fn run<'a>(run: &'a Run, text: &'a str, variables: Variables<'a>) -> Boxed<'
         Ok(tag.into())
     };
     let with_names = |stop| match stop {
-        Stop::Error(error) => run.database().schema.name_types_in(error).into(),
+        Stop::Error(error) => {
+            let error = run.database().schema.name_types_in(error);
+            run.rely_on_error(&error, Some(text));
+            error.into()
+        }
         abort => abort,
     };
     Box::pin(async move { statement.await.map_err(with_names) })
@@ -392,6 +396,7 @@ impl<'a> Editor<'a> {
         if !is_excused || !(is_duplicate || is_missing) {
             return Err(error);
         }
+        self.run.note_error(&error, Some(self.text));
         let code = if is_duplicate { error.code } else { SqlState::SUCCESSFUL_COMPLETION };
         self.run
             .notify(Severity::Notice, SqlError::new(code, format!("{}, skipping", error.message)))

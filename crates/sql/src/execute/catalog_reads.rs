@@ -8,10 +8,11 @@ use std::collections::BTreeMap;
 use std::rc::Rc;
 
 use serde::Serialize;
-use shardline_value::{Result, SqlState, Value};
+use shardline_value::{Result, SqlError, SqlState, Value};
 
+use super::names::bearers_in;
 use super::{Boxed, Flow, Frame, Row, Run, Sink, Stop};
-use crate::catalog::{Database, Oid};
+use crate::catalog::{Database, Definer, Oid};
 use crate::plan::{Expr, Op, Operator, Plan};
 use crate::system::{self, Builtin};
 use crate::{Assigned, Settings, job};
@@ -32,6 +33,9 @@ enum Subject {
     Rows(Plan, Vec<Value>),
     /// The key of a statement that could not be planned, say for a missing table.
     Failure(Vec<u8>),
+    /// A message that something is missing or exists already. With it is the text that may have named
+    /// its namespace, or `None` if it could be in any.
+    Name(String, Option<String>),
 }
 
 struct Read {
@@ -43,6 +47,11 @@ struct Read {
 impl CatalogReads {
     pub fn is_empty(&self) -> bool {
         self.bytes == 0
+    }
+
+    /// For a read that cannot be repeated.
+    pub fn add_everything(&mut self) {
+        self.bytes = MOST_BYTES + 1;
     }
 }
 
@@ -113,9 +122,25 @@ impl Run {
 
     /// The transaction can go on from a savepoint.
     pub(super) fn note_failed_plan(&self, key: &[u8]) {
+        self.rely_on([Definer::Anything]);
         if self.is_step() && !self.txn.reads_snapshot() {
             self.note_catalog_read(Subject::Failure(key.to_vec()));
         }
+    }
+
+    /// For an error that has come of the schema. That of a change of the schema has its `statement`.
+    pub fn note_error(&self, error: &SqlError, statement: Option<&str>) {
+        if !self.is_step() || self.txn.reads_snapshot() {
+            return;
+        }
+        let message = &error.message;
+        let is_of_name = message.ends_with("does not exist") || message.contains("already exists");
+        if !is_of_name || message.starts_with("cast") {
+            return self.with_uses(|uses| uses.catalogs.add_everything());
+        }
+        let is_anywhere = error.code == SqlState::UNDEFINED_COLUMN && statement.is_none();
+        let text = (!is_anywhere).then(|| format!("{message} {}", statement.unwrap_or_default()));
+        self.note_catalog_read(Subject::Name(message.clone(), text));
     }
 
     fn note_catalog_read(&self, subject: Subject) {
@@ -167,6 +192,9 @@ impl Run {
             Subject::Rows(plan, variables) => (plan, self.frame(variables.clone())),
             Subject::Failure(key) => {
                 return Ok(self.database().plan(key).map(|_| Vec::new()).map_err(|it| it.code));
+            }
+            Subject::Name(message, text) => {
+                return Ok(Ok(bearers_in(&self.database().schema, message, text.as_deref())));
             }
         };
         frame.is_noted.set(true);

@@ -162,12 +162,7 @@ impl Run {
 
     /// Handles all that is left, before a commit.
     pub(super) async fn finish_deferred(&self) -> Flow<()> {
-        if self.has_lost_right() {
-            bail!(
-                SERIALIZATION_FAILURE,
-                "could not serialize access due to a concurrent revocation"
-            );
-        }
+        self.check_no_right_lost()?;
         // What a trigger's statements defer waits for the next round, not only for their ends.
         while self.deferred.borrow().as_ref().is_some_and(|deferred| deferred.log.count > 0) {
             self.handle_log(true).await?;

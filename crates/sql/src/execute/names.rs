@@ -3,8 +3,11 @@
 use std::collections::BTreeSet;
 use std::rc::Rc;
 
+use shardline_value::Value;
+
+use super::Row;
 use crate::access::Privilege;
-use crate::catalog::{DEFAULT_SEARCH_PATH, Database, Definer, Oid, Schema, names_in};
+use crate::catalog::{DEFAULT_SEARCH_PATH, Database, Definer, Oid, Schema, TypeBody, names_in};
 use crate::system;
 
 #[derive(Clone, Default)]
@@ -33,6 +36,58 @@ fn named(schema: &Schema, id: Oid) -> Option<(Oid, &str)> {
         .or_else(|| sequences.get(&id).map(|it| (it.namespace, &it.name[..])))
         .or_else(|| routines.get(&id).map(|it| (it.namespace, &it.name[..])))
         .or_else(|| types.get(&id).map(|it| (it.namespace, &it.name[..])))
+}
+
+fn has_word(text: &str, word: &str) -> bool {
+    let is_letter = |it: char| it.is_alphanumeric() || it == '_';
+    text.match_indices(word).any(|(at, _)| {
+        !text[..at].ends_with(is_letter) && !text[at + word.len()..].starts_with(is_letter)
+    })
+}
+
+/// All that has a name which is in a message. With a `text`, it leaves out the namespaces that are
+/// neither in that nor on the path.
+pub(super) fn bearers_in(schema: &Schema, message: &str, text: Option<&str>) -> Vec<Row> {
+    let (text, mut found) = (text.map(str::to_lowercase), Vec::new());
+    let is_near = |namespace: Oid| {
+        let name = schema.namespace_name(namespace);
+        text.as_ref().is_none_or(|text| has_word(text, &name.to_lowercase()))
+            || schema.path.0.iter().any(|it| it == name)
+    };
+    let mut add = |id: Oid, namespace: Option<Oid>, name: &str| {
+        if has_word(message, name) && namespace.is_none_or(is_near) {
+            found.push(vec![Value::from(i64::from(id.0)), Value::from(name)]);
+        }
+    };
+    let Schema { tables, views, routines, triggers, types, access, .. } = schema;
+    schema.relations().for_each(|(id, namespace, name)| add(id, Some(namespace), name));
+    routines.values().for_each(|it| add(it.id, Some(it.namespace), &it.name));
+    for table in tables.values() {
+        let columns = table.visible_columns().map(|(_, it)| (table.id, &it.name[..]));
+        let parts = columns.chain(table.constraints());
+        parts.for_each(|(id, name)| add(id, Some(table.namespace), name));
+    }
+    for view in views.values() {
+        view.columns.iter().for_each(|it| add(view.id, Some(view.namespace), &it.name));
+    }
+    for ty in types.values() {
+        let mut add = |name: &str| add(ty.id, Some(ty.namespace), name);
+        add(&ty.name);
+        match &ty.body {
+            TypeBody::Enum(labels) => labels.iter().for_each(|it| add(&it.name)),
+            TypeBody::Composite(fields) => fields.iter().for_each(|it| add(&it.name)),
+            TypeBody::Domain(domain) => domain.checks.iter().for_each(|it| add(&it.name)),
+        }
+    }
+    for trigger in triggers.values() {
+        add(trigger.id, named(schema, trigger.relation).map(|it| it.0), &trigger.name);
+    }
+    schema.all_namespaces().for_each(|(id, name)| add(id, None, name));
+    access.roles.iter().for_each(|(name, role)| add(role.id, None, name));
+    access.databases.iter().for_each(|(name, &id)| add(id, None, name));
+    schema.feed.publications.values().for_each(|it| add(it.id, None, &it.name));
+    schema.extensions.keys().for_each(|&id| add(id, None, schema.kind_and_name(id).1));
+    found
 }
 
 impl Rival<'_> {
@@ -65,6 +120,11 @@ impl UsedNames {
             self.definers = None;
         }
         is_new
+    }
+
+    /// For when the schema has changed under them.
+    pub fn forget_definers(&mut self) {
+        self.definers = None;
     }
 
     pub fn add_path(&mut self, role: Oid, path: Option<Rc<str>>) {

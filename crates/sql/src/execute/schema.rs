@@ -84,11 +84,18 @@ impl Run {
         for number in numbers {
             if !known.contains(&number) {
                 known.push(number);
+                if number == Definer::Anything.number() && self.is_away_from_block() {
+                    known.push(Definer::Unnoted.number());
+                }
             }
         }
         if known.len() > count {
             self.txn.rely_on(&known[count..]);
         }
+    }
+
+    fn is_away_from_block(&self) -> bool {
+        self.open_statement.get().is_some() && self.here.is_some()
     }
 
     /// What every statement of the session relies on, as its settings are now.
@@ -104,15 +111,17 @@ impl Run {
     }
 
     /// That something is missing, or forbidden, is a fact about the schema like any other.
-    pub fn rely_on_error(&self, error: &SqlError) {
-        let is_about_schema =
-            error.code.as_str().starts_with("42") || error.code == SqlState::INVALID_SCHEMA_NAME;
-        self.rely_on(is_about_schema.then_some(Definer::Anything));
+    pub fn rely_on_error(&self, error: &SqlError, statement: Option<&str>) {
+        if error.code.as_str().starts_with("42") || error.code == SqlState::INVALID_SCHEMA_NAME {
+            self.rely_on([Definer::Anything]);
+            self.note_error(error, statement);
+        }
     }
 
     /// A statement that could not be planned has not said what it uses, whatever its error.
-    pub fn rely_on_failed_plan(&self) {
+    pub fn rely_on_failed_plan(&self, error: &SqlError) {
         self.rely_on([Definer::Anything]);
+        self.note_error(error, None);
     }
 
     /// The same, for a change under which the plans that are in use stay right.

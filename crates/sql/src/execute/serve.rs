@@ -257,6 +257,10 @@ impl Run {
         let mut shown_under = SmallVec::<[_; 2]>::new();
         for (number, step) in steps.into_iter().map(Some).chain(end).enumerate() {
             let is_end = step.is_none();
+            let statement_key = match step {
+                Some(Step::Statement { key, .. }) => Some(key),
+                _ => None,
+            };
             let outcome = match step {
                 None if self.deferred.borrow().is_none() && !self.has_commit_actions() => {
                     break;
@@ -301,7 +305,10 @@ impl Run {
                 }
                 Err(Stop::Abort(abort)) => return Err(abort.into()),
                 Err(Stop::Error(error)) => {
-                    self.rely_on_error(&error);
+                    // A plan that has failed is noted more exactly.
+                    if statement_key.is_none_or(|key| self.database().plan(key).is_ok()) {
+                        self.rely_on_error(&error, None);
+                    }
                     (reply.error, reply.notices) = (Some(error), self.notices.take());
                     break;
                 }
@@ -324,7 +331,7 @@ impl Run {
             return Err(abort.into());
         }
         if !is_whole {
-            self.note_relied_on();
+            self.note_relied_on(commits);
         }
         if !is_whole || fails_after_setval {
             self.backend.iter().for_each(|it| _ = it.setvals.replace(self.draws.setvals.take()));
@@ -384,10 +391,7 @@ impl Run {
         piece: Option<CopyPiece>,
         size: &mut ReplySize,
     ) -> Flow<Outcome> {
-        let mut planned = self.database().plan(key).inspect_err(|_| {
-            self.rely_on_failed_plan();
-            self.note_failed_plan(key);
-        })?;
+        let mut planned = self.database().plan(key).inspect_err(|_| self.note_failed_plan(key))?;
         if shape.is_some() && planned.infers_parameters {
             // What Parse and Bind would do now. See `Prepared::uninferred`.
             values = planned.arguments(values, &self.context())?;

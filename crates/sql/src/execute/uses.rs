@@ -7,6 +7,9 @@
 use std::collections::BTreeSet;
 use std::rc::Rc;
 
+use shardline_transaction::Catalog;
+use shardline_value::Result;
+
 use super::catalog_reads::CatalogReads;
 use super::names::UsedNames;
 use super::{Database, Flow, Run};
@@ -26,6 +29,8 @@ pub(super) struct Uses {
     has_lost_right: bool,
     /// As the latest step has left it, with the transaction's own changes.
     pub database: Rc<Database>,
+    /// What that has been made of, without those changes, which a savepoint may undo.
+    committed: Rc<Catalog>,
 }
 
 impl Uses {
@@ -104,23 +109,37 @@ impl Run {
     }
 
     /// At the end of a step: notes what its functions have used too, wherever they ran.
-    pub(super) fn note_relied_on(&self) {
+    pub(super) fn note_relied_on(&self, commits: bool) {
         let numbers = BTreeSet::from_iter(self.txn.relied_on());
         let database = self.database.borrow().clone();
         let roles = database.schema.access.roles.values().map(|role| role.id);
         let roles =
             Vec::from_iter(roles.filter(|it| !self.modes.read_only && numbers.contains(&it.0)));
-        let definers = self.with_uses(|uses| {
+        let mut definers = self.with_uses(|uses| {
+            if numbers.contains(&Definer::Unnoted.number()) && !self.txn.reads_snapshot() {
+                uses.catalogs.add_everything();
+            }
             for object in numbers.iter().map(|&number| Oid(number)) {
                 uses.add_object(self, &database.schema, object);
                 let has_needed =
                     |&&role: &&Oid| numbers.contains(&Definer::Right { object, role }.number());
                 roles.iter().filter(has_needed).for_each(|&role| uses.add_right(role, object));
             }
-            uses.database = database;
+            if uses.database.stamp != database.stamp {
+                uses.names.forget_definers();
+            }
+            (uses.database, uses.committed) = (database, self.txn.committed_catalog());
             uses.definers()
         });
+        // No partition can repeat a catalog read. One that changes the catalog does so in its turn.
+        let guards_reads = commits
+            && self.with_uses(|uses| !uses.catalogs.is_empty())
+            && self.txn.catalog_changes().0 == 0;
+        definers.extend(guards_reads.then_some(Definer::Anything.number()));
         self.txn.rely_until_commit(definers.into_iter());
+        if guards_reads {
+            self.txn.want_catalog_held();
+        }
     }
 
     pub(super) fn with_uses<T>(&self, act: impl FnOnce(&mut Uses) -> T) -> T {
@@ -131,20 +150,28 @@ impl Run {
             rights: Rc::default(),
             has_lost_right: false,
             database: self.database.borrow().clone(),
+            committed: self.txn.committed_catalog(),
         };
         self.with_deferred(|deferred| act(deferred.uses.get_or_insert_with(new)))
     }
 
-    /// Whether another transaction has revoked a right that an earlier step has used.
-    pub(super) fn has_lost_right(&self) -> bool {
+    /// Fails if another transaction has revoked a right that an earlier step has used.
+    pub(super) fn check_no_right_lost(&self) -> Result<()> {
         let deferred = self.deferred.borrow();
-        deferred.as_ref().and_then(|it| it.uses.as_ref()).is_some_and(|it| it.has_lost_right)
+        if deferred.as_ref().and_then(|it| it.uses.as_ref()).is_some_and(|it| it.has_lost_right) {
+            bail!(
+                SERIALIZATION_FAILURE,
+                "could not serialize access due to a concurrent revocation"
+            );
+        }
+        Ok(())
     }
 
-    /// All that an empty script does. A change of the catalog runs one once no other can commit.
+    /// All that an empty script does. A commit runs one once no change of the catalog can come first.
     pub(super) async fn validate_in_turn(&self) -> Flow<()> {
         self.resume_deferred();
-        self.validate_uses().await
+        self.validate_uses().await?;
+        Ok(self.check_no_right_lost()?)
     }
 
     /// Whether a last step must come before the commit. No partition can validate a catalog read.
@@ -158,10 +185,16 @@ impl Run {
         // One that is replaced during this step has it run again, and so comes here too.
         self.rely_on_numbers(self.with_uses(Uses::definers));
         let now = self.database.borrow().clone();
-        let Some(used) = self.with_uses(|it| (it.database.stamp != now.stamp).then(|| it.clone()))
+        let Some(mut used) =
+            self.with_uses(|it| (it.database.stamp != now.stamp).then(|| it.clone()))
         else {
             return Ok(());
         };
+        let earlier = self.txn.with_own_changes(used.committed.clone())?;
+        used.database = self.engine.merged_database(&earlier, now.schema.database)?;
+        if used.database.stamp == now.stamp {
+            return Ok(());
+        }
         let has_lost_right = used.rights.iter().any(|&(role, object)| {
             match (&*used.database.rights(role), &*now.rights(role)) {
                 (Rights::Granted(had), has) => {

@@ -75,7 +75,7 @@ impl Interpreter<'_> {
                 bind::plan_statement(&database, text, types.to_vec(), tables.to_vec()).map(Rc::new)
             }
         };
-        let planned = planned.inspect_err(|_| self.run.rely_on_failed_plan())?;
+        let planned = planned.inspect_err(|error| self.run.rely_on_failed_plan(error))?;
         let is_stable = self.function.borrow().routine.is_stable;
         if is_stable {
             check_reads_only(planned.plan.as_ref())?;

@@ -319,7 +319,7 @@ impl Interpreter<'_> {
                 refuse!("a record whose columns depend on the path taken to it")
             }
             Err(error) => {
-                self.run.rely_on_failed_plan();
+                self.run.rely_on_failed_plan(error);
                 return Err(error.clone());
             }
         };
@@ -525,7 +525,7 @@ impl Interpreter<'_> {
         let Some(handler) = block.handlers.iter().position(|it| it.catches(&error)) else {
             return Err(error.into());
         };
-        self.run.rely_on_error(&error);
+        self.run.rely_on_error(&error, None);
         attempt.undo()?;
         self.run.set_sequences_back_again().await?;
         let slots = (block.first_error_item.0..).map(Slot);

@@ -429,3 +429,100 @@ fn what_an_open_transaction_has_read_stays_read_when_it_goes_back_to_a_savepoint
         assert_eq!(error.is_none(), is_fine, "{undone}");
     }
 }
+
+/// Whether a block can go on after a change, if it has gone back to before `undone`.
+fn outlasts_undone(undone: &str, change: &str) -> bool {
+    let node = shop_with_clerk();
+    let setup = "CREATE SCHEMA front; CREATE SCHEMA tenant; CREATE TABLE t (x int);
+        CREATE FUNCTION probe(k int) RETURNS int LANGUAGE plpgsql AS 'BEGIN
+            UPDATE a SET n = 1 WHERE id = k;
+            BEGIN PERFORM FROM u; EXCEPTION WHEN undefined_table THEN END; RETURN 1; END'";
+    ask(&node, setup);
+    let mut block = open(&node, &format!("{PATH}; UPDATE b SET n = 1"));
+    let savepoint = block.savepoint();
+    undone.split(" / ").for_each(|step| _ = node.wait(node.step(&mut block, step)));
+    block.roll_back(&savepoint);
+    ask(&node, change);
+    let error = node.wait(node.step(&mut block, "UPDATE b SET n = 2")).error;
+    error.inspect(|it| assert_eq!(it.code.as_str(), "40001", "{undone}")).is_none()
+}
+
+#[test]
+fn an_open_transaction_remembers_what_a_function_or_a_change_of_schema_has_found_missing() {
+    let (create, add) = ("CREATE TABLE u ()", "ALTER TABLE t ADD y int");
+    for (undone, change) in [
+        ("DO $$BEGIN PERFORM FROM u; END$$", create),
+        ("DO $$BEGIN EXECUTE 'TABLE u'; EXCEPTION WHEN others THEN END$$", create),
+        ("DO $$BEGIN PERFORM y FROM t; END$$", add),
+        ("DO $$BEGIN PERFORM g(); END$$", "CREATE FUNCTION g() RETURNS int RETURN 1"),
+        ("ALTER TABLE u ADD x int", create),
+        ("DROP TABLE IF EXISTS u", create),
+        ("DROP TABLE tenant.u", "CREATE TABLE tenant.u ()"),
+        ("CREATE VIEW v AS SELECT y FROM t", add),
+        ("CREATE TABLE v (x d)", "CREATE DOMAIN d AS int"),
+        ("CREATE TABLE absent.v ()", "CREATE SCHEMA absent"),
+        ("GRANT ALL ON t TO porter", "CREATE ROLE porter"),
+        ("SELECT nextval('u' || '')", "CREATE SEQUENCE u"),
+    ] {
+        assert!(!outlasts_undone(undone, change), "{undone}");
+        assert!(outlasts_undone(undone, "CREATE TABLE w (id int PRIMARY KEY)"), "{undone}");
+    }
+    assert!(outlasts_undone("DROP TABLE IF EXISTS u", "CREATE TABLE tenant.u ()"));
+    assert!(!outlasts_undone("SELECT probe(1)", create));
+    assert!(!outlasts_undone("SELECT probe(id) FROM a", create));
+    assert!(!outlasts_undone(&format!("{AS_CLERK}; TABLE t"), "GRANT ALL ON t TO clerk"));
+}
+
+#[test]
+fn what_an_open_transaction_has_read_stays_read_when_a_savepoint_undoes_its_change_of_schema() {
+    for (read, change) in [
+        ("TABLE a", "CREATE TABLE front.a ()"),
+        ("SELECT to_regclass('u'), to_regclass('own')", "CREATE TABLE u ()"),
+        ("TABLE u", "CREATE TABLE u ()"),
+    ] {
+        let undone = format!("CREATE VIEW own AS SELECT 1 / TABLE own / {PATH}; {read}");
+        assert!(!outlasts_undone(&undone, change), "{read}");
+        assert!(outlasts_undone(&undone, "CREATE TABLE w ()"), "{read}");
+    }
+}
+
+#[test]
+fn a_catalog_read_holds_from_the_last_step_to_the_commit() {
+    for (is_early, change, commits) in [
+        (true, "CREATE TABLE w ()", true),
+        (false, "SELECT", true),
+        (false, "CREATE TABLE u ()", false),
+    ] {
+        let node = shop();
+        let mut block = open(&node, "SELECT to_regclass('u'); UPDATE b SET n = 1");
+        ask(&node, if is_early { change } else { "SELECT" });
+        let mut last = node.new_script();
+        last.commits = true;
+        assert_eq!(reply(node.wait(block.step(last.encode()))).error, None);
+        ask(&node, if is_early { "SELECT" } else { change });
+        assert_eq!(node.wait(block.commit()).is_ok(), commits, "{change}");
+    }
+}
+
+#[test]
+fn a_commit_that_holds_the_catalog_fails_only_for_a_change_of_what_it_has_used() {
+    for (change, commits) in [
+        ("CREATE TABLE w ()", true),
+        ("CREATE TABLE u ()", false),
+        ("REVOKE ALL ON a FROM clerk", false),
+    ] {
+        let node = shop_with_clerk();
+        let mut block =
+            open(&node, &format!("{AS_CLERK}; SELECT to_regclass('u'); UPDATE a SET n = 1"));
+        let mut last = node.new_script();
+        last.commits = true;
+        assert_eq!(reply(node.wait(block.step(last.encode()))).error, None);
+        ask(&node, change);
+        let held = node.wait(block.hold_catalog(node.new_script().encode()));
+        assert_eq!(held.is_ok(), commits, "{change}");
+        let mut later = pin!(node.submit(&node.script("CREATE TABLE later ()").unwrap()));
+        assert!(node.wait_at_most(A_WHILE, later.as_mut()).is_none());
+        assert_eq!(node.wait(block.commit()).is_ok(), commits, "{change}");
+        assert_eq!(reply(node.wait(later)).error, None);
+    }
+}

@@ -53,7 +53,7 @@ impl Draft {
         Versions { base: self.base.version, draft, must_be_latest, definers }
     }
 
-    pub fn delta(&self) -> &[u8] {
+    fn delta(&self) -> &[u8] {
         self.current.delta.as_ref().filter(|_| self.is_changed()).map_or(&[], |(_, delta)| delta)
     }
 

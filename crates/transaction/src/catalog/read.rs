@@ -59,6 +59,11 @@ impl Txn {
         }
     }
 
+    /// The same without those changes, for the job that leads.
+    pub fn committed_catalog(&self) -> Rc<Catalog> {
+        self.with_attempt(|it, _| it.catalog.base.clone()).unwrap_or_else(|_| self.catalog.clone())
+    }
+
     /// At a coordinator: starts from its partition's catalog, once no change of schema is in doubt.
     pub(crate) async fn start_from_current_catalog(&mut self) -> Result<(), Abort> {
         self.wait_for_writer(Key::schema_commit()).await?;
@@ -102,6 +107,28 @@ impl Txn {
                 attempt.kept_definers = Some(Box::new((definers, attempt.catalog.base.version)));
             });
         }
+    }
+
+    /// For a last step that relies on more than it needs to. See `Interactive::hold_catalog`.
+    pub fn want_catalog_held(&self) {
+        let _ = self.with_attempt(|it, _| it.wants_catalog_held = it.kept_definers.is_some());
+    }
+
+    /// Keeps changes of the catalog from preparing at the coordinator-to-be, and goes by its version.
+    /// Returns that if it is a new one.
+    pub(crate) async fn hold_catalog(&self) -> Result<Option<CatalogVersion>, Abort> {
+        let (coordinator, base) = self.with_attempt(|it, node| {
+            let is_due = it.wants_catalog_held && !it.catalog.is_changed();
+            (is_due.then(|| it.pick_coordinator(node)).flatten(), it.catalog.base.version)
+        })?;
+        let Some(coordinator) = coordinator else { return Ok(None) };
+        let name = vec![Target::Key(Key::catalog_name())];
+        let version = self.lock_in(coordinator, name, Mode::Shared).await?;
+        if version.sequence <= base.sequence {
+            return Ok(None);
+        }
+        self.rebase(self.catalog_as_of(version, Some(coordinator)).await?)?;
+        Ok(Some(version))
     }
 
     /// Those of this step so far, with its pieces'.
@@ -313,7 +340,8 @@ impl Txn {
         self.with_own_changes(current)
     }
 
-    fn with_own_changes(&self, current: Rc<Catalog>) -> Result<Rc<Catalog>, Abort> {
+    /// Another committed version, with this transaction's changes.
+    pub fn with_own_changes(&self, current: Rc<Catalog>) -> Result<Rc<Catalog>, Abort> {
         let own = self.catalog();
         let base = match self.leads || self.rerun.is_some() {
             true => self.as_lead().with_attempt(|it, _| it.catalog.base.version.sequence)?,

@@ -77,6 +77,8 @@ pub(crate) struct Attempt {
     pub definers: Definers,
     /// See `Txn::rely_until_commit`.
     pub kept_definers: Option<Box<(Definers, CatalogVersion)>>,
+    /// See `Txn::want_catalog_held`.
+    pub wants_catalog_held: bool,
     /// Whether some partition has yet to say that the schema is the latest.
     pub must_check_schema: bool,
     /// Whether it goes by one schema from start to end, as an interactive transaction does not.
@@ -212,6 +214,7 @@ impl Attempt {
             catalog: Draft::of(catalog),
             definers: Definers::new(),
             kept_definers: None,
+            wants_catalog_held: false,
             must_check_schema: false,
             has_one_schema: false,
             stale_catalog: None,
@@ -263,15 +266,18 @@ impl Attempt {
     }
 
     /// Picks a coordinator for an interactive transaction's commit, if it has anything to write.
-    pub fn hand_off(&mut self, replication: &Replication) -> Option<(PartitionId, Handoff)> {
+    pub fn pick_coordinator(&self, replication: &Replication) -> Option<PartitionId> {
         let changes_catalog = self.catalog.is_changed();
         let written = self.participants.iter().filter(|(_, p)| p.wrote || changes_catalog);
         let is_remote = |&id: &PartitionId| replication.term(id).is_none();
         // One that has been split off since cannot tell what has been redefined.
         let known = self.kept_definers.as_ref().map(|it| PartitionMap::of(replication, it.1));
         let is_new = |id: &PartitionId| known.is_some_and(|map| id.0 >= map.count());
-        let coordinator =
-            written.map(|(&id, _)| id).min_by_key(|id| (is_new(id), is_remote(id)))?;
+        written.map(|(&id, _)| id).min_by_key(|id| (is_new(id), is_remote(id)))
+    }
+
+    pub fn hand_off(&mut self, replication: &Replication) -> Option<(PartitionId, Handoff)> {
+        let coordinator = self.pick_coordinator(replication)?;
         if let Some((definers, since)) = self.kept_definers.take().map(|it| *it) {
             self.queue(coordinator, Op::RelyOn(Box::new((definers, since.sequence))));
         }

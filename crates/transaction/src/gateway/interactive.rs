@@ -226,6 +226,26 @@ impl Interactive {
         Ok(latest.sequence >= draft.sequence)
     }
 
+    /// Spares a commit a needless abort, if its last step has asked for that: holds off changes of the
+    /// catalog, and has a job validate any that came since. The job must need no partition. It is not
+    /// confirmed, since that could wait for a change that waits for this.
+    pub async fn hold_catalog(&mut self, job: Vec<u8>) -> Result<(), Failure> {
+        self.lock_for_commit().await?;
+        let Some(txn) = self.txn.as_ref().filter(|_| !self.stepping) else { return Ok(()) };
+        self.stepping = true;
+        if let Some(version) = Box::pin(txn.hold_catalog()).await.map_err(Failure::Aborted)? {
+            let engine = self.shared.state().engine.clone();
+            engine.run(txn.clone(), job).await.map_err(|halt| match halt {
+                Halt::Error(error) => Failure::Error(error),
+                Halt::Abort(why) => Failure::Aborted(why),
+            })?;
+            txn.with_attempt(|it, _| it.kept_definers.iter_mut().for_each(|it| it.1 = version))
+                .map_err(Failure::Aborted)?;
+        }
+        self.stepping = false;
+        Ok(())
+    }
+
     /// The last part of a commit that can be interrupted: a change of the catalog waits here for its
     /// turn among the others. No step may follow.
     pub async fn publish_changes(&mut self) -> Result<(), Failure> {

@@ -16,7 +16,7 @@ use std::task::Waker;
 use rustc_hash::FxHashMap;
 use serde::{Deserialize, Serialize};
 use shardline_replication::{Barrier, EpochNumber, Lsn, NodeId, PartitionId, Replication};
-use shardline_store::{Batch, Rows};
+use shardline_store::{Batch, Rows, Space};
 
 use super::activity::Contention;
 use super::branch::{Branch, BranchState};
@@ -289,12 +289,8 @@ impl Primary {
         let pins = self.show_pins_own_decision(attempt, stamp);
         let branch = self.remove(replication, attempt, &mut batch).expect("a branch to commit");
         assert!(!branch.is_speculative(), "a prediction is never committed");
-        // See `Txn::discard_space`.
-        for &space in &branch.writes.dropped {
-            let writers = BTreeSet::from_iter(self.locks.writers_of(&Target::space(space)));
-            writers.into_iter().for_each(|it| self.branch(it).writes.dropped.push(space));
-        }
         let rows = self.rows(replication);
+        self.pass_on_drops(&branch.writes.dropped, rows, &mut batch);
         self.clock.observe(stamp.timestamp);
         let row_of = |key: &Key| rows.get(key.space(), key.bytes());
         if let Some((key, commit)) = self.filed(stamp.timestamp, attempt, &branch.writes, row_of) {
@@ -312,6 +308,24 @@ impl Primary {
             }
         }
         barrier
+    }
+
+    /// Has those who have written to these spaces empty them again. See `Txn::discard_space`.
+    fn pass_on_drops(&mut self, dropped: &[Space], rows: &Rows, batch: &mut Batch) {
+        let mut writers = BTreeSet::new();
+        for &space in dropped {
+            writers.extend(self.locks.writers_of(&Target::space(space)));
+        }
+        for writer in writers {
+            self.branch(writer).writes.dropped.extend(dropped);
+            // The rest stays as it was logged.
+            if let Some(row) = rows.get(PREPARED, &writer.key()) {
+                let mut logged: Prepared<Writes, Target> =
+                    postcard::from_bytes(row).expect("a prepared branch is as it was written");
+                logged.writes.dropped.extend(dropped);
+                batch.put(PREPARED, &writer.key(), &encode(&logged));
+            }
+        }
     }
 
     /// Ends a branch without its writes.

@@ -227,3 +227,60 @@ fn a_range_with_long_ends_is_locked_by_short_ones_that_cover_it() {
         assert!(ends.0.bytes().len().max(ends.1.bytes().len()) <= longest);
     }
 }
+
+#[test]
+fn a_discarded_space_keeps_no_row_of_a_prepared_writer_whose_primary_fails() {
+    let cluster = &mut Cluster::start();
+    let [here, there] = [1, 2].map(|rank| cluster.partition_on(rank));
+    let write = cluster.putter(b"entry", b"row");
+    let job = cluster.job(async move |txn| {
+        txn.call_last(there, write.clone()).await?;
+        txn.sleep(millis(100)).await?;
+        Ok(Vec::new())
+    });
+    let writer = cluster.submit(here, job);
+    let prepared = move |cluster: &Cluster| {
+        let client = cluster.client(cluster.primary_of(there));
+        let state = client.0.state();
+        state.primaries[&there].branches.values().filter(|it| it.is_prepared()).count()
+    };
+    cluster.until(millis(50), |it| prepared(it) == 1);
+    cluster.transact(
+        PartitionId::SYSTEM,
+        cluster.job(async |txn| {
+            txn.discard_space(SPACE)?;
+            Ok(Vec::new())
+        }),
+    );
+    cluster.run(millis(10));
+    // This gets the drop to the backup, or the next primary would carry it out again.
+    cluster.transact(there, cluster.putter(b"later", b"row"));
+    assert!(prepared(cluster) == 1 && !writer.is_done());
+    cluster.paused = Some(cluster.primary_of(there));
+    cluster.wait(millis(20_000), writer).unwrap();
+    let rows = cluster
+        .job(async |txn| Ok(vec![txn.scan(SPACE, &[], None, Mode::Shared).await?.len() as u8]));
+    cluster.run(millis(5000));
+    assert_eq!(cluster.transact(there, rows), [0]);
+}
+
+#[test]
+fn a_bulky_change_of_schema_keeps_its_rows_locked_when_it_frees_what_it_has_altered() {
+    let cluster = &mut Cluster::start();
+    let here = cluster.partition_on(1);
+    let fill = filler(cluster, 1000);
+    let job = cluster.job(async move |txn| {
+        txn.call(here, fill.clone()).await?;
+        txn.change_schema(Batch::new(), &[])?;
+        txn.alter_spaces([SPACE])?;
+        Ok(Vec::new())
+    });
+    let _writer = cluster.submit(here, job);
+    cluster.until(millis(5000), |it| it.count("catalog_applied_before_slices") == 1);
+    let client = cluster.client(cluster.primary_of(here));
+    let locks = &client.0.state().primaries[&here].locks;
+    let is_locked = |row: u16| {
+        locks.writers_of(&Target::Key(Key::new(SPACE, &row.to_be_bytes()))).next().is_some()
+    };
+    assert!(is_locked(ROWS - 1) && !is_locked(ROWS));
+}

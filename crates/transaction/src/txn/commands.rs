@@ -92,8 +92,7 @@ impl Txn {
         self.with_attempt(|attempt, _| attempt.engine_state.clone()).ok()?
     }
 
-    /// The same, but it is kept when a client goes back to a savepoint, unless that undoes a change
-    /// of the catalog.
+    /// The same, but it is kept when a client goes back to a savepoint.
     pub fn engine_reads(&self) -> Option<Rc<dyn Any>> {
         self.with_attempt(|attempt, _| attempt.engine_reads.clone()).ok()?
     }

@@ -82,13 +82,9 @@ impl Txn {
 
     /// The same for a client, which has seen what was read.
     pub(crate) fn roll_back_writes(&self, savepoint: &Savepoint) {
-        let saved = savepoint.catalog.as_ref().map_or(&[][..], Draft::delta);
-        let keeps_catalog = self.with_attempt(|attempt, _| attempt.catalog.delta() == saved);
         let reads = self.engine_reads();
         self.roll_back(savepoint);
-        if keeps_catalog == Ok(true) {
-            self.set_engine_reads(reads);
-        }
+        self.set_engine_reads(reads);
     }
 
     /// For the lead of a last agent's run: all of its partitions, in order.

@@ -193,7 +193,7 @@ and a binary array whose lower bound is 0, as old JDBC drivers send.
 - [Cursors and portals ran calls ahead unnoticed](clients-calls-run-ahead-unnoticed.md)
 - [A commit's error followed its message's last tag](clients-a-tag-comes-before-a-failed-commit.md)
 - [Three things that PostgreSQL does got errors that blamed the client](clients-errors-that-blame-the-client.md)
-- [Open: a few rare queries call a volatile function more or less often than PostgreSQL](clients-differences-left.md)
+- [Four rare queries called a function that writes more or less often than PostgreSQL](clients-calls-made-more-or-less-often.md)
 - [A portal from before a savepoint was closed by `ROLLBACK TO`](clients-portal-ends-with-a-later-savepoint.md)
 - [The commands of replication ignored cancels and timeouts](clients-replication-commands-ignore-cancels.md)
 - [A commit that notified many channels waited for an idle transaction](clients-many-channels-lock-the-slots.md)
@@ -232,7 +232,8 @@ and a binary array whose lower bound is 0, as old JDBC drivers send.
 - [A polymorphic function lost its domain, and two right recursive queries were refused](sql-types-that-were-not-kept.md)
 - [Irregular templates gave other numbers than in PostgreSQL](sql-irregular-number-templates.md)
 - [A rollback undid a `setval` backwards](sql-a-rollback-undoes-setval.md)
-- [Open: a `setval` whose transaction is lost, and `FOR UPDATE` in a loop](sql-two-differences-left.md)
+- [A locking cursor returned rows that its transaction had changed](sql-a-locking-cursor-returns-changed-rows.md)
+- [Open: a `setval` whose transaction is lost, and some locking cursors](sql-two-differences-left.md)
 - [A function wrote for a join that could have no rows](sql-a-writer-joined-with-nothing.md)
 - [currval gave the number of a row that had not been fetched](sql-currval-counts-unfetched-rows.md)
 - [FOREACH made a NULL element a row of NULLs](sql-foreach-makes-a-row-of-nulls.md)

@@ -1,4 +1,4 @@
-# Open: a lost transaction undoes a `setval` backwards, and `FOR UPDATE` returns rows that its transaction has changed since
+# Open: a lost transaction undoes a `setval` backwards, and some locking cursors return rows that their transaction has changed since
 
 Both are in [`sql-differences.sql`](../../tests/known-issues/cases/sql-differences.sql).
 
@@ -13,8 +13,9 @@ server or disconnected. The sequence then goes on from its higher number: a gap,
 
 ## `FOR UPDATE` in a loop or a cursor
 
-PostgreSQL locks each row as it is fetched, and leaves out one that the transaction itself has changed by then. A loop fetches 10
-rows and then 50 at a time, so there it depends on the row's position. Here the rows are those of the opening, as without the clause.
+Most such queries [leave out a row that has changed](sql-a-locking-cursor-returns-changed-rows.md). These do not:
 
-- Refusing after any write to the table would refuse the usual loop, which updates its current row.
-- What is left is to carry each row's key to the fetch, as `SKIP LOCKED` does, and ask its partition whether it has changed.
+- After an update that changes no value, the row is returned. Rows have no versions to tell it by.
+- `FOR KEY SHARE` does not lock the other columns, so they cannot be compared without holding up their writers.
+- With the clause only in a materialized `WITH` query or in a subquery that is sorted or joined, one locked row is not one result.
+  The check would have to be made within the plan, where a cursor cannot be suspended. That has not been built.

@@ -217,9 +217,12 @@ impl Connection<'_> {
             reply.error = self.retained.check_room().err();
             reply.outcomes.truncate(script.len() - usize::from(reply.error.is_some()));
         }
-        let mut drawn = self.backend.drawn_for_cursors.take().into_iter();
+        let mut unfetched = self.backend.left_of_cursors.take().into_iter();
         for mut cursor in reply.cursors.drain(..).filter(|_| reply.error.is_none()) {
-            cursor.unfetched.drawn = drawn.next().unwrap_or_default();
+            cursor.unfetched = unfetched.next().unwrap_or_default();
+            if let Some(suspended) = &mut cursor.unfetched.suspended {
+                suspended.charge = Some(self.retained.charge_rows(&suspended.rows));
+            }
             cursor.charges.push(self.retained.charge_rows(&cursor.rows));
             // The function could not know that an earlier statement had left one of this name.
             _ = self.cursors.close(&cursor.name);

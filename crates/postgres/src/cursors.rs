@@ -121,6 +121,11 @@ impl Connection<'_> {
     pub async fn finish_held_cursors(&mut self) -> Handled {
         self.run_batch(Then::Continue).await?;
         while let Some(name) = self.cursors.held_and_suspended() {
+            if self.cursors.get(&name)?.would_repeat_effects() {
+                let what = "holding a cursor that can scroll, after a fetch that has had effects,";
+                self.transaction.committing = true;
+                return Err(SqlError::unsupported(what).with_hint("Declare it NO SCROLL.").into());
+            }
             let finished = self.extend_cursor(&name, Direction::Forward, i64::MAX).await;
             self.transaction.committing = true;
             finished?;

@@ -353,6 +353,77 @@ fn a_portal_with_effects_never_reads_later_than_its_bind() {
 
 /// PostgreSQL calls the function at each fetch, so it would see the write.
 #[test]
+fn a_locking_portal_leaves_out_the_rows_that_its_transaction_has_changed() {
+    let cluster = Cluster::start(2);
+    let mut client = cluster.connect(0);
+    let schema = "CREATE TABLE owed (id int PRIMARY KEY, n int);
+                  INSERT INTO owed SELECT generate_series(1, 5), 1";
+    client.batch_execute(schema).unwrap();
+    let (query, write) = (
+        "SELECT id FROM owed ORDER BY id FOR UPDATE",
+        "UPDATE owed SET n = 0 WHERE id <= 2; DELETE FROM owed WHERE id = 4",
+    );
+    let mut transaction = client.transaction().unwrap();
+    let portal = transaction.bind(query, &[]).unwrap();
+    let mut rows = transaction.query_portal(&portal, 1).unwrap();
+    transaction.batch_execute(write).unwrap();
+    rows.extend(transaction.query_portal(&portal, 2).unwrap());
+    assert_eq!(Vec::from_iter(rows.iter().map(|row| row.get::<_, i32>(0))), [1, 3, 5]);
+    drop(transaction);
+    // PostgreSQL would go on beyond the rows that are locked here.
+    let script = format!("BEGIN; DECLARE c CURSOR FOR {query} LIMIT 2; FETCH c; {write}; FETCH c");
+    assert_eq!(client.batch_execute(&script).unwrap_err().code().unwrap().code(), "0A000");
+}
+
+#[test]
+fn calls_that_postgresql_would_make_more_or_less_often_are_refused() {
+    let cluster = Cluster::start(1);
+    let mut client = cluster.connect(0);
+    let schema = "
+        CREATE TABLE paid (n int);
+        CREATE VIEW owed AS SELECT n FROM generate_series(1, 3) n;
+        CREATE FUNCTION pay(int) RETURNS int LANGUAGE sql AS 'INSERT INTO paid VALUES ($1) RETURNING n';
+        CREATE FUNCTION add(int, int) RETURNS int LANGUAGE sql AS 'SELECT $1 + pay($2)';
+        CREATE AGGREGATE total(int) (sfunc = add, stype = int, initcond = '0')";
+    client.batch_execute(schema).unwrap();
+    let held = |scroll| {
+        format!(
+            "BEGIN; DECLARE c {scroll} CURSOR WITH HOLD FOR SELECT pay(n) FROM owed; FETCH c; COMMIT; CLOSE c"
+        )
+    };
+    // With the number of calls, if it is not refused.
+    let mut wrong = Vec::new();
+    for (script, calls) in [
+        ("SELECT (SELECT n + (SELECT pay(9))) FROM owed", None),
+        ("SELECT (WITH w AS (SELECT pay(9) AS p) SELECT n + p FROM w) FROM owed", None),
+        ("SELECT * FROM owed, LATERAL (SELECT n + (SELECT pay(9))) l", None),
+        (
+            "WITH RECURSIVE r(n) AS (SELECT 1 UNION SELECT n + (SELECT pay(1)) FROM r WHERE n < 3) TABLE r",
+            None,
+        ),
+        ("SELECT total(n) OVER (ORDER BY n) FROM owed", None),
+        ("SELECT pay(1), generate_series(1, 2)", None),
+        ("SELECT (SELECT pay(1)), generate_series(1, 2) + 1", None),
+        (&held("SCROLL"), None),
+        (&held(""), None),
+        (&held("NO SCROLL"), Some(3)),
+        ("SELECT (SELECT (SELECT pay(n))) FROM owed", Some(3)),
+        ("SELECT n + (SELECT pay(9)) FROM owed", Some(1)),
+        ("SELECT total(n) FROM owed", Some(3)),
+        ("SELECT pay(generate_series(1, 2))", Some(2)),
+        ("SELECT pay(1), generate_series(1, 2) + 1", Some(2)),
+    ] {
+        let code =
+            client.batch_execute(script).err().map(|it| it.code().unwrap().code().to_owned());
+        let paid = client.execute("DELETE FROM paid", &[]).unwrap();
+        if (code.as_deref(), paid) != calls.map_or((Some("0A000"), 0), |calls| (None, calls)) {
+            wrong.push(format!("{script}: {code:?} after {paid} calls"));
+        }
+    }
+    assert_none(wrong);
+}
+
+#[test]
 fn rows_that_a_volatile_function_read_ahead_are_not_fetched_after_a_write() {
     let cluster = Cluster::start(2);
     let mut client = cluster.connect(0);

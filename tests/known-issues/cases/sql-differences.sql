@@ -10,13 +10,29 @@ SELECT pg_sleep(10)
 ROLLBACK
 SELECT nextval('s')
 
--- case a-locking-cursor-returns-a-row-that-its-transaction-has-changed
+-- case a-locking-cursor-returns-a-row-that-was-updated-to-the-same-values
 CREATE TABLE t (id int PRIMARY KEY); INSERT INTO t VALUES (1), (2)
 BEGIN
 DECLARE c CURSOR FOR SELECT id FROM t ORDER BY id FOR UPDATE
 FETCH c
-DELETE FROM t WHERE id = 2
+UPDATE t SET id = id
+FETCH ALL c
+
+-- case a-key-sharing-cursor-returns-a-deleted-row
+CREATE TABLE t (id int PRIMARY KEY); INSERT INTO t VALUES (1), (2)
+BEGIN
+DECLARE c CURSOR FOR SELECT id FROM t ORDER BY id FOR KEY SHARE
 FETCH c
+DELETE FROM t WHERE id = 2
+FETCH ALL c
+
+-- case a-cursor-that-locks-in-with-returns-a-deleted-row
+CREATE TABLE t (id int PRIMARY KEY); INSERT INTO t VALUES (1), (2)
+BEGIN
+DECLARE c CURSOR FOR WITH w AS MATERIALIZED (SELECT id FROM t ORDER BY id FOR UPDATE) TABLE w
+FETCH c
+DELETE FROM t WHERE id = 2
+FETCH ALL c
 
 -- case a-prepared-literal-follows-the-time-zone
 PREPARE q AS SELECT extract(epoch FROM timestamptz '2030-01-01')

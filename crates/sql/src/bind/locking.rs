@@ -12,7 +12,7 @@ use super::from::Source;
 use super::{Binder, Rows};
 use crate::access::Privilege;
 use crate::catalog::{Oid, Schema, View};
-use crate::plan::{Expr, Intent, JoinKind, LockRows, Operator, Order, Plan, Wait};
+use crate::plan::{Expr, Intent, JoinKind, LockRows, Op, Operator, Order, Plan, Wait};
 use crate::{bail, refuse};
 
 /// A table whose rows an item of `FROM` shows. Those of a `WITH` query are never locked.
@@ -75,7 +75,7 @@ impl Binder<'_> {
         }
         let width = source.plan.width;
         if clauses.iter().any(|clause| clause.wait == Wait::Skip) {
-            source.plan = with_marks(&self.database.schema, source.plan)?;
+            source.plan = with_marks(&self.database.schema, source.plan, Marks::ToLock)?;
         }
         let marks = (width..source.plan.width).collect();
         Ok((source, marks))
@@ -156,11 +156,25 @@ fn lock_scans(plan: &mut Plan, table: Oid, mode: Mode, wait: Wait) {
     plan.inputs.iter_mut().skip(skipped).for_each(|input| lock_scans(input, table, mode, wait));
 }
 
-/// Adds a column at the end for each scan that skips locked rows, and is under no `LockRows` yet.
-fn with_marks(schema: &Schema, mut plan: Plan) -> Result<Plan> {
+#[derive(Clone, Copy, PartialEq)]
+pub(super) enum Marks {
+    /// For each scan that skips locked rows, and is under no `LockRows` yet.
+    ToLock,
+    /// For each scan that locks: an array of its table's id and its row.
+    ToRecheck,
+}
+
+/// Adds a column at the end for each of some scans.
+pub(super) fn with_marks(schema: &Schema, mut plan: Plan, marks: Marks) -> Result<Plan> {
     let width = plan.width;
     match &mut plan.operator {
-        Operator::LockRows(_) => return Ok(plan),
+        Operator::LockRows(_) if marks == Marks::ToLock => return Ok(plan),
+        Operator::Scan(scan) if marks == Marks::ToRecheck && scan.locks_explicitly() => {
+            let row = (0..schema.tables[&scan.table].columns.len()).map(Expr::Column);
+            let mark = [Expr::constant(i64::from(scan.table.0))].into_iter().chain(row);
+            let mark = Expr::Apply(Op::Array, mark.collect());
+            return Ok(plan.project((0..width).map(Expr::Column).chain([mark]).collect()));
+        }
         Operator::Scan(scan) if scan.wait == Wait::Skip => {
             if schema.tables[&scan.table].is_reference() {
                 refuse!("SKIP LOCKED on a reference table");
@@ -171,7 +185,7 @@ fn with_marks(schema: &Schema, mut plan: Plan) -> Result<Plan> {
         _ => {}
     }
     let before = Vec::from_iter(plan.inputs.iter().map(|input| input.width));
-    let inputs = take(&mut plan.inputs).into_iter().map(|input| with_marks(schema, input));
+    let inputs = take(&mut plan.inputs).into_iter().map(|input| with_marks(schema, input, marks));
     plan.inputs = inputs.collect::<Result<_>>()?;
     let added = Vec::from_iter(plan.inputs.iter().zip(&before).map(|(it, was)| it.width - was));
     if added.iter().all(|&count| count == 0) {
@@ -180,7 +194,7 @@ fn with_marks(schema: &Schema, mut plan: Plan) -> Result<Plan> {
     plan.width += added.iter().sum::<usize>();
     let first_marks = before[0]..before[0] + added[0];
     match &mut plan.operator {
-        Operator::Filter(_) | Operator::Order(_) | Operator::Let(_) => {}
+        Operator::Filter(_) | Operator::Order(_) | Operator::Let(_) | Operator::LockRows(_) => {}
         Operator::With(_) if added[0] == 0 => {}
         Operator::Project(exprs) => exprs.extend(first_marks.map(Expr::Column)),
         Operator::Append => {

@@ -19,6 +19,7 @@ mod merge;
 mod operator;
 mod partition;
 mod publication;
+mod recheck;
 mod routine;
 mod row;
 mod scope;
@@ -105,6 +106,8 @@ pub struct Binder<'a> {
     lockables: Vec<locking::Lockable>,
     /// Those of the query whose `FROM` is being bound.
     locking: Vec<locking::LockingClause>,
+    /// Whether other statements may run between the rows of the next query that is bound.
+    pub is_fetched: bool,
 }
 
 /// The parameters and variables that a statement can see, for one that is bound only as it runs.
@@ -185,6 +188,7 @@ impl<'a> Binder<'a> {
             lockables: Vec::new(),
             invoker_needs: Vec::new(),
             locking: Vec::new(),
+            is_fetched: false,
         }
     }
 
@@ -206,6 +210,10 @@ impl<'a> Binder<'a> {
     pub fn within(database: &'a Database, environment: &Environment) -> Binder<'a> {
         let Environment { parameters, variables, precedence, slots } = environment.clone();
         Binder::new(database, parameters).with_variables(variables, precedence, slots)
+    }
+
+    pub fn free_slot(&self) -> Slot {
+        Slot(self.slots.0)
     }
 
     pub fn optimize(&mut self, plan: Plan) -> Result<Plan> {

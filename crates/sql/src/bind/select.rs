@@ -8,6 +8,7 @@ use shardline_value::{Coercion, Result, Type, common_type};
 use super::expression::column_name;
 use super::grouping::{group, has_aggregate};
 use super::grouping_sets::{add_groupings, by_sets};
+use super::recheck::may_be_suspended;
 use super::scope::Name;
 use super::sets::has_set;
 use super::window::{compute_windows, has_window, rank_by};
@@ -43,11 +44,12 @@ impl Binder<'_> {
         }
         check_entries(select.group_clause().len())?;
         check_entries(select.sort_clause().len().max(select.distinct_clause().len()))?;
+        let is_fetched = std::mem::take(&mut self.is_fetched) && may_be_suspended(select);
         self.with(select.with_clause(), |binder| {
             binder.level().has_rows = !select.from_clause().is_empty();
             let rows = match select.op {
                 SetOperation::SETOP_NONE if select.values_lists().is_empty() => {
-                    return binder.select(select, expected);
+                    return binder.select(select, expected, is_fetched);
                 }
                 SetOperation::SETOP_NONE => binder.values(select)?,
                 _ => binder.set_operation(select, expected).map(|it| binder.with_domains(it))?,
@@ -73,7 +75,7 @@ impl Binder<'_> {
         rows
     }
 
-    fn select(&mut self, select: &SelectStmt, expected: &[Type]) -> Result<Rows> {
+    fn select(&mut self, select: &SelectStmt, expected: &[Type], is_fetched: bool) -> Result<Rows> {
         let (source, marks) = self.locked_sources(select)?;
         let mut plan = source.plan;
         self.level().names = source.names;
@@ -123,6 +125,10 @@ impl Binder<'_> {
         if !marks.is_empty() && (is_combined || exprs.iter().any(|expr| has_window(expr))) {
             refuse!("SKIP LOCKED over rows that are grouped or combined");
         }
+        let is_one_for_one = !is_combined && !exprs.iter().any(|it| has_window(it) || has_set(it));
+        let rechecked = (is_fetched && is_one_for_one)
+            .then(|| self.mark_for_recheck(select, &mut plan))
+            .flatten();
         if is_grouped || is_aggregated {
             let count = keys.len();
             let mut all: Vec<&mut Expr> = keys.iter_mut().chain(exprs).collect();
@@ -145,6 +151,7 @@ impl Binder<'_> {
         let exprs = targets.iter_mut().map(|(_, value)| &mut value.expr);
         plan = compute_windows(plan, exprs.chain(&mut arrangement.exprs));
 
+        self.check_calls_beside_sets(&targets)?;
         let is_distinct = select.distinct_clause().first().is_some_and(tree::is_absent);
         // As in PostgreSQL, sets are expanded after the sort, unless it or `DISTINCT` needs them.
         if is_distinct || arrangement.order.keys.is_empty() || arrangement.exprs.iter().any(has_set)
@@ -157,7 +164,14 @@ impl Binder<'_> {
         if is_distinct {
             plan = distinct(plan, &mut targets, &mut arrangement)?;
         }
-        Ok(self.arrange(plan, targets, arrangement, marks))
+        let Some(rechecked) = rechecked else {
+            return Ok(self.arrange(plan, targets, arrangement, marks));
+        };
+        targets.push((String::new(), Typed::new(rechecked, Type::TEXT)));
+        let Rows { plan, mut columns } = self.arrange(plan, targets, arrangement, marks);
+        columns.pop();
+        self.declared.pop();
+        Ok(Rows { plan: self.recheck(plan), columns })
     }
 
     pub(super) fn targets<'n>(

@@ -1,15 +1,37 @@
 //! Set-returning functions in a select list. Each is bound as a placeholder, and becomes a column of
 //! an `Expand` once the query's grouping and windows are in place.
 
+use shardline_value::Result;
+
 use super::Binder;
+use super::select::Targets;
 use super::subquery::subquery;
-use crate::plan::{Expr, Generator, Op, Plan, SubqueryKind};
+use crate::plan::{Expr, Generator, Op, Plan, SubqueryKind, calls_change_rows};
+use crate::refuse;
 
 pub fn has_set(expr: &Expr) -> bool {
     expr.contains(&|expr| matches!(expr, Expr::Apply(Op::Set(_), _)))
 }
 
 impl Binder<'_> {
+    /// Beside bare sets, PostgreSQL works out a select list once more after their last row.
+    pub(super) fn check_calls_beside_sets(&self, targets: &Targets) -> Result<()> {
+        let exprs = || targets.iter().map(|(_, value)| &value.expr);
+        let is_bare = |it: &Expr| matches!(it, Expr::Apply(Op::Set(_), _));
+        let writes = |it: &Expr| {
+            it.is_volatile() && calls_change_rows(self.database, &Plan::row(vec![it.clone()]))
+        };
+        let are_bare = exprs().all(|it| is_bare(it) || !has_set(it));
+        // Without a `FROM`, a subquery is not hoisted, and so would run for each of a set's rows.
+        let is_once =
+            |it: &Expr| matches!(it, Expr::Apply(Op::Subquery(it), _) if it.slots.is_empty());
+        let differs = |it: &Expr| !has_set(it) && (are_bare || it.contains(&is_once)) && writes(it);
+        if exprs().any(has_set) && exprs().any(differs) {
+            refuse!("a function that writes, beside a set-returning function in a select list,");
+        }
+        Ok(())
+    }
+
     /// Expands the sets in the first `count` of `exprs`, and puts columns in their place in all.
     /// As in PostgreSQL, sets advance side by side, and those in another's arguments go first.
     pub(super) fn expand_sets(

@@ -30,6 +30,8 @@ pub struct Planned {
     pub text: String,
     /// `None` for DDL and the like, which are worked out as they run.
     pub plan: Option<Plan>,
+    /// The one for a cursor or a loop, if that differs. See `bind::recheck`.
+    pub fetched: Option<Plan>,
     pub tag: Tag,
     pub parameters: Vec<Type>,
     pub infers_parameters: bool,
@@ -144,8 +146,12 @@ pub fn plan_statement(
     tables: Vec<Variable>,
 ) -> Result<Planned> {
     let tree = Tree::parse(text)?;
-    let mut binder =
-        Binder { text: Some(text), variables: tables, ..Binder::new(database, declared.clone()) };
+    let new_binder = || Binder {
+        text: Some(text),
+        variables: tables.clone(),
+        ..Binder::new(database, declared.clone())
+    };
+    let mut binder = new_binder();
     let mut footprint = Footprint::default();
     let (mut plan, mut tag, mut columns, mut copied) = (None, Tag::from(""), None, None);
     let bound = binder.statement(tree.root())?;
@@ -174,6 +180,17 @@ pub fn plan_statement(
             footprint.may_change_settings = matches!(tree.root(), Node::DoStmt(_));
         }
     }
+    let mut fetched = None;
+    if let (Node::SelectStmt(_), Some(plan)) = (tree.root(), &plan)
+        && plan.writes_or_locks()
+        && !plan.writes_anywhere()
+    {
+        let mut again = Binder { is_fetched: true, ..new_binder() };
+        let rows = again.query(tree.root(), &[])?.settled();
+        let rows = again.rows_as_shown(rows)?;
+        fetched = Some(again.optimize(rows.plan)?).filter(Plan::rechecks);
+        binder.slots.0 = binder.slots.0.max(again.slots.0);
+    }
     let domain_checks = binder.domain_checks(&declared)?;
     domain_checks.iter().for_each(|checks| footprint.add_plan(database, checks));
     let settle = |ty| if ty == Type::UNKNOWN { Type::TEXT } else { ty };
@@ -188,8 +205,10 @@ pub fn plan_statement(
     Ok(Planned {
         has_implicit_columns,
         text: text.into(),
-        calls_for_each_row: plan.as_ref().is_some_and(Plan::calls_for_each_row),
+        calls_for_each_row: fetched.is_some()
+            || plan.as_ref().is_some_and(Plan::calls_for_each_row),
         plan,
+        fetched,
         tag,
         parameters,
         infers_parameters: declared.contains(&Type::UNKNOWN),

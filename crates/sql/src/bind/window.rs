@@ -17,6 +17,7 @@ use super::{Binder, Typed};
 use crate::parse::tree;
 use crate::plan::{
     Edge, Expr, Op, Operator, Order, Plan, SortKey, Window, WindowFunction, calls_change_rows,
+    only_reads,
 };
 use crate::{bail, error, refuse};
 
@@ -115,7 +116,14 @@ impl Binder<'_> {
         let window = Window { function, arguments, filter, partition: columns, order, frame };
         let value = Expr::Apply(Op::Window(Box::new((window, keys))), inputs);
         match users {
-            Some(routine) => self.fold(&routine, value),
+            Some(routine) => {
+                // Each row's frame is folded anew, where PostgreSQL goes on from the last state.
+                let calls = Plan::row(vec![self.fold(&routine, Expr::NULL)?.expr]);
+                if !calls.is_repeatable() && !only_reads(self.database, &calls) {
+                    refuse!("an aggregate whose functions have effects, over a window,");
+                }
+                self.fold(&routine, value)
+            }
             None => Ok(Typed::new(value, ty)),
         }
     }

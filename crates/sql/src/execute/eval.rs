@@ -76,6 +76,10 @@ impl<'a> Lazy<'a> {
 }
 
 impl<'a> Frame<'a> {
+    pub(super) fn variables(&self) -> Vec<Value> {
+        self.variables.borrow().clone()
+    }
+
     pub fn new(context: &'a RefCell<Context>, variables: Vec<Value>) -> Frame<'a> {
         Frame {
             context,

@@ -33,6 +33,7 @@ mod order;
 mod page;
 mod partition;
 mod publish;
+mod recheck;
 mod rights;
 mod scan;
 mod schema;
@@ -188,6 +189,8 @@ pub struct Run {
     is_ahead: Cell<bool>,
     /// What volatile functions have read meanwhile.
     tables_read_ahead: RefCell<std::collections::BTreeSet<crate::catalog::Oid>>,
+    /// Whether no row can have changed since the query at hand read it.
+    has_fresh_rows: Cell<bool>,
     /// Lent to each statement for its key and its row.
     scratch: Cell<Vec<u8>>,
     work: Cell<usize>,

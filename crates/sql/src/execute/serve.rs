@@ -19,9 +19,7 @@ use crate::bind::{Binder, Planned};
 use crate::feed::Order;
 use crate::job::{self, CopyPiece, Header, Job, Step};
 use crate::parse::lexer::Lexer;
-use crate::{
-    Assigned, DrawnAhead, Outcome, Reply, Sequences, SqlEngine, Tag, Unfetched, bail, ddl, error,
-};
+use crate::{Assigned, Outcome, Reply, Sequences, SqlEngine, Tag, Unfetched, bail, ddl, error};
 
 /// A loop that waits for a write to find nothing would never end if all its writes were assumed to
 /// find something. After this many, work is waited for again.
@@ -65,6 +63,7 @@ pub async fn run_job(engine: SqlEngine, txn: Txn, bytes: Vec<u8>) -> Result<Vec<
         due_events: Cell::default(),
         is_ahead: Cell::default(),
         tables_read_ahead: RefCell::default(),
+        has_fresh_rows: Cell::default(),
         notices: RefCell::default(),
         cursors: RefCell::default(),
         sequences: RefCell::default(),
@@ -343,9 +342,8 @@ impl Run {
         if !is_whole && reply.error.is_none() {
             reply.cursors = self.cursors.borrow_mut().take_all();
             if let Some(backend) = &self.backend {
-                let drawn =
-                    reply.cursors.iter_mut().map(|cursor| take(&mut cursor.unfetched.drawn));
-                backend.drawn_for_cursors.replace(drawn.collect());
+                let unfetched = reply.cursors.iter_mut().map(|cursor| take(&mut cursor.unfetched));
+                backend.left_of_cursors.replace(unfetched.collect());
             }
             // Only a reply that travels can be too big, and this one is a step's.
             reply.cursors.iter().flat_map(|it| &it.rows).for_each(|row| _ = size.add(row));
@@ -452,16 +450,17 @@ impl Run {
         self.execute_within(planned, values, None, None).await
     }
 
-    /// The same, if only so many of its rows are `asked` for yet. See [`Run::draw_ahead`].
+    /// The same, perhaps for a function's cursor. See [`Run::open_cursor`].
     pub async fn execute_ahead(
         &self,
         planned: &Planned,
         values: Vec<Value>,
-        asked: Option<usize>,
-    ) -> Flow<(Outcome, DrawnAhead)> {
+        is_cursor: bool,
+    ) -> Flow<(Outcome, Unfetched)> {
+        let asked = is_cursor.then_some(0);
         let mut size = ReplySize::up_to(usize::MAX);
         let outcome = self.execute_within(planned, values, asked, asked.map(|_| &mut size)).await?;
-        Ok((outcome, size.unfetched.drawn))
+        Ok((outcome, size.unfetched))
     }
 
     async fn execute_within(
@@ -480,6 +479,7 @@ impl Run {
             return Ok(outcome(ddl::run(self, &planned.text, Some((&environment, &frame))).await?));
         };
         let frame = self.frame(planned.arguments(values, &self.context())?);
+        let plan = asked.and(planned.fetched.as_ref()).unwrap_or(plan);
         if planned.footprint.scatters {
             Box::pin(self.wait_before_scans(&frame, plan)).await?;
         }
@@ -500,10 +500,11 @@ impl Run {
                     size.unfetched = left;
                 }
             }
-            Some(asked) => {
-                let drawn = Box::pin(self.draw_ahead(&frame, plan, asked, &mut keep)).await?;
+            Some(_) => {
+                let left =
+                    Box::pin(self.open_cursor(&frame, plan, planned.free_slot, &mut keep)).await?;
                 if let Some(size) = size {
-                    size.unfetched.drawn = drawn;
+                    size.unfetched = left;
                 }
             }
             None => _ = self.stream_inline(&frame, plan, &mut keep).await?,

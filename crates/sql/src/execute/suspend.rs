@@ -10,11 +10,13 @@ use std::rc::Rc;
 
 use shardline_value::Value;
 
-use super::{Flow, Frame, Row, Run, Sink, breathe};
+use super::{Buffer, Flow, Frame, Row, Run, Sink, breathe};
 use crate::bind::Planned;
 use crate::catalog::Database;
-use crate::plan::{Expr, JoinKind, Op, Operator, Plan, Slot, may_run_early, only_reads};
-use crate::{DrawnAhead, Query, refuse};
+use crate::plan::{
+    Expr, JoinKind, Op, Operator, Plan, Slot, calls_change_rows, may_run_early, only_reads,
+};
+use crate::{Direction, DrawnAhead, Query, refuse};
 
 /// What a statement leaves for the rows that have not been asked for.
 #[derive(Debug, Default)]
@@ -26,11 +28,12 @@ pub struct Unfetched {
 /// What is left of a query, which its connection keeps between steps.
 #[derive(Clone, Debug)]
 pub struct Suspended {
-    /// With its parameters. It is run again to go on.
+    /// With its parameters. It is run again to go on. A function's cursor has an empty one.
     pub query: Rc<Query>,
-    /// The values of [`READING`] when it was opened.
-    reading: Rc<[String; 4]>,
+    opener: Rc<Opener>,
     calls: Rc<Plan>,
+    /// Where the calls find their input.
+    slot: Slot,
     intake: Intake,
     /// All of the source's.
     pub rows: Rc<[Row]>,
@@ -40,6 +43,14 @@ pub struct Suspended {
     given: usize,
     /// Its connection's account of their memory.
     pub charge: Option<Rc<dyn Any>>,
+}
+
+#[derive(Debug, PartialEq)]
+enum Opener {
+    /// With the values of [`READING`] at that time.
+    Client([String; 4]),
+    /// With its variables at that time.
+    Function(Vec<Value>),
 }
 
 impl Suspended {
@@ -114,6 +125,13 @@ impl Run {
     ) -> Flow<Unfetched> {
         let database = self.database();
         let resumed = self.backend.as_ref().and_then(|it| it.resumed.borrow().clone());
+        if let Some(rest) = resumed.as_ref().filter(|it| matches!(*it.opener, Opener::Function(_)))
+        {
+            return self.go_on(frame, rest.clone(), asked, sink).await;
+        }
+        let is_fresh = resumed.is_none() && !calls_change_rows(&database, plan);
+        let outer = self.has_fresh_rows.replace(is_fresh);
+        scopeguard::defer!(self.has_fresh_rows.set(outer));
         let cut = |intake| Some((cut(&database, plan, planned.free_slot, intake)?, intake));
         // A window takes all of its input before it gives a row, but in PostgreSQL only what it needs.
         let is_eager =
@@ -128,17 +146,20 @@ impl Run {
             None if asked == 0 => cut(Intake::OneByOne).or_else(|| cut(Intake::AllAtOnce)),
             None => cut(Intake::OneByOne),
         };
-        let reading = READING.map(|name| self.settings().get(name).to_owned());
-        let mut rest = match (resumed, parts) {
-            (Some(it), Some(((_, calls), _))) if calls == *it.calls && reading == *it.reading => it,
+        let opener = Opener::Client(READING.map(|name| self.settings().get(name).to_owned()));
+        let rest = match (resumed, parts) {
+            (Some(it), Some(((_, calls), _))) if calls == *it.calls && opener == *it.opener => {
+                Suspended { slot: planned.free_slot, ..it }
+            }
             (Some(_), _) => refuse!("changing what the query of an open cursor means"),
             (None, Some(((source, calls), intake))) => {
                 let literals = (0..planned.parameters.len()).map(|at| frame.get(Slot(at)));
                 let query = Query::new(&planned.text, &planned.parameters);
                 Suspended {
                     query: Rc::new(Query { literals: literals.collect(), ..query }),
-                    reading: Rc::new(reading),
+                    opener: Rc::new(opener),
                     calls: Rc::new(calls),
+                    slot: planned.free_slot,
                     intake,
                     rows: self.collect(frame, &source).await?.into_rows().collect(),
                     taken: 0,
@@ -151,10 +172,73 @@ impl Run {
                 return Ok(Unfetched { drawn, suspended: None });
             }
         };
+        self.go_on(frame, rest, asked, sink).await
+    }
+
+    /// Opens a function's cursor. It is suspended only if it must recheck its rows.
+    pub async fn open_cursor(
+        &self,
+        frame: &Frame<'_>,
+        plan: &Plan,
+        slot: Slot,
+        sink: Sink<'_>,
+    ) -> Flow<Unfetched> {
+        let intake = Intake::OneByOne;
+        let parts = plan.rechecks().then(|| cut(&self.database(), plan, slot, intake));
+        let Some((source, calls)) = parts.flatten() else {
+            let drawn = self.draw_ahead(frame, plan, 0, sink).await?;
+            return Ok(Unfetched { drawn, suspended: None });
+        };
+        let rest = Suspended {
+            query: Rc::new(Query::new("SELECT", &[])),
+            opener: Rc::new(Opener::Function(frame.variables())),
+            calls: Rc::new(calls),
+            slot,
+            intake,
+            rows: self.collect(frame, &source).await?.into_rows().collect(),
+            taken: 0,
+            given: 0,
+            charge: None,
+        };
+        self.go_on(frame, rest, 0, sink).await
+    }
+
+    /// Has a function's cursor work out the rows that a move needs.
+    pub async fn extend_cursor(&self, name: &str, to: Direction, count: i64) -> Flow<()> {
+        let (rest, lacking) = {
+            let mut cursors = self.cursors.borrow_mut();
+            let cursor = cursors.get(name)?;
+            let lacking = cursor.lacks(to, count);
+            let Some(rest) = cursor.unfetched.suspended.clone().filter(|_| lacking > 0) else {
+                return Ok(());
+            };
+            cursor.unfetched.drawn.pass(&mut self.sequences.borrow_mut())?;
+            (rest, lacking)
+        };
+        let (frame, mut rows) = (self.frame(Vec::new()), Buffer::default());
+        let unfetched = self.go_on(&frame, rest, lacking, &mut |row| rows.keep(row)).await?;
+        let mut cursors = self.cursors.borrow_mut();
+        let cursor = cursors.get(name)?;
+        cursor.rows.extend(rows.into_rows());
+        cursor.unfetched = unfetched;
+        Ok(())
+    }
+
+    async fn go_on(
+        &self,
+        frame: &Frame<'_>,
+        mut rest: Suspended,
+        mut asked: usize,
+        sink: Sink<'_>,
+    ) -> Flow<Unfetched> {
+        let frame = match &*rest.opener {
+            Opener::Client(_) => frame,
+            Opener::Function(variables) => &self.frame(variables.clone()),
+        };
         let mut drawn = DrawnAhead::default();
         while let Some(rows) = rest.next_input().filter(|_| asked > 0) {
             let rows = rows.iter().map(|row| Value::Array(row[..].into()));
-            frame.set(planned.free_slot, Value::Array(rows.collect()));
+            frame.set(rest.slot, Value::Array(rows.collect()));
             let (wanted, before) = (asked, rest.given);
             let mut count = |row: &[Value]| {
                 (asked, rest.given) = (asked.saturating_sub(1), rest.given + 1);

@@ -8,7 +8,7 @@ use std::mem::{replace, take};
 use shardline_value::Result;
 
 use super::command::Effects;
-use super::{Expr, Join, JoinKind, Op, Operator, Order, Plan, Slots};
+use super::{Expr, Join, JoinKind, Op, Operator, Order, Plan, Slot, Slots};
 use crate::catalog::{Database, Schema};
 use crate::refuse;
 
@@ -19,9 +19,55 @@ pub fn test_before_effects(database: &Database, slots: &mut Slots, plan: &mut Pl
         if reads_ahead {
             refuse!("LIMIT over a window function whose rows come from a function that writes");
         }
+        if repeats_a_subquery(database, plan, &[]) {
+            refuse!(
+                "a subquery with effects that takes nothing from the rows, within one that does,"
+            );
+        }
         Sinker { database, slots }.visit(plan);
     }
     Ok(())
+}
+
+/// A query that is run for each outer row runs its subqueries anew, where PostgreSQL keeps the
+/// results of those that use none of the variables which are `varying` from run to run.
+fn repeats_a_subquery(database: &Database, plan: &Plan, varying: &[Slot]) -> bool {
+    let repeats = |query: &Plan, varying: &[Slot]| {
+        let mut is_steady = !varying.is_empty() && !query.is_repeatable();
+        query.visit_exprs(&mut |it| {
+            is_steady &= !matches!(it, Expr::Variable(it) if varying.contains(it))
+        });
+        is_steady && Effects::of(database, query).calls_have_effects
+    };
+    let mut found = matches!(plan.operator, Operator::With(_)) && repeats(&plan.inputs[0], varying);
+    for expr in plan.operator.exprs() {
+        expr.visit(&mut |expr| {
+            if let Expr::Apply(Op::Subquery(it), _) = expr {
+                found |= it.slots.is_empty() && repeats(&it.plan, varying)
+                    || repeats_a_subquery(database, &it.plan, &[varying, &it.slots].concat());
+            }
+        });
+    }
+    let mut inner = varying.to_vec();
+    let first_to_vary = match &plan.operator {
+        Operator::Join(join) => {
+            inner.extend(join.lateral.iter().map(|it| it.0));
+            1
+        }
+        Operator::Recurse { slot, .. } => {
+            inner.push(*slot);
+            1
+        }
+        Operator::Let(variables) if !varying.is_empty() => {
+            inner.extend(variables.iter().map(|it| it.0));
+            0
+        }
+        _ => 0,
+    };
+    found
+        || plan.inputs.iter().enumerate().any(|(at, input)| {
+            repeats_a_subquery(database, input, if at < first_to_vary { varying } else { &inner })
+        })
 }
 
 /// A window function reads all its input. PostgreSQL stops at the limit, unless a sort needs it all.
@@ -103,7 +149,7 @@ impl Sinker<'_> {
         }
         let whole = replace(plan, Plan::row(Vec::new()));
         *plan = match &whole.operator {
-            Operator::Filter(_) => self.filter(whole),
+            Operator::Filter(_) if !whole.rechecks() => self.filter(whole),
             Operator::Join(join) if join.kind == JoinKind::Inner => self.inner_join(whole),
             Operator::Order(order) if order.count != Expr::NULL => self.sorted_first(whole),
             _ => whole,

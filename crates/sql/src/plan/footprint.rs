@@ -137,6 +137,8 @@ impl Footprint {
             Expr::Apply(Op::Function(function), _) => {
                 self.reads_clock |= ["clock_timestamp", "uuid_generate_v1", "uuid_generate_v1mc"].contains(&function.name())
             }
+            // It goes only where its scans have been.
+            Expr::Apply(Op::Builtin(Builtin::AreUnchanged { .. }), _) => {}
             Expr::Apply(Op::Builtin(builtin), arguments) => {
                 // A name with a dot is an application's own, and means nothing to a connection.
                 self.changes_settings |= matches!(builtin, Builtin::SetConfig)

@@ -55,6 +55,7 @@ pub use window::{Edge, Window, WindowFunction};
 pub use write::*;
 
 use crate::catalog::Database;
+use crate::system::Builtin;
 
 /// The part of a statement's budget that planning may take. A plan is freed without a pause.
 pub const LARGEST_PLAN_BYTES: usize = 512 << 20;
@@ -414,6 +415,13 @@ impl Plan {
                 }
         });
         reads
+    }
+
+    /// Whether it leaves out the rows that have changed since they were locked.
+    pub fn rechecks(&self) -> bool {
+        let is_test =
+            |it: &Expr| matches!(it, Expr::Apply(Op::Builtin(Builtin::AreUnchanged { .. }), _));
+        self.contains(&|plan| plan.operator.exprs().into_iter().any(is_test))
     }
 
     /// Whether it may call a function for its later rows, after it has given the first.

@@ -55,6 +55,8 @@ type Received = BTreeMap<usize, Rc<[Column]>>;
 pub(super) struct Unit {
     /// `None` for DDL.
     pub plan: Option<Plan>,
+    /// One that its plan does not use.
+    pub free_slot: Slot,
     pub columns: Vec<Column>,
     pub tag: Tag,
     /// The variables that it sets, each from the row that it gives.
@@ -369,6 +371,7 @@ impl<'a> Compiler<'a> {
         let tree = Tree::parse(&fragment.sql)?;
         check_needs_no_client(&fragment.sql)?;
         let mut binder = self.binder(fragment);
+        binder.is_fetched = fragment.is_fetched && matches!(tree.root(), Node::SelectStmt(_));
         let whole_row = self.whole_row(fragment, tree.root());
         let bound = match whole_row {
             Some(row) => Some(Bound::query(binder.spread(row)?)),
@@ -380,6 +383,7 @@ impl<'a> Compiler<'a> {
             }
             return Ok(Unit {
                 plan: None,
+                free_slot: Slot(0),
                 columns: Vec::new(),
                 tag: "".into(),
                 stores: Vec::new(),
@@ -479,6 +483,7 @@ impl<'a> Compiler<'a> {
         stores.shrink_to_fit();
         Ok(Unit {
             plan: Some(binder.optimize(rows.plan)?.clone()),
+            free_slot: binder.free_slot(),
             columns: rows.columns,
             tag: bound.tag,
             stores,
@@ -508,6 +513,7 @@ impl<'a> Compiler<'a> {
         Ok(Unit {
             environment: None,
             plan: None,
+            free_slot: Slot(0),
             columns: rows.columns,
             tag: "".into(),
             stores,

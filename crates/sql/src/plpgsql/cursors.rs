@@ -37,7 +37,7 @@ impl Parser<'_> {
                 parser.tokens.expect("for")?;
             }
             let query = parser.tokens.until(&[])?;
-            let query = parser.fragment(query, Purpose::Values)?;
+            let query = parser.fetched(query, Purpose::Values)?;
             Ok(BoundCursor { variable, parameters, query, is_forward_only })
         })?;
         self.tokens.expect(";")?;
@@ -110,7 +110,7 @@ impl Parser<'_> {
                     self.dynamic_source(&[])?
                 } else {
                     let query = self.tokens.until(&[])?;
-                    Source::Query(self.fragment(query, Purpose::Values)?)
+                    Source::Query(self.fetched(query, Purpose::Values)?)
                 };
                 (cursor, source, is_forward_only)
             }

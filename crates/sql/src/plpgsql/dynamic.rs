@@ -15,35 +15,35 @@ use crate::bind::{self, Binder, Planned, Shape, Typed, Variable};
 use crate::catalog::Oid;
 use crate::execute::{Buffer, Flow, Frame};
 use crate::plan::{Expr, Slot};
-use crate::{Column, Cursor, CursorOptions, DrawnAhead, Outcome, bail, error, refuse};
+use crate::{Column, Cursor, CursorOptions, Outcome, Unfetched, bail, error, refuse};
 
 impl Interpreter<'_> {
-    /// The outcome of the last statement, with its columns. See [`Run::draw_ahead`] for `asked`.
-    ///
-    /// [`Run::draw_ahead`]: crate::execute::Run::draw_ahead
+    /// The outcome of the last statement, with its columns.
     async fn outcome(
         &self,
         source: &Source,
-        asked: Option<usize>,
-    ) -> Flow<Option<(Outcome, DrawnAhead)>> {
+        is_cursor: bool,
+    ) -> Flow<Option<(Outcome, Unfetched)>> {
         let (text, values, types, tables) = match source {
             Source::Text { text, arguments } => self.statement_text(*text, arguments).await?,
             Source::Query(query) => {
                 let function = self.current()?;
                 let (unit, plan) = self.planned(&function, *query)?;
-                let (mut rows, asked) = (Buffer::default(), asked.unwrap_or(usize::MAX));
-                let drawn =
-                    self.run.draw_ahead(self.frame, plan, asked, &mut |row| rows.keep(row)).await?;
+                let mut rows = Buffer::default();
+                let mut keep = |row: &[Value]| rows.keep(row);
+                let left =
+                    self.run.open_cursor(self.frame, plan, unit.free_slot, &mut keep).await?;
                 let rows = rows.into_rows().collect();
                 let (tag, columns) = (unit.tag.clone(), Some(unit.columns[..].into()));
-                return Ok(Some((Outcome { tag, columns, rows, notices: Vec::new() }, drawn)));
+                return Ok(Some((Outcome { tag, columns, rows, notices: Vec::new() }, left)));
             }
         };
         let mut last = None;
         for statement in crate::parse::split(&text) {
             let planned = self.plan_dynamic(statement, &types, &tables)?;
-            let (outcome, drawn) = self.run.execute_ahead(&planned, values.clone(), asked).await?;
-            last = Some((Outcome { columns: planned.columns.clone(), ..outcome }, drawn));
+            let (outcome, left) =
+                self.run.execute_ahead(&planned, values.clone(), is_cursor).await?;
+            last = Some((Outcome { columns: planned.columns.clone(), ..outcome }, left));
         }
         Ok(last)
     }
@@ -123,12 +123,10 @@ impl Interpreter<'_> {
     async fn rows(
         &self,
         source: &Source,
-        asked: Option<usize>,
-    ) -> Flow<(Rc<[Column]>, Vec<Vec<Value>>, DrawnAhead)> {
-        match self.outcome(source, asked).await? {
-            Some((Outcome { columns: Some(columns), rows, .. }, drawn)) => {
-                Ok((columns, rows, drawn))
-            }
+        is_cursor: bool,
+    ) -> Flow<(Rc<[Column]>, Vec<Vec<Value>>, Unfetched)> {
+        match self.outcome(source, is_cursor).await? {
+            Some((Outcome { columns: Some(columns), rows, .. }, left)) => Ok((columns, rows, left)),
             _ => Err(has_no_rows().into()),
         }
     }
@@ -165,7 +163,7 @@ impl Interpreter<'_> {
     }
 
     pub(super) async fn execute(&self, execute: &Execute) -> Flow<()> {
-        let Some((outcome, _)) = self.outcome(&execute.source, None).await? else { return Ok(()) };
+        let Some((outcome, _)) = self.outcome(&execute.source, false).await? else { return Ok(()) };
         if let Some((_, row_count)) = self.program.counters {
             self.frame.set(row_count, Value::Int(outcome.tag.count() as i64));
         }
@@ -180,7 +178,7 @@ impl Interpreter<'_> {
     }
 
     pub(super) async fn return_dynamic(&self, source: &Source) -> Flow<()> {
-        let (columns, rows, _) = self.rows(source, None).await?;
+        let (columns, rows, _) = self.rows(source, false).await?;
         let (wanted, database) = (self.current()?.routine.columns(), self.run.database());
         let mut binder = Binder::new(&database, Vec::new());
         let given = columns.iter().enumerate().map(|(at, it)| Typed::new(Expr::Column(at), it.ty));
@@ -228,11 +226,11 @@ impl Interpreter<'_> {
         }
         match action {
             CursorAction::Open { source, is_forward_only } => {
-                let (columns, rows, drawn) = self.rows(source, Some(0)).await?;
+                let (columns, rows, left) = self.rows(source, true).await?;
                 let options =
                     CursorOptions { is_forward_only: *is_forward_only, ..Default::default() };
                 let mut cursor = Cursor::new(name, columns, options);
-                (cursor.rows, cursor.unfetched.drawn) = (rows, drawn);
+                (cursor.rows, cursor.unfetched) = (rows, left);
                 let in_use = |_| error!(DUPLICATE_CURSOR, "cursor \"{name}\" already in use");
                 cursors.borrow_mut().add(cursor).map_err(in_use)?;
             }
@@ -240,6 +238,7 @@ impl Interpreter<'_> {
                 let Some(count) = self.value(*count).await?.as_int() else {
                     bail!(NULL_VALUE_NOT_ALLOWED, "relative or absolute cursor position is null")
                 };
+                Box::pin(self.run.extend_cursor(name, *direction, count)).await?;
                 let (columns, first, count) = {
                     let mut cursors = cursors.borrow_mut();
                     let cursor = cursors.get(name)?;

@@ -53,6 +53,7 @@ impl Interpreter<'_> {
                         else {
                             return Err(has_no_rows().into());
                         };
+                        let plan = dynamic.0.fetched.as_ref().unwrap_or(plan);
                         portal = Some(self.run.open_portal(&dynamic.1, plan).await?);
                         given.clone()
                     }
@@ -134,9 +135,10 @@ impl Interpreter<'_> {
     /// How many rows PostgreSQL reads ahead for a loop: none from a cursor, or where it might commit.
     fn prefetch(&self, iteration: &Iteration, rounds: i64) -> usize {
         let is_procedure = self.function.borrow().routine.is_procedure;
+        let is_alone = || self.run.backend().is_ok_and(|it| it.procedure.is_alone.get());
         match rounds {
             _ if matches!(iteration, Iteration::Dynamic { source: Source::Query(_), .. }) => 1,
-            _ if is_procedure && self.run.txn.here().is_some() => 1,
+            _ if is_procedure && (self.run.txn.here().is_some() || is_alone()) => 1,
             0 => 10,
             _ => 50,
         }

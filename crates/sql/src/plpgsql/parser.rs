@@ -191,8 +191,16 @@ impl Parser<'_> {
             purpose,
             is_whole: false,
             has_elements: false,
+            is_fetched: false,
         });
         Ok(FragmentId(self.program.fragments.len() - 1))
+    }
+
+    /// The query of a cursor or a loop.
+    pub fn fetched(&mut self, sql: &str, purpose: Purpose) -> Result<FragmentId> {
+        let query = self.fragment(sql, purpose)?;
+        self.program.fragments[query.0].is_fetched = true;
+        Ok(query)
     }
 
     pub fn select(&mut self, list: &str, purpose: Purpose) -> Result<FragmentId> {

@@ -54,6 +54,8 @@ pub struct Fragment {
     pub is_whole: bool,
     /// Whether it lists the elements of an array, for `FOREACH`.
     pub has_elements: bool,
+    /// Whether it is the query of a cursor or a loop.
+    pub is_fetched: bool,
 }
 
 pub enum Purpose {

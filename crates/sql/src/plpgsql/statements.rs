@@ -237,7 +237,7 @@ impl Parser<'_> {
                 return Ok(Iteration::Dynamic { source, into: self.receiver(targets)? });
             }
             let query = self.tokens.until(&["loop"])?;
-            return Ok(Iteration::Rows(self.fragment(query, Purpose::Store(targets))?));
+            return Ok(Iteration::Rows(self.fetched(query, Purpose::Store(targets))?));
         }
         let name = self.tokens.name()?;
         self.tokens.expect("in")?;

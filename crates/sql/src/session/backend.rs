@@ -13,7 +13,7 @@ use shardline_value::SqlError;
 use super::advisory::Claims;
 use super::notify::{Inbox, Notification};
 use super::queue::Lock;
-use super::{DrawnAhead, ReadsAhead, Sessions, Settings, Setvals};
+use super::{ReadsAhead, Sessions, Settings, Setvals};
 use crate::catalog::Oid;
 use crate::plpgsql::Procedure;
 use crate::{Backfill, BatchDone, Suspended, Unfetched, error};
@@ -44,7 +44,7 @@ pub struct Backend {
     /// The query that the script goes on with, if that is all it does.
     pub resumed: RefCell<Option<Suspended>>,
     /// What the cursors that its functions have left open drew ahead, in order.
-    pub drawn_for_cursors: RefCell<Vec<DrawnAhead>>,
+    pub left_of_cursors: RefCell<Vec<Unfetched>>,
     /// What the rows of its cursors and portals rest on, for as long as those are open.
     pub(crate) reads_ahead: RefCell<Vec<Weak<ReadsAhead>>>,
     /// The statements whose rows would look different under its last settings, each with its own.
@@ -191,7 +191,7 @@ impl Backend {
             rows_asked: RefCell::default(),
             unfetched: RefCell::default(),
             resumed: RefCell::default(),
-            drawn_for_cursors: RefCell::default(),
+            left_of_cursors: RefCell::default(),
             reads_ahead: RefCell::default(),
             shown_under: RefCell::default(),
             setvals: RefCell::default(),

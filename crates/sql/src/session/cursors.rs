@@ -71,6 +71,11 @@ impl Cursor {
         self.unfetched.drawn.catch_up(self.position as usize, sequences);
     }
 
+    /// PostgreSQL's commit runs a held cursor that can scroll again, from its first row.
+    pub fn would_repeat_effects(&self) -> bool {
+        !self.options.is_forward_only && self.position > 0 && self.unfetched.drawn.has_effects
+    }
+
     /// How many more rows than it has a move would need.
     pub fn lacks(&self, direction: Direction, count: i64) -> usize {
         match direction {
@@ -172,10 +177,11 @@ impl Cursors {
         self.roll_back_to(self.committed);
     }
 
-    /// The name of one whose query must be finished before a commit.
+    /// The name of one whose query must be finished, or refused, before a commit.
     pub fn held_and_suspended(&self) -> Option<String> {
         let mut held = self.open.iter().map(|(_, cursor)| cursor).filter(|it| it.options.is_held);
-        held.find(|it| it.unfetched.suspended.is_some()).map(|it| it.name.clone())
+        held.find(|it| it.unfetched.suspended.is_some() || it.would_repeat_effects())
+            .map(|it| it.name.clone())
     }
 
     /// PostgreSQL now runs the held ones to their ends.

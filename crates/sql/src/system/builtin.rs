@@ -41,6 +41,10 @@ pub enum Builtin {
     /// Between the OIDs and the names in a row's fields, such as a `regclass`.
     ShowNames,
     FindNames(Type),
+    /// Whether locked rows are still as they were read. See [`Run::are_unchanged`].
+    AreUnchanged {
+        is_limited: bool,
+    },
 }
 
 #[derive(Clone, Copy)]
@@ -117,6 +121,7 @@ impl Builtin {
         self.writes()
             && !matches!(self, NextValue | CurrentValue | LastValue | SequenceLastValue | Size(_))
             && !matches!(self, Sleep | TransactionId | Session(Channels | ClearSnapshot))
+            && !matches!(self, AreUnchanged { .. })
     }
 
     /// Whether it changes something, or sees what the same statement has changed.
@@ -173,6 +178,9 @@ impl Builtin {
                 let found = lookup.call(&database, run.current_role(), arguments)?;
                 run.rely_on(lookup.definer(arguments, &found));
                 found
+            }
+            Builtin::AreUnchanged { is_limited } => {
+                Box::pin(run.are_unchanged(&arguments[0], is_limited)).await?.into()
             }
             Builtin::ShowNames => {
                 run.rely_on(Some(Definer::Anything));

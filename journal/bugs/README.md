@@ -261,3 +261,4 @@ and a binary array whose lower bound is 0, as old JDBC drivers send.
 - [A move among long blocks took many times as long as they did](a-move-among-long-blocks-takes-minutes.md)
 - [The stall of seed 922 is not explained](crashes-the-stall-of-seed-922.md)
 - [A report failed if its cut named a node that had only just joined](a-report-reads-at-a-node-that-has-just-joined.md)
+- [A read without row locks missed a bulk write that had committed](a-read-without-locks-misses-a-bulk-commit.md)

@@ -375,8 +375,10 @@ impl Run {
                     answers.push(Answer::alone(&tree, &key));
                     continue;
                 }
-                // A range after all keys, whose lock holds up no writer of a row.
+                // A range after all keys, whose lock holds up no writer of a row. The peek waits for
+                // the commits that are on their way.
                 Verb::Size => {
+                    self.peek_range(space, &[0xFF], &[0xFF, 0]).await?;
                     let tree = self.lock_range(space, &[0xFF], &[0xFF, 0], Mode::Shared).await?;
                     answers.push(Answer::Size(tree.bytes()));
                     continue;

@@ -243,3 +243,20 @@ fn frequent_changes_of_other_objects_cost_a_payment_only_a_few_round_trips() {
     }
     assert!(longest.get() < alone + 7 * ROUND_TRIP, "{:?}, and {alone:?} alone", longest.get());
 }
+
+/// A client hears of its commit before the slices have been applied.
+#[test]
+fn reads_that_lock_no_row_see_a_bulk_write_that_has_committed() {
+    for read in [
+        "SELECT pg_relation_size('c')",
+        "SELECT max(id) FROM (SELECT id FROM c ORDER BY id DESC LIMIT 1 FOR UPDATE SKIP LOCKED) c",
+    ] {
+        let node = TestNode::with_peers(2, 2);
+        let bulk = "CREATE TABLE c (id int PRIMARY KEY, pad text);
+            INSERT INTO c SELECT id, repeat('x', 4000) FROM generate_series(1, 8000) id";
+        ask(&node, bulk);
+        let at_once = ask(&node, read);
+        assert_eq!(ask(&node, "SELECT count(*) FROM c"), "8000");
+        assert_eq!(at_once, ask(&node, read), "{read}");
+    }
+}

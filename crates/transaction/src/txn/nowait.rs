@@ -10,6 +10,7 @@ use shardline_store::Space;
 use crate::ids::{AttemptId, Key, Row};
 use crate::locks::{Owner, Target};
 use crate::message::HotRows;
+use crate::participant::branch::BranchState;
 use crate::participant::primary::Primary;
 use crate::timeouts::{TICK, commit_time};
 use crate::{Abort, Mode, Txn};
@@ -66,7 +67,14 @@ impl Txn {
             Vec::from_iter(others.map(|(&id, _)| id).filter(|&id| uses_space(id)))
         })?;
         let have_ended = |it: &Primary| !prepared.iter().any(|id| it.branches.contains_key(id));
-        self.poll_briefly(have_ended).await.map(drop)
+        // A bulky commit takes longer to apply, but it waits for no lock.
+        let is_applying = |it: &Primary| {
+            let mut left = prepared.iter().filter_map(|id| it.branches.get(id));
+            left.any(|branch| matches!(branch.state, BranchState::Applying(_)))
+        };
+        while !self.poll_briefly(have_ended).await? && self.with_primary(|it, _| is_applying(it))? {
+        }
+        Ok(())
     }
 
     async fn poll_briefly(&self, holds: impl Fn(&Primary) -> bool) -> Result<bool, Abort> {

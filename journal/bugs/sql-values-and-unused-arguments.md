@@ -17,7 +17,7 @@ change the plans that indexes are matched with.
 
 ## Test
 
-`sql/call_order.slt`. It also shows that a `DO` which writes another table no longer makes a cursor's next fetch fail.
+`sql/values_and_arguments.slt`. It also shows that a `DO` which writes another table no longer makes a cursor's next fetch fail.
 
 ## Cost
 

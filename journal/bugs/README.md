@@ -234,6 +234,7 @@ and a binary array whose lower bound is 0, as old JDBC drivers send.
 - [A rollback undid a `setval` backwards](sql-a-rollback-undoes-setval.md)
 - [A locking cursor returned rows that its transaction had changed](sql-a-locking-cursor-returns-changed-rows.md)
 - [Open: a `setval` whose transaction is lost, and some locking cursors](sql-two-differences-left.md)
+- [Open: a `setval` that is rolled back, and `FOR UPDATE` in a loop](sql-two-differences-left.md)
 - [A function wrote for a join that could have no rows](sql-a-writer-joined-with-nothing.md)
 - [currval gave the number of a row that had not been fetched](sql-currval-counts-unfetched-rows.md)
 - [FOREACH made a NULL element a row of NULLs](sql-foreach-makes-a-row-of-nulls.md)

@@ -1,15 +1,23 @@
-# Open: a lost transaction undoes a `setval` backwards, and some locking cursors return rows that their transaction has changed since
+# Open: a rollback undoes a `setval` backwards, and some locking cursors return rows that their transaction has changed since
 
 Both are in [`sql-differences.sql`](../../tests/known-issues/cases/sql-differences.sql).
 
 ## `setval`
 
-A `setval` backwards [outlasts rollbacks and errors](sql-a-rollback-undoes-setval.md), but not a transaction that is canceled, aborted by the
-server or disconnected. The sequence then goes on from its higher number: a gap, never a repeat.
+Setting a sequence back takes a new counter, which is a change of schema, so a rollback restores the old one. The sequence then
+goes on from its higher number: a gap, never a repeat.
 
-- Such a transaction has lost its locks. To repeat the `setval` later is worse than the bug: others draw from the old counter in
-  between, and those numbers would be given twice.
-- A counter that is lowered outside any transaction has the same fault, since other nodes hold blocks of its numbers.
+- Refusing it in a block would break the fixtures of Django and Rails.
+- Repeating the `setval` after the rollback is worse than the bug. Others draw from the old counter in between, and those numbers
+  would be given twice.
+- A counter that is lowered outside its transaction has the same fault, since other nodes hold blocks of its numbers.
+- One fix was built and undone (9902c70). The transaction noted which counter replaced which, and `ROLLBACK` went back to its start
+  as to a savepoint, put the last counter in again and committed only that. It was worse than the gap:
+  - It gave a number twice. After `setval(s, 1); SAVEPOINT a; setval(s, 10); ROLLBACK TO a`, `nextval` gave 11, and after `ROLLBACK`
+    11 again. The end of `sql/sequences.slt` now guards against that.
+  - A failed block kept all its locks, those of rows too, until its client ended it.
+  - From reading: the notes outlived an attempt that was run again unseen, so the next could start with a `setval` that it never made.
+  - It still left the gap after a cancel, an abort or a disconnection.
 
 ## `FOR UPDATE` in a loop or a cursor
 

@@ -232,12 +232,7 @@ impl Connection<'_> {
         if reply.error.is_some() && self.transaction.status == Status::Idle {
             reply.outcomes.truncate(script.len().saturating_sub(1));
         }
-        let answered = self.answer(reply).await;
-        let ends = self.transaction.status == Status::Idle || self.transaction.committing;
-        if answered.is_err() && ends && self.backend.has_set_sequence_back() {
-            Box::pin(self.commit_only_setvals()).await;
-        }
-        answered
+        self.answer(reply).await
     }
 
     /// Fails the first statement that would leave rows in its portal, if there is no room for them.

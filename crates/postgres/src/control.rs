@@ -40,9 +40,6 @@ impl Connection<'_> {
             }
             Control::Commit { chain } | Control::Rollback { chain } => {
                 let next = self.leave_block("ROLLBACK", *chain)?;
-                if self.backend.has_set_sequence_back() {
-                    Box::pin(self.commit_only_setvals()).await;
-                }
                 self.roll_back();
                 next.map_or(Ok(()), |modes| self.begin(&modes))?;
                 "ROLLBACK"

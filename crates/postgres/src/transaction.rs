@@ -7,7 +7,7 @@ use std::mem::take;
 use std::rc::Rc;
 use std::time::{Instant, SystemTime};
 
-use shardline_sql::{Control, Scopes, Script, Statement, TransactionModes};
+use shardline_sql::{Control, Scopes, Statement, TransactionModes};
 use shardline_transaction::{Age, Catalog, Client, Interactive};
 use shardline_value::{Context, Result, SqlError, SqlState};
 
@@ -194,21 +194,6 @@ impl Connection<'_> {
         }
     }
 
-    /// Comes before a rollback. It undoes everything, as for a savepoint, and commits a step that only
-    /// sets sequences back again. If that fails they stay ahead, which is just a gap.
-    pub async fn commit_only_setvals(&mut self) {
-        let Some(block) = &mut self.transaction.block else { return };
-        block.roll_back(&Default::default());
-        self.backend.roll_back(0);
-        if let Some(settings) = self.transaction.settings_before.take() {
-            self.settings.roll_back(&settings);
-        }
-        self.transaction.modes = Some(TransactionModes::default());
-        let mut script = Script::new(self.session());
-        (script.cluster_version, script.commits) = (self.frontend.client.cluster_version(), true);
-        self.run_transaction(&script, Then::Commit).await;
-    }
-
     /// Follows a commit in the middle of a statement, which keeps its portal.
     pub fn begin_next(&mut self) {
         self.backend.end_step();
@@ -241,14 +226,12 @@ impl Connection<'_> {
             return self.roll_back();
         }
         transaction.status = Status::Failed;
-        if transaction.savepoints.is_empty() && !self.backend.has_set_sequence_back() {
+        if transaction.savepoints.is_empty() {
             // Nothing can revive it, so others need not wait for the client's ROLLBACK.
             transaction.block = None;
         }
-        match transaction.block {
-            Some(_) => {
-                self.backend.roll_back(transaction.savepoints.last().map_or(0, |it| it.effects))
-            }
+        match transaction.savepoints.last().filter(|_| transaction.block.is_some()) {
+            Some(latest) => self.backend.roll_back(latest.effects),
             None => self.backend.end_transaction(),
         }
     }
@@ -301,7 +284,6 @@ impl Connection<'_> {
         self.settings.roll_back(&savepoint.settings);
         transaction.modes = Some(savepoint.modes);
         transaction.status = Status::InBlock;
-        transaction.has_deferred_events |= self.backend.has_set_sequence_back();
         Ok(())
     }
 }

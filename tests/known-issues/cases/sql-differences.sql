@@ -1,12 +1,10 @@
 -- Silent differences from PostgreSQL that are still open.
 
--- case a-timeout-undoes-setting-a-sequence-back
+-- case a-rollback-undoes-setting-a-sequence-back
 CREATE SEQUENCE s
 SELECT setval('s', 100)
 BEGIN
 SELECT setval('s', 5)
-SET LOCAL statement_timeout = 100
-SELECT pg_sleep(10)
 ROLLBACK
 SELECT nextval('s')
 

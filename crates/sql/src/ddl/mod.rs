@@ -58,7 +58,7 @@ pub use online::{Backfill, BackfillStep, BatchDone};
 use pg_raw_parse::Node;
 use pg_raw_parse::raw::{DiscardMode, ObjectType};
 pub use publication::publication_comment;
-pub use sequence::{put_sequences, set_sequence};
+pub use sequence::set_sequence;
 use shardline_store::Space;
 use shardline_transaction::SchemaPriority;
 use shardline_value::{Result, SqlError, SqlState};

@@ -53,24 +53,15 @@ pub async fn set_sequence(run: &Run, id: Oid, value: i64, is_used: bool) -> Flow
     let old = sequence.clone();
     run.check_writable("setval()")?;
     run.lock_schema(Locks::of_object(id), editor.priority()).await?;
-    let taken = run.close_counter(&old).await?;
-    let overtaken = run.position_for_setval(&old, taken, value);
+    let overtaken = run.position_for_setval(&old, run.close_counter(&old).await?, value);
     let mut new = old.clone();
     new.go_on_from(run, overtaken.map_or((value, is_used), |last| (last, true)));
     editor.schema.sequences.insert(id, new.clone());
     editor.save().await?;
-    run.note_replacement(&old, taken, &new);
+    run.note_replacement(&old, &new);
     if is_used {
         run.remember_set(&new, value);
     }
-    Ok(())
-}
-
-/// Gives sequences the counters that `setval` had given them before a rollback.
-pub async fn put_sequences(run: &Run, sequences: Vec<Sequence>) -> Flow<()> {
-    let mut editor = Editor::new(run, "");
-    editor.schema.sequences.extend(sequences.into_iter().map(|it| (it.id, it)));
-    editor.save().await?;
     Ok(())
 }
 

@@ -6,8 +6,7 @@
 //! passes over a block that is behind its last number.
 //!
 //! `setval` replaces the counter, and a rollback brings the old one back. So that one is moved past
-//! the new one's numbers, whenever those are shown without a commit. See [`Setvals`] for one
-//! that goes back.
+//! the new one's numbers, whenever those are shown without a commit.
 
 use std::cell::{Cell, RefCell};
 use std::ops::Range;
@@ -20,7 +19,7 @@ use crate::access::Privilege;
 use crate::bail;
 use crate::catalog::{Definer, Oid, Sequence};
 use crate::plan::Footprint;
-use crate::session::{DrawnAhead, Sequences, Setvals};
+use crate::session::{DrawnAhead, Sequences};
 
 /// A block is this many times smaller than all that the node has drawn, which bounds the gaps.
 const DRAWN_FOR_EACH_RESERVED: u64 = 64;
@@ -63,8 +62,6 @@ pub struct Draws {
     are_fresh: Cell<bool>,
     /// Sequences that `setval` has replaced, each with a number that it must be moved past.
     owed: RefCell<Vec<(Sequence, i64)>>,
-    /// With those of the transaction's earlier steps.
-    pub setvals: RefCell<Setvals>,
 }
 
 #[derive(Clone, Default)]
@@ -169,24 +166,8 @@ impl Run {
         (is_overtaken && !sequence.is_before(value, last?)).then_some(latest)
     }
 
-    /// Follows a rollback of part of the transaction.
-    pub async fn set_sequences_back_again(&self) -> Flow<()> {
-        if !self.draws.setvals.borrow().any_went_back() || self.modes.read_only {
-            return Ok(());
-        }
-        let undone = self.draws.setvals.borrow().undone_in(&self.database().schema);
-        if undone.is_empty() {
-            return Ok(());
-        }
-        Box::pin(crate::ddl::put_sequences(self, undone)).await
-    }
-
-    /// After a `setval`, when the old counter had given `taken` numbers.
-    pub fn note_replacement(&self, old: &Sequence, taken: u64, new: &Sequence) {
-        let step = i128::from(old.increment);
-        let goes_back =
-            (new.first - old.first - i128::from(taken) * step).signum() == -step.signum();
-        self.draws.setvals.borrow_mut().note(old, new, goes_back);
+    /// After a `setval`.
+    pub fn note_replacement(&self, old: &Sequence, new: &Sequence) {
         let mut replaced = self.replaced_by(old);
         let blocks = &self.engine.sequence_blocks().blocks;
         if blocks.borrow().len() > MOST_BLOCKS {

@@ -244,13 +244,10 @@ impl Run {
         }
         if !is_whole {
             self.resume_deferred();
-            let halt = |stop| match stop {
+            self.validate_uses().await.map_err(|stop| match stop {
                 Stop::Error(error) => Halt::Error(job::encode(&Reply::from(error))),
                 Stop::Abort(abort) => abort.into(),
-            };
-            self.validate_uses().await.map_err(halt)?;
-            self.backend.iter().for_each(|it| _ = self.draws.setvals.replace(it.setvals.take()));
-            self.set_sequences_back_again().await.map_err(halt)?;
+            })?;
         }
         let end = (is_whole || commits).then_some(None);
         let mut shown_under = SmallVec::<[_; 2]>::new();
@@ -319,21 +316,12 @@ impl Run {
             None if travels && !shown_under.is_empty() => return Err(needs_gateway()),
             None => {}
         }
-        // Only the gateway can undo all but that.
-        let fails_after_setval =
-            reply.error.is_some() && self.draws.setvals.borrow().any_went_back();
-        if fails_after_setval && travels {
-            return Err(needs_gateway());
-        }
         if let Err(Stop::Abort(abort)) = self.finish_draws(is_whole && reply.error.is_none()).await
         {
             return Err(abort.into());
         }
         if !is_whole {
             self.note_relied_on(commits);
-        }
-        if !is_whole || fails_after_setval {
-            self.backend.iter().for_each(|it| _ = it.setvals.replace(self.draws.setvals.take()));
         }
         reply.has_deferred_events =
             !is_whole && (self.suspend_deferred() || self.has_commit_actions());

@@ -117,7 +117,6 @@ pub(super) async fn interpret(
         Ok(Next::Onward | Next::Exit { .. }) => None,
         Ok(Next::Suspend { commits }) => {
             start.filter(|_| !commits).map_or(Ok(()), |start| start.undo())?;
-            run.set_sequences_back_again().await?;
             return interpreter.suspend().map(|()| Value::Null);
         }
         Err(Stop::Error(error)) => return Err(interpreter.locate(error).into()),
@@ -527,7 +526,6 @@ impl Interpreter<'_> {
         };
         self.run.rely_on_error(&error, None);
         attempt.undo()?;
-        self.run.set_sequences_back_again().await?;
         let slots = (block.first_error_item.0..).map(Slot);
         slots
             .zip(error_items(&self.locate(error.clone())))

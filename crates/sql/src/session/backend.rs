@@ -13,7 +13,7 @@ use shardline_value::SqlError;
 use super::advisory::Claims;
 use super::notify::{Inbox, Notification};
 use super::queue::Lock;
-use super::{ReadsAhead, Sessions, Settings, Setvals};
+use super::{ReadsAhead, Sessions, Settings};
 use crate::catalog::Oid;
 use crate::plpgsql::Procedure;
 use crate::{Backfill, BatchDone, Suspended, Unfetched, error};
@@ -49,8 +49,6 @@ pub struct Backend {
     pub(crate) reads_ahead: RefCell<Vec<Weak<ReadsAhead>>>,
     /// The statements whose rows would look different under its last settings, each with its own.
     pub shown_under: RefCell<BTreeMap<usize, Rc<super::Settings>>>,
-    /// Those of its transaction's earlier steps.
-    pub(crate) setvals: RefCell<Setvals>,
     /// Whether its connection has any open, which a job cannot see.
     pub has_cursors: Cell<bool>,
 }
@@ -194,7 +192,6 @@ impl Backend {
             left_of_cursors: RefCell::default(),
             reads_ahead: RefCell::default(),
             shown_under: RefCell::default(),
-            setvals: RefCell::default(),
             has_cursors: Cell::default(),
             pid,
             secret,
@@ -339,12 +336,6 @@ impl Backend {
     pub fn end_transaction(&self) {
         self.roll_back(0);
         self.transaction.take();
-        self.setvals.take();
-    }
-
-    /// If so, a rollback leaves work for another step.
-    pub fn has_set_sequence_back(&self) -> bool {
-        self.setvals.borrow().any_went_back()
     }
 
     /// Gives up every advisory lock and channel.

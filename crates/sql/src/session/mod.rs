@@ -14,7 +14,6 @@ mod queue;
 mod registry;
 mod rows;
 mod settings;
-mod setvals;
 mod slots;
 
 use std::cell::Cell;
@@ -32,7 +31,6 @@ pub use registry::{MOST_SESSIONS, Registration, Sessions};
 pub(crate) use rows::Operation;
 use serde::{Deserialize, Serialize};
 pub use settings::{Assignment, Identity, REPLICATION_ROLE, RESTORING, Scopes, Settings};
-pub(crate) use setvals::Setvals;
 use shardline_value::{Context, Result, SqlError};
 pub use slots::HeldSlot;
 pub(crate) use slots::{PLUGIN, Slot, Slots};

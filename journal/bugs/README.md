@@ -231,9 +231,8 @@ and a binary array whose lower bound is 0, as old JDBC drivers send.
 - [Calls in `VALUES` ran in another order, and unused arguments ran at all](sql-values-and-unused-arguments.md)
 - [A polymorphic function lost its domain, and two right recursive queries were refused](sql-types-that-were-not-kept.md)
 - [Irregular templates gave other numbers than in PostgreSQL](sql-irregular-number-templates.md)
-- [A rollback undid a `setval` backwards](sql-a-rollback-undoes-setval.md)
 - [A locking cursor returned rows that its transaction had changed](sql-a-locking-cursor-returns-changed-rows.md)
-- [Open: a `setval` whose transaction is lost, and some locking cursors](sql-two-differences-left.md)
+- [Open: a `setval` that is rolled back, and some locking cursors](sql-two-differences-left.md)
 - [Open: a `setval` that is rolled back, and `FOR UPDATE` in a loop](sql-two-differences-left.md)
 - [A function wrote for a join that could have no rows](sql-a-writer-joined-with-nothing.md)
 - [currval gave the number of a row that had not been fetched](sql-currval-counts-unfetched-rows.md)

@@ -248,6 +248,8 @@ and a binary array whose lower bound is 0, as old JDBC drivers send.
 - [A slow backfill passed for a deadlock](a-slow-backfill-passed-for-a-deadlock.md)
 - [Two stalls passed for lock queues](two-stalls-passed-for-lock-queues.md)
 - [A cluster that was short of CPU kept a slow machine](promises-39-a-starved-cluster-keeps-a-slow-machine.md)
+- [A cluster that is very short of CPU keeps a lossy machine (open)](promises-39-a-very-starved-cluster-keeps-a-lossy-machine.md)
+- [An index on a value from a hot row makes payments queue (open)](promises-54-an-index-on-a-hot-value-makes-a-queue.md)
 - [Packet loss everywhere nearly stops the cluster](promises-39-loss-everywhere-stops-the-cluster.md)
 - [The feed's order contradicted a reader](the-feed-contradicts-a-reader.md)
 - [A slot was lost through no fault of its own](a-slot-is-lost-to-other-writers.md)

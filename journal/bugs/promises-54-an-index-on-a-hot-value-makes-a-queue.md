@@ -1,0 +1,33 @@
+# An index on a value from a hot row makes payments queue (open)
+
+## How it showed
+
+In `tests/faults/run neighbours --seed 14142` at c5325f7, on a crowded machine, a payment to a hot row waited 3.6 s beside the build of an index, against a control of 0.63 s (promise 54).
+
+## Cause
+
+It is the index, more than its build. The rig's hot payments store the hot row's new `version` in `rig_payments`, and the act indexes that column.
+So the key of the index's entry depends on the hot row. A [last agent](../last-agent.md)'s second run then needs a lock that the first did not take, the attempt diverges, and the row
+goes back to ordinary locks, which are held through two-phase commit. That is a known limit of the design.
+
+In the record, hot payments fall from about 30 a second to about 8 as the index appears, and recover when it is dropped. Five clients share each row, and on that machine a commit across
+partitions took 0.25 s or more, so the wait is their queue. The same payments were then run beside a finished index, with no build and no fault:
+
+| | Payments a second | Committed by a last agent | Diverged |
+|---|---|---|---|
+| No index | 647 | 2,528 of 2,587 | 0 |
+| The index | 244 | 302 of 977 | 972 |
+
+Payments that met no hot row lost nothing: 757 a second without the index, and 763 with it.
+
+Not all is explained. All payments stood still for 0.7 to 1.1 s, three times, which fits the act's three [changes of schema](schema-a-change-in-doubt-holds-up-everyone.md). After the first, eleven
+that met no hot row waited for 1.2 to 2.4 s and ended together. Their rows were in unrelated partitions, so no batch of the build held them by its range. That is not traced.
+Nor are the ledger's 13.2 s. It does not use the table, and waited 3.7 s with no fault and up to 6.6 s beside other acts.
+
+## Why it is open
+
+The first run would have to lock an entry whose key, and so whose partition, is not known yet. That is a change of the commit protocol, and none was tried.
+
+## Test
+
+`tests/known-issues/cases/an-index-on-a-hot-value-makes-a-queue.py`. At c5325f7, 549 of 600 payments committed at the hot row without the index, and 4 with it, in four times as long.

@@ -309,11 +309,13 @@ fn the_last_wait_of_a_commit_can_be_ended_and_the_outcome_fits() {
     let sql = "SELECT right(primary_node, 1) FROM shardline_partitions WHERE partition = 0";
     let system: u16 = ask(&mut admin, sql).parse().unwrap();
     let (gateway, third) = ((system + 1) % 3, (system + 2) % 3);
+    // Each client writes on many partitions, so that half a commit would show.
+    let ids = |client: usize| format!("1000 * (1 + {client}) + generate_series(1, 64)");
     let mut clients = Vec::new();
     for protocol in [Protocol::Simple, Protocol::Extended] {
         for end in ["statement_timeout", "lock_timeout", "cancel", "termination", "kill"] {
             let mut client = Session::open_on(&cluster, gateway, protocol);
-            let insert = format!("INSERT INTO other VALUES (1 + {}, 1)", client.pid);
+            let insert = format!("INSERT INTO other SELECT {}, 1", ids(clients.len()));
             client.must(&["BEGIN", &insert, "NOTIFY news"]);
             if end.ends_with("timeout") {
                 client.must(&[&format!("SET {end} = '200ms'")]);
@@ -348,15 +350,17 @@ fn the_last_wait_of_a_commit_can_be_ended_and_the_outcome_fits() {
     cluster.kill(system);
     cluster.signal(third, Signal::CONT);
     let mut admin = cluster.connect(gateway);
-    for (client, end) in &mut clients {
+    for (number, (client, end)) in clients.iter_mut().enumerate() {
         let heard = if *end == "kill" { client.hear() } else { Vec::new() };
-        let (count, mut found) = (format!("SELECT FROM other WHERE id = 1 + {}", client.pid), None);
-        eventually("the row can be read", || {
+        let count = format!("SELECT FROM other WHERE id IN (SELECT {})", ids(number));
+        let mut found = None;
+        eventually("the rows can be read", || {
             found = admin.execute(&count, &[]).ok();
             found.is_some()
         });
+        assert!(matches!(found, Some(0 | 64)), "{end}: {found:?}");
         if error_in(&heard) != Some("08007") {
-            assert_eq!(found == Some(1), heard == ["COMMIT"], "{end}: {heard:?}");
+            assert_eq!(found == Some(64), heard == ["COMMIT"], "{end}: {heard:?}");
         }
     }
 }

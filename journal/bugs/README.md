@@ -233,7 +233,6 @@ and a binary array whose lower bound is 0, as old JDBC drivers send.
 - [Irregular templates gave other numbers than in PostgreSQL](sql-irregular-number-templates.md)
 - [A locking cursor returned rows that its transaction had changed](sql-a-locking-cursor-returns-changed-rows.md)
 - [Open: a `setval` that is rolled back, and some locking cursors](sql-two-differences-left.md)
-- [Open: a `setval` that is rolled back, and `FOR UPDATE` in a loop](sql-two-differences-left.md)
 - [A function wrote for a join that could have no rows](sql-a-writer-joined-with-nothing.md)
 - [currval gave the number of a row that had not been fetched](sql-currval-counts-unfetched-rows.md)
 - [FOREACH made a NULL element a row of NULLs](sql-foreach-makes-a-row-of-nulls.md)

@@ -683,6 +683,21 @@ fn an_unavailable_partition_costs_no_slot_its_place() {
 
 #[test]
 fn a_trigger_of_expiry_deletes_nothing_that_is_undelivered() {
+    // Splits take most rows away from their events.
+    expire_by_trigger_after(1, |cluster| {
+        cluster.run(&["add", "--count", "2"]);
+        cluster.wait();
+    });
+}
+
+#[test]
+fn a_trigger_of_expiry_deletes_nothing_that_is_undelivered_under_an_older_key() {
+    expire_by_trigger_after(0, |cluster| {
+        cluster.connect(0).batch_execute("ALTER TABLE t ALTER id TYPE numeric").unwrap();
+    });
+}
+
+fn expire_by_trigger_after(reader_node: u16, move_rows: impl FnOnce(&Cluster)) {
     let cluster = Cluster::start_with(1, &["--partitions", "2"]);
     let client = &mut cluster.connect(0);
     let schema = "
@@ -697,9 +712,7 @@ fn a_trigger_of_expiry_deletes_nothing_that_is_undelivered() {
     let rows = "INSERT INTO t SELECT generate_series(101, 110);
         INSERT INTO owners SELECT generate_series(1, 20), now()";
     client.batch_execute(rows).unwrap();
-    // Splits take most rows away from their events.
-    cluster.run(&["add", "--count", "2"]);
-    cluster.wait();
+    move_rows(&cluster);
     client.batch_execute("ALTER TABLE owners SET (ttl_expiration_expression = 'at')").unwrap();
     let comes_to = |client: &mut postgres::Client, owners: u32| {
         eventually("rows have expired", || {
@@ -712,7 +725,7 @@ fn a_trigger_of_expiry_deletes_nothing_that_is_undelivered() {
         ask(client, "SELECT count(*) FROM t")
     };
     assert_eq!(comes_to(client, 10), "10");
-    let mut reader = Reader::of(&cluster, 1, "p", 0);
+    let mut reader = Reader::of(&cluster, reader_node, "p", 0);
     assert_eq!(reader.next().unwrap().changes.len(), 10);
     eventually("the rest have expired", || {
         if let Event::Keepalive(position) = reader.event().unwrap() {

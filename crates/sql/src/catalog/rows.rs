@@ -93,6 +93,12 @@ impl RowChange {
         !job::decode(object).is_ok_and(|id| schemas.iter().any(|it| has(it, id)))
     }
 
+    /// Whether it begins or ends a rewrite of a table.
+    pub fn rewrites(&self, table: Oid) -> bool {
+        let Ok(((_, Part::Rewritten), key)) = split_key(&self.key) else { return false };
+        job::decode::<Oid>(key).is_ok_and(|id| id == table)
+    }
+
     /// Whether it can change which publications have one of some tables.
     pub fn may_republish(&self, is_among: impl Fn(Oid) -> bool) -> bool {
         match split_key(&self.key) {

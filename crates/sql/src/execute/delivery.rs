@@ -42,6 +42,8 @@ impl Run {
         };
         let through = feed::timestamp_before(position);
         let mut is_delivered = slots.iter().all(|slot| !slot.is_lost);
+        // That is where a rewrite of the table would show.
+        deleted.entry(PartitionId::SYSTEM).or_default();
         for (partition, keys) in deleted {
             let rows = Delivery { table: table.id, keys, through };
             is_delivered = is_delivered && self.is_delivered(partition, rows).await?;

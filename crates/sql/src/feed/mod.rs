@@ -106,3 +106,9 @@ fn row_of(event: &[u8]) -> Option<(Oid, &Bytes)> {
         }
     }
 }
+
+/// Whether an encoded event is of a rewrite of a table.
+fn rewrites(event: &[u8], table: Oid) -> bool {
+    let Ok((Order(..), Event::Schema(rows))) = postcard::from_bytes(event) else { return false };
+    rows.iter().any(|row| row.rewrites(table))
+}

@@ -49,6 +49,7 @@ impl Delivery {
     const EVENTS_A_TURN: usize = 1 << 10;
 
     /// Whether this partition neither has nor has dropped a later change of one of the rows.
+    /// A later rewrite of the table counts as one, since the changes before it have other keys.
     pub async fn is_complete(&self, txn: &Txn) -> Flow<bool> {
         let (&Delivery { table, ref keys, through }, filed) = (self, txn.filed_events()?);
         if txn.dropped_topics()?.iter().any(|it| it.0 == table.0 && it.1 > through) {
@@ -56,7 +57,10 @@ impl Delivery {
         }
         for (event, count) in filed.after(through).zip(1..) {
             let changed = super::row_of(&event).filter(|it| it.0 == table);
-            if changed.is_some_and(|(_, key)| keys.contains(key)) || count > Self::MOST_EVENTS {
+            if changed.is_some_and(|(_, key)| keys.contains(key))
+                || super::rewrites(&event, table)
+                || count > Self::MOST_EVENTS
+            {
                 return Ok(false);
             } else if count % Self::EVENTS_A_TURN == 0 {
                 txn.rest(Duration::ZERO).await?;

@@ -256,6 +256,8 @@ and a binary array whose lower bound is 0, as old JDBC drivers send.
 - [A waiter for a lock passed for a delay of the feed](a-waiter-passes-for-a-delay-of-the-feed.md)
 - [A slow speculation kept losing deadlocks to younger transactions](a-slow-speculation-keeps-losing-deadlocks.md)
 - [Expiry's triggers and cascades deleted rows that no slot had been sent](expiry-deletes-undelivered-rows-indirectly.md)
+- [Expiry deleted rows whose changes from before a rewrite had not been delivered](expiry-misses-a-change-from-before-a-rewrite.md)
+- [A bulk write that had committed still held its rows against `NOWAIT` and `SKIP LOCKED`](nowait-fails-after-a-bulk-commit.md)
 - [Expiry trusted a trigger whose maker had lost the right to make it](expiry-trusts-a-former-trigger-maker.md)
 - [A leader of cuts that had been paused rested for as long again](a-paused-leader-of-cuts-rests-as-long-again.md)
 - [A move cost a block its locks, if an aggregator delayed its returned work](an-aggregator-delays-a-bounce.md)

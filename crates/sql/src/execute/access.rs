@@ -338,7 +338,7 @@ impl Run {
         if accesses.iter().any(|access| matches!(access.verb, Verb::Insert(_) | Verb::Ensure(_))) {
             self.check_room()?;
         }
-        let mut answers = Vec::with_capacity(accesses.len());
+        let (mut answers, mut awaited) = (Vec::with_capacity(accesses.len()), None);
         for Access { space, key, verb } in accesses {
             breathe!(self, ROWS_AN_ACCESS);
             let mode = match &verb {
@@ -360,6 +360,11 @@ impl Run {
                     continue;
                 }
                 &Verb::PeekIfFree(mode) => {
+                    // The lock may be left from a commit that touched no index. One wait serves all rows.
+                    if awaited != Some(space) && self.txn.is_locked(space, &key, mode)? {
+                        Box::pin(self.txn.await_outcomes(space)).await?;
+                        awaited = Some(space);
+                    }
                     let row = self.txn.get_if_free(space, &key, mode)?;
                     answers.push(Answer::rows(self.visible_row(space, &key, row).as_deref()));
                     continue;

@@ -260,3 +260,20 @@ fn reads_that_lock_no_row_see_a_bulk_write_that_has_committed() {
         assert_eq!(at_once, ask(&node, read), "{read}");
     }
 }
+
+#[test]
+fn a_bulk_write_that_has_committed_holds_no_row_against_those_who_will_not_wait() {
+    let node = TestNode::with_peers(2, 2);
+    let bulk = "CREATE TABLE c (id int PRIMARY KEY, due int, pad text); CREATE INDEX ON c (due);
+        INSERT INTO c SELECT id, id FROM generate_series(1, 4000) id";
+    ask(&node, bulk);
+    let answers = [
+        "SELECT id FROM c WHERE id = 4000 FOR UPDATE NOWAIT",
+        "SELECT id FROM c WHERE due = 4000 FOR UPDATE SKIP LOCKED",
+    ]
+    .map(|read| {
+        ask(&node, "UPDATE c SET pad = repeat('x', 8000)");
+        ask(&node, read)
+    });
+    assert_eq!(answers, ["4000", "4000"]);
+}

@@ -270,6 +270,17 @@ impl LockTable {
         held != Some(mode) && self.is_blocked(target, &Request { owner, mode, yields: false })
     }
 
+    /// Whether one of some attempts holds a lock that a request would wait for.
+    pub fn has_conflict_with(
+        &self,
+        owner: Owner,
+        target: &Target,
+        mode: LockMode,
+        is_among: impl Fn(AttemptId) -> bool,
+    ) -> bool {
+        self.conflicting_holders(target, &Request { owner, mode, yields: false }).any(is_among)
+    }
+
     fn has_range_over(&self, attempt: AttemptId, target: &Target, mode: LockMode) -> bool {
         self.ranges.iter().any(|RangeLock { target: range, request, granted }| {
             *granted

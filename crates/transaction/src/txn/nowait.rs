@@ -20,6 +20,16 @@ impl Primary {
         let owner = Owner { age: self.branches[&attempt].age, attempt };
         self.locks.would_queue(owner, target, mode.into())
     }
+
+    /// A bulky commit takes longer than a commit's time to apply, but it waits for no lock.
+    fn is_applying(&self, attempt: AttemptId) -> bool {
+        self.branches.get(&attempt).is_some_and(|it| matches!(it.state, BranchState::Applying(_)))
+    }
+
+    fn waits_for_applying(&self, attempt: AttemptId, target: &Target, mode: Mode) -> bool {
+        let owner = Owner { age: self.branches[&attempt].age, attempt };
+        self.locks.has_conflict_with(owner, target, mode.into(), |it| self.is_applying(it))
+    }
 }
 
 impl Txn {
@@ -54,12 +64,13 @@ impl Txn {
 
     /// With a lock timeout of zero a job joins no queue, and so is in no deadlock.
     pub(crate) async fn require_free(&self, target: &Target, mode: Mode) -> Result<(), Abort> {
-        let is_free = self.poll_briefly(|primary| !primary.would_queue(self.attempt, target, mode));
-        is_free.await?.then_some(()).ok_or(Abort::LockTimeout)
+        let is_free = |it: &Primary| !it.would_queue(self.attempt, target, mode);
+        let is_applying = |it: &Primary| it.waits_for_applying(self.attempt, target, mode);
+        self.outwait_commits(is_free, is_applying).await?.then_some(()).ok_or(Abort::LockTimeout)
     }
 
     /// Waits for the outcomes of those that have prepared with locks in a space.
-    pub(crate) async fn await_outcomes(&self, space: Space) -> Result<(), Abort> {
+    pub async fn await_outcomes(&self, space: Space) -> Result<(), Abort> {
         let prepared = self.with_primary(|Primary { branches, locks, .. }, _| {
             let others =
                 branches.iter().filter(|&(&id, it)| id != self.attempt && it.is_prepared());
@@ -67,14 +78,22 @@ impl Txn {
             Vec::from_iter(others.map(|(&id, _)| id).filter(|&id| uses_space(id)))
         })?;
         let have_ended = |it: &Primary| !prepared.iter().any(|id| it.branches.contains_key(id));
-        // A bulky commit takes longer to apply, but it waits for no lock.
-        let is_applying = |it: &Primary| {
-            let mut left = prepared.iter().filter_map(|id| it.branches.get(id));
-            left.any(|branch| matches!(branch.state, BranchState::Applying(_)))
-        };
-        while !self.poll_briefly(have_ended).await? && self.with_primary(|it, _| is_applying(it))? {
+        let is_applying = |it: &Primary| prepared.iter().any(|&id| it.is_applying(id));
+        self.outwait_commits(have_ended, is_applying).await.map(drop)
+    }
+
+    /// Gives a condition a commit's time to hold, and more while a bulky commit is in its way.
+    async fn outwait_commits(
+        &self,
+        holds: impl Fn(&Primary) -> bool,
+        is_applying: impl Fn(&Primary) -> bool,
+    ) -> Result<bool, Abort> {
+        while !self.poll_briefly(&holds).await? {
+            if !self.with_primary(|primary, _| is_applying(primary))? {
+                return Ok(false);
+            }
         }
-        Ok(())
+        Ok(true)
     }
 
     async fn poll_briefly(&self, holds: impl Fn(&Primary) -> bool) -> Result<bool, Abort> {

@@ -219,47 +219,85 @@ impl Template {
             .collect()
     }
 
-    /// Each piece of the template takes at most one character.
+    /// Each piece takes about one character. As in PostgreSQL, a digit's piece skips one byte of
+    /// whatever else it finds.
     fn read(&self, input: &str) -> Result<Option<Numeric>> {
         if self.pieces.is_empty() {
             return Ok(None);
         }
-        let is_data = |c: &char| matches!(c, '0'..='9' | '.' | ',' | '+' | '-');
-        let (mut chars, mut digits) = (input.chars().peekable(), String::new());
-        let mut negative = false;
+        let mut reader = Reader { input, ..Reader::default() };
         for piece in &self.pieces {
+            let Some(next) = reader.peek() else { break };
             match piece {
                 Piece::Digit { .. } | Piece::Point => {
-                    chars.next_if_eq(&' ');
-                    if digits.is_empty() {
-                        negative |= chars
-                            .next_if(|c| *c == '-' || *c == '<' && self.sign == Sign::Brackets)
-                            .is_some();
-                        chars.next_if_eq(&'+');
-                    }
-                    let is_point = |c| c == '.' && self.pieces.contains(&Piece::Point);
-                    let wanted =
-                        |&c: &char| c.is_ascii_digit() || is_point(c) && !digits.contains('.');
-                    let seen = chars.next();
-                    let next = seen.filter(wanted);
-                    digits.extend(next);
-                    negative |= match self.sign {
-                        Sign::Before | Sign::After => next.is_some() && chars.peek() == Some(&'-'),
-                        Sign::Placed => seen == Some('-'),
-                        Sign::Usual | Sign::Brackets => false,
-                    };
+                    reader.place(self, *piece != Piece::Point);
+                    reader.at += 1;
                 }
-                Piece::Comma => drop(chars.next_if_eq(&',')),
-                Piece::Minus => {
-                    negative |= chars.next_if(|c| *c == '-' || !is_data(c)) == Some('-')
+                Piece::Comma => reader.at += usize::from(next == b',' && !self.compact),
+                Piece::Minus if next == b'-' => {
+                    reader.sign = Some('-');
+                    reader.at += 1;
                 }
-                Piece::Currency => drop(chars.next_if(|c| !is_data(c))),
-                Piece::Literal(_) => drop(chars.next()),
+                Piece::Minus | Piece::Currency if b"0123456789.,+-".contains(&next) => {}
+                Piece::Minus | Piece::Currency | Piece::Literal(_) => reader.skip_character(),
             }
         }
-        let number: Numeric = format!("{}{digits}", if negative { '-' } else { ' ' }).parse()?;
-        let scale = number.scale().min(self.fraction as i32);
-        let precision = self.whole as i32 + scale;
-        number.round(scale, Rounding::TowardZero)?.constrain(precision, scale).map(Some)
+        let Reader { sign, digits, .. } = reader;
+        let scale = digits.split_once('.').map_or(0, |(_, fraction)| fraction.len()) as i32;
+        let number: Numeric = format!("{}{digits}", sign.unwrap_or(' ')).parse()?;
+        number.constrain(self.whole as i32 + scale, scale).map(Some)
+    }
+}
+
+/// What `to_number` has found so far.
+#[derive(Default)]
+struct Reader<'a> {
+    input: &'a str,
+    at: usize,
+    sign: Option<char>,
+    /// With the point.
+    digits: String,
+}
+
+impl Reader<'_> {
+    fn peek(&self) -> Option<u8> {
+        self.input.as_bytes().get(self.at).copied()
+    }
+
+    fn skip_character(&mut self) {
+        let character = self.input.get(self.at..).and_then(|rest| rest.chars().next());
+        self.at += character.map_or(1, char::len_utf8);
+    }
+
+    fn has_digit(&self) -> bool {
+        !matches!(&*self.digits, "" | ".")
+    }
+
+    /// Reads for a digit or the point, with any sign beside it, and stops at the last byte used.
+    fn place(&mut self, template: &Template, is_digit: bool) -> Option<()> {
+        let as_sign = |byte: u8| matches!(byte, b'+' | b'-').then_some(char::from(byte));
+        let is_anchored = matches!(template.sign, Sign::Before | Sign::After);
+        let has_point = template.pieces.contains(&Piece::Point);
+        self.at += usize::from(self.peek()? == b' ');
+        if is_digit && self.sign.is_none() && !self.has_digit() {
+            let is_bracket = self.peek()? == b'<' && template.sign == Sign::Brackets;
+            self.sign = if is_bracket { Some('-') } else { as_sign(self.peek()?) };
+            self.at += usize::from(self.sign.is_some());
+        }
+        let (next, fraction) = (self.peek()?, self.digits.split_once('.').map(|it| it.1.len()));
+        if next.is_ascii_digit() && fraction == Some(template.fraction) {
+            return None;
+        }
+        let is_taken = next.is_ascii_digit() || next == b'.' && has_point && fraction.is_none();
+        self.digits.extend(is_taken.then_some(char::from(next)));
+        if self.sign.is_none() && self.has_digit() {
+            if is_taken && is_anchored {
+                self.sign = as_sign(*self.input.as_bytes().get(self.at + 1)?);
+                self.at += usize::from(self.sign.is_some());
+            } else if !is_taken && template.sign == Sign::Placed {
+                self.sign = as_sign(next);
+            }
+        }
+        Some(())
     }
 }

@@ -9,9 +9,9 @@ use shardline_value::Result;
 
 use super::{Binder, Precedence, Shape, Typed, Variable};
 use crate::access::Privilege;
-use crate::catalog::{Database, Definition, FunctionId, Language, Oid, Returns, Routine};
+use crate::catalog::{Database, Definition, FunctionId, Language, Oid, Returns, Routine, Table};
 use crate::parse::tree::Tree;
-use crate::plan::{Expr, Op, Slot};
+use crate::plan::{Expr, Op, Slot, may_fail};
 
 impl Binder<'_> {
     /// Leaves the calls that cannot be replaced.
@@ -61,8 +61,8 @@ impl Binder<'_> {
         Ok(body)
     }
 
-    /// PostgreSQL puts such a body in place of any call. That shows if the body may not need a volatile
-    /// argument, and only then is it done here.
+    /// PostgreSQL puts such a body in place of any call. That shows if the body may not need an argument
+    /// that is volatile or may fail for some row, and only then is it done here.
     pub(super) fn with_lazy_arguments(
         &mut self,
         routine: &Routine,
@@ -71,11 +71,22 @@ impl Binder<'_> {
         let shapes_query = |part: &Expr| {
             matches!(part, Expr::Apply(Op::Set(_) | Op::Aggregate(_) | Op::Window(_), _))
         };
+        // A call that an index has must stay as it is, to be matched.
+        let is_indexed = || {
+            let mut derivations = self.database.schema.tables.values().flat_map(Table::derivations);
+            derivations.any(|it| it.inlined.contains_key(&routine.id))
+        };
+        let fails = |it: &Expr| !it.is_steady() && may_fail(it);
+        let spares_errors = routine.language == Language::Sql
+            && arguments.iter().any(fails)
+            && !self.is_replaying()
+            && !is_indexed();
+        let shows = |it: &Expr| it.is_volatile() || spares_errors && fails(it);
         let is_plain = routine.language == Language::Sql
             && !(routine.returns_set || routine.is_strict || routine.is_definer)
             && routine.settings.is_empty()
             && routine.aggregate.is_none()
-            && arguments.iter().any(Expr::is_volatile)
+            && arguments.iter().any(shows)
             && !arguments.iter().any(|it| it.contains(&shapes_query))
             && crate::parse::split(&routine.body).count() <= 1;
         if !is_plain || self.is_inlining || self.is_defining() {
@@ -99,7 +110,7 @@ impl Binder<'_> {
         if !binder.needs.iter().all(|it| it.1 == Privilege::Nothing)
             || routine.is_immutable && !body.is_immutable()
             || counted().any(|(it, &uses)| uses > 1 && !(it.is_movable() && it.may_be_copied()))
-            || !counted().any(|(it, &uses)| it.is_volatile() && (is_lazy || uses == 0))
+            || !counted().any(|(it, &uses)| shows(it) && (is_lazy || uses == 0))
         {
             return None;
         }

@@ -311,7 +311,11 @@ impl Connection<'_> {
         self.transaction.allow(statement)?;
         match statement {
             Statement::Query(query) => {
-                let prepared = self.prepare(query, &parsed.parameters).await?;
+                let mut prepared = self.prepare(query, &parsed.parameters).await?;
+                if prepared.time_zone().is_some() && self.waiting_settings_use().may_change {
+                    self.run_batch(Then::Continue).await?;
+                    prepared = self.prepare(query, &parsed.parameters).await?;
+                }
                 parsed.parameters = prepared.parameters().to_vec();
                 parsed.columns = prepared.columns().cloned();
                 parsed.prepared = Some(prepared);
@@ -584,6 +588,7 @@ impl Connection<'_> {
             PortalState::Unread(values) => (query.uninferred(), values),
             _ => unreachable!("it has not been started"),
         };
+        let query = self.for_another_zone(&query).unwrap_or(query);
         self.defer(Sink::Pending(pending)).push_prepared(&query, values);
         // So that it is noticed if its volatile functions should have seen a later write.
         self.batch.ask_for(0);
@@ -678,8 +683,16 @@ impl Connection<'_> {
         Ok(())
     }
 
+    /// What to run in a statement's place, if the time zone may have changed since it was prepared.
+    fn for_another_zone(&mut self, prepared: &Prepared) -> Option<Prepared> {
+        let differs = prepared.time_zone()? != self.context().time_zone.name();
+        (differs || self.waiting_settings_use().may_change).then(|| prepared.with_offsets())
+    }
+
     /// Adds a prepared query to the batch.
     pub fn call(&mut self, prepared: &Prepared, values: Vec<Value>, shape: Shape) {
+        let other = self.for_another_zone(prepared);
+        let prepared = other.as_ref().unwrap_or(prepared);
         self.defer(Sink::Rows(shape)).push_prepared(prepared, values);
         self.batch.changes_schema |= prepared.query().is_ddl();
     }

@@ -143,8 +143,13 @@ impl SqlEngine {
             Some(copied) => copied.iter().map(|column| (column.name.clone(), column.ty)).unzip(),
             None => (Vec::new(), planned.parameters.clone()),
         };
+        let mut context = Context::default();
+        settings.configure(&mut context);
+        let zoned = guard(|| planned.text_with_offsets(&context))?
+            .map(|text| (context.time_zone.name().into(), Query::new(&text, &planned.parameters)));
         Ok(Prepared {
             query,
+            zoned,
             parameters: parameters.into(),
             columns,
             origins,

@@ -27,6 +27,9 @@ pub struct Prepared {
     pub calls_for_each_row: bool,
     /// The parameters as the client declared them, with `unknown` for those that it did not.
     pub(crate) declared: Rc<[Type]>,
+    /// If it has literals that are read in a time zone: that of its preparation, and a query in which
+    /// they mean the same in any other.
+    pub(crate) zoned: Option<(Rc<str>, Query)>,
 }
 
 /// How statements bear on the work that a connection does itself: preparing statements, reading
@@ -74,6 +77,7 @@ impl PartialEq for Prepared {
         Rc::ptr_eq(&self.query.source, &other.query.source)
             && Rc::ptr_eq(&self.origins, &other.origins)
             && (self.shape, &self.parameters) == (other.shape, &other.parameters)
+            && self.time_zone() == other.time_zone()
     }
 }
 
@@ -83,7 +87,19 @@ impl Prepared {
         let Query { source, literals } = &self.query;
         let values =
             size_of_val(&literals[..]) + literals.iter().map(Value::heap_size).sum::<usize>();
-        2 * source.key.len() + values
+        let zoned = self.zoned.as_ref().map_or(0, |(_, query)| query.source.key.len());
+        2 * (source.key.len() + zoned) + values
+    }
+
+    /// The zone that it was prepared in, if that decides what its literals mean.
+    pub fn time_zone(&self) -> Option<&str> {
+        self.zoned.as_ref().map(|(zone, _)| &**zone)
+    }
+
+    /// The same statement, with literals that keep their meaning in another time zone.
+    pub fn with_offsets(&self) -> Prepared {
+        let query = self.zoned.as_ref().map_or(&self.query, |(_, query)| query).clone();
+        Prepared { query, zoned: None, ..self.clone() }
     }
 
     pub fn query(&self) -> &Query {
@@ -98,7 +114,9 @@ impl Prepared {
     /// The same statement, but it takes those parameters as text, and infers their types anew where
     /// it runs.
     pub fn uninferred(&self) -> Prepared {
-        Prepared { query: Query::new(self.query.text(), &self.declared), ..self.clone() }
+        let uninferred = |query: &Query| Query::new(query.text(), &self.declared);
+        let zoned = self.zoned.as_ref().map(|(zone, query)| (zone.clone(), uninferred(query)));
+        Prepared { query: uninferred(&self.query), zoned, ..self.clone() }
     }
 
     pub fn parameters(&self) -> &[Type] {

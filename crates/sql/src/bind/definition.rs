@@ -406,6 +406,11 @@ impl<'a> Binder<'a> {
             return Ok(());
         };
         let Some(text) = literal.as_str().filter(|_| to != Type::UNKNOWN) else { return Ok(()) };
+        if let (Naming::Current, Ok(at)) = (&self.naming, usize::try_from(location))
+            && to.depends_on_settings()
+        {
+            self.times.push((at, text.into(), to.base()));
+        }
         if to == Type::REGCLASS {
             let schema = &self.database.schema;
             let found = match text.parse() {

@@ -97,6 +97,8 @@ pub struct Binder<'a> {
     is_rehearsal: bool,
     /// It binds a function's body, to put that in place of a call.
     is_inlining: bool,
+    /// The strings that have been read as dates or times, each with its place and its type.
+    times: Vec<(usize, String, Type)>,
     /// The tables and views that have been named.
     pub reads: Vec<Oid>,
     /// The privileges that its own text needs. A view or a default acts with its owner's.
@@ -183,6 +185,7 @@ impl<'a> Binder<'a> {
             depth: 0,
             is_rehearsal: false,
             is_inlining: false,
+            times: Vec::new(),
             reads: Vec::new(),
             needs: Vec::new(),
             lockables: Vec::new(),

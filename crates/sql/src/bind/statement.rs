@@ -1,6 +1,7 @@
 //! Whole statements, as they are kept in the plan cache.
 
 use std::hash::{BuildHasher, BuildHasherDefault, DefaultHasher};
+use std::ops::Range;
 use std::rc::Rc;
 
 use pg_raw_parse::Node;
@@ -53,6 +54,8 @@ pub struct Planned {
     /// One that its plan does not use.
     pub free_slot: Slot,
     pub needs: Vec<Need>,
+    /// The strings in `text` that are read in a time zone, in order and without their quotes.
+    zoned_literals: Vec<(Range<usize>, Type)>,
 }
 
 /// Stands for the columns that a statement exchanges with the client.
@@ -103,6 +106,18 @@ impl Bound {
 }
 
 impl Planned {
+    /// Its text with the offsets that its times have in this context, if it has such times.
+    pub fn text_with_offsets(&self, context: &Context) -> Option<String> {
+        self.zoned_literals.first()?;
+        let (mut text, mut copied) = (String::new(), 0);
+        for (span, ty) in &self.zoned_literals {
+            let value = Value::from_text(&self.text[span.clone()], *ty, context).ok()?;
+            text.extend([&self.text[copied..span.start], &value.to_text(context)]);
+            copied = span.end;
+        }
+        Some(text + &self.text[copied..])
+    }
+
     /// Makes the first variables of its frame.
     pub fn arguments(&self, mut values: Vec<Value>, context: &Context) -> Result<Vec<Value>> {
         if values.len() != self.parameters.len() {
@@ -221,7 +236,26 @@ pub fn plan_statement(
         footprint,
         free_slot: binder.slots.take(),
         needs: binder.needs,
+        zoned_literals: zoned_literals(text, binder.times),
     })
+}
+
+fn zoned_literals(text: &str, mut times: Vec<(usize, String, Type)>) -> Vec<(Range<usize>, Type)> {
+    times.sort_by_key(|it| it.0);
+    let literals = times.chunk_by(|a, b| a.0 == b.0).filter_map(|readings| {
+        let (at, string, ty) = &readings[0];
+        let scalar = ty.element().unwrap_or(*ty);
+        let is_zoned =
+            [Type::TIMESTAMPTZ, Type::TIMETZ].contains(&scalar.subtype().unwrap_or(scalar));
+        // These go by the clock of each execution.
+        let lower = string.to_ascii_lowercase();
+        let is_relative =
+            ["now", "today", "tomorrow", "yesterday"].iter().any(|it| lower.contains(it));
+        let is_plain = text.get(*at..)?.starts_with(&format!("'{string}'"));
+        (is_zoned && is_plain && !is_relative && readings.iter().all(|it| it.2 == *ty))
+            .then(|| (at + 1..at + 1 + string.len(), *ty))
+    });
+    literals.collect()
 }
 
 impl Binder<'_> {

@@ -216,3 +216,30 @@ fn a_view_that_the_previous_release_misread_is_refused() {
         client.query("TABLE misread", &[]).unwrap_err();
     }
 }
+
+/// That release divided a match among the groups as Perl does.
+#[test]
+#[ignore = "run by make test-upgrade"]
+fn an_index_with_the_previous_releases_matches_is_not_read() {
+    let old = &PathBuf::from(std::env::var_os("PREVIOUS_RELEASE").expect("the path of its binary"));
+    let cluster = Cluster::start_by(old, 1, &["--partitions", "4"]);
+    let digits = r"(regexp_match(code, '(.*?)(\d+)(.*)'))[2]";
+    let setup = format!(
+        "CREATE TABLE t (id int PRIMARY KEY, code text); INSERT INTO t VALUES (1, 'abc01234xyz');
+        CREATE INDEX whole ON t (({digits})); CREATE INDEX partial ON t (upper(code)) WHERE {digits} = '0';
+        CREATE INDEX unaffected ON t (substring(code, 1, 3))"
+    );
+    cluster.connect(0).batch_execute(&setup).unwrap();
+    cluster.kill(0);
+    restart(&cluster, 0, Path::new(harness::PROGRAM));
+    let plan_of = |condition: &str| {
+        let (mut client, query) =
+            (cluster.connect(0), format!("SELECT id FROM t WHERE {condition}"));
+        assert_eq!(client.query(&query, &[]).unwrap().len(), 1, "{query}");
+        let plan = client.query(&format!("EXPLAIN {query}"), &[]).unwrap();
+        String::from_iter(plan.iter().map(|row| row.get::<_, &str>(0)))
+    };
+    plan_of(&format!("{digits} = '0'"));
+    plan_of(&format!("{digits} = '0' AND upper(code) = 'ABC01234XYZ'"));
+    assert!(plan_of("substring(code, 1, 3) = 'abc'").contains("unaffected"));
+}

@@ -54,6 +54,9 @@ pub enum Binding {
     Alias(Alias),
     /// The fields that a `(row).*` stood for.
     Fields(Vec<String>),
+
+    /// Since cluster version 3. No release before that has worked out a stored value of it.
+    Corrected,
 }
 
 #[derive(Clone, Debug, Deserialize, PartialEq, Serialize)]
@@ -75,6 +78,17 @@ pub struct Layout {
 }
 
 impl Definition {
+    /// Where [`Binding::Corrected`] is, since it is about no part of the source.
+    pub(super) const WHOLE: usize = usize::MAX;
+
+    pub fn mark_corrected(&mut self) {
+        self.bindings.insert(Self::WHOLE, Binding::Corrected);
+    }
+
+    pub fn is_corrected(&self) -> bool {
+        self.bindings.contains_key(&Self::WHOLE)
+    }
+
     /// The positions of the columns of a table that it uses.
     pub fn columns_of(&self, table: Oid) -> impl Iterator<Item = usize> {
         self.dependencies.iter().filter_map(move |object| match *object {

@@ -24,7 +24,7 @@ impl Definition {
         let mut printer =
             Printer { definition: self, schema, tokens, edits, is_expression, is_frozen: false };
         printer.is_frozen = printer.needs_old_shapes();
-        self.bindings.iter().for_each(|(&offset, binding)| printer.print(offset, binding));
+        self.bindings.range(..Self::WHOLE).for_each(|(&at, binding)| printer.print(at, binding));
         // These repeat text that the others may have edited, so the innermost come first.
         for (&offset, binding) in self.bindings.iter().rev() {
             if let Binding::Fields(names) = binding {
@@ -175,6 +175,7 @@ impl Printer<'_> {
                 format!("{}.{}", self.tokens[last - 2].text, self.tokens[last].text)
             }
             Binding::BuiltIn | Binding::Qualified | Binding::Star(_) | Binding::Fields(_) => return,
+            Binding::Corrected => return,
         };
         self.edits.push((offset..self.tokens[last].end(), text));
     }

@@ -130,6 +130,15 @@ impl Relation {
         self.table.index_parts(index).1.filter(|&condition| condition != column)
     }
 
+    /// Whether release 0.2 may have stored values in a derived column that its expression no longer gives.
+    pub fn may_be_stale(&self, column: usize) -> bool {
+        let concerned = [Some(column), self.condition_of(column)];
+        self.derived.iter().filter(|it| concerned.contains(&Some(it.0))).any(|(column, expr)| {
+            let definition = self.table.columns[*column].derivation.as_ref();
+            !definition.is_some_and(Definition::is_corrected) && expr.has_corrected_function()
+        })
+    }
+
     /// The conjuncts of the `WHERE` that a hidden column stands for.
     pub fn predicate(&self, condition: usize) -> Vec<Expr> {
         match self.value_of(condition) {

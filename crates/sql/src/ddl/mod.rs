@@ -61,6 +61,7 @@ pub use publication::publication_comment;
 pub use sequence::set_sequence;
 use shardline_store::Space;
 use shardline_transaction::SchemaPriority;
+use shardline_transaction::replication::ClusterVersion;
 use shardline_value::{Result, SqlError, SqlState};
 pub use temporary::{before_commit, without_temporaries};
 
@@ -366,12 +367,22 @@ impl<'a> Editor<'a> {
     ) -> Result<(Definition, T)> {
         let database = Database::draft(&self.schema);
         let context = (&*self.run.context(), self.run.txn.cluster_version());
-        let (definition, bound) = Binder::new(&database, Vec::new()).define_expression(
+        let mut is_corrected = false;
+        let (mut definition, bound) = Binder::new(&database, Vec::new()).define_expression(
             text,
             context,
             (table, clause),
-            |binder, value| coerce(binder, value),
+            |binder, value| {
+                is_corrected = value.expr.has_corrected_function();
+                coerce(binder, value)
+            },
         )?;
+        if is_corrected
+            && [crate::bind::INDEX_EXPRESSION, crate::bind::GENERATION].contains(&clause)
+            && context.1 >= ClusterVersion::RELEASE_0_3
+        {
+            definition.mark_corrected();
+        }
         self.require_hidden_calls(&definition).map(|()| (definition, bound))
     }
 

@@ -16,6 +16,7 @@ pub fn restricted(relation: &Relation, scan: &Scan, mut conditions: Vec<Expr>) -
         let needed = relation.condition_of(column).map(|it| relation.predicate(it));
         let mut unfinished = relation.table.indexes.iter().filter(|index| !index.is_valid);
         !unfinished.any(|index| index.columns.contains(&column))
+            && !relation.may_be_stale(column)
             && needed.unwrap_or_default().iter().all(|condition| conditions.contains(condition))
     };
     for (column, derived) in Vec::from_iter(relation.derived.iter().filter(|(it, _)| is_kept(*it)))

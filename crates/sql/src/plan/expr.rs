@@ -390,6 +390,19 @@ impl Expr {
         size <= LARGEST_COPIED
     }
 
+    /// Whether release 0.2 may have given it another value.
+    pub fn has_corrected_function(&self) -> bool {
+        fn is_corrected(op: &Op) -> bool {
+            match op {
+                Op::Function(function) | Op::Spread(function) => function.was_corrected(),
+                Op::Quantified { test, .. } => is_corrected(test),
+                Op::Template(body) | Op::Inlined(body) => body.has_corrected_function(),
+                _ => false,
+            }
+        }
+        self.contains(&|expr| matches!(expr, Expr::Apply(op, _) if is_corrected(op)))
+    }
+
     pub fn as_column(&self) -> Option<usize> {
         match self {
             Expr::Column(column) => Some(*column),

@@ -231,6 +231,10 @@ and a binary array whose lower bound is 0, as old JDBC drivers send.
 - [Calls in `VALUES` ran in another order, and unused arguments ran at all](sql-values-and-unused-arguments.md)
 - [A polymorphic function lost its domain, and two right recursive queries were refused](sql-types-that-were-not-kept.md)
 - [Irregular templates gave other numbers than in PostgreSQL](sql-irregular-number-templates.md)
+- [An index that 0.2 built on a regular expression missed rows](sql-an-old-index-misses-rows.md)
+- [A prepared statement's literal followed a change of time zone](sql-a-prepared-literal-follows-the-zone.md)
+- [`to_number` misread text that did not fit its template](sql-to-number-misreads-text.md)
+- [An unused argument raised its error](sql-an-unused-argument-raises-its-error.md)
 - [A locking cursor returned rows that its transaction had changed](sql-a-locking-cursor-returns-changed-rows.md)
 - [Open: a `setval` that is rolled back, and some locking cursors](sql-two-differences-left.md)
 - [A function wrote for a join that could have no rows](sql-a-writer-joined-with-nothing.md)

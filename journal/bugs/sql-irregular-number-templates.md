@@ -11,7 +11,7 @@ Only the usual shapes had been compared.
 ## Fix
 
 `MI` is read as in PostgreSQL. Two signs, a sign among the digits, a comma after the point, and a point that lacks digits on one side
-beside a sign are refused. `to_number` may still differ for text that does not fit its template.
+beside a sign are refused. Text that does not fit its template [came later](sql-to-number-misreads-text.md).
 
 ## Test
 

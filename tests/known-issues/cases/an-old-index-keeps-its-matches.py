@@ -1,4 +1,4 @@
-"""An index that 0.2 built on a regular expression keeps that release's matches. PREVIOUS_RELEASE names its binary."""
+"""A unique index that 0.2 built on a regular expression keeps that release's matches. PREVIOUS_RELEASE names its binary."""
 import os, subprocess
 from pathlib import Path
 
@@ -11,12 +11,11 @@ digits = r"(regexp_match(code, '(.*?)(\d+)(.*)'))[2]"
 
 current, harness.BINARY = harness.BINARY, previous
 with Cluster(1) as cluster:
-    must(cluster.connect(), "CREATE TABLE t (id int PRIMARY KEY, code text)", f"CREATE INDEX ON t (({digits}))",
+    must(cluster.connect(), "CREATE TABLE t (id int PRIMARY KEY, code text)", f"CREATE UNIQUE INDEX ON t (({digits}))",
          "INSERT INTO t VALUES (1, 'abc01234xyz')")
     cluster.control("stop")
     harness.BINARY = current
     cluster.control("start")
     client = cluster.connect()
-    scanned = must(client, "SELECT id FROM t WHERE (regexp_match(code || '', '(.*?)(\\d+)(.*)'))[2] = '0'")
-    found = must(client, f"CREATE VIEW v AS SELECT id FROM t WHERE {digits} = '0'", "TABLE v")
-verdict(found != scanned and f"the index finds {found}, and a scan {scanned}")
+    second = client.run("INSERT INTO t VALUES (2, 'abc01234xyz')")
+verdict(not second.code and "the index has admitted a duplicate")

@@ -32,21 +32,20 @@ FETCH c
 DELETE FROM t WHERE id = 2
 FETCH ALL c
 
--- case a-prepared-literal-follows-the-time-zone
-PREPARE q AS SELECT extract(epoch FROM timestamptz '2030-01-01')
+-- case a-functions-literal-follows-the-time-zone
+CREATE FUNCTION f() RETURNS numeric LANGUAGE plpgsql AS $$ BEGIN RETURN extract(epoch FROM timestamptz '2030-01-01'); END $$
+SELECT f()
 SET TIME ZONE 'Asia/Tokyo'
-EXECUTE q
+SELECT f()
 
 -- case a-records-field-has-no-domain
 CREATE DOMAIN fare AS int CHECK (VALUE > 0); CREATE TABLE t (a fare); INSERT INTO t VALUES (1)
 DO $$ DECLARE r record; BEGIN SELECT * INTO r FROM t; r.a := -1; END $$
 
--- case an-unused-argument-raises-its-error
+-- case an-unused-argument-raises-its-error-in-a-view
 CREATE TABLE t (a int); INSERT INTO t VALUES (0); CREATE FUNCTION first_of(a int, b int) RETURNS int RETURN a
-SELECT first_of(a, 1 / a) FROM t
-
--- case to-number-reads-text-that-does-not-fit
-SELECT to_number('-0.5', 'D990')
+CREATE VIEW v AS SELECT first_of(a, 1 / a) FROM t
+TABLE v
 
 -- case a-stable-deferred-trigger-sees-the-rows-of-a-lone-statement
 CREATE TABLE t (a int)

@@ -1,0 +1,22 @@
+# An unused argument raised its error
+
+## How it showed
+
+`first_of(a, 1 / a)` failed, though the body is only `a`.
+
+## Cause
+
+The body [took the place of its call](sql-values-and-unused-arguments.md) only for a volatile argument.
+
+## Fix
+
+It now does so too for an argument that may fail for some row. Still open: a function that an index calls, whose calls must stay as they
+are to be matched, and stored definitions, where an index could come to hold a body that it has not recorded.
+
+## Test
+
+`sql/call_order.slt`.
+
+## Cost
+
+Planning such a call binds the body once more, and goes over the tables' indexes.

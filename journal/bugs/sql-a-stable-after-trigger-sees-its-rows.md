@@ -13,6 +13,9 @@ The snapshot ended before the events were handled.
 It lasts through them. Foreign keys and volatile triggers read the latest rows, as before. A `COPY` has no one snapshot, so it is
 refused if such a trigger reads the table.
 
+Still open: a stable deferred trigger sees the rows of a statement that is a whole transaction. That statement's snapshot has ended by
+the commit. Keeping it open until then has not been tried.
+
 ## Test
 
 `sql/timing.slt`, and `copy_is_refused_if_a_stable_trigger_would_see_its_rows`.

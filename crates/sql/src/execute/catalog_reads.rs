@@ -27,6 +27,7 @@ pub(super) struct CatalogReads {
     bytes: usize,
 }
 
+/// Since cluster version 3. It needs no gate, since its bytes are only a key in this node's memory.
 #[derive(Serialize)]
 enum Subject {
     /// With the values of its variables.

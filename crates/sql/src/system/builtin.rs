@@ -39,9 +39,14 @@ pub enum Builtin {
     TransactionId,
     Replication(replication::Function),
     /// Between the OIDs and the names in a row's fields, such as a `regclass`.
+    ///
+    /// Since cluster version 3. These three need no gate: a builtin runs at its coordinator, and so
+    /// is in no piece that another node receives.
     ShowNames,
+    /// Since cluster version 3.
     FindNames(Type),
     /// Whether locked rows are still as they were read. See [`Run::are_unchanged`].
+    /// Since cluster version 3.
     AreUnchanged {
         is_limited: bool,
     },

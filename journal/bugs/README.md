@@ -160,6 +160,7 @@ and a binary array whose lower bound is 0, as old JDBC drivers send.
 - [Two directories that were put back served old rows](two-directories-that-are-put-back-serve-old-rows.md)
 - [Catching up by the log blocked a slow link](catching-up-blocks-a-slow-link.md)
 - [Two old copies at new paths passed for a move](two-old-copies-at-new-paths-pass-for-a-move.md)
+- [Old files that were put into two existing logs were served](old-files-in-an-existing-log-are-served.md)
 - [New inode numbers passed for lost disks](new-inode-numbers-pass-for-lost-disks.md)
 - [Old rows were served if all six onlookers had been away](old-rows-are-served-if-all-onlookers-were-away.md)
 - [A disk from before a move of all directories did not rejoin](a-disk-from-before-a-move-does-not-rejoin.md)

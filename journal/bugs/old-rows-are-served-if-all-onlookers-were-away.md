@@ -19,6 +19,8 @@ One that knows of a later epoch is heard in full. The others promise nothing and
 `two_old_snapshots_are_not_served_while_any_member_that_may_know_better_is_away`, on eleven nodes, which was seen to fail without the fix. Seeds from 5,500,000,000 now stop all but one of the other nodes;
 the mutant is `roll-call`. The model already heard every member.
 
+That scenario lets its clients finish first. Otherwise seed 5500000020 stalls, rightly: three of six machines stop, and transactions whose coordinators stopped with them keep their locks until the machines return.
+
 ## Cost
 
 Availability: at any size, a partition of which two nodes have restarted waits until every active member is back or forgotten, as it did with up to nine. One fault at a time never needs that.

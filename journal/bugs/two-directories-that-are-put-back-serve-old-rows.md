@@ -18,7 +18,7 @@ The node records its new place only once no epoch names an earlier incarnation, 
 **What no fix can do.** Put two whole disks back to when the third machine stopped, and every byte is as after a power cut at that moment. The promises have the cluster serve after a power cut, and go on
 within a second without one machine. So it must commit without a witness, and must later serve from those bytes. A fourth machine closes this gap.
 
-**What is left.** Only the directory `log` is looked at, so old files that are written into it pass for a snapshot.
+Old files that are written [into the existing directory](old-files-in-an-existing-log-are-served.md) count too.
 
 ## Test
 

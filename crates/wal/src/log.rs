@@ -44,6 +44,7 @@ impl Log {
         let manifest = Manifest::open(&directory)?;
         let (mut extents, next_position) = recovery::replay(&directory, &manifest, &mut replay)?;
         let seal = Seal::check(&directory, &manifest, next_position)?;
+        manifest.adopt_files(&directory)?;
 
         let last_used = extents.iter().rposition(|extent| extent.length > 0).unwrap_or(0);
         let mut ready = VecDeque::new();
@@ -89,6 +90,11 @@ impl Log {
     /// From now on, damage to any group so far is reported, and never taken for a torn write.
     pub fn seal(&mut self) -> Result<()> {
         self.seal.advance(self.next_position).inspect_err(|_| self.has_failed = true)
+    }
+
+    /// From now on, [copies of the files](crate::is_copied) can be told. It is done in the background.
+    pub fn stamp(&self) {
+        self.recycler.request(Request::Stamp);
     }
 
     /// The position that the next group will get.

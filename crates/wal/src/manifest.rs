@@ -5,9 +5,13 @@
 //!
 //! In every format, the file is a magic string, the format's number, a body, and a checksum of all
 //! three. That tells another version's log from a damaged one.
+//!
+//! The body may end with a **stamp**, which tells the very files from copies of them.
 
-use std::fs::{self, File};
+use std::fs::{self, File, Metadata};
 use std::io::{ErrorKind, Read, Write};
+use std::path::Path;
+use std::time::UNIX_EPOCH;
 
 use serde::{Deserialize, Serialize};
 
@@ -32,17 +36,35 @@ pub struct Manifest {
     pub first_position: Position,
     /// How long each segment was when it was listed. It may have grown since.
     pub lengths: Vec<u64>,
+    /// The recorded stamp and the files' own, as it was opened.
+    #[serde(skip)]
+    stamps: [Option<Stamp>; 2],
+    /// Whether it is saved with a stamp.
+    #[serde(skip)]
+    is_stamped: bool,
+}
+
+/// Since cluster version 3.
+type Stamp = [u8; 4];
+
+/// Whether the log's files are known to be copies, which may be old. Opening the log makes them the
+/// originals. Files that are overwritten in place, and given their old times, can go unnoticed.
+pub fn is_copied(directory: &Path) -> bool {
+    let read = || Manifest::read(&Directory::lock(directory)?);
+    matches!(read(), Ok(Some(Manifest { stamps: [Some(then), Some(now)], .. })) if then != now)
 }
 
 impl Manifest {
     /// Reads the manifest, or writes the first one if the directory holds no log.
     pub fn open(directory: &Directory) -> Result<Manifest> {
+        Manifest::read(directory)?.map_or_else(|| Manifest::create(directory), Ok)
+    }
+
+    fn read(directory: &Directory) -> Result<Option<Manifest>> {
         let path = directory.manifest();
         let mut bytes = Vec::new();
         match File::open(&path).and_then(|file| file.take(MAX_BYTES).read_to_end(&mut bytes)) {
-            Err(cause) if cause.kind() == ErrorKind::NotFound => {
-                return Manifest::create(directory);
-            }
+            Err(cause) if cause.kind() == ErrorKind::NotFound => return Ok(None),
             result => result.context("read", &path)?,
         };
         let unreadable = || Error::damaged(&path, "is not a valid manifest");
@@ -53,19 +75,54 @@ impl Manifest {
         }
         // The last process may have died between replacing the manifest and syncing its name.
         directory.sync()?;
-        postcard::from_bytes(body).map_err(|_| unreadable())
+        let (mut manifest, rest): (Manifest, _) =
+            postcard::take_from_bytes(body).map_err(|_| unreadable())?;
+        let own = fs::metadata(&path).context("examine", &path)?;
+        manifest.stamps = [rest.try_into().ok(), manifest.stamp(directory, &own)];
+        manifest.is_stamped = manifest.stamps[0].is_some();
+        Ok(Some(manifest))
+    }
+
+    /// Sums up when each file was born, which no copy keeps, and when the manifest was written. A
+    /// change of owner or mode alters neither. Some file systems do not tell the time of birth.
+    fn stamp(&self, directory: &Directory, own: &Metadata) -> Option<Stamp> {
+        let births = self.segments().map(|it| fs::metadata(directory.segment(it))?.created());
+        let mut bytes = Vec::new();
+        for time in births.chain([own.created(), own.modified()]) {
+            bytes.extend(time.ok()?.duration_since(UNIX_EPOCH).ok()?.as_nanos().to_le_bytes());
+        }
+        Some(crc_fast::crc32_iscsi(&bytes).to_le_bytes())
+    }
+
+    /// Makes these files the originals, if they are not.
+    pub fn adopt_files(&self, directory: &Directory) -> Result<()> {
+        let [then, now] = self.stamps;
+        if self.is_stamped && then != now { self.save(directory) } else { Ok(()) }
+    }
+
+    pub fn begin_stamping(&mut self, directory: &Directory) -> Result<()> {
+        if std::mem::replace(&mut self.is_stamped, true) { Ok(()) } else { self.save(directory) }
     }
 
     /// Replaces the file in one step.
     pub fn save(&self, directory: &Directory) -> Result<()> {
-        let body = postcard::to_stdvec(self).expect("plain numbers");
-        let mut bytes = [MAGIC, &FORMAT.to_le_bytes(), &body].concat();
-        bytes.extend(crc_fast::crc32_iscsi(&bytes).to_le_bytes());
-
         let path = directory.manifest();
         let draft = path.with_extension("new");
         let mut file = File::create(&draft).context("create", &draft)?;
+        // Writing changes the time that the stamp covers, so that is set back, where it can be.
+        let own = file.metadata().context("examine", &draft)?;
+        let set_back = |file: &File| file.set_modified(own.modified()?);
+        let can_stamp = self.is_stamped && set_back(&file).is_ok();
+        let stamp = can_stamp.then(|| self.stamp(directory, &own)).flatten();
+
+        let body = postcard::to_stdvec(self).expect("plain numbers");
+        let mut bytes = [MAGIC, &FORMAT.to_le_bytes(), &body].concat();
+        bytes.extend(stamp.iter().flatten());
+        bytes.extend(crc_fast::crc32_iscsi(&bytes).to_le_bytes());
         file.write_all(&bytes).context("write", &draft)?;
+        if stamp.is_some() {
+            set_back(&file).context("write", &draft)?;
+        }
         file.sync_all().context("sync", &draft)?;
         fs::rename(&draft, &path).context("replace", &path)?;
         directory.sync()
@@ -92,8 +149,14 @@ impl Manifest {
             return Err(Error::damaged(&path, "is missing"));
         }
         let identity = getrandom::u64().map_err(std::io::Error::from).context("create", &path)?;
-        let manifest =
-            Manifest { identity, first_segment: 1, first_position: Position(0), lengths: vec![] };
+        let manifest = Manifest {
+            identity,
+            first_segment: 1,
+            first_position: Position(0),
+            lengths: vec![],
+            stamps: [None; 2],
+            is_stamped: false,
+        };
         manifest.save(directory)?;
         Ok(manifest)
     }

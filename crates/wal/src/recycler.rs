@@ -32,6 +32,8 @@ pub struct Recycler {
 pub enum Request {
     /// Make the next segment.
     Prepare,
+    /// Stamp the manifest from now on.
+    Stamp,
     /// Drop the segments before this one, whose first group is at `position`.
     StartAt { segment: u64, position: Position },
 }
@@ -91,6 +93,7 @@ impl Recycler {
             let reply = match request {
                 _ if has_failed => None,
                 Request::Prepare => Some(self.prepare()),
+                Request::Stamp => self.manifest.begin_stamping(&self.directory).err().map(Err),
                 Request::StartAt { segment, position } => {
                     self.start_at(segment, position).err().map(Err)
                 }

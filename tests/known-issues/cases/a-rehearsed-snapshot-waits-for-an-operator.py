@@ -5,14 +5,6 @@ an operator empties it. The three disks look the same if the other two are the r
 """
 from harness import *
 
-
-def put_back(source, node):
-    log = c.dir / f"node-{node}/log"
-    for file in log.iterdir():
-        file.unlink()
-    shutil.copytree(source / f"node-{node}/log", log, dirs_exist_ok=True)
-
-
 with Cluster(3, start=["--partitions", 16]) as c:
     must(c.connect(), "CREATE TABLE t (id bigint PRIMARY KEY)")
     c.control("stop")
@@ -21,12 +13,12 @@ with Cluster(3, start=["--partitions", 16]) as c:
         c.control(verb)
     rehearsal = shutil.copytree(c.dir, c.scratch / "rehearsal")
     for node in range(3):
-        put_back(before, node)
+        c.put_back_snapshot(before, node)
     assert c.control("start").returncode == 0
     must(c.connect(), "INSERT INTO t SELECT generate_series(1, 100)")
     assert c.control("wait").returncode == 0
     c.control("stop")
-    put_back(rehearsal, 2)
+    c.put_back_snapshot(rehearsal, 2)
     c.control("start", "--timeout", 5)
     time.sleep(5)
     found = c.connect(timeout=15).run("SELECT count(*) FROM t")

@@ -17,10 +17,7 @@ with Cluster(3, start=["--partitions", 1]) as c:
     time.sleep(3)
     c.control("stop")
     for node in (0, 1):
-        log = c.dir / f"node-{node}/log"
-        for file in log.iterdir():
-            file.unlink()
-        shutil.copytree(old / f"node-{node}/log", log, dirs_exist_ok=True)
+        c.put_back_snapshot(old, node)
     c.control("start", "--timeout", 5)
     found = c.connect(timeout=15).run("SELECT v FROM t")
     verdict(found.rows == [("old",)] and "the acknowledged 'new' is served as 'old'")

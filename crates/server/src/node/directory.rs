@@ -103,8 +103,21 @@ impl Directory {
         }
     }
 
+    /// Copies may also be put into the directory that `place` names. The log forgets that as it is
+    /// opened, so `place` is made to name other files, unless the operator has deleted it.
+    pub fn note_copied_files(&self) -> Result<()> {
+        if self.path.join("place").exists() && shardline_wal::is_copied(&self.log()) {
+            self.write_place(["replaced 0 1", "", ""].map(String::from))?;
+        }
+        Ok(())
+    }
+
     pub fn record_place(&self, address: &str) -> Result<()> {
-        let (path, place) = (self.path.join("place"), self.place(address)?.join("\n") + "\n");
+        self.write_place(self.place(address)?)
+    }
+
+    fn write_place(&self, place: [String; 3]) -> Result<()> {
+        let (path, place) = (self.path.join("place"), place.join("\n") + "\n");
         if fs::read(&path).is_ok_and(|recorded| recorded == place.as_bytes()) {
             return Ok(());
         }

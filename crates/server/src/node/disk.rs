@@ -16,7 +16,7 @@ use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, bail};
 use rustix::thread::CpuSet;
-use shardline_replication::{Config, LogWrite, Replay, WriteNumber};
+use shardline_replication::{ClusterVersion, Config, LogWrite, Replay, WriteNumber};
 use shardline_transaction::Node;
 use shardline_wal::{Error, Log, Route};
 
@@ -169,11 +169,16 @@ fn write_groups(
     waker: &Waker,
 ) -> Result<(), Error> {
     progress.log_bytes.store(log.bytes(), Ordering::Relaxed);
+    let mut is_stamped = false;
     while let Ok(mut group) = queued.recv() {
         pacer.wait_for_turn();
         group.extend(queued.try_iter().flatten());
         let Some(last) = group.last() else { continue };
         let batches: Vec<&[u8]> = group.iter().map(|write| &write.bytes[..]).collect();
+        if !is_stamped && Replay::version_of(&last.bytes) >= Some(ClusterVersion::RELEASE_0_3) {
+            log.stamp();
+            is_stamped = true;
+        }
         let began = Instant::now();
         log.append(&batches)?;
         if group.iter().any(|write| write.is_only_copy) {

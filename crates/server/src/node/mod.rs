@@ -94,6 +94,7 @@ async fn serve(args: Args) -> Result<Infallible> {
     let directory = Directory::claim(&args.dir)?;
     let profile = args.profile(args.name.clone().or_else(|| directory.name()), &sockets);
     directory.set_name(&profile.name)?;
+    directory.note_copied_files()?;
 
     let mut config = Config::new(profile.clone(), Incarnation(getrandom::u64()?));
     config.disk_queue = disk::longest_queue(args.nodes_on_disk);

@@ -88,12 +88,13 @@ fn a_disk_snapshot_from_a_rehearsal_is_refused() {
     let cluster = cluster_with_table(3);
     let log = |node| cluster.node_dir(node).join("log");
     let snapshot = |name: &str, node| cluster.dir().join(format!("{name}-{node}"));
-    // Within the same directory, so that the node cannot tell.
+    // Within the same directory, and opened once, so that the node cannot tell.
     let put_back = |name, node| {
         fs::read_dir(log(node))
             .unwrap()
             .for_each(|it| fs::remove_file(it.unwrap().path()).unwrap());
         copy(&snapshot(name, node).join("."), &log(node));
+        shardline_wal::Log::open(&log(node), shardline_wal::Route::PageCache, |_| {}).unwrap();
     };
     cluster.run(&["stop"]);
     (0..3).for_each(|node| copy(&log(node), &snapshot("before", node)));
@@ -244,4 +245,37 @@ fn new_inode_numbers_alone_make_no_copy() {
     }
     cluster.run(&["start"]);
     assert_eq!(ask(&mut cluster.connect(0), "SELECT count(*) FROM t"), "0");
+}
+
+#[test]
+fn copies_that_are_put_into_two_existing_logs_are_refused_but_a_change_of_mode_is_no_copy() {
+    let scripts = [
+        "rm log/* && cp -p old/* log",
+        "cp old/* log",
+        // As rsync does, which leaves the files that have not changed.
+        "mv old/segment-* log",
+    ];
+    let cluster = cluster_with_table(3);
+    if fs::metadata(cluster.dir()).unwrap().created().is_err() {
+        return;
+    }
+    let on_two = |script: &str| {
+        cluster.run(&["stop"]);
+        for directory in (0..2).map(|node| cluster.node_dir(node)) {
+            succeed(Command::new("sh").args(["-c", script]).current_dir(directory));
+        }
+    };
+    on_two("chmod -R go-rwx .");
+    cluster.run(&["start"]);
+    for script in scripts {
+        on_two(&format!("rm -rf old && cp -a log old && {script}"));
+        for _ in 0..2 {
+            (0..3).for_each(|node| cluster.restart(node));
+            fail(&mut cluster.command(&["wait", "--timeout", "3"]));
+            cluster.run(&["stop"]);
+        }
+        on_two("rm place");
+        cluster.run(&["start"]);
+        assert_eq!(ask(&mut cluster.connect(0), "SELECT count(*) FROM t"), "0");
+    }
 }

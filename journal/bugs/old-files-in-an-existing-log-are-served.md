@@ -1,0 +1,31 @@
+# Old files that were put into two existing logs were served
+
+## How it showed
+
+As when [two directories are put back](two-directories-that-are-put-back-serve-old-rows.md), but the old files were copied into each node's existing `log`, as `rsync`, `tar` or `cp` would. Old rows were served.
+
+## Cause
+
+Only the directory's identity was recorded, and that had not changed.
+
+## Fix
+
+The log's manifest ends with a *stamp*: a checksum of when it and each listed segment were born, and of when it was written. If the files no longer match it, the node counts as put back.
+It notes that in `place` before it opens the log, which stamps the files anew. So a restart hides nothing, and deleting `place` still vouches for the copy.
+
+**What is left.** `cp -a` or `rsync -a --inplace` over files that still exist keeps their births and restores their times. That passes for a snapshot, unless the log has gained or dropped a segment since the copy was made.
+So does any copy into `log` on a file system that does not tell the time of birth, and one of files from before `cluster finalize`.
+
+## Test
+
+`copies_that_are_put_into_two_existing_logs_are_refused_but_a_change_of_mode_is_no_copy`. It was seen to fail without the fix. The case `two-old-disks-on-three-machines` served old rows from such copies, and now has to void the stamp to imitate a snapshot.
+
+## Cost
+
+Four bytes in the manifest, since cluster version 3. One `stat` for each segment when the manifest is saved, off the path of commits.
+Availability: `touch` on the manifests of two nodes at once has their partitions refused until an operator vouches for one.
+
+## What failed
+
+The only trace of an overwrite in place that restores the times is the inodes' time of change. But `chown`, `chmod`, a hard link or a new security label sets that too, and systemd may change the owner of a service's
+directory as it starts. Intact disks would be refused after a power cut, so that was not built.

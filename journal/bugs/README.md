@@ -163,6 +163,7 @@ and a binary array whose lower bound is 0, as old JDBC drivers send.
 - [Old files that were put into two existing logs were served](old-files-in-an-existing-log-are-served.md)
 - [New inode numbers passed for lost disks](new-inode-numbers-pass-for-lost-disks.md)
 - [Old rows were served if all six onlookers had been away](old-rows-are-served-if-all-onlookers-were-away.md)
+- [A partition that waited for a node was reported as lost](a-waiting-partition-is-reported-as-lost.md)
 - [A disk from before a move of all directories did not rejoin](a-disk-from-before-a-move-does-not-rejoin.md)
 - [A node waited for a removed member that `--join` named](a-node-waits-for-a-removed-seed.md)
 - [A move aborted a block that had undone its writes](a-move-aborts-a-commit-without-writes.md)

@@ -166,16 +166,7 @@ impl Survey {
 
     /// What stalled partitions need that may take an operator.
     fn awaited(&self) -> Vec<String> {
-        let (mut missing, mut without_copy) = (BTreeSet::new(), BTreeSet::new());
-        for copy in self.copies() {
-            match &copy.state {
-                CopyState::Stalled { missing } if missing.is_empty() => {
-                    without_copy.insert(copy.partition);
-                }
-                CopyState::Stalled { missing: nodes } => missing.extend(nodes.iter().copied()),
-                _ => {}
-            }
-        }
+        let (missing, without_copy) = stalls(self.copies().map(|it| (it.partition, &it.state)));
         let down = self.members.keys().filter(|name| !self.reached_at.contains_key(*name));
         let mut needs: Vec<_> = down
             .filter(|name| missing.contains(&NodeId::named(name)))
@@ -284,5 +275,35 @@ impl Survey {
                 [in_use].into_iter().chain(self.copying()).chain(self.awaited()).collect()
             }
         }
+    }
+}
+
+/// The nodes that partitions wait for, and the partitions that wait for none. Only a recovery's
+/// leader calls the roll, so a partition's other copies may know of nobody who is missing.
+fn stalls<'a>(
+    copies: impl Iterator<Item = (PartitionId, &'a CopyState)>,
+) -> (BTreeSet<NodeId>, BTreeSet<PartitionId>) {
+    let mut stalled = BTreeMap::<_, BTreeSet<NodeId>>::new();
+    for (partition, state) in copies {
+        if let CopyState::Stalled { missing } = state {
+            stalled.entry(partition).or_default().extend(missing);
+        }
+    }
+    let missing = stalled.values().flatten().copied().collect();
+    stalled.retain(|_, missing| missing.is_empty());
+    (missing, stalled.into_keys().collect())
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_partition_whose_leader_waits_for_a_node_is_not_reported_as_lost() {
+        let away = NodeId::named("away");
+        let [waits, idle] = [vec![away], vec![]].map(|missing| CopyState::Stalled { missing });
+        let copies = [(0, &idle), (0, &waits), (1, &idle), (1, &idle)];
+        let found = stalls(copies.into_iter().map(|(id, state)| (PartitionId(id), state)));
+        assert_eq!(found, ([away].into(), [PartitionId(1)].into()));
     }
 }

@@ -238,6 +238,7 @@ and a binary array whose lower bound is 0, as old JDBC drivers send.
 - [`to_number` misread text that did not fit its template](sql-to-number-misreads-text.md)
 - [An unused argument raised its error](sql-an-unused-argument-raises-its-error.md)
 - [A locking cursor returned rows that its transaction had changed](sql-a-locking-cursor-returns-changed-rows.md)
+- [A locking loop left out rows that PostgreSQL gives](sql-a-locking-loop-skips-too-many-rows.md)
 - [Open: a `setval` that is rolled back, and some locking cursors](sql-two-differences-left.md)
 - [A function wrote for a join that could have no rows](sql-a-writer-joined-with-nothing.md)
 - [currval gave the number of a row that had not been fetched](sql-currval-counts-unfetched-rows.md)

@@ -83,6 +83,7 @@ impl Binder<'_> {
 
     /// Applies the clauses to one item of `FROM`, whose lockables begin at `first`.
     pub(super) fn lock_item(&mut self, first: usize, source: &mut Source) -> Result<()> {
+        self.has_locking_item |= source.plan.writes_or_locks();
         let name = source.names.first().and_then(|it| it.table.as_ref());
         for LockingClause { items, mode, wait } in &self.locking {
             if !items.is_empty() && !name.is_some_and(|name| items.contains(name)) {
@@ -96,6 +97,9 @@ impl Binder<'_> {
                 for table in self.database.schema.family(lockable.table) {
                     lock_scans(&mut source.plan, table, *mode, *wait);
                 }
+                // PostgreSQL moves the clause into a subquery that sorts or limits.
+                self.has_locking_item |=
+                    source.plan.contains(&|it| matches!(it.operator, Operator::Order(_)));
             }
         }
         Ok(())

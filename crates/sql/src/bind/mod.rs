@@ -110,6 +110,8 @@ pub struct Binder<'a> {
     locking: Vec<locking::LockingClause>,
     /// Whether other statements may run between the rows of the next query that is bound.
     pub is_fetched: bool,
+    /// Whether an item of some `FROM` locks its rows by itself, as PostgreSQL plans it.
+    has_locking_item: bool,
 }
 
 /// The parameters and variables that a statement can see, for one that is bound only as it runs.
@@ -192,6 +194,7 @@ impl<'a> Binder<'a> {
             invoker_needs: Vec::new(),
             locking: Vec::new(),
             is_fetched: false,
+            has_locking_item: false,
         }
     }
 

@@ -22,10 +22,10 @@ pub(super) fn may_be_suspended(select: &SelectStmt) -> bool {
 impl Binder<'_> {
     /// Has the rows of a query's `FROM` carry their marks. Returns an array of those, if there are any.
     pub(super) fn mark_for_recheck(&self, select: &SelectStmt, plan: &mut Plan) -> Option<Expr> {
-        // If only a subquery locks, a sort or a join above it takes its rows at a pace of its own.
+        // If a subquery locks, a sort or a join above it takes its rows at a pace of its own.
         let repeats = |it: &Plan| matches!(it.operator, Operator::Join(_) | Operator::Expand(..));
         let is_paced = !select.sort_clause().is_empty() || plan.contains(&repeats);
-        if !plan.writes_or_locks() || select.locking_clause().is_empty() && is_paced {
+        if !plan.writes_or_locks() || self.has_locking_item && is_paced {
             return None;
         }
         let marked = with_marks(&self.database.schema, plan.clone(), Marks::ToRecheck).ok()?;

@@ -69,6 +69,8 @@ impl LazyRows<'_> {
 pub struct Portal<'a> {
     rows: VecDeque<Row>,
     rest: Option<(LazyRows<'a>, Option<Snapshot<'a>>)>,
+    /// See [`Plan::rechecks`].
+    pub rechecks: bool,
 }
 
 impl Portal<'_> {
@@ -136,14 +138,18 @@ impl Run {
     pub async fn open_portal<'a>(&'a self, frame: &Frame<'a>, plan: &'a Plan) -> Flow<Portal<'a>> {
         if plan.is_repeatable() || plan.writes_anywhere() {
             let rows = self.collect(frame, plan).await?.into_rows().collect();
-            return Ok(Portal { rows, rest: None });
+            return Ok(Portal { rows, rest: None, rechecks: false });
         }
         let snapshot = self.take_snapshot()?;
         let rows = self.lazy_rows(frame, plan);
         if snapshot.is_some() {
             self.txn.set_command(rows.command.without_snapshot());
         }
-        Ok(Portal { rows: VecDeque::new(), rest: Some((rows, snapshot)) })
+        Ok(Portal {
+            rows: VecDeque::new(),
+            rest: Some((rows, snapshot)),
+            rechecks: plan.rechecks(),
+        })
     }
 
     /// Runs all of a query of which only `asked` rows are wanted so far, as for a cursor. The others

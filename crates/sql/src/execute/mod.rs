@@ -136,6 +136,8 @@ pub struct Run {
     pub backfill: Cell<Option<Backfill>>,
     /// Whether a procedure that starts now is the one that the client's statement calls.
     pub awaits_procedure: Cell<bool>,
+    /// How many calls and blocks it is in, within which PostgreSQL lets no procedure commit.
+    pub atomic_depth: Cell<u32>,
     /// Present in a script that runs on its session's node.
     backend: Option<Rc<Backend>>,
     needs_gateway: Cell<bool>,

@@ -41,6 +41,7 @@ pub async fn run_job(engine: SqlEngine, txn: Txn, bytes: Vec<u8>) -> Result<Vec<
         may_leave_backfill: Cell::new(matches!(job, Job::Script { may_leave_backfill: true, .. })),
         backfill: Cell::default(),
         awaits_procedure: Cell::default(),
+        atomic_depth: Cell::new(u32::from(!is_coordinator)),
         backend: txn.here().is_none().then(|| engine.sessions()?.find(pid)).flatten(),
         needs_gateway: Cell::default(),
         is_finishing: Cell::default(),

@@ -11,6 +11,7 @@ use shardline_value::{SqlError, Value};
 
 use super::compile::Function;
 use super::interpreter::{Interpreter, interpret};
+use crate::catalog::{Language, Routine};
 use crate::execute::{Flow, Row, Run};
 use crate::plan::Slot;
 use crate::{Column, bail, refuse};
@@ -87,10 +88,24 @@ impl Procedure {
     }
 }
 
+impl Run {
+    /// Until the result is dropped, what is called counts as unable to commit, if `is_atomic`.
+    pub(super) fn enter(&self, is_atomic: bool) -> impl Drop {
+        let step = u32::from(is_atomic);
+        self.atomic_depth.update(|depth| depth + step);
+        scopeguard::guard((), move |()| self.atomic_depth.update(|depth| depth - step))
+    }
+}
+
+/// Whether it is of a kind that may end its transaction.
+pub(super) fn is_plain_procedure(routine: &Routine) -> bool {
+    let is_plain = !routine.is_definer && routine.settings.is_empty();
+    routine.is_procedure && is_plain && routine.language != Language::Sql
+}
+
 impl Interpreter<'_> {
     pub(super) fn check_may_end_transaction(&self) -> Flow<()> {
-        let routine = &self.function.borrow().routine;
-        let is_plain = routine.is_procedure && !routine.is_definer && routine.settings.is_empty();
+        let is_plain = is_plain_procedure(&self.function.borrow().routine);
         let Procedure { is_alone, is_top_level, .. } = &self.run.backend()?.procedure;
         if !is_plain || !(is_alone.get() || is_top_level.get() && self.is_outermost) {
             bail!(INVALID_TRANSACTION_TERMINATION, "invalid transaction termination");

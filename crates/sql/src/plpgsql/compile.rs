@@ -8,6 +8,7 @@ use pg_raw_parse::Node;
 use shardline_value::{Cast, Coercion, Kind, Result, SqlError, Type, Value};
 
 use super::ahead::opening_reads;
+use super::commit::is_plain_procedure;
 use super::parser;
 use super::program::{Declared, Fragment, FragmentId, Program, Purpose, Target};
 use super::trigger::Firing;
@@ -606,7 +607,11 @@ impl<'a> Compiler<'a> {
         if self.program.is_dynamic {
             footprint.add_anything();
         }
-        if self.program.needs_coordinator {
+        // Which rows its loops leave out depends on whether the session is in a block.
+        let mut plans = units.iter().flatten().filter_map(|unit| unit.plan.as_ref());
+        let asks_session = is_plain_procedure(self.routine) && plans.any(Plan::rechecks);
+        footprint.needs_session |= asks_session;
+        if self.program.needs_coordinator || asks_session {
             footprint.needs_coordinator();
         }
         footprint

@@ -163,6 +163,7 @@ impl Interpreter<'_> {
     }
 
     pub(super) async fn execute(&self, execute: &Execute) -> Flow<()> {
+        let _statement = self.run.enter(true);
         let Some((outcome, _)) = self.outcome(&execute.source, false).await? else { return Ok(()) };
         if let Some((_, row_count)) = self.program.counters {
             self.frame.set(row_count, Value::Int(outcome.tag.count() as i64));

@@ -8,7 +8,7 @@ use shardline_value::{Result, SqlError, Value};
 use smallvec::SmallVec;
 
 use super::ahead::Ahead;
-use super::commit::{Place, Suspended};
+use super::commit::{Place, Suspended, is_plain_procedure};
 use super::compile::{Function, Unit};
 use super::program::*;
 use super::raise::error_items;
@@ -41,6 +41,8 @@ pub(super) struct Interpreter<'a> {
     pub subtransactions: Cell<u32>,
     /// Whether it is the call that a client's `CALL` or `DO` makes.
     pub is_outermost: bool,
+    /// Whether its kind, or that of a caller, keeps it from committing.
+    pub is_atomic: bool,
 }
 
 /// Where to go after a statement.
@@ -83,6 +85,7 @@ pub(super) async fn interpret(
     let is_outermost = run.awaits_procedure.take();
     // A function among the procedure's arguments comes before it.
     scopeguard::defer!(run.awaits_procedure.set(is_outermost));
+    let _call = run.enter(!is_plain_procedure(&function.routine));
     let interpreter = Interpreter {
         run,
         frame,
@@ -96,6 +99,7 @@ pub(super) async fn interpret(
         path: RefCell::default(),
         subtransactions: Cell::new(0),
         is_outermost,
+        is_atomic: run.atomic_depth.get() > 0,
     };
     let routine = &function.routine;
     let start = (is_outermost && function.program.has_rollback).then(|| Box::new(run.attempt()));
@@ -515,7 +519,9 @@ impl Interpreter<'_> {
         let attempt = (!block.handlers.is_empty()).then(|| self.run.attempt());
         let outer = self.subtransactions.get();
         self.subtransactions.set(outer + u32::from(attempt.is_some()));
+        let body = self.run.enter(attempt.is_some());
         let outcome = self.statements(&block.body).await;
+        drop(body);
         self.subtransactions.set(outer);
         let (error, attempt) = match (outcome, attempt) {
             (Err(Stop::Error(error)), Some(attempt)) => (error, attempt),

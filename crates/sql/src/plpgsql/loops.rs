@@ -66,6 +66,8 @@ impl Interpreter<'_> {
             }
             Iteration::Range { .. } | Iteration::Forever | Iteration::While(_) => {}
         }
+        let rechecks = portal.as_ref().is_some_and(|portal| portal.rechecks);
+        let prefetch = |rounds| self.prefetch(iteration, rounds, rechecks);
         let next = loop {
             breathe!(self.run, ROWS_A_STATEMENT);
             let Progress { rounds, range: (first, last, step), .. } = progress;
@@ -81,7 +83,7 @@ impl Interpreter<'_> {
                 }
                 Iteration::Rows(_) | Iteration::Elements(_) | Iteration::Dynamic { .. } => {
                     let row = match &mut portal {
-                        Some(portal) => portal.fetch(self.prefetch(iteration, rounds)).await?,
+                        Some(portal) => portal.fetch(prefetch(rounds)).await?,
                         None => progress.held.as_mut().and_then(|held| {
                             held.next += 1;
                             held.rows.get(held.next - 1).cloned()
@@ -112,7 +114,7 @@ impl Interpreter<'_> {
                     // As in PostgreSQL, the query runs to its end before its transaction does.
                     if let Some(mut portal) = portal {
                         let mut rest = Buffer::default();
-                        while let Some(row) = portal.fetch(self.prefetch(iteration, 1)).await? {
+                        while let Some(row) = portal.fetch(prefetch(1)).await? {
                             rest.push(row);
                         }
                         let rows = rest.into_rows().collect();
@@ -133,12 +135,13 @@ impl Interpreter<'_> {
     }
 
     /// How many rows PostgreSQL reads ahead for a loop: none from a cursor, or where it might commit.
-    fn prefetch(&self, iteration: &Iteration, rounds: i64) -> usize {
-        let is_procedure = self.function.borrow().routine.is_procedure;
+    fn prefetch(&self, iteration: &Iteration, rounds: i64, rechecks: bool) -> usize {
+        // Only the session knows. That is worth a trip to its node if rows may be left out.
+        let is_presumed_alone = self.run.txn.here().is_some() && !rechecks;
         let is_alone = || self.run.backend().is_ok_and(|it| it.procedure.is_alone.get());
         match rounds {
             _ if matches!(iteration, Iteration::Dynamic { source: Source::Query(_), .. }) => 1,
-            _ if is_procedure && (self.run.txn.here().is_some() || is_alone()) => 1,
+            _ if !self.is_atomic && (is_presumed_alone || is_alone()) => 1,
             0 => 10,
             _ => 50,
         }

@@ -212,6 +212,7 @@ and a binary array whose lower bound is 0, as old JDBC drivers send.
 - [Replicas moved to a node that was at its memory limit](replicas-move-to-a-full-node.md)
 - [An open transaction read two tables under one name](schema-a-block-misses-a-hiding-name.md)
 - [An open transaction forgot some of what it had read of the schema](schema-a-block-forgets-what-it-has-read.md)
+- [A block that had missed a setting failed for any change of schema](schema-a-missing-setting-fails-a-block.md)
 - [Blocks that shared no row got `40P01` beside a change of their table](schema-deadlocks-beside-a-change.md)
 - [A scan of an index that waited for an idle row held up its other rows](schema-an-index-scan-holds-up-other-rows.md)
 - [A bulk write held the tables that it had altered while it committed](schema-a-bulk-write-holds-an-altered-table.md)

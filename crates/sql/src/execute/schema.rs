@@ -112,6 +112,10 @@ impl Run {
 
     /// That something is missing, or forbidden, is a fact about the schema like any other.
     pub fn rely_on_error(&self, error: &SqlError, statement: Option<&str>) {
+        // A setting is the session's, and audit triggers often catch the error for one that is unset.
+        if error.message.starts_with("unrecognized configuration parameter") {
+            return;
+        }
         if error.code.as_str().starts_with("42") || error.code == SqlState::INVALID_SCHEMA_NAME {
             self.rely_on([Definer::Anything]);
             self.note_error(error, statement);

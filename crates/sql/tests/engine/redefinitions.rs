@@ -474,6 +474,16 @@ fn an_open_transaction_remembers_what_a_function_or_a_change_of_schema_has_found
 }
 
 #[test]
+fn a_missing_setting_is_no_read_of_the_schema() {
+    for undone in [
+        "SELECT current_setting('app.clerk')",
+        "DO $$BEGIN PERFORM current_setting('app.clerk'); EXCEPTION WHEN others THEN END$$",
+    ] {
+        assert!(outlasts_undone(undone, "CREATE TABLE w ()"), "{undone}");
+    }
+}
+
+#[test]
 fn what_an_open_transaction_has_read_stays_read_when_a_savepoint_undoes_its_change_of_schema() {
     for (read, change) in [
         ("TABLE a", "CREATE TABLE front.a ()"),

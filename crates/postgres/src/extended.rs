@@ -668,6 +668,9 @@ impl Connection<'_> {
                     remainder.rows = Vec::from_iter(remainder.rows.chain(more.rows)).into_iter();
                     (remainder.unfetched, remainder.charge) = (more.unfetched, None);
                 }
+                if remainder.rows.len() > 0 {
+                    remainder.unfetched.drawn.check_current()?;
+                }
                 self.write_rows(shape, None, remainder).await?;
             }
             (PortalState::Finished, _) if parsed.columns.is_some() => {

@@ -8,6 +8,7 @@ use shardline_value::{ErrorFields, SqlError, SqlState};
 
 use crate::batch::Then;
 use crate::connection::Connection;
+use crate::refusal;
 
 /// The notices wait for the statement's answer, outside any one transaction's budget.
 const NOTICE_BYTES_MAX: usize = 16 << 20;
@@ -40,6 +41,8 @@ impl Connection<'_> {
             };
             self.backend.procedure.goes_on(reply.error.is_none());
         }
+        let is_unknown = self.transaction.is_outcome_unknown;
+        reply.error = reply.error.map(|error| refusal::of_later_part(error, is_unknown));
         match reply.outcomes.first_mut().filter(|_| reply.error.is_none()) {
             Some(outcome) => outcome.notices = notices,
             None => reply.notices = notices,

@@ -94,6 +94,17 @@ pub fn savepoint_lost(name: &str) -> SqlError {
         .with_detail("A deadlock, a failover or a cancellation ended the whole transaction.")
 }
 
+/// The usual hints would have a client call a procedure again that has committed some of its work.
+pub fn of_later_part(error: SqlError, is_unknown: bool) -> SqlError {
+    if !is_unknown && !error.hint.as_ref().is_some_and(|it| it.starts_with("Nothing was written")) {
+        return error;
+    }
+    error.with_hint(
+        "What the procedure committed earlier stays. This error concerns only its last \
+         transaction, so call it again only if a repeat is harmless.",
+    )
+}
+
 pub fn interrupted(interruption: Interruption) -> SqlError {
     let cause = match interruption {
         Interruption::Canceled => "user request",

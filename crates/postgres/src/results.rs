@@ -104,7 +104,8 @@ impl Connection<'_> {
         Ok(())
     }
 
-    /// `columns` is needed only if the shape has none.
+    /// `columns` is needed only if the shape has none. The transaction may have committed by now, so
+    /// nothing may be refused here.
     pub async fn write_rows(
         &mut self,
         shape: Shape,
@@ -116,9 +117,6 @@ impl Connection<'_> {
         }
         let limit = shape.limit.as_ref().map_or(usize::MAX, |(limit, _)| *limit);
         let count = remainder.rows.len().min(limit);
-        if count > 0 {
-            remainder.unfetched.drawn.check_current()?;
-        }
         remainder.asked = remainder.asked.saturating_add(limit);
         remainder.unfetched.drawn.catch_up(remainder.asked, &mut self.sequences);
         if let Some(columns) = shape.described.or(columns) {

@@ -690,3 +690,17 @@ fn what_a_cursor_or_a_pipeline_cannot_do_as_in_postgresql_is_refused() {
     assert!(served.is_empty(), "{served:#?}");
     assert_eq!(ask(&mut cluster.connect(0), "SELECT count(*) FROM paid"), "0");
 }
+
+#[test]
+fn a_procedure_that_has_committed_is_not_said_to_have_written_nothing() {
+    let (cluster, mut admin) = bank();
+    let mut client = cluster.connect(0);
+    let debits = format!("DO 'BEGIN LOOP {DEBIT}; COMMIT; END LOOP; END'");
+    let call = std::thread::spawn(move || client.batch_execute(&debits).unwrap_err());
+    eventually("a part has committed", || moved(&mut admin)[0] > 64);
+    cluster.kill(1);
+    cluster.kill(2);
+    let error = call.join().unwrap();
+    let hint = error.as_db_error().and_then(|error| error.hint()).unwrap_or_default();
+    assert!(hint.starts_with("What the procedure committed earlier stays"), "{error:?}");
+}

@@ -241,6 +241,7 @@ and a binary array whose lower bound is 0, as old JDBC drivers send.
 - [A locking cursor returned rows that its transaction had changed](sql-a-locking-cursor-returns-changed-rows.md)
 - [A locking loop left out rows that PostgreSQL gives](sql-a-locking-loop-skips-too-many-rows.md)
 - [A pipeline was refused after it had committed](clients-a-pipeline-is-refused-after-its-commit.md)
+- [A held cursor in a pipeline ran too early](clients-a-held-cursor-in-a-pipeline-runs-early.md)
 - [A procedure that had committed was said to have written nothing](clients-a-procedure-is-said-to-have-written-nothing.md)
 - [Open: a `setval` that is rolled back, and some locking cursors](sql-two-differences-left.md)
 - [A function wrote for a join that could have no rows](sql-a-writer-joined-with-nothing.md)

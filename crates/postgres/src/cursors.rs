@@ -40,6 +40,7 @@ impl Connection<'_> {
                 self.portals.check_name_is_free(name)?;
                 check_room(self.cursors.count(), "cursors")?;
                 check_room_for_rows()?;
+                let is_in_pipeline = bound.is_some() && self.link.socket.next_tag() != Some(b'S');
                 let (prepared, values) = match bound {
                     Some(bound) => bound,
                     None => (self.prepare(query, &[]).await?, Vec::new()),
@@ -48,7 +49,10 @@ impl Connection<'_> {
                 self.cursors.add(Cursor::new(name, columns, *options))?;
                 self.defer(Sink::Declared(name.clone())).push_prepared(&prepared, values);
                 // A held cursor is run to its end when its transaction commits, in PostgreSQL too.
-                if self.transaction.has_several || self.transaction.status != Status::Idle {
+                if is_in_pipeline
+                    || self.transaction.has_several
+                    || self.transaction.status != Status::Idle
+                {
                     self.batch.ask_for(0);
                     // Its commit must know whether it has been suspended.
                     if options.is_held && !self.only_reads(prepared.query()) {

@@ -19,14 +19,25 @@ three times each, on an otherwise idle 32-core VM: 16 nodes, and the load. Media
 
 Only Kestrel's cross-shard transactions were recorded, which are about a third of all.
 
+The same again for 337ed92, which has most of the later fixes too. Kestrel is 11% slower than at f939824; which fixes cost that was not traced.
+
+| Work | | f939824 | 337ed92 |
+|---|---|---|---|
+| Kestrel, flat out | All tx/s | 116,600 (112,100–118,000) | **104,300** (103,700–106,600) |
+| | Cross-shard p99, ms | 23.3 (21.4–25.5) | 25.2 (24.5–26.8) |
+| The same with `running-balance` | All tx/s | 99,500 (97,000–100,500) | **94,000** (92,200–94,600) |
+| | Cross-shard p99, ms | 37.6 (37.6–39.9) | 34.8 (32.6–36.9) |
+| Updates of one row of a published table | tx/s | 16,500 (16,500–18,200) | **13,400** (12,900–14,100) |
+| The same, over 10,000 rows | tx/s | 16,000 (15,700–16,100) | **12,000** (11,800–12,400) |
+
 **Availability.** After two of a partition's nodes have restarted, recovery also waits for up to six other members. Commits to published tables need partition 0.
 A full backup replica stops inserts at its primary. Expiry goes by the slowest clock. Replacing a function or a type, or revoking a right, gives `40001` to the open
 transactions that have used it. A cluster on one machine syncs twice for each commit. `backup` and `restore` first build the schema, which takes time.
 
 **Formats and protocols.** All new messages and records wait for cluster version 3, so the fixes that need them do too.
 
-**Refusals.** Some things that gave a wrong result now give `0A000`. Those most likely to be met are a cursor or a row limit over a function that writes,
-and a binary array whose lower bound is 0, as old JDBC drivers send.
+**Refusals.** Some things that gave a wrong result now give `0A000`. Those most likely to be met are [some cursors and row limits](clients-cursors-over-writers-are-refused.md)
+over a function that writes, and a binary array whose lower bound is not 1, unless [an old JDBC driver](clients-old-jdbc-arrays-are-refused.md) sends it.
 
 ## Found by reading and attacking release 0.2
 

@@ -738,6 +738,66 @@ fn expire_by_trigger_after(reader_node: u16, move_rows: impl FnOnce(&Cluster)) {
 }
 
 #[test]
+fn expiry_spares_an_undelivered_row_that_a_rewrite_has_given_a_found_rows_key() {
+    let cluster = Cluster::start_with(1, &["--partitions", "1"]);
+    let client = &mut cluster.connect(0);
+    let schema = "
+        CREATE TABLE private (at timestamptz); CREATE TABLE t (id int PRIMARY KEY, at date);
+        INSERT INTO t VALUES (1, '2000-01-01'); CREATE PUBLICATION p FOR TABLE t";
+    client.batch_execute(schema).unwrap();
+    create_slot(client, "p");
+    client.batch_execute("ALTER TABLE t SET (ttl_expiration_expression = 'at')").unwrap();
+    sweep_twice(client);
+    client.batch_execute("INSERT INTO t VALUES (10, 'infinity')").unwrap();
+    client.batch_execute("INSERT INTO t VALUES (0, '2000-01-01')").unwrap();
+    client.batch_execute("ALTER TABLE t ALTER id TYPE int USING id + 1").unwrap();
+    let mut reader = Reader::of(&cluster, 0, "p", 0);
+    let [first, _] = [(); 2].map(|()| reader.next().unwrap().end);
+    reader.acknowledge(first);
+    let is_acknowledged =
+        format!("SELECT confirmed_flush_lsn - '0/0' >= {first} FROM pg_replication_slots");
+    eventually("the slot has moved", || ask(client, &is_acknowledged) == "t");
+    sweep_twice(client);
+    assert_eq!(ask(client, "SELECT count(*) FROM t WHERE id = 1"), "1");
+    eventually("the rows have expired", || {
+        if let Event::Keepalive(position) = reader.event().unwrap() {
+            reader.acknowledge(position);
+        }
+        ask(client, "SELECT count(*) FROM t") == "1"
+    });
+}
+
+#[test]
+fn a_row_that_expiry_moves_to_another_partition_leaves_the_old_one() {
+    let cluster = Cluster::start_with(1, &["--partitions", "2"]);
+    let client = &mut cluster.connect(0);
+    let schema = "
+        CREATE TABLE cards (id int PRIMARY KEY, at date); INSERT INTO cards VALUES (1, '2000-01-01');
+        CREATE TABLE t (id int, card int) PARTITION BY LIST (card);
+        CREATE TABLE orphans PARTITION OF t FOR VALUES IN (NULL); CREATE TABLE rest PARTITION OF t DEFAULT;
+        ALTER TABLE orphans REPLICA IDENTITY FULL; ALTER TABLE rest REPLICA IDENTITY FULL;
+        CREATE FUNCTION tidy() RETURNS trigger LANGUAGE plpgsql
+            AS 'BEGIN UPDATE t SET card = NULL WHERE card = OLD.id; RETURN OLD; END';
+        CREATE TRIGGER tidy BEFORE DELETE ON cards FOR EACH ROW EXECUTE FUNCTION tidy();
+        INSERT INTO t VALUES (7, 1); CREATE PUBLICATION p FOR TABLE t WITH (publish_expiry = off)";
+    client.batch_execute(schema).unwrap();
+    create_slot(client, "p");
+    client.batch_execute("ALTER TABLE cards SET (ttl_expiration_expression = 'at')").unwrap();
+    let mut reader = Reader::of(&cluster, 0, "p", 0);
+    assert_eq!(reader.next().unwrap().changes.len(), 2);
+}
+
+/// The second sweep begins only when the first has ended.
+fn sweep_twice(client: &mut postgres::Client) {
+    for _ in 0..2 {
+        let restart = "INSERT INTO private VALUES (now());
+            ALTER TABLE private SET (ttl_expiration_expression = 'at')";
+        client.batch_execute(restart).unwrap();
+        eventually("a sweep has run", || ask(client, "SELECT count(*) FROM private") == "0");
+    }
+}
+
+#[test]
 fn a_cascade_of_expiry_spares_a_row_that_has_changed_since_its_parent_was_found() {
     let cluster = Cluster::start_with(1, &["--partitions", "4"]);
     let client = &mut cluster.connect(0);

@@ -283,7 +283,7 @@ impl Editor<'_> {
                 breathe!(run);
             }
             let changes: Vec<_> = rows.iter().map(Change::insert).collect();
-            run.make_changes(&frame, &relation, &changes, &Credit::none()).await?;
+            run.make_changes(&frame, &relation, &changes, &Credit::none(), false).await?;
         }
         // A function may have changed the schema.
         self.reload();

@@ -106,17 +106,15 @@ impl Run {
                 unreachable!("the leaves of an update can move rows")
             };
             let rows = rows.iter().map(|(old, new)| (&old[..], &new[..]));
-            let (input, mut gone) = (handed_over(frame, &relation, (leaf, delete), rows)?, vec![]);
-            let mut keep = |row: &[Value]| {
-                gone.push(row[width..].to_vec());
-                Ok(true)
-            };
-            self.write_batch(frame, delete, input, &mut keep).await?;
-            let rows = gone.iter().map(|row| (&row[..], &row[..]));
+            let input = handed_over(frame, &relation, (leaf, delete), rows)?;
+            let mut gone = self.propose(frame, delete, &relation, input).await?;
+            self.store(frame, delete, &relation, &mut gone, true).await?;
+            let rows =
+                gone.iter().flat_map(|[old, _]| old).map(|row| (&row[width..], &row[width..]));
             written.extend(self.write_leaf(frame, parent, (&leaves[to], insert), rows).await?);
         }
         self.complete(frame, write, &relation, &mut staying).await?;
-        self.store(frame, write, &relation, &mut staying).await?;
+        self.store(frame, write, &relation, &mut staying, false).await?;
         let stayed = staying.iter().flat_map(|[_, new]| new);
         written.extend(stayed.map(|row| handed_back(parent, leaf, width, row)));
         Ok(written)

@@ -154,11 +154,11 @@ impl Run {
         &self,
         relation: &Relation,
         changes: &[Change<'_>],
+        is_expiry: bool,
     ) -> Flow<Vec<(Place, Access)>> {
         let (mut accesses, handover) = (Vec::new(), Handover::of(relation, changes));
         let is_split = handover.is_some();
-        let (can_withdraw, is_sweep) =
-            (self.has_new_events(), self.assigned.borrow().current.is_sweep);
+        let can_withdraw = self.has_new_events();
 
         let leaving = (0..changes.len()).filter(|&at| is_split && changes[at].old.is_some());
         let rest = (0..changes.len()).map(|at| handover.as_ref().map_or(at, |it| it.order[at]));
@@ -188,7 +188,7 @@ impl Run {
                     (Operation::Update, feed::Change::Arrival(old, new))
                 }
                 (Some(old), Some(new)) => (Operation::Update, feed::Change::Update(old, new)),
-                (Some(old), None) if is_sweep && self.has_new_events() => {
+                (Some(old), None) if is_expiry && self.has_new_events() => {
                     (Operation::Delete, feed::Change::Expiry(old))
                 }
                 (Some(old), None) => (Operation::Delete, feed::Change::Delete(old)),

@@ -123,7 +123,7 @@ impl Run {
             taken.extend(change.iter().flat_map(|[_, new]| new).flat_map(|new| spots_of(new)));
             batch.append(&mut change);
         }
-        self.store(frame, write, relation, &mut batch).await?;
+        self.store(frame, write, relation, &mut batch, false).await?;
         Ok(batch)
     }
 

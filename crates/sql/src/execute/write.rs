@@ -107,7 +107,7 @@ impl Run {
             Action::Upsert(arbiter) => {
                 batch = self.upsert(frame, write, &[*arbiter], batch).await?
             }
-            _ => self.store(frame, write, &relation, &mut batch).await?,
+            _ => self.store(frame, write, &relation, &mut batch, false).await?,
         }
         if write.tells_updates {
             for [old, new] in batch.iter_mut() {
@@ -193,13 +193,14 @@ impl Run {
         write: &Write,
         relation: &Relation,
         batch: &mut Batch,
+        are_moving: bool,
     ) -> Flow<()> {
         self.skip_changed(write, relation, batch).await?;
         let changes =
             batch.iter().map(|[old, new]| Change { old: old.as_deref(), new: new.as_deref() });
         let changes = Vec::from_iter(changes);
         let first = self.events.borrow().len();
-        self.make_changes(frame, relation, &changes, &write.credit).await?;
+        self.make_changes(frame, relation, &changes, &write.credit, are_moving).await?;
         self.queue_exclusions(relation, &changes);
         if write.is_row_by_row {
             self.queue_parent_checks(relation, &changes);
@@ -236,8 +237,14 @@ impl Run {
             .distribution_column()
             .map(|column| self.partition_in(table.bucket_width(column), &row[column]));
         if !is_plain || partition.is_none() || partition != self.here {
-            Box::pin(self.make_changes(frame, &relation, &[Change::insert(&row)], &write.credit))
-                .await?;
+            Box::pin(self.make_changes(
+                frame,
+                &relation,
+                &[Change::insert(&row)],
+                &write.credit,
+                false,
+            ))
+            .await?;
             self.queue_exclusions(&relation, &[Change::insert(&row)]);
             return Ok(sink(&row)?);
         }
@@ -273,12 +280,14 @@ impl Run {
         Ok(new)
     }
 
+    /// `are_moving` is for deletes of rows that an update takes to another leaf.
     pub async fn make_changes(
         &self,
         frame: &Frame<'_>,
         relation: &Relation,
         changes: &[Change<'_>],
         credit: &Credit,
+        are_moving: bool,
     ) -> Flow<()> {
         self.check_current(frame, relation.table.id)?;
         let mut edits = self.edits_for(frame, relation, changes).await?;
@@ -287,12 +296,13 @@ impl Run {
         for key in relation.table.foreign_keys.iter().filter(|_| keeps_references) {
             self.require_parents(relation, key, changes, &mut edits).await?;
         }
+        let is_expiry = !are_moving && self.assigned.borrow().current.is_sweep;
         if !relation.published.is_empty() {
             // These cannot fail, so they need no purposes.
-            edits.accesses.extend(Box::pin(self.events_for(relation, changes)).await?);
+            edits.accesses.extend(Box::pin(self.events_for(relation, changes, is_expiry)).await?);
         }
         self.carry_out(relation, edits, credit).await?;
-        if !relation.published.is_empty() && self.assigned.borrow().current.is_sweep {
+        if !relation.published.is_empty() && is_expiry {
             Box::pin(self.check_delivered(relation, changes)).await?;
         }
         if relation.is_referenced && keeps_references {

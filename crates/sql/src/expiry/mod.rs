@@ -21,7 +21,7 @@ use shardline_transaction::Mode;
 use shardline_value::{Context, Lsn, Result, SqlError, TimeZone, Value};
 pub(crate) use sweeper::Progress;
 pub use sweeper::{ExpiryMetrics, Sweeps, sweep_for_ever};
-use xxhash_rust::xxh3::xxh3_64;
+use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 use crate::catalog::{Oid, Relation, Schema};
 use crate::execute::{Flow, Frame, Run, breathe};
@@ -79,6 +79,11 @@ struct Test<'a> {
 }
 
 impl Test<'_> {
+    /// A rewrite, which can give a row the key of an equal one, changes all digests.
+    fn digest(&self, row: &[u8]) -> u64 {
+        xxh3_64_with_seed(row, self.relation.table.space.0.into())
+    }
+
     fn has_expired(&mut self, key: &[u8], row: &[u8]) -> Result<bool> {
         self.relation.decode(key, row, |column| self.is_wanted[column], &mut self.values);
         for frame in &self.frames {
@@ -168,7 +173,7 @@ async fn find(run: &Run, mut test: Test<'_>, from: &[u8]) -> Flow<Found> {
         }
         match test.has_expired(key, row) {
             Ok(true) => {
-                found.expired.push(Candidate { key: ByteBuf::from(key), digest: xxh3_64(row) });
+                found.expired.push(Candidate { key: ByteBuf::from(key), digest: test.digest(row) });
                 bytes += key.len() + row.len();
             }
             Ok(false) => {}
@@ -191,7 +196,7 @@ async fn delete(
         // A row that is in use is left for the next sweep, so that nobody queues behind this one.
         if !run.txn.is_locked(space, key, Mode::Exclusive)?
             && let Some(row) = run.txn.get(space, key, Mode::Exclusive).await?
-            && (!must_be_unchanged || xxh3_64(&row) == *digest)
+            && (!must_be_unchanged || test.digest(&row) == *digest)
             && test.has_expired(key, &row)?
         {
             rows.push(Value::Array(relation.decode_whole(key, &row).into()));

@@ -281,6 +281,11 @@ over a function that writes, and a binary array whose lower bound is not 1, unle
 - [Expiry deleted rows whose changes from before a rewrite had not been delivered](expiry-misses-a-change-from-before-a-rewrite.md)
 - [A bulk write that had committed still held its rows against `NOWAIT` and `SKIP LOCKED`](nowait-fails-after-a-bulk-commit.md)
 - [Expiry trusted a trigger whose maker had lost the right to make it](expiry-trusts-a-former-trigger-maker.md)
+- [Expiry took an undelivered row for one that it had found before a rewrite](expiry-takes-a-rewritten-row-for-another.md)
+- [A row that expiry moved to another partition was twice in the archive](expiry-leaves-a-moved-row-twice.md)
+- [A restore forgot who had made a trigger](a-restore-forgets-a-triggers-author.md)
+- [The rows of a table that is partitioned by OIDs could not be restored](a-range-of-oids-is-not-restored.md)
+- [A partition's trigger could differ from its parent's, and a restore undid that](a-partitions-trigger-differs-from-its-parents.md)
 - [A leader of cuts that had been paused rested for as long again](a-paused-leader-of-cuts-rests-as-long-again.md)
 - [A move cost a block its locks, if an aggregator delayed its returned work](an-aggregator-delays-a-bounce.md)
 - [A move among long blocks took many times as long as they did](a-move-among-long-blocks-takes-minutes.md)

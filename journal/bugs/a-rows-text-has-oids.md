@@ -12,7 +12,7 @@ Only whole columns were written as names. A row's text is made without the schem
 ## Fix
 
 A row gets names before it is sent, copied, published or made text or JSON (`show_names`), and they are looked up when its text is read (`find_names`).
-A list partition's bound is saved as names too. A range or a hash of OIDs has no such meaning, and is a known issue.
+A list partition's bound is saved as names too. Ranges [came later](a-range-of-oids-is-not-restored.md).
 
 ## Test
 

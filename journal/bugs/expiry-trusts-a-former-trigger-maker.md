@@ -13,4 +13,4 @@ The catalog notes who made each trigger, unless that was a superuser. A sweep fa
 `a_sweep_distrusts_a_trigger_whose_author_has_lost_the_right_to_make_it`, in `server/tests/expiry.rs`. It fails without the fix.
 
 ## Cost
-Such rows do not expire until the owner makes the trigger again. The note is a new row of the catalog, from cluster version 3. Triggers from before that have none, and a dump has no place for it, as in PostgreSQL.
+Such rows do not expire until the owner makes the trigger again. The note is a new row of the catalog, from cluster version 3. Triggers from before that have none. [A backup keeps it](a-restore-forgets-a-triggers-author.md).

@@ -63,6 +63,46 @@ fn awkward_schemas_come_back_with_the_same_answers() {
 }
 
 #[test]
+fn a_restored_trigger_keeps_its_author() {
+    let (source, target) = (small(), small());
+    let mut setup = "CREATE ROLE app; CREATE ROLE gone; CREATE ROLE member IN ROLE shardline;
+        CREATE TABLE calls (way text);
+        CREATE FUNCTION note(way text) RETURNS bool LANGUAGE sql
+            AS 'INSERT INTO calls VALUES (way) RETURNING false';
+        CREATE FUNCTION take() RETURNS trigger LANGUAGE plpgsql
+            AS 'BEGIN PERFORM note(TG_ARGV[0]); RETURN OLD; END';"
+        .to_owned();
+    let cases = [
+        ("app", "WHEN (note('when')) EXECUTE FUNCTION take()"),
+        ("app", "EXECUTE FUNCTION take('argument')"),
+        ("gone", "EXECUTE FUNCTION take('gone')"),
+        ("member", "EXECUTE FUNCTION take('member')"),
+        ("shardline", "EXECUTE FUNCTION take('own')"),
+    ];
+    for (n, (role, action)) in cases.iter().enumerate() {
+        setup += &format!(
+            "CREATE TABLE p{n} (at date) PARTITION BY LIST (at);
+            CREATE TABLE t{n} PARTITION OF p{n} DEFAULT; INSERT INTO t{n} VALUES ('2000-01-01');
+            GRANT TRIGGER ON p{n}, t{n} TO {role}; SET ROLE {role};
+            CREATE TRIGGER \"It's\" AFTER DELETE ON p{n} FOR EACH ROW {action};
+            RESET ROLE; REVOKE TRIGGER ON p{n}, t{n} FROM app, gone;"
+        );
+    }
+    ask(&source, &(setup + "DROP ROLE gone"));
+    let dir = source.dir().join("backup");
+    succeed(&mut backup(&source, &dir));
+    succeed(&mut restore(&target, &dir));
+    for n in 0..cases.len() {
+        ask(&target, &format!("ALTER TABLE t{n} SET (ttl_expiration_expression = 'at')"));
+    }
+    let swept = "SELECT count(swept_at) FROM shardline_expiry";
+    harness::eventually("all are swept", || ask(&target, swept) == (4 * cases.len()).to_string());
+    assert_eq!(ask(&target, "SELECT string_agg(way, ' ' ORDER BY way) FROM calls"), "member own");
+    let forged = "SET ROLE app; SELECT shardline_restore_author('p0', 'It''s', 'shardline')";
+    assert_eq!(harness::ask(&mut target.connect(0), forged), "42501");
+}
+
+#[test]
 fn a_databases_owner_cannot_have_the_tools_run_its_code() {
     let (source, target) = (small(), small());
     ask(&source, "CREATE USER app; CREATE DATABASE shop OWNER app");

@@ -88,6 +88,22 @@ impl PartitionBound {
         }
     }
 
+    /// Each with the part of the key that it is for.
+    pub fn values_mut(&mut self) -> Vec<(usize, &mut Value)> {
+        match self {
+            PartitionBound::List(values) => values.iter_mut().map(|value| (0, value)).collect(),
+            PartitionBound::Range(from, to) => {
+                let ends = [from, to].into_iter().flat_map(|it| it.iter_mut().enumerate());
+                let values = ends.filter_map(|(part, end)| match end {
+                    RangeEnd::At(value) => Some((part, value)),
+                    RangeEnd::Least | RangeEnd::Greatest => None,
+                });
+                values.collect()
+            }
+            PartitionBound::Hash { .. } | PartitionBound::Default => Vec::new(),
+        }
+    }
+
     pub fn sql(&self, context: &Context) -> String {
         let literal = |value: &Value| match value {
             Value::Null => "NULL".to_owned(),

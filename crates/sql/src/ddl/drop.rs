@@ -25,6 +25,13 @@ impl Editor<'_> {
             match self.find(kind, object) {
                 Ok(id) if let Some(trigger) = self.schema.triggers.get(&id) => {
                     targets.push(self.owned(trigger.relation).map(|_| Object::Whole(id))?);
+                    if self.is_fixed_copy(id) {
+                        let name = &trigger.name;
+                        bail!(
+                            DEPENDENT_OBJECTS_STILL_EXIST,
+                            "cannot drop inherited trigger \"{name}\""
+                        );
+                    }
                 }
                 Ok(id)
                     if kind.noun == "function"

@@ -14,6 +14,7 @@ use crate::catalog::{
 };
 use crate::execute::Flow;
 use crate::parse::tree;
+use crate::system::NameOf;
 use crate::{bail, refuse};
 
 impl Editor<'_> {
@@ -211,24 +212,8 @@ impl Editor<'_> {
         let database = Database::draft(&self.schema);
         for of in self.schema.tables.values_mut().filter_map(|it| it.partition_of.as_mut()) {
             let key = bind::partition_key(&database, database.schema.table(of.parent)?)?;
-            let relabel = |part: usize, value: &mut Value| -> Result<()> {
+            for (part, value) in of.bound.values_mut() {
                 *value = database.schema.layout(key[part].ty)?.read(value, &Default::default())?;
-                Ok(())
-            };
-            match &mut of.bound {
-                PartitionBound::List(values) => {
-                    values.iter_mut().try_for_each(|it| relabel(0, it))?
-                }
-                PartitionBound::Range(from, to) => {
-                    for (part, end) in
-                        [from, to].into_iter().flat_map(|it| it.iter_mut().enumerate())
-                    {
-                        if let RangeEnd::At(value) = end {
-                            relabel(part, value)?;
-                        }
-                    }
-                }
-                PartitionBound::Hash { .. } | PartitionBound::Default => {}
             }
         }
         Ok(())
@@ -268,7 +253,14 @@ impl Editor<'_> {
         let database = Database::draft(&self.schema);
         let types: Vec<Type> =
             bind::partition_key(&database, table)?.iter().map(|part| part.ty).collect();
-        let value = |node: Node, ty| -> Result<Value> {
+        let value = |node: Node, ty: Type| -> Result<Value> {
+            if let Some(names) = NameOf::for_type(ty.base())
+                && matches!(node, Node::A_Const(_))
+                && self.run.is_restoring()
+            {
+                return tree::scalar_text(node)
+                    .map_or(Ok(Value::Null), |it| names.find(&database, &it.into()));
+            }
             let expr = Binder::new(&database, Vec::new()).partition_bound(node, ty)?;
             self.run.frame(Vec::new()).eval(&expr, &[])
         };

@@ -12,9 +12,21 @@ use crate::bind::{self, Binder};
 use crate::catalog::{
     Binding, Deferral, Definition, Object, Oid, Operation, Returns, Timing, Trigger, TriggerState,
 };
+use crate::execute::{Flow, Run};
 use crate::parse::lexer::Lexer;
 use crate::parse::tree;
 use crate::{bail, refuse};
+
+/// Notes who made a trigger that a restore has made again. That role may be gone.
+pub async fn restore_author(run: &Run, relation: Oid, trigger: &str, author: &str) -> Flow<()> {
+    run.require_superuser("set a trigger's author")?;
+    let mut editor = Editor::new(run, "");
+    let trigger = editor.schema.trigger_named(relation, trigger)?.id;
+    // No role has a trigger's OID.
+    let author = editor.schema.access.roles.get(author).map_or(trigger, |role| role.id);
+    editor.set_author(trigger, author);
+    editor.finish().await
+}
 
 impl Editor<'_> {
     pub(super) fn create_trigger(&mut self, create: &CreateTrigStmt) -> Result<()> {
@@ -80,7 +92,9 @@ impl Editor<'_> {
                     "CREATE OR REPLACE CONSTRAINT TRIGGER is not supported"
                 )
             }
-            Ok(old) if create.replace && old.deferral.is_none() => trigger.id = old.id,
+            Ok(old) if create.replace && old.deferral.is_none() && !self.is_fixed_copy(old.id) => {
+                trigger.id = old.id
+            }
             Ok(_) => {
                 let relation = self.schema.relation_name(relation).unwrap_or_default();
                 bail!(
@@ -90,13 +104,24 @@ impl Editor<'_> {
             }
             Err(_) => {}
         }
-        if self.schema.access.role(self.caller).is_some_and(|(_, it)| it.superuser) {
-            self.schema.authors.remove(&trigger.id);
-        } else if self.run.txn.client().cluster_version() >= ClusterVersion::RELEASE_0_3 {
-            self.schema.authors.insert(trigger.id, self.caller);
-        }
+        self.set_author(trigger.id, self.caller);
         self.schema.triggers.insert(trigger.id, trigger);
         Ok(())
+    }
+
+    /// A partition's copy of a trigger changes only with its original. An earlier release let it differ.
+    pub(super) fn is_fixed_copy(&self, trigger: Oid) -> bool {
+        let original =
+            self.schema.inherited.get(&trigger).and_then(|id| self.schema.triggers.get(id));
+        original.is_some_and(|it| it.is_for_each_row) && !self.run.is_restoring()
+    }
+
+    fn set_author(&mut self, trigger: Oid, author: Oid) {
+        if self.schema.access.role(author).is_some_and(|(_, it)| it.superuser) {
+            self.schema.authors.remove(&trigger);
+        } else if self.run.txn.client().cluster_version() >= ClusterVersion::RELEASE_0_3 {
+            self.schema.authors.insert(trigger, author);
+        }
     }
 
     fn trigger_function(&self, create: &CreateTrigStmt) -> Result<Oid> {
@@ -242,7 +267,9 @@ impl Editor<'_> {
         new_name: &str,
     ) -> Result<()> {
         let id = self.schema.trigger_named(relation, name)?.id;
-        if self.schema.trigger_named(relation, new_name).is_ok() {
+        if self.is_fixed_copy(id) {
+            bail!(INVALID_TABLE_DEFINITION, "cannot rename inherited trigger \"{name}\"");
+        } else if self.schema.trigger_named(relation, new_name).is_ok() {
             bail!(DUPLICATE_OBJECT, "trigger \"{new_name}\" already exists");
         }
         self.schema.triggers.entry(id).and_modify(|trigger| trigger.name = new_name.into());

@@ -50,6 +50,8 @@ pub enum Builtin {
     AreUnchanged {
         is_limited: bool,
     },
+    /// Since cluster version 3.
+    RestoreAuthor,
 }
 
 #[derive(Clone, Copy)]
@@ -96,6 +98,7 @@ static SIGNATURES: &[Signature] = signatures! {
     create_distributed_table(REGCLASS, TEXT, INTERVAL) -> VOID = CreateDistributedTable;
     create_reference_table(REGCLASS) -> VOID = CreateReferenceTable;
     shardline_dump_sequence(REGCLASS) -> TEXT = DumpSequence;
+    shardline_restore_author(REGCLASS, TEXT, TEXT) -> VOID = RestoreAuthor;
 };
 
 impl Builtin {
@@ -261,6 +264,10 @@ impl Builtin {
             }
             Builtin::CreateDistributedTable => {
                 ddl::distribute(run, relation(), Some(text(1)), arguments.get(2)).await?;
+                "".into()
+            }
+            Builtin::RestoreAuthor => {
+                Box::pin(ddl::restore_author(run, relation(), text(1), text(2))).await?;
                 "".into()
             }
             Builtin::CreateReferenceTable => {

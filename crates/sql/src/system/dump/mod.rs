@@ -30,7 +30,7 @@ use crate::access::{
 use crate::bind::{Binder, EXPIRY};
 use crate::catalog::{
     Attribute, Check, Database, Definition, Identity, Language, Oid, Routine, Schema, SearchPath,
-    Sequence, Support, Table, TriggerState, TypeBody, UserType, names_in,
+    Sequence, Support, Table, Trigger, TriggerState, TypeBody, UserType, names_in,
 };
 use crate::execute::{Flow, Run};
 use crate::{bind, ddl};
@@ -52,15 +52,22 @@ pub fn rows(run: &Run) -> Vec<Record> {
     );
     let is_saved = |table: &&Table| match &table.materialized {
         Some(view) => view.is_populated && schema.is_restoring,
-        None => table.partitioning.is_none(),
+        None => match schema.ancestry(table).filter(|it| objects::is_routed_by_oids(it)).last() {
+            // Its rows may belong in other partitions after a restore.
+            Some(top) => top.id == table.id,
+            None => table.partitioning.is_none(),
+        },
     };
     let mut saved = Vec::from_iter(schema.tables.values().filter(is_saved));
     // Views come last and by name, because a restore makes them in another order.
     saved.sort_by_cached_key(|it| it.materialized.as_ref().map(|_| schema.show(it.id)));
     for table in saved {
-        let partitions = (!table.is_reference()).then(|| run.partitions().count() as i64);
+        let is_leaf = table.partitioning.is_none();
+        let partitions =
+            (is_leaf && !table.is_reference()).then(|| run.partitions().count() as i64);
         let stored = table.visible_columns().filter(|(_, column)| !column.is_generated());
-        let derived = if schema.is_restoring { table.saved_derivations() } else { Vec::new() };
+        let derived =
+            if schema.is_restoring && is_leaf { table.saved_derivations() } else { Vec::new() };
         let columns = list(stored.map(|it| &*it.1.name).chain(derived.iter().map(|it| &*it.1)));
         rows.push(record! { step: "rows", sql: schema.show(table.id), partitions: partitions, columns: columns });
     }
@@ -198,23 +205,41 @@ fn triggers(schema: &Schema) -> Vec<String> {
         sql.push(format!("ALTER TABLE ONLY {} DISABLE TRIGGER ALL", schema.show(table.id)));
     }
     let mut all = Vec::from_iter(schema.triggers.values());
+    let original_of = |trigger: &Trigger| {
+        schema.triggers.get(schema.inherited.get(&trigger.id)?).filter(|it| it.is_for_each_row)
+    };
     // A change to a parent's trigger is handed down, so each partition's own state comes after it.
     all.sort_by_key(|trigger| {
-        let originals = std::iter::successors(Some(&trigger.id), |id| schema.inherited.get(id));
-        originals.count()
+        let depth = schema.tables.get(&trigger.relation).map(|it| schema.ancestry(it).count());
+        (depth.unwrap_or(1), original_of(trigger).is_none())
     });
     for trigger in all {
         let (own, relation) = (name(&trigger.name), schema.show(trigger.relation));
-        if !schema.inherited.contains_key(&trigger.id) {
+        let create = definition::of_trigger(schema, trigger, true);
+        // An earlier release has let a partition's copy be renamed, replaced or dropped.
+        let create = match original_of(trigger) {
+            None => Some(create),
+            Some(original) => {
+                if original.name != trigger.name {
+                    let old = name(&original.name);
+                    sql.push(format!("ALTER TRIGGER {old} ON {relation} RENAME TO {own}"));
+                }
+                let is_replaced = outline(schema, original) != outline(schema, trigger);
+                is_replaced.then(|| create.replacen("CREATE", "CREATE OR REPLACE", 1))
+            }
+        };
+        if let Some(create) = create {
             let rivals = objects::rivals(schema, &trigger.condition);
-            sql.extend(objects::without(
-                schema,
-                rivals,
-                definition::of_trigger(schema, trigger, true),
-            ));
+            sql.extend(objects::without(schema, rivals, create));
+        }
+        let has_choices = trigger.condition.is_some() || !trigger.arguments.is_empty();
+        if let Some(&author) = schema.authors.get(&trigger.id).filter(|_| has_choices) {
+            let author = schema.access.role(author).map_or("", |(name, _)| name);
+            let arguments = [&relation, &trigger.name, author].map(literal).join(", ");
+            sql.push(format!("SELECT pg_catalog.shardline_restore_author({arguments})"));
         }
         let change = match trigger.state {
-            TriggerState::Enabled => schema.inherited.get(&trigger.id).map(|_| "ENABLE"),
+            TriggerState::Enabled => original_of(trigger).map(|_| "ENABLE"),
             TriggerState::Always => Some("ENABLE ALWAYS"),
             TriggerState::Replica => Some("ENABLE REPLICA"),
             TriggerState::Disabled => Some("DISABLE"),
@@ -224,8 +249,21 @@ fn triggers(schema: &Schema) -> Vec<String> {
         sql.extend(
             comment.map(|it| format!("COMMENT ON TRIGGER {own} ON {relation} IS {}", literal(it))),
         );
+        let partitions = schema.partitions_of(trigger.relation).filter(|_| trigger.is_for_each_row);
+        for (partition, _) in partitions {
+            if !schema.triggers_on(partition.id).any(|it| schema.is_copy_of(it.id, trigger.id)) {
+                sql.push(format!("DROP TRIGGER {own} ON {}", schema.show(partition.id)));
+            }
+        }
     }
     sql
+}
+
+/// What a trigger has in common with a partition's copy of it.
+fn outline<'a>(schema: &'a Schema, it: &'a Trigger) -> impl PartialEq + use<'a> {
+    let columns = schema.tables.get(&it.relation).map(|table| table.column_names(&it.columns));
+    let condition = it.condition.as_ref().map(|it| it.expression(schema));
+    (it.timing, &it.operations, columns, it.is_for_each_row, condition, it.routine, &it.arguments)
 }
 
 /// The statement that moves a sequence past every number that any node may have drawn from it.

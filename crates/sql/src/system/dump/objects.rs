@@ -6,7 +6,7 @@
 use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet};
 
-use shardline_value::{Context, Type, Value, quote_identifier as name, quote_literal as literal};
+use shardline_value::{Context, quote_identifier as name, quote_literal as literal};
 
 use super::{
     add_constraint, bare_table, column_list, identity_sequence, routine, sequence_options, subject,
@@ -16,8 +16,9 @@ use crate::access::{Privilege, SUPERUSER_ID};
 use crate::bind;
 use crate::catalog::{
     BucketWidth, Check, Database, Definition, Distribution, Index, IndexKind, Language, Object,
-    Oid, PartitionBound, Routine, Schema, Table, TypeBody, View, named_by,
+    Oid, PartitionBound, Routine, Schema, Strategy, Table, TypeBody, View, named_by,
 };
+use crate::system::NameOf;
 use crate::system::definition::{self, Constraint};
 
 struct Maker<'a> {
@@ -37,7 +38,15 @@ pub fn create_all(schema: &Schema, sql: Vec<String>) -> (Vec<String>, Vec<Oid>) 
     // A grant is to all the extensions that a namespace has so far, so those with the most come first.
     let mut extensions = Vec::from_iter(schema.extensions.keys());
     extensions.sort_by_key(|&&id| Reverse(extension_grants(schema, id).len()));
-    let all = (extensions.into_iter().chain(schema.types.keys()).chain(schema.casts.keys()))
+    // A range of OIDs keeps its meaning only if the objects keep their order.
+    let mut ordered = BTreeSet::new();
+    let is_ranged = |it: &&Table| it.partitioning.iter().any(|it| it.strategy == Strategy::Range);
+    if schema.tables.values().filter(is_ranged).any(is_routed_by_oids) {
+        ordered.extend(schema.relations().map(|(id, ..)| id));
+        ordered.extend(schema.types.keys().chain(schema.routines.keys()));
+    }
+    let all = (extensions.into_iter().chain(&ordered))
+        .chain(schema.types.keys().chain(schema.casts.keys()))
         .chain(schema.tables.keys().chain(schema.sequences.keys()))
         // In the order of their making, so that a view does not meet an overload that came after it.
         .chain(BTreeSet::from_iter(schema.routines.keys().chain(schema.views.keys())));
@@ -67,21 +76,23 @@ pub fn create_all(schema: &Schema, sql: Vec<String>) -> (Vec<String>, Vec<Oid>) 
     (sql, order)
 }
 
-/// An earlier release has let a `regclass` be a partition key. A restore gives the tables other OIDs.
+/// An earlier release has let a type such as `regclass` be a partition key. A restore gives other OIDs.
+pub fn is_routed_by_oids(table: &Table) -> bool {
+    let key = table.partitioning.iter().flat_map(|it| &it.key);
+    let mut columns = key.flat_map(|part| part.columns_of(table.id));
+    columns.any(|it| NameOf::for_type(table.columns[it].ty.base()).is_some())
+}
+
+/// With names in place of such OIDs.
 fn bound(schema: &Schema, parent: Oid, bound: &PartitionBound) -> String {
-    let is_regclass = || {
-        let key = bind::partition_key(&Database::draft(schema), &schema.tables[&parent]);
-        key.is_ok_and(|key| key[0].ty.base() == Type::REGCLASS)
-    };
-    let mut bound = bound.clone();
-    if let PartitionBound::List(values) = &mut bound {
-        let relation = |it: &Value| {
-            Some(Oid(it.as_int()?.try_into().ok()?))
-                .filter(|&id| schema.relation_name(id).is_some())
-        };
-        for value in values {
-            if let Some(id) = relation(value).filter(|_| is_regclass()) {
-                *value = schema.show(id).into();
+    let (parent, mut bound) = (&schema.tables[&parent], bound.clone());
+    if is_routed_by_oids(parent) {
+        let database = Database::draft(schema);
+        let key = bind::partition_key(&database, parent).unwrap_or_default();
+        for (part, value) in bound.values_mut() {
+            let names = key.get(part).and_then(|it| NameOf::for_type(it.ty.base()));
+            if let Some(Ok(name)) = names.map(|it| it.of(&database, value)) {
+                *value = name;
             }
         }
     }

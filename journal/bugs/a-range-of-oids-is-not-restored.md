@@ -1,0 +1,21 @@
+# The rows of a table that is partitioned by OIDs could not be restored
+
+## How it showed
+0.2 let a table be partitioned by a range of `regclass`, or a list of `regtype`. A key such as `(r::int8)` can still be made. `backup` said that such rows could not be loaded.
+
+## Cause
+The rows were saved as names, and most bounds as numbers. A restore gives the objects other numbers, in another order.
+
+## Fix
+Every such bound is saved as a name. If there is such a range, relations, types and routines are made again in the order of their OIDs.
+The rows are saved and loaded through the partitioned table, so each goes where its new number belongs.
+
+## Test
+Three cases of `awkward_schemas_come_back_with_the_same_answers`, in `backup`.
+
+## Cost
+Such a table is read whole, or in pages, and not a partition at a time. Under a hash, its rows may come back in other leaves.
+
+## What is left
+A bound that names nothing stays a number, and a hash may lack some remainders, so a row can fall in a gap. Roles and schemas are made in the order of their names.
+To load a row into its old leaf regardless would hide it from lookups and from its unique keys. To keep the OIDs would need them to be free in the new cluster, which has the restore's own objects.

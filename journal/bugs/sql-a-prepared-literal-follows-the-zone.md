@@ -12,7 +12,7 @@ Sessions share plans, so such a literal is read at each execution.
 
 Preparing also makes a text in which those literals have their offsets. It runs in place of the first if the zone may have changed.
 To run it always would store other text if a column became `text` meanwhile. Still open: literals in a function's body, whose plan
-is not a session's own, strings that are not in plain quotes, and `'now'` and the like.
+is not a session's own, strings with escapes or tagged quotes, a row's text, an untyped string in a `UNION`, one in a `DECLARE`, and `'now'` and the like.
 
 ## Test
 

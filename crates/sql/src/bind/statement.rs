@@ -251,9 +251,13 @@ fn zoned_literals(text: &str, mut times: Vec<(usize, String, Type)>) -> Vec<(Ran
         let lower = string.to_ascii_lowercase();
         let is_relative =
             ["now", "today", "tomorrow", "yesterday"].iter().any(|it| lower.contains(it));
-        let is_plain = text.get(*at..)?.starts_with(&format!("'{string}'"));
-        (is_zoned && is_plain && !is_relative && readings.iter().all(|it| it.2 == *ty))
-            .then(|| (at + 1..at + 1 + string.len(), *ty))
+        let rest = text.get(*at..)?;
+        let mut quotes = [("'", "'"), ("E'", "'"), ("e'", "'"), ("$$", "$$")].into_iter();
+        let (open, _) =
+            quotes.find(|(open, close)| rest.starts_with(&[open, &**string, close].concat()))?;
+        let start = at + open.len();
+        (is_zoned && !is_relative && readings.iter().all(|it| it.2 == *ty))
+            .then(|| (start..start + string.len(), *ty))
     });
     literals.collect()
 }

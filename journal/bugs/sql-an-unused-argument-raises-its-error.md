@@ -10,7 +10,7 @@ The body [took the place of its call](sql-values-and-unused-arguments.md) only f
 
 ## Fix
 
-It now does so too for an argument that may fail for some row. Still open: a function that an index calls, whose calls must stay as they
+It now does so too for an argument that may fail for some row, and beside an aggregate that the body uses. Still open: a function that an index calls, whose calls must stay as they
 are to be matched, and stored definitions, where an index could come to hold a body that it has not recorded.
 
 ## Test
@@ -19,4 +19,4 @@ are to be matched, and stored definitions, where an index could come to hold a b
 
 ## Cost
 
-Planning such a call binds the body once more, and goes over the tables' indexes.
+Planning such a call binds the body once more, and goes over the tables' indexes. An ungrouped column in an unused argument is no longer an error.

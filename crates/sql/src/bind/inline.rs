@@ -68,9 +68,8 @@ impl Binder<'_> {
         routine: &Routine,
         arguments: &[Expr],
     ) -> Option<Expr> {
-        let shapes_query = |part: &Expr| {
-            matches!(part, Expr::Apply(Op::Set(_) | Op::Aggregate(_) | Op::Window(_), _))
-        };
+        let shapes_query = |part: &Expr| matches!(part, Expr::Apply(Op::Set(_) | Op::Window(_), _));
+        let is_aggregate = |part: &Expr| matches!(part, Expr::Apply(Op::Aggregate(_), _));
         // A call that an index has must stay as it is, to be matched.
         let is_indexed = || {
             let mut derivations = self.database.schema.tables.values().flat_map(Table::derivations);
@@ -110,6 +109,8 @@ impl Binder<'_> {
         if !binder.needs.iter().all(|it| it.1 == Privilege::Nothing)
             || routine.is_immutable && !body.is_immutable()
             || counted().any(|(it, &uses)| uses > 1 && !(it.is_movable() && it.may_be_copied()))
+            // Without its aggregate, the query might no longer be grouped.
+            || counted().any(|(it, &uses)| uses == 0 && it.contains(&is_aggregate))
             || !counted().any(|(it, &uses)| shows(it) && (is_lazy || uses == 0))
         {
             return None;

@@ -30,7 +30,9 @@ mod session;
 mod system;
 
 pub use access::{DATABASE, Role, SUPERUSER, Verifier};
-pub use ddl::{Backfill, BackfillStep, BatchDone, drop_abandoned_indexes_for_ever};
+pub use ddl::{
+    Backfill, BackfillStep, BatchDone, drop_abandoned_indexes_for_ever, rebuild_outdated_tables,
+};
 pub use engine::{Coordinator, SqlEngine};
 pub use execute::{Suspended, Unfetched};
 pub use expiry::{ExpiryMetrics, Sweeps, compare_clocks_for_ever, sweep_for_ever};

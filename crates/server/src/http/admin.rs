@@ -24,10 +24,19 @@ pub const MAX_PARTITIONS: u32 = 1 << 16;
 #[derive(Clone, Debug, Deserialize, Serialize)]
 #[serde(tag = "order", rename_all = "snake_case")]
 pub enum Order {
-    Bootstrap { partitions: u32 },
-    Join { peer_address: String },
-    SetState { node: String, state: MemberState },
+    Bootstrap {
+        partitions: u32,
+    },
+    Join {
+        peer_address: String,
+    },
+    SetState {
+        node: String,
+        state: MemberState,
+    },
     Finalize,
+    /// Rebuilds what the previous release has worked out otherwise. It is answered when that has ended.
+    Rebuild,
     Stop,
 }
 
@@ -63,6 +72,9 @@ async fn obey(State(node): State<Handle>, Json(order): Json<Order>) -> (StatusCo
         );
     }
     tracing::info!(?order, "an operator's order");
+    if let Order::Rebuild = order {
+        return rebuild(node).await;
+    }
     let is_stop = matches!(order, Order::Stop);
     let logged =
         |server: &Server| carry_out(server, order).map(|()| server.driver.node.log_horizon());
@@ -77,6 +89,26 @@ async fn obey(State(node): State<Handle>, Json(order): Json<Order>) -> (StatusCo
     (StatusCode::OK, String::new())
 }
 
+async fn rebuild(node: Handle) -> (StatusCode, String) {
+    let start = |server: &Server| {
+        let client = server.driver.node.client();
+        let task =
+            Box::pin(shardline_sql::rebuild_outdated_tables(server.engine.clone(), client.clone()));
+        tokio::task::spawn_local(async move {
+            let pause = async |rest| {
+                client.rest(rest).await;
+                None
+            };
+            shardline_fiber::run(task, pause).await.ok()
+        })
+    };
+    match node.ask(start).await.await {
+        Ok(Some(failures)) if failures.is_empty() => (StatusCode::OK, String::new()),
+        Ok(Some(failures)) => (StatusCode::CONFLICT, failures.join("\n")),
+        _ => (StatusCode::INTERNAL_SERVER_ERROR, String::new()),
+    }
+}
+
 fn carry_out(server: &Server, order: Order) -> Result<(), Refusal> {
     let node = &server.driver.node;
     match order {
@@ -86,6 +118,7 @@ fn carry_out(server: &Server, order: Order) -> Result<(), Refusal> {
             node.set_member_state(NodeId::named(&name), state)?;
         }
         Order::Finalize => node.finalize()?,
+        Order::Rebuild => unreachable!("it is not done at once"),
         Order::Stop => {
             tokio::task::spawn_local(async {
                 // Time for the reply to leave.

@@ -8,6 +8,7 @@ use serde::de::DeserializeOwned;
 use shardline_replication::Status;
 use ureq::http::Response;
 use ureq::tls::{Certificate, RootCerts, TlsConfig};
+use ureq::typestate::WithBody;
 use ureq::{Agent, Body, RequestBuilder};
 
 use crate::certs::{self, OperatorCredentials};
@@ -64,7 +65,16 @@ impl Api {
     }
 
     pub fn order(&self, address: &str, order: &Order) -> Result<()> {
-        let request = self.authorize(self.agent.post(self.url(address, admin::ORDER)));
+        self.send(self.agent.post(self.url(address, admin::ORDER)), order)
+    }
+
+    pub fn order_within(&self, address: &str, order: &Order, limit: Duration) -> Result<()> {
+        let request = self.agent.post(self.url(address, admin::ORDER));
+        self.send(request.config().timeout_global(Some(limit)).build(), order)
+    }
+
+    fn send(&self, request: RequestBuilder<WithBody>, order: &Order) -> Result<()> {
+        let request = self.authorize(request);
         let json = serde_json::to_vec(order)?;
         accepted(request.content_type("application/json").send(json)).map(drop)
     }

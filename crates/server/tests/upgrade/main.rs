@@ -243,3 +243,135 @@ fn an_index_with_the_previous_releases_matches_is_not_read() {
     plan_of(&format!("{digits} = '0' AND upper(code) = 'ABC01234XYZ'"));
     assert!(plan_of("substring(code, 1, 3) = 'abc'").contains("unaffected"));
 }
+
+/// For `abc01234xyz` the previous release gave `01234`, and this one gives `0`.
+const DIGITS: &str = r"(regexp_match(code, '(.*?)(\d+)(.*)'))[2]";
+
+/// A cluster of this release, not yet finalized, in which the previous one has run some statements.
+fn upgraded_after(setup: &str) -> Cluster {
+    let old = &PathBuf::from(std::env::var_os("PREVIOUS_RELEASE").expect("the path of its binary"));
+    let cluster = Cluster::start_by(old, 1, &["--partitions", "4"]);
+    cluster.connect(0).batch_execute(setup).unwrap();
+    cluster.kill(0);
+    restart(&cluster, 0, Path::new(harness::PROGRAM));
+    cluster
+}
+
+/// The first value of each row, or else the error's code.
+fn answer(cluster: &Cluster, sql: &str) -> String {
+    let first = |message: &SimpleQueryMessage| match message {
+        SimpleQueryMessage::Row(row) => row.get(0).map(String::from),
+        _ => None,
+    };
+    match cluster.connect(0).simple_query(sql) {
+        Ok(messages) => Vec::from_iter(messages.iter().filter_map(first)).join(" "),
+        Err(error) => error.code().unwrap().code().into(),
+    }
+}
+
+#[test]
+#[ignore = "run by make test-upgrade"]
+fn an_index_with_the_previous_releases_matches_admits_no_duplicate() {
+    let tables = ["few", "many", "generated", "excluding"];
+    let cluster = upgraded_after(&format!(
+        "CREATE TABLE few (id int PRIMARY KEY, code text); CREATE UNIQUE INDEX ON few (({DIGITS}));
+        CREATE TABLE many (LIKE few INCLUDING ALL);
+        INSERT INTO many SELECT -i FROM generate_series(1, 11000) i;
+        CREATE TABLE generated (id int, code text, digits text GENERATED ALWAYS AS ({DIGITS}) STORED PRIMARY KEY);
+        CREATE TABLE excluding (id int, code text, EXCLUDE (({DIGITS}) WITH =));
+        {}",
+        tables.map(|it| format!("INSERT INTO {it} VALUES (1, 'abc01234xyz')")).join(";")
+    ));
+    let insert = |row: &str| tables.map(|it| answer(&cluster, &format!("INSERT INTO {it} {row}")));
+    assert_eq!(insert("VALUES (2, '7')"), ["", "", "", "55000"]);
+    assert_eq!(insert("VALUES (3, '0')"), ["23505", "23505", "23505", "55000"]);
+    assert_eq!(answer(&cluster, "UPDATE few SET code = '0' WHERE id = 2"), "23505");
+    let upsert = "INSERT INTO few VALUES (3, '0') ON CONFLICT DO NOTHING";
+    assert_eq!(answer(&cluster, upsert), "55000");
+
+    cluster.run(&["finalize"]);
+    assert_eq!(insert("VALUES (3, '0')"), ["23505", "23505", "23505", "23P01"]);
+    assert_eq!(answer(&cluster, upsert), "");
+    assert_eq!(answer(&cluster, "SELECT digits FROM generated WHERE id = 1"), "0");
+    let lookup = format!("SELECT id FROM few WHERE {DIGITS} = '0'");
+    assert_eq!(answer(&cluster, &lookup), "1");
+    assert!(answer(&cluster, &format!("EXPLAIN {lookup}")).contains("Index Scan"));
+}
+
+#[test]
+#[ignore = "run by make test-upgrade"]
+fn rows_that_the_previous_release_misplaced_are_found_and_moved() {
+    let cluster = upgraded_after(&format!(
+        "CREATE TABLE t (id int, code text) PARTITION BY LIST (({DIGITS}));
+        CREATE TABLE zero PARTITION OF t FOR VALUES IN ('0'); CREATE TABLE rest PARTITION OF t DEFAULT;
+        INSERT INTO t SELECT generate_series(1, 3), 'abc01234xyz'"
+    ));
+    let lookup = format!("SELECT id FROM t WHERE {DIGITS} = '0' ORDER BY id");
+    assert_eq!(answer(&cluster, &lookup), "1 2 3");
+    answer(&cluster, "DELETE FROM t WHERE id = 1; UPDATE t SET id = 4 WHERE id = 2");
+    assert_eq!(answer(&cluster, &lookup), "3 4");
+    assert!(fail(&mut cluster.command(&["finalize"])).contains("(3, abc01234xyz)"));
+    let saved = "SELECT sql FROM shardline_dump WHERE step = 'rows'";
+    assert_eq!(answer(&cluster, saved), "public.t", "a restore must route the rows anew");
+    answer(&cluster, "UPDATE t SET code = code");
+    cluster.run(&["finalize"]);
+    assert_eq!(answer(&cluster, "SELECT id FROM zero ORDER BY id"), "3 4");
+    assert!(answer(&cluster, &format!("EXPLAIN {lookup}")).contains("Prune"));
+}
+
+#[test]
+#[ignore = "run by make test-upgrade"]
+fn a_backup_saves_no_value_that_could_not_be_rebuilt() {
+    let cluster = upgraded_after(&format!(
+        "CREATE FUNCTION digits(code text) RETURNS text IMMUTABLE RETURN {DIGITS};
+        CREATE TABLE t (code text, digits text GENERATED ALWAYS AS (digits(code)) STORED CHECK (digits <> '0'));
+        INSERT INTO t VALUES ('abc01234xyz')"
+    ));
+    assert!(fail(&mut cluster.command(&["finalize"])).contains("t_digits_check"));
+    let saved =
+        "SET shardline.restoring = on; SELECT columns FROM shardline_dump WHERE step = 'rows'";
+    assert_eq!(answer(&cluster, saved), "code");
+    answer(&cluster, "ALTER TABLE t DROP CONSTRAINT t_digits_check; REINDEX TABLE t");
+    assert_eq!(answer(&cluster, saved), "code, digits");
+    assert_eq!(answer(&cluster, "SELECT digits FROM t"), "0");
+}
+
+#[test]
+#[ignore = "run by make test-upgrade"]
+fn indexes_on_ordinary_patterns_are_read_throughout_an_upgrade() {
+    let expressions = [
+        r"regexp_replace(code, '\D', '', 'g')",
+        "substring(code FROM '@(.*)$')",
+        "code ~ '^(GB|IE)[0-9]{2}'",
+        "jsonb_path_query_first(data, '$.id')",
+        "~id",
+    ];
+    let indexes = expressions.map(|it| format!("CREATE INDEX ON t (({it}))")).join(";");
+    let cluster =
+        upgraded_after(&format!("CREATE TABLE t (id int, code text, data jsonb); {indexes}"));
+    for expression in expressions {
+        let plan = answer(&cluster, &format!("EXPLAIN SELECT FROM t WHERE ({expression}) = '1'"));
+        assert!(plan.contains("Index Scan"), "{expression}: {plan}");
+    }
+}
+
+#[test]
+#[ignore = "run by make test-upgrade"]
+fn the_previous_release_can_send_writes_of_an_outdated_index() {
+    let old = &PathBuf::from(std::env::var_os("PREVIOUS_RELEASE").expect("the path of its binary"));
+    let cluster = Cluster::start_by(old, 3, &["--partitions", "12"]);
+    let setup = format!(
+        "CREATE TABLE t (id int PRIMARY KEY, code text); CREATE UNIQUE INDEX ON t (id, ({DIGITS}))"
+    );
+    cluster.connect(0).batch_execute(&setup).unwrap();
+    cluster.kill(1);
+    restart(&cluster, 1, Path::new(harness::PROGRAM));
+    cluster.run(&["drain", "--node", "2"]);
+    let inserts = String::from_iter((0..50).map(|id| format!("INSERT INTO t VALUES ({id}, '1');")));
+    let mut outcome = String::new();
+    eventually("the block ends", || {
+        outcome = answer(&cluster, &format!("BEGIN; {inserts} SELECT count(*) FROM t; COMMIT"));
+        outcome != "40001"
+    });
+    assert_eq!(outcome, "50");
+}

@@ -44,7 +44,9 @@ pub use definition::{
 };
 pub use expiry::{EXPIRY, as_expiry, delete_rows, expiry};
 pub use expression::{column_name, numbered};
-pub use partition::{PARTITION_KEY, partition_condition, partition_key, partition_levels};
+pub use partition::{
+    PARTITION_KEY, has_outdated_key, partition_condition, partition_key, partition_levels,
+};
 use pg_raw_parse::Node;
 pub use publication::{ROW_FILTER, as_row_filter, row_filter};
 pub use row::record;

@@ -23,6 +23,12 @@ pub fn partition_key(database: &Database, table: &Table) -> Result<Vec<Typed>> {
         .collect()
 }
 
+/// Whether release 0.2 may have put a table's rows in other partitions than its key now gives.
+pub fn has_outdated_key(database: &Database, table: &Table) -> Result<bool> {
+    let parts = table.partitioning.iter().flat_map(|partitioning| &partitioning.key);
+    Ok(parts.zip(partition_key(database, table)?).any(|(part, it)| part.is_outdated(&it.expr)))
+}
+
 /// The bounds of a partition and of its ancestors, with their keys over the row of one of its relatives.
 pub fn partition_levels(
     database: &Database,

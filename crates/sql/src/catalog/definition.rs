@@ -11,6 +11,7 @@ use serde::{Deserialize, Serialize};
 use shardline_value::{Type, Value};
 
 use super::{Object, Oid};
+use crate::plan::Expr;
 
 /// Makes a query of an expression, for the parser.
 pub const EXPRESSION_PREFIX: &str = "SELECT ";
@@ -85,8 +86,9 @@ impl Definition {
         self.bindings.insert(Self::WHOLE, Binding::Corrected);
     }
 
-    pub fn is_corrected(&self) -> bool {
-        self.bindings.contains_key(&Self::WHOLE)
+    /// Whether release 0.2 may have stored other values than `expr`, which it is bound to, gives now.
+    pub fn is_outdated(&self, expr: &Expr) -> bool {
+        !self.bindings.contains_key(&Self::WHOLE) && expr.has_corrected_function()
     }
 
     /// The positions of the columns of a table that it uses.

@@ -6,6 +6,7 @@
 //! row's key is appended to them as well.
 
 use std::cell::RefCell;
+use std::collections::BTreeSet;
 
 use shardline_value::{Result, Type, Value, key, row};
 
@@ -24,12 +25,19 @@ pub struct Relation {
     pub calling_checks: Vec<(usize, Expr)>,
     /// The generated columns and the hidden columns of indexes, each with what it must equal.
     pub derived: Vec<(usize, Expr)>,
+    /// Those in which release 0.2 may have stored values that their expressions no longer give.
+    pub outdated: Vec<usize>,
+    /// If it has such columns and many rows: hashes of the keys that a write must take care over.
+    pub suspect_keys: RefCell<Option<BTreeSet<u64>>>,
     /// The columns that hold the labels of enums, each with what gives it today's.
     labeled: Vec<(usize, Expr)>,
     pub not_null: Vec<usize>,
+    /// The bounds that its rows are known to be within.
     pub partition_levels: Vec<PartitionLevel>,
     /// The partitions that hold its rows, if it is partitioned.
     pub leaves: Vec<Oid>,
+    /// Whether release 0.2 may have put some rows in the wrong ones.
+    pub may_have_misplaced_rows: bool,
     /// Whether any foreign key points at it.
     pub is_referenced: bool,
     /// The writes that go to the change feed.
@@ -61,7 +69,7 @@ impl Relation {
             _ => 2,
         });
         let (mut checks, mut with_bound) = (checks.collect::<Result<Vec<_>>>()?, table.clone());
-        let partition_levels = bind::partition_levels(database, table, table)?;
+        let mut partition_levels = bind::partition_levels(database, table, table)?;
         if let Some(bound) = bind::partition_condition(&partition_levels) {
             let (name, condition, columns) =
                 (String::new(), Definition::default(), bound.columns());
@@ -74,6 +82,15 @@ impl Relation {
             });
             checks.push(bound);
         }
+        let mut parents = database.schema.ancestry(table).skip(1);
+        partition_levels.retain(|level| {
+            let parts =
+                parents.next().into_iter().flat_map(|it| &it.partitioning).flat_map(|it| &it.key);
+            !parts.zip(&level.key).any(|(part, expr)| part.is_outdated(expr))
+        });
+        let outdated = derived.iter().filter(|(column, expr)| {
+            table.columns[*column].derivation.as_ref().is_some_and(|it| it.is_outdated(expr))
+        });
         let calling = checks.iter_mut().enumerate().filter(|(_, check)| check.waits());
         let calling_checks = calling
             .map(|(at, check)| (at, std::mem::replace(check, Expr::constant(true))))
@@ -82,7 +99,18 @@ impl Relation {
             let read = database.schema.relabeling(column.ty)?;
             Some((position, Expr::Apply(read, vec![Expr::Column(position)])))
         });
+        let mut may_have_misplaced_rows = false;
+        if table.partitioning.is_some() {
+            let below = database.schema.family(table.id).into_iter().skip(1);
+            let below = below.map(|id| &database.schema.tables[&id]);
+            for relative in database.schema.ancestry(table).chain(below) {
+                may_have_misplaced_rows |= bind::has_outdated_key(database, relative)?;
+            }
+        }
         Ok(Relation {
+            may_have_misplaced_rows,
+            outdated: outdated.map(|it| it.0).collect(),
+            suspect_keys: RefCell::default(),
             labeled: labeled.collect(),
             calling_checks,
             partition_levels,
@@ -132,11 +160,11 @@ impl Relation {
 
     /// Whether release 0.2 may have stored values in a derived column that its expression no longer gives.
     pub fn may_be_stale(&self, column: usize) -> bool {
-        let concerned = [Some(column), self.condition_of(column)];
-        self.derived.iter().filter(|it| concerned.contains(&Some(it.0))).any(|(column, expr)| {
-            let definition = self.table.columns[*column].derivation.as_ref();
-            !definition.is_some_and(Definition::is_corrected) && expr.has_corrected_function()
-        })
+        !self.outdated.is_empty()
+            && [Some(column), self.condition_of(column)]
+                .iter()
+                .flatten()
+                .any(|it| self.outdated.contains(it))
     }
 
     /// The conjuncts of the `WHERE` that a hidden column stands for.

@@ -145,7 +145,7 @@ impl Editor<'_> {
             let checked = binder.constrain(checked, ty)?;
             let table = database.schema.table(table)?;
             self.row_locks.set(Some(self.row_locks_of([table].into_iter())));
-            for share in self.shares(table) {
+            for share in self.run.shares(table) {
                 for row in self.read_share(table, &share).await?.iter() {
                     frame.eval(&checked, row)?;
                 }

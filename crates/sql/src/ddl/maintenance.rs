@@ -1,5 +1,6 @@
 //! What only tunes or tidies PostgreSQL's files. Rows are in memory here, with no dead versions and
-//! no statistics, so these change no answer and are accepted as done.
+//! no statistics, so these change no answer and are accepted as done. For the one use of `REINDEX`, see
+//! `outdated`.
 
 use pg_raw_parse::Node;
 use pg_raw_parse::nodes::{AlterTableCmd, DefElem};

@@ -29,6 +29,7 @@ mod materialized;
 mod namespace;
 mod object;
 mod online;
+mod outdated;
 mod owner;
 mod partition;
 mod publication;
@@ -55,6 +56,7 @@ pub use expiry::expiry_hint;
 pub use materialized::RESTORED;
 pub(crate) use online::BackfillKind;
 pub use online::{Backfill, BackfillStep, BatchDone};
+pub use outdated::rebuild_outdated_tables;
 use pg_raw_parse::Node;
 use pg_raw_parse::raw::{DiscardMode, ObjectType};
 pub use publication::publication_comment;
@@ -132,10 +134,16 @@ pub fn run<'a>(run: &'a Run, text: &'a str, variables: Variables<'a>) -> Boxed<'
             }
             Node::DiscardStmt(_) => editor.close_temporary().map(|()| "DISCARD TEMP")?,
             Node::SelectStmt(select) => return editor.select_into(select, variables).await,
-            Node::VacuumStmt(_)
-            | Node::ReindexStmt(_)
-            | Node::ClusterStmt(_)
-            | Node::CheckPointStmt(_) => return Ok(editor.maintain(tree.root())?.into()),
+            Node::ReindexStmt(reindex) => {
+                let tag = editor.maintain(tree.root())?;
+                if !editor.rebuild_outdated(reindex)? {
+                    return Ok(tag.into());
+                }
+                tag
+            }
+            Node::VacuumStmt(_) | Node::ClusterStmt(_) | Node::CheckPointStmt(_) => {
+                return Ok(editor.maintain(tree.root())?.into());
+            }
             node if let Some(tag) = maintenance::about_statistics(node) => return Ok(tag.into()),
             Node::CreateTableAsStmt(create) => {
                 return editor.create_table_as(create, variables).await;
@@ -379,7 +387,8 @@ impl<'a> Editor<'a> {
             },
         )?;
         if is_corrected
-            && [crate::bind::INDEX_EXPRESSION, crate::bind::GENERATION].contains(&clause)
+            && [crate::bind::INDEX_EXPRESSION, crate::bind::GENERATION, crate::bind::PARTITION_KEY]
+                .contains(&clause)
             && context.1 >= ClusterVersion::RELEASE_0_3
         {
             definition.mark_corrected();

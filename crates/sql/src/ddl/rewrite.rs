@@ -14,9 +14,6 @@ use crate::execute::{Buffer, Change, Flow, Stop, breathe};
 use crate::plan::{Credit, Expr, Gather, Route, Scan};
 use crate::refuse;
 
-/// A table is read this many partitions at a time, so that all of it need not fit on one node.
-const PARTITIONS_AT_ONCE: usize = 32;
-
 /// What a statement has yet to do to the rows of one table.
 pub struct Pending {
     /// The definition that they are stored by.
@@ -155,7 +152,7 @@ impl Editor<'_> {
         }
         let (run, relation) = (self.run, self.run.database().relation(table)?);
         let (frame, table) = (run.frame(Vec::new()), &relation.table);
-        for share in self.shares(table) {
+        for share in self.run.shares(table) {
             let rows = self.read_share(table, &share).await?;
             match consequence {
                 Consequence::Fill(id) => {
@@ -241,6 +238,7 @@ impl Editor<'_> {
         old.columns.iter_mut().filter(|column| column.is_derived()).for_each(Attribute::retire);
         self.schema.tables.insert(old.id, old.clone());
         self.lay_out(id);
+        self.mark_derivations(id)?;
         // The rows that a row refers to may not have been copied yet.
         let foreign_keys = std::mem::take(&mut self.table(id).foreign_keys);
         self.schema.being_rewritten.insert(id);
@@ -263,7 +261,7 @@ impl Editor<'_> {
         let columns = relation.table.columns.iter().zip(&old.columns).enumerate();
         let retyped = columns.filter(|(_, (new, old))| new.is_generated() && new.ty != old.ty);
         let retyped = Vec::from_iter(retyped.map(|(position, _)| position));
-        for share in self.shares(&old) {
+        for share in self.run.shares(&old) {
             let mut rows = self.read_share(&old, &share).await?;
             for row in &mut rows.rows {
                 *row = run.evaluate_all(&frame, &exprs, row).await?;
@@ -292,19 +290,6 @@ impl Editor<'_> {
         self.dropped.extend(old_spaces);
         self.table(id).foreign_keys = foreign_keys;
         self.install().await
-    }
-
-    /// Groups of partitions that together hold a table.
-    pub(super) fn shares(&self, table: &Table) -> Vec<Vec<PartitionId>> {
-        if table.is_reference() {
-            return vec![Vec::new()];
-        }
-        self.run
-            .partitions()
-            .collect::<Vec<_>>()
-            .chunks(PARTITIONS_AT_ONCE)
-            .map(Vec::from)
-            .collect()
     }
 
     pub(super) async fn read_share(&self, table: &Table, share: &[PartitionId]) -> Flow<Buffer> {

@@ -15,7 +15,7 @@ use shardline_value::{Result, SqlError, Value, row};
 use super::memory::ITEM_STEPS;
 use super::{Boxed, Flow, Frame, Run, ShortRow, Sink, Stop, breathe};
 use crate::access::Privilege;
-use crate::catalog::{BucketWidth, Definer, FunctionId};
+use crate::catalog::{BucketWidth, Definer, FunctionId, Table};
 use crate::job::{self, Header, Job};
 use crate::plan::{Credit, Expr, Gather, Op, Operator, Plan, Reach, Route};
 use crate::{bail, plpgsql};
@@ -23,7 +23,18 @@ use crate::{bail, plpgsql};
 /// What the copies of one piece may weigh together, with their values.
 const MOST_SCATTERED_BYTES: usize = 256 << 20;
 
+/// A table is read this many partitions at a time, so that all of it need not fit on one node.
+const PARTITIONS_AT_ONCE: usize = 32;
+
 impl Run {
+    /// Groups of partitions that together hold a table.
+    pub fn shares(&self, table: &Table) -> Vec<Vec<PartitionId>> {
+        if table.is_reference() {
+            return vec![Vec::new()];
+        }
+        self.partitions().collect::<Vec<_>>().chunks(PARTITIONS_AT_ONCE).map(Vec::from).collect()
+    }
+
     pub(super) fn gather<'a>(
         &'a self,
         frame: &'a Frame,

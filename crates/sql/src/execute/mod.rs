@@ -30,6 +30,7 @@ mod memory;
 mod names;
 mod operators;
 mod order;
+mod outdated;
 mod page;
 mod partition;
 mod publish;

@@ -8,6 +8,7 @@ use std::collections::BTreeMap;
 use shardline_transaction::Mode;
 use shardline_value::{Result, Value};
 
+use super::access::{Spot, Verb};
 use super::write::Batch;
 use super::{Boxed, Buffer, Change, Flow, Frame, Row, Run, Sink, breathe};
 use crate::catalog::{Oid, Relation};
@@ -42,7 +43,15 @@ impl Run {
                     Action::Update => self.assign(frame, write, &old).await?,
                     _ => old.clone(),
                 };
-                routed.push((self.leaf_for(frame, &parent, leaves, &old).await?, old, new));
+                let found = match parent.may_have_misplaced_rows && !write.inserts() {
+                    true => Box::pin(self.leaf_holding(frame, leaves, &old)).await?,
+                    false => None,
+                };
+                let leaf = match found {
+                    Some(leaf) => leaf,
+                    None => self.leaf_for(frame, &parent, leaves, &old).await?,
+                };
+                routed.push((leaf, old, new));
                 breathe!(self);
             }
             // Fewer batches, unless `RETURNING` or a trigger would show the order.
@@ -118,6 +127,30 @@ impl Run {
         let stayed = staying.iter().flat_map(|[_, new]| new);
         written.extend(stayed.map(|row| handed_back(parent, leaf, width, row)));
         Ok(written)
+    }
+
+    /// Looks for a row of the parent in every leaf, whatever their bounds.
+    async fn leaf_holding(
+        &self,
+        frame: &Frame<'_>,
+        leaves: &[Leaf],
+        row: &[Value],
+    ) -> Flow<Option<usize>> {
+        for (position, leaf) in leaves.iter().enumerate() {
+            let relation = self.relation(frame, leaf.write.table)?;
+            let mut own = vec![Value::Null; relation.width()];
+            leaf.columns.iter().for_each(|&(from, to)| own[to] = row[from].clone());
+            let probe = Spot::of_row(self, &relation, &own).access(Verb::Get(Mode::Exclusive));
+            for stored in
+                self.exchange(vec![probe]).await?.into_iter().flat_map(|it| it.into_rows())
+            {
+                let stored = relation.decode_whole(&relation.key(&own), &stored);
+                if relation.table.visible_columns().all(|(at, _)| stored[at] == own[at]) {
+                    return Ok(Some(position));
+                }
+            }
+        }
+        Ok(None)
     }
 
     async fn leaf_for(

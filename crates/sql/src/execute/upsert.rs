@@ -8,7 +8,7 @@ use shardline_value::{Result, SqlError, Value};
 use super::access::{ROWS_AN_ACCESS, Spot, Verb};
 use super::escrow::Tried;
 use super::write::{Batch, affected_twice};
-use super::{Bulk, Flow, Frame, Row, Run, breathe};
+use super::{Bulk, Change, Flow, Frame, Row, Run, breathe};
 use crate::catalog::{Index, Relation};
 use crate::error;
 use crate::plan::{Action, Write};
@@ -24,6 +24,10 @@ impl Run {
     ) -> Flow<Batch> {
         let relation = self.relation(frame, write.table)?;
         let rows = Bulk(Vec::from_iter(proposed.take().into_iter().filter_map(|[_, new]| new)));
+        if !relation.outdated.is_empty() {
+            let changes = Vec::from_iter(rows.iter().map(Change::insert));
+            Box::pin(self.check_stale_rows(frame, &relation, &changes, true)).await?;
+        }
         if let (Some(escrow), [new], false) = (&write.escrow, &rows[..], write.tells_updates) {
             self.check_row(frame, &relation, new)?;
             let (key, mut both) = (relation.key(new), [&new[..], new].concat());

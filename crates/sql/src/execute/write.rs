@@ -231,8 +231,9 @@ impl Run {
         let relation = self.relation(frame, write.table)?;
         relation.derive(frame, &mut row)?;
         let table = &relation.table;
-        let is_plain =
-            table.foreign_keys.is_empty() && table.indexes.iter().all(|i| i.space.is_none());
+        let is_plain = relation.outdated.is_empty()
+            && table.foreign_keys.is_empty()
+            && table.indexes.iter().all(|i| i.space.is_none());
         let partition = table
             .distribution_column()
             .map(|column| self.partition_in(table.bucket_width(column), &row[column]));
@@ -290,6 +291,9 @@ impl Run {
         are_moving: bool,
     ) -> Flow<()> {
         self.check_current(frame, relation.table.id)?;
+        if !relation.outdated.is_empty() {
+            Box::pin(self.check_stale_rows(frame, relation, changes, false)).await?;
+        }
         let mut edits = self.edits_for(frame, relation, changes).await?;
         let keeps_references =
             !relation.table.ignores_foreign_keys && !self.assigned.borrow().current.is_replica;
@@ -462,7 +466,12 @@ impl Run {
     }
 
     /// Without an index, it is about the key that the rows are stored under.
-    fn duplicate(&self, relation: &Relation, row: &[Value], index: Option<&Index>) -> SqlError {
+    pub(super) fn duplicate(
+        &self,
+        relation: &Relation,
+        row: &[Value],
+        index: Option<&Index>,
+    ) -> SqlError {
         let table = &relation.table;
         let Some(index @ Index { name, .. }) = index.or(table.primary_key()) else {
             return SqlError::internal("two rows were given the same id");

@@ -297,7 +297,9 @@ fn place_write(database: &Database, mut write: Write, mut input: Placed) -> Resu
         write.escrow = Escrow::recognize(&relation, &write, &scan.conditions);
         write.action = Action::UpdateInPlace;
     }
-    let mut stays = write.stays_beside_row(&database.schema, table);
+    // With outdated values, any other write may move an entry, or have to read the whole table.
+    let mut stays = write.stays_beside_row(&database.schema, table)
+        && (relation.outdated.is_empty() || write.action == Action::UpdateInPlace);
     if write.inserts() {
         match insert_route(table, &input.plan).filter(|_| stays && input.locus == Locus::Anywhere) {
             Some(value) => {

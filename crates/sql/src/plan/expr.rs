@@ -9,7 +9,7 @@ use std::sync::Arc;
 use serde::{Deserialize, Serialize};
 use shardline_fiber::step;
 use shardline_value::{
-    Aggregate, Cast, Context, Function, Layout, RowType, SqlError, Value, Volatility,
+    Aggregate, Cast, Context, Function, Layout, RowType, SqlError, Type, Value, Volatility,
 };
 
 use super::{Generator, Plan, SortKey, Window};
@@ -392,15 +392,30 @@ impl Expr {
 
     /// Whether release 0.2 may have given it another value.
     pub fn has_corrected_function(&self) -> bool {
-        fn is_corrected(op: &Op) -> bool {
+        fn is_corrected(op: &Op, arguments: &[Expr]) -> bool {
             match op {
-                Op::Function(function) | Op::Spread(function) => function.was_corrected(),
-                Op::Quantified { test, .. } => is_corrected(test),
+                Op::Function(function) | Op::Spread(function) => {
+                    function.was_corrected(&Vec::from_iter(arguments.iter().map(constant)))
+                }
+                Op::Cast(cast) => {
+                    let to = cast.target().element().unwrap_or(cast.target());
+                    let from = cast.source().element().unwrap_or(cast.source());
+                    from.is_string() && to.base() == Type::INTERVAL && !arguments[0].is_steady()
+                }
+                Op::Quantified { test, .. } => {
+                    is_corrected(test, &[Expr::Column(0), Expr::Column(1)])
+                }
                 Op::Template(body) | Op::Inlined(body) => body.has_corrected_function(),
                 _ => false,
             }
         }
-        self.contains(&|expr| matches!(expr, Expr::Apply(op, _) if is_corrected(op)))
+        fn constant(expr: &Expr) -> Option<Value> {
+            match expr {
+                Expr::Constant(value) => Some(value.clone()),
+                _ => None,
+            }
+        }
+        self.contains(&|expr| matches!(expr, Expr::Apply(op, all) if is_corrected(op, all)))
     }
 
     pub fn as_column(&self) -> Option<usize> {

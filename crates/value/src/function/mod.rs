@@ -10,6 +10,7 @@ mod array;
 mod bits;
 mod bytes;
 mod comparison;
+mod corrected;
 mod datetime;
 mod datetime_template;
 mod extension;
@@ -71,20 +72,6 @@ impl Function {
 
     pub fn name(self) -> &'static str {
         self.0.name
-    }
-
-    /// Whether some of its answers were different in release 0.2.
-    pub fn was_corrected(self) -> bool {
-        let is_for = |types: &[Type]| {
-            resolve_function(self.name(), types).is_ok_and(|found| found.routine == self)
-        };
-        let prefixes = ["regexp_", "similar_", "jsonb_path_", "json_build_", "jsonb_build_"];
-        match self.name() {
-            "substring" => is_for(&[Type::TEXT; 2]) || is_for(&[Type::TEXT; 3]),
-            "~" | "!~" | "~*" | "!~*" | "@?" | "@@" | "to_number" => true,
-            "to_json" | "to_jsonb" | "array_to_json" | "row_to_json" => true,
-            name => prefixes.iter().any(|prefix| name.starts_with(prefix)),
-        }
     }
 
     /// For a function that returns a set, the names of its columns. Its result is an array: of

@@ -20,6 +20,10 @@ impl Deadline {
         Deadline(Instant::now() + timeout)
     }
 
+    pub fn left(self) -> Duration {
+        self.0.saturating_duration_since(Instant::now())
+    }
+
     pub fn has_passed(self) -> bool {
         Instant::now() >= self.0
     }

@@ -50,9 +50,13 @@ pub fn rows(run: &Run) -> Vec<Record> {
     rows.extend(
         loans.iter().map(|(right, role)| row("before", format!("GRANT {right} TO {role}"))),
     );
+    let is_routed_anew = |table: &&Table| {
+        objects::is_routed_by_oids(table)
+            || bind::has_outdated_key(&run.database(), table).unwrap_or(false)
+    };
     let is_saved = |table: &&Table| match &table.materialized {
         Some(view) => view.is_populated && schema.is_restoring,
-        None => match schema.ancestry(table).filter(|it| objects::is_routed_by_oids(it)).last() {
+        None => match schema.ancestry(table).filter(is_routed_anew).last() {
             // Its rows may belong in other partitions after a restore.
             Some(top) => top.id == table.id,
             None => table.partitioning.is_none(),
@@ -66,8 +70,12 @@ pub fn rows(run: &Run) -> Vec<Record> {
         let partitions =
             (is_leaf && !table.is_reference()).then(|| run.partitions().count() as i64);
         let stored = table.visible_columns().filter(|(_, column)| !column.is_generated());
-        let derived =
+        let mut derived =
             if schema.is_restoring && is_leaf { table.saved_derivations() } else { Vec::new() };
+        // A restore would trust these, so it must work them out anew.
+        derived.retain(|it| {
+            !run.database().relation(table.id).is_ok_and(|own| own.may_be_stale(it.0))
+        });
         let columns = list(stored.map(|it| &*it.1.name).chain(derived.iter().map(|it| &*it.1)));
         rows.push(record! { step: "rows", sql: schema.show(table.id), partitions: partitions, columns: columns });
     }

@@ -1,0 +1,114 @@
+//! Rebuilding the indexes and generated columns that release 0.2 filled from functions which have
+//! since been corrected. `REINDEX` does it, and `cluster finalize` has that run wherever it is needed.
+
+use pg_raw_parse::nodes::ReindexStmt;
+use shardline_fiber::guard;
+use shardline_transaction::replication::ClusterVersion;
+use shardline_transaction::{Catalog, Client, Failure};
+use shardline_value::Result;
+
+use super::Editor;
+use super::constraint::Consequence;
+use crate::access::DATABASE_ID;
+use crate::catalog::{Database, Oid};
+use crate::parse::tree;
+use crate::plan::Expr;
+use crate::{Query, Reply, Script, Session, Settings, SqlEngine, bind};
+
+impl Editor<'_> {
+    /// Says whether there is anything to do. Until cluster version 3, that release may write more.
+    pub(super) fn rebuild_outdated(&mut self, reindex: &ReindexStmt) -> Result<bool> {
+        if reindex.relation().is_none()
+            || self.run.txn.cluster_version() < ClusterVersion::RELEASE_0_3
+        {
+            return Ok(false);
+        }
+        let database = self.run.database();
+        let schema = &database.schema;
+        let named = schema.relation_named(tree::relation_name(reindex.relation())?)?;
+        let named = schema.index(named).map_or(named, |(table, _)| table.id);
+        for table in schema.family(named).iter().filter_map(|id| schema.tables.get(id)) {
+            if bind::has_outdated_key(&database, table)? {
+                let partitioning = &mut self.table(self.owned(table.id)?).partitioning;
+                partitioning
+                    .iter_mut()
+                    .flat_map(|it| &mut it.key)
+                    .for_each(|it| it.mark_corrected());
+                self.require(table.id, Consequence::CheckRows);
+                schema.leaves(table.id).for_each(|it| self.require(it.id, Consequence::CheckRows));
+            }
+            for &column in &database.relation(table.id)?.outdated {
+                // So the checks that use it are run again.
+                self.compute(self.owned(table.id)?, column, Expr::Column(column));
+                let own = table.foreign_keys.iter().filter(|key| key.columns.contains(&column));
+                let others = schema.references_to(table.id);
+                let others = others.filter(|_| table.columns[column].is_generated());
+                for (child, key) in
+                    own.map(|key| (table, key)).chain(others).filter(|it| it.1.is_valid)
+                {
+                    self.require(child.id, Consequence::CheckParents(key.id));
+                }
+            }
+        }
+        Ok(!self.pending.is_empty())
+    }
+
+    /// For a table all of whose rows are about to be worked out anew.
+    pub(super) fn mark_derivations(&mut self, id: Oid) -> Result<()> {
+        if self.run.txn.cluster_version() >= ClusterVersion::RELEASE_0_3 {
+            for &column in &Database::draft(&self.schema).relation(id)?.outdated {
+                self.table(id).columns[column]
+                    .derivation
+                    .iter_mut()
+                    .for_each(|it| it.mark_corrected());
+            }
+        }
+        Ok(())
+    }
+}
+
+/// Each table is a transaction of its own. Says what has failed. Run it on a fiber.
+pub async fn rebuild_outdated_tables(engine: SqlEngine, client: Client) -> Vec<String> {
+    let Ok(catalog) = client.fresh_catalog().await else {
+        return vec!["the catalog could not be read".into()];
+    };
+    let tables =
+        match guard(|| outdated_tables(&engine, &catalog)).unwrap_or_else(|it| Err(it.into())) {
+            Ok(tables) => tables,
+            Err(error) => return vec![error.message.clone()],
+        };
+    let mut failures = Vec::new();
+    for (database, database_name, table) in tables {
+        let mut settings = Settings::default();
+        settings.enter(database);
+        let mut script = Script::new(Session { settings: settings.into(), ..Session::default() });
+        script.commits = true;
+        script.push(&Query::new(&format!("REINDEX TABLE {table}"), &[]));
+        let problem = match client.submit(client.nearby(), script.encode()).await {
+            Ok(reply) | Err(Failure::Error(reply)) => Reply::decode(&reply).error.map(|error| {
+                format!("{}. {}", error.message, error.detail.as_deref().unwrap_or_default())
+            }),
+            Err(_) => Some("its transaction was interrupted".into()),
+        };
+        failures.extend(problem.map(|it| format!("{table} in {database_name}: {}", it.trim())));
+    }
+    failures
+}
+
+/// Each with its database.
+fn outdated_tables(engine: &SqlEngine, catalog: &Catalog) -> Result<Vec<(Oid, String, String)>> {
+    let mut tables = Vec::new();
+    for (name, &id) in &engine.database(catalog, DATABASE_ID)?.schema.access.databases {
+        let database = engine.database(catalog, id)?;
+        let schema = &database.schema;
+        for table in schema.tables.values().filter(|it| !schema.is_temporary(it.id)) {
+            let has_derived = table.derivations().next().is_some();
+            if has_derived && !database.relation(table.id)?.outdated.is_empty()
+                || bind::has_outdated_key(&database, table)?
+            {
+                tables.push((id, name.clone(), schema.qualify(table.namespace, &table.name)));
+            }
+        }
+    }
+    Ok(tables)
+}

@@ -1,0 +1,138 @@
+//! Keeping a unique or exclusion index true while it may hold values that release 0.2 worked out
+//! otherwise. It has such a *stale* row under the wrong key, so a write looks for those in the table.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use shardline_transaction::Mode;
+use shardline_value::{SqlError, Value};
+use xxhash_rust::xxh3::xxh3_64_with_seed;
+
+use super::{Buffer, Change, Flow, Frame, Run};
+use crate::catalog::{Index, IndexKind, Relation};
+use crate::error;
+use crate::plan::{Gather, Route, Scan};
+
+/// A table with more rows is read once, and then only for a key that a stale row had or should have
+/// had. Otherwise its writers would all wait for each other's scans until the upgrade has ended.
+const MOST_ROWS_READ_AGAIN: usize = 10_000;
+
+impl Run {
+    /// Fails if a stale row bears on some changes. An upsert must not take that for a plain duplicate.
+    pub(super) async fn check_stale_rows(
+        &self,
+        frame: &Frame<'_>,
+        relation: &Relation,
+        changes: &[Change<'_>],
+        is_upsert: bool,
+    ) -> Flow<()> {
+        let table = &relation.table;
+        let is_outdated = |index: &&Index| {
+            // An expression may use a generated column.
+            let mut columns = index
+                .columns
+                .iter()
+                .flat_map(|&it| [vec![it], relation.value_of(it).columns()].concat());
+            (index.kind != IndexKind::Plain || index.excludes())
+                && columns.any(|it| relation.may_be_stale(it))
+        };
+        let indexes = Vec::from_iter(table.indexes.iter().filter(is_outdated));
+        // Only that release sends such a write to a participant, which cannot read the table.
+        if indexes.is_empty()
+            || !self.is_coordinator
+            || self.database().schema.being_rewritten.contains(&table.id)
+        {
+            return Ok(());
+        }
+        // In an exclusion index any two rows may clash.
+        let hash = |index: &Index, row: &[Value]| {
+            let key = if index.excludes() { Vec::new() } else { relation.index_prefix(index, row) };
+            let may_clash =
+                index.columns[index.clashing_nulls..].iter().all(|&it| !row[it].is_null());
+            may_clash.then(|| xxh3_64_with_seed(&key, index.id.0.into()))
+        };
+        let hash_of_row = |row: &[Value]| xxh3_64_with_seed(&relation.key(row), 0);
+        let mut wanted = BTreeSet::new();
+        for change in changes {
+            let altered = indexes.iter().filter(|index| change.alters(&index.columns));
+            wanted.extend(altered.filter_map(|index| hash(index, change.new?)));
+            // A write by way of the parent has not read the stored values, but worked them out.
+            wanted.extend(change.old.filter(|_| table.partition_of.is_some()).map(hash_of_row));
+        }
+        if wanted.is_empty()
+            || relation.suspect_keys.borrow().as_ref().is_some_and(|it| it.is_disjoint(&wanted))
+        {
+            return Ok(());
+        }
+
+        let (stale, count) = self.stale_rows(frame, relation, &indexes).await?;
+        let stale = Vec::from_iter(stale.iter().map(|row| row.split_at(relation.width())));
+        if count > MOST_ROWS_READ_AGAIN {
+            let mut suspects = relation.suspect_keys.borrow_mut();
+            let suspects = suspects.get_or_insert_default();
+            for &(stored, due) in &stale {
+                let keys = indexes.iter().flat_map(|index| [hash(index, stored), hash(index, due)]);
+                suspects.extend(keys.flatten().chain([hash_of_row(stored)]));
+            }
+        }
+        let changed = changes.iter().filter_map(|change| change.old);
+        let changed = BTreeMap::from_iter(changed.map(|old| (relation.key(old), old)));
+        for (stored, due) in stale {
+            for index in indexes.iter().filter(|index| differ(index, stored, due)) {
+                let is_wanted = |row| hash(index, row).is_some_and(|it| wanted.contains(&it));
+                let is_plain = !is_upsert && !index.excludes() && !index.is_deferrable();
+                match changed.get(&relation.key(stored)) {
+                    Some(old) if !differ(index, stored, old) => {}
+                    None if is_wanted(due) && is_plain => {
+                        return Err(self.duplicate(relation, due, Some(index)).into());
+                    }
+                    None if !is_wanted(due) && !is_wanted(stored) => {}
+                    _ => return Err(self.needs_rebuild(relation, index, stored).into()),
+                }
+            }
+        }
+        Ok(())
+    }
+
+    /// Each as it is stored, followed by what it should be. It also counts all the rows.
+    async fn stale_rows(
+        &self,
+        frame: &Frame<'_>,
+        relation: &Relation,
+        indexes: &[&Index],
+    ) -> Flow<(Buffer, usize)> {
+        let (mut stale, mut count) = (Buffer::default(), 0);
+        let mut sift = |stored: &[Value]| {
+            let mut due = stored.to_vec();
+            relation.derive(frame, &mut due)?;
+            count += 1;
+            let is_stale = indexes.iter().any(|index| differ(index, stored, &due));
+            if is_stale { stale.keep(&[stored, &due].concat()) } else { Ok(true) }
+        };
+        // The rows are compared here, since their own node may run that release.
+        let scan = Scan::whole(&relation.table, Mode::Shared);
+        if relation.table.is_reference() {
+            for row in self.collect(frame, &scan).await?.iter() {
+                sift(row)?;
+            }
+        } else {
+            for share in self.shares(&relation.table) {
+                self.gather_from(frame, &Gather::new(Route::All), &scan, &share, &mut sift).await?;
+            }
+        }
+        Ok((stale, count))
+    }
+
+    fn needs_rebuild(&self, relation: &Relation, index: &Index, stored: &[Value]) -> SqlError {
+        let (table, name) = (&relation.table, &index.name);
+        let key = self.describe_key(relation, stored, table.index_parts(index).0);
+        error!(OBJECT_NOT_IN_PREREQUISITE_STATE, "index \"{name}\" must be rebuilt")
+            .with_detail(format!("{key} was worked out by release 0.2, whose answer has since been corrected."))
+            .with_hint("Run \"shardline cluster finalize\", or update that row, naming its partition if it has one.")
+            .with_table(&table.name)
+            .with_constraint(name)
+    }
+}
+
+fn differ(index: &Index, one: &[Value], other: &[Value]) -> bool {
+    index.columns.iter().any(|&column| one[column] != other[column])
+}

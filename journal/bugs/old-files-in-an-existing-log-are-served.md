@@ -13,8 +13,8 @@ Only the directory's identity was recorded, and that had not changed.
 The log's manifest ends with a *stamp*: a checksum of when it and each listed segment were born, and of when it was written. If the files no longer match it, the node counts as put back.
 It notes that in `place` before it opens the log, which stamps the files anew. So a restart hides nothing, and deleting `place` still vouches for the copy.
 
-**What is left.** `cp -a` or `rsync -a --inplace` over files that still exist keeps their births and restores their times. That passes for a snapshot, unless the log has gained or dropped a segment since the copy was made.
-So does any copy into `log` on a file system that does not tell the time of birth, and one of files from before `cluster finalize`.
+**What is left.** Any copy into `log` on a file system that does not tell the time of birth passes for a snapshot, and so does one of files from before `cluster finalize`.
+Files that are [overwritten in place](logs-that-are-overwritten-in-place-are-served.md) did too.
 
 ## Test
 
@@ -29,3 +29,4 @@ Availability: `touch` on the manifests of two nodes at once has their partitions
 
 The only trace of an overwrite in place that restores the times is the inodes' time of change. But `chown`, `chmod`, a hard link or a new security label sets that too, and systemd may change the owner of a service's
 directory as it starts. Intact disks would be refused after a power cut, so that was not built.
+It was wrong that nothing else could tell: a manifest that has been replaced since the copy has another birth.

@@ -89,6 +89,11 @@ impl Node {
         self.shared.state().replication.is_copy()
     }
 
+    /// See [`Replication::lacks_witness`].
+    pub fn lacks_witness(&self) -> bool {
+        self.shared.state().replication.lacks_witness()
+    }
+
     /// See [`Replication::is_put_back`].
     pub fn is_put_back(&self) -> bool {
         self.shared.state().replication.is_put_back()

@@ -2,6 +2,7 @@
 
 use std::collections::VecDeque;
 use std::path::Path;
+use std::time::Instant;
 
 use serde::{Deserialize, Serialize};
 
@@ -92,9 +93,10 @@ impl Log {
         self.seal.advance(self.next_position).inspect_err(|_| self.has_failed = true)
     }
 
-    /// From now on, [copies of the files](crate::is_copied) can be told. It is done in the background.
+    /// From now on, [copies of the files](crate::is_copied) can be told, and those made so far even
+    /// if they are written over the originals. It is done in the background.
     pub fn stamp(&self) {
-        self.recycler.request(Request::Stamp);
+        self.recycler.request(Request::Stamp(Instant::now()));
     }
 
     /// The position that the next group will get.

@@ -11,7 +11,7 @@
 use std::fs::{self, File, Metadata};
 use std::io::{ErrorKind, Read, Write};
 use std::path::Path;
-use std::time::UNIX_EPOCH;
+use std::time::{SystemTime, UNIX_EPOCH};
 
 use serde::{Deserialize, Serialize};
 
@@ -47,8 +47,19 @@ pub struct Manifest {
 /// Since cluster version 3.
 type Stamp = [u8; 4];
 
+/// A time of zero is unknown too: Btrfs on older kernels resets the births of new files in a power cut.
+fn stamp_of(times: impl Iterator<Item = Option<SystemTime>>) -> Option<Stamp> {
+    let mut bytes = Vec::new();
+    for time in times {
+        let age = time?.duration_since(UNIX_EPOCH).ok().filter(|age| !age.is_zero())?;
+        bytes.extend(age.as_nanos().to_le_bytes());
+    }
+    Some(crc_fast::crc32_iscsi(&bytes).to_le_bytes())
+}
+
 /// Whether the log's files are known to be copies, which may be old. Opening the log makes them the
-/// originals. Files that are overwritten in place, and given their old times, can go unnoticed.
+/// originals. Files that are overwritten in place, and given their old times, go unnoticed unless
+/// the log has been [stamped](crate::Log::stamp) since the copy was made.
 pub fn is_copied(directory: &Path) -> bool {
     let read = || Manifest::read(&Directory::lock(directory)?);
     matches!(read(), Ok(Some(Manifest { stamps: [Some(then), Some(now)], .. })) if then != now)
@@ -87,11 +98,7 @@ impl Manifest {
     /// change of owner or mode alters neither. Some file systems do not tell the time of birth.
     fn stamp(&self, directory: &Directory, own: &Metadata) -> Option<Stamp> {
         let births = self.segments().map(|it| fs::metadata(directory.segment(it))?.created());
-        let mut bytes = Vec::new();
-        for time in births.chain([own.created(), own.modified()]) {
-            bytes.extend(time.ok()?.duration_since(UNIX_EPOCH).ok()?.as_nanos().to_le_bytes());
-        }
-        Some(crc_fast::crc32_iscsi(&bytes).to_le_bytes())
+        stamp_of(births.chain([own.created(), own.modified()]).map(|time| time.ok()))
     }
 
     /// Makes these files the originals, if they are not.
@@ -100,8 +107,10 @@ impl Manifest {
         if self.is_stamped && then != now { self.save(directory) } else { Ok(()) }
     }
 
-    pub fn begin_stamping(&mut self, directory: &Directory) -> Result<()> {
-        if std::mem::replace(&mut self.is_stamped, true) { Ok(()) } else { self.save(directory) }
+    /// The new file has a new birth, which no earlier manifest that is written over it will match.
+    pub fn stamp_anew(&mut self, directory: &Directory) -> Result<()> {
+        self.is_stamped = true;
+        self.save(directory)
     }
 
     /// Replaces the file in one step.
@@ -168,4 +177,16 @@ fn unwrap(bytes: &[u8]) -> Option<(u32, &[u8])> {
     let (format, body) = covered.strip_prefix(MAGIC)?.split_first_chunk()?;
     (crc_fast::crc32_iscsi(covered) == u32::from_le_bytes(*checksum))
         .then(|| (u32::from_le_bytes(*format), body))
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_birth_that_the_file_system_has_lost_gives_no_stamp() {
+        let stamp = |birth| stamp_of([Some(SystemTime::now()), birth].into_iter());
+        assert!(stamp(Some(SystemTime::now())).is_some());
+        assert_eq!([stamp(None), stamp(Some(UNIX_EPOCH))], [None; 2]);
+    }
 }

@@ -9,6 +9,7 @@ use std::collections::VecDeque;
 use std::fs;
 use std::sync::mpsc::{self, Receiver, Sender, TryRecvError};
 use std::thread::{self, JoinHandle};
+use std::time::Instant;
 
 use crate::Position;
 use crate::directory::Directory;
@@ -32,8 +33,8 @@ pub struct Recycler {
 pub enum Request {
     /// Make the next segment.
     Prepare,
-    /// Stamp the manifest from now on.
-    Stamp,
+    /// Stamp the manifest anew, unless that has been done since this time.
+    Stamp(Instant),
     /// Drop the segments before this one, whose first group is at `position`.
     StartAt { segment: u64, position: Position },
 }
@@ -87,13 +88,18 @@ impl Recycler {
     }
 
     fn serve(mut self, inbox: Receiver<Request>, outbox: Sender<Result<Segment>>) {
-        let mut has_failed = false;
+        let (mut has_failed, mut stamped_at) = (false, None);
         // After a failure it does nothing more, but holds the lock for as long as the log is open.
         for request in inbox {
             let reply = match request {
                 _ if has_failed => None,
                 Request::Prepare => Some(self.prepare()),
-                Request::Stamp => self.manifest.begin_stamping(&self.directory).err().map(Err),
+                // Or on a slow disk these would pile up before the other requests.
+                Request::Stamp(asked_at) if Some(asked_at) < stamped_at => None,
+                Request::Stamp(_) => {
+                    stamped_at = Some(Instant::now());
+                    self.manifest.stamp_anew(&self.directory).err().map(Err)
+                }
                 Request::StartAt { segment, position } => {
                     self.start_at(segment, position).err().map(Err)
                 }

@@ -14,7 +14,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use crate::log::Entry;
 use crate::message::Message;
-use crate::{ClusterId, NodeId, Replication};
+use crate::{ClusterId, NodeId, Replication, Time};
 
 #[derive(Default)]
 pub(crate) struct Forks {
@@ -38,6 +38,15 @@ impl Replication {
     pub fn is_put_back(&self) -> bool {
         let (me, mut named) = (self.cx.me, self.cx.routes.iter().flat_map(|epoch| epoch.peers()));
         self.cx.config.is_put_back && named.any(|peer| peer.node == me.node && peer != me)
+    }
+
+    /// Whether one of its replicas goes on without an arbiter, though there are more than two members.
+    pub fn lacks_witness(&self) -> bool {
+        let cx = &self.cx;
+        let is_failed = |arbiter| cx.detector.is_failed(arbiter, Time(0), cx.now);
+        let mut own = cx.routes.iter().filter(|epoch| epoch.copies().any(|peer| peer == cx.me));
+        cx.directory.present().nth(2).is_some()
+            && own.any(|epoch| epoch.backup.is_some() && epoch.arbiter.is_none_or(is_failed))
     }
 
     /// A log that no epoch names proves nothing: it may have been begun empty, among copies.

@@ -106,7 +106,9 @@ impl Directory {
     /// Copies may also be put into the directory that `place` names. The log forgets that as it is
     /// opened, so `place` is made to name other files, unless the operator has deleted it.
     pub fn note_copied_files(&self) -> Result<()> {
-        if self.path.join("place").exists() && shardline_wal::is_copied(&self.log()) {
+        // A log that has come without `name` too was copied by itself, and nobody has vouched for it.
+        let is_vouched_for = !self.path.join("place").exists() && self.path.join("name").exists();
+        if !is_vouched_for && shardline_wal::is_copied(&self.log()) {
             self.write_place(["replaced 0 1", "", ""].map(String::from))?;
         }
         Ok(())

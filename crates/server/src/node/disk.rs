@@ -9,7 +9,7 @@ use std::io::{
     ErrorKind::{QuotaExceeded, StorageFull},
 };
 use std::path::Path;
-use std::sync::atomic::{AtomicU64, Ordering};
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 use std::sync::{Arc, mpsc};
 use std::task::Waker;
 use std::time::{Duration, Instant};
@@ -89,6 +89,7 @@ pub struct Disk {
 #[derive(Default)]
 pub struct Progress {
     synced: AtomicU64,
+    is_stamp_due: AtomicBool,
     pub syncs: AtomicU64,
     pub sync_micros: AtomicU64,
     pub bytes_written: AtomicU64,
@@ -116,6 +117,12 @@ impl Disk {
 
     pub fn write(&self, writes: Vec<LogWrite>) {
         self.queue.send(writes).expect("the disk thread ends only with the process");
+    }
+
+    /// See [`Log::stamp`].
+    pub fn stamp_anew(&self) {
+        self.progress.is_stamp_due.store(true, Ordering::Relaxed);
+        self.write(Vec::new());
     }
 
     pub fn synced(&self) -> WriteNumber {
@@ -173,6 +180,9 @@ fn write_groups(
     while let Ok(mut group) = queued.recv() {
         pacer.wait_for_turn();
         group.extend(queued.try_iter().flatten());
+        if progress.is_stamp_due.swap(false, Ordering::Relaxed) && is_stamped {
+            log.stamp();
+        }
         let Some(last) = group.last() else { continue };
         let batches: Vec<&[u8]> = group.iter().map(|write| &write.bytes[..]).collect();
         if !is_stamped && Replay::version_of(&last.bytes) >= Some(ClusterVersion::RELEASE_0_3) {

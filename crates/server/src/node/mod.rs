@@ -25,7 +25,7 @@ use std::time::Instant;
 
 use anyhow::{Result, bail};
 use shardline_postgres::Frontend;
-use shardline_replication::timeouts::{HEARTBEAT, TICK};
+use shardline_replication::timeouts::{HEARTBEAT, REFRESH, TICK};
 use shardline_replication::{Config, Incarnation, Profile};
 use shardline_sql::SqlEngine;
 use shardline_transaction::{Client, Node};
@@ -93,8 +93,8 @@ async fn serve(args: Args) -> Result<Infallible> {
     let credentials = args.certs.as_deref().map(NodeCredentials::load).transpose()?.map(Arc::new);
     let directory = Directory::claim(&args.dir)?;
     let profile = args.profile(args.name.clone().or_else(|| directory.name()), &sockets);
-    directory.set_name(&profile.name)?;
     directory.note_copied_files()?;
+    directory.set_name(&profile.name)?;
 
     let mut config = Config::new(profile.clone(), Incarnation(getrandom::u64()?));
     config.disk_queue = disk::longest_queue(args.nodes_on_disk);
@@ -152,6 +152,7 @@ async fn serve(args: Args) -> Result<Infallible> {
     spawn_local(keep_running(server.clone(), shardline_sql::retain_for_ever));
     spawn_local(keep_running(server.clone(), shardline_sql::watch_delays_for_ever));
     spawn_local(keep_running(server.clone(), shardline_sql::drop_abandoned_indexes_for_ever));
+    spawn_local(stamp_while_unwitnessed(server.clone()));
     spawn_local(accept_clients(sql_listener, server.frontend.clone()));
     http::start(http_listener, Handle::start(server.clone()), credentials, args.certs.as_deref())?;
 
@@ -230,6 +231,19 @@ async fn guard_identity(server: Rc<Server>, directory: Directory) -> Result<Infa
             is_copy = false;
         }
         tokio::time::sleep(if is_copy { TICK } else { HEARTBEAT }).await;
+    }
+}
+
+/// While no third machine notes how far the logs have got, only their own stamps can show that
+/// older files have been written over them.
+async fn stamp_while_unwitnessed(server: Rc<Server>) {
+    let mut stamped = server.disk.synced();
+    loop {
+        tokio::time::sleep(REFRESH).await;
+        if server.disk.synced() > stamped && server.driver.node.lacks_witness() {
+            stamped = server.disk.synced();
+            server.disk.stamp_anew();
+        }
     }
 }
 

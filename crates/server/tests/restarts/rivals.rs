@@ -279,3 +279,50 @@ fn copies_that_are_put_into_two_existing_logs_are_refused_but_a_change_of_mode_i
         assert_eq!(ask(&mut cluster.connect(0), "SELECT count(*) FROM t"), "0");
     }
 }
+
+/// Two of three nodes go on without the third, and then `script` puts them back from `$OLD`.
+fn assert_old_rows_are_refused_after(script: &str) {
+    let cluster = Cluster::start_with(3, &["--partitions", "1"]);
+    if fs::metadata(cluster.dir()).unwrap().created().is_err() {
+        return;
+    }
+    let on_two = |script: &str| {
+        for directory in (0..2).map(|node| cluster.node_dir(node)) {
+            let mut shell = Command::new("sh");
+            shell.args(["-c", script]).env("OLD", directory.with_extension("old"));
+            succeed(shell.current_dir(directory));
+        }
+    };
+    let mut client = cluster.connect(0);
+    client.batch_execute("CREATE TABLE t (id int PRIMARY KEY)").unwrap();
+    cluster.wait();
+    (0..2).for_each(|node| cluster.signal(node, Signal::STOP));
+    cluster.kill(2);
+    on_two("cp -a . \"$OLD\"");
+    (0..2).for_each(|node| cluster.signal(node, Signal::CONT));
+    eventually("the two go on", || client.batch_execute("INSERT INTO t VALUES (1)").is_ok());
+    for path in (0..2).map(|node| cluster.node_dir(node).join("log/manifest")) {
+        let mut last = fs::read(&path).unwrap();
+        // A new segment changes the manifest too, but makes it longer.
+        eventually("it has a new stamp", || {
+            _ = client.batch_execute("UPDATE t SET id = id + 1");
+            let before = std::mem::replace(&mut last, fs::read(&path).unwrap());
+            before != last && before.len() == last.len()
+        });
+    }
+
+    cluster.run(&["stop"]);
+    on_two(script);
+    (0..3).for_each(|node| cluster.restart(node));
+    fail(&mut cluster.command(&["wait", "--timeout", "3"]));
+}
+
+#[test]
+fn two_logs_that_are_overwritten_in_place_with_their_old_times_are_refused() {
+    assert_old_rows_are_refused_after("cp -a \"$OLD\"/. .");
+}
+
+#[test]
+fn two_logs_that_are_copied_into_empty_directories_are_refused() {
+    assert_old_rows_are_refused_after("rm -r ./* && cp -a \"$OLD\"/log .");
+}

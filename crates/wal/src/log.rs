@@ -43,8 +43,9 @@ impl Log {
     pub fn open(directory: &Path, route: Route, mut replay: impl FnMut(&[u8])) -> Result<Log> {
         let directory = Directory::lock(directory)?;
         let manifest = Manifest::open(&directory)?;
-        let (mut extents, next_position) = recovery::replay(&directory, &manifest, &mut replay)?;
-        let seal = Seal::check(&directory, &manifest, next_position)?;
+        let (mut extents, next_position, is_torn) =
+            recovery::replay(&directory, &manifest, &mut replay)?;
+        let seal = Seal::check(&directory, &manifest, next_position, is_torn)?;
         manifest.adopt_files(&directory)?;
 
         let last_used = extents.iter().rposition(|extent| extent.length > 0).unwrap_or(0);

@@ -23,7 +23,12 @@ pub struct Seal {
 
 impl Seal {
     /// Fails if the log, which goes up to `end`, has lost a sealed group.
-    pub fn check(directory: &Directory, manifest: &Manifest, end: Position) -> Result<Seal> {
+    pub fn check(
+        directory: &Directory,
+        manifest: &Manifest,
+        end: Position,
+        is_torn: bool,
+    ) -> Result<Seal> {
         // No segment has this number.
         let (path, salt) = (directory.seal(), manifest.salt(0));
         let bytes = match fs::read(&path) {
@@ -36,6 +41,14 @@ impl Seal {
                 let problem =
                     format!("says that {sealed} groups were synced, but {found} are whole");
                 Err(Error::damaged(&path, problem))
+            }
+            // The seal and a group are never written at once, so a power cut tears only one.
+            None if !bytes.is_empty() && is_torn => {
+                Err(Error::damaged(&path, "is not valid, and nor is the last group"))
+            }
+            None if !bytes.is_empty() => {
+                let mut seal = Seal { path, salt, file: None };
+                seal.advance(end).map(|()| seal)
             }
             _ => Ok(Seal { path, salt, file: None }),
         }

@@ -179,6 +179,29 @@ fn a_sealed_log_takes_no_damage_for_its_end() {
 }
 
 #[test]
+fn a_power_cut_may_tear_the_seal_or_a_group_but_not_both() {
+    let directory = directory();
+    let path = directory.path();
+    let spoil = |file: &Path| {
+        let mut content = fs::read(file).unwrap();
+        *content.iter_mut().rfind(|byte| **byte != 0).unwrap() ^= 0xff;
+        content
+    };
+    let (mut log, _) = open(path).unwrap();
+    log.append(&[batch(0, 10)]).unwrap();
+    log.seal().unwrap();
+    drop(log);
+    let (seal, segment) = (path.join("seal"), segments(path).remove(0));
+    fs::write(&seal, spoil(&seal)).unwrap();
+    with_content(&segment, Some(&spoil(&segment)), || assert_damaged(path));
+
+    // One after the other.
+    append(path, &[batch(1, 10)]);
+    fs::write(&segment, spoil(&segment)).unwrap();
+    assert_eq!(replayed(path), [batch(0, 10)]);
+}
+
+#[test]
 fn a_missing_or_short_file_is_damage() {
     let directory = directory();
     let path = directory.path();

@@ -151,3 +151,19 @@ Every change to them since 8ff0e85 was read. They are as strict or stricter; pla
 | The feed's order | Stricter. One graph now has the writers' conflicts, the readers' and real time, and any cycle is a breach. The judge calls that `feed-in-real-order`, so a misordering of writers has moved there from `feed`. |
 | `two-disks` | Stricter. It no longer skips old disks with the third of three nodes away. Elsewhere it removes the copy's file `place`, so that the witnesses must still be what notices. |
 | Where the rig finds `wire.py` | The file is the same. |
+
+## The tests that were changed with the fixes for copied logs
+
+A second reading of 098cda2b, 479a96d2, 198d09ec and 7c88aabf. The last two only add tests.
+
+| Check | Judgement |
+|---|---|
+| `a_disk_snapshot_from_a_rehearsal_is_refused` | As strict. Opening the log once makes the copies the originals, so the node still cannot tell, and the histories must. Without that the test would have become one of copied files. Its assertions are unchanged. |
+| The cases `two-old-disks-on-three-machines` and `a-rehearsed-snapshot-waits-for-an-operator` | As strict. A voided stamp leaves the node knowing what it knew before. Both were run, and still show their issues. |
+| The mutant `onlookers` | **Was weaker.** It now takes out the roll call too. Its old edit survived 600 seeds and every test of the replication crate, so nothing guarded the wait for the onlookers. That edit is back as `onlookers-in-full`, excused, and one more assertion in `a_position_in_an_unknown_epoch_is_enough_to_refuse` fails with it. `onlookers` and `roll-call` were run, and are caught. |
+| The simulator's two disks with the third node away | Stricter in its faults. The new branch, about three in ten of the seeds that have the machines for it, signs only partition 0 and lets its clients finish first, by reading. |
+
+On real processes, none of these gave a false alarm or lost a row: kills before each of the first 29 syncs, renames and deletions of the log's files on one node and on three, and before each of the first 39 syncs and renames while
+three copies become a new cluster; times of birth that come and go; overlayfs; clocks that are days off; `chown`; copies of one node at a time; a whole cluster renamed, copied or moved to tmpfs, at new addresses;
+and upgrades from 0.2 and back with copies between. Nor did damage to one log of two or three, in eight ways. Four bugs were found: [overwritten logs](bugs/logs-that-are-overwritten-in-place-are-served.md),
+[a log that is copied alone](bugs/a-log-that-is-copied-alone-passes-for-a-move.md), [lost births](bugs/lost-births-pass-for-lost-disks.md) and [a damaged seal](bugs/a-damaged-seal-hides-a-damaged-tail.md). No real power cut was tried.

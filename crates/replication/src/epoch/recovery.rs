@@ -187,7 +187,7 @@ mod tests {
             arbiter: Some(peer(2)),
             inherits,
         };
-        let decide = |seen_by_onlooker| {
+        let decide_among = |answerers, seen_by_onlooker| {
             let answer = |node| DiskState {
                 incarnation: Incarnation(2),
                 epoch_state: EpochState {
@@ -199,10 +199,13 @@ mod tests {
                 complete: node < 2,
                 is_put_back: false,
             };
-            let answers = BTreeMap::from_iter((0..4).map(|node| (NodeId(node), answer(node))));
+            let answers =
+                BTreeMap::from_iter((0..answerers).map(|node| (NodeId(node), answer(node))));
             let (members, active) = ((0..4).map(NodeId), |_| MemberState::Active);
             decide_recovery(&answers, members, active, ClusterVersion::LATEST, 1)
         };
+        assert_eq!(decide_among(3, at(3, 10)), RecoveryOutcome::Missing([NodeId(3)].into()));
+        let decide = |seen_by_onlooker| decide_among(4, seen_by_onlooker);
         assert!(matches!(decide(RecordId::default()), RecoveryOutcome::Lead { .. }));
         assert_eq!(decide(at(3, 10)), RecoveryOutcome::NoGoodCopy);
     }

@@ -58,6 +58,11 @@ impl Interval {
         } else if parsed.is_none() || sum.seen.is_empty() {
             let message = format!("invalid input syntax for type interval: \"{input}\"");
             return Err(SqlError::new(SqlState::INVALID_DATETIME_FORMAT, message));
+        } else if sum.spills_into_clock {
+            // PostgreSQL 15 drops that fraction.
+            return Err(SqlError::unsupported(
+                "in an interval, a fraction of a day after the time",
+            ));
         }
         let sign = if sum.ago { -1 } else { 1 };
         let interval = Self::checked(sign * sum.months, sign * sum.days, sign * sum.micros);
@@ -86,6 +91,8 @@ struct Sum {
     seen: Vec<Unit>,
     ago: bool,
     overflowed: bool,
+    /// As in `1:00 2.5 days`.
+    spills_into_clock: bool,
 }
 
 impl Sum {
@@ -101,6 +108,7 @@ impl Sum {
             } else if token.starts_with(|c: char| c.is_ascii_alphabetic()) {
                 unit = Unit::parse(token)?;
             } else if token.contains(':') {
+                self.spills_into_clock |= self.micros != 0;
                 self.read_clock(sign, unsigned, of)?;
                 unit = Unit::Day;
             } else if let Some((years, months)) = unsigned.split_once('-') {

@@ -159,6 +159,12 @@ impl Connection<'_> {
         })
     }
 
+    pub fn subscripts(&self, query: &Query, parameter: usize) -> bool {
+        self.ask(query, |engine, catalog, settings, query| {
+            engine.subscripts(catalog, settings, query, parameter)
+        })
+    }
+
     /// A batch's rows are written under its last settings, so it ends before a statement that may
     /// change how they look.
     pub fn must_run_batch_before(&mut self, query: &Query) -> bool {

@@ -484,9 +484,12 @@ impl Connection<'_> {
     /// Whether an array parameter may be taken to start at 1. Older releases of pgjdbc send 0 by
     /// mistake: a Java array has no bounds, and JDBC counts from 1. A pool passes on only the name.
     fn may_rebase(&self, parsed: &Parsed, parameter: usize) -> bool {
-        self.is_jdbc
-            || self.settings.current.get("application_name") == "PostgreSQL JDBC Driver"
-            || parsed.prepared.as_ref().is_some_and(|it| self.ignores_bounds(it.query(), parameter))
+        let query = parsed.prepared.as_ref().map(|it| it.query());
+        if self.is_jdbc || self.settings.current.get("application_name") == "PostgreSQL JDBC Driver"
+        {
+            return !query.is_some_and(|it| self.subscripts(it, parameter));
+        }
+        query.is_some_and(|it| self.ignores_bounds(it, parameter))
     }
 
     pub fn describe(&mut self, target: Target) -> Result<()> {

@@ -584,3 +584,46 @@ fn irregular_number_templates_are_refused() {
         assert_eq!(error.code().unwrap().code(), "0A000", "{template}");
     }
 }
+
+#[track_caller]
+fn assert_refused(client: &mut postgres::Client, sql: &str) {
+    let error = client.batch_execute(sql).expect_err(sql);
+    assert_eq!(error.code().unwrap().code(), "0A000", "{sql}");
+}
+
+#[test]
+fn assigning_to_a_field_whose_domain_depends_on_the_path_is_refused() {
+    let cluster = Cluster::start(1);
+    let mut client = cluster.connect(0);
+    client.batch_execute("CREATE DOMAIN fare AS int CHECK (VALUE > 0)").unwrap();
+    for body in [
+        "SELECT 1::fare AS a INTO r; IF false THEN SELECT 1 AS a INTO r; END IF; r.a := 0;",
+        "SELECT 1 AS a INTO r; FOR i IN 1..2 LOOP r.a := 0; SELECT 1::fare AS a INTO r; END LOOP;",
+    ] {
+        assert_refused(&mut client, &format!("DO $$ DECLARE r record; BEGIN {body} END $$"));
+    }
+}
+
+#[test]
+fn a_condition_on_a_window_beside_a_function_that_writes_is_refused() {
+    let cluster = Cluster::start(1);
+    let mut client = cluster.connect(0);
+    let schema = "CREATE TABLE paid (n int);
+        CREATE FUNCTION pay(int) RETURNS int LANGUAGE sql AS 'INSERT INTO paid VALUES ($1) RETURNING n';
+        CREATE VIEW ranked AS
+            SELECT n, pay(n), row_number() OVER (ORDER BY n) place FROM generate_series(1, 5) n";
+    client.batch_execute(schema).unwrap();
+    for rest in ["WHERE place <= 2", "WHERE n = 1", "JOIN (VALUES (1)) v (m) ON place = 1"] {
+        assert_refused(&mut client, &format!("SELECT FROM ranked {rest}"));
+    }
+    client.batch_execute("TABLE ranked").unwrap();
+    assert_eq!(client.execute("TABLE paid", &[]).unwrap(), 5);
+}
+
+#[test]
+fn a_fraction_that_postgresql_drops_from_an_interval_is_refused() {
+    let cluster = Cluster::start(1);
+    let mut client = cluster.connect(0);
+    assert_refused(&mut client, "SELECT interval '1:00 2.5 days'");
+    client.batch_execute("SELECT interval '2.5 days 1:00', interval '1:00 1.5 months'").unwrap();
+}

@@ -234,6 +234,19 @@ impl SqlEngine {
             && planned.plan.as_ref().is_some_and(|plan| plan.ignores_bounds_of(Slot(parameter)))
     }
 
+    /// Whether a query itself gives or asks for a subscript of a parameter.
+    pub fn subscripts(
+        &self,
+        catalog: &Catalog,
+        settings: &Settings,
+        query: &Query,
+        parameter: usize,
+    ) -> bool {
+        let plan = || self.database_for(catalog, settings)?.plan(&query.source.key);
+        let Ok(Ok(planned)) = guard(plan) else { return false };
+        planned.plan.as_ref().is_some_and(|plan| plan.subscripts(Slot(parameter)))
+    }
+
     /// The partition of the first row that a script must wait for, or else of one that it writes.
     /// The catalog may be stale.
     pub fn coordinator(

@@ -595,6 +595,32 @@ fn arrays_from_jdbc_are_stored_to_start_at_one() {
     }
 }
 
+/// PostgreSQL would count from the driver's 0.
+#[test]
+fn subscripts_of_an_array_from_jdbc_that_starts_at_zero_are_refused() {
+    let cluster = Cluster::start(1);
+    for (first, value, answer) in [
+        (0, "($1)[1]", "ERROR 0A000"),
+        (0, "($1::bigint[])[1:1]", "ERROR 0A000"),
+        (0, "array_upper($1, 1)", "ERROR 0A000"),
+        (0, "array_position($1, 7)", "ERROR 0A000"),
+        (0, "array_length($1, 1)", "Row 2"),
+        (1, "($1)[1]", "Row 7"),
+    ] {
+        let mut wire = Wire::open(cluster.sql_port(0));
+        let startup = "\0\x03\0\0user\0shardline\0application_name\0PostgreSQL JDBC Driver\0\0";
+        wire.send(&wire::with_length(startup.as_bytes()));
+        while wire.receive().unwrap() != "Ready I" {}
+        wire.send(&wire::encode(&format!("Parse _ 1007 : SELECT {value}")));
+        let array = [36, 1, 0, 23, 2, first, 4, 7, 4, 8].map(i32::to_be_bytes).concat();
+        let bind = [&[0, 0, 0, 1, 0, 1, 0, 1], &array[..], &[0, 0]].concat();
+        wire.send(&[&b"B"[..], &wire::with_length(&bind)].concat());
+        wire.send(&[wire::encode("Execute _"), wire::encode("Sync")].concat());
+        let heard = Session { wire, protocol: Protocol::Extended, pid: String::new() }.hear();
+        assert!(heard.contains(&answer.into()), "{value}: {heard:?}");
+    }
+}
+
 /// There are so many clients that some are in the last transaction of a command when the nodes stop.
 #[test]
 fn a_command_of_replication_that_is_refused_has_changed_no_slot() {

@@ -203,6 +203,10 @@ impl Access {
         self.grants.contains(&Grant::closing(extension))
     }
 
+    pub fn anyone_may(&self, object: Oid, privilege: Privilege) -> bool {
+        self.grants.contains(&Grant { object, privilege, role: PUBLIC.into() })
+    }
+
     pub fn may_replicate(&self, id: Oid) -> bool {
         self.is_superuser(id) || self.replicators.contains(&id)
     }

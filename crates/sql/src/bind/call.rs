@@ -54,7 +54,9 @@ impl Arguments<'_> {
 impl Binder<'_> {
     pub(super) fn call(&mut self, call: &FuncCall) -> Result<Typed> {
         match self.callee(call)? {
-            Callee::Scalar(value) => Ok(Typed::new(self.hoist_if_stable(value.expr), value.ty)),
+            Callee::Scalar(value) => {
+                Ok(Typed { expr: self.hoist_if_stable(value.expr), location: None, ..value })
+            }
             Callee::Row(row, columns) => Ok(self.returned_row(&row.clone(), row, columns)),
             Callee::Set(set) => {
                 let level = self.level();

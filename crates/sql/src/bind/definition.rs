@@ -150,6 +150,7 @@ impl<'a> Binder<'a> {
         clause: &'static str,
     ) -> Result<Typed> {
         let Node::SelectStmt(select) = root else { bail!(SYNTAX_ERROR, "invalid expression") };
+        self.is_stored = true;
         let node = select.target_list().first().map_or(Node::None, |target| target.val());
         let names = table.map(|table| {
             let name = self.layout(table.id).map_or(&table.name, |layout| &layout.name);

@@ -378,8 +378,9 @@ impl Binder<'_> {
             let types = [sides[0].ty, sides[1].ty];
             let (mut sides, ty) = self.unify("JOIN/USING", sides)?;
             // Equal values may look different, and PostgreSQL shows the one that needs no cast.
-            let may_differ = !ty.is_integer() && ty != Type::TEXT;
-            let fits_better = kind == JoinKind::Inner && types[0] != ty && types[1] == ty;
+            let plain = ty.without_domain();
+            let may_differ = !plain.is_integer() && plain != Type::TEXT;
+            let fits_better = kind == JoinKind::Inner && types[0] != plain && types[1] == plain;
             let value = match kind {
                 JoinKind::Full => Expr::Apply(Op::Coalesce, sides),
                 _ => sides.remove(usize::from(is_right || fits_better && may_differ)),

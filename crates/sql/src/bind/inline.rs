@@ -40,7 +40,7 @@ impl Binder<'_> {
             return Ok(None);
         }
         let mut binder = Binder::for_body(self.database, routine);
-        binder.depth = self.depth;
+        (binder.depth, binder.is_stored) = (self.depth, true);
         let bind = |binder: &mut Binder, root: Node| binder.lone_result(routine, root);
         let replay = |binder: Binder, definition: &Definition| {
             bind(&mut binder.replaying(definition), Tree::parse(&definition.source)?.root())
@@ -78,7 +78,7 @@ impl Binder<'_> {
         let fails = |it: &Expr| !it.is_steady() && may_fail(it);
         let spares_errors = routine.language == Language::Sql
             && arguments.iter().any(fails)
-            && !self.is_replaying()
+            && !self.is_stored
             && !is_indexed();
         let shows = |it: &Expr| it.is_volatile() || spares_errors && fails(it);
         let is_plain = routine.language == Language::Sql
@@ -88,7 +88,12 @@ impl Binder<'_> {
             && arguments.iter().any(shows)
             && !arguments.iter().any(|it| it.contains(&shapes_query))
             && crate::parse::split(&routine.body).count() <= 1;
-        if !is_plain || self.is_inlining || self.is_defining() {
+        // Only a call would ask for the right to make it.
+        let is_guarded = || {
+            self.is_stored
+                && !self.database.schema.access.anyone_may(routine.id, Privilege::Execute)
+        };
+        if !is_plain || self.is_inlining || self.is_defining() || is_guarded() {
             return None;
         }
         let mut binder = Binder::for_body(self.database, routine);
@@ -116,6 +121,8 @@ impl Binder<'_> {
             return None;
         }
         self.needs.append(&mut binder.needs);
+        // Within a view too, the right is its reader's.
+        self.invoker_needs.push((routine.id, Privilege::Execute));
         Some(body.with_columns(|at| arguments[at].clone()))
     }
 

@@ -51,7 +51,7 @@ use pg_raw_parse::Node;
 pub use publication::{ROW_FILTER, as_row_filter, row_filter};
 pub use row::record;
 use scope::Level;
-pub use scope::{Precedence, Shape, Variable, shape_digest};
+pub use scope::{Precedence, Shape, Variable, shape_digest, without_domains};
 use shardline_value::{Cast, Coercion, Result, RowType, SqlError, Type, Value};
 use statement::Reading;
 pub use statement::{Bound, Digest, Planned, count_parameters, plan_statement};
@@ -99,6 +99,8 @@ pub struct Binder<'a> {
     is_rehearsal: bool,
     /// It binds a function's body, to put that in place of a call.
     is_inlining: bool,
+    /// It binds an expression of a table, such as a default. Nobody is asked for what that `needs`.
+    is_stored: bool,
     /// The strings that have been read as dates or times, each with its place and its type.
     times: Vec<(usize, String, Type)>,
     /// The tables and views that have been named.
@@ -189,6 +191,7 @@ impl<'a> Binder<'a> {
             depth: 0,
             is_rehearsal: false,
             is_inlining: false,
+            is_stored: false,
             times: Vec::new(),
             reads: Vec::new(),
             needs: Vec::new(),
@@ -386,11 +389,14 @@ impl<'a> Binder<'a> {
         self.constrain(value.expr, to)
     }
 
-    /// Casts values to the one type that suits them all.
+    /// Casts values to the one type that suits them all. That has a domain if they all have it.
     fn unify(&mut self, construct: &str, values: Vec<Typed>) -> Result<(Vec<Expr>, Type)> {
         let types: Vec<Type> = values.iter().map(|value| value.ty).collect();
         let common = shardline_value::common_type(construct, &types)?;
-        Ok((self.cast_all(values, &vec![common; types.len()])?, common))
+        let shared = values.first().map(Typed::declared).filter(|&first| {
+            first.without_domain() == common && values.iter().all(|it| it.declared() == first)
+        });
+        Ok((self.cast_all(values, &vec![common; types.len()])?, shared.unwrap_or(common)))
     }
 
     fn require(&mut self, value: Typed, ty: Type, construct: &str) -> Result<Expr> {

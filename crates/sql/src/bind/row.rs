@@ -12,7 +12,7 @@ use shardline_value::{Coercion, Kind, Layout, NoOverload, Result, RowType, SqlEr
 
 use super::scope::Name;
 use super::select::Targets;
-use super::{Binder, Rows, Typed, shape_digest};
+use super::{Binder, Rows, Shape, Typed, shape_digest, without_domains};
 use crate::catalog::{Language, Oid, Routine};
 use crate::parse::tree;
 use crate::plan::{Expr, Generator, Op, Operator, Plan};
@@ -361,12 +361,23 @@ impl Binder<'_> {
                         |n| Expr::Apply(Op::Element, vec![Expr::Column(0), Expr::constant(n)]);
                     let plan = Plan::row(vec![row]).filter(vec![is_set]);
                     let plan = plan.project((1..=fields.len() as i64).map(field).collect());
-                    Ok(Rows { plan, columns: fields.to_vec() })
+                    let columns = binder.fields_of_variable(node).unwrap_or(fields.to_vec());
+                    Ok(Rows { plan, columns })
                 }
                 value => refuse!("making a record from a value of type {}", value.ty),
             }
         });
         Ok(spread?.0.settled())
+    }
+
+    /// If the node names a record, its fields with their domains, which its value does not tell.
+    fn fields_of_variable(&self, node: Node) -> Option<Vec<Column>> {
+        let Node::ColumnRef(reference) = node else { return None };
+        let [name] = tree::names(reference.fields())[..] else { return None };
+        match &self.find_variable(None, name)?.shape {
+            Shape::Record(fields) => fields.as_deref().map(<[_]>::to_vec),
+            Shape::Scalar(_) | Shape::Table(_) => None,
+        }
     }
 }
 
@@ -390,13 +401,16 @@ pub fn values(fields: Targets) -> Vec<Typed> {
 }
 
 fn split(fields: Targets) -> (Vec<Expr>, Vec<Column>) {
-    fields.into_iter().map(|(name, Typed { expr, ty, .. })| (expr, Column { name, ty })).unzip()
+    let column = |name, value: &Typed| Column { name, ty: value.declared() };
+    let (columns, exprs) =
+        fields.into_iter().map(|(name, it)| (column(name, &it), it.expr)).unzip();
+    (exprs, columns)
 }
 
 /// A row as one value.
 pub fn record(fields: Targets) -> Typed {
     let (exprs, columns) = split(fields);
-    packed(Expr::Apply(Op::Array, exprs), columns)
+    packed(Expr::Apply(Op::Array, exprs), without_domains(&columns))
 }
 
 /// The same, from an array of its fields.

@@ -118,8 +118,14 @@ pub enum Precedence {
     Variable,
 }
 
+/// Domains do not count, since the values are the same without them.
 pub fn shape_digest(fields: &[Column]) -> i64 {
-    BuildHasherDefault::<DefaultHasher>::default().hash_one(job::encode(&fields)) as i64
+    let fields = job::encode(&without_domains(fields));
+    BuildHasherDefault::<DefaultHasher>::default().hash_one(fields) as i64
+}
+
+pub fn without_domains(columns: &[Column]) -> Vec<Column> {
+    columns.iter().map(|it| Column { name: it.name.clone(), ty: it.ty.without_domain() }).collect()
 }
 
 impl Name {
@@ -424,14 +430,14 @@ impl Binder<'_> {
         if depth + 1 == self.levels.len() {
             return value;
         }
-        let captures = &mut self.levels[depth].captures;
+        let (ty, captures) = (value.declared(), &mut self.levels[depth].captures);
         let known = captures.iter().find(|(_, expr)| *expr == value.expr).map(|(slot, _)| *slot);
         let slot = known.unwrap_or_else(|| {
             let slot = self.slots.take();
             captures.push((slot, value.expr));
             slot
         });
-        Typed::new(Expr::Variable(slot), value.ty)
+        Typed::new(Expr::Variable(slot), ty)
     }
 
     pub(super) fn find_variable(&self, label: Option<&str>, name: &str) -> Option<&Variable> {

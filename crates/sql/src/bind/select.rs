@@ -15,7 +15,7 @@ use super::window::{compute_windows, has_window, rank_by};
 use super::{Binder, Rows, Typed};
 use crate::catalog::Binding;
 use crate::parse::tree;
-use crate::plan::{Expr, Op, Operator, Order, Plan, SortKey};
+use crate::plan::{Expr, Op, Operator, Order, Plan, SortKey, only_reads};
 use crate::{Column, bail, refuse};
 
 /// As in PostgreSQL, for the select list and for each clause that groups or sorts.
@@ -67,12 +67,16 @@ impl Binder<'_> {
     /// Gives the columns of the query that has just been bound their domains, for a relation that is
     /// made of it. An expression has only the type beneath.
     pub fn with_domains(&self, mut rows: Rows) -> Rows {
-        for (column, &declared) in rows.columns.iter_mut().zip(&self.declared) {
+        self.add_domains(&mut rows.columns);
+        rows
+    }
+
+    pub(super) fn add_domains(&self, columns: &mut [Column]) {
+        for (column, &declared) in columns.iter_mut().zip(&self.declared) {
             if declared.domain().is_some() && declared.without_domain() == column.ty {
                 column.ty = declared;
             }
         }
-        rows
     }
 
     fn select(&mut self, select: &SelectStmt, expected: &[Type], is_fetched: bool) -> Result<Rows> {
@@ -148,30 +152,75 @@ impl Binder<'_> {
             target.inspect(|&target| *key = targets[target].1.expr.clone());
         }
         plan = plan.filter(having.map(Expr::into_conjuncts).unwrap_or_default());
+        let pinned = self.outputs_to_pin(&targets, &arrangement);
         let exprs = targets.iter_mut().map(|(_, value)| &mut value.expr);
         plan = compute_windows(plan, exprs.chain(&mut arrangement.exprs));
 
         self.check_calls_beside_sets(&targets)?;
+        self.hoist_beside_sets(&mut targets, &mut arrangement.exprs);
         let is_distinct = select.distinct_clause().first().is_some_and(tree::is_absent);
         // As in PostgreSQL, sets are expanded after the sort, unless it or `DISTINCT` needs them.
         if is_distinct || arrangement.order.keys.is_empty() || arrangement.exprs.iter().any(has_set)
         {
+            let outputs = targets.len();
             let exprs = targets.iter_mut().map(|(_, value)| &mut value.expr);
             let mut exprs: Vec<_> = exprs.chain(&mut arrangement.exprs).collect();
             let count = exprs.len();
-            plan = self.expand_sets(plan, &mut exprs, count);
+            plan = match count == outputs {
+                true => self.expand_targets(plan, &mut exprs),
+                false => self.expand_sets(plan, &mut exprs, count),
+            };
         }
         if is_distinct {
             plan = distinct(plan, &mut targets, &mut arrangement)?;
         }
         let Some(rechecked) = rechecked else {
-            return Ok(self.arrange(plan, targets, arrangement, marks));
+            let rows = self.arrange(plan, targets, arrangement, marks);
+            return Ok(Rows { plan: self.pin_outputs(rows.plan, &pinned), ..rows });
         };
         targets.push((String::new(), Typed::new(rechecked, Type::TEXT)));
         let Rows { plan, mut columns } = self.arrange(plan, targets, arrangement, marks);
         columns.pop();
         self.declared.pop();
         Ok(Rows { plan: self.recheck(plan), columns })
+    }
+
+    /// A select list with effects is worked out last, so an outer query's conditions could be tested
+    /// before it. PostgreSQL does not do that with these of its outputs.
+    fn outputs_to_pin(&self, targets: &Targets, arrangement: &Arrangement) -> Vec<usize> {
+        let Arrangement { order, distinct_on, tie, exprs: keys } = arrangement;
+        let exprs = || targets.iter().map(|(_, value)| &value.expr);
+        let has_effects = |it: &Expr| {
+            it.is_volatile() && !only_reads(self.database, &Plan::row(vec![it.clone()]))
+        };
+        if !exprs().any(has_effects) {
+            return Vec::new();
+        }
+        let are_all = order.is_limited() || !tie.is_empty() || exprs().chain(keys).any(has_window);
+        let is_key = |it: &Expr| distinct_on.iter().any(|&key| keys[key] == *it);
+        let is_pinned =
+            |it: &Expr| are_all || has_set(it) || !distinct_on.is_empty() && !is_key(it);
+        exprs().zip(0..).filter(|(it, _)| is_pinned(it)).map(|(_, at)| at).collect()
+    }
+
+    fn pin_outputs(&mut self, mut plan: Plan, pinned: &[usize]) -> Plan {
+        if !pinned.is_empty() && !matches!(plan.operator, Operator::Project(_)) {
+            let columns = (0..plan.width).map(Expr::Column).collect();
+            plan = plan.then(Operator::Project(columns));
+        }
+        if let Operator::Project(exprs) = &mut plan.operator {
+            pinned.iter().for_each(|&at| exprs[at] = self.pinned(exprs[at].clone()));
+        }
+        plan
+    }
+
+    /// The same value, but no condition on it can be moved beneath the operator that works it out.
+    pub(super) fn pinned(&mut self, expr: Expr) -> Expr {
+        if expr.is_movable() {
+            Expr::Apply(Op::Assign(self.slots.take()), vec![expr])
+        } else {
+            expr
+        }
     }
 
     pub(super) fn targets<'n>(
@@ -267,7 +316,7 @@ impl Binder<'_> {
                 .map(|rows| (rows, self.declared.clone()))
         };
         let (left, of_left) = side(select.larg(), counts_rows)?;
-        let (right, of_right) = side(select.rarg(), counts_rows || is_difference)?;
+        let (right, _) = side(select.rarg(), counts_rows || is_difference)?;
         if left.columns.len() != right.columns.len() {
             bail!(SYNTAX_ERROR, "each {name} query must have the same number of columns");
         }
@@ -280,9 +329,14 @@ impl Binder<'_> {
         if select.op == SetOperation::SETOP_UNION && !select.all {
             plan = plan.then(Operator::Distinct((0..columns.len()).collect()));
         }
-        let declared = of_left.into_iter().zip(of_right);
-        self.declared = declared.map(|(a, b)| if a == b { a } else { Type::UNKNOWN }).collect();
+        self.share_domains_with(of_left);
         Ok(Rows { plan, columns })
+    }
+
+    /// Leaves the last query only those domains which the columns of an earlier one have too.
+    pub(super) fn share_domains_with(&mut self, earlier: Vec<Type>) {
+        let both = earlier.into_iter().zip(&self.declared);
+        self.declared = both.map(|(a, &b)| if a == b { a } else { Type::UNKNOWN }).collect();
     }
 
     pub(super) fn retyped(&mut self, rows: Rows, columns: &[Column]) -> Result<Plan> {
@@ -503,8 +557,7 @@ impl Binder<'_> {
                 let columns = distinct_on.iter().map(|&key| positions[key]).collect();
                 plan = plan.then(Operator::Distinct(columns));
             }
-            let count = outputs.len();
-            plan = self.expand_sets(plan, &mut Vec::from_iter(&mut outputs), count);
+            plan = self.expand_targets(plan, &mut Vec::from_iter(&mut outputs));
         }
         // As in PostgreSQL, functions are called for the rows that `OFFSET` skips too.
         if order.offset != Expr::NULL && outputs.iter().any(Expr::is_volatile) {

@@ -1,12 +1,12 @@
 //! Set-returning functions in a select list. Each is bound as a placeholder, and becomes a column of
 //! an `Expand` once the query's grouping and windows are in place.
 
-use shardline_value::Result;
+use shardline_value::{Result, Value};
 
 use super::Binder;
 use super::select::Targets;
 use super::subquery::subquery;
-use crate::plan::{Expr, Generator, Op, Plan, SubqueryKind, calls_change_rows};
+use crate::plan::{Expr, Generator, Op, Plan, SubqueryKind, calls_change_rows, only_draws};
 use crate::refuse;
 
 pub fn has_set(expr: &Expr) -> bool {
@@ -30,6 +30,66 @@ impl Binder<'_> {
             refuse!("a function that writes, beside a set-returning function in a select list,");
         }
         Ok(())
+    }
+
+    /// Without a `FROM` a subquery has not been hoisted, but must still run once for all of a set's rows.
+    pub(super) fn hoist_beside_sets(&mut self, targets: &mut Targets, keys: &mut [Expr]) {
+        if self.level().has_rows || !targets.iter().any(|(_, value)| has_set(&value.expr)) {
+            return;
+        }
+        for (_, value) in targets {
+            let written = value.expr.clone();
+            value.expr.visit_mut(&mut |part| {
+                if matches!(part, Expr::Apply(Op::Subquery(it), _) if it.slots.is_empty())
+                    && part.is_volatile()
+                {
+                    let slot = self.slots.take();
+                    self.level().hoisted.push((slot, Expr::NULL));
+                    *part = Expr::Apply(Op::Once(slot), vec![std::mem::replace(part, Expr::NULL)]);
+                }
+            });
+            keys.iter_mut()
+                .filter(|key| **key == written)
+                .for_each(|key| *key = value.expr.clone());
+        }
+    }
+
+    /// Expands the sets of a select list. If they are bare, PostgreSQL draws the list's numbers once
+    /// more after their last row. So each input row gets a further row, which is dropped once it has drawn.
+    pub(super) fn expand_targets(&mut self, mut plan: Plan, exprs: &mut [&mut Expr]) -> Plan {
+        let (database, count) = (self.database, exprs.len());
+        let draws = |it: &Expr| {
+            it.is_volatile() && !has_set(it) && only_draws(database, &Plan::row(vec![it.clone()]))
+        };
+        let is_plain = |it: &Expr| match it {
+            Expr::Apply(Op::Set(_), arguments) => !arguments.iter().any(has_set),
+            _ => !has_set(it),
+        };
+        if !(exprs.iter().any(|it| has_set(it))
+            && exprs.iter().all(|it| is_plain(it))
+            && exprs.iter().any(|it| draws(it)))
+        {
+            return self.expand_sets(plan, exprs, count);
+        }
+        let array = |items: &[Value]| Expr::Constant(Value::Array(items.into()));
+        let is_last = Expr::Column(plan.width);
+        plan = plan.expand(Generator::Elements, vec![array(&[false.into(), true.into()])], 1);
+        for expr in exprs.iter_mut() {
+            if let Expr::Apply(Op::Set(generator), arguments) = expr {
+                let items = self.set_as_array(*generator, std::mem::take(arguments));
+                let items =
+                    Expr::Apply(Op::Case, vec![is_last.clone(), array(&[Value::Null]), items]);
+                **expr = Expr::Apply(Op::Set(Generator::Elements), vec![items]);
+            }
+        }
+        plan = self.expand_sets(plan, exprs, count);
+        let mut row = Vec::from_iter((0..plan.width).map(Expr::Column));
+        for expr in exprs.iter_mut().filter(|it| it.is_volatile()) {
+            row.push(std::mem::replace(*expr, Expr::Column(row.len())));
+        }
+        let is_wanted = Expr::Column(row.len());
+        row.push(self.pinned(is_last.negated()));
+        plan.project(row).filter(vec![is_wanted])
     }
 
     /// Expands the sets in the first `count` of `exprs`, and puts columns in their place in all.

@@ -43,6 +43,8 @@ pub struct Planned {
     /// For `COPY FROM`, the columns. Its rows are its one parameter.
     pub copied: Option<Vec<Column>>,
     pub columns: Option<Rc<[Column]>>,
+    /// The same with their domains, for a function's record.
+    pub declared_columns: Option<Rc<[Column]>>,
     /// For each column, or for none.
     pub origins: Rc<[Origin]>,
     pub shape: Digest,
@@ -175,15 +177,21 @@ pub fn plan_statement(
         _ => &binder.origins,
     };
     let origins = origins.iter().map(|&it| Origin::new(&database.schema, it)).collect();
+    let mut declared_columns = None;
     match bound {
         Some(mut bound) => {
             bound.rows = binder.rows_as_shown(bound.rows)?;
+            let mut with_domains = bound.rows.columns.clone();
+            binder.add_domains(&mut with_domains);
             let optimized = binder.optimize(bound.rows.plan)?;
             match bound.returns_rows {
                 true => footprint.add_plan(database, &optimized),
                 false => footprint.add_effect(database, &optimized),
             }
             columns = bound.returns_rows.then(|| Rc::<[Column]>::from(bound.rows.columns));
+            declared_columns = columns
+                .clone()
+                .map(|plain| if *plain == *with_domains { plain } else { with_domains.into() });
             (plan, tag, copied) = (Some(optimized), bound.tag, bound.copied);
         }
         None => {
@@ -231,6 +239,7 @@ pub fn plan_statement(
         untyped,
         copied,
         columns,
+        declared_columns,
         origins,
         shape,
         footprint,
@@ -274,7 +283,10 @@ impl Binder<'_> {
             Node::DeleteStmt(_) => (self.write(node)?, Tag::Delete(0)),
             Node::CallStmt(statement) => {
                 let Some(call) = statement.funccall() else { return Ok(None) };
-                (self.procedure_call(call)?.0, "CALL".into())
+                let (rows, _) = self.procedure_call(call)?;
+                // Any that are left are those of a query among its arguments.
+                self.declared.clear();
+                (rows, "CALL".into())
             }
             Node::VariableShowStmt(show) => {
                 (self.show(show.name().unwrap_or_default())?, "SHOW".into())

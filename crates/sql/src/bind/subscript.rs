@@ -31,7 +31,7 @@ impl Binder<'_> {
             None if items.is_empty() => {
                 bail!(INDETERMINATE_DATATYPE, "cannot determine type of empty array")
             }
-            None => self.unify("ARRAY", items)?,
+            None => self.unify("ARRAY", items).map(|(items, ty)| (items, ty.without_domain()))?,
         };
         self.array_of(Expr::apply(Op::Array, items), ty)
     }

@@ -155,7 +155,7 @@ impl Binder<'_> {
             (Lag | Lead, 1..=3) => {
                 let defaults = [
                     Typed::new(Expr::constant(1), Type::INT4),
-                    Typed::new(Expr::NULL, Type::UNKNOWN),
+                    Typed::new(Expr::NULL, values[0].declared()),
                 ];
                 values.extend_from_slice(&defaults[values.len() - 1..]);
                 let distance = self.cast(values.remove(1), Type::INT4, Coercion::Implicit)?;
@@ -165,7 +165,7 @@ impl Binder<'_> {
             }
             _ => return Err(NoOverload::Missing.for_function(name, &types)),
         };
-        Ok((function, arguments, ty.base()))
+        Ok((function, arguments, ty.as_parameter()))
     }
 
     /// A window that adds to the one called `base`, if it names one.

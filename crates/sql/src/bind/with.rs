@@ -95,11 +95,9 @@ impl Binder<'_> {
                     rows: None,
                     recursion: Some(Recursion::Later),
                 }));
-                let (mut rows, query, may_move) = binder.define(table, clause)?;
+                let (rows, query, may_move) = binder.define(table, clause)?;
                 binder.common_tables.truncate(known);
-                if !clause.recursive && matches!(table.ctequery(), Node::SelectStmt(_)) {
-                    rows = rows.map(|rows| binder.with_domains(rows));
-                }
+                let rows = rows.map(|rows| binder.with_domains(rows));
                 binder.common_tables.push(CommonTable { name: name.into(), rows, recursion: None });
                 queries.push(query.map(|query| (query, may_move)));
             }
@@ -225,10 +223,11 @@ impl Binder<'_> {
         let barred = itself(None, Recursion::BarredWithin("its non-recursive term"));
         let seed = renamed(table, self.term(barred, seed, &[])?.0)?;
         let (slot, columns) = (self.slots.take(), seed.columns);
-        let last = Rows {
+        let of_seed = self.declared.clone();
+        let last = self.with_domains(Rows {
             plan: Plan::unpack(Expr::Variable(slot), columns.len()),
             columns: columns.clone(),
-        };
+        });
         let types: Vec<_> = columns.iter().map(|column| column.ty).collect();
         let (step, is_recursive) =
             self.term(itself(Some(last), Recursion::Allowed), step, &types)?;
@@ -256,6 +255,7 @@ impl Binder<'_> {
                 );
             }
         }
+        self.share_domains_with(of_seed);
         let inputs = vec![seed.plan, self.retyped(step, &columns)?];
         let operator = Operator::Recurse { slot, all: select.all };
         Ok(Some(Rows { plan: Plan { operator, inputs, width: columns.len() }, columns }))

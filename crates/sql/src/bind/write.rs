@@ -114,6 +114,7 @@ impl Binder<'_> {
         write.tells_updates =
             targets.iter().any(|(_, it)| !it.expr.uses_only(|at| at < input.width));
         let plan = self.whole_write(table, input, write)?;
+        self.declared = targets.iter().map(|(_, value)| value.declared()).collect();
         let plan = plan.project(targets.into_iter().map(|(_, value)| value.expr).collect());
         Ok(Rows { plan, columns })
     }

@@ -1,6 +1,6 @@
 //! Evaluates the expressions that need not wait, which is nearly all of them.
 
-use std::cell::{Cell, RefCell};
+use std::cell::{Cell, OnceCell, RefCell};
 
 use super::ShortRow;
 use super::lazy::CommonTables;
@@ -23,7 +23,11 @@ pub struct Frame<'a> {
     /// Whether it is within a read of the catalogs that has been noted as a whole.
     pub(super) is_noted: Cell<bool>,
     pub(super) common_tables: Option<&'a dyn CommonTables>,
+    pub(super) kept: Option<&'a Kept>,
 }
+
+/// The values of a cursor's [`Op::Once`]s, which must outlast the frame of one fetch.
+pub(super) type Kept = [(Slot, OnceCell<Value>)];
 
 /// Walks the arguments of an operation that evaluates only those it needs. Both evaluators use it.
 pub(super) struct Lazy<'a> {
@@ -87,6 +91,7 @@ impl<'a> Frame<'a> {
             schema_changes: Cell::new(0),
             is_noted: Cell::new(false),
             common_tables: None,
+            kept: None,
         }
     }
 

@@ -15,7 +15,7 @@ use smallvec::SmallVec;
 
 use super::access::Answer;
 use super::{Bulk, Flow, Row, Run, Stop};
-use crate::bind::{Binder, Planned};
+use crate::bind::{Binder, Planned, without_domains};
 use crate::feed::Order;
 use crate::job::{self, CopyPiece, Header, Job, Step};
 use crate::parse::lexer::Lexer;
@@ -330,6 +330,10 @@ impl Run {
         reply.backfill = self.backfill.take();
         if !is_whole && reply.error.is_none() {
             reply.cursors = self.cursors.borrow_mut().take_all();
+            reply
+                .cursors
+                .iter_mut()
+                .for_each(|it| it.columns = without_domains(&it.columns).into());
             if let Some(backend) = &self.backend {
                 let unfetched = reply.cursors.iter_mut().map(|cursor| take(&mut cursor.unfetched));
                 backend.left_of_cursors.replace(unfetched.collect());

@@ -6,15 +6,18 @@
 //! the step that fetches that row. A plan that cannot be cut is left to [`Run::draw_ahead`].
 
 use std::any::Any;
+use std::cell::OnceCell;
 use std::rc::Rc;
 
 use shardline_value::Value;
 
+use super::eval::Kept;
 use super::{Buffer, Flow, Frame, Row, Run, Sink, breathe};
 use crate::bind::Planned;
 use crate::catalog::Database;
 use crate::plan::{
-    Expr, JoinKind, Op, Operator, Plan, Slot, calls_change_rows, may_run_early, only_reads,
+    Expr, JoinKind, Op, Operator, Plan, Slot, calls_change_rows, may_run_early, only_draws,
+    only_reads,
 };
 use crate::{Direction, DrawnAhead, Query, refuse};
 
@@ -35,6 +38,7 @@ pub struct Suspended {
     /// Where the calls find their input.
     slot: Slot,
     intake: Intake,
+    kept: Box<Kept>,
     /// All of the source's.
     pub rows: Rc<[Row]>,
     /// How many inputs the calls have had.
@@ -82,10 +86,11 @@ fn cut(database: &Database, plan: &Plan, slot: Slot, intake: Intake) -> Option<(
     let cut_below = || {
         let ((source, calls), mut above) = (cut_input()?, plan.clone());
         above.inputs[0] = calls;
-        // Each input starts the calls afresh, so they would repeat what is to run once for all rows.
-        let mut repeats = false;
-        above.visit_exprs(&mut |expr| repeats |= matches!(expr, Expr::Apply(Op::Once(_), _)));
-        (intake == Intake::AllAtOnce || !repeats).then_some((source, above))
+        // Calls that write are not spread over several fetches beside a subquery that runs once.
+        let mut has_once = false;
+        above.visit_exprs(&mut |expr| has_once |= matches!(expr, Expr::Apply(Op::Once(_), _)));
+        (intake == Intake::AllAtOnce || !has_once || !calls_change_rows(database, &above))
+            .then_some((source, above))
     };
     let lower = match &plan.operator {
         Operator::Command => cut_input(),
@@ -112,6 +117,22 @@ fn cut(database: &Database, plan: &Plan, slot: Slot, intake: Intake) -> Option<(
     let whole = || Some((Plan::row(vec![]), plan.clone()));
     // The tables may have changed by the time that the calls are made.
     lower.or_else(whole).filter(|(_, calls)| !calls.reads_tables(database))
+}
+
+/// A place for each value that the calls work out once for all of their inputs.
+fn places_to_keep(calls: &Plan) -> Box<Kept> {
+    let mut slots = Vec::new();
+    calls.visit_exprs(&mut |expr| {
+        if let Expr::Apply(Op::Once(slot), _) = expr {
+            slots.push(*slot);
+        }
+    });
+    calls.visit_plans(&mut |plan| {
+        if let Operator::Let(own) = &plan.operator {
+            slots.retain(|slot| own.iter().all(|it| it.0 != *slot));
+        }
+    });
+    slots.into_iter().map(|slot| (slot, OnceCell::new())).collect()
 }
 
 impl Run {
@@ -158,6 +179,7 @@ impl Run {
                 Suspended {
                     query: Rc::new(Query { literals: literals.collect(), ..query }),
                     opener: Rc::new(opener),
+                    kept: places_to_keep(&calls),
                     calls: Rc::new(calls),
                     slot: planned.free_slot,
                     intake,
@@ -175,7 +197,7 @@ impl Run {
         self.go_on(frame, rest, asked, sink).await
     }
 
-    /// Opens a function's cursor. It is suspended only if it must recheck its rows.
+    /// Opens a function's cursor. It is suspended only if it must recheck its rows, or draws numbers.
     pub async fn open_cursor(
         &self,
         frame: &Frame<'_>,
@@ -183,8 +205,9 @@ impl Run {
         slot: Slot,
         sink: Sink<'_>,
     ) -> Flow<Unfetched> {
-        let intake = Intake::OneByOne;
-        let parts = plan.rechecks().then(|| cut(&self.database(), plan, slot, intake));
+        let (database, intake) = (self.database(), Intake::OneByOne);
+        let waits = plan.rechecks() || only_draws(&database, plan);
+        let parts = waits.then(|| cut(&database, plan, slot, intake));
         let Some((source, calls)) = parts.flatten() else {
             let drawn = self.draw_ahead(frame, plan, 0, sink).await?;
             return Ok(Unfetched { drawn, suspended: None });
@@ -192,6 +215,7 @@ impl Run {
         let rest = Suspended {
             query: Rc::new(Query::new("SELECT", &[])),
             opener: Rc::new(Opener::Function(frame.variables())),
+            kept: places_to_keep(&calls),
             calls: Rc::new(calls),
             slot,
             intake,
@@ -231,10 +255,12 @@ impl Run {
         mut asked: usize,
         sink: Sink<'_>,
     ) -> Flow<Unfetched> {
-        let frame = match &*rest.opener {
-            Opener::Client(_) => frame,
-            Opener::Function(variables) => &self.frame(variables.clone()),
+        let kept = std::mem::take(&mut rest.kept);
+        let mut frame = match &*rest.opener {
+            Opener::Client(_) => frame.fork(),
+            Opener::Function(variables) => self.frame(variables.clone()),
         };
+        frame.kept = Some(&kept);
         let mut drawn = DrawnAhead::default();
         while let Some(rows) = rest.next_input().filter(|_| asked > 0) {
             let rows = rows.iter().map(|row| Value::Array(row[..].into()));
@@ -245,12 +271,12 @@ impl Run {
                 sink(row)
             };
             // One input may give more rows than are wanted.
-            drawn = self.draw_ahead(frame, &rest.calls, wanted, &mut count).await?;
+            drawn = self.draw_ahead(&frame, &rest.calls, wanted, &mut count).await?;
             drawn.numbers.iter_mut().for_each(|(rows, ..)| *rows += before);
             rest.taken += 1;
             breathe!(self);
         }
-        let suspended = Some(rest).filter(|it| it.next_input().is_some());
+        let suspended = Some(Suspended { kept, ..rest }).filter(|it| it.next_input().is_some());
         Ok(Unfetched { drawn: DrawnAhead { has_effects: true, ..drawn }, suspended })
     }
 }

@@ -79,7 +79,13 @@ impl Run {
                 Ok(value)
             }),
             Op::Once(slot) => Box::pin(async move {
-                if let Some([known]) = frame.get(*slot).as_array() {
+                if let Some((_, kept)) = frame.kept.into_iter().flatten().find(|it| it.0 == *slot) {
+                    if let Some(known) = kept.get() {
+                        return Ok(known.clone());
+                    }
+                    let value = self.evaluate(frame, &arguments[0], row).await?;
+                    return Ok(kept.get_or_init(|| value).clone());
+                } else if let Some([known]) = frame.get(*slot).as_array() {
                     return Ok(known.clone());
                 }
                 let value = self.evaluate(frame, &arguments[0], row).await?;

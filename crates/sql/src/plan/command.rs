@@ -235,6 +235,12 @@ pub fn only_reads(database: &Database, plan: &Plan) -> bool {
     effects.written.is_empty() && !effects.calls_have_effects && effects.common_tables.is_empty()
 }
 
+/// Whether a query may draw from a sequence, but changes no rows.
+pub fn only_draws(database: &Database, plan: &Plan) -> bool {
+    let effects = Effects::of(database, plan);
+    effects.draws && effects.written.is_empty() && !effects.calls_change_rows
+}
+
 /// Whether it only reads, and would see no later write.
 pub fn may_run_early(database: &Database, plan: &Plan) -> bool {
     only_reads(database, plan) && !Effects::of(database, plan).calls_see_latest()

@@ -19,6 +19,11 @@ pub fn test_before_effects(database: &Database, slots: &mut Slots, plan: &mut Pl
         if reads_ahead {
             refuse!("LIMIT over a window function whose rows come from a function that writes");
         }
+        let mut is_tested = false;
+        plan.visit_plans(&mut |plan| is_tested |= tests_writes_beside_a_window(database, plan));
+        if is_tested {
+            refuse!("a condition on a subquery that has a window and a function that writes");
+        }
         if repeats_a_subquery(database, plan, &[]) {
             refuse!(
                 "a subquery with effects that takes nothing from the rows, within one that does,"
@@ -27,6 +32,23 @@ pub fn test_before_effects(database: &Database, slots: &mut Slots, plan: &mut Pl
         Sinker { database, slots }.visit(plan);
     }
     Ok(())
+}
+
+/// For some conditions and some windows PostgreSQL stops early, and for others it makes every call.
+/// Such a subquery's outputs have been pinned by the binder.
+fn tests_writes_beside_a_window(database: &Database, plan: &Plan) -> bool {
+    let has_conditions = match &plan.operator {
+        Operator::Filter(_) => true,
+        Operator::Join(join) => !join.conditions.is_empty(),
+        _ => false,
+    };
+    let is_pinned = |expr: &Expr| matches!(expr, Expr::Apply(Op::Assign(_), _));
+    let is_such = |plan: &Plan| {
+        matches!(&plan.operator, Operator::Project(exprs) if exprs.iter().any(is_pinned))
+            && plan.contains(&|it| matches!(it.operator, Operator::Window(_)))
+            && Effects::of(database, plan).calls_change_rows
+    };
+    has_conditions && plan.contains(&is_such)
 }
 
 /// A query that is run for each outer row runs its subqueries anew, where PostgreSQL keeps the
@@ -216,7 +238,7 @@ impl Sinker<'_> {
             {
                 (0, condition.with_columns(|column| exprs[column].clone()))
             }
-            Operator::Append if condition.may_be_copied() => {
+            Operator::Append | Operator::Intersect { .. } if condition.may_be_copied() => {
                 let inputs = take(&mut plan.inputs).into_iter();
                 plan.inputs = inputs.map(|input| self.sink(input, condition.clone())).collect();
                 return plan;

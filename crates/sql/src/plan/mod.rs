@@ -35,7 +35,8 @@ mod write;
 use std::cmp::Ordering;
 
 pub use command::{
-    calls_change_rows, calls_watch_writes, may_run_early, only_reads, tables_changed, tables_used,
+    calls_change_rows, calls_watch_writes, may_run_early, only_draws, only_reads, tables_changed,
+    tables_used,
 };
 pub use escrow::{Escrow, Limit, Step, Sum};
 pub use explain::{Line, analyzed, explain};
@@ -456,14 +457,6 @@ impl Plan {
             "to_json",
             "to_jsonb",
         ];
-        fn is_array(expr: &Expr, slot: Slot) -> bool {
-            match expr {
-                Expr::Apply(Op::Cast(cast), inner) if cast.target().element().is_some() => {
-                    is_array(&inner[0], slot)
-                }
-                _ => *expr == Expr::Variable(slot),
-            }
-        }
         let (mut uses, mut blind_uses) = (0, 0);
         self.visit_exprs(&mut |expr| {
             uses += usize::from(*expr == Expr::Variable(slot));
@@ -475,6 +468,29 @@ impl Plan {
             blind_uses += arguments.iter().filter(|it| is_array(it, slot)).count();
         });
         uses == blind_uses
+    }
+
+    /// Whether it gives or asks for a subscript of the array in a variable.
+    pub fn subscripts(&self, slot: Slot) -> bool {
+        const COUNTING: [&str; 6] = [
+            "[:]",
+            "array_dims",
+            "array_lower",
+            "array_upper",
+            "array_position",
+            "array_positions",
+        ];
+        let mut is_found = false;
+        self.visit_exprs(&mut |expr| {
+            is_found |= match expr {
+                Expr::Apply(Op::Subscript, arguments) => is_array(&arguments[0], slot),
+                Expr::Apply(Op::Function(it), arguments) if COUNTING.contains(&it.name()) => {
+                    is_array(&arguments[0], slot)
+                }
+                _ => false,
+            }
+        });
+        is_found
     }
 
     /// Whether running it twice is as good as running it once.
@@ -590,6 +606,15 @@ fn optimize_query(database: &Database, slots: &mut Slots, plan: Plan) -> Result<
     page::find_pages(&database.schema, slots, &mut plan);
     partitions::guard_partitions(database, &mut plan)?;
     Ok(plan)
+}
+
+fn is_array(expr: &Expr, slot: Slot) -> bool {
+    match expr {
+        Expr::Apply(Op::Cast(cast), inner) if cast.target().element().is_some() => {
+            is_array(&inner[0], slot)
+        }
+        _ => *expr == Expr::Variable(slot),
+    }
 }
 
 fn optimize_subqueries(database: &Database, slots: &mut Slots, plan: &mut Plan) -> Result<()> {

@@ -153,7 +153,15 @@ impl Function {
         }
         let is_fixed =
             variables.iter().map(|v| matches!(v.shape, Shape::Record(Some(_)))).collect();
-        let mut compiler = Compiler { database, routine, program: &program, variables, is_fixed };
+        let mut compiler = Compiler {
+            database,
+            routine,
+            program: &program,
+            variables,
+            is_fixed,
+            first_fills: BTreeMap::new(),
+            mixed: BTreeSet::new(),
+        };
         let Planning { mut units, assumed_shapes, .. } = compiler.plan_all(&received);
         let is_known = known_slots(routine, &program, &units);
         let footprint = compiler.footprint(&mut units, &is_known);
@@ -278,6 +286,10 @@ struct Compiler<'a> {
     variables: Vec<Variable>,
     /// Which variables are records of a declared type.
     is_fixed: Vec<bool>,
+    /// The first columns that have filled each record, for each digest.
+    first_fills: BTreeMap<(Slot, i64), Vec<Column>>,
+    /// The fields that are filled both with a domain and without it. Nothing tells which they hold.
+    mixed: BTreeSet<(Slot, i64, String)>,
 }
 
 /// What one pass over the fragments gives.
@@ -292,11 +304,18 @@ struct Planning {
 
 impl<'a> Compiler<'a> {
     /// In a loop, a record may be used above what fills it. It is then given the first shape that it
-    /// gets, and all is planned again.
+    /// gets, and all is planned again. So it is if a field turns out to be `mixed`.
     fn plan_all(&mut self, received: &Received) -> Planning {
-        let mut start = self.variables.clone();
+        let declared = self.variables.clone();
+        let mut start = declared.clone();
         loop {
+            let mixed = self.mixed.len();
+            self.first_fills.clear();
             let mut planning = self.plan_once(received);
+            if self.mixed.len() > mixed {
+                (start, self.variables) = (declared.clone(), declared.clone());
+                continue;
+            }
             let learned =
                 std::mem::take(&mut planning.first_shapes).into_iter().filter(|(slot, _)| {
                     planning.used_early.contains(slot)
@@ -395,6 +414,11 @@ impl<'a> Compiler<'a> {
             });
         };
         let (mut rows, mut stores, mut unset, mut cast) = (bound.rows, Vec::new(), None, None);
+        // A record's fields have the domains of the columns that fill it.
+        let may_fill = fragment.is_fetched || matches!(fragment.purpose, Purpose::Store(_));
+        if may_fill && whole_row.is_none() {
+            rows = binder.with_domains(rows);
+        }
         match (&fragment.purpose, tree.root()) {
             (Purpose::Value(ty), _) => rows = converted(&mut binder, rows, &[*ty])?,
             (Purpose::Shown, _) => rows = binder.rows_as_shown(rows)?,
@@ -567,18 +591,39 @@ impl<'a> Compiler<'a> {
         rows: &Rows,
     ) -> Result<Vec<(Slot, Expr)>> {
         if let [Target { slot, field: None }] = targets {
-            let variable = &mut self.variables[slot.0];
-            match (&variable.shape, &rows.columns[..]) {
+            match (&self.variables[slot.0].shape, &rows.columns[..]) {
                 (Shape::Scalar(Type::UNKNOWN), [column]) => {
-                    variable.shape = Shape::Scalar(column.ty)
+                    self.variables[slot.0].shape = Shape::Scalar(column.ty.without_domain())
                 }
                 (Shape::Record(_), columns) if !self.is_fixed[slot.0] => {
-                    variable.shape = Shape::Record(Some(Rc::from(columns)));
+                    self.variables[slot.0].shape = self.filled(*slot, columns);
                 }
                 _ => {}
             }
         }
+        for Target { slot, field } in targets {
+            if let (Shape::Record(Some(fields)), Some(name)) =
+                (&self.variables[slot.0].shape, field)
+                && self.mixed.contains(&(*slot, shape_digest(fields), name.clone()))
+            {
+                refuse!("assigning to a record's field that is filled with several domains");
+            }
+        }
         stores(binder, &self.variables, targets, &rows.columns)
+    }
+
+    /// The shape that these columns give a record.
+    fn filled(&mut self, slot: Slot, columns: &[Column]) -> Shape {
+        let (mut fields, digest) = (columns.to_vec(), shape_digest(columns));
+        let first = self.first_fills.entry((slot, digest)).or_insert_with(|| fields.clone());
+        for (field, first) in fields.iter_mut().zip(first) {
+            let place = (slot, digest, field.name.clone());
+            if field.ty != first.ty || self.mixed.contains(&place) {
+                field.ty = field.ty.without_domain();
+                self.mixed.insert(place);
+            }
+        }
+        Shape::Record(Some(fields.into()))
     }
 
     /// Also fits the statements' locks to each other.
@@ -716,8 +761,10 @@ pub(super) fn stores(
                 bail!(SYNTAX_ERROR, "\"{}\" is not a record", variable.name)
             }
             (Shape::Record(Some(fields)), None) if targets.len() == 1 => {
-                let values =
-                    fields.iter().enumerate().map(|(position, field)| column(position, field.ty));
+                // A `record` takes them as they are, even an outer join's NULL.
+                let ty =
+                    |it: Type| if variable.row_type.is_some() { it } else { it.without_domain() };
+                let values = fields.iter().enumerate().map(|(at, field)| column(at, ty(field.ty)));
                 variable_of(fields, values.collect::<Result<_>>()?)
             }
             (Shape::Record(Some(fields)), Some(name)) => {

@@ -43,7 +43,7 @@ impl Interpreter<'_> {
             let planned = self.plan_dynamic(statement, &types, &tables)?;
             let (outcome, left) =
                 self.run.execute_ahead(&planned, values.clone(), is_cursor).await?;
-            last = Some((Outcome { columns: planned.columns.clone(), ..outcome }, left));
+            last = Some((Outcome { columns: planned.declared_columns.clone(), ..outcome }, left));
         }
         Ok(last)
     }

@@ -49,7 +49,8 @@ impl Interpreter<'_> {
                     }
                     (None, Source::Text { text, arguments }) => {
                         dynamic = self.loop_query(*text, arguments).await?;
-                        let (Some(plan), Some(given)) = (&dynamic.0.plan, &dynamic.0.columns)
+                        let (Some(plan), Some(given)) =
+                            (&dynamic.0.plan, &dynamic.0.declared_columns)
                         else {
                             return Err(has_no_rows().into());
                         };

@@ -259,6 +259,12 @@ over a function that writes, and a binary array whose lower bound is not 1, unle
 - [A held cursor in a pipeline ran too early](clients-a-held-cursor-in-a-pipeline-runs-early.md)
 - [A procedure that had committed was said to have written nothing](clients-a-procedure-is-said-to-have-written-nothing.md)
 - [Open: a `setval` that is rolled back, and some locking cursors](sql-two-differences-left.md)
+- [A record's field had no domain](sql-a-records-field-has-no-domain.md)
+- [An outer condition spared calls that PostgreSQL makes](sql-an-outer-condition-spares-calls.md)
+- [A subquery ran for each row of a set, and numbers were drawn early or not skipped](sql-numbers-drawn-early-or-not-skipped.md)
+- [A view raised an unused argument's error, and skipped the right to an inlined function](sql-a-view-skips-the-right-to-an-inlined-function.md)
+- [An interval kept a fraction that PostgreSQL drops](sql-an-interval-keeps-a-fraction.md)
+- [Two differences in which PostgreSQL has no one answer](sql-where-postgresql-varies.md)
 - [A function wrote for a join that could have no rows](sql-a-writer-joined-with-nothing.md)
 - [currval gave the number of a row that had not been fetched](sql-currval-counts-unfetched-rows.md)
 - [FOREACH made a NULL element a row of NULLs](sql-foreach-makes-a-row-of-nulls.md)

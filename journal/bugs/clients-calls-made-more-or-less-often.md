@@ -13,8 +13,8 @@
 Each is refused with 0A000. The cursor is refused by its commit, which rolls back, and only if it has been fetched from. The others are refused
 when they are planned. To copy the last two would repeat payments.
 
-`nextval` beside a set is common, and is still served. PostgreSQL only wastes a number there: see
-[`volatile-calls.sql`](../../tests/known-issues/cases/volatile-calls.sql).
+`nextval` beside a set is common, and is still served. PostgreSQL only wastes a number there, as
+[we now do too](sql-numbers-drawn-early-or-not-skipped.md).
 
 ## Test
 

@@ -27,3 +27,6 @@ By hand, the drivers 9.4.1212 and 42.1.4 got PostgreSQL's answers. So did 42.2.5
 
 PostgreSQL would keep such a driver's 0, so its subscripts differ by one from those here, and such an array equals one that
 starts at 1. That is a known issue: `an-old-jdbc-array-starts-at-one.py`. Refusing it again would break those applications.
+
+A statement that itself takes a subscript or a bound of such a parameter has since been refused, since its answer was simply wrong:
+`faults::subscripts_of_an_array_from_jdbc_that_starts_at_zero_are_refused`. What is stored, compared or passed to a function still starts at 1.

@@ -14,7 +14,7 @@ It lasts through them. Foreign keys and volatile triggers read the latest rows, 
 refused if such a trigger reads the table.
 
 Still open: a stable deferred trigger sees the rows of a statement that is a whole transaction. That statement's snapshot has ended by
-the commit. Keeping it open until then has not been tried.
+the commit. PostgreSQL [hides them only sometimes](sql-where-postgresql-varies.md).
 
 ## Test
 

@@ -12,6 +12,7 @@ The body [took the place of its call](sql-values-and-unused-arguments.md) only f
 
 It now does so too for an argument that may fail for some row, and beside an aggregate that the body uses. Still open: a function that an index calls, whose calls must stay as they
 are to be matched, and stored definitions, where an index could come to hold a body that it has not recorded.
+Views have [since been fixed](sql-a-view-skips-the-right-to-an-inlined-function.md).
 
 ## Test
 

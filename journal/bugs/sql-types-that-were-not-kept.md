@@ -12,8 +12,8 @@ Instances were made for the type beneath. `nullif` dropped its argument's precis
 ## Fix
 
 If all polymorphic arguments have one domain, and no array is declared, the instance has that domain. An argument that has it already
-is not checked again. The two expressions have PostgreSQL's types. A `record`'s fields still have no domains: a record that two
-queries fill would otherwise be refused where it now works.
+is not checked again. The two expressions have PostgreSQL's types. A `record`'s fields got their domains
+[later](sql-a-records-field-has-no-domain.md).
 
 ## Test
 

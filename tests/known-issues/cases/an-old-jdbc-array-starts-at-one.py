@@ -11,7 +11,8 @@ from _messages import SYNC, exchange, rows, statement
 def scenario(server):
     client = server.connect(application_name="PostgreSQL JDBC Driver")
     seven_and_eight = struct.pack("!9i", 1, 0, 23, 2, 0, 4, 7, 4, 8)
-    found = rows(exchange(client, statement("SELECT ($1::int[])[1]", seven_and_eight) + SYNC))
+    client.run("CREATE TABLE t (zones int[])")
+    found = rows(exchange(client, statement("INSERT INTO t VALUES ($1) RETURNING zones[1]", seven_and_eight) + SYNC))
     return found != [("8",)] and f"the element at 1 is {found}, not 8"
 
 

@@ -32,20 +32,13 @@ FETCH c
 DELETE FROM t WHERE id = 2
 FETCH ALL c
 
--- case a-functions-literal-follows-the-time-zone
-CREATE FUNCTION f() RETURNS numeric LANGUAGE plpgsql AS $$ BEGIN RETURN extract(epoch FROM timestamptz '2030-01-01'); END $$
-SELECT f()
-SET TIME ZONE 'Asia/Tokyo'
-SELECT f()
-
--- case a-records-field-has-no-domain
+-- case an-array-of-a-domains-values-has-no-domain
 CREATE DOMAIN fare AS int CHECK (VALUE > 0); CREATE TABLE t (a fare); INSERT INTO t VALUES (1)
-DO $$ DECLARE r record; BEGIN SELECT * INTO r FROM t; r.a := -1; END $$
+DO $$ DECLARE r record; BEGIN SELECT array_agg(a) AS a INTO r FROM t; r.a := '{-1}'; END $$
 
--- case an-unused-argument-raises-its-error-in-a-view
-CREATE TABLE t (a int); INSERT INTO t VALUES (0); CREATE FUNCTION first_of(a int, b int) RETURNS int RETURN a
-CREATE VIEW v AS SELECT first_of(a, 1 / a) FROM t
-TABLE v
+-- case an-unused-argument-raises-its-error-in-a-check
+CREATE FUNCTION first_of(a int, b int) RETURNS int RETURN a; CREATE TABLE t (a int CHECK (first_of(a, 1 / a) >= 0))
+INSERT INTO t VALUES (0)
 
 -- case a-stable-deferred-trigger-sees-the-rows-of-a-lone-statement
 CREATE TABLE t (a int)

@@ -1,14 +1,12 @@
--- How often a volatile function is called. See journal/bugs/clients-calls-made-more-or-less-often.md.
+-- How often a volatile function is called. See journal/bugs/sql-numbers-drawn-early-or-not-skipped.md.
 
--- case a-draw-beside-a-set-leaves-no-gap
+-- case a-draw-beside-nested-sets-leaves-no-gap
 CREATE SEQUENCE s
-SELECT nextval('s'), generate_series(1, 2)
-SELECT nextval('s')
+SELECT nextval('s'), generate_series(1, generate_series(1, 2))
 
--- case a-cursor-draws-early-for-a-conditional-subquery
+-- case a-cursor-over-a-union-draws-early
 CREATE SEQUENCE s
 BEGIN
-DECLARE c CURSOR FOR SELECT CASE WHEN n > 1 THEN (SELECT nextval('s')) END FROM generate_series(1, 3) n
+DECLARE c CURSOR FOR SELECT nextval('s') UNION ALL SELECT nextval('s')
 FETCH c
 SELECT nextval('s')
-FETCH c

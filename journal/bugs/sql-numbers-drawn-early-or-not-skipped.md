@@ -1,0 +1,31 @@
+# A subquery ran for each row of a set, and numbers were drawn early or not skipped
+
+## How it showed, and why
+
+- `SELECT (SELECT nextval('batches')), unnest($1)` gave each row another number, and so did `(SELECT gen_random_uuid())`. A query without
+  `FROM` was taken to have one row, so its subqueries were not hoisted.
+- A cursor with a conditional `(SELECT nextval(…))` drew all its numbers as it was opened, since a subquery's value could not outlast a fetch.
+  So did every cursor that PL/pgSQL opened.
+- Beside bare sets, PostgreSQL draws once more after their last row. We did not, so later rows had other numbers.
+
+## Fix
+
+Such a subquery runs once, when a row first needs it. A suspended cursor keeps those values, and a function's cursor is suspended if it draws.
+Beside bare sets, each input row gets one more row, which draws and is dropped.
+
+## Still open
+
+See [`volatile-calls.sql`](../../tests/known-issues/cases/volatile-calls.sql). No number is given twice.
+
+- None is skipped beside nested sets, a set of rows, or under `DISTINCT` with `ORDER BY`. PostgreSQL promises nothing of gaps: it skips none either for
+  `generate_series(1, 2) + 0`.
+- A cursor whose calls cannot wait for their rows, as under `UNION` or `OFFSET`, draws early. It would take plans that can be suspended anywhere.
+  Refusing it would break queries that only want distinct numbers.
+
+## Test
+
+`sql/draws.slt`, recorded from PostgreSQL.
+
+## Cost
+
+A `generate_series` beside `nextval` is made whole, even under a `LIMIT`. Three million such rows took 11 s in place of 10, in a debug build on a busy machine.

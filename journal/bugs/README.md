@@ -257,6 +257,7 @@ over a function that writes, and a binary array whose lower bound is not 1, unle
 - [A locking loop left out rows that PostgreSQL gives](sql-a-locking-loop-skips-too-many-rows.md)
 - [A pipeline was refused after it had committed](clients-a-pipeline-is-refused-after-its-commit.md)
 - [A held cursor in a pipeline ran too early](clients-a-held-cursor-in-a-pipeline-runs-early.md)
+- [A deferred trigger was given part of a row](sql-a-deferred-trigger-gets-part-of-a-row.md)
 - [A procedure that had committed was said to have written nothing](clients-a-procedure-is-said-to-have-written-nothing.md)
 - [Open: a `setval` that is rolled back, and some locking cursors](sql-two-differences-left.md)
 - [A record's field had no domain](sql-a-records-field-has-no-domain.md)

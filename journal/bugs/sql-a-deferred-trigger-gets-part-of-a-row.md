@@ -1,0 +1,24 @@
+# A deferred trigger was given part of a row
+
+## How it showed
+
+A transaction updated a row that has a deferred constraint trigger. Before it committed, it or another session replaced the trigger's
+function. The new function saw NULL in each column that the old one did not read, and after an addition the old value in `NEW` too.
+What it wrote from those was committed.
+
+## Cause
+
+An update by key decodes only the columns that its triggers read, and keeps its escrow lock if they read no column that it adds to.
+That is decided when the update is planned, but a deferred trigger's function is looked up at the commit.
+
+## Fix
+
+A `DEFERRABLE` trigger counts as reading every column.
+
+## Test
+
+The end of `sql/deferred.slt`. The same statements logged `(,,100)` for both rows without the fix.
+
+## Cost
+
+Additions to a table with a `DEFERRABLE` trigger on `UPDATE` take an exclusive lock, as they already did if it read the counter. Not measured.

@@ -293,6 +293,7 @@ over a function that writes, and a binary array whose lower bound is not 1, unle
 - [A bulk write that had committed still held its rows against `NOWAIT` and `SKIP LOCKED`](nowait-fails-after-a-bulk-commit.md)
 - [Expiry trusted a trigger whose maker had lost the right to make it](expiry-trusts-a-former-trigger-maker.md)
 - [Expiry took an undelivered row for one that it had found before a rewrite](expiry-takes-a-rewritten-row-for-another.md)
+- [Expiry deleted a row that had been changed back, before its slot had that](expiry-deletes-a-row-that-was-changed-back.md)
 - [A row that expiry moved to another partition was twice in the archive](expiry-leaves-a-moved-row-twice.md)
 - [A restore forgot who had made a trigger](a-restore-forgets-a-triggers-author.md)
 - [The rows of a table that is partitioned by OIDs could not be restored](a-range-of-oids-is-not-restored.md)

@@ -768,6 +768,38 @@ fn expiry_spares_an_undelivered_row_that_a_rewrite_has_given_a_found_rows_key() 
 }
 
 #[test]
+fn expiry_spares_a_found_row_that_has_been_changed_back() {
+    let cluster = Cluster::start_with(1, &["--partitions", "1"]);
+    let client = &mut cluster.connect(0);
+    let schema = "
+        CREATE TABLE private (at timestamptz); CREATE TABLE t (id int PRIMARY KEY, at date, n int);
+        INSERT INTO t SELECT generate_series(1, 1000), '2000-01-01', 0; CREATE PUBLICATION p FOR TABLE t";
+    client.batch_execute(schema).unwrap();
+    create_slot(client, "p");
+    client.batch_execute("ALTER TABLE t SET (ttl_expiration_expression = 'at')").unwrap();
+    sweep_twice(client);
+    // Of each kind, one is in the first batch and one in a later.
+    let there = "UPDATE t SET n = 1 WHERE id IN (1, 900); DELETE FROM t WHERE id IN (2, 600)";
+    let back = "UPDATE t SET n = 0 WHERE n = 1; INSERT INTO t SELECT unnest('{2,600}'::int[]), '2000-01-01', 0";
+    [there, back].into_iter().for_each(|sql| client.batch_execute(sql).unwrap());
+    let mut reader = Reader::of(&cluster, 0, "p", 0);
+    let [first, _] = [(); 2].map(|()| reader.next().unwrap().end);
+    reader.acknowledge(first);
+    let count = "SELECT count(*) FROM t";
+    eventually("the delivered rows have expired", || {
+        sweep_twice(client);
+        ask(client, count).len() == 1
+    });
+    assert_eq!(ask(client, count), "4");
+    eventually("the rest have expired", || {
+        if let Event::Keepalive(position) = reader.event().unwrap() {
+            reader.acknowledge(position);
+        }
+        ask(client, count) == "0"
+    });
+}
+
+#[test]
 fn a_row_that_expiry_moves_to_another_partition_leaves_the_old_one() {
     let cluster = Cluster::start_with(1, &["--partitions", "2"]);
     let client = &mut cluster.connect(0);

@@ -18,6 +18,7 @@ pub use clock::compare_clocks_for_ever;
 use serde::{Deserialize, Serialize};
 use serde_bytes::ByteBuf;
 use shardline_transaction::Mode;
+use shardline_transaction::feed::Timestamp;
 use shardline_value::{Context, Lsn, Result, SqlError, TimeZone, Value};
 pub(crate) use sweeper::Progress;
 pub use sweeper::{ExpiryMetrics, Sweeps, sweep_for_ever};
@@ -25,7 +26,7 @@ use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 use crate::catalog::{Oid, Relation, Schema};
 use crate::execute::{Flow, Frame, Run, breathe};
-use crate::feed::{Event, position_after};
+use crate::feed::{Event, Written, position_after};
 use crate::plan::Expr;
 use crate::{Outcome, Reply, bail, bind, job};
 
@@ -47,6 +48,9 @@ enum Work {
     Find(ByteBuf),
     /// Answered by how many rows it has deleted.
     Delete { rows: Vec<Candidate>, must_be_unchanged: bool },
+    /// Also spares the rows that have been written after a time, though they may be as they were.
+    /// Answered by the count and [`Written`]. Since cluster version 3.
+    DeleteHeld { rows: Vec<Candidate>, after: Timestamp },
 }
 
 /// A row that has been found to have expired.
@@ -145,7 +149,14 @@ impl ExpiryStep {
         let answer = match self.work {
             Work::Find(from) => job::encode(&find(run, test, &from).await?),
             Work::Delete { rows, must_be_unchanged } => {
-                job::encode(&delete(run, test, &rows, must_be_unchanged).await?)
+                let rows = lock(run, test, &rows, must_be_unchanged).await?;
+                job::encode(&delete(run, relation, rows).await?)
+            }
+            Work::DeleteHeld { rows, after } => {
+                let mut rows = lock(run, test, &rows, true).await?;
+                let written = Written::after(&run.txn, table.id, after).await?;
+                rows.retain(|(key, _)| !written.may_have(key));
+                job::encode(&(delete(run, relation, rows).await?, written))
             }
         };
         let rows = vec![vec![Value::Bytes(answer.into())]];
@@ -184,12 +195,13 @@ async fn find(run: &Run, mut test: Test<'_>, from: &[u8]) -> Flow<Found> {
     Ok(found)
 }
 
-async fn delete(
+/// Gives the keys and values of those that are still to be deleted.
+async fn lock<'a>(
     run: &Run,
     mut test: Test<'_>,
-    candidates: &[Candidate],
+    candidates: &'a [Candidate],
     must_be_unchanged: bool,
-) -> Flow<u64> {
+) -> Flow<Vec<(&'a ByteBuf, Value)>> {
     let (relation, mut rows) = (test.relation, Vec::new());
     let space = relation.table.space;
     for Candidate { key, digest } in candidates {
@@ -199,10 +211,15 @@ async fn delete(
             && (!must_be_unchanged || test.digest(&row) == *digest)
             && test.has_expired(key, &row)?
         {
-            rows.push(Value::Array(relation.decode_whole(key, &row).into()));
+            rows.push((key, Value::Array(relation.decode_whole(key, &row).into())));
         }
         breathe!(run, 16);
     }
+    Ok(rows)
+}
+
+async fn delete(run: &Run, relation: &Relation, rows: Vec<(&ByteBuf, Value)>) -> Flow<u64> {
+    let rows = Vec::from_iter(rows.into_iter().map(|(_, row)| row));
     if rows.is_empty() {
         return Ok(0);
     }

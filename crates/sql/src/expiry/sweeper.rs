@@ -23,6 +23,7 @@ use super::clock::ClusterTime;
 use super::{Candidate, ExpiryStep, Found, Work};
 use crate::access::DATABASE_ID;
 use crate::catalog::{Oid, Reaction, Schema, Table};
+use crate::feed::{Written, timestamp_before};
 use crate::session::Slots;
 use crate::{Identity, Reply, Script, Session, Settings, SqlEngine, error};
 
@@ -103,6 +104,8 @@ struct Sweep<'a> {
     held: Held,
     /// How many rows it has failed to delete.
     undeleted: u64,
+    /// What the slots may lack. Each transaction goes on with the search from where the last ended.
+    written: Written,
 }
 
 impl Sweeps {
@@ -147,9 +150,20 @@ pub async fn sweep_for_ever(engine: SqlEngine, client: Client) {
                     .borrow_mut()
                     .remove(&(expiring.table, partition))
                     .unwrap_or_default();
-                let undeleted = 0;
-                Sweep { client, sweeps, expiring, partition, began, now, progress, held, undeleted }
-                    .run()
+                let (undeleted, written) = Default::default();
+                Sweep {
+                    client,
+                    sweeps,
+                    expiring,
+                    partition,
+                    began,
+                    now,
+                    progress,
+                    held,
+                    undeleted,
+                    written,
+                }
+                .run()
             });
         each.await;
         if !sweeps.held.borrow().values().any(|it| it.is_late) {
@@ -297,16 +311,13 @@ impl Sweep<'_> {
 
     /// A batch that fails is halved until the rows at fault are alone.
     async fn delete(&mut self, batch: &[Candidate]) -> Option<()> {
-        let (mut batches, must_be_unchanged) = (vec![batch], self.expiring.delivered.is_some());
+        let mut batches = vec![batch];
         while let Some(rows) = batches.pop().filter(|rows| !rows.is_empty()) {
             if self.undeleted == MOST_FAILURES {
                 self.progress.from = rows[0].key.clone();
                 return None;
             }
-            match self
-                .submit::<u64>(Work::Delete { rows: rows.to_vec(), must_be_unchanged })
-                .await?
-            {
+            match self.try_to_delete(rows.to_vec()).await? {
                 Ok(count) => {
                     self.progress.deleted += count;
                     self.sweeps
@@ -321,6 +332,22 @@ impl Sweep<'_> {
             }
         }
         Some(())
+    }
+
+    async fn try_to_delete(&mut self, mut rows: Vec<Candidate>) -> Option<Result<u64>> {
+        let (delivered, version) = (self.expiring.delivered, self.client.cluster_version());
+        let Some(position) = delivered.filter(|_| version >= ClusterVersion::RELEASE_0_3) else {
+            return self
+                .submit(Work::Delete { rows, must_be_unchanged: delivered.is_some() })
+                .await;
+        };
+        rows.retain(|it| !self.written.may_have(&it.key));
+        let after = self.written.through.max(timestamp_before(position));
+        let answer = self.submit(Work::DeleteHeld { rows, after }).await?;
+        Some(answer.map(|(count, written)| {
+            self.written.extend(written);
+            count
+        }))
     }
 
     fn fail(&mut self, rows: u64, error: SqlError) {

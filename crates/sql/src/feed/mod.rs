@@ -23,7 +23,7 @@ pub use lsn::{feed_clock, time_of};
 pub(crate) use lsn::{position_after, restart_position, timestamp_before};
 pub(crate) use merge::invalidated;
 pub(crate) use outbox::Delivery;
-pub(crate) use outbox::Operation;
+pub(crate) use outbox::{Operation, Written};
 pub use outbox::{snapshot_job, snapshot_position};
 pub use retention::{FeedMetrics, retain_for_ever};
 use serde::{Deserialize, Serialize};

@@ -10,6 +10,7 @@ use serde_bytes::ByteBuf;
 use shardline_transaction::feed::{Position, Timestamp};
 use shardline_transaction::{Client, Failure, PartitionId, Txn};
 use shardline_value::{Lsn, Result};
+use xxhash_rust::xxh3::xxh3_64;
 
 use super::{Event, Order, position_after};
 use crate::catalog::Oid;
@@ -67,6 +68,38 @@ impl Delivery {
             }
         }
         Ok(true)
+    }
+}
+
+/// The rows of one table that a partition has written since some time. Since cluster version 3.
+#[derive(Default, Deserialize, Serialize)]
+pub struct Written {
+    /// Of their keys.
+    hashes: BTreeSet<u64>,
+    /// Where the next search can begin.
+    pub through: Timestamp,
+}
+
+impl Written {
+    pub async fn after(txn: &Txn, table: Oid, start: Timestamp) -> Flow<Written> {
+        let (filed, mut hashes) = (txn.filed_events()?, BTreeSet::new());
+        for (event, count) in filed.after(start).zip(1..) {
+            let changed = super::row_of(&event).filter(|it| it.0 == table);
+            hashes.extend(changed.map(|(_, key)| xxh3_64(key)));
+            if count % Delivery::EVENTS_A_TURN == 0 {
+                txn.rest(Duration::ZERO).await?;
+            }
+        }
+        Ok(Written { hashes, through: start.max(filed.through()) })
+    }
+
+    pub fn may_have(&self, key: &[u8]) -> bool {
+        self.hashes.contains(&xxh3_64(key))
+    }
+
+    pub fn extend(&mut self, later: Written) {
+        self.hashes.extend(later.hashes);
+        self.through = self.through.max(later.through);
     }
 }
 

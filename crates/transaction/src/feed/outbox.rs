@@ -299,9 +299,13 @@ impl Primary {
     }
 
     /// A branch that has yet to prepare will vote with the clock as it is then.
-    pub fn resolve(&mut self) -> Timestamp {
+    pub(super) fn filed_through(&self) -> Timestamp {
         let floors = self.branches.values().filter_map(|branch| branch.floor);
-        self.outbox.resolved = floors.fold(self.clock.get(), Ord::min);
+        floors.fold(self.clock.get(), Ord::min)
+    }
+
+    pub fn resolve(&mut self) -> Timestamp {
+        self.outbox.resolved = self.filed_through();
         self.outbox.resolved
     }
 

@@ -112,9 +112,14 @@ fn read(
 }
 
 /// The events that a partition held at one instant, whether or not they were resolved.
-pub struct Filed(Rows);
+pub struct Filed(Rows, Timestamp);
 
 impl Filed {
+    /// Any that are filed later come after this.
+    pub fn through(&self) -> Timestamp {
+        self.1
+    }
+
     pub fn after(&self, timestamp: Timestamp) -> impl Iterator<Item = Vec<u8>> {
         let bytes = |row: &[u8]| {
             postcard::from_bytes::<Published>(row).expect("an event is as it was written").bytes.0
@@ -132,7 +137,9 @@ impl Txn {
         if self.rerun.is_some() {
             return Err(Abort::Diverged);
         }
-        self.with_primary(|primary, replication| Filed(primary.rows(replication).clone()))
+        self.with_primary(|primary, replication| {
+            Filed(primary.rows(replication).clone(), primary.filed_through())
+        })
     }
 
     /// This partition's next events, up to about so many bytes. None if some have been trimmed. Like

@@ -291,6 +291,7 @@ over a function that writes, and a binary array whose lower bound is not 1, unle
 - [Expiry's triggers and cascades deleted rows that no slot had been sent](expiry-deletes-undelivered-rows-indirectly.md)
 - [Expiry deleted rows whose changes from before a rewrite had not been delivered](expiry-misses-a-change-from-before-a-rewrite.md)
 - [A bulk write that had committed still held its rows against `NOWAIT` and `SKIP LOCKED`](nowait-fails-after-a-bulk-commit.md)
+- [A commit whose outcome a failover delayed still held its rows against `NOWAIT` and `SKIP LOCKED`](nowait-fails-while-a-failover-delays-an-outcome.md)
 - [Expiry trusted a trigger whose maker had lost the right to make it](expiry-trusts-a-former-trigger-maker.md)
 - [Expiry took an undelivered row for one that it had found before a rewrite](expiry-takes-a-rewritten-row-for-another.md)
 - [Expiry deleted a row that had been changed back, before its slot had that](expiry-deletes-a-row-that-was-changed-back.md)

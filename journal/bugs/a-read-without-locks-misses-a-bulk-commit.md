@@ -15,4 +15,4 @@ Both wait for the commits that are on their way, and go on waiting while one of 
 `reads_that_lock_no_row_see_a_bulk_write_that_has_committed`, in `engine`. Both of its reads were wrong without the fix.
 
 ## Cost
-They wait for another client's bulk commit in the same table too, as does the start of a backfill's batch. An outcome that takes longer than a commit's time to arrive at all is still not waited for.
+They wait for another client's bulk commit in the same table too, as does the start of a backfill's batch. An outcome that [a failover delays](nowait-fails-while-a-failover-delays-an-outcome.md) was not waited for at first.

@@ -270,15 +270,9 @@ impl LockTable {
         held != Some(mode) && self.is_blocked(target, &Request { owner, mode, yields: false })
     }
 
-    /// Whether one of some attempts holds a lock that a request would wait for.
-    pub fn has_conflict_with(
-        &self,
-        owner: Owner,
-        target: &Target,
-        mode: LockMode,
-        is_among: impl Fn(AttemptId) -> bool,
-    ) -> bool {
-        self.conflicting_holders(target, &Request { owner, mode, yields: false }).any(is_among)
+    /// Those who hold a lock that a request would wait for.
+    pub fn holders_against(&self, owner: Owner, target: &Target, mode: LockMode) -> Vec<AttemptId> {
+        self.conflicting_holders(target, &Request { owner, mode, yields: false }).collect()
     }
 
     fn has_range_over(&self, attempt: AttemptId, target: &Target, mode: LockMode) -> bool {

@@ -219,3 +219,41 @@ fn a_leader_that_stood_still_in_a_cut_does_not_rest_for_as_long_again() {
     let second = report(cluster);
     cluster.wait(millis(100), second).unwrap();
 }
+
+/// The outcome is lost with the coordinator's primary, or with the participant's.
+#[test]
+fn a_commit_whose_outcome_a_failover_delays_holds_no_row_against_those_who_will_not_wait() {
+    let cases = [(0, false), (0, true), (1, false), (1, true)];
+    let rows = cases.map(|(failed, scans)| {
+        let cluster = &mut Cluster::start();
+        let decider = cluster.partition_on(1);
+        let backup = cluster.client(1).0.state().replication.route(decider).copies().last();
+        let ranks = [1, if backup.unwrap().node == cluster.client(2).node() { 3 } else { 2 }];
+        let there = cluster.partition_on(ranks[1]);
+        let write = cluster.putter(b"a", b"new");
+        let commit =
+            cluster.submit(decider, cluster.calls(&[(decider, write.clone()), (there, write)]));
+        let is_prepared = |cluster: &Cluster| {
+            let client = cluster.client(ranks[1]);
+            let state = client.0.state();
+            state.primaries[&there].branches.values().any(|it| it.is_prepared())
+        };
+        cluster.until(millis(100), is_prepared);
+        cluster.run(millis(2));
+        cluster.held.push(ranks.into());
+        cluster.wait(millis(500), commit).unwrap();
+        assert!(is_prepared(cluster));
+        cluster.paused = Some(ranks[failed]);
+        let read = cluster.job(async move |txn| {
+            txn.set_lock_timeout(Some(millis(0)));
+            let row = match scans {
+                true => txn.scan_unlocked(SPACE, b"", None).await?.get(b"a").map(Vec::from),
+                false => txn.get(SPACE, b"a", Mode::Exclusive).await?.map(|it| it.to_vec()),
+            };
+            Ok(row.unwrap_or_default())
+        });
+        let read = cluster.submit(there, read);
+        cluster.wait(millis(2000), read)
+    });
+    assert_eq!(rows, cases.map(|_| Ok(b"new".into())));
+}

@@ -9,11 +9,15 @@ use shardline_store::Space;
 
 use crate::ids::{AttemptId, Key, Row};
 use crate::locks::{Owner, Target};
-use crate::message::HotRows;
+use crate::message::{Body, HotRows, ToPrimary};
 use crate::participant::branch::BranchState;
 use crate::participant::primary::Primary;
-use crate::timeouts::{TICK, commit_time};
+use crate::state::tell;
+use crate::timeouts::{FAILOVER, TICK, commit_time};
 use crate::{Abort, Mode, Txn};
+
+/// A branch that has been prepared for longer waits for more than a failover, and its locks count.
+const LONGEST_DOUBT: Duration = FAILOVER.saturating_mul(3);
 
 impl Primary {
     fn would_queue(&self, attempt: AttemptId, target: &Target, mode: Mode) -> bool {
@@ -26,9 +30,9 @@ impl Primary {
         self.branches.get(&attempt).is_some_and(|it| matches!(it.state, BranchState::Applying(_)))
     }
 
-    fn waits_for_applying(&self, attempt: AttemptId, target: &Target, mode: Mode) -> bool {
+    fn holders_of(&self, attempt: AttemptId, target: &Target, mode: Mode) -> Vec<AttemptId> {
         let owner = Owner { age: self.branches[&attempt].age, attempt };
-        self.locks.has_conflict_with(owner, target, mode.into(), |it| self.is_applying(it))
+        self.locks.holders_against(owner, target, mode.into())
     }
 }
 
@@ -65,8 +69,8 @@ impl Txn {
     /// With a lock timeout of zero a job joins no queue, and so is in no deadlock.
     pub(crate) async fn require_free(&self, target: &Target, mode: Mode) -> Result<(), Abort> {
         let is_free = |it: &Primary| !it.would_queue(self.attempt, target, mode);
-        let is_applying = |it: &Primary| it.waits_for_applying(self.attempt, target, mode);
-        self.outwait_commits(is_free, is_applying).await?.then_some(()).ok_or(Abort::LockTimeout)
+        let holders = |it: &Primary| it.holders_of(self.attempt, target, mode);
+        self.outwait_commits(is_free, holders).await?.then_some(()).ok_or(Abort::LockTimeout)
     }
 
     /// Waits for the outcomes of those that have prepared with locks in a space.
@@ -78,22 +82,57 @@ impl Txn {
             Vec::from_iter(others.map(|(&id, _)| id).filter(|&id| uses_space(id)))
         })?;
         let have_ended = |it: &Primary| !prepared.iter().any(|id| it.branches.contains_key(id));
-        let is_applying = |it: &Primary| prepared.iter().any(|&id| it.is_applying(id));
-        self.outwait_commits(have_ended, is_applying).await.map(drop)
+        self.outwait_commits(have_ended, |_| prepared.clone()).await.map(drop)
     }
 
-    /// Gives a condition a commit's time to hold, and more while a bulky commit is in its way.
+    /// Gives a condition a commit's time to hold, and more while a bulky commit is in its way, or one
+    /// whose outcome a failover may have delayed.
     async fn outwait_commits(
         &self,
         holds: impl Fn(&Primary) -> bool,
-        is_applying: impl Fn(&Primary) -> bool,
+        in_the_way: impl Fn(&Primary) -> Vec<AttemptId>,
     ) -> Result<bool, Abort> {
+        let mut has_reached_deciders = false;
         while !self.poll_briefly(&holds).await? {
-            if !self.with_primary(|primary, _| is_applying(primary))? {
+            let holders = self.with_primary(|primary, _| in_the_way(primary))?;
+            if self.with_primary(|primary, _| holders.iter().any(|&it| primary.is_applying(it)))? {
+                continue;
+            }
+            if has_reached_deciders || !Box::pin(self.reach_deciders(&holders)).await? {
                 return Ok(false);
             }
+            has_reached_deciders = true;
         }
         Ok(true)
+    }
+
+    /// Waits until the partitions that decide these branches are in service, and so tell what they have
+    /// decided. To wait for the outcomes could deadlock, since a branch can prepare early. Returns
+    /// whether there was any such partition.
+    async fn reach_deciders(&self, attempts: &[AttemptId]) -> Result<bool, Abort> {
+        let (participant, now) = (self.partition(), self.shared.state().now());
+        let mut in_doubt = self.with_primary(|primary, _| {
+            let doubt = |&attempt: &AttemptId| {
+                let branch = primary.branches.get(&attempt)?;
+                let until = Some(branch.since + LONGEST_DOUBT).filter(|&until| now < until)?;
+                Some((branch.prepared_for()?, until, attempt, branch.sender.is_none()))
+            };
+            Vec::from_iter(attempts.iter().filter_map(doubt))
+        })?;
+        in_doubt.sort_unstable_by_key(|&(decider, until, ..)| (decider, until));
+        for of_one in in_doubt.chunk_by(|a, b| a.0 == b.0) {
+            let (decider, until, ..) = of_one[of_one.len() - 1];
+            let left = until - self.shared.state().now();
+            self.shared.timeout(left, self.shared.request(decider, Body::Ready)).await;
+            let state = &mut *self.shared.state();
+            for &(.., attempt, has_no_sender) in of_one {
+                // Its outcome may have gone to this partition's former primary.
+                if has_no_sender && !state.attempts.contains_key(&attempt) {
+                    tell(&mut state.replication, decider, ToPrimary::Ask { attempt, participant });
+                }
+            }
+        }
+        Ok(!in_doubt.is_empty())
     }
 
     async fn poll_briefly(&self, holds: impl Fn(&Primary) -> bool) -> Result<bool, Abort> {

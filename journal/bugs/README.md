@@ -152,6 +152,7 @@ over a function that writes, and a binary array whose lower bound is not 1, unle
 - transactions-7: [A terminated session lost the tag of a `COMMIT` that had succeeded](transactions-7-commit-tag-dropped-at-termination.md)
 - transactions-8: [`lock_timeout` was ignored on a lent row](transactions-8-lock-timeout-ignored.md)
 - transactions-9: [Transactions that all locked in key order got 40P01](transactions-9-ordered-locks-deadlock.md)
+- [A late probe found a deadlock that never was](a-late-probe-finds-a-false-deadlock.md)
 
 ## Found on the way, and in the fixes
 

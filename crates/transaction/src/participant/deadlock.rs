@@ -5,6 +5,9 @@
 //! Waiters probe at once, so the one that closes a cycle finds it. They probe again in case that was
 //! lost, but those probes go on only through younger waiters: the oldest in a cycle is enough.
 //!
+//! A probe can be late, and its initiator may have gone on to take the lock at which it ends. So before
+//! it costs another its transaction, it goes on to the initiator, which must still be in the same wait.
+//!
 //! The victim is the youngest in the cycle, and keeps its age, so it cannot starve. But one whose
 //! retry no client would notice goes before any other, and next comes one that need only give back
 //! some locks; see `txn::everywhere`.
@@ -52,6 +55,7 @@ impl State {
         let Some(branch) = primary.branches.get_mut(&initiator) else { return };
         let Some(wait) = branch.wait.as_mut() else { return };
         wait.probes.clear();
+        wait.last_probe = number;
         let (victim, initiator) = (wait.id, wait.id.waiter());
         let own = self.attempts.get(&initiator.attempt).filter(|_| branch.sender.is_none());
         // One that holds no lock is in no cycle.
@@ -76,6 +80,9 @@ impl State {
         mut probe: Probe,
         is_whole: bool,
     ) {
+        if attempt == probe.initiator.attempt && attempt != probe.victim.owner.attempt {
+            return self.on_returned_probe(partition, probe);
+        }
         let Some(primary) = self.primaries.get_mut(&partition) else { return };
         if primary.locks.is_barred_by(attempt, probe.initiator.attempt) {
             let branch = primary.branch(attempt);
@@ -98,7 +105,19 @@ impl State {
         if primary.locks.holders_blocking(attempt).any(|holder| holder == probe.initiator.attempt) {
             let wanted = primary.locks.wanted_by(attempt);
             tracing::debug!(?partition, ?attempt, ?wanted, ?probe, "deadlock");
-            return tell(replication, probe.victim.partition, ToPrimary::Victim(probe.victim));
+            let (victim, initiator) = (probe.victim, probe.initiator.attempt);
+            let gives_way = victim.owner != victim.waiter();
+            if victim.is_cheap_to_retry
+                || gives_way
+                || victim.owner.attempt == initiator
+                || replication.version() < ClusterVersion::RELEASE_0_3
+            {
+                return tell(replication, victim.partition, ToPrimary::Victim(victim));
+            }
+            let is_here = self.attempts.contains_key(&initiator);
+            let node = primary.branches[&initiator].attempt_node(replication, is_here);
+            let returned = Message::About(initiator, partition, ToCoordinator::Probe(probe));
+            return replication.send(node, &returned);
         }
         if probe.round > 0 && wait.id.waiter() < probe.initiator
             || wait.probes.len() >= MOST_PROBES_REMEMBERED
@@ -127,13 +146,20 @@ impl State {
         }
     }
 
+    fn on_returned_probe(&mut self, partition: PartitionId, probe: Probe) {
+        let wait = self.branch(partition, probe.initiator.attempt).and_then(|it| it.wait.as_ref());
+        if wait.is_some_and(|it| (it.id.number..=it.last_probe).contains(&probe.number)) {
+            tell(&mut self.replication, probe.victim.partition, ToPrimary::Victim(probe.victim));
+        }
+    }
+
     /// At an attempt's node: passes a probe to wherever the attempt may be waiting.
     pub fn forward_probe(&mut self, id: AttemptId, probe: Probe) {
         let now = self.now();
         let Some(attempt) = self.attempts.get_mut(&id) else { return };
         attempt.engine_wait.iter_mut().for_each(|wait| wait.is_awaited = true);
         let awaited: Vec<PartitionId> = match attempt.phase {
-            Phase::Running if attempt.unanswered > FAN_OUT => {
+            Phase::Running if attempt.unanswered > FAN_OUT && probe.initiator.attempt != id => {
                 attempt.probed_by.retain(|&(_, at)| now - at < WIDE_PROBE_PERIOD);
                 let is_due = probe.initiator < Owner { age: attempt.age, attempt: id }
                     && attempt.probed_by.iter().all(|&(by, _)| by != probe.initiator.attempt);

@@ -34,6 +34,8 @@ pub(crate) struct Wait {
     pub is_victim: bool,
     /// The deadlock probes that it has passed on since it sent its own.
     pub probes: FxHashSet<(AttemptId, u64)>,
+    /// The number of its own latest. All of them are above that of its `id`.
+    pub last_probe: u64,
     queueing: Queueing,
 }
 
@@ -342,6 +344,7 @@ impl Txn {
                 since,
                 is_victim: false,
                 probes: FxHashSet::default(),
+                last_probe: number,
                 queueing: Queueing::Blocking { until: since + span, span },
             }));
             timeout.map_or(Time::NEVER, |timeout| since + timeout)

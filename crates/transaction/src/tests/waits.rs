@@ -257,3 +257,33 @@ fn a_commit_whose_outcome_a_failover_delays_holds_no_row_against_those_who_will_
     });
     assert_eq!(rows, cases.map(|_| Ok(b"new".into())));
 }
+
+/// Three blocks lock rows in order. A probe passes the second, which then ends, and comes late.
+#[test]
+fn a_probe_from_a_wait_that_has_ended_finds_no_deadlock() {
+    let cluster = &mut Cluster::start();
+    let [one, two, three] = [1, 2, 3].map(|rank| cluster.partition_on(rank));
+    let write = cluster.putter(b"a", b"");
+    let first = cluster.begin(one, cluster.putter(b"own", b""));
+    let mut second = cluster.begin(one, write.clone());
+    // It runs on the node of the last row.
+    let mut third = cluster.client(3).begin(None);
+    let job = cluster.calls(&[(two, write.clone())]);
+    let third = cluster.spawn(async move { third.step(job).await.map(|_| third) });
+    let third = cluster.wait(millis(100), third).unwrap();
+
+    let (client, job) = (cluster.client(0), cluster.calls(&[(two, write.clone())]));
+    cluster.spawn(async move { client.0.timeout(millis(12), second.step(job)).await });
+    cluster.run(millis(3));
+    cluster.held.push((2, 3));
+    let first = cluster.send_step(Some(first), one, write.clone());
+    let (first, _) = cluster.wait(millis(100), first);
+    let first = cluster.send_step(Some(first), three, write.clone());
+    let (first, _) = cluster.wait(millis(100), first);
+    let third = cluster.send_step(Some(third), three, write);
+    cluster.run(millis(3));
+    cluster.held.clear();
+    cluster.run(millis(10));
+    cluster.commit(first).unwrap();
+    assert_eq!(cluster.wait(millis(100), third).1, Ok(Vec::new()));
+}

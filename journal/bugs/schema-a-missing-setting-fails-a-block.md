@@ -16,4 +16,4 @@ Since [blocks keep their errors](schema-a-block-forgets-what-it-has-read.md), on
 None.
 
 ## What is left
-A function's own `RAISE` of class 42 still counts so, and so does a statement in a function that cannot be planned for a bad literal. They cost only a needless `40001`; `a-join-with-a-catalog-fails-for-any-change.py` shows them.
+[Some other errors](schema-a-functions-own-error-fails-a-block.md) still count so. They cost only a needless `40001`; `a-join-with-a-catalog-fails-for-any-change.py` shows one.

@@ -1,14 +1,13 @@
 """A change of schema should fail only the open transactions whose answers it changes.
 
 Seen: a block joins pg_class to a table of its own, with no filter on pg_class. Another makes a table that the join does not match, and the block gets 40001.
-So does one whose function has caught a bad literal, or its own RAISE of class 42.
+So does one whose function has caught a bad literal in its own text.
 """
 from harness import *
 
 READS = [
     "SELECT relkind FROM watched JOIN pg_class ON relname = name",
-    "DO $$BEGIN EXECUTE 'SELECT ''x''::int'; EXCEPTION WHEN others THEN END$$",
-    "DO $$BEGIN RAISE insufficient_privilege; EXCEPTION WHEN others THEN END$$",
+    "DO $$BEGIN PERFORM 'x'::int; EXCEPTION WHEN others THEN END$$",
 ]
 failed = []
 with Cluster(3, start=["--partitions", 8]) as c:

@@ -122,7 +122,7 @@ impl Run {
     }
 
     /// The transaction can go on from a savepoint.
-    pub(super) fn note_failed_plan(&self, key: &[u8]) {
+    pub fn note_failed_plan(&self, key: &[u8]) {
         self.rely_on([Definer::Anything]);
         if self.is_step() && !self.txn.reads_snapshot() {
             self.note_catalog_read(Subject::Failure(key.to_vec()));
@@ -192,7 +192,10 @@ impl Run {
         let (plan, frame) = match &read.subject {
             Subject::Rows(plan, variables) => (plan, self.frame(variables.clone())),
             Subject::Failure(key) => {
-                return Ok(self.database().plan(key).map(|_| Vec::new()).map_err(|it| it.code));
+                // The message says which of its names is missing.
+                let failure = self.database().plan(key).err();
+                let row = |it: SqlError| vec![it.code.as_str().into(), it.message.as_str().into()];
+                return Ok(Ok(Vec::from_iter(failure.map(row))));
             }
             Subject::Name(message, text) => {
                 return Ok(Ok(bearers_in(&self.database().schema, message, text.as_deref())));

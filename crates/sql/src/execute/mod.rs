@@ -142,6 +142,8 @@ pub struct Run {
     /// Present in a script that runs on its session's node.
     backend: Option<Rc<Backend>>,
     needs_gateway: Cell<bool>,
+    /// See `Run::account_for`.
+    accounted_error: RefCell<Option<SqlError>>,
     /// Whether it is carrying out `ON COMMIT` clauses, which `READ ONLY` does not forbid.
     is_finishing: Cell<bool>,
     /// Whether it is a whole transaction that is expected to write nothing.

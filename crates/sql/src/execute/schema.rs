@@ -112,6 +112,10 @@ impl Run {
 
     /// That something is missing, or forbidden, is a fact about the schema like any other.
     pub fn rely_on_error(&self, error: &SqlError, statement: Option<&str>) {
+        let is_same = |it: &SqlError| it.code == error.code && it.message == error.message;
+        if self.accounted_error.borrow().as_ref().is_some_and(is_same) {
+            return;
+        }
         // A setting is the session's, and audit triggers often catch the error for one that is unset.
         if error.message.starts_with("unrecognized configuration parameter") {
             return;
@@ -120,6 +124,17 @@ impl Run {
             self.rely_on([Definer::Anything]);
             self.note_error(error, statement);
         }
+    }
+
+    /// For an error that is about to be raised, and shows nothing of the schema that has not been noted.
+    pub fn account_for(&self, error: &SqlError) {
+        self.accounted_error.replace(Some(error.clone()));
+    }
+
+    /// The same error could next come of the schema.
+    pub fn rely_on_caught_error(&self, error: &SqlError) {
+        self.rely_on_error(error, None);
+        self.accounted_error.take();
     }
 
     /// A statement that could not be planned has not said what it uses, whatever its error.

@@ -44,6 +44,7 @@ pub async fn run_job(engine: SqlEngine, txn: Txn, bytes: Vec<u8>) -> Result<Vec<
         atomic_depth: Cell::new(u32::from(!is_coordinator)),
         backend: txn.here().is_none().then(|| engine.sessions()?.find(pid)).flatten(),
         needs_gateway: Cell::default(),
+        accounted_error: RefCell::default(),
         is_finishing: Cell::default(),
         only_reads: Cell::default(),
         open_statement: Cell::new(header.open_statement),

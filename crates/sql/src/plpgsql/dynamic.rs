@@ -15,7 +15,7 @@ use crate::bind::{self, Binder, Planned, Shape, Typed, Variable};
 use crate::catalog::Oid;
 use crate::execute::{Buffer, Flow, Frame};
 use crate::plan::{Expr, Slot};
-use crate::{Column, Cursor, CursorOptions, Outcome, Unfetched, bail, error, refuse};
+use crate::{Column, Cursor, CursorOptions, Outcome, Unfetched, bail, error, parse, refuse};
 
 impl Interpreter<'_> {
     /// The outcome of the last statement, with its columns.
@@ -75,7 +75,13 @@ impl Interpreter<'_> {
                 bind::plan_statement(&database, text, types.to_vec(), tables.to_vec()).map(Rc::new)
             }
         };
-        let planned = planned.inspect_err(|error| self.run.rely_on_failed_plan(error))?;
+        let planned = planned.inspect_err(|error| match tables.is_empty() {
+            true => {
+                self.run.note_failed_plan(&parse::statement_key(text, types));
+                self.run.account_for(error);
+            }
+            false => self.run.rely_on_failed_plan(error),
+        })?;
         let is_stable = self.function.borrow().routine.is_stable;
         if is_stable {
             check_reads_only(planned.plan.as_ref())?;

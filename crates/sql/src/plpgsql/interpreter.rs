@@ -530,7 +530,7 @@ impl Interpreter<'_> {
         let Some(handler) = block.handlers.iter().position(|it| it.catches(&error)) else {
             return Err(error.into());
         };
-        self.run.rely_on_error(&error, None);
+        self.run.rely_on_caught_error(&error);
         attempt.undo()?;
         let slots = (block.first_error_item.0..).map(Slot);
         slots

@@ -107,7 +107,10 @@ impl Interpreter<'_> {
         match raise.severity {
             Some(severity) => Ok(self.run.notify(severity, report)?),
             None if OUR_LIMITS.contains(&report.code) => Err(report.with_context(RAISED).into()),
-            None => Err(report.into()),
+            None => {
+                self.run.account_for(&report);
+                Err(report.into())
+            }
         }
     }
 }

@@ -484,6 +484,33 @@ fn a_missing_setting_is_no_read_of_the_schema() {
 }
 
 #[test]
+fn a_functions_own_error_and_its_bad_dynamic_statement_are_no_reads_of_the_whole_schema() {
+    let caught = |body: &str| format!("DO $$BEGIN {body}; EXCEPTION WHEN others THEN END$$");
+    for undone in [
+        "DO $$BEGIN RAISE insufficient_privilege; END$$".into(),
+        caught("RAISE 'no' USING ERRCODE = '42501'"),
+        caught("EXECUTE 'SELECT ''x''::int'"),
+        caught("EXECUTE 'SELECT WHERE 1'"),
+    ] {
+        assert!(outlasts_undone(&undone, "CREATE TABLE w ()"), "{undone}");
+    }
+    let bad_literal = caught("EXECUTE 'SELECT FROM t WHERE x = ''x'''");
+    assert!(!outlasts_undone(&bad_literal, "ALTER TABLE t ALTER x TYPE text"));
+    // The same error again is no longer the function's own.
+    let own = caught("RAISE 'permission denied for table t' USING ERRCODE = '42501'");
+    let refused = format!("{own}; {AS_CLERK}; TABLE t");
+    assert!(!outlasts_undone(&refused, "GRANT ALL ON t TO clerk"));
+}
+
+#[test]
+fn a_statement_that_could_not_be_planned_must_miss_the_same_table() {
+    let dynamic = "DO $$BEGIN EXECUTE 'SELECT FROM u, v'; END$$";
+    for undone in ["SELECT FROM u, v", dynamic] {
+        assert!(!outlasts_undone(undone, "CREATE TABLE u ()"), "{undone}");
+    }
+}
+
+#[test]
 fn what_an_open_transaction_has_read_stays_read_when_a_savepoint_undoes_its_change_of_schema() {
     for (read, change) in [
         ("TABLE a", "CREATE TABLE front.a ()"),

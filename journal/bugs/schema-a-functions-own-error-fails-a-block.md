@@ -1,0 +1,22 @@
+# A block failed for any change of schema after a function's own error
+
+## How it showed
+A function did `RAISE insufficient_privilege`, or could not plan the statement of an `EXECUTE`, and the block went on. Any change of schema then gave it `40001`.
+And a block whose `SELECT FROM u, v` had missed `u` could go on after another had made `u`.
+
+## Cause
+[Such errors counted](schema-a-block-forgets-what-it-has-read.md) as reads of the whole schema. A statement that could not be planned had only to fail with the same code.
+
+## Fix
+A `RAISE` shows nothing of the schema, and the statement of an `EXECUTE` is kept as a client's is. `Run::account_for` says so until the error is caught. A kept statement must fail with the same message too.
+
+## Test
+`a_functions_own_error_and_its_bad_dynamic_statement_are_no_reads_of_the_whole_schema` and `a_statement_that_could_not_be_planned_must_miss_the_same_table`, in `engine`. Both fail without the fix.
+
+## Cost
+None.
+
+## What is left
+A right that was refused still counts as a read of everything. So does a bad literal in a function's fixed text, and any failed plan in a function that runs in a partition.
+
+So does a join with all of `pg_class`. The planner reads the catalog first, and looks up only its names in the table. Which new name would match is then in rows that were never read. To read the table first would lock all of it.

@@ -222,6 +222,19 @@ fn changes_of_what_it_has_used_do_not_restart_it_for_ever() {
     }
 }
 
+/// Each step repeats the block's read of the catalogs, and so is run again for any new table.
+#[test]
+fn a_step_that_holds_off_changes_is_not_failed_by_the_last_of_them() {
+    let node = shop();
+    let mut block = open(&node, "SELECT FROM pg_class WHERE relname = 'u'");
+    let change = |n| format!("CREATE TABLE w{n} ()");
+    let mut clients = Clients::new(&node, 2, &change);
+    clients.until(A_WHILE / 10, std::future::pending::<()>());
+    let pay = "SELECT pg_sleep(0.02); UPDATE a SET n = 1";
+    assert_eq!(clients.until(10 * A_WHILE, node.step(&mut block, pay)).unwrap().error, None);
+    assert!(node.count("definitions_held") > 0);
+}
+
 #[test]
 fn a_right_that_is_lost_by_way_of_a_role_restarts_those_who_have_used_it() {
     for (setup, change) in [

@@ -355,7 +355,11 @@ impl Txn {
                 self.rebase(catalog)?;
             }
             if run >= HOLD_AFTER && self.with_attempt(|it, _| !it.definers.is_empty())? {
-                Box::pin(self.hold_definitions()).await?;
+                match Box::pin(self.hold_definitions()).await {
+                    // It has waited for a change that was under way. The next run will find that.
+                    Ok(()) | Err(Abort::StaleCatalog) => {}
+                    Err(why) => return Err(why),
+                }
             }
         }
         Err(Abort::StaleCatalog)

@@ -99,6 +99,33 @@ fn blocks_that_share_no_row_are_no_victims_of_a_change_and_do_not_starve_it() {
     }
 }
 
+/// They ask to add beside each other, but must have the row to themselves once it has the index.
+#[test]
+fn blocks_that_queue_for_one_row_behind_a_new_index_do_not_deadlock() {
+    for delay in 0..24 {
+        let node = &shop();
+        let is_done = &Cell::new(false);
+        let session = async |_| {
+            while !is_done.get() {
+                let mut block = node.node.client().begin(None);
+                for text in ["SELECT", "UPDATE a SET n = n + 1 WHERE id = 1"] {
+                    assert_eq!(node.step(&mut block, text).await.error, None);
+                }
+                block.commit().await.unwrap();
+            }
+        };
+        let mut sessions = pin!(join_all((0..4).map(session)));
+        assert!(node.wait_at_most(ROUND_TRIP * (20 + delay) / 2, &mut sessions).is_none());
+        let change = submit(node, "CREATE INDEX ON a (n)");
+        let Either::Left((changed, sessions)) = node.wait(select(change, sessions)) else {
+            unreachable!()
+        };
+        assert_eq!(reply(changed).error, None);
+        is_done.set(true);
+        node.wait(sessions);
+    }
+}
+
 #[test]
 fn a_scan_of_several_tables_holds_none_while_it_waits_for_an_idle_row() {
     for follower in [

@@ -33,6 +33,12 @@ impl Txn {
         }
         let (key, is_range) = (target.start().clone(), matches!(target, Target::Range(_)));
         let spared = self.shared.state().engine.schema_space();
+        let held = self.with_primary(|it, _| it.locks.targets_of(self.attempt).len())?;
+        // A step that is run again may need another mode, and two that both upgraded would deadlock.
+        let note_read = |primary: &mut Primary| {
+            let noted = primary.note_read(self.attempt, &key, is_range).map(drop);
+            noted.inspect_err(|_| primary.unlock_after(self.attempt, held))
+        };
         let mut must_wait = |primary: &mut Primary, replication: &mut Replication| {
             if !primary.speculates(replication, self.attempt, &target, mode, timeout)? {
                 let hot_rows = primary.branch(self.attempt).policy.hot_rows;
@@ -49,12 +55,11 @@ impl Txn {
                     return Ok(true);
                 }
             }
-            primary.note_read(self.attempt, &key, is_range).map(|_| false)
+            note_read(primary).map(|()| false)
         };
         while self.with_primary(&mut must_wait)?? {
             if Box::pin(self.wait_for_lock(timeout, Primary::had_better_speculate)).await? {
-                return self
-                    .with_primary(|it, _| it.note_read(self.attempt, &key, is_range).map(drop))?;
+                return self.with_primary(|primary, _| note_read(primary))?;
             }
         }
         Ok(())

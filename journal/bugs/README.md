@@ -263,6 +263,8 @@ over a function that writes, and a binary array whose lower bound is not 1, unle
 - [A held cursor in a pipeline ran too early](clients-a-held-cursor-in-a-pipeline-runs-early.md)
 - [A deferred trigger was given part of a row](sql-a-deferred-trigger-gets-part-of-a-row.md)
 - [A procedure that had committed was said to have written nothing](clients-a-procedure-is-said-to-have-written-nothing.md)
+- [A locking cursor was refused after it updated its own row](sql-a-locking-cursor-is-refused-after-a-write.md)
+- [Open: a cursor does not follow `SET ROLE`](sql-a-cursor-does-not-follow-set-role.md)
 - [Open: a `setval` that is rolled back, and some locking cursors](sql-two-differences-left.md)
 - [A record's field had no domain](sql-a-records-field-has-no-domain.md)
 - [An outer condition spared calls that PostgreSQL makes](sql-an-outer-condition-spares-calls.md)

@@ -24,4 +24,4 @@ Refusing every fetch after a write to the table would have refused the usual loo
 
 A read for each locked row that is fetched, one after another, apart from those of a portal's first Execute. Whole rows are kept until then.
 A locking `SELECT` is planned twice, and a portal with a limit over one is coordinated by its session's node.
-Such a cursor cannot move back, as in PostgreSQL, or go on after a change of `search_path` or of the time zone.
+Such a cursor cannot move back, as in PostgreSQL.

@@ -28,5 +28,3 @@ Most such queries [leave out a row that has changed](sql-a-locking-cursor-return
 - With the clause only in a materialized `WITH` query or in a subquery that is sorted or joined, one locked row is not one result.
   The check would have to be made within the plan, where a cursor cannot be suspended. That has not been built.
   Such a query is not checked at all, even if it has a clause of its own too.
-- A `CALL` or `DO` that shares a pipeline with other statements reads ten rows ahead, as in a block. Outside a block PostgreSQL reads none.
-  See [its case](../../tests/known-issues/cases/a-pipelined-loop-returns-a-changed-row.py).

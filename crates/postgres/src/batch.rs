@@ -202,8 +202,8 @@ impl Connection<'_> {
         let Transaction { status, has_several, .. } = self.transaction;
         let is_alone = script.may_leave_backfill && script.len() == 1 && !has_several;
         self.backend.procedure.is_alone.set(is_alone && status == Status::Idle);
-        let is_implicit = self.batch.waiting.first().is_some_and(|it| it.status == Status::Idle);
-        self.backend.procedure.is_top_level.set(is_implicit && !has_several);
+        let implicit = self.batch.waiting.iter().take_while(|it| it.status == Status::Idle);
+        self.backend.procedure.top_level.set(if has_several { 0 } else { implicit.count() });
         let mut reply = self.run_transaction(&script, then).await;
         if self.backend.procedure.goes_on(reply.error.is_none()) {
             reply = Box::pin(self.finish_procedure(&mut script, reply)).await;

@@ -16,6 +16,15 @@ FETCH c
 UPDATE t SET id = id
 FETCH ALL c
 
+-- case a-cursor-does-not-follow-set-role
+BEGIN
+CREATE ROLE onlooker
+DECLARE c CURSOR FOR SELECT current_user = 'onlooker' FROM generate_series(1, 2)
+FETCH c
+SET LOCAL ROLE onlooker
+FETCH c
+ROLLBACK
+
 -- case a-key-sharing-cursor-returns-a-deleted-row
 CREATE TABLE t (id int PRIMARY KEY); INSERT INTO t VALUES (1), (2)
 BEGIN

@@ -271,6 +271,9 @@ impl Run {
                     self.open_statement
                         .set((!is_whole).then(|| FxBuildHasher.hash_one(key) as u32));
                     size.asked = self.backend.as_ref().and_then(|it| it.rows_asked_of(number));
+                    if let Some(backend) = &self.backend {
+                        backend.procedure.begin_statement(number);
+                    }
                     let statement =
                         pin!(self.statement(key, shape, values.into_owned(), piece, &mut size));
                     guard_future(statement)

@@ -3,7 +3,7 @@
 //!
 //! A job cannot outlast its step, so such a plan is cut in two. The *source* reads the tables, and
 //! runs to its end when the cursor is opened. The *calls* above it take one of its rows at a time, in
-//! the step that fetches that row. A plan that cannot be cut is left to [`Run::draw_ahead`].
+//! the step that fetches that row. A plan that cannot be cut is left to [`Run::run_ahead`].
 
 use std::any::Any;
 use std::cell::OnceCell;
@@ -19,6 +19,7 @@ use crate::plan::{
     Expr, JoinKind, Op, Operator, Plan, Slot, calls_change_rows, may_run_early, only_draws,
     only_reads,
 };
+use crate::system::Builtin;
 use crate::{Direction, DrawnAhead, Query, refuse};
 
 /// What a statement leaves for the rows that have not been asked for.
@@ -31,7 +32,7 @@ pub struct Unfetched {
 /// What is left of a query, which its connection keeps between steps.
 #[derive(Clone, Debug)]
 pub struct Suspended {
-    /// With its parameters. It is run again to go on. A function's cursor has an empty one.
+    /// With its parameters. It is run again to go on. It is empty if the calls do not need it.
     pub query: Rc<Query>,
     opener: Rc<Opener>,
     calls: Rc<Plan>,
@@ -41,6 +42,8 @@ pub struct Suspended {
     kept: Box<Kept>,
     /// All of the source's.
     pub rows: Rc<[Row]>,
+    /// What the source's own calls did for those rows.
+    ahead: Option<Rc<DrawnAhead>>,
     /// How many inputs the calls have had.
     taken: usize,
     /// How many rows they have given.
@@ -53,11 +56,27 @@ pub struct Suspended {
 enum Opener {
     /// With the values of [`READING`] at that time.
     Client([String; 4]),
-    /// With its variables at that time.
-    Function(Vec<Value>),
+    /// With all the variables that the calls use, so that they need no query to go on.
+    Detached(Vec<Value>),
 }
 
 impl Suspended {
+    fn detached(variables: Vec<Value>, calls: Plan, slot: Slot, rows: Buffer) -> Suspended {
+        Suspended {
+            query: Rc::new(Query::new("SELECT", &[])),
+            opener: Rc::new(Opener::Detached(variables)),
+            kept: places_to_keep(&calls),
+            calls: Rc::new(calls),
+            slot,
+            intake: Intake::OneByOne,
+            rows: rows.into_rows().collect(),
+            ahead: None,
+            taken: 0,
+            given: 0,
+            charge: None,
+        }
+    }
+
     fn next_input(&self) -> Option<&[Row]> {
         match self.intake {
             Intake::OneByOne => self.rows.get(self.taken..=self.taken),
@@ -75,6 +94,10 @@ enum Intake {
     OneByOne,
     /// For calls below a sort, an aggregate or the like. They all run at the first fetch.
     AllAtOnce,
+}
+
+fn pack(rows: &[Row]) -> Value {
+    Value::Array(rows.iter().map(|row| Value::Array(row[..].into())).collect())
 }
 
 /// The source and the calls. Those find their input in `slot`.
@@ -135,6 +158,42 @@ fn places_to_keep(calls: &Plan) -> Box<Kept> {
     slots.into_iter().map(|slot| (slot, OnceCell::new())).collect()
 }
 
+/// Takes the recheck out of a plan, whose rows then end with their marks. Returns that test.
+fn take_recheck(plan: &mut Plan) -> Option<Op> {
+    let test = match &mut plan.operator {
+        Operator::Filter(tests) => {
+            let [Expr::Apply(test @ Op::Builtin(Builtin::AreUnchanged { .. }), marks)] = &tests[..]
+            else {
+                return None;
+            };
+            let (test, row) = (test.clone(), (0..plan.width).map(Expr::Column));
+            plan.operator = Operator::Project(row.chain(marks.iter().cloned()).collect());
+            test
+        }
+        Operator::Project(exprs) => {
+            let test = take_recheck(&mut plan.inputs[0])?;
+            exprs.push(Expr::Column(plan.inputs[0].width - 1));
+            test
+        }
+        Operator::Command | Operator::Let(_) | Operator::With(_) => {
+            take_recheck(plan.inputs.last_mut()?)?
+        }
+        _ => return None,
+    };
+    plan.width += 1;
+    Some(test)
+}
+
+/// A cut just below the recheck, which finds its input in the first slot.
+fn cut_at_recheck(database: &Database, plan: &Plan) -> Option<(Plan, Plan)> {
+    // A call that changes rows must come between the rechecks.
+    let mut source =
+        (plan.rechecks() && !calls_change_rows(database, plan)).then(|| plan.clone())?;
+    let test = Expr::Apply(take_recheck(&mut source)?, vec![Expr::Column(plan.width)]);
+    let recheck = Plan::unpack(Expr::Variable(Slot(0)), source.width).filter(vec![test]);
+    Some((source, recheck.project((0..plan.width).map(Expr::Column).collect())))
+}
+
 impl Run {
     /// Runs a client's query, or goes on with one, for at least the rows that are `asked` for.
     pub(super) async fn fetch(
@@ -146,7 +205,7 @@ impl Run {
     ) -> Flow<Unfetched> {
         let database = self.database();
         let resumed = self.backend.as_ref().and_then(|it| it.resumed.borrow().clone());
-        if let Some(rest) = resumed.as_ref().filter(|it| matches!(*it.opener, Opener::Function(_)))
+        if let Some(rest) = resumed.as_ref().filter(|it| matches!(*it.opener, Opener::Detached(_)))
         {
             return self.go_on(frame, rest.clone(), asked, sink).await;
         }
@@ -160,6 +219,11 @@ impl Run {
         let parts = match &resumed {
             Some(resumed) => cut(resumed.intake),
             None if only_reads(&database, plan) => None,
+            None if cut_at_recheck(&database, plan)
+                .is_some_and(|(source, _)| may_run_early(&database, &source)) =>
+            {
+                None
+            }
             None if plan.contains(&is_eager) => {
                 asked = 0;
                 None
@@ -184,17 +248,37 @@ impl Run {
                     slot: planned.free_slot,
                     intake,
                     rows: self.collect(frame, &source).await?.into_rows().collect(),
+                    ahead: None,
                     taken: 0,
                     given: 0,
                     charge: None,
                 }
             }
-            (None, None) => {
-                let drawn = self.draw_ahead(frame, plan, asked, sink).await?;
-                return Ok(Unfetched { drawn, suspended: None });
-            }
+            (None, None) => return self.run_ahead(frame, plan, asked, sink).await,
         };
+        if rest.intake == Intake::AllAtOnce && asked > 0 && rest.calls.rechecks() {
+            frame.set(rest.slot, pack(&rest.rows));
+            return self.run_ahead(frame, &rest.calls, asked, sink).await;
+        }
         self.go_on(frame, rest, asked, sink).await
+    }
+
+    /// Runs a query to its end, as [`Run::draw_ahead`] does. Only its recheck waits for the fetches.
+    async fn run_ahead(
+        &self,
+        frame: &Frame<'_>,
+        plan: &Plan,
+        asked: usize,
+        sink: Sink<'_>,
+    ) -> Flow<Unfetched> {
+        let Some((source, recheck)) = cut_at_recheck(&self.database(), plan) else {
+            let drawn = self.draw_ahead(frame, plan, asked, sink).await?;
+            return Ok(Unfetched { drawn, suspended: None });
+        };
+        let mut rows = Buffer::default();
+        let drawn = self.draw_ahead(frame, &source, asked, &mut |row| rows.keep(row)).await?;
+        let rest = Suspended::detached(Vec::new(), recheck, Slot(0), rows);
+        self.go_on(frame, Suspended { ahead: Some(Rc::new(drawn)), ..rest }, asked, sink).await
     }
 
     /// Opens a function's cursor. It is suspended only if it must recheck its rows, or draws numbers.
@@ -209,22 +293,10 @@ impl Run {
         let waits = plan.rechecks() || only_draws(&database, plan);
         let parts = waits.then(|| cut(&database, plan, slot, intake));
         let Some((source, calls)) = parts.flatten() else {
-            let drawn = self.draw_ahead(frame, plan, 0, sink).await?;
-            return Ok(Unfetched { drawn, suspended: None });
+            return self.run_ahead(frame, plan, 0, sink).await;
         };
-        let rest = Suspended {
-            query: Rc::new(Query::new("SELECT", &[])),
-            opener: Rc::new(Opener::Function(frame.variables())),
-            kept: places_to_keep(&calls),
-            calls: Rc::new(calls),
-            slot,
-            intake,
-            rows: self.collect(frame, &source).await?.into_rows().collect(),
-            taken: 0,
-            given: 0,
-            charge: None,
-        };
-        self.go_on(frame, rest, 0, sink).await
+        let (variables, rows) = (frame.variables(), self.collect(frame, &source).await?);
+        self.go_on(frame, Suspended::detached(variables, calls, slot, rows), 0, sink).await
     }
 
     /// Has a function's cursor work out the rows that a move needs.
@@ -258,13 +330,15 @@ impl Run {
         let kept = std::mem::take(&mut rest.kept);
         let mut frame = match &*rest.opener {
             Opener::Client(_) => frame.fork(),
-            Opener::Function(variables) => self.frame(variables.clone()),
+            Opener::Detached(variables) => self.frame(variables.clone()),
         };
         frame.kept = Some(&kept);
         let mut drawn = DrawnAhead::default();
         while let Some(rows) = rest.next_input().filter(|_| asked > 0) {
-            let rows = rows.iter().map(|row| Value::Array(row[..].into()));
-            frame.set(rest.slot, Value::Array(rows.collect()));
+            frame.set(rest.slot, pack(rows));
+            if let Some(ahead) = &rest.ahead {
+                ahead.reach(rest.taken + 1, &mut self.sequences.borrow_mut())?;
+            }
             let (wanted, before) = (asked, rest.given);
             let mut count = |row: &[Value]| {
                 (asked, rest.given) = (asked.saturating_sub(1), rest.given + 1);

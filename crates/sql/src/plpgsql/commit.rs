@@ -21,8 +21,10 @@ use crate::{Column, bail, refuse};
 pub struct Procedure {
     /// Whether the statement that is running is a whole transaction, which no `BEGIN` opened.
     pub is_alone: Cell<bool>,
-    /// Whether PostgreSQL would let it commit, as it also does in a pipeline.
-    pub is_top_level: Cell<bool>,
+    /// How many of the script's first statements PostgreSQL would let commit, as it does in a pipeline.
+    pub top_level: Cell<usize>,
+    /// Whether the one that is running is among them.
+    pub(crate) is_top_level: Cell<bool>,
     /// Where the present attempt has stopped.
     reached: RefCell<Option<Rc<Suspended>>>,
     /// Where each attempt at the present transaction starts.
@@ -71,6 +73,10 @@ impl Procedure {
 
     pub fn is_suspended(&self) -> bool {
         self.start.borrow().is_some()
+    }
+
+    pub(crate) fn begin_statement(&self, number: usize) {
+        self.is_top_level.set(number < self.top_level.get());
     }
 
     /// Forgets how far an attempt had got that has failed.

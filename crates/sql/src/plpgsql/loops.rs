@@ -139,10 +139,10 @@ impl Interpreter<'_> {
     fn prefetch(&self, iteration: &Iteration, rounds: i64, rechecks: bool) -> usize {
         // Only the session knows. That is worth a trip to its node if rows may be left out.
         let is_presumed_alone = self.run.txn.here().is_some() && !rechecks;
-        let is_alone = || self.run.backend().is_ok_and(|it| it.procedure.is_alone.get());
+        let is_top_level = || self.run.backend().is_ok_and(|it| it.procedure.is_top_level.get());
         match rounds {
             _ if matches!(iteration, Iteration::Dynamic { source: Source::Query(_), .. }) => 1,
-            _ if !self.is_atomic && (is_presumed_alone || is_alone()) => 1,
+            _ if !self.is_atomic && (is_presumed_alone || is_top_level()) => 1,
             0 => 10,
             _ => 50,
         }

@@ -101,6 +101,16 @@ impl DrawnAhead {
         self.check_current().map(|()| self.catch_up(usize::MAX, sequences))
     }
 
+    /// Comes before one row is given out, by its number. Gives the session what was drawn for it.
+    pub(crate) fn reach(&self, row: usize, sequences: &mut Sequences) -> Result<()> {
+        self.check_current()?;
+        let later = self.numbers.range(self.numbers.partition_point(|it| it.0 < row)..);
+        later
+            .take_while(|it| it.0 == row)
+            .for_each(|&(_, id, number)| sequences.remember(id, number));
+        Ok(())
+    }
+
     /// PostgreSQL too has stored the rows by now, so no later write outdates them.
     pub(crate) fn stop_watching(&mut self) {
         self.has_effects = false;

@@ -167,3 +167,11 @@ On real processes, none of these gave a false alarm or lost a row: kills before 
 three copies become a new cluster; times of birth that come and go; overlayfs; clocks that are days off; `chown`; copies of one node at a time; a whole cluster renamed, copied or moved to tmpfs, at new addresses;
 and upgrades from 0.2 and back with copies between. Nor did damage to one log of two or three, in eight ways. Four bugs were found: [overwritten logs](bugs/logs-that-are-overwritten-in-place-are-served.md),
 [a log that is copied alone](bugs/a-log-that-is-copied-alone-passes-for-a-move.md), [lost births](bugs/lost-births-pass-for-lost-disks.md) and [a damaged seal](bugs/a-damaged-seal-hides-a-damaged-tail.md). No real power cut was tried.
+
+## The changed test of a commit's last wait
+
+It was read by someone who did not change it.
+
+| Change | Judgement |
+|---|---|
+| c3936bf7, `the_last_wait_of_a_commit_can_be_ended_and_the_outcome_fits` | Stricter. The faults, timeouts and expected errors are the same. Each commit writes 64 rows in place of one, and must leave all or none even after 08007, where nothing was checked before. It no longer tries a commit of one row. That hides no failure: 180 such commits on 337ed92, ended by either timeout or the kill, each got its error and left no row. |

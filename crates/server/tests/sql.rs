@@ -351,7 +351,6 @@ fn a_portal_with_effects_never_reads_later_than_its_bind() {
     }
 }
 
-/// PostgreSQL calls the function at each fetch, so it would see the write.
 #[test]
 fn a_locking_portal_leaves_out_the_rows_that_its_transaction_has_changed() {
     let cluster = Cluster::start(2);
@@ -373,6 +372,40 @@ fn a_locking_portal_leaves_out_the_rows_that_its_transaction_has_changed() {
     // PostgreSQL would go on beyond the rows that are locked here.
     let script = format!("BEGIN; DECLARE c CURSOR FOR {query} LIMIT 2; FETCH c; {write}; FETCH c");
     assert_eq!(client.batch_execute(&script).unwrap_err().code().unwrap().code(), "0A000");
+}
+
+#[test]
+fn a_cursors_stable_function_reads_a_reference_table_as_of_the_opening() {
+    let cluster = Cluster::start(1);
+    let mut client = cluster.connect(0);
+    let script = "
+        CREATE TABLE fares (zone int PRIMARY KEY, fare int); INSERT INTO fares VALUES (1, 10);
+        SELECT create_reference_table('fares'); CREATE SEQUENCE numbers;
+        CREATE FUNCTION fare(k int) RETURNS int STABLE LANGUAGE plpgsql
+            AS 'BEGIN RETURN (SELECT fare FROM fares WHERE zone = k); END'";
+    client.batch_execute(script).unwrap();
+    let script = "
+        BEGIN; DECLARE c CURSOR FOR SELECT fare(n / n), nextval('numbers') FROM generate_series(1, 2) n;
+        MOVE c; UPDATE fares SET fare = 0";
+    client.batch_execute(script).unwrap();
+    assert_eq!(client.query_one("FETCH c", &[]).unwrap().get::<_, i32>(0), 10);
+}
+
+#[test]
+fn a_locking_loop_draws_no_numbers_in_vain() {
+    let cluster = Cluster::start(1);
+    let mut client = cluster.connect(0);
+    let schema = "CREATE TABLE owed AS SELECT generate_series(1, 5) AS id; CREATE SEQUENCE numbers";
+    client.batch_execute(schema).unwrap();
+    let (query, draw) = ("SELECT id FROM owed FOR UPDATE", "PERFORM nextval('numbers');");
+    for (start, next) in
+        [(format!("{draw} FOR k IN {query}"), 7), (format!("FOR k IN EXECUTE '{query}'"), 13)]
+    {
+        let block = format!("DO $$ DECLARE k int; BEGIN {start} LOOP {draw} END LOOP; END $$");
+        client.batch_execute(&block).unwrap();
+        let drawn = client.query_one("SELECT nextval('numbers')", &[]).unwrap();
+        assert_eq!(drawn.get::<_, i64>(0), next, "{block}");
+    }
 }
 
 #[test]
@@ -423,6 +456,7 @@ fn calls_that_postgresql_would_make_more_or_less_often_are_refused() {
     assert_none(wrong);
 }
 
+/// PostgreSQL calls the function at each fetch, so it would see the write.
 #[test]
 fn rows_that_a_volatile_function_read_ahead_are_not_fetched_after_a_write() {
     let cluster = Cluster::start(2);

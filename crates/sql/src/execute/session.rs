@@ -52,6 +52,14 @@ impl Run {
         Ok(backend)
     }
 
+    /// Has a script start again on its session's node now, before it draws numbers in vain.
+    pub fn go_to_session(&self) -> Result<()> {
+        if self.here.is_some() {
+            self.backend()?;
+        }
+        Ok(())
+    }
+
     pub fn sessions(&self) -> Result<Rc<Sessions>> {
         let Some(sessions) = self.engine.sessions() else { refuse!("a node without sessions") };
         Ok(sessions)

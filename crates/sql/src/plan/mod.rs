@@ -409,9 +409,12 @@ impl Plan {
             reads = reads
                 || match expr {
                     Expr::Apply(Op::Subquery(subquery), _) => subquery.plan.reads_tables(database),
-                    Expr::Apply(Op::Routine(id), _) => database
-                        .function(*id)
-                        .is_ok_and(|it| it.routine.is_stable && !it.footprint.is_self_contained()),
+                    Expr::Apply(Op::Routine(id), _) => database.function(*id).is_ok_and(|it| {
+                        // One that reads only reference tables is self-contained.
+                        let reads =
+                            !it.footprint.is_self_contained() || !it.footprint.tables.is_empty();
+                        it.routine.is_stable && reads
+                    }),
                     _ => false,
                 }
         });

@@ -68,6 +68,9 @@ impl Interpreter<'_> {
             Iteration::Range { .. } | Iteration::Forever | Iteration::While(_) => {}
         }
         let rechecks = portal.as_ref().is_some_and(|portal| portal.rechecks);
+        if rechecks && !self.is_atomic {
+            self.run.go_to_session()?;
+        }
         let prefetch = |rounds| self.prefetch(iteration, rounds, rechecks);
         let next = loop {
             breathe!(self.run, ROWS_A_STATEMENT);

@@ -259,6 +259,25 @@ fn a_databases_owner_does_not_steer_a_definer_by_the_stored_path() {
 }
 
 #[test]
+fn a_row_trigger_needs_the_right_on_every_partition() {
+    let (_cluster, mut admin, _, mut app) = with_roles();
+    let setup =
+        "CREATE TABLE p (n int) PARTITION BY LIST (n); CREATE TABLE p1 PARTITION OF p DEFAULT;
+        CREATE FUNCTION f() RETURNS trigger LANGUAGE plpgsql AS 'BEGIN RETURN NEW; END';
+        GRANT EXECUTE ON FUNCTION f TO app; GRANT TRIGGER ON p TO app";
+    admin.batch_execute(setup).unwrap();
+    let create = |level| {
+        format!(
+            "CREATE TRIGGER each_{level} BEFORE INSERT ON p FOR EACH {level} EXECUTE FUNCTION f()"
+        )
+    };
+    assert_eq!(ask(&mut app, &create("statement")), "");
+    assert_eq!(ask(&mut app, &create("row")), "42501");
+    admin.batch_execute("GRANT TRIGGER ON p1 TO app").unwrap();
+    assert_eq!(ask(&mut app, &create("row")), "");
+}
+
+#[test]
 fn a_definer_cannot_tell_a_superusers_session_that_it_is_restoring() {
     let (_cluster, mut admin, _, mut app) = with_roles();
     let trap = "CREATE FUNCTION f() RETURNS text SECURITY DEFINER

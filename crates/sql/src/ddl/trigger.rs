@@ -32,7 +32,9 @@ impl Editor<'_> {
     pub(super) fn create_trigger(&mut self, create: &CreateTrigStmt) -> Result<()> {
         let relation = self.schema.relation_named(tree::relation_name(create.relation())?)?;
         self.schema.row_type(relation)?;
-        self.require_privilege(relation, Privilege::Trigger)?;
+        // Each partition gets a copy of a row trigger.
+        let reached = if create.row { self.schema.family(relation) } else { vec![relation] };
+        reached.into_iter().try_for_each(|id| self.require_privilege(id, Privilege::Trigger))?;
         if create.constrrel().is_some() {
             refuse!("FROM in a constraint trigger");
         }

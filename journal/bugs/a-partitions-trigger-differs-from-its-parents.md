@@ -9,10 +9,10 @@ So it did if a statement trigger had replaced the parent's row trigger, which le
 Only indexes and checks were guarded, and a backup takes a copy to be like its original.
 
 ## Fix
-The four are refused. For the triggers that 0.2 has left so, a backup saves how each copy differs, and a restore may do that.
+The four are refused. For the copies that 0.2 has left so, a backup saves how each copy differs, and a restore may do that.
 
 ## Test
 Two cases of `awkward_schemas_come_back_with_the_same_answers`, in `backup`.
 
 ## Cost
-None. A copy of a foreign key that 0.2 has altered still comes back beside a new copy of its parent's.
+None.

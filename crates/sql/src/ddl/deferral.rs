@@ -93,7 +93,10 @@ impl Editor<'_> {
         }
         let name = change.conname().unwrap_or_default();
         let id = self.schema.tables[&table].constraint_named(name)?;
-        if self.schema.inherited.contains_key(&id) && self.schema.foreign_key(id).is_some() {
+        if self.schema.inherited.contains_key(&id)
+            && self.schema.foreign_key(id).is_some()
+            && !self.run.is_restoring()
+        {
             bail!(OBJECT_NOT_IN_PREREQUISITE_STATE, "cannot alter inherited constraint \"{name}\"");
         }
         for (table, id) in self.with_copies(table, id) {

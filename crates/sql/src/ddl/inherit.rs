@@ -261,12 +261,15 @@ impl Editor<'_> {
             let columns = self.columns_like(&parent, &key.columns, id)?;
             let rules = |it: &ForeignKey| {
                 let actions = (it.on_delete, it.set_on_delete.clone(), it.on_update);
-                (it.parent, it.parent_columns.clone(), it.matches_full, actions, it.deferral)
+                (it.parent, it.parent_columns.clone(), it.matches_full, actions)
             };
             let own = child
                 .foreign_keys
                 .iter()
-                .find(|own| own.columns == columns && rules(own) == rules(key));
+                .filter(|own| own.columns == columns && rules(own) == rules(key))
+                // An earlier release has let a copy be deferred by itself.
+                .filter(|own| own.deferral == key.deferral || self.run.is_restoring())
+                .min_by_key(|own| own.deferral != key.deferral);
             let copy = own.map_or_else(|| self.schema.new_oid(), |own| own.id);
             if own.is_none() {
                 let is_taken = child.has_constraint(&key.name);

@@ -168,6 +168,10 @@ three copies become a new cluster; times of birth that come and go; overlayfs; c
 and upgrades from 0.2 and back with copies between. Nor did damage to one log of two or three, in eight ways. Four bugs were found: [overwritten logs](bugs/logs-that-are-overwritten-in-place-are-served.md),
 [a log that is copied alone](bugs/a-log-that-is-copied-alone-passes-for-a-move.md), [lost births](bugs/lost-births-pass-for-lost-disks.md) and [a damaged seal](bugs/a-damaged-seal-hides-a-damaged-tail.md). No real power cut was tried.
 
+A third reading, of dcf8c66d, ea69ee09 and 0425ccef, found that the mutant `onlookers-in-full` is the old edit in effect, and that the added assertion fails with it. The other assertions are unchanged.
+No false alarm came of kills with a node away, of changes to 0.2 and back, or of cold restores of one, two and three nodes, in place or of `log` alone. With every sync of the manifest or its directory taking 5 s,
+no commit took over 53 ms during or after a failover. A full disk showed [one bug](bugs/a-stamp-stops-a-node-on-a-full-disk.md).
+
 ## The changed test of a commit's last wait
 
 It was read by someone who did not change it.

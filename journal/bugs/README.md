@@ -177,6 +177,8 @@ over a function that writes, and a binary array whose lower bound is not 1, unle
 - [Two old logs that were copied into empty directories were served](a-log-that-is-copied-alone-passes-for-a-move.md)
 - [Lost times of birth passed for lost disks](lost-births-pass-for-lost-disks.md)
 - [A damaged seal hid a damaged tail](a-damaged-seal-hides-a-damaged-tail.md)
+- [A wiped seal hid a wiped tail](a-wiped-seal-hides-a-wiped-tail.md)
+- [A stamp stopped a node that started on a full disk](a-stamp-stops-a-node-on-a-full-disk.md)
 - [New inode numbers passed for lost disks](new-inode-numbers-pass-for-lost-disks.md)
 - [Old rows were served if all six onlookers had been away](old-rows-are-served-if-all-onlookers-were-away.md)
 - [A partition that waited for a node was reported as lost](a-waiting-partition-is-reported-as-lost.md)

@@ -12,7 +12,7 @@ A seal that cannot be read was ignored, since a power cut may tear it.
 
 The seal and a group are never written at once. So an unreadable seal beside a broken last frame is damage. Alone it is written again as the log opens, so that two power cuts do not add up to that.
 
-**What is left.** If the last frames' headers are gone too, or the seal is deleted, no broken frame or seal shows. The case is `a-lone-log-loses-its-tail-and-its-seal`.
+If the last frames' headers are gone too, no broken frame shows. That took [a second slot](a-wiped-seal-hides-a-wiped-tail.md).
 
 ## Test
 
@@ -24,5 +24,4 @@ None.
 
 ## What failed
 
-Refusing any unreadable seal would close most of the rest, but a lone node could then refuse intact data after a power cut. Two slots that are written in turn would tell a wiped file from a torn one,
-but not damage to the later slot. That was not built.
+Refusing any unreadable seal would close most of the rest, but a lone node could then refuse intact data after a power cut.

@@ -20,7 +20,8 @@ So within a second either a witness knows of a write, or the files do. No rule o
 ## Cost
 
 Two fsyncs at each start, and about seven a second while an arbiter is missing, off the path of commits. A cluster of two members does without the latter.
-A program that copies a running node's directory then sees `manifest.new` come and go more often.
+A program that copies a running node's directory then sees `manifest.new` come and go more often, and `cp -a` failed on that once in 154 copies.
+While an arbiter is missing, a node whose disk fills up [stops at once](a-stamp-stops-a-node-on-a-full-disk.md), and not when it next needs a segment.
 
 ## What failed
 

@@ -55,6 +55,11 @@ impl Header {
         (word(0) == salt.0 && header.encode(salt) == *bytes).then_some(header)
     }
 
+    /// Whether it is valid under its own salt.
+    pub fn is_of_any_log(bytes: &[u8; HEADER]) -> bool {
+        Header::decode(bytes, Salt(u64::from_le_bytes(bytes.as_chunks().0[0]))).is_some()
+    }
+
     pub fn matches(&self, body: &[u8]) -> bool {
         crc_fast::checksum(ALGORITHM, body) == self.body_checksum
     }

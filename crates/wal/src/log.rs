@@ -94,8 +94,14 @@ impl Log {
         self.seal.advance(self.next_position).inspect_err(|_| self.has_failed = true)
     }
 
-    /// From now on, [copies of the files](crate::is_copied) can be told, and those made so far even
-    /// if they are written over the originals. It is done in the background.
+    /// From now on, [copies of the files](crate::is_copied) can be told. It is done in the
+    /// background, and on a full disk it is put off.
+    pub fn begin_stamping(&self) {
+        self.recycler.request(Request::BeginStamping);
+    }
+
+    /// The copies that have been made so far can be told even if they are written over the
+    /// originals. It is done in the background, and a failure shows in a later `append`.
     pub fn stamp(&self) {
         self.recycler.request(Request::Stamp(Instant::now()));
     }

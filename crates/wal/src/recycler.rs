@@ -33,6 +33,8 @@ pub struct Recycler {
 pub enum Request {
     /// Make the next segment.
     Prepare,
+    /// Stamp the manifest from now on, and at once if the disk has room.
+    BeginStamping,
     /// Stamp the manifest anew, unless that has been done since this time.
     Stamp(Instant),
     /// Drop the segments before this one, whose first group is at `position`.
@@ -94,6 +96,11 @@ impl Recycler {
             let reply = match request {
                 _ if has_failed => None,
                 Request::Prepare => Some(self.prepare()),
+                Request::BeginStamping => match self.manifest.stamp_anew(&self.directory) {
+                    // The last manifest still holds, and the segments may have room.
+                    Err(Error::DiskFull { .. }) => None,
+                    result => result.err().map(Err),
+                },
                 // Or on a slow disk these would pile up before the other requests.
                 Request::Stamp(asked_at) if Some(asked_at) < stamped_at => None,
                 Request::Stamp(_) => {

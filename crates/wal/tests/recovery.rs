@@ -202,6 +202,59 @@ fn a_power_cut_may_tear_the_seal_or_a_group_but_not_both() {
 }
 
 #[test]
+fn a_torn_seal_is_told_from_one_that_was_wiped_with_the_last_group() {
+    let directory = directory();
+    let path = directory.path();
+    let batches: Batches = (0..7).map(|seed| batch(seed, 10)).collect();
+    let seal = path.join("seal");
+    let mut done = 0;
+    // So that either slot is the last to be written, before and after a repair.
+    for count in [2, 3, 2] {
+        let (mut log, _) = open(path).unwrap();
+        let segment = segments(path).remove(0);
+        let (mut old_segment, mut old_seal) = (Vec::new(), Vec::new());
+        for group in batches[done..done + count].chunks(1) {
+            old_segment = fs::read(&segment).unwrap();
+            old_seal = fs::read(&seal).unwrap_or_default();
+            log.append(group).unwrap();
+            log.seal().unwrap();
+        }
+        drop(log);
+        done += count;
+
+        let mut torn = fs::read(&seal).unwrap();
+        let written = (0..).find(|&at| torn[at] != old_seal[at]).unwrap() / BLOCK;
+        torn.chunks_mut(BLOCK).nth(written).unwrap().fill(0);
+        for spoilt in [&torn[..], &vec![0; torn.len()], &[]] {
+            fs::write(&seal, spoilt).unwrap();
+            with_content(&segment, Some(&old_segment), || assert_damaged(path));
+        }
+        // A power cut may tear the repair too.
+        for _ in 0..2 {
+            fs::write(&seal, &torn).unwrap();
+            assert_eq!(replayed(path), batches[..done]);
+        }
+    }
+}
+
+#[test]
+fn a_seal_of_one_slot_or_of_another_log_is_no_damage() {
+    let (directory, other) = (directory(), directory());
+    let (path, seal) = (directory.path(), directory.path().join("seal"));
+    let append_sealed = |path| {
+        let (mut log, _) = open(path).unwrap();
+        log.append(&[batch(0, 10)]).unwrap();
+        log.seal().unwrap();
+    };
+    append_sealed(other.path());
+    fs::copy(other.path().join("seal"), &seal).unwrap();
+    (0..2).for_each(|_| append_sealed(path));
+    fs::write(&seal, &fs::read(&seal).unwrap()[..40]).unwrap();
+    append_sealed(path);
+    assert_eq!(replayed(path).len(), 3);
+}
+
+#[test]
 fn a_missing_or_short_file_is_damage() {
     let directory = directory();
     let path = directory.path();
@@ -293,6 +346,26 @@ fn a_failure_is_final() {
     assert!(matches!(log.append(&[batch(0, 1)]), Err(Error::Stopped)));
     drop(log);
     assert_eq!(replayed(path).len(), appended);
+}
+
+#[test]
+fn a_log_with_room_begins_though_the_disk_has_none_for_a_stamp() {
+    let directory = directory();
+    let path = directory.path();
+    let (mut log, _) = open(path).unwrap();
+    let draft = path.join("manifest.new");
+    std::os::unix::fs::symlink("/dev/full", &draft).unwrap();
+    log.begin_stamping();
+    // The recycler takes requests in order, so the stamp has failed once it has made a segment.
+    log.append(&[batch(0, 100_000)]).unwrap();
+    let error = loop {
+        if let Err(error) = log.append(&[batch(0, 1)]) {
+            break error;
+        }
+        std::thread::sleep(std::time::Duration::from_millis(1));
+    };
+    assert!(matches!(error, Error::DiskFull { .. }), "{error}");
+    assert_eq!(segments(path).len(), 2, "it stopped before it needed a segment");
 }
 
 #[test]

@@ -1,6 +1,6 @@
 """Promised: a lone node never takes damaged, acknowledged records for a clean end of its log.
 
-The end of its last segment and its seal are both zeroed. That is what a power cut may leave of a shorter log, if it tears the seal. Seen: the node serves without the last rows.
+The end of its last segment is zeroed, and its seal is deleted. That looks like a shorter log that has never been sealed. Seen: the node serves without the last rows.
 """
 from harness import *
 
@@ -11,7 +11,7 @@ with Cluster(1, start=["--partitions", 1]) as c:
     segment = log / "segment-0000000001"
     content = segment.read_bytes()
     segment.write_bytes(content[:content.index(b"the last row") // 4096 * 4096].ljust(len(content), b"\0"))
-    (log / "seal").write_bytes(bytes(40))
+    (log / "seal").unlink()
     if c.control("start", "--timeout", 60).returncode:
         verdict("")
     verdict(not must(c.connect(), "SELECT v FROM t") and "the acknowledged row is gone")

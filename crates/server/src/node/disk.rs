@@ -186,7 +186,7 @@ fn write_groups(
         let Some(last) = group.last() else { continue };
         let batches: Vec<&[u8]> = group.iter().map(|write| &write.bytes[..]).collect();
         if !is_stamped && Replay::version_of(&last.bytes) >= Some(ClusterVersion::RELEASE_0_3) {
-            log.stamp();
+            log.begin_stamping();
             is_stamped = true;
         }
         let began = Instant::now();

@@ -21,4 +21,15 @@ The end of `sql/deferred.slt`. The same statements logged `(,,100)` for both row
 
 ## Cost
 
-Additions to a table with a `DEFERRABLE` trigger on `UPDATE` take an exclusive lock, as they already did if it read the counter. Not measured.
+Additions to a table with a `DEFERRABLE` trigger on `UPDATE` take an exclusive lock, as they already did if it read the counter.
+So blocks queue for a hot row, and those that take two in opposite orders deadlock, as in PostgreSQL. `UPDATE OF` other columns avoids it.
+
+Commits in 2 s, by 16 clients of three nodes, with a trigger that reads only the key. One run each, of a test build with the fix on a crowded machine, so only the ratios count.
+
+| Each transaction adds to | `NOT DEFERRABLE`, which is how both were locked before | `INITIALLY DEFERRED` |
+|---|---|---|
+| One row, in one message | 7,920 | 8,060 |
+| One row, in a block of three messages | 3,318 | **602** |
+| Two rows in either order, in a block | 2,296 | **202**, and as many `40P01` |
+
+Before the fix the deferred trigger had 71% and 91% of the other's commits in those blocks, and no errors.

@@ -54,6 +54,7 @@ struct Waiting {
     mark: Mark,
     status: Status,
     statement_changes: usize,
+    portals: usize,
 }
 
 /// What follows the statements of a batch.
@@ -111,6 +112,7 @@ impl Connection<'_> {
             mark: self.link.output.mark(),
             status: self.transaction.status,
             statement_changes: self.statements.changes(),
+            portals: self.portals.savepoint(),
         });
         let script = self.batch.script.take().unwrap_or_else(|| Script::new(self.session()));
         self.batch.script.insert(script)
@@ -196,7 +198,7 @@ impl Connection<'_> {
         };
         script.cluster_version = self.frontend.client.cluster_version();
         self.backend.rows_asked.replace(take(&mut self.batch.rows_asked));
-        self.backend.has_cursors.set(self.cursors.count() > 0);
+        self.backend.cursors.replace(take(&mut self.cursors));
         script.commits = then == Then::Commit;
         script.may_leave_backfill = script.commits && self.transaction.is_unstarted();
         let Transaction { status, has_several, .. } = self.transaction;
@@ -211,6 +213,7 @@ impl Connection<'_> {
         if let Some(backfill) = reply.backfill.filter(|_| reply.error.is_none()) {
             reply.error = Box::pin(self.backfill(backfill)).await.err();
         }
+        self.cursors = self.backend.cursors.take();
         self.backend.end_step();
         self.transaction.has_deferred_events |= reply.has_deferred_events;
         self.adopt_session(&mut reply);
@@ -230,7 +233,7 @@ impl Connection<'_> {
                 suspended.charge = Some(self.retained.charge_rows(&suspended.rows));
             }
             cursor.charges.push(self.retained.charge_rows(&cursor.rows));
-            // The function could not know that an earlier statement had left one of this name.
+            // It may have committed, so this must not fail. `OPEN` has checked the name.
             _ = self.cursors.close(&cursor.name);
             self.cursors.add(cursor)?;
         }
@@ -375,6 +378,7 @@ impl Connection<'_> {
             let Some(outcome) = outcomes.next() else {
                 end = statement.mark;
                 self.statements.undo_changes(statement.statement_changes);
+                self.portals.roll_back_to(statement.portals);
                 self.transaction.status = statement.status;
                 self.transaction.committing = false;
                 break;

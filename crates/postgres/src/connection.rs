@@ -240,6 +240,7 @@ impl<'a> Connection<'a> {
             self.make_room().await?;
             self.transaction.allow(statement)?;
             self.transaction.has_several = statements.len() > 1;
+            self.transaction.allow_lock(statement)?;
             if self.portals.has_unstarted() {
                 Box::pin(self.start_portals_before(statement)).await?;
             }

@@ -40,7 +40,9 @@ impl Connection<'_> {
                 self.portals.check_name_is_free(name)?;
                 check_room(self.cursors.count(), "cursors")?;
                 check_room_for_rows()?;
-                let is_in_pipeline = bound.is_some() && self.link.socket.next_tag() != Some(b'S');
+                let is_in_pipeline = bound.is_some()
+                    && self.transaction.status == Status::Idle
+                    && !self.sync_comes_next().await?;
                 let (prepared, values) = match bound {
                     Some(bound) => bound,
                     None => (self.prepare(query, &[]).await?, Vec::new()),
@@ -82,6 +84,14 @@ impl Connection<'_> {
             }
         }
         Ok(())
+    }
+
+    /// It waits, so that the answer does not depend on how the messages were cut into packets.
+    async fn sync_comes_next(&mut self) -> Handled<bool> {
+        while self.link.socket.next_tag().is_none() {
+            self.receive().await?;
+        }
+        Ok(self.link.socket.next_tag() == Some(b'S'))
     }
 
     /// Execute, with a name that no portal has. It may be a cursor's.
@@ -162,8 +172,7 @@ impl Connection<'_> {
         }
         let rows: Vec<_> = cursor.fetch(to, count)?.cloned().collect();
         cursor.catch_up(&mut self.sequences);
-        let ending = Ending::Tag(Tag::Other(format!("FETCH {}", rows.len())));
-        self.write_rows(shape, Some(columns), Remainder::new(rows, ending)).await
+        self.write_rows(shape, Some(columns), Remainder::new(rows, Ending::Fetch)).await
     }
 
     /// The columns that a command returns, if it is a `FETCH` from a cursor that is open.

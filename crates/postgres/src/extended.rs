@@ -611,6 +611,7 @@ impl Connection<'_> {
         };
         self.backend.report_query(&parsed.text);
         self.transaction.allow(statement)?;
+        self.transaction.allow_lock(statement)?;
 
         let state = replace(&mut portal.state, PortalState::Finished);
         // The batch takes over its values.
@@ -677,7 +678,8 @@ impl Connection<'_> {
                 self.write_rows(shape, None, remainder).await?;
             }
             (PortalState::Finished, _) if parsed.columns.is_some() => {
-                self.link.output.complete(Tag::Select(0));
+                let tag = self.tag_without_rows(&parsed);
+                self.link.output.complete(tag);
             }
             (PortalState::Overtaken, _) => {
                 self.portals.get(name)?.state = PortalState::Failed;
@@ -687,6 +689,19 @@ impl Connection<'_> {
             (PortalState::Finished | PortalState::Failed, _) => Err(cannot_run(name))?,
         }
         Ok(())
+    }
+
+    /// What a portal says if it is executed again after its last row.
+    fn tag_without_rows(&self, parsed: &Parsed) -> Tag {
+        let prepared = match &parsed.statement {
+            Some(Statement::Cursor(_)) => return "FETCH 0".into(),
+            Some(Statement::Control(Control::Show(_))) => return "SHOW".into(),
+            Some(Statement::Control(Control::Execute { name, .. })) => {
+                self.statements.get(name).ok().and_then(|it| it.prepared.as_ref())
+            }
+            _ => parsed.prepared.as_ref(),
+        };
+        prepared.map_or(Tag::Select(0), |it| it.tag.clone())
     }
 
     /// What to run in a statement's place, if the time zone may have changed since it was prepared.

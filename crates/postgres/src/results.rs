@@ -66,6 +66,7 @@ impl Remainder {
 #[derive(Clone)]
 pub enum Ending {
     Tag(Tag),
+    Fetch,
     Show,
 }
 
@@ -135,6 +136,7 @@ impl Connection<'_> {
                 output.complete(tag.with_count(count as u64));
             }
             Ending::Tag(tag) => output.complete(tag),
+            Ending::Fetch => output.complete(format_args!("FETCH {count}")),
             Ending::Show => output.complete("SHOW"),
         }
         if let Some((_, pending)) = shape.limit {

@@ -122,6 +122,16 @@ impl Transaction {
         ))
     }
 
+    /// A lock that ends with its own statement would protect nothing.
+    pub fn allow_lock(&self, statement: &Statement) -> Result<()> {
+        match statement {
+            Statement::Query(query) if query.is_lock() && !self.has_several => {
+                self.require_block("LOCK TABLE")
+            }
+            _ => Ok(()),
+        }
+    }
+
     pub fn require_block(&self, command: &str) -> Result<()> {
         if self.status != Status::Idle {
             return Ok(());

@@ -99,6 +99,11 @@ fn suspended() {
 }
 
 #[test]
+fn leftovers() {
+    run("leftovers");
+}
+
+#[test]
 fn raised_errors() {
     run("raised_errors");
 }

@@ -157,6 +157,7 @@ impl SqlEngine {
             copied_columns,
             declared: declared.into(),
             calls_for_each_row: planned.calls_for_each_row,
+            tag: planned.tag.with_count(0),
         })
     }
 

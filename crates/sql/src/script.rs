@@ -12,7 +12,7 @@ use crate::catalog::{Oid, Schema};
 use crate::expiry::ExpiryStep;
 use crate::job::{self, CopyPiece, Header, Job, Step};
 use crate::system::column_number;
-use crate::{Backfill, BackfillStep, Column, Query, Session};
+use crate::{Backfill, BackfillStep, Column, Query, Session, Tag};
 
 /// A statement whose parameters and result have been given types.
 #[derive(Clone, Debug)]
@@ -25,6 +25,8 @@ pub struct Prepared {
     pub(crate) copied_columns: Vec<String>,
     /// Whether it may call a function after it has given its first row.
     pub calls_for_each_row: bool,
+    /// With a count of 0.
+    pub tag: Tag,
     /// The parameters as the client declared them, with `unknown` for those that it did not.
     pub(crate) declared: Rc<[Type]>,
     /// If it has literals that are read in a time zone: that of its preparation, and a query in which

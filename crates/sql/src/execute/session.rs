@@ -60,6 +60,11 @@ impl Run {
         Ok(())
     }
 
+    /// Only a whole transaction runs away from its session, and its cursors end with it.
+    pub fn session_has_cursor(&self, name: &str) -> bool {
+        self.backend.as_ref().is_some_and(|it| it.cursors.borrow_mut().get(name).is_ok())
+    }
+
     pub fn sessions(&self) -> Result<Rc<Sessions>> {
         let Some(sessions) = self.engine.sessions() else { refuse!("a node without sessions") };
         Ok(sessions)

@@ -50,13 +50,15 @@ pub(crate) struct Source {
     text: String,
     pub key: Vec<u8>,
     is_ddl: bool,
+    is_lock: bool,
 }
 
 impl Query {
     pub(crate) fn new(text: &str, types: &[Type]) -> Query {
         let verb = Lexer::new(text).next();
         let is_ddl = verb.is_some_and(|verb| verb.is_any(&["create", "alter", "drop", "do"]));
-        let source = Source { text: text.into(), key: statement_key(text, types), is_ddl };
+        let is_lock = verb.is_some_and(|verb| verb.is_any(&["lock"]));
+        let source = Source { text: text.into(), key: statement_key(text, types), is_ddl, is_lock };
         Query { source: Rc::new(source), literals: Vec::new() }
     }
 
@@ -67,6 +69,10 @@ impl Query {
     /// Whether it is plainly meant to change the schema.
     pub fn is_ddl(&self) -> bool {
         self.source.is_ddl
+    }
+
+    pub fn is_lock(&self) -> bool {
+        self.source.is_lock
     }
 
     pub(crate) fn without_literals(&self) -> Query {

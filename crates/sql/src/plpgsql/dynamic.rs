@@ -227,19 +227,22 @@ impl Interpreter<'_> {
         let (cursors, opens) = (&self.run.cursors, matches!(action, CursorAction::Open { .. }));
         if !opens
             && cursors.borrow_mut().get(name).is_err()
-            && self.run.backend()?.has_cursors.get()
+            && self.run.backend()?.cursors.borrow().count() > 0
         {
             refuse!("using a cursor of an earlier statement in a function");
         }
         match action {
             CursorAction::Open { source, is_forward_only } => {
+                let in_use = || error!(DUPLICATE_CURSOR, "cursor \"{name}\" already in use");
+                if self.run.session_has_cursor(name) {
+                    return Err(in_use().into());
+                }
                 let (columns, rows, left) = self.rows(source, true).await?;
                 let options =
                     CursorOptions { is_forward_only: *is_forward_only, ..Default::default() };
                 let mut cursor = Cursor::new(name, columns, options);
                 (cursor.rows, cursor.unfetched) = (rows, left);
-                let in_use = |_| error!(DUPLICATE_CURSOR, "cursor \"{name}\" already in use");
-                cursors.borrow_mut().add(cursor).map_err(in_use)?;
+                cursors.borrow_mut().add(cursor).map_err(|_| in_use())?;
             }
             CursorAction::Fetch { direction, count, into } => {
                 let Some(count) = self.value(*count).await?.as_int() else {

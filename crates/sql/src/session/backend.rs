@@ -13,7 +13,7 @@ use shardline_value::SqlError;
 use super::advisory::Claims;
 use super::notify::{Inbox, Notification};
 use super::queue::Lock;
-use super::{ReadsAhead, Sessions, Settings};
+use super::{Cursors, ReadsAhead, Sessions, Settings};
 use crate::catalog::Oid;
 use crate::plpgsql::Procedure;
 use crate::{Backfill, BatchDone, Suspended, Unfetched, error};
@@ -49,8 +49,8 @@ pub struct Backend {
     pub(crate) reads_ahead: RefCell<Vec<Weak<ReadsAhead>>>,
     /// The statements whose rows would look different under its last settings, each with its own.
     pub shown_under: RefCell<BTreeMap<usize, Rc<super::Settings>>>,
-    /// Whether its connection has any open, which a job cannot see.
-    pub has_cursors: Cell<bool>,
+    /// Its connection's, lent while a script runs so that their names can be looked up.
+    pub cursors: RefCell<Cursors>,
 }
 
 /// What the current transaction has done besides reading and writing rows.
@@ -192,7 +192,7 @@ impl Backend {
             left_of_cursors: RefCell::default(),
             reads_ahead: RefCell::default(),
             shown_under: RefCell::default(),
-            has_cursors: Cell::default(),
+            cursors: RefCell::default(),
             pid,
             secret,
             database: settings.database,

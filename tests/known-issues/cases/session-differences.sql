@@ -1,0 +1,19 @@
+-- Differences from PostgreSQL in how a session's state is kept, which change no row.
+
+-- case a-chain-after-a-failed-block-stays-read-only
+BEGIN READ ONLY
+SELECT 1 / 0
+COMMIT AND CHAIN
+SHOW transaction_read_only
+
+-- case a-lone-statement-reuses-the-name-of-a-held-cursor
+CREATE TABLE t (id int PRIMARY KEY)
+CREATE FUNCTION opened(c refcursor) RETURNS int LANGUAGE plpgsql AS 'BEGIN OPEN c FOR SELECT 2; RETURN 1; END'
+DECLARE c CURSOR WITH HOLD FOR SELECT 1
+INSERT INTO t VALUES (1); SELECT opened('c')
+
+-- case a-table-with-deferred-events-cannot-be-renamed
+CREATE TABLE p (id int PRIMARY KEY); CREATE TABLE c (p int REFERENCES p INITIALLY DEFERRED)
+BEGIN
+INSERT INTO c VALUES (1)
+ALTER TABLE c RENAME TO d

@@ -14,8 +14,8 @@ It waits too, and later work for that partition waits behind it.
 
 ## Test
 
-`a_paused_leader_of_cuts_costs_no_second_and_a_move_no_block`, in `simulator/tests/seeds.rs`, has the seed, which failed without the fix. It has since been redrawn and no longer does,
-and no test forces that order.
+`a_snapshot_is_read_at_a_new_node_that_the_gateway_has_not_heard_of`, in `transaction/src/tests/moves.rs`, forces that order, and fails without the wait.
+The seed has since been redrawn.
 
 ## Cost
 

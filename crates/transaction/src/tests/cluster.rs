@@ -96,17 +96,18 @@ pub struct Cluster {
     pub loses_from: Option<usize>,
 }
 
+fn start_node(rank: usize, engine: &Rc<Closures>, now: Time) -> Node {
+    let name = rank.to_string();
+    let profile = Profile { machine: name.clone(), name, ..Profile::default() };
+    let config = Config::new(profile, Incarnation(rank as u64 + 1));
+    let config = Config { chunk_bytes: CHUNK_BYTES, ..config };
+    Node::new(config, Replay::default(), engine.clone(), now)
+}
+
 impl Cluster {
     pub fn start() -> Cluster {
         let engine = Rc::<Closures>::default();
-        let start = |rank: usize| {
-            let name = rank.to_string();
-            let profile = Profile { machine: name.clone(), name, ..Profile::default() };
-            let config = Config::new(profile, Incarnation(rank as u64 + 1));
-            let config = Config { chunk_bytes: CHUNK_BYTES, ..config };
-            Node::new(config, Replay::default(), engine.clone(), Time(0))
-        };
-        let nodes = Vec::from_iter((0..NODES).map(start));
+        let nodes = Vec::from_iter((0..NODES).map(|rank| start_node(rank, &engine, Time(0))));
         for (one, other) in (0..NODES * NODES).map(|pair| (pair / NODES, pair % NODES)) {
             nodes[one].on_hello(nodes[other].hello()).unwrap();
         }
@@ -129,6 +130,16 @@ impl Cluster {
         };
         cluster.until(millis(60_000), Cluster::is_whole);
         cluster
+    }
+
+    /// Starts one more node, which greets all but a paused one.
+    pub fn add_node(&mut self) {
+        let new = start_node(self.nodes.len(), &self.engine, self.now);
+        for (_, old) in self.nodes.iter().enumerate().filter(|it| self.paused != Some(it.0)) {
+            old.on_hello(new.hello()).unwrap();
+            new.on_hello(old.hello()).unwrap();
+        }
+        self.nodes.push(new);
     }
 
     pub fn is_whole(&self) -> bool {
@@ -155,7 +166,9 @@ impl Cluster {
             }
             while let Some(packet) = node.poll_packet() {
                 self.largest_packet = self.largest_packet.max(packet.bytes.len());
-                if self.loses_from.take_if(|least| packet.bytes.len() >= *least).is_some() {
+                if self.loses_from.take_if(|least| packet.bytes.len() >= *least).is_some()
+                    || node.address_of(packet.to).is_none()
+                {
                     continue;
                 }
                 let to = self.nodes.iter().position(|it| it.client().node() == packet.to).unwrap();
@@ -208,7 +221,7 @@ impl Cluster {
 
     pub fn primary_of(&self, partition: PartitionId) -> usize {
         let term = |rank| self.client(rank).0.state().primaries.get(&partition).map(|it| it.term);
-        (0..NODES).max_by_key(|&rank| term(rank)).unwrap()
+        (0..self.nodes.len()).max_by_key(|&rank| term(rank)).unwrap()
     }
 
     /// One that a node leads, and not the system's.

@@ -271,3 +271,40 @@ fn a_move_waits_for_a_commit_without_writes_to_be_confirmed() {
     assert_eq!(cluster.wait(millis(1000), commit), Ok(()));
     cluster.until(millis(10_000), |it| it.primary_of(moving) != DRAINED);
 }
+
+#[test]
+fn a_snapshot_is_read_at_a_new_node_that_the_gateway_has_not_heard_of() {
+    let cluster = &mut Cluster::start();
+    let partitions = || (0..PARTITIONS).map(PartitionId);
+    for partition in partitions() {
+        cluster.transact(partition, cluster.putter(b"a", b"1"));
+    }
+    let leader = cluster.primary_of(PartitionId::SYSTEM);
+    let gateway = (leader + 1) % NODES;
+    cluster.paused = Some(gateway);
+    cluster.add_node();
+    cluster.until(millis(60_000), |it| partitions().any(|id| it.primary_of(id) == NODES));
+    cluster.run(millis(2000));
+
+    let freeze = cluster.job(async |txn| {
+        txn.require_snapshot()?;
+        Ok(Vec::new())
+    });
+    let mut exporter = cluster.client(leader).begin(None);
+    let exporter = cluster.spawn(async move { exporter.step(freeze).await.map(|_| exporter) });
+    let exporter = cluster.wait(millis(1000), exporter).unwrap();
+    let snapshot = exporter.export_snapshot().unwrap();
+
+    (cluster.paused, cluster.held) = (None, (0..=NODES).map(|it| (it, gateway)).collect());
+    let read = cluster.getter(b"a", Mode::Shared);
+    let job = cluster.calls(&Vec::from_iter(partitions().map(|it| (it, read.clone()))));
+    let mut block = cluster.client(gateway).begin(None);
+    let report = cluster.spawn(async move {
+        block.import_snapshot(&snapshot).await?;
+        block.step(job).await
+    });
+    cluster.run(millis(20));
+    assert_eq!(cluster.nodes[gateway].address_of(cluster.client(NODES).node()), None);
+    cluster.held.clear();
+    assert_eq!(cluster.wait(millis(1000), report), Ok(b"11111111".into()));
+}

@@ -555,7 +555,7 @@ impl Replication {
             version: self.version(),
             partition_count: self.partition_count(),
             members: self.members(),
-            directory_digest: synced.then(|| cx.directory.digest()),
+            directory_digest: (synced && !self.awaits_place()).then(|| cx.directory.digest()),
             copies,
             moves_wanted: self.driver.as_ref().and_then(|driver| driver.moves_wanted(cx)),
         }

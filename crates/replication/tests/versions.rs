@@ -30,6 +30,8 @@ struct Cluster {
     starts: u64,
     /// The ranks of the nodes that have turned a packet down.
     refusers: Vec<usize>,
+    /// Whether nodes put off recording that copied files are their own.
+    defers_places: bool,
 }
 
 impl Process {
@@ -101,6 +103,9 @@ impl Cluster {
                 let kept = write.keep.map_or(process.log.len(), |keep| keep as usize);
                 process.log.drain(..process.log.len() - kept);
                 process.node.synced(write.number);
+            }
+            if !self.defers_places && !process.node.is_copy() && !process.node.is_put_back() {
+                process.node.on_place_recorded();
             }
             while let Some(bytes) = process.node.poll_own_packet() {
                 process.receive(me, &bytes).unwrap();

@@ -99,6 +99,11 @@ impl Node {
         self.shared.state().replication.is_put_back()
     }
 
+    /// See [`Replication::on_place_recorded`].
+    pub fn on_place_recorded(&self) {
+        self.shared.state().replication.on_place_recorded();
+    }
+
     /// See [`Replication::is_from_another_history`].
     pub fn is_from_another_history(&self) -> bool {
         self.shared.state().replication.is_from_another_history()

@@ -49,6 +49,17 @@ impl Replication {
             && own.any(|epoch| epoch.backup.is_some() && epoch.arbiter.is_none_or(is_failed))
     }
 
+    /// Says that the disk is marked as this node's own, so that it will not start as a copy again.
+    pub fn on_place_recorded(&mut self) {
+        self.cx.config.is_copy = false;
+    }
+
+    /// Whether every epoch has recovered from its being put back, but a restart would count it as
+    /// a lost disk once more. Until that ends, the cluster cannot lose another.
+    pub(crate) fn awaits_place(&self) -> bool {
+        self.cx.config.is_copy && self.cx.config.is_put_back && !self.is_put_back()
+    }
+
     /// A log that no epoch names proves nothing: it may have been begun empty, among copies.
     fn is_original(&self) -> bool {
         let me = self.cx.me;

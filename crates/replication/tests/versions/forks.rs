@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use shardline_replication::{ClusterId, Config, Incarnation, PartitionId};
+use shardline_replication::{ClusterId, Config, Incarnation, PartitionId, Status};
 
 use super::Cluster;
 
@@ -175,5 +175,18 @@ fn logs_that_are_put_back_one_at_a_time_or_all_at_once_are_served() {
     cluster.greet();
     cluster.step();
     (0..2).for_each(|rank| cluster.put_back(rank));
+    cluster.settle();
+}
+
+/// A power cut would have it count as a lost disk again, so no other may be lost yet.
+#[test]
+fn a_cluster_is_not_whole_until_a_log_that_was_put_back_is_recorded_as_its_nodes_own() {
+    let mut cluster = Cluster::of(&[3, 3, 3]);
+    cluster.defers_places = true;
+    cluster.put_back(1);
+    cluster.run(Duration::from_secs(20));
+    let statuses = Vec::from_iter(cluster.processes.iter().map(|it| it.node.status()));
+    assert_eq!(Status::problems(&statuses), ["1 has not caught up with the directory"]);
+    cluster.defers_places = false;
     cluster.settle();
 }

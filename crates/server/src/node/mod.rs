@@ -228,6 +228,7 @@ async fn guard_identity(server: Rc<Server>, directory: Directory) -> Result<Infa
             && server.disk.synced() >= *settled_in.get_or_insert_with(|| node.log_horizon())
         {
             directory.record_place(&peer_address)?;
+            node.on_place_recorded();
             is_copy = false;
         }
         tokio::time::sleep(if is_copy { TICK } else { HEARTBEAT }).await;

@@ -343,6 +343,9 @@ impl World {
         let disk = &mut self.hosts[host.0].disk;
         disk.contents.is_copy &= is_copy || is_put_back || !disk.is_synced();
         disk.contents.is_put_back &= disk.contents.is_copy;
+        if !disk.contents.is_copy {
+            self.process_mut(host).node.on_place_recorded();
+        }
     }
 
     fn join(&mut self, host: HostId) {

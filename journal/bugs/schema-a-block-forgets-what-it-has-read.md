@@ -17,6 +17,7 @@
 
 ## Test
 In `engine`, in that order: `an_open_transaction_remembers_what_a_function_or_a_change_of_schema_has_found_missing`, `what_an_open_transaction_has_read_stays_read_when_a_savepoint_undoes_its_change_of_schema` and `a_catalog_read_holds_from_the_last_step_to_the_commit`. All failed without the fix. `a_commit_that_holds_the_catalog_fails_only_for_a_change_of_what_it_has_used` tests the lock.
+The simulator's blocks keep a definition until they commit, and hold the catalog, in the seeds of the catalog and of cuts. The mutants are `kept-definitions` and `held-catalog-validated`.
 
 ## Cost
 More blocks get `40001`, some needlessly. Any change of schema fails one that counts as having read everything. One that has read the catalogs and written rows takes one more round trip to commit, and a change of the catalog waits for the rest of that commit.

@@ -122,8 +122,13 @@ fn last_agent_commit_survives_a_fault_at_every_step() {
 
 #[test]
 fn a_change_of_the_catalog_survives_a_fault_at_every_step() {
-    let paths =
-        ["step interrupted", "step_run_again", "definitions_held", "catalog_applied_before_slices"];
+    let paths = [
+        "step interrupted",
+        "step_run_again",
+        "definitions_held",
+        "catalog_applied_before_slices",
+        "held_catalog_validated",
+    ];
     run_theme(FIRST_CATALOG_SEED, 100, &paths);
 }
 

@@ -156,6 +156,8 @@ impl Run<'_> {
             | Step::Follow { .. }
             | Step::ExpectReadOnly
             | Step::Pipeline
+            | Step::CheckDefinition(_)
+            | Step::KeepDefinition { .. }
             | Step::Reserve(_) => {}
             Step::Sign(_) | Step::FileReceipt(_) | Step::CollectReceipts | Step::DropTables => {}
         }

@@ -189,6 +189,7 @@ impl Plan {
             payments: 0.0,
             catalog_work: 0.0,
             pipelined: 0.0,
+            defined: 0.0,
             feed: has_feed,
             founded_with: splits.then(|| rng.within(1..=3)),
         };
@@ -281,6 +282,7 @@ fn spread(crowded: Repertoire, theme: Theme, rng: &Rng) -> Repertoire {
         length: rng.within(1..=2),
         payments: rng.pick(&[0.2, 0.6]),
         catalog_work: if theme == Theme::Catalog { 0.5 } else { 0.0 },
+        defined: if theme == Theme::Catalog { 0.5 } else { 0.0 },
         ..crowded
     }
 }
@@ -305,6 +307,7 @@ fn photograph(crowded: Repertoire, rng: &Rng) -> Repertoire {
         impatient: rng.pick(&[0.0, 0.0, 0.1]),
         payments: rng.pick(&[0.0, 0.0, 0.6]),
         catalog_work,
+        defined: 0.7,
         ..crowded
     }
 }

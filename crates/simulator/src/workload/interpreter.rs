@@ -69,6 +69,10 @@ pub fn settings(catalog: &Catalog) -> Row {
     catalog.rows.get(SETTINGS.0, SETTINGS.1).map(decode).unwrap_or_default()
 }
 
+fn definition(catalog: &Catalog) -> Option<Row> {
+    catalog.rows.get(DEFINITION.0, DEFINITION.1).map(decode)
+}
+
 enum Stop {
     /// The report ends with the fact.
     Error,
@@ -134,8 +138,19 @@ impl Run {
             }
             Step::UseDefinition => {
                 self.txn.rely_on(&[DEFINER]);
-                let row = self.txn.catalog().rows.get(DEFINITION.0, DEFINITION.1).map(decode);
-                self.report.seen.push(Seen::Row(row));
+                self.report.seen.push(Seen::Row(definition(&self.txn.catalog())));
+            }
+            &Step::CheckDefinition(used) => {
+                self.txn.rely_on(&[DEFINER]);
+                if definition(&self.txn.committed_catalog()) != used {
+                    return Err(Abort::Canceled.into());
+                }
+            }
+            &Step::KeepDefinition { wants_catalog_held } => {
+                self.txn.rely_until_commit([DEFINER].into_iter());
+                if wants_catalog_held {
+                    self.txn.want_catalog_held();
+                }
             }
             Step::ExpectReadOnly => self.txn.expect_read_only(),
             Step::Pipeline => self.txn.set_pipelined(true),

@@ -128,6 +128,14 @@ pub enum Step {
     Compare(Slot, [PartitionId; 2]),
     /// The second half of that.
     LoopUnless(Slot, Option<Row>),
+
+    // The steps below are added by a session to a block that has begun with `UseDefinition`.
+    /// Aborts unless the definition is still this one, but for the block's own changes.
+    CheckDefinition(Option<Row>),
+    /// Has the commit fail if it changes after this step. That may first hold the catalog, and check.
+    KeepDefinition {
+        wants_catalog_held: bool,
+    },
 }
 
 #[derive(Clone, Copy, Debug, Deserialize, Serialize)]

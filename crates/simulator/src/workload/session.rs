@@ -110,16 +110,28 @@ impl Session {
         let mut report = Report::default();
         // One that is signed has two parts, so this one writes nothing that lasts.
         let is_one_step = draft.parts.len() == 1;
+        let defined = self.workload.repertoire.defined;
+        let is_defined = defined > 0.0 && !is_one_step && !draft.frozen && self.rng.chance(defined);
+        let keep =
+            is_defined.then(|| Step::KeepDefinition { wants_catalog_held: self.rng.chance(0.7) });
+        let check = |report: &Report| match report.seen.first() {
+            Some(&Seen::Row(used)) if is_defined => Some(Step::CheckDefinition(used)),
+            _ => None,
+        };
         for part in draft.parts {
             // A part that the program would undo is undone by the client instead.
-            let (steps, undo) = match &part[..] {
+            let (mut steps, undo) = match &part[..] {
                 [Step::Try { steps, undo }] => (steps.clone(), *undo),
                 _ => (part, false),
             };
+            if is_defined && done.steps.is_empty() {
+                steps.insert(0, Step::UseDefinition);
+            }
             let pipelined = self.workload.repertoire.pipelined;
             let is_pipelined = pipelined > 0.0 && self.rng.chance(pipelined);
             let mut hint = Vec::from_iter(is_one_step.then_some(Step::ExpectReadOnly));
             hint.extend(is_pipelined.then_some(Step::Pipeline));
+            hint.extend(check(&report).into_iter().chain(keep.clone()));
             let job = encode(&Job { id: done.id, steps: [hint, steps.clone()].concat() });
             done.steps.push(Step::Try { steps, undo });
             // The block still holds its locks, so all that it has seen must be true now.
@@ -145,12 +157,21 @@ impl Session {
             self.end(entry, outcome);
             self.sleep_up_to(self.workload.think).await;
         }
+        let validation = check(&report).map(|it| encode(&Job { id: done.id, steps: vec![it] }));
         self.workload.history.borrow_mut().ask_to_commit(whole, done, report.clone());
         if self.rng.chance(0.05) {
             return self.end(whole, Outcome::Refused(Failure::Aborted(Abort::Canceled)));
         }
         let patience = self.patience();
-        let outcome = match self.within(patience, block.commit()).await {
+        let commit = async {
+            if let Some(job) = validation {
+                // Long enough for a change to come between the last step and the commit.
+                self.sleep_up_to(millis(40)).await;
+                block.hold_catalog(job).await?;
+            }
+            block.commit().await
+        };
+        let outcome = match self.within(patience, commit).await {
             Some(Ok(())) => Outcome::Committed(report),
             Some(Err(failure)) => failed(failure),
             None => Outcome::Abandoned,
@@ -197,7 +218,7 @@ impl Session {
         }
     }
 
-    async fn sleep_up_to(&mut self, most: Duration) {
+    async fn sleep_up_to(&self, most: Duration) {
         self.workload.agenda.sleep(Some(self.host), self.rng.span(micros(10), most)).await;
     }
 

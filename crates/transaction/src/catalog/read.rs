@@ -127,6 +127,7 @@ impl Txn {
         if version.sequence <= base.sequence {
             return Ok(None);
         }
+        self.shared.state().replication.count("held_catalog_validated");
         self.rebase(self.catalog_as_of(version, Some(coordinator)).await?)?;
         Ok(Some(version))
     }

@@ -12,7 +12,7 @@ change and passed after it, with the product and the random draws unchanged.
 
 **Still open: seed 4733.** It made `make test` fail on 48 cores or more. A transaction queued for crowded rows for 566 ms, nearly all of it before the first move.
 The limit of 500 ms cannot tell such a queue, which no promise bounds, from the cost of a fault. About one timed seed in 10,000 fails that way: at f939824 also
-810510997, 100810523373, 100810051991 and 2810511433. Seed 4733 passes now, but only because the other fixes have changed its draws.
+810510997, 100810523373, 100810051991 and 2810511433. Seed 4733 passed for a while, but only because other fixes had changed its draws. [Its cause](an-old-transaction-waits-behind-chains-of-younger-ones.md) has since been found, and such waits halved.
 
 **What failed.** Timing the warm-up and the moves apart, each against 500 ms, passed that seed. But it let a wait that spans both reach a second, so it was taken out again.
 A check that is as strict would need the simulator to know whom each transaction waits for.

@@ -27,7 +27,8 @@ pub fn commit_time(replication: &Replication) -> Duration {
     3 * TICK + replication.retry_delay()
 }
 
-/// How long a transaction goes on losing deadlocks to younger ones, so as not to lock its hot rows.
+/// How long a transaction goes on losing deadlocks to younger ones, so as not to lock its hot rows,
+/// and waiting for younger ones that wait themselves.
 pub fn yielding_limit(replication: &Replication) -> Duration {
     (4 * POLL).max(4 * commit_time(replication))
 }

@@ -12,6 +12,10 @@
 //! retry no client would notice goes before any other, and next comes one that need only give back
 //! some locks; see `txn::everywhere`.
 //!
+//! Crowded rows also make chains of waiters that close no cycle, or only one after another. So once a
+//! transaction is overdue, its probe ends the first younger whole transaction that it finds waiting. No
+//! client sees that. It is wound-wait, but only for those who have waited long, and only against waiters.
+//!
 //! A cycle can also pass through a queue, where a waiter is held up only by an older one. That needs no
 //! victim. Such a waiter, if somebody waits for it, sends a trace by way of the older one, which yields
 //! if that comes back. A cycle through a barrier is found by its owner's probe. The waiter then passes it,
@@ -27,7 +31,7 @@ use crate::ids::AttemptId;
 use crate::locks::Owner;
 use crate::message::{Message, Probe, ToCoordinator, ToPrimary, Trace, WaitId};
 use crate::state::{State, tell};
-use crate::timeouts::POLL;
+use crate::timeouts::{POLL, yielding_limit};
 
 /// A reader of a hot row waits for hundreds. It probes the first few, who have stayed the longest,
 /// and in every other round some of the rest.
@@ -83,6 +87,7 @@ impl State {
         if attempt == probe.initiator.attempt && attempt != probe.victim.owner.attempt {
             return self.on_returned_probe(partition, probe);
         }
+        let running_for = self.age_clock().saturating_sub(probe.initiator.age.micros);
         let Some(primary) = self.primaries.get_mut(&partition) else { return };
         if primary.locks.is_barred_by(attempt, probe.initiator.attempt) {
             let branch = primary.branch(attempt);
@@ -118,6 +123,14 @@ impl State {
             let node = primary.branches[&initiator].attempt_node(replication, is_here);
             let returned = Message::About(initiator, partition, ToCoordinator::Probe(probe));
             return replication.send(node, &returned);
+        }
+        if is_whole
+            && probe.initiator < wait.id.waiter()
+            && Duration::from_micros(running_for) > yielding_limit(replication)
+        {
+            replication.count("waiter_wounded");
+            let victim = wait.id;
+            return self.on_victim(partition, victim);
         }
         if probe.round > 0 && wait.id.waiter() < probe.initiator
             || wait.probes.len() >= MOST_PROBES_REMEMBERED

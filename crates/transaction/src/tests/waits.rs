@@ -287,3 +287,40 @@ fn a_probe_from_a_wait_that_has_ended_finds_no_deadlock() {
     cluster.commit(first).unwrap();
     assert_eq!(cluster.wait(millis(100), third).1, Ok(Vec::new()));
 }
+
+/// It waits for a younger one, which waits for an idle block.
+#[test]
+fn an_overdue_waiter_passes_a_waiting_whole_transaction_but_ends_no_block() {
+    for is_whole in [true, false] {
+        let cluster = &mut Cluster::start();
+        let [here, there] = [1, 2].map(|rank| cluster.partition_on(rank));
+        let old = cluster.begin(here, cluster.putter(b"old", b""));
+        let idle = cluster.begin(there, cluster.putter(b"a", b""));
+        let write = cluster.putter(b"a", b"young");
+        let young = match is_whole {
+            true => cluster
+                .submit(here, cluster.calls(&[(here, write.clone()), (there, write.clone())])),
+            false => {
+                let mut block = cluster.begin(here, write.clone());
+                let job = cluster.calls(&[(there, write)]);
+                cluster.spawn(async move {
+                    block.step(job).await?;
+                    block.commit().await.map(|()| Vec::new())
+                })
+            }
+        };
+        cluster.run(millis(20));
+        let step = cluster.send_step(Some(old), here, cluster.putter(b"a", b"old"));
+        cluster.run(millis(60));
+        assert!(!step.is_done(), "it is not overdue yet");
+        cluster.run(millis(240));
+        assert_eq!(step.is_done(), is_whole);
+
+        drop(idle);
+        let (old, reply) = cluster.wait(millis(100), step);
+        assert_eq!(reply.and(cluster.commit(old)), Ok(()));
+        assert_eq!(cluster.wait(millis(100), young), Ok(Vec::new()));
+        let last: &[u8] = if is_whole { b"young" } else { b"old" };
+        assert_eq!(cluster.transact(here, cluster.getter(b"a", Mode::Shared)), last);
+    }
+}

@@ -16,7 +16,7 @@ is not a session's own, strings with escapes or tagged quotes, a row's text, an 
 
 ## Test
 
-`sql/kept_types.slt`.
+`sql/kept_types.slt`. The cases `arguments-and-literals.sql` and `a-prepared-cursor-follows-the-time-zone` show what is open.
 
 ## Cost
 

@@ -10,9 +10,14 @@ The body [took the place of its call](sql-values-and-unused-arguments.md) only f
 
 ## Fix
 
-It now does so too for an argument that may fail for some row, and beside an aggregate that the body uses. Still open: a function that an index calls, whose calls must stay as they
+It now does so too for an argument that may fail for some row, and beside an aggregate. Still open: a function that an index calls, whose calls must stay as they
 are to be matched, and stored definitions, where an index could come to hold a body that it has not recorded.
 Views have [since been fixed](sql-a-view-skips-the-right-to-an-inlined-function.md).
+Also open, each with a case in `arguments-and-literals.sql`: a subquery and a call in `FROM`, and an argument that names no column, such as one
+over PL/pgSQL's variables. Those give a needless error, never a wrong value. No fix has been tried.
+
+At first an unused argument was dropped as the call was bound, so an ungrouped column in it gave no `42803`. It now stays in a
+branch that is never taken, until the optimizer drops that.
 
 ## Test
 
@@ -20,4 +25,4 @@ Views have [since been fixed](sql-a-view-skips-the-right-to-an-inlined-function.
 
 ## Cost
 
-Planning such a call binds the body once more, and goes over the tables' indexes. An ungrouped column in an unused argument is no longer an error.
+Planning such a call binds the body once more, and goes over the tables' indexes.

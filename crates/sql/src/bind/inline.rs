@@ -69,7 +69,8 @@ impl Binder<'_> {
         arguments: &[Expr],
     ) -> Option<Expr> {
         let shapes_query = |part: &Expr| matches!(part, Expr::Apply(Op::Set(_) | Op::Window(_), _));
-        let is_aggregate = |part: &Expr| matches!(part, Expr::Apply(Op::Aggregate(_), _));
+        let bears_on_groups =
+            |part: &Expr| matches!(part, Expr::Column(_) | Expr::Apply(Op::Aggregate(_), _));
         // A call that an index has must stay as it is, to be matched.
         let is_indexed = || {
             let mut derivations = self.database.schema.tables.values().flat_map(Table::derivations);
@@ -114,8 +115,6 @@ impl Binder<'_> {
         if !binder.needs.iter().all(|it| it.1 == Privilege::Nothing)
             || routine.is_immutable && !body.is_immutable()
             || counted().any(|(it, &uses)| uses > 1 && !(it.is_movable() && it.may_be_copied()))
-            // Without its aggregate, the query might no longer be grouped.
-            || counted().any(|(it, &uses)| uses == 0 && it.contains(&is_aggregate))
             || !counted().any(|(it, &uses)| shows(it) && (is_lazy || uses == 0))
         {
             return None;
@@ -123,7 +122,15 @@ impl Binder<'_> {
         self.needs.append(&mut binder.needs);
         // Within a view too, the right is its reader's.
         self.invoker_needs.push((routine.id, Privilege::Execute));
-        Some(body.with_columns(|at| arguments[at].clone()))
+        let body = body.with_columns(|at| arguments[at].clone());
+        let unused = counted().filter(|(it, uses)| **uses == 0 && it.contains(&bears_on_groups));
+        let mut tests = vec![Expr::constant(false)];
+        tests.extend(unused.map(|(it, _)| Expr::Apply(Op::IsNull, vec![it.clone()])));
+        // Grouping must still see those arguments. The optimizer then drops them.
+        Some(match tests.len() {
+            1 => body,
+            _ => Expr::Apply(Op::Case, vec![Expr::Apply(Op::And, tests), Expr::NULL, body]),
+        })
     }
 
     fn lone_result(&mut self, routine: &Routine, root: Node) -> Result<Option<Expr>> {

@@ -179,3 +179,15 @@ It was read by someone who did not change it.
 | Change | Judgement |
 |---|---|
 | c3936bf7, `the_last_wait_of_a_commit_can_be_ended_and_the_outcome_fits` | Stricter. The faults, timeouts and expected errors are the same. Each commit writes 64 rows in place of one, and must leave all or none even after 08007, where nothing was checked before. It no longer tries a commit of one row. That hides no failure: 180 such commits on 337ed92, ended by either timeout or the kill, each got its error and left no row. |
+
+## The case that was changed with the rebuild of 0.2's values
+
+A second reading of d6799ef0.
+
+| Check | Judgement |
+|---|---|
+| The case `an-old-index-keeps-its-matches` | As strict. Its verdict is unchanged, and the releases have swapped places. The old case was run: it shows before that commit and not after, and `an_index_with_the_previous_releases_matches_admits_no_duplicate` now demands `23505` for a row of 0.2. The new case shows what is left, and passes with 0.2 alone. It goes back to 0.2 on one node, where the README speaks of a mixed cluster. |
+
+On three real nodes under transfers, with the rebuilding node or another killed during `cluster finalize`, no row was lost or doubled. Triggers did not fire, expiry went on, and a check's
+function ran as its owner. Reference tables, materialized views and a second database were rebuilt. The two releases agreed on 22,000 calls with random plain patterns. No slot was read across a rebuild.
+Three bugs were found: [stale entries](bugs/sql-a-partition-keeps-stale-index-entries.md), [equal rows](bugs/sql-a-misplaced-row-is-taken-for-its-twin.md) and [other rewrites](bugs/sql-a-rewrite-breaks-keys-on-stale-values.md).

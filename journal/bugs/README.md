@@ -257,6 +257,9 @@ over a function that writes, and a binary array whose lower bound is not 1, unle
 - [A polymorphic function lost its domain, and two right recursive queries were refused](sql-types-that-were-not-kept.md)
 - [Irregular templates gave other numbers than in PostgreSQL](sql-irregular-number-templates.md)
 - [An index that 0.2 built on a regular expression missed rows](sql-an-old-index-misses-rows.md)
+- [A write by way of the parent left stale index entries behind](sql-a-partition-keeps-stale-index-entries.md)
+- [A misplaced row was taken for an equal one in another partition](sql-a-misplaced-row-is-taken-for-its-twin.md)
+- [A rewrite changed stale values without checking their constraints](sql-a-rewrite-breaks-keys-on-stale-values.md)
 - [A prepared statement's literal followed a change of time zone](sql-a-prepared-literal-follows-the-zone.md)
 - [`to_number` misread text that did not fit its template](sql-to-number-misreads-text.md)
 - [An unused argument raised its error](sql-an-unused-argument-raises-its-error.md)

@@ -375,3 +375,69 @@ fn the_previous_release_can_send_writes_of_an_outdated_index() {
     });
     assert_eq!(outcome, "50");
 }
+
+#[test]
+#[ignore = "run by make test-upgrade"]
+fn a_misplaced_row_is_told_from_its_twin() {
+    let cluster = upgraded_after(&format!(
+        "CREATE TABLE t (id int, code text) PARTITION BY LIST (({DIGITS}));
+        CREATE TABLE zero PARTITION OF t (PRIMARY KEY (id)) FOR VALUES IN ('0');
+        CREATE TABLE rest PARTITION OF t (PRIMARY KEY (id)) DEFAULT;
+        INSERT INTO t SELECT generate_series(1, 3), 'abc01234xyz'"
+    ));
+    answer(&cluster, "INSERT INTO t SELECT generate_series(1, 2), 'abc01234xyz'");
+    assert_eq!(answer(&cluster, "DELETE FROM t WHERE id = 1 RETURNING id"), "1 1");
+    assert_eq!(answer(&cluster, "UPDATE t SET code = '7' WHERE id = 2"), "23505");
+    let twice = "DELETE FROM t USING generate_series(1, 3) WHERE id > 1 RETURNING 'gone'";
+    assert_eq!(answer(&cluster, twice), "gone gone gone");
+    assert_eq!(answer(&cluster, "TABLE t"), "");
+}
+
+#[test]
+#[ignore = "run by make test-upgrade"]
+fn any_rewrite_checks_the_values_that_it_corrects() {
+    let digits = format!("digits text GENERATED ALWAYS AS ({DIGITS}) STORED");
+    let cluster = upgraded_after(&format!(
+        "CREATE TABLE known (digits text PRIMARY KEY); INSERT INTO known VALUES ('01234');
+        CREATE TABLE parent (code text, {digits} PRIMARY KEY); INSERT INTO parent VALUES ('abc01234xyz');
+        CREATE TABLE user_of_parent (digits text REFERENCES parent); INSERT INTO user_of_parent TABLE known;
+        CREATE TABLE child (code text, {digits} REFERENCES known); INSERT INTO child VALUES ('abc01234xyz');
+        CREATE TABLE checked (code text, {digits} CHECK (digits <> '0')); INSERT INTO checked VALUES ('abc01234xyz');
+        CREATE DOMAIN nonzero AS text CHECK (VALUE <> '0');
+        CREATE TABLE typed (code text, digits nonzero GENERATED ALWAYS AS ({DIGITS}) STORED); INSERT INTO typed VALUES ('abc01234xyz')"
+    ));
+    let alter = |change: &str| {
+        ["parent", "child", "checked"]
+            .map(|it| answer(&cluster, &format!("ALTER TABLE {it} {change}")))
+    };
+    assert_eq!(alter("ADD luck float DEFAULT random()"), ["23503", "23503", "23514"]);
+    assert_eq!(alter("ADD luck float DEFAULT random(), DROP digits CASCADE"), ["", "", ""]);
+    assert!(fail(&mut cluster.command(&["finalize"])).contains("value for domain nonzero"));
+}
+
+#[test]
+#[ignore = "run by make test-upgrade"]
+fn a_write_by_way_of_the_parent_removes_stale_entries() {
+    let tables = ["plain", "uniq", "keyed"];
+    let cluster = upgraded_after(&format!(
+        "CREATE TABLE plain (id int, zone int, code text) PARTITION BY RANGE (id);
+        CREATE TABLE uniq (LIKE plain) PARTITION BY RANGE (id);
+        CREATE TABLE keyed (LIKE plain, digits text GENERATED ALWAYS AS ({DIGITS}) STORED, PRIMARY KEY (id, digits))
+            PARTITION BY RANGE (id);
+        CREATE INDEX ON plain (zone, ({DIGITS})); CREATE UNIQUE INDEX ON uniq (zone, id, ({DIGITS}));
+        {}",
+        String::from_iter(tables.map(|it| format!(
+            "CREATE TABLE {it}_rest PARTITION OF {it} DEFAULT;
+            INSERT INTO {it} SELECT generate_series(1, 4), 1, 'abc01234xyz';"
+        )))
+    ));
+    for table in tables {
+        let writes = format!(
+            "DELETE FROM {table} WHERE id = 1; UPDATE {table} SET zone = 2 WHERE id = 2;
+            UPDATE {table} SET code = '7' WHERE id = 3"
+        );
+        assert_eq!(answer(&cluster, &writes), "", "{table}");
+        let lookup = format!("SELECT id FROM {table} WHERE zone = 1 ORDER BY id");
+        assert_eq!(answer(&cluster, &lookup), "3 4", "{table}");
+    }
+}

@@ -37,20 +37,36 @@ impl Editor<'_> {
                 self.require(table.id, Consequence::CheckRows);
                 schema.leaves(table.id).for_each(|it| self.require(it.id, Consequence::CheckRows));
             }
-            for &column in &database.relation(table.id)?.outdated {
-                // So the checks that use it are run again.
-                self.compute(self.owned(table.id)?, column, Expr::Column(column));
-                let own = table.foreign_keys.iter().filter(|key| key.columns.contains(&column));
-                let others = schema.references_to(table.id);
-                let others = others.filter(|_| table.columns[column].is_generated());
-                for (child, key) in
-                    own.map(|key| (table, key)).chain(others).filter(|it| it.1.is_valid)
-                {
-                    self.require(child.id, Consequence::CheckParents(key.id));
-                }
+            if !database.relation(table.id)?.outdated.is_empty() {
+                self.require(self.owned(table.id)?, Consequence::Rewrite);
             }
         }
         Ok(!self.pending.is_empty())
+    }
+
+    /// Any rewrite may change an outdated generated column, so its constraints are checked again.
+    pub(super) fn recheck_outdated(&mut self, id: Oid) -> Result<()> {
+        let (database, mut keys) = (self.run.database(), Vec::new());
+        let old = database.schema.tables.get(&id);
+        if !old.is_some_and(|it| it.columns.iter().any(|column| column.is_generated())) {
+            return Ok(());
+        }
+        for &column in &database.relation(id)?.outdated {
+            let table = &self.schema.tables[&id];
+            if !table.columns.get(column).is_some_and(|it| it.is_generated()) {
+                continue;
+            }
+            let own = table.foreign_keys.iter().filter(|key| key.columns.contains(&column));
+            let all = own.map(|key| (table, key)).chain(self.schema.references_to(id));
+            keys.extend(all.filter(|it| it.1.is_valid).map(|(child, key)| (child.id, key.id)));
+            if self.computed(id, column).is_none() {
+                self.compute(id, column, Expr::Column(column));
+            }
+        }
+        for (child, key) in keys {
+            self.require(child, Consequence::CheckParents(key));
+        }
+        Ok(())
     }
 
     /// For a table all of whose rows are about to be worked out anew.

@@ -75,8 +75,13 @@ impl Editor<'_> {
         self.hand_down()?;
         self.enable_new_keys()?;
         self.check_retyped_keys()?;
+        self.pending.retain(|id, _| self.schema.tables.contains_key(id));
+        let rewritten =
+            self.pending.iter().filter(|it| it.1.consequences.contains(&Consequence::Rewrite));
+        for id in Vec::from_iter(rewritten.map(|it| *it.0)) {
+            self.recheck_outdated(id)?;
+        }
         let mut pending = std::mem::take(&mut self.pending);
-        pending.retain(|id, _| self.schema.tables.contains_key(id));
         self.row_locks.set(Some(self.row_locks_for(&pending)));
         let mut suspended = Vec::new();
         for (&id, work) in &pending {
@@ -326,6 +331,8 @@ pub(super) fn about_old_rows(stop: Stop) -> Stop {
         SqlState::NOT_NULL_VIOLATION => {
             format!("column \"{column}\" of relation \"{table}\" contains null values")
         }
+        // A domain's check.
+        SqlState::CHECK_VIOLATION if table.is_empty() => return Stop::Error(error),
         SqlState::CHECK_VIOLATION if constraint.is_empty() => {
             format!("partition constraint of relation \"{table}\" is violated by some row")
         }

@@ -50,13 +50,10 @@ impl Run {
                 index.columns[index.clashing_nulls..].iter().all(|&it| !row[it].is_null());
             may_clash.then(|| xxh3_64_with_seed(&key, index.id.0.into()))
         };
-        let hash_of_row = |row: &[Value]| xxh3_64_with_seed(&relation.key(row), 0);
         let mut wanted = BTreeSet::new();
         for change in changes {
             let altered = indexes.iter().filter(|index| change.alters(&index.columns));
             wanted.extend(altered.filter_map(|index| hash(index, change.new?)));
-            // A write by way of the parent has not read the stored values, but worked them out.
-            wanted.extend(change.old.filter(|_| table.partition_of.is_some()).map(hash_of_row));
         }
         if wanted.is_empty()
             || relation.suspect_keys.borrow().as_ref().is_some_and(|it| it.is_disjoint(&wanted))
@@ -71,7 +68,7 @@ impl Run {
             let suspects = suspects.get_or_insert_default();
             for &(stored, due) in &stale {
                 let keys = indexes.iter().flat_map(|index| [hash(index, stored), hash(index, due)]);
-                suspects.extend(keys.flatten().chain([hash_of_row(stored)]));
+                suspects.extend(keys.flatten());
             }
         }
         let changed = changes.iter().filter_map(|change| change.old);
@@ -126,8 +123,10 @@ impl Run {
         let (table, name) = (&relation.table, &index.name);
         let key = self.describe_key(relation, stored, table.index_parts(index).0);
         error!(OBJECT_NOT_IN_PREREQUISITE_STATE, "index \"{name}\" must be rebuilt")
-            .with_detail(format!("{key} was worked out by release 0.2, whose answer has since been corrected."))
-            .with_hint("Run \"shardline cluster finalize\", or update that row, naming its partition if it has one.")
+            .with_detail(format!(
+                "{key} was worked out by release 0.2, whose answer has since been corrected."
+            ))
+            .with_hint("Run \"shardline cluster finalize\", or update that row.")
             .with_table(&table.name)
             .with_constraint(name)
     }

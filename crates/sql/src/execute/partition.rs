@@ -3,10 +3,10 @@
 //! A leaf is given the row in its own layout, followed by the parent's new row and whatever that
 //! was joined with. So its assignments only copy, and `RETURNING` finds the rest again.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use shardline_transaction::Mode;
-use shardline_value::{Result, Value};
+use shardline_value::Value;
 
 use super::access::{Spot, Verb};
 use super::write::Batch;
@@ -37,14 +37,14 @@ impl Run {
     ) -> Boxed<'a, bool> {
         Box::pin(async move {
             let parent = self.relation(frame, write.table)?;
-            let mut routed = Vec::new();
+            let (mut routed, mut taken) = (Vec::new(), BTreeSet::new());
             for old in rows.into_rows() {
                 let new = match write.action {
                     Action::Update => self.assign(frame, write, &old).await?,
                     _ => old.clone(),
                 };
                 let found = match parent.may_have_misplaced_rows && !write.inserts() {
-                    true => Box::pin(self.leaf_holding(frame, leaves, &old)).await?,
+                    true => Box::pin(self.leaf_holding(frame, leaves, &old, &mut taken)).await?,
                     false => None,
                 };
                 let leaf = match found {
@@ -96,7 +96,7 @@ impl Run {
         let (leaf, write) = (&leaves[at], &leaves[at].write);
         let relation = self.relation(frame, write.table)?;
         let (input, width) =
-            (handed_over(frame, &relation, (leaf, write), rows)?, relation.width());
+            (self.handed_over(frame, &relation, (leaf, write), rows).await?, relation.width());
         let (mut staying, mut leaving) = (Batch::default(), BTreeMap::<_, Vec<_>>::new());
         for change in self.propose(frame, write, &relation, input).await?.take() {
             let [Some(old), Some(new)] = &change else { continue };
@@ -115,7 +115,7 @@ impl Run {
                 unreachable!("the leaves of an update can move rows")
             };
             let rows = rows.iter().map(|(old, new)| (&old[..], &new[..]));
-            let input = handed_over(frame, &relation, (leaf, delete), rows)?;
+            let input = self.handed_over(frame, &relation, (leaf, delete), rows).await?;
             let mut gone = self.propose(frame, delete, &relation, input).await?;
             self.store(frame, delete, &relation, &mut gone, true).await?;
             let rows =
@@ -129,28 +129,36 @@ impl Run {
         Ok(written)
     }
 
-    /// Looks for a row of the parent in every leaf, whatever their bounds.
+    /// Looks for a row of the parent in every leaf, whatever their bounds. Two leaves may hold equal
+    /// rows, so one that the statement has not yet `taken` is preferred.
     async fn leaf_holding(
         &self,
         frame: &Frame<'_>,
         leaves: &[Leaf],
         row: &[Value],
+        taken: &mut BTreeSet<(usize, Vec<u8>)>,
     ) -> Flow<Option<usize>> {
+        let mut found = None;
         for (position, leaf) in leaves.iter().enumerate() {
             let relation = self.relation(frame, leaf.write.table)?;
             let mut own = vec![Value::Null; relation.width()];
             leaf.columns.iter().for_each(|&(from, to)| own[to] = row[from].clone());
-            let probe = Spot::of_row(self, &relation, &own).access(Verb::Get(Mode::Exclusive));
-            for stored in
-                self.exchange(vec![probe]).await?.into_iter().flat_map(|it| it.into_rows())
-            {
-                let stored = relation.decode_whole(&relation.key(&own), &stored);
-                if relation.table.visible_columns().all(|(at, _)| stored[at] == own[at]) {
-                    return Ok(Some(position));
+            let Some(stored) = self.as_stored(&relation, &own).await? else { continue };
+            if relation.table.visible_columns().all(|(at, _)| stored[at] == own[at]) {
+                found = Some(position);
+                if taken.insert((position, relation.key(&own).to_vec())) {
+                    break;
                 }
             }
         }
-        Ok(None)
+        Ok(found)
+    }
+
+    /// The row of a leaf that has the key of `row`.
+    async fn as_stored(&self, relation: &Relation, row: &[Value]) -> Flow<Option<Row>> {
+        let probe = Spot::of_row(self, relation, row).access(Verb::Get(Mode::Exclusive));
+        let mut found = self.exchange(vec![probe]).await?.into_iter().flat_map(|it| it.into_rows());
+        Ok(found.next().map(|stored| relation.decode_whole(&relation.key(row), &stored)))
     }
 
     async fn leaf_for(
@@ -182,7 +190,8 @@ impl Run {
         rows: impl Iterator<Item = (&'r [Value], &'r [Value])>,
     ) -> Flow<Vec<Row>> {
         let relation = self.relation(frame, write.table)?;
-        let (input, mut written) = (handed_over(frame, &relation, (leaf, write), rows)?, vec![]);
+        let (input, mut written) =
+            (self.handed_over(frame, &relation, (leaf, write), rows).await?, vec![]);
         let mut keep = |row: &[Value]| {
             written.push(handed_back(parent, leaf, relation.width(), row));
             Ok(true)
@@ -190,29 +199,38 @@ impl Run {
         self.write_batch(frame, write, input, &mut keep).await?;
         Ok(written)
     }
-}
 
-/// The input of a leaf's write. Each item is the row to hand over, and what is to follow it.
-fn handed_over<'r>(
-    frame: &Frame,
-    relation: &Relation,
-    (leaf, write): (&Leaf, &Write),
-    rows: impl Iterator<Item = (&'r [Value], &'r [Value])>,
-) -> Result<Buffer> {
-    let mut input = Buffer::default();
-    for (given, following) in rows {
-        let mut row = vec![Value::Null; relation.width()];
-        leaf.columns.iter().for_each(|&(own, its)| row[its] = given[own].clone());
-        if !write.inserts() {
-            // The parent's row lacks the hidden columns that the old index entries are found by.
-            relation.derive(frame, &mut row)?;
+    /// The input of a leaf's write. Each item is the row to hand over, and what is to follow it.
+    async fn handed_over<'r>(
+        &self,
+        frame: &Frame<'_>,
+        relation: &Relation,
+        (leaf, write): (&Leaf, &Write),
+        rows: impl Iterator<Item = (&'r [Value], &'r [Value])>,
+    ) -> Flow<Buffer> {
+        let mut input = Buffer::default();
+        for (given, following) in rows {
+            let mut row = vec![Value::Null; relation.width()];
+            leaf.columns.iter().for_each(|&(own, its)| row[its] = given[own].clone());
+            if !write.inserts() {
+                // The parent's row lacks the hidden columns that the old index entries are found by.
+                // What release 0.2 may have stored in them cannot be worked out, so it is read.
+                let stored = match relation.outdated.is_empty() {
+                    true => None,
+                    false => Box::pin(self.as_stored(relation, &row)).await?,
+                };
+                relation.derive(frame, &mut row)?;
+                if let Some(stored) = stored {
+                    relation.derived.iter().for_each(|&(at, _)| row[at] = stored[at].clone());
+                }
+            }
+            if !matches!(write.action, Action::Upsert(_) | Action::InsertOrSkip(_)) {
+                row.extend_from_slice(following);
+            }
+            input.push(row);
         }
-        if !matches!(write.action, Action::Upsert(_) | Action::InsertOrSkip(_)) {
-            row.extend_from_slice(following);
-        }
-        input.push(row);
+        Ok(input)
     }
-    Ok(input)
 }
 
 /// What followed a leaf's row, which is `width` wide, with the leaf's values in it.

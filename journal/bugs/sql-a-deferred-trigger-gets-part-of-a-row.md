@@ -33,3 +33,6 @@ Commits in 2 s, by 16 clients of three nodes, with a trigger that reads only the
 | Two rows in either order, in a block | 2,296 | **202**, and as many `40P01` |
 
 Before the fix the deferred trigger had 71% and 91% of the other's commits in those blocks, and no errors.
+
+So promise 53 is missed for such blocks, which `tests/known-issues/cases/a-deferred-trigger-makes-additions-queue.py` shows.
+Transactions that are sent whole still commit at the hot row: 545 of 600 that also wrote another shard did, and 547 before the fix.

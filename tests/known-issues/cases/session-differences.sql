@@ -12,6 +12,11 @@ CREATE FUNCTION opened(c refcursor) RETURNS int LANGUAGE plpgsql AS 'BEGIN OPEN 
 DECLARE c CURSOR WITH HOLD FOR SELECT 1
 INSERT INTO t VALUES (1); SELECT opened('c')
 
+-- case a-loop-reuses-the-name-of-a-cursor
+BEGIN
+DECLARE c CURSOR FOR SELECT 1
+DO 'DECLARE c CURSOR FOR SELECT 2; BEGIN FOR r IN c LOOP END LOOP; END'
+
 -- case a-table-with-deferred-events-cannot-be-renamed
 CREATE TABLE p (id int PRIMARY KEY); CREATE TABLE c (p int REFERENCES p INITIALLY DEFERRED)
 BEGIN

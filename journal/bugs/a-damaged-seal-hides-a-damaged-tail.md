@@ -12,7 +12,7 @@ A seal that cannot be read was ignored, since a power cut may tear it.
 
 The seal and a group are never written at once. So an unreadable seal beside a broken last frame is damage. Alone it is written again as the log opens, so that two power cuts do not add up to that.
 
-If the last frames' headers are gone too, no broken frame shows. That took [a second slot](a-wiped-seal-hides-a-wiped-tail.md).
+If the last frames' headers are gone too, no broken frame shows. That took [a second slot](a-wiped-seal-hides-a-wiped-tail.md), which has [since replaced](a-wiped-slot-hides-a-wiped-tail.md) this rule.
 
 ## Test
 

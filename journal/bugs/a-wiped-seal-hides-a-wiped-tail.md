@@ -18,7 +18,8 @@ A seal with no valid slot is damage, and so is a bad slot beside a log that goes
 - If the seal is put back to what it was before the wiped groups, the files are those of an earlier moment. Nothing can tell.
 - If it is deleted, the log looks like one that has never been sealed, as 0.2's are and most in larger clusters. The manifest could note that there is a seal. That was not built:
   deleting the seal is also the only way to start a lone node that has lost nothing else.
-- If just the later slot is wiped, and the log keeps a group between the two that needed no seal, that passes for a power cut.
+
+A group between the two slots that needed no seal was [another bug](a-wiped-slot-hides-a-wiped-tail.md).
 
 ## Test
 

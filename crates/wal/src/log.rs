@@ -43,9 +43,8 @@ impl Log {
     pub fn open(directory: &Path, route: Route, mut replay: impl FnMut(&[u8])) -> Result<Log> {
         let directory = Directory::lock(directory)?;
         let manifest = Manifest::open(&directory)?;
-        let (mut extents, next_position, is_torn) =
-            recovery::replay(&directory, &manifest, &mut replay)?;
-        let seal = Seal::check(&directory, &manifest, next_position, is_torn)?;
+        let (mut extents, next_position) = recovery::replay(&directory, &manifest, &mut replay)?;
+        let seal = Seal::check(&directory, &manifest, next_position)?;
         manifest.adopt_files(&directory)?;
 
         let last_used = extents.iter().rposition(|extent| extent.length > 0).unwrap_or(0);
@@ -87,6 +86,14 @@ impl Log {
             return Err(Error::Stopped);
         }
         self.commit(batches).inspect_err(|_| self.has_failed = true)
+    }
+
+    /// Appends, and seals. The groups before are sealed first, if they have not been. Or the loss of
+    /// this one, with its slot of the seal, would look like a power cut while those were being sealed.
+    pub fn append_sealed(&mut self, batches: &[impl AsRef<[u8]>]) -> Result<Position> {
+        self.seal()?;
+        let position = self.append(batches)?;
+        self.seal().map(|()| position)
     }
 
     /// From now on, damage to any group so far is reported, and never taken for a torn write.

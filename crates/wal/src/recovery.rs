@@ -44,18 +44,16 @@ impl Extent {
     }
 }
 
-/// Returns an extent for each listed segment, the position after the last group, and whether a
-/// broken frame follows that.
+/// Returns an extent for each listed segment, and the position after the last group.
 pub fn replay(
     directory: &Directory,
     manifest: &Manifest,
     replay: &mut impl FnMut(&[u8]),
-) -> Result<(Vec<Extent>, Position, bool)> {
+) -> Result<(Vec<Extent>, Position)> {
     check_unlisted(directory, manifest)?;
     let mut next = manifest.first_position;
     let mut extents = Vec::new();
     let mut body = Vec::new();
-    let mut is_torn = false;
     for (segment, &listed_length) in manifest.segments().zip(&manifest.lengths) {
         let mut reader = Reader::open(directory.segment(segment), manifest.salt(segment))?;
         if reader.length < listed_length {
@@ -69,8 +67,7 @@ pub fn replay(
                 let problem = format!("has group {found} at byte {offset}, after bad group {lost}");
                 return Err(Error::damaged(&reader.path, problem));
             }
-            is_torn = !reader.read_body(&header, &mut body)?;
-            if !is_torn {
+            if reader.read_body(&header, &mut body)? {
                 extent.batches += frame::batches(&body).map(&mut *replay).count() as u64;
                 extent.length += header.frame_len();
                 next.0 += 1;
@@ -79,7 +76,7 @@ pub fn replay(
         reader.drop_cache();
         extents.push(extent);
     }
-    Ok((extents, next, is_torn))
+    Ok((extents, next))
 }
 
 /// A segment beyond the listed ones was still being made, so it cannot hold a frame.

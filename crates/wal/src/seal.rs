@@ -30,12 +30,7 @@ pub struct Seal {
 
 impl Seal {
     /// Fails if the log, which goes up to `end`, has lost a sealed group.
-    pub fn check(
-        directory: &Directory,
-        manifest: &Manifest,
-        end: Position,
-        is_torn: bool,
-    ) -> Result<Seal> {
+    pub fn check(directory: &Directory, manifest: &Manifest, end: Position) -> Result<Seal> {
         // No segment has this number.
         let (path, salt) = (directory.seal(), manifest.salt(0));
         let mut seal = Seal { path, salt, file: None, sealed: Position(0), next_slot: 0 };
@@ -60,9 +55,9 @@ impl Seal {
         if bytes.len() == HEADER {
             return Ok(seal);
         }
-        // The seal and a group are never written at once, so a power cut tears only one.
+        // A slot is written only when the log has got further than the other says.
         let has_bad_slot = slots.contains(&None);
-        if has_bad_slot && (is_torn || sealed == end) {
+        if has_bad_slot && sealed == end {
             return Err(Error::damaged(
                 path,
                 "is partly invalid, and the log may have been longer",

@@ -238,6 +238,44 @@ fn a_torn_seal_is_told_from_one_that_was_wiped_with_the_last_group() {
 }
 
 #[test]
+fn a_wiped_slot_hides_no_sealed_group_that_follows_an_unsealed_one() {
+    for sealed_before in 0..3 {
+        let directory = directory();
+        let (path, seal) = (directory.path(), directory.path().join("seal"));
+        let (mut log, _) = open(path).unwrap();
+        (0..sealed_before).for_each(|_| _ = log.append_sealed(&[batch(0, 10)]).unwrap());
+        log.append(&[batch(1, 10)]).unwrap();
+        let segment = segments(path).remove(0);
+        let shorter = fs::read(&segment).unwrap();
+        log.append_sealed(&[batch(2, 10)]).unwrap();
+        drop(log);
+        fs::write(&segment, shorter).unwrap();
+        for slot in 0..2 {
+            let mut content = fs::read(&seal).unwrap();
+            content.chunks_mut(BLOCK).nth(slot).unwrap().fill(0);
+            with_content(&seal, Some(&content), || assert_damaged(path));
+        }
+    }
+}
+
+#[test]
+fn a_group_may_be_torn_under_a_release_that_has_left_a_torn_seal_as_it_was() {
+    let directory = directory();
+    let (path, seal) = (directory.path(), directory.path().join("seal"));
+    let (mut log, _) = open(path).unwrap();
+    log.append_sealed(&[batch(0, 10)]).unwrap();
+    // Release 0.2 knows no seal.
+    log.append(&[batch(1, 10)]).unwrap();
+    drop(log);
+    for file in [seal, segments(path).remove(0)] {
+        let mut content = fs::read(&file).unwrap();
+        *content.iter_mut().rfind(|byte| **byte != 0).unwrap() ^= 0xff;
+        fs::write(&file, content).unwrap();
+    }
+    assert_eq!(replayed(path), [batch(0, 10)]);
+}
+
+#[test]
 fn a_seal_of_one_slot_or_of_another_log_is_no_damage() {
     let (directory, other) = (directory(), directory());
     let (path, seal) = (directory.path(), directory.path().join("seal"));

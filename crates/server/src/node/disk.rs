@@ -190,10 +190,10 @@ fn write_groups(
             is_stamped = true;
         }
         let began = Instant::now();
-        log.append(&batches)?;
-        if group.iter().any(|write| write.is_only_copy) {
-            log.seal()?;
-        }
+        match group.iter().any(|write| write.is_only_copy) {
+            true => log.append_sealed(&batches)?,
+            false => log.append(&batches)?,
+        };
         progress.synced.store(last.number.0, Ordering::Release);
         waker.wake_by_ref();
 

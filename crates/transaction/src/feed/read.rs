@@ -115,7 +115,7 @@ fn read(
 pub struct Filed(Rows, Timestamp);
 
 impl Filed {
-    /// Any that are filed later come after this.
+    /// Any that are filed later, by any primary, come after this, once the transaction has ended.
     pub fn through(&self) -> Timestamp {
         self.1
     }
@@ -138,7 +138,9 @@ impl Txn {
             return Err(Abort::Diverged);
         }
         self.with_primary(|primary, replication| {
-            Filed(primary.rows(replication).clone(), primary.filed_through())
+            // The next primary's clock starts from the ceiling that has been logged.
+            primary.branch(self.attempt).seen = primary.tip;
+            Filed(primary.rows(replication).clone(), primary.filed_through().min(primary.ceiling))
         })
     }
 

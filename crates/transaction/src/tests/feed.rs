@@ -71,3 +71,20 @@ fn a_waiter_is_no_delay_of_a_feed_that_nobody_has_read() {
     }
     assert!(!waiter.is_done() && cluster.count("floor_raised") > 0);
 }
+
+/// Expiry goes on searching from there, perhaps at the next primary.
+#[test]
+fn nothing_is_filed_below_a_search_of_the_outbox_after_a_failover() {
+    let cluster = &mut Cluster::start();
+    let system = cluster.primary_of(PartitionId::SYSTEM);
+    let fast = (1..4).find(|&it| it != system).unwrap();
+    let partition = cluster.partition_on(fast);
+    cluster.client(fast).0.state().clock.observe(Timestamp(1 << 60));
+    let search = cluster.job(async |txn| Ok(txn.filed_events()?.through().0.to_le_bytes().into()));
+    let through = u64::from_le_bytes(cluster.transact(partition, search).try_into().unwrap());
+    cluster.paused = Some(fast);
+    cluster.until(millis(10_000), |it| it.primary_of(partition) != fast);
+    cluster.run(millis(2000));
+    cluster.transact(partition, publisher(cluster, b"row"));
+    assert!(fed_at(cluster, partition) > Timestamp(through));
+}

@@ -179,6 +179,7 @@ over a function that writes, and a binary array whose lower bound is not 1, unle
 - [Lost times of birth passed for lost disks](lost-births-pass-for-lost-disks.md)
 - [A damaged seal hid a damaged tail](a-damaged-seal-hides-a-damaged-tail.md)
 - [A wiped seal hid a wiped tail](a-wiped-seal-hides-a-wiped-tail.md)
+- [A wiped slot of the seal hid a wiped tail](a-wiped-slot-hides-a-wiped-tail.md)
 - [A stamp stopped a node that started on a full disk](a-stamp-stops-a-node-on-a-full-disk.md)
 - [New inode numbers passed for lost disks](new-inode-numbers-pass-for-lost-disks.md)
 - [Old rows were served if all six onlookers had been away](old-rows-are-served-if-all-onlookers-were-away.md)
@@ -310,6 +311,8 @@ over a function that writes, and a binary array whose lower bound is not 1, unle
 - [Expiry trusted a trigger whose maker had lost the right to make it](expiry-trusts-a-former-trigger-maker.md)
 - [Expiry took an undelivered row for one that it had found before a rewrite](expiry-takes-a-rewritten-row-for-another.md)
 - [Expiry deleted a row that had been changed back, before its slot had that](expiry-deletes-a-row-that-was-changed-back.md)
+- [Expiry's search of an outbox could skip changes after a failover](expiry-skips-changes-after-a-failover.md)
+- [A detached table's partitions kept its former parent's triggers](a-detached-tables-partitions-keep-triggers.md)
 - [A row that expiry moved to another partition was twice in the archive](expiry-leaves-a-moved-row-twice.md)
 - [A restore forgot who had made a trigger](a-restore-forgets-a-triggers-author.md)
 - [The rows of a table that is partitioned by OIDs could not be restored](a-range-of-oids-is-not-restored.md)

@@ -387,7 +387,8 @@ impl Editor<'_> {
         Ok(())
     }
 
-    /// A detached table keeps its constraints and indexes, but not its parent's triggers.
+    /// A detached table keeps its constraints and indexes, but neither it nor its partitions
+    /// keep its parent's triggers.
     pub(super) fn disinherit(&mut self, id: Oid) {
         let table = self.schema.tables[&id].clone();
         for own in
@@ -395,7 +396,13 @@ impl Editor<'_> {
         {
             self.schema.inherited.remove(&own);
         }
-        let inherited = &mut self.schema.inherited;
-        self.schema.triggers.retain(|own, it| it.relation != id || inherited.remove(own).is_none());
+        let own = self.schema.triggers_on(id).map(|it| it.id);
+        let mut copies = Vec::from_iter(own.filter(|it| self.schema.inherited.contains_key(it)));
+        while let Some(copy) = copies.pop() {
+            self.schema.triggers.remove(&copy);
+            self.schema.inherited.remove(&copy);
+            let further = self.schema.inherited.iter().filter(|it| *it.1 == copy);
+            copies.extend(further.map(|it| *it.0));
+        }
     }
 }

@@ -172,6 +172,21 @@ A third reading, of dcf8c66d, ea69ee09 and 0425ccef, found that the mutant `onlo
 No false alarm came of kills with a node away, of changes to 0.2 and back, or of cold restores of one, two and three nodes, in place or of `log` alone. With every sync of the manifest or its directory taking 5 s,
 no commit took over 53 ms during or after a failover. A full disk showed [one bug](bugs/a-stamp-stops-a-node-on-a-full-disk.md).
 
+## The tests that were changed with the seal's two slots, and with backups of triggers
+
+They were read and run by someone who did not change them.
+
+| Change | Judgement |
+|---|---|
+| 66d6490f, the case `a-lone-log-loses-its-tail-and-its-seal` | Sound. Its old form, with a zeroed seal, no longer shows, and a test of the log guards that. The new form deletes the seal, has the same verdict, and shows. It did not cover [a wiped slot](bugs/a-wiped-slot-hides-a-wiped-tail.md). |
+| 543b20ef, two cases replaced | Sound. What each showed is now a passing test, and each new case shows what is left. |
+| 543b20ef and 0e5939a8, `awkward.sql` | Only added to. Each of the five new cases fails on 337ed92. Without just the change to `inherit.rs`, the last restores its foreign key twice. |
+| 1ec3a3dc | It only adds a test, in `escalation.rs`. Without the fix that trigger is made. |
+
+Thirty migrations of partitioned tables with triggers and foreign keys were compared with PostgreSQL, and taken through `backup`, `pg_dump` and backups of 0.2. They showed [one bug](bugs/a-detached-tables-partitions-keep-triggers.md),
+and that `CREATE OR REPLACE TRIGGER` on a parent gives 42710 where a partition has its own of that name. Expiry went on behind a slot that lagged by 8 s, through a failover and beside nodes of 0.2.
+Reading found [a gap in its search](bugs/expiry-skips-changes-after-a-failover.md). Behind 7.8 million events in one partition, rows still expired; no search reached its limit of 5 s.
+
 ## The changed test of a commit's last wait
 
 It was read by someone who did not change it.

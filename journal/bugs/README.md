@@ -154,6 +154,7 @@ over a function that writes, and a binary array whose lower bound is not 1, unle
 - transactions-8: [`lock_timeout` was ignored on a lent row](transactions-8-lock-timeout-ignored.md)
 - transactions-9: [Transactions that all locked in key order got 40P01](transactions-9-ordered-locks-deadlock.md)
 - [A late probe found a deadlock that never was](a-late-probe-finds-a-false-deadlock.md)
+- [A deadlock with a statement that waited everywhere flooded the cluster](returned-probes-flood-the-cluster.md)
 
 ## Found on the way, and in the fixes
 
@@ -234,7 +235,9 @@ over a function that writes, and a binary array whose lower bound is not 1, unle
 - [An open transaction forgot some of what it had read of the schema](schema-a-block-forgets-what-it-has-read.md)
 - [A block that had missed a setting failed for any change of schema](schema-a-missing-setting-fails-a-block.md)
 - [A block failed for any change of schema after a function's own error](schema-a-functions-own-error-fails-a-block.md)
+- [A block forgot a missing table once a table of its own had gone](schema-a-blocks-own-table-hides-a-failed-plan.md)
 - [A block's statement failed as it began to hold off changes of schema](schema-a-step-fails-as-it-holds-off-changes.md)
+- [An idle block held off every change of schema, and the payments behind it](schema-an-idle-block-holds-off-every-change.md)
 - [Blocks that shared no row got `40P01` beside a change of their table](schema-deadlocks-beside-a-change.md)
 - [Blocks that locked in order got `40P01` behind a new index](schema-blocks-deadlock-behind-a-new-index.md)
 - [A scan of an index that waited for an idle row held up its other rows](schema-an-index-scan-holds-up-other-rows.md)

@@ -13,4 +13,4 @@ The step is run again, as after any other such answer.
 `a_step_that_holds_off_changes_is_not_failed_by_the_last_of_them`, in `engine`. It fails without the fix.
 
 ## Cost
-Such a block lives on, and holds off those changes until it ends.
+Such a block lives on, and holds off those changes [for a while](schema-an-idle-block-holds-off-every-change.md).

@@ -477,6 +477,8 @@ pub(crate) enum Op {
     Drain(Box<(LockSet, Duration)>),
     /// Waits for each lock in turn, and keeps none. Since cluster version 3.
     Await(Box<(LockSet, Option<Duration>)>),
+    /// Stops holding off the changes of these definers and spaces. Since cluster version 3.
+    ReleaseDefinitions(Vec<Space>),
 }
 
 #[derive(Clone, Debug, Deserialize, Serialize)]

@@ -32,11 +32,30 @@ pub(super) struct CatalogReads {
 enum Subject {
     /// With the values of its variables.
     Rows(Plan, Vec<Value>),
-    /// The key of a statement that could not be planned, say for a missing table.
-    Failure(Vec<u8>),
+    /// The key of a statement that could not be planned, say for a missing table, and its error.
+    Failure(Vec<u8>, SqlError),
     /// A message that something is missing or exists already. With it is the text that may have named
     /// its namespace, or `None` if it could be in any.
     Name(String, Option<String>),
+}
+
+impl Subject {
+    /// None unless the error is about a name.
+    fn name_in(error: &SqlError, statement: Option<&str>) -> Option<Subject> {
+        let message = &error.message;
+        let is_of_name = message.ends_with("does not exist") || message.contains("already exists");
+        if !is_of_name || message.starts_with("cast") {
+            return None;
+        }
+        let is_anywhere = error.code == SqlState::UNDEFINED_COLUMN && statement.is_none();
+        let text = (!is_anywhere).then(|| format!("{message} {}", statement.unwrap_or_default()));
+        Some(Subject::Name(message.clone(), text))
+    }
+}
+
+/// The message says which of a statement's names is missing.
+fn row_of(error: &SqlError) -> Row {
+    vec![error.code.as_str().into(), error.message.as_str().into()]
 }
 
 struct Read {
@@ -122,10 +141,10 @@ impl Run {
     }
 
     /// The transaction can go on from a savepoint.
-    pub fn note_failed_plan(&self, key: &[u8]) {
+    pub fn note_failed_plan(&self, key: &[u8], error: &SqlError) {
         self.rely_on([Definer::Anything]);
         if self.is_step() && !self.txn.reads_snapshot() {
-            self.note_catalog_read(Subject::Failure(key.to_vec()));
+            self.note_catalog_read(Subject::Failure(key.to_vec(), error.clone()));
         }
     }
 
@@ -134,14 +153,10 @@ impl Run {
         if !self.is_step() || self.txn.reads_snapshot() {
             return;
         }
-        let message = &error.message;
-        let is_of_name = message.ends_with("does not exist") || message.contains("already exists");
-        if !is_of_name || message.starts_with("cast") {
-            return self.with_uses(|uses| uses.catalogs.add_everything());
+        match Subject::name_in(error, statement) {
+            Some(name) => self.note_catalog_read(name),
+            None => self.with_uses(|uses| uses.catalogs.add_everything()),
         }
-        let is_anywhere = error.code == SqlState::UNDEFINED_COLUMN && statement.is_none();
-        let text = (!is_anywhere).then(|| format!("{message} {}", statement.unwrap_or_default()));
-        self.note_catalog_read(Subject::Name(message.clone(), text));
     }
 
     fn note_catalog_read(&self, subject: Subject) {
@@ -163,12 +178,29 @@ impl Run {
     /// Whether one of the reads gives something else now than under an earlier schema.
     pub(super) async fn is_outdated(&self, reads: &CatalogReads, was: &Rc<Database>) -> Flow<bool> {
         let is = self.database.borrow().clone();
+        let is_anything_new = || !was.schema.redefined_by(&is.schema).is_empty();
         if reads.bytes > MOST_BYTES {
-            return Ok(!was.schema.redefined_by(&is.schema).is_empty());
+            return Ok(is_anything_new());
         }
         for read in reads.all.values() {
-            if self.read_again(read, was).await? != self.read_again(read, &is).await? {
+            let before = self.read_again(read, was).await?;
+            if before != self.read_again(read, &is).await? {
                 return Ok(true);
+            }
+            // The transaction's own changes since then can keep a plan from getting as far.
+            if let Subject::Failure(_, error) = &read.subject
+                && before != Ok(vec![row_of(error)])
+            {
+                let differs = match Subject::name_in(error, None) {
+                    Some(subject) => {
+                        let name = &Read { subject, settings: read.settings.clone(), ..**read };
+                        self.read_again(name, was).await? != self.read_again(name, &is).await?
+                    }
+                    None => is_anything_new(),
+                };
+                if differs {
+                    return Ok(true);
+                }
             }
         }
         Ok(false)
@@ -191,11 +223,9 @@ impl Run {
         });
         let (plan, frame) = match &read.subject {
             Subject::Rows(plan, variables) => (plan, self.frame(variables.clone())),
-            Subject::Failure(key) => {
-                // The message says which of its names is missing.
+            Subject::Failure(key, _) => {
                 let failure = self.database().plan(key).err();
-                let row = |it: SqlError| vec![it.code.as_str().into(), it.message.as_str().into()];
-                return Ok(Ok(Vec::from_iter(failure.map(row))));
+                return Ok(Ok(Vec::from_iter(failure.as_ref().map(row_of))));
             }
             Subject::Name(message, text) => {
                 return Ok(Ok(bearers_in(&self.database().schema, message, text.as_deref())));

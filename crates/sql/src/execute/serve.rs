@@ -386,7 +386,8 @@ impl Run {
         piece: Option<CopyPiece>,
         size: &mut ReplySize,
     ) -> Flow<Outcome> {
-        let mut planned = self.database().plan(key).inspect_err(|_| self.note_failed_plan(key))?;
+        let mut planned =
+            self.database().plan(key).inspect_err(|it| self.note_failed_plan(key, it))?;
         if shape.is_some() && planned.infers_parameters {
             // What Parse and Bind would do now. See `Prepared::uninferred`.
             values = planned.arguments(values, &self.context())?;

@@ -77,7 +77,7 @@ impl Interpreter<'_> {
         };
         let planned = planned.inspect_err(|error| match tables.is_empty() {
             true => {
-                self.run.note_failed_plan(&parse::statement_key(text, types));
+                self.run.note_failed_plan(&parse::statement_key(text, types), error);
                 self.run.account_for(error);
             }
             false => self.run.rely_on_failed_plan(error),

@@ -221,6 +221,26 @@ fn an_open_transaction_waits_until_it_is_in_a_deadlock() {
 }
 
 #[test]
+fn the_probes_of_one_that_waits_everywhere_do_not_each_come_back_everywhere() {
+    const PARTITIONS: u32 = 64;
+    let node = TestNode::with_peers(PARTITIONS, 2);
+    let setup = "CREATE TABLE a (id int PRIMARY KEY, n int); CREATE TABLE b (id int PRIMARY KEY);
+        INSERT INTO a SELECT generate_series(1, 500), 0; INSERT INTO b VALUES (1)";
+    assert_eq!(node.run(setup).error, None);
+    let [mut older, mut younger] = [(); 2].map(|()| node.node.client().begin(None));
+    let (all, one) = ("UPDATE a SET n = n + 1", "SELECT FROM b WHERE id = 1 FOR UPDATE");
+    assert_eq!(node.wait(node.step(&mut older, one)).error, None);
+    assert_eq!(node.wait(node.step(&mut younger, all)).error, None);
+    let mut wide = Box::pin(node.step(&mut older, all));
+    let mut narrow = Box::pin(younger.step(node.script(one).unwrap().encode()));
+    assert!(node.wait_at_most(A_WHILE, &mut narrow).is_none());
+    let (victim, winner) = node.wait(futures::future::join(narrow, &mut wide));
+    assert_eq!((victim, winner.error), (Err(Failure::Aborted(Abort::Deadlock)), None));
+    let returned = node.count("deadlock_probe_returned");
+    assert!((1..=2 * u64::from(PARTITIONS)).contains(&returned), "{returned}");
+}
+
+#[test]
 fn a_short_range_locks_its_keys_whether_they_exist_or_not() {
     let range = "SELECT sum(n) FROM tallies WHERE id BETWEEN 2 AND 5";
     assert!(waits(range, "INSERT INTO tallies VALUES (5, 0)"));

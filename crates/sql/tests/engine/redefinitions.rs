@@ -236,6 +236,23 @@ fn a_step_that_holds_off_changes_is_not_failed_by_the_last_of_them() {
 }
 
 #[test]
+fn a_block_holds_off_changes_of_what_it_has_not_used_only_during_its_step() {
+    let node = shop();
+    let mut block = open(&node, "SELECT FROM pg_class WHERE relname = 'u'");
+    let change = |n| format!("CREATE TABLE w{n} ()");
+    let mut clients = Clients::new(&node, 2, &change);
+    clients.until(A_WHILE / 10, std::future::pending::<()>());
+    let pay = "SELECT pg_sleep(0.02); UPDATE a SET n = 1";
+    assert_eq!(clients.until(10 * A_WHILE, node.step(&mut block, pay)).unwrap().error, None);
+    assert!(node.count("definitions_held") > 0);
+    let migration = submit(&node, "ALTER TABLE b ADD m int CHECK (m > 0)");
+    let migrated = clients.until(10 * A_WHILE, migration).expect("it waits for the idle block");
+    assert_eq!(reply(migrated).error, None);
+    let error = clients.until(10 * A_WHILE, node.step(&mut block, pay)).unwrap().error;
+    assert_eq!(error, None);
+}
+
+#[test]
 fn a_right_that_is_lost_by_way_of_a_role_restarts_those_who_have_used_it() {
     for (setup, change) in [
         ("GRANT staff TO clerk; GRANT ALL ON v TO staff", "REVOKE staff FROM clerk"),
@@ -513,6 +530,19 @@ fn a_functions_own_error_and_its_bad_dynamic_statement_are_no_reads_of_the_whole
     let own = caught("RAISE 'permission denied for table t' USING ERRCODE = '42501'");
     let refused = format!("{own}; {AS_CLERK}; TABLE t");
     assert!(!outlasts_undone(&refused, "GRANT ALL ON t TO clerk"));
+}
+
+#[test]
+fn a_failed_plan_stays_read_when_a_table_of_the_blocks_own_has_gone() {
+    let dynamic = |statement| format!("DO $$BEGIN EXECUTE $s${statement}$s$; END$$");
+    let after_own = |statement: &str| format!("CREATE TABLE mine (x int) / {statement}");
+    let insert = "INSERT INTO mine SELECT 1 FROM u";
+    for undone in [insert, &dynamic(insert)].map(after_own) {
+        assert!(!outlasts_undone(&undone, "CREATE TABLE u ()"), "{undone}");
+        assert!(outlasts_undone(&undone, "CREATE TABLE w ()"), "{undone}");
+    }
+    let bad_literal = after_own(&dynamic("SELECT FROM mine, t WHERE t.x = 'x'"));
+    assert!(!outlasts_undone(&bad_literal, "ALTER TABLE t ALTER x TYPE text"));
 }
 
 #[test]

@@ -13,7 +13,7 @@ use serde::{Deserialize, Serialize};
 use shardline_replication::{PartitionId, Replication};
 use shardline_store::Space;
 
-use super::{Catalog, CatalogVersion};
+use super::{Catalog, CatalogVersion, add_definers};
 use crate::ids::{AttemptId, Key};
 use crate::locks::{LockMode, Target};
 use crate::message::{Op, encode};
@@ -74,9 +74,34 @@ impl Txn {
         let mut locks = SchemaLocks::default();
         self.with_attempt(|attempt, replication| {
             replication.count("definitions_held");
+            add_definers(&mut attempt.held_definers, &attempt.definers);
             locks.hold(&attempt.definers)
         })?;
         self.ask_for_schema_locks(locks, false).await.map(drop)
+    }
+
+    /// After a step: keeps only what the commit relies on. One that has read the catalog holds off any
+    /// change, and a change that waits holds up its table's users.
+    pub(crate) async fn release_definitions(&self) -> Result<(), Abort> {
+        let spent = self.with_attempt(|attempt, _| {
+            // There are none before cluster version 3.
+            let Some(kept) = &attempt.kept_definers else { return Vec::new() };
+            let held = std::mem::take(&mut attempt.held_definers);
+            let (needed, spent): (Vec<_>, _) = held.into_iter().partition(|it| kept.0.contains(it));
+            attempt.held_definers = needed.into();
+            spent
+        })?;
+        if spent.is_empty() {
+            return Ok(());
+        }
+        match self.do_op(PartitionId::SYSTEM, Op::ReleaseDefinitions(spent)).await {
+            // The step has been confirmed, and the next will find that for itself.
+            Err(Halt::Abort(Abort::StaleCatalog)) => {
+                self.with_attempt(|attempt, _| attempt.stale_catalog = None)
+            }
+            Err(Halt::Abort(abort)) => Err(abort),
+            Ok(_) | Err(Halt::Error(_)) => Ok(()),
+        }
     }
 
     pub(super) async fn wait_for_holders_of(&self, altered: &[Space]) -> Result<(), Abort> {
@@ -218,6 +243,18 @@ impl Txn {
 }
 
 impl Primary {
+    pub(crate) fn release_definitions(&mut self, attempt: AttemptId, held: &[Space]) {
+        // An exclusion names its locks by their places, which must not shift.
+        let fixed = self.branch(attempt).exclusion.end;
+        let is_free = |key: &Key| {
+            self.locks.mode_of(attempt, key) == Some(LockMode::Shared)
+                && !self.locks.targets_of(attempt).iter().take(fixed).any(|it| it.start() == key)
+        };
+        let keys = held.iter().map(|&space| Key::schema(&part_for(space))).filter(is_free);
+        let granted = self.locks.release_keys(attempt, &Vec::from_iter(keys));
+        self.wake_all(granted);
+    }
+
     /// Aborts the holders of a lower priority, and those behind them, or they could take turns.
     fn preempt(
         &mut self,

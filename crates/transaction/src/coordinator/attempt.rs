@@ -77,6 +77,8 @@ pub(crate) struct Attempt {
     pub definers: Definers,
     /// See `Txn::rely_until_commit`.
     pub kept_definers: Option<Box<(Definers, CatalogVersion)>>,
+    /// See `Txn::hold_definitions`.
+    pub held_definers: Definers,
     /// See `Txn::want_catalog_held`.
     pub wants_catalog_held: bool,
     /// Whether some partition has yet to say that the schema is the latest.
@@ -214,6 +216,7 @@ impl Attempt {
             catalog: Draft::of(catalog),
             definers: Definers::new(),
             kept_definers: None,
+            held_definers: Definers::new(),
             wants_catalog_held: false,
             must_check_schema: false,
             has_one_schema: false,

@@ -331,6 +331,11 @@ impl Txn {
             self.all_answered().await?;
             let reported = self.with_attempt(|attempt, _| attempt.stale_catalog)?;
             if result.is_ok() && reported.is_none() {
+                if finish != Finish::Release
+                    && self.with_attempt(|it, _| !it.held_definers.is_empty())?
+                {
+                    Box::pin(self.release_definitions()).await?;
+                }
                 // Once its client has seen a result, an abort would show.
                 self.with_attempt(|it, _| {
                     (it.phase, it.policy.is_cheap_to_retry) = (Phase::Idle, false)

@@ -35,7 +35,7 @@ impl LockTable {
         self.grant_all(hopeful)
     }
 
-    /// Frees some keys of an owner that will take no more.
+    /// Frees some keys of an owner that will take no more, or has read nothing under them.
     pub fn release_keys(&mut self, attempt: AttemptId, keys: &[Key]) -> Vec<AttemptId> {
         let (mut hopeful, mut freed) = (Vec::new(), Vec::new());
         if let Some(Holdings { held, .. }) = self.owners.get_mut(&attempt) {

@@ -160,6 +160,7 @@ impl State {
     }
 
     fn on_returned_probe(&mut self, partition: PartitionId, probe: Probe) {
+        self.replication.count("deadlock_probe_returned");
         let wait = self.branch(partition, probe.initiator.attempt).and_then(|it| it.wait.as_ref());
         if wait.is_some_and(|it| (it.id.number..=it.last_probe).contains(&probe.number)) {
             tell(&mut self.replication, probe.victim.partition, ToPrimary::Victim(probe.victim));
@@ -172,11 +173,14 @@ impl State {
         let Some(attempt) = self.attempts.get_mut(&id) else { return };
         attempt.engine_wait.iter_mut().for_each(|wait| wait.is_awaited = true);
         let awaited: Vec<PartitionId> = match attempt.phase {
-            Phase::Running if attempt.unanswered > FAN_OUT && probe.initiator.attempt != id => {
+            Phase::Running if attempt.unanswered > FAN_OUT => {
                 attempt.probed_by.retain(|&(_, at)| now - at < WIDE_PROBE_PERIOD);
-                let is_due = probe.initiator < Owner { age: attempt.age, attempt: id }
-                    && attempt.probed_by.iter().all(|&(by, _)| by != probe.initiator.attempt);
-                attempt.probed_by.extend(is_due.then_some((probe.initiator.attempt, now)));
+                // Its own come back from each of its waits, and one for each victim is enough.
+                let is_own = probe.initiator.attempt == id;
+                let other = if is_own { probe.victim.owner } else { probe.initiator }.attempt;
+                let is_due = (is_own || probe.initiator < Owner { age: attempt.age, attempt: id })
+                    && attempt.probed_by.iter().all(|&(by, _)| by != other);
+                attempt.probed_by.extend(is_due.then_some((other, now)));
                 attempt.awaited().take_while(|_| is_due).collect()
             }
             Phase::Running => attempt.awaited().collect(),

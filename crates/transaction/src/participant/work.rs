@@ -301,7 +301,9 @@ impl Txn {
             match (&reply, op) {
                 (Err(halt), _) if halt.ends_branch() => break,
                 // What undoes earlier work is due even if this work is refused.
-                (_, op @ (Op::RollBack(_) | Op::Unlock)) => _ = self.apply(op).await?,
+                (_, op @ (Op::RollBack(_) | Op::Unlock | Op::ReleaseDefinitions(_))) => {
+                    _ = self.apply(op).await?
+                }
                 (Err(Halt::Abort(_)), _) => {}
                 (_, op) => reply = self.apply(op).await,
             }
@@ -376,6 +378,9 @@ impl Txn {
             Op::CatalogAtCut => return Ok(encode(&Box::pin(self.catalog_at_cut()).await?)),
             Op::TimestampOfCut => return Ok(encode(&Box::pin(self.timestamp_of_cut()).await?)),
             Op::LockSchema(request) => return Ok(Box::pin(self.lock_schema_here(*request)).await?),
+            Op::ReleaseDefinitions(held) => {
+                self.with_primary(|primary, _| primary.release_definitions(self.attempt, &held))?;
+            }
             Op::Register => {
                 let barrier = self.with_primary(|it, node| it.register(node, self.attempt))?;
                 self.shared.passed(self.partition(), barrier).await?;

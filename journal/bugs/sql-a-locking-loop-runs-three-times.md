@@ -20,3 +20,5 @@ A `DO` that is known to need its session goes there before its first statement, 
 ## Cost
 
 None. What comes before a loop over `EXECUTE` may still be run again, which leaves a gap in a sequence as any retry does.
+So may a function that opens a cursor whose volatile functions read ahead: only its session can watch those tables, so a lone call starts again there.
+0.2 left no gap in that case. No number is repeated, and nothing promises that there are no gaps.

@@ -23,8 +23,11 @@ goes on from its higher number: a gap, never a repeat.
 
 Most such queries [leave out a row that has changed](sql-a-locking-cursor-returns-changed-rows.md). These do not:
 
-- After an update that changes no value, the row is returned. Rows have no versions to tell it by.
-- `FOR KEY SHARE` does not lock the other columns, so they cannot be compared without holding up their writers.
-- With the clause only in a materialized `WITH` query or in a subquery that is sorted or joined, one locked row is not one result.
-  The check would have to be made within the plan, where a cursor cannot be suspended. That has not been built.
-  Such a query is not checked at all, even if it has a clause of its own too.
+- An update that adds 0 to a counter records no write, and a reference table's writes carry no command id that outlasts a statement. So only
+  the values can be compared there, and a row whose values are the same is returned. Recording an empty addition would change what is prepared and replicated.
+- If the clause is under `UNION`, grouping or a window, or in a subquery within an expression, no result carries the locked rows, so nothing is checked.
+  Refusing every fetch after a write to the table would refuse loops that update only their current row.
+- Under a sort, a change of a reference table between the opening and the first fetch is missed, for the first reason.
+- A subquery that itself repeats a locked row, and is sorted or joined in turn, gives it again after its update.
+
+[The other forms](sql-more-locking-cursors-return-changed-rows.md) are skipped or refused.

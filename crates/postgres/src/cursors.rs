@@ -117,6 +117,7 @@ impl Connection<'_> {
         if cursor.has_failed {
             return Err(cannot_run(name).into());
         }
+        cursor.check_settings(&self.settings.current)?;
         let lacking = cursor.lacks(to, count);
         let Some(suspended) = cursor.unfetched.suspended.take_if(|_| lacking > 0) else {
             return Ok(());

@@ -665,6 +665,9 @@ impl Connection<'_> {
             (PortalState::Fetching(pending), _) => {
                 self.run_batch(Then::Continue).await?;
                 let mut remainder = pending.take().ok_or_else(|| cannot_run(name))?;
+                if remainder.rows.len() > 0 || remainder.unfetched.suspended.is_some() {
+                    remainder.unfetched.check_settings(&self.settings.current)?;
+                }
                 let lacking = wanted.saturating_sub(remainder.rows.len());
                 if let Some(suspended) = remainder.unfetched.suspended.take_if(|_| lacking > 0) {
                     remainder.unfetched.drawn.pass(&mut self.sequences)?;
@@ -722,7 +725,8 @@ impl Connection<'_> {
     fn call_to_limit(&mut self, prepared: &Prepared, values: Vec<Value>, shape: Shape) {
         let limit = shape.limit.as_ref().map(|(limit, _)| *limit);
         self.call(prepared, values, shape);
-        if let Some(limit) = limit.filter(|_| prepared.calls_for_each_row) {
+        let may_see_set = prepared.uses_session && self.transaction.status != Status::Idle;
+        if let Some(limit) = limit.filter(|_| prepared.calls_for_each_row || may_see_set) {
             self.batch.ask_for(limit);
         }
     }

@@ -374,6 +374,67 @@ fn a_locking_portal_leaves_out_the_rows_that_its_transaction_has_changed() {
     assert_eq!(client.batch_execute(&script).unwrap_err().code().unwrap().code(), "0A000");
 }
 
+/// Whether PostgreSQL gives these rows depends on its plan.
+#[test]
+fn a_changed_row_that_a_subquery_locks_is_refused() {
+    let cluster = Cluster::start(2);
+    let mut client = cluster.connect(0);
+    client.batch_execute("CREATE TABLE owed AS SELECT generate_series(1, 3) AS id").unwrap();
+    let locked = "(SELECT id FROM owed ORDER BY id FOR UPDATE)";
+    for (query, before) in [
+        (format!("WITH w AS MATERIALIZED {locked} TABLE w"), "MOVE c;"),
+        (format!("SELECT * FROM {locked} s ORDER BY id"), "MOVE c;"),
+        (format!("SELECT * FROM {locked} s, generate_series(1, 2)"), "MOVE c;"),
+        ("SELECT * FROM (SELECT id FROM owed FOR UPDATE) s ORDER BY id".into(), ""),
+    ] {
+        let script = format!("BEGIN; DECLARE c CURSOR FOR {query}; {before} DELETE FROM owed");
+        client.batch_execute(&script).unwrap();
+        let error = client.batch_execute("FETCH ALL c").unwrap_err();
+        assert_eq!(error.code().unwrap().code(), "0A000", "{query}");
+        client.batch_execute("ROLLBACK").unwrap();
+    }
+}
+
+/// PostgreSQL works each row out at its fetch, under the role and the settings of that moment.
+#[test]
+fn rows_that_depend_on_the_role_or_a_setting_are_not_fetched_after_it_changes() {
+    let cluster = Cluster::start(1);
+    let mut client = cluster.connect(0);
+    let schema = "
+        CREATE ROLE onlooker; CREATE TABLE secrets AS SELECT 1 AS id; SET app.zone = 1;
+        CREATE FUNCTION peek(k int) RETURNS int STABLE LANGUAGE plpgsql
+            AS 'BEGIN RETURN (SELECT id + k FROM secrets); END';
+        CREATE FUNCTION lent(k int) RETURNS int STABLE SECURITY DEFINER RETURN peek(k);
+        CREATE FUNCTION zone() RETURNS text STABLE LANGUAGE plpgsql
+            AS $$BEGIN RETURN current_setting('app.zone'); END$$";
+    client.batch_execute(schema).unwrap();
+    for (output, change, is_refused) in [
+        ("current_user", "SET ROLE onlooker", true),
+        ("has_table_privilege('secrets', 'SELECT')", "SET ROLE onlooker", true),
+        ("peek(n)", "SET ROLE onlooker", true),
+        ("zone()", "SET app.zone = 2", true),
+        ("zone()", "SET app.other = 2; SET ROLE onlooker", false),
+        ("lent(n)", "SET ROLE onlooker", false),
+        ("current_user, peek(n)", "SET ROLE onlooker; RESET ROLE; SET app.zone = 2", false),
+    ] {
+        let query = format!("SELECT {output} FROM generate_series(1, 2) n");
+        for is_portal in [false, true] {
+            let mut transaction = client.transaction().unwrap();
+            let portal = transaction.bind(&query, &[]).unwrap();
+            transaction.query_portal(&portal, 1).unwrap();
+            let script = format!("DECLARE c CURSOR FOR {query}; MOVE c; {change}");
+            transaction.batch_execute(&script).unwrap();
+            let rows = match is_portal {
+                true => transaction.query_portal(&portal, 1),
+                false => transaction.query("FETCH c", &[]),
+            };
+            let found = rows.map(|it| it.len()).map_err(|it| it.code().unwrap().code().to_owned());
+            let expected = if is_refused { Err("0A000".into()) } else { Ok(1) };
+            assert_eq!(found, expected, "{output}, {change}, {is_portal}");
+        }
+    }
+}
+
 #[test]
 fn a_cursors_stable_function_reads_a_reference_table_as_of_the_opening() {
     let cluster = Cluster::start(1);

@@ -27,6 +27,8 @@ pub struct Prepared {
     pub calls_for_each_row: bool,
     /// With a count of 0.
     pub tag: Tag,
+    /// Whether a `SET` between the fetches of its rows could change them.
+    pub uses_session: bool,
     /// The parameters as the client declared them, with `unknown` for those that it did not.
     pub(crate) declared: Rc<[Type]>,
     /// If it has literals that are read in a time zone: that of its preparation, and a query in which

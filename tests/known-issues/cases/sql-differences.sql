@@ -8,38 +8,39 @@ SELECT setval('s', 5)
 ROLLBACK
 SELECT nextval('s')
 
--- case a-locking-cursor-returns-a-row-that-was-updated-to-the-same-values
-CREATE TABLE t (id int PRIMARY KEY); INSERT INTO t VALUES (1), (2)
+-- case a-locking-cursor-returns-a-row-to-which-0-was-added
+CREATE TABLE t (id int PRIMARY KEY, n int NOT NULL); INSERT INTO t VALUES (1, 0), (2, 0)
 BEGIN
 DECLARE c CURSOR FOR SELECT id FROM t ORDER BY id FOR UPDATE
 FETCH c
-UPDATE t SET id = id
+UPDATE t SET n = n + 0 WHERE id = 2
 FETCH ALL c
 
--- case a-cursor-does-not-follow-set-role
+-- case a-cursor-that-locks-in-a-union-returns-a-deleted-row
+CREATE TABLE t (id int PRIMARY KEY); INSERT INTO t VALUES (1), (2)
 BEGIN
-CREATE ROLE onlooker
-DECLARE c CURSOR FOR SELECT current_user = 'onlooker' FROM generate_series(1, 2)
+DECLARE c CURSOR FOR WITH w AS (SELECT id FROM t ORDER BY id FOR UPDATE) TABLE w UNION ALL SELECT 3
 FETCH c
-SET LOCAL ROLE onlooker
+DELETE FROM t WHERE id = 2
+FETCH ALL c
+
+-- case a-cursor-does-not-follow-the-time-zone
+BEGIN
+DECLARE c CURSOR FOR SELECT to_timestamp(n)::text FROM generate_series(1, 2) n
+FETCH c
+SET LOCAL TimeZone = 'Asia/Tokyo'
 FETCH c
 ROLLBACK
 
--- case a-key-sharing-cursor-returns-a-deleted-row
-CREATE TABLE t (id int PRIMARY KEY); INSERT INTO t VALUES (1), (2)
+-- case a-definers-cursor-keeps-its-role
 BEGIN
-DECLARE c CURSOR FOR SELECT id FROM t ORDER BY id FOR KEY SHARE
+CREATE ROLE onlooker
+CREATE FUNCTION opened() RETURNS refcursor SECURITY DEFINER LANGUAGE plpgsql AS $$ DECLARE c refcursor := 'c'; BEGIN OPEN c FOR SELECT current_user = 'onlooker'; RETURN c; END $$
+DO $$ BEGIN EXECUTE format('GRANT USAGE ON SCHEMA %I TO onlooker', current_schema()); END $$
+SET LOCAL ROLE onlooker
+SELECT opened()
 FETCH c
-DELETE FROM t WHERE id = 2
-FETCH ALL c
-
--- case a-cursor-that-locks-in-with-returns-a-deleted-row
-CREATE TABLE t (id int PRIMARY KEY); INSERT INTO t VALUES (1), (2)
-BEGIN
-DECLARE c CURSOR FOR WITH w AS MATERIALIZED (SELECT id FROM t ORDER BY id FOR UPDATE) TABLE w
-FETCH c
-DELETE FROM t WHERE id = 2
-FETCH ALL c
+ROLLBACK
 
 -- case an-array-of-a-domains-values-has-no-domain
 CREATE DOMAIN fare AS int CHECK (VALUE > 0); CREATE TABLE t (a fare); INSERT INTO t VALUES (1)

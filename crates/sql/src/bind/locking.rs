@@ -9,10 +9,11 @@ use shardline_transaction::Mode;
 use shardline_value::Result;
 
 use super::from::Source;
+use super::recheck::mark_of;
 use super::{Binder, Rows};
 use crate::access::Privilege;
 use crate::catalog::{Oid, Schema, View};
-use crate::plan::{Expr, Intent, JoinKind, LockRows, Op, Operator, Order, Plan, Wait};
+use crate::plan::{Clause, Expr, Intent, JoinKind, LockRows, Operator, Order, Plan, Slot, Wait};
 use crate::{bail, refuse};
 
 /// A table whose rows an item of `FROM` shows. Those of a `WITH` query are never locked.
@@ -73,6 +74,8 @@ impl Binder<'_> {
                 "relation \"{item}\" in FOR UPDATE clause not found in FROM clause"
             );
         }
+        self.has_locking_clause |= !clauses.is_empty();
+        self.note_joined_locks(select, &source.plan);
         let width = source.plan.width;
         if clauses.iter().any(|clause| clause.wait == Wait::Skip) {
             source.plan = with_marks(&self.database.schema, source.plan, Marks::ToLock)?;
@@ -83,9 +86,9 @@ impl Binder<'_> {
 
     /// Applies the clauses to one item of `FROM`, whose lockables begin at `first`.
     pub(super) fn lock_item(&mut self, first: usize, source: &mut Source) -> Result<()> {
-        self.has_locking_item |= source.plan.writes_or_locks();
+        self.note_locking_subquery(&mut source.plan);
         let name = source.names.first().and_then(|it| it.table.as_ref());
-        for LockingClause { items, mode, wait } in &self.locking {
+        for LockingClause { items, mode, wait } in &self.locking.clone() {
             if !items.is_empty() && !name.is_some_and(|name| items.contains(name)) {
                 continue;
             }
@@ -97,9 +100,10 @@ impl Binder<'_> {
                 for table in self.database.schema.family(lockable.table) {
                     lock_scans(&mut source.plan, table, *mode, *wait);
                 }
-                // PostgreSQL moves the clause into a subquery that sorts or limits.
-                self.has_locking_item |=
-                    source.plan.contains(&|it| matches!(it.operator, Operator::Order(_)));
+            }
+            // PostgreSQL moves the clause into a subquery that sorts or limits.
+            if source.plan.contains(&|it| matches!(it.operator, Operator::Order(_))) {
+                self.note_locking_subquery(&mut source.plan);
             }
         }
         Ok(())
@@ -148,7 +152,7 @@ fn lock_scans(plan: &mut Plan, table: Oid, mode: Mode, wait: Wait) {
     if let Operator::Scan(scan) = &mut plan.operator
         && scan.table == table
     {
-        scan.wait = scan.wait.max(wait);
+        (scan.wait, scan.clause) = (scan.wait.max(wait), Some(Clause::Own));
         match mode {
             Mode::KeyShare => {}
             Mode::Shared => scan.intent = Intent::Share,
@@ -161,24 +165,45 @@ fn lock_scans(plan: &mut Plan, table: Oid, mode: Mode, wait: Wait) {
 }
 
 #[derive(Clone, Copy, PartialEq)]
-pub(super) enum Marks {
+pub(super) enum Marks<'a> {
     /// For each scan that skips locked rows, and is under no `LockRows` yet.
     ToLock,
-    /// For each scan that locks: an array of its table's id and its row.
-    ToRecheck,
+    /// For each scan that locks, and each reader of these queries of `WITH`.
+    ToRecheck(&'a [Slot]),
+}
+
+/// Whether [`with_marks`] can take marks through it.
+fn passes_rows_on(operator: &Operator) -> bool {
+    use Operator::{Append, Expand, Filter, Join, Let, LockRows, Order, Project, With};
+    matches!(
+        operator,
+        Filter(_)
+            | Order(_)
+            | Let(_)
+            | LockRows(_)
+            | With(_)
+            | Project(_)
+            | Append
+            | Join(_)
+            | Expand(..)
+    )
 }
 
 /// Adds a column at the end for each of some scans.
 pub(super) fn with_marks(schema: &Schema, mut plan: Plan, marks: Marks) -> Result<Plan> {
     let width = plan.width;
+    if let Marks::ToRecheck(queries) = marks {
+        if let Some(mark) = mark_of(schema, &plan, queries) {
+            return Ok(plan.project((0..width).map(Expr::Column).chain([mark]).collect()));
+        } else if !passes_rows_on(&plan.operator) {
+            return Ok(plan);
+        } else if let Operator::With(_) = plan.operator {
+            plan.inputs[1] = with_marks(schema, plan.inputs[1].clone(), marks)?;
+            return Ok(Plan { width: plan.inputs[1].width, ..plan });
+        }
+    }
     match &mut plan.operator {
         Operator::LockRows(_) if marks == Marks::ToLock => return Ok(plan),
-        Operator::Scan(scan) if marks == Marks::ToRecheck && scan.locks_explicitly() => {
-            let row = (0..schema.tables[&scan.table].columns.len()).map(Expr::Column);
-            let mark = [Expr::constant(i64::from(scan.table.0))].into_iter().chain(row);
-            let mark = Expr::Apply(Op::Array, mark.collect());
-            return Ok(plan.project((0..width).map(Expr::Column).chain([mark]).collect()));
-        }
         Operator::Scan(scan) if scan.wait == Wait::Skip => {
             if schema.tables[&scan.table].is_reference() {
                 refuse!("SKIP LOCKED on a reference table");
@@ -211,7 +236,8 @@ pub(super) fn with_marks(schema: &Schema, mut plan: Plan, marks: Marks) -> Resul
             plan.inputs = take(&mut plan.inputs).into_iter().map(padded).collect();
         }
         Operator::Join(join)
-            if join.kind == JoinKind::Full || join.kind == JoinKind::Left && added[1] > 0 =>
+            if marks == Marks::ToLock
+                && (join.kind == JoinKind::Full || join.kind == JoinKind::Left && added[1] > 0) =>
         {
             refuse!("SKIP LOCKED on the nullable side of an outer join")
         }

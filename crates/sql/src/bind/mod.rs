@@ -114,8 +114,13 @@ pub struct Binder<'a> {
     locking: Vec<locking::LockingClause>,
     /// Whether other statements may run between the rows of the next query that is bound.
     pub is_fetched: bool,
-    /// Whether an item of some `FROM` locks its rows by itself, as PostgreSQL plans it.
-    has_locking_item: bool,
+    /// The queries of `WITH` whose rows end with their marks, once such a query is being bound.
+    marked_queries: Option<Vec<Slot>>,
+    /// Whether a subquery that locks is also sorted or limited.
+    has_sorted_lock: bool,
+    /// Whether one is joined to something, which may repeat its rows.
+    has_joined_lock: bool,
+    has_locking_clause: bool,
 }
 
 /// The parameters and variables that a statement can see, for one that is bound only as it runs.
@@ -199,7 +204,10 @@ impl<'a> Binder<'a> {
             invoker_needs: Vec::new(),
             locking: Vec::new(),
             is_fetched: false,
-            has_locking_item: false,
+            marked_queries: None,
+            has_sorted_lock: false,
+            has_joined_lock: false,
+            has_locking_clause: false,
         }
     }
 

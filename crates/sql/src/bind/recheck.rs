@@ -7,10 +7,12 @@
 
 use pg_raw_parse::Node;
 use pg_raw_parse::nodes::SelectStmt;
+use shardline_transaction::Mode;
 
 use super::Binder;
 use super::locking::{Marks, with_marks};
-use crate::plan::{Expr, Op, Operator, Plan};
+use crate::catalog::Schema;
+use crate::plan::{Clause, Expr, Intent, Op, Operator, Pace, Plan, Slot};
 use crate::system::Builtin;
 
 /// One that writes in its `WITH` is run to its end at once.
@@ -19,19 +21,97 @@ pub(super) fn may_be_suspended(select: &SelectStmt) -> bool {
     queries.all(|it| matches!(it.ctequery(), Node::SelectStmt(_)))
 }
 
-impl Binder<'_> {
-    /// Has the rows of a query's `FROM` carry their marks. Returns an array of those, if there are any.
-    pub(super) fn mark_for_recheck(&self, select: &SelectStmt, plan: &mut Plan) -> Option<Expr> {
-        // If a subquery locks, a sort or a join above it takes its rows at a pace of its own.
-        let repeats = |it: &Plan| matches!(it.operator, Operator::Join(_) | Operator::Expand(..));
-        let is_paced = !select.sort_clause().is_empty() || plan.contains(&repeats);
-        if !plan.writes_or_locks() || self.has_locking_item && is_paced {
-            return None;
+/// A scan's mark is an array: its table's id, whether a subquery locks it, whether only its key is
+/// locked, and its row. A query of `WITH` has an array of such marks.
+pub(super) fn mark_of(schema: &Schema, plan: &Plan, queries: &[Slot]) -> Option<Expr> {
+    let scan = match &plan.operator {
+        Operator::CommonTable(slot) if queries.contains(slot) => {
+            return Some(Expr::Column(plan.width - 1));
         }
-        let marked = with_marks(&self.database.schema, plan.clone(), Marks::ToRecheck).ok()?;
+        Operator::Scan(scan) if scan.clause.is_some() || scan.locks_explicitly() => scan,
+        _ => return None,
+    };
+    let table = &schema.tables[&scan.table];
+    // To read the other columns would hold up additions to them.
+    let is_key = scan.mode == Mode::Shared && scan.intent != Intent::Share && !table.is_reference();
+    let column =
+        |at| if is_key && !table.key.contains(&at) { Expr::NULL } else { Expr::Column(at) };
+    let head = [
+        Expr::constant(i64::from(scan.table.0)),
+        Expr::constant(scan.clause == Some(Clause::Subquery)),
+        Expr::constant(is_key),
+    ];
+    let row = (0..table.columns.len()).map(column);
+    Some(Expr::Apply(Op::Array, head.into_iter().chain(row).collect()))
+}
+
+/// Returns whether it has a clause.
+fn make_clauses_a_subquerys(plan: &mut Plan) -> bool {
+    let mut found = false;
+    if let Operator::Scan(scan) = &mut plan.operator
+        && let Some(clause) = &mut scan.clause
+    {
+        (*clause, found) = (Clause::Subquery, true);
+    }
+    plan.inputs.iter_mut().for_each(|input| found |= make_clauses_a_subquerys(input));
+    found
+}
+
+impl Binder<'_> {
+    pub(super) fn note_locking_subquery(&mut self, plan: &mut Plan) {
+        self.has_sorted_lock |= make_clauses_a_subquerys(plan)
+            && plan.contains(&|it| matches!(it.operator, Operator::Order(_)));
+    }
+
+    /// Takes the plan of a query's `FROM`.
+    pub(super) fn note_joined_locks(&mut self, select: &SelectStmt, plan: &Plan) {
+        let (Some(queries), items) = (&self.marked_queries, select.from_clause()) else { return };
+        let is_joined = items.len() > 1 || matches!(items.first(), Some(Node::JoinExpr(_)));
+        self.has_joined_lock |= is_joined
+            && plan.contains(&|it| match &it.operator {
+                Operator::Scan(scan) => scan.clause == Some(Clause::Subquery),
+                Operator::CommonTable(slot) => queries.contains(slot),
+                _ => false,
+            });
+    }
+
+    /// Has a plan's rows carry their marks. Returns those.
+    fn add_marks(&self, plan: &mut Plan) -> Option<Vec<Expr>> {
+        let marks = Marks::ToRecheck(self.marked_queries.as_ref()?);
+        let marked = with_marks(&self.database.schema, plan.clone(), marks).ok()?;
         let marks = Vec::from_iter((plan.width..marked.width).map(Expr::Column));
         *plan = marked;
-        (!marks.is_empty()).then_some(Expr::Apply(Op::Array, marks))
+        (!marks.is_empty()).then_some(marks)
+    }
+
+    /// Adds a column to a query of `WITH`, if it has marks.
+    pub(super) fn mark_common_table(&mut self, slot: Slot, plan: &mut Plan) {
+        let row = (0..plan.width).map(Expr::Column);
+        self.note_locking_subquery(plan);
+        if let Some(marks) = self.add_marks(plan) {
+            *plan = plan.clone().project(row.chain([Expr::Apply(Op::Array, marks)]).collect());
+            self.marked_queries.iter_mut().for_each(|queries| queries.push(slot));
+        }
+    }
+
+    /// Has the rows of a query's `FROM` carry their marks. Returns an array of the [`Pace`] and those,
+    /// if there are any.
+    pub(super) fn mark_for_recheck(&self, select: &SelectStmt, plan: &mut Plan) -> Option<Expr> {
+        let repeats = |it: &Plan| {
+            matches!(
+                it.operator,
+                Operator::Join(_) | Operator::Expand(..) | Operator::CommonTable(_)
+            )
+        };
+        let pace = match select.sort_clause().is_empty() {
+            true if !plan.contains(&repeats) => Pace::AtItsFetch,
+            // PostgreSQL does not sort what is in order already.
+            false if !self.has_sorted_lock => Pace::AtFirstFetch,
+            true if !self.has_joined_lock => Pace::ByEachResult,
+            _ => Pace::ByFirstResult,
+        };
+        let marks = [Expr::constant(pace as i64)].into_iter().chain(self.add_marks(plan)?);
+        Some(Expr::Apply(Op::Array, marks.collect()))
     }
 
     /// Takes a plan whose last column holds the marks, and filters by that column in its place.

@@ -45,6 +45,9 @@ impl Binder<'_> {
         check_entries(select.group_clause().len())?;
         check_entries(select.sort_clause().len().max(select.distinct_clause().len()))?;
         let is_fetched = std::mem::take(&mut self.is_fetched) && may_be_suspended(select);
+        if is_fetched {
+            self.marked_queries = Some(Vec::new());
+        }
         self.with(select.with_clause(), |binder| {
             binder.level().has_rows = !select.from_clause().is_empty();
             let rows = match select.op {

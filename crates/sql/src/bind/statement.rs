@@ -205,7 +205,7 @@ pub fn plan_statement(
     }
     let mut fetched = None;
     if let (Node::SelectStmt(_), Some(plan)) = (tree.root(), &plan)
-        && plan.writes_or_locks()
+        && (binder.has_locking_clause || plan.writes_or_locks())
         && !plan.writes_anywhere()
     {
         let mut again = Binder { is_fetched: true, ..new_binder() };

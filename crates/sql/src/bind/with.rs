@@ -198,7 +198,14 @@ impl Binder<'_> {
         let is_copied = may_move && !breaks_ties(&rows.plan);
         let query = (!is_copied).then(|| {
             let slot = self.slots.take();
-            let reader = Plan::leaf(Operator::CommonTable(slot), rows.plan.width);
+            let width = rows.plan.width;
+            if !may_move {
+                self.mark_common_table(slot, &mut rows.plan);
+            }
+            let mut reader = Plan::leaf(Operator::CommonTable(slot), rows.plan.width);
+            if reader.width > width {
+                reader = reader.project((0..width).map(Expr::Column).collect());
+            }
             (slot, std::mem::replace(&mut rows.plan, reader))
         });
         if is_copied {

@@ -395,8 +395,9 @@ impl Run {
                     continue;
                 }
                 Verb::Get(mode) | Verb::Read(mode) | Verb::Require(mode) => *mode,
-                Verb::ChangedBy
-                | Verb::Insert(_)
+                // It asks only about this transaction's own writes.
+                Verb::ChangedBy => Mode::KeyShare,
+                Verb::Insert(_)
                 | Verb::Ensure(_)
                 | Verb::Put(_)
                 | Verb::Delete

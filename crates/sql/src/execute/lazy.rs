@@ -14,6 +14,7 @@ use std::task::Poll;
 use shardline_transaction::CommandId;
 use shardline_value::{Result, Value};
 
+use super::recheck::Recheck;
 use super::snapshot::Snapshot;
 use super::{Boxed, Buffer, Flow, Frame, Row, Run, Sink};
 use crate::plan::{Plan, Slot, tables_changed, tables_used};
@@ -35,6 +36,7 @@ pub struct LazyRows<'a> {
     producer: Option<Boxed<'a, bool>>,
     rows: Rc<RefCell<Buffer>>,
     command: CommandId,
+    recheck: Option<Rc<Recheck>>,
 }
 
 impl LazyRows<'_> {
@@ -49,7 +51,9 @@ impl LazyRows<'_> {
                 let outer = (run.demand.replace(demand), run.txn.command());
                 // It may have been left in the middle of a function, which has a command of its own.
                 run.txn.set_command(self.command);
+                let outer_recheck = run.recheck.replace(self.recheck.take());
                 let poll = producer.as_mut().poll(cx);
+                self.recheck = run.recheck.replace(outer_recheck);
                 self.command = run.txn.command();
                 run.txn.set_command(outer.1);
                 match run.demand.replace(outer.0) {
@@ -131,7 +135,8 @@ impl Run {
             };
             self.stream(&frame, plan, &mut keep).await
         });
-        LazyRows { run: self, producer: Some(producer), rows, command: self.txn.command() }
+        let (command, recheck) = (self.txn.command(), self.recheck.borrow().clone());
+        LazyRows { run: self, producer: Some(producer), rows, command, recheck }
     }
 
     /// A query that calls functions is run as its rows are fetched, and any other at once.
@@ -140,8 +145,9 @@ impl Run {
             let rows = self.collect(frame, plan).await?.into_rows().collect();
             return Ok(Portal { rows, rest: None, rechecks: false });
         }
+        let recheck = self.open_recheck(plan)?;
         let snapshot = self.take_snapshot()?;
-        let rows = self.lazy_rows(frame, plan);
+        let rows = LazyRows { recheck, ..self.lazy_rows(frame, plan) };
         if snapshot.is_some() {
             self.txn.set_command(rows.command.without_snapshot());
         }

@@ -196,6 +196,8 @@ pub struct Run {
     tables_read_ahead: RefCell<std::collections::BTreeSet<crate::catalog::Oid>>,
     /// Whether no row can have changed since the query at hand read it.
     has_fresh_rows: Cell<bool>,
+    /// That of the query whose rows are being worked out.
+    recheck: RefCell<Option<Rc<recheck::Recheck>>>,
     /// Lent to each statement for its key and its row.
     scratch: Cell<Vec<u8>>,
     work: Cell<usize>,

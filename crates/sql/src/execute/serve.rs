@@ -66,6 +66,7 @@ pub async fn run_job(engine: SqlEngine, txn: Txn, bytes: Vec<u8>) -> Result<Vec<
         is_ahead: Cell::default(),
         tables_read_ahead: RefCell::default(),
         has_fresh_rows: Cell::default(),
+        recheck: Default::default(),
         notices: RefCell::default(),
         cursors: RefCell::default(),
         sequences: RefCell::default(),
@@ -414,6 +415,7 @@ impl Run {
         {
             backend.note_write();
         }
+        self.follow_locking_cursors()?;
         // A block's statements answer for themselves.
         if planned.plan.is_some() || Lexer::new(&planned.text).next().is_none_or(|it| !it.is("do"))
         {

@@ -9,16 +9,18 @@ use std::any::Any;
 use std::cell::OnceCell;
 use std::rc::Rc;
 
-use shardline_value::Value;
+use shardline_value::{Result, Value};
 
 use super::eval::Kept;
+use super::recheck::Recheck;
 use super::{Buffer, Flow, Frame, Row, Run, Sink, breathe};
 use crate::bind::Planned;
 use crate::catalog::Database;
 use crate::plan::{
-    Expr, JoinKind, Op, Operator, Plan, Slot, calls_change_rows, may_run_early, only_draws,
-    only_reads,
+    Expr, Footprint, JoinKind, Op, Operator, Plan, SessionUse, Slot, calls_change_rows,
+    may_run_early, only_draws, only_reads,
 };
+use crate::session::Settings;
 use crate::system::Builtin;
 use crate::{Direction, DrawnAhead, Query, refuse};
 
@@ -27,6 +29,20 @@ use crate::{Direction, DrawnAhead, Query, refuse};
 pub struct Unfetched {
     pub drawn: DrawnAhead,
     pub suspended: Option<Suspended>,
+    /// What the part of the query that has been run ahead uses of its session, and what that was.
+    pub(crate) presumed: Option<Rc<(SessionUse, Rc<Settings>)>>,
+}
+
+impl Unfetched {
+    /// Comes before more rows are given out. PostgreSQL would work them out under these settings.
+    pub fn check_settings(&self, now: &Settings) -> Result<()> {
+        if self.presumed.as_ref().is_some_and(|it| it.1.differ_for(&it.0, now)) {
+            refuse!(
+                "fetching after a change of the role, or of a setting, that the query depends on"
+            );
+        }
+        Ok(())
+    }
 }
 
 /// What is left of a query, which its connection keeps between steps.
@@ -44,6 +60,9 @@ pub struct Suspended {
     pub rows: Rc<[Row]>,
     /// What the source's own calls did for those rows.
     ahead: Option<Rc<DrawnAhead>>,
+    recheck: Option<Rc<Recheck>>,
+    /// See [`Unfetched::presumed`].
+    presumed: Option<Rc<(SessionUse, Rc<Settings>)>>,
     /// How many inputs the calls have had.
     taken: usize,
     /// How many rows they have given.
@@ -71,6 +90,8 @@ impl Suspended {
             intake: Intake::OneByOne,
             rows: rows.into_rows().collect(),
             ahead: None,
+            recheck: None,
+            presumed: None,
             taken: 0,
             given: 0,
             charge: None,
@@ -209,6 +230,12 @@ impl Run {
         {
             return self.go_on(frame, rest.clone(), asked, sink).await;
         }
+        let recheck = match &resumed {
+            Some(resumed) => resumed.recheck.clone(),
+            None => self.open_recheck(plan)?,
+        };
+        let outer = self.recheck.replace(recheck);
+        scopeguard::defer!(_ = self.recheck.replace(outer));
         let is_fresh = resumed.is_none() && !calls_change_rows(&database, plan);
         let outer = self.has_fresh_rows.replace(is_fresh);
         scopeguard::defer!(self.has_fresh_rows.set(outer));
@@ -249,6 +276,8 @@ impl Run {
                     intake,
                     rows: self.collect(frame, &source).await?.into_rows().collect(),
                     ahead: None,
+                    recheck: None,
+                    presumed: self.presumed_by(&source),
                     taken: 0,
                     given: 0,
                     charge: None,
@@ -271,14 +300,16 @@ impl Run {
         asked: usize,
         sink: Sink<'_>,
     ) -> Flow<Unfetched> {
+        let presumed = self.presumed_by(plan);
         let Some((source, recheck)) = cut_at_recheck(&self.database(), plan) else {
             let drawn = self.draw_ahead(frame, plan, asked, sink).await?;
-            return Ok(Unfetched { drawn, suspended: None });
+            return Ok(Unfetched { drawn, suspended: None, presumed });
         };
         let mut rows = Buffer::default();
         let drawn = self.draw_ahead(frame, &source, asked, &mut |row| rows.keep(row)).await?;
         let rest = Suspended::detached(Vec::new(), recheck, Slot(0), rows);
-        self.go_on(frame, Suspended { ahead: Some(Rc::new(drawn)), ..rest }, asked, sink).await
+        self.go_on(frame, Suspended { ahead: Some(Rc::new(drawn)), presumed, ..rest }, asked, sink)
+            .await
     }
 
     /// Opens a function's cursor. It is suspended only if it must recheck its rows, or draws numbers.
@@ -290,13 +321,23 @@ impl Run {
         sink: Sink<'_>,
     ) -> Flow<Unfetched> {
         let (database, intake) = (self.database(), Intake::OneByOne);
+        let outer = self.recheck.replace(self.open_recheck(plan)?);
+        scopeguard::defer!(_ = self.recheck.replace(outer));
         let waits = plan.rechecks() || only_draws(&database, plan);
         let parts = waits.then(|| cut(&database, plan, slot, intake));
         let Some((source, calls)) = parts.flatten() else {
             return self.run_ahead(frame, plan, 0, sink).await;
         };
         let (variables, rows) = (frame.variables(), self.collect(frame, &source).await?);
-        self.go_on(frame, Suspended::detached(variables, calls, slot, rows), 0, sink).await
+        let rest = Suspended::detached(variables, calls, slot, rows);
+        self.go_on(frame, Suspended { presumed: self.presumed_by(&source), ..rest }, 0, sink).await
+    }
+
+    fn presumed_by(&self, plan: &Plan) -> Option<Rc<(SessionUse, Rc<Settings>)>> {
+        let mut footprint = Footprint::default();
+        footprint.add_plan(&self.database(), plan);
+        let used = Some(footprint.session_use).filter(|it| !it.is_empty())?;
+        Some(Rc::new((used, self.settings())))
     }
 
     /// Has a function's cursor work out the rows that a move needs.
@@ -304,6 +345,7 @@ impl Run {
         let (rest, lacking) = {
             let mut cursors = self.cursors.borrow_mut();
             let cursor = cursors.get(name)?;
+            cursor.check_settings(&self.settings())?;
             let lacking = cursor.lacks(to, count);
             let Some(rest) = cursor.unfetched.suspended.clone().filter(|_| lacking > 0) else {
                 return Ok(());
@@ -327,6 +369,14 @@ impl Run {
         mut asked: usize,
         sink: Sink<'_>,
     ) -> Flow<Unfetched> {
+        if rest.recheck.is_none() && rest.calls.rechecks() {
+            rest.recheck = self.recheck.borrow().clone();
+        }
+        if let Some(recheck) = rest.recheck.as_ref().filter(|_| asked > 0) {
+            self.note_fetch(recheck)?;
+        }
+        let outer = self.recheck.replace(rest.recheck.clone());
+        scopeguard::defer!(_ = self.recheck.replace(outer));
         let kept = std::mem::take(&mut rest.kept);
         let mut frame = match &*rest.opener {
             Opener::Client(_) => frame.fork(),
@@ -350,7 +400,12 @@ impl Run {
             rest.taken += 1;
             breathe!(self);
         }
+        let (presumed, locks) = (rest.presumed.clone(), rest.recheck.is_some());
         let suspended = Some(Suspended { kept, ..rest }).filter(|it| it.next_input().is_some());
-        Ok(Unfetched { drawn: DrawnAhead { has_effects: true, ..drawn }, suspended })
+        Ok(Unfetched {
+            drawn: DrawnAhead { has_effects: true, locks, ..drawn },
+            suspended,
+            presumed,
+        })
     }
 }

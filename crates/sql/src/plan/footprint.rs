@@ -3,6 +3,8 @@
 //! That tells which partition should be a transaction's coordinator, whether a call can be sent whole to
 //! one partition, and whether a read can be served from a snapshot. It errs only by claiming more.
 
+use std::collections::BTreeSet;
+
 use shardline_value::Value;
 
 use super::distribute::first_new_value;
@@ -43,6 +45,24 @@ pub struct Footprint {
     pub reads_clock: bool,
     /// The tables that it reads or writes, in functions too.
     pub tables: Vec<Oid>,
+    pub session_use: SessionUse,
+}
+
+/// What its answers depend on that a `SET` can change.
+#[derive(Clone, Debug, Default, PartialEq)]
+pub struct SessionUse {
+    /// Whether it asks who the role is, or what that may do.
+    pub asks_role: bool,
+    /// Whether it calls a function that uses its caller's rights.
+    pub lends_rights: bool,
+    /// The names that it gives `current_setting`. `None` may be any.
+    pub settings: BTreeSet<Option<String>>,
+}
+
+impl SessionUse {
+    pub fn is_empty(&self) -> bool {
+        *self == SessionUse::default()
+    }
 }
 
 /// How much a transaction gains by having its coordinator where it does something, the most first.
@@ -148,6 +168,13 @@ impl Footprint {
                 self.writes |= builtin.writes();
                 self.sets_sequence |= *builtin == Builtin::SetValue;
                 self.reads_sequences |= builtin.reads_sequences();
+                self.session_use.asks_role |= builtin.asks_role();
+                if *builtin == Builtin::CurrentSetting {
+                    self.session_use.settings.insert(match &arguments[0] {
+                        Expr::Constant(name) => name.as_str().map(String::from),
+                        _ => None,
+                    });
+                }
             }
             _ => {}
         });
@@ -215,6 +242,8 @@ impl Footprint {
     }
 
     fn add_call(&mut self, callee: &Function, arguments: &[Expr]) {
+        let needs_rights = callee.footprint.writes || !callee.footprint.tables.is_empty();
+        self.session_use.lends_rights |= needs_rights && !callee.routine.is_definer;
         self.add_other(&callee.footprint, |expr| {
             // Under its own settings, such as a time zone, it may work out another value.
             if !callee.routine.settings.is_empty() && !expr.is_immutable() {
@@ -253,6 +282,8 @@ impl Footprint {
         self.may_change_settings |= other.may_change_settings;
         self.reads_sequences |= other.reads_sequences;
         self.changes_rows |= other.changes_rows;
+        self.session_use.asks_role |= other.session_use.asks_role;
+        self.session_use.settings.extend(other.session_use.settings.iter().cloned());
     }
 
     fn add_route(&mut self, route: &Route) {

@@ -41,13 +41,13 @@ pub use command::{
 pub use escrow::{Escrow, Limit, Step, Sum};
 pub use explain::{Line, analyzed, explain};
 pub use expr::*;
-pub use footprint::{Footprint, Reach, Stake};
+pub use footprint::{Footprint, Reach, SessionUse, Stake};
 pub use gather::{Credit, Gather, Piece, Route};
 pub use locking::fit_locks;
 pub use page::{Top, Walk};
 pub use partitions::only_scan;
 pub use range::{Bound, Span, ValueRange, few_between};
-pub use scan::{Intent, KeyPart, Scan, Wait};
+pub use scan::{Clause, Intent, KeyPart, Pace, Scan, Wait};
 use serde::{Deserialize, Serialize};
 use shardline_value::{Function, Result, Value};
 pub use simplify::may_fail;

@@ -31,6 +31,29 @@ pub struct Scan {
     pub limit: Option<Expr>,
     /// The columns that anyone reads. The others are left NULL.
     pub wanted: Vec<bool>,
+    /// Only the binder needs it. See `bind::recheck`.
+    #[serde(skip)]
+    pub clause: Option<Clause>,
+}
+
+/// Which query's locking clause reaches a scan, as PostgreSQL plans it.
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub enum Clause {
+    Own,
+    Subquery,
+}
+
+/// When PostgreSQL locks the rows that a subquery's clause reaches.
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub enum Pace {
+    /// Each as its result is fetched.
+    AtItsFetch,
+    /// All at the first fetch, for a sort.
+    AtFirstFetch,
+    /// That depends on its plan. It is no later than the fetch of a row's first result.
+    ByFirstResult,
+    /// The same, but a row that comes again has been locked again, since nothing above repeats it.
+    ByEachResult,
 }
 
 #[derive(Clone, Debug, Deserialize, PartialEq, Serialize)]
@@ -79,6 +102,7 @@ impl Scan {
             is_backward: false,
             limit: None,
             wanted: vec![true; width],
+            clause: None,
         };
         Plan::leaf(Operator::Scan(Box::new(scan)), width)
     }

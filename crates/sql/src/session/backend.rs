@@ -47,6 +47,8 @@ pub struct Backend {
     pub left_of_cursors: RefCell<Vec<Unfetched>>,
     /// What the rows of its cursors and portals rest on, for as long as those are open.
     pub(crate) reads_ahead: RefCell<Vec<Weak<ReadsAhead>>>,
+    /// Each locking cursor, portal or loop holds a clone for as long as it has rows to recheck.
+    pub(crate) rechecks: Rc<()>,
     /// The statements whose rows would look different under its last settings, each with its own.
     pub shown_under: RefCell<BTreeMap<usize, Rc<super::Settings>>>,
     /// Its connection's, lent while a script runs so that their names can be looked up.
@@ -191,6 +193,7 @@ impl Backend {
             resumed: RefCell::default(),
             left_of_cursors: RefCell::default(),
             reads_ahead: RefCell::default(),
+            rechecks: Rc::default(),
             shown_under: RefCell::default(),
             cursors: RefCell::default(),
             pid,

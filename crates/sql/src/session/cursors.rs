@@ -11,7 +11,7 @@ use std::rc::Rc;
 use serde::{Deserialize, Serialize};
 use shardline_value::{Result, SqlError, Value};
 
-use super::Sequences;
+use super::{Sequences, Settings};
 use crate::{Column, Unfetched, bail, error, refuse};
 
 #[derive(Debug, Deserialize, Serialize)]
@@ -73,7 +73,14 @@ impl Cursor {
 
     /// PostgreSQL's commit runs a held cursor that can scroll again, from its first row.
     pub fn would_repeat_effects(&self) -> bool {
-        !self.options.is_forward_only && self.position > 0 && self.unfetched.drawn.has_effects
+        let drawn = &self.unfetched.drawn;
+        !self.options.is_forward_only && self.position > 0 && drawn.has_effects && !drawn.locks
+    }
+
+    /// See [`Unfetched::check_settings`].
+    pub fn check_settings(&self, now: &Settings) -> Result<()> {
+        let has_more = self.position < self.rows.len() as i64 || self.unfetched.suspended.is_some();
+        if has_more { self.unfetched.check_settings(now) } else { Ok(()) }
     }
 
     /// How many more rows than it has a move would need.
@@ -190,6 +197,7 @@ impl Cursors {
         for (_, cursor) in &mut self.open {
             cursor.unfetched.drawn.catch_up(usize::MAX, sequences);
             cursor.unfetched.drawn.stop_watching();
+            cursor.unfetched.presumed = None;
         }
         self.committed = self.opened;
     }

@@ -77,6 +77,8 @@ pub struct DrawnAhead {
     pub(crate) reads: Option<Rc<ReadsAhead>>,
     /// Whether its calls have effects, which PostgreSQL would repeat for a row that is fetched again.
     pub(crate) has_effects: bool,
+    /// Whether it locks rows. PostgreSQL never runs such a query again.
+    pub(crate) locks: bool,
 }
 
 /// The tables that volatile functions have read for such rows. PostgreSQL reads them at each fetch.

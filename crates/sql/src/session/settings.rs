@@ -15,6 +15,7 @@ use super::parameters::{self, MEANINGFUL, MESSAGE_LEVELS, on_or_off, unrecognize
 use super::{Assigned, TransactionModes};
 use crate::access::{Access, DATABASE_ID, Role, SUPERUSER, SUPERUSER_ID, no_such_role};
 use crate::catalog::{DEFAULT_SEARCH_PATH, Oid, PG_TEMP, Temporary};
+use crate::plan::SessionUse;
 use crate::{bail, job, refuse};
 
 /// They travel with every job, to every partition that it visits.
@@ -325,6 +326,22 @@ impl Settings {
             Some(parameter) => Ok((parameter.name, value.unwrap_or(parameter.default))),
             None => Ok((name, value.ok_or_else(|| unrecognized(name))?)),
         }
+    }
+
+    /// Whether a query that uses these parts of a session could tell the other settings from these.
+    pub(crate) fn differ_for(&self, used: &SessionUse, now: &Settings) -> bool {
+        let differs = |name: &Option<String>| match name {
+            Some(name) => {
+                let [before, after] =
+                    [self, now].map(|it| it.show(name, TransactionModes::default()).ok());
+                before != after
+            }
+            None => self.bytes() != now.bytes(),
+        };
+        let has_other_role = self.role().id != now.role().id;
+        used.asks_role && (has_other_role || self.user().id != now.user().id)
+            || used.lends_rights && has_other_role && !now.role().is_superuser
+            || used.settings.iter().any(differs)
     }
 
     /// The value of one of PostgreSQL's own parameters.

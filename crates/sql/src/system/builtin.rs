@@ -118,6 +118,16 @@ impl Builtin {
             || matches!(self, Builtin::Replication(_))
     }
 
+    pub fn asks_role(self) -> bool {
+        match self {
+            Builtin::Lookup(position) => {
+                let name = lookup::get(position).name;
+                name.starts_with("has_") || name == "pg_has_role"
+            }
+            _ => matches!(self, Builtin::CurrentUser | Builtin::SessionUser),
+        }
+    }
+
     pub fn reads_sequences(self) -> bool {
         matches!(self, Builtin::CurrentValue | Builtin::LastValue)
     }

@@ -206,3 +206,36 @@ A second reading of d6799ef0.
 On three real nodes under transfers, with the rebuilding node or another killed during `cluster finalize`, no row was lost or doubled. Triggers did not fire, expiry went on, and a check's
 function ran as its owner. Reference tables, materialized views and a second database were rebuilt. The two releases agreed on 22,000 calls with random plain patterns. No slot was read across a rebuild.
 Three bugs were found: [stale entries](bugs/sql-a-partition-keeps-stale-index-entries.md), [equal rows](bugs/sql-a-misplaced-row-is-taken-for-its-twin.md) and [other rewrites](bugs/sql-a-rewrite-breaks-keys-on-stale-values.md).
+
+## 66d6490, after the fixes for copied logs, cursors and expiry
+
+A release build, on 32 cores that other work kept at a load of 50 to 260. With no fault, payments waited up to 0.2 to 1.9 s, by the plan. Safety verdicts count in full; most waits could not be judged.
+No plan was run again for a better verdict.
+
+**No write was lost or repeated, no query was answered wrongly, and no node crashed or hung. Three verdicts broke: a known wait (39), two needless errors, and a false alarm of the rig.**
+
+| What was run | Result |
+|---|---|
+| `tests/faults/run -j 4 --seed 17320`: 12 plans, 102 acts, 670,987 acknowledged transactions | 14 of 15 safety verdicts held. `whole-again`, `wait:slow-machine-later` and `no-error:neighbour` broke, and the other six waits are unsure. The judge noticed its eight lies. |
+| `outages --seed 17324`, since the false alarm ended that plan after 4 of its acts: 13 acts, 142,371 transactions | Safety held. |
+| `outages --acts 'clock-jump clock-jump clock-jump kill' --seconds 70 --seed 17325` | Safety held, with clocks from a day behind to a minute ahead. Seed 17324 set one a day ahead. |
+| The 247 cases that showed the bugs of f939824 | All pass, 16 of them by refusing with 0A000. |
+| Random concurrent SQL and DDL, with audits after each kill: seeds 17321 to 17323, 30 s each | No panic, XX000, hang or failed audit. |
+| Random changes of schema in open transactions: seeds 17331 to 17333, 60 s each, 15,336 commits | The same. |
+
+| Verdict | Promises |
+|---|---|
+| **Broken** in the rig | 39; and 49 and 50, by one error each |
+| **Broken** by the [known issues](../README.md#known-issues), whose cases were not run here | 31, 32, 48, 54, 59, 71, 73 |
+| **Unsure**, which is no pass | 34, 35, 36, 45, 46, 51, 52 |
+| What was run passes, but the known issues admit a remainder | 21, 27, 38, 41, 43, 44 |
+| Held in the rig, and in their cases if they have any | 1–20, 22, 23, 26, 28–30, 33, 37, 56, 60–66, 68–70 |
+| Their cases pass; the rig does not try them | 24, 47, 55, 57, 58, 67 |
+| Not judged | 25 and 42, which are tried by hand; 40, 53 and 75, which need idle or real machines; 72 and 74, whose `make` targets were not run |
+
+- **39.** Beside a machine that lost 15% of its packets, payments waited 3.8 s after the fifth second and a report 10.2 s, against controls of 0.7 and 1.3 s. It looks like [the known issue](bugs/promises-39-a-very-starved-cluster-keeps-a-lossy-machine.md), and was not traced again.
+- **49 and 50.** Two payments with a `NOTIFY` got 40001 with no failover. The neighbour is probably not to blame: [a slow node's locks are taken from it](bugs/a-slow-nodes-notify-is-aborted.md), as in 0.2.
+- **44.** The power cut came 0.1 s after `cluster add` began, which then said that the new node "does not answer". That was true. The rig repeats the command only after "no node answers", which is
+  [the false alarm that its README names](../tests/faults/README.md#that-it-can-fail). The cluster came back, and its rows passed every check.
+- **46 and 48.** Healthy nodes that were short of CPU were failed over as slow hundreds of times, by partition, in `neighbours` alone. So most moves in `schema` and `big` were not judged; one removal cost 37 transactions 40001.
+- The checker's load ends on time, and several plans outlasted it. No disk was damaged (27), and the statements of 26 were not tried by hand. Changed tests were not read.

@@ -207,6 +207,11 @@ On three real nodes under transfers, with the rebuilding node or another killed 
 function ran as its owner. Reference tables, materialized views and a second database were rebuilt. The two releases agreed on 22,000 calls with random plain patterns. No slot was read across a rebuild.
 Three bugs were found: [stale entries](bugs/sql-a-partition-keeps-stale-index-entries.md), [equal rows](bugs/sql-a-misplaced-row-is-taken-for-its-twin.md) and [other rewrites](bugs/sql-a-rewrite-breaks-keys-on-stale-values.md).
 
+A third reading, of c8041084, ran what was left. A subscriber in PostgreSQL followed six tables through a rolling upgrade and a rebuild under writes, and ended equal.
+Backups from before, during and after the rebuild were restored. Near the memory limit the rebuild failed by name, changed nothing, held up no other table, and passed once there was room.
+Writes by way of a parent with `BEFORE` triggers gave PostgreSQL's answers, and 17 `ALTER`s, most of several commands, passed no stale key. The case `an-old-node-leaves-an-index-entry`
+now has 0.2 run its query, since this release [answers it rightly](bugs/sql-a-partition-keeps-stale-index-entries.md).
+
 ## 66d6490, after the fixes for copied logs, cursors and expiry
 
 A release build, on 32 cores that other work kept at a load of 50 to 260. With no fault, payments waited up to 0.2 to 1.9 s, by the plan. Safety verdicts count in full; most waits could not be judged.

@@ -1,4 +1,4 @@
-"""Before an upgrade is finalized, 0.2 cannot remove an entry that this release has put in a partition's index. PREVIOUS_RELEASE names its binary."""
+"""Before an upgrade is finalized, 0.2 cannot remove an entry that this release has put in a partition's index, and goes on reading it. PREVIOUS_RELEASE names its binary."""
 import os, subprocess
 from pathlib import Path
 
@@ -14,7 +14,7 @@ with Cluster(1) as cluster:
     must(cluster.connect(), "CREATE TABLE t (id int PRIMARY KEY, zone int, code text) PARTITION BY RANGE (id)",
          "CREATE TABLE rest PARTITION OF t DEFAULT", f"CREATE INDEX ON t (zone, ({digits}))")
     for harness.BINARY, statement in [(current, "INSERT INTO t VALUES (1, 1, 'abc01234xyz')"),
-                                      (previous, "UPDATE t SET zone = 2"), (current, "SELECT zone FROM t WHERE zone = 1")]:
+                                      (previous, "UPDATE t SET zone = 2"), (previous, "SELECT zone FROM t WHERE zone = 1")]:
         cluster.control("stop")
         cluster.control("start")
         rows = must(cluster.connect(), statement)

@@ -441,3 +441,48 @@ fn a_write_by_way_of_the_parent_removes_stale_entries() {
         assert_eq!(answer(&cluster, &lookup), "3 4", "{table}");
     }
 }
+
+#[test]
+#[ignore = "run by make test-upgrade"]
+fn an_entry_that_the_previous_release_left_behind_leads_to_no_row() {
+    let old = &PathBuf::from(std::env::var_os("PREVIOUS_RELEASE").expect("the path of its binary"));
+    let cluster = upgraded_after(&format!(
+        "CREATE TABLE t (id int PRIMARY KEY, zone int, code text, digits text GENERATED ALWAYS AS ({DIGITS}) STORED)
+            PARTITION BY RANGE (id);
+        CREATE TABLE rest PARTITION OF t DEFAULT;
+        CREATE UNIQUE INDEX by_zone ON rest (zone, ({DIGITS})); CREATE INDEX ON t (code, upper(digits))"
+    ));
+    answer(&cluster, "INSERT INTO t SELECT id, id, 'abc01234xyz' FROM generate_series(1, 3) id");
+    cluster.kill(0);
+    restart(&cluster, 0, old);
+    answer(&cluster, "UPDATE t SET zone = 4, code = '7' WHERE id = 1; DELETE FROM t WHERE id = 2");
+    cluster.kill(0);
+    restart(&cluster, 0, Path::new(harness::PROGRAM));
+    let check = || {
+        assert_eq!(
+            answer(&cluster, "SELECT id FROM t WHERE zone IN (1, 2, 3, 4) ORDER BY 1"),
+            "1 3"
+        );
+        assert_eq!(answer(&cluster, "SELECT id FROM t WHERE zone = 1"), "");
+        assert_eq!(answer(&cluster, "SELECT id FROM t WHERE code = 'abc01234xyz'"), "3");
+        assert_eq!(answer(&cluster, "SELECT id FROM rest ORDER BY zone LIMIT 1"), "3");
+    };
+    check();
+    let upsert = |zone: u8, action: &str| {
+        let insert = format!("INSERT INTO rest VALUES (1{zone}, {zone}, 'abc01234xyz')");
+        answer(
+            &cluster,
+            &format!("{insert} ON CONFLICT (zone, ({DIGITS})) DO {action} RETURNING id"),
+        )
+    };
+    let update = "UPDATE SET zone = rest.zone";
+    assert_eq!([1, 2, 3].map(|zone| upsert(zone, update)), ["23505", "23505", "3"]);
+    assert_eq!([1, 2, 3].map(|zone| upsert(zone, "NOTHING")), ["23505", "23505", ""]);
+    let undo = "BEGIN; UPDATE t SET zone = 1, code = 'abc01234xyz' WHERE id = 1 RETURNING id;
+        INSERT INTO t VALUES (2, 2, 'abc01234xyz') RETURNING id; ROLLBACK";
+    assert_eq!(answer(&cluster, undo), "1 2");
+    cluster.run(&["finalize"]);
+    check();
+    assert!(answer(&cluster, "EXPLAIN SELECT id FROM t WHERE zone = 1").contains("by_zone"));
+    assert_eq!([1, 2, 3].map(|zone| upsert(zone, update)), ["11", "12", "3"]);
+}

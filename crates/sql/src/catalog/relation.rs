@@ -167,6 +167,15 @@ impl Relation {
                 .any(|it| self.outdated.contains(it))
     }
 
+    /// Whether the two releases may file a row under different entries. If so, release 0.2 may also
+    /// have left behind entries that are no row's.
+    pub fn is_outdated(&self, index: &Index) -> bool {
+        // An expression may use a generated column.
+        let uses_stale = |it| self.value_of(it).columns().iter().any(|&it| self.may_be_stale(it));
+        !self.outdated.is_empty()
+            && index.columns.iter().any(|&it| self.may_be_stale(it) || uses_stale(it))
+    }
+
     /// The conjuncts of the `WHERE` that a hidden column stands for.
     pub fn predicate(&self, condition: usize) -> Vec<Expr> {
         match self.value_of(condition) {

@@ -27,13 +27,7 @@ impl Run {
     ) -> Flow<()> {
         let table = &relation.table;
         let is_outdated = |index: &&Index| {
-            // An expression may use a generated column.
-            let mut columns = index
-                .columns
-                .iter()
-                .flat_map(|&it| [vec![it], relation.value_of(it).columns()].concat());
-            (index.kind != IndexKind::Plain || index.excludes())
-                && columns.any(|it| relation.may_be_stale(it))
+            (index.kind != IndexKind::Plain || index.excludes()) && relation.is_outdated(index)
         };
         let indexes = Vec::from_iter(table.indexes.iter().filter(is_outdated));
         // Only that release sends such a write to a participant, which cannot read the table.

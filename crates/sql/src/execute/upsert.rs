@@ -86,7 +86,12 @@ impl Run {
             breathe!(self, ROWS_AN_ACCESS);
         }
         let updates = matches!(write.action, Action::Upsert(_));
-        let found = self.occupants(relation, &spots, updates).await?;
+        let is_outdated = arbiters.iter().any(|index| relation.is_outdated(index));
+        let mut found = self.occupants(relation, &spots, updates || is_outdated).await?;
+        // An entry that release 0.2 has left behind leads to a row that has other values by now.
+        for (occupant, spot) in found.iter_mut().zip(spots.iter().flatten()) {
+            occupant.take_if(|row| is_outdated && !spots_of(row).contains(spot));
+        }
         if updates && write.is_shared {
             let commands =
                 self.changed_by(relation, found.iter().flatten().map(|row| &row[..])).await?;

@@ -351,9 +351,11 @@ impl Run {
             let verb =
                 if change.alters(&table.key) { Verb::Insert(stored) } else { Verb::Put(stored) };
             edits.push(spot, verb, new, Guard::Key);
-            indexes()
-                .filter(|index| moves_entry(change, index))
-                .for_each(|i| self.add_entry(relation, i, new, Verb::Insert, &mut edits));
+            for index in indexes().filter(|index| moves_entry(change, index)) {
+                // Release 0.2 may have left this very entry behind.
+                let verb = if relation.is_outdated(index) { Verb::Ensure } else { Verb::Insert };
+                self.add_entry(relation, index, new, verb, &mut edits);
+            }
             breathe!(self, ROWS_AN_ACCESS);
         }
         Ok(edits)

@@ -59,7 +59,7 @@ pub fn find_key_first(database: &Database, slots: &mut Slots, plan: &mut Plan) -
         let part = Expr::Apply(Op::Element, vec![Expr::Variable(slot), Expr::constant(position)]);
         Expr::equal(Expr::Column(column), part)
     });
-    scan.restrict(table, equalities.collect());
+    scan.restrict(&relation, equalities.collect());
     let found = (slot, Expr::Apply(Op::Subquery(Box::new(subquery)), Vec::new()));
     *plan = std::mem::replace(plan, Plan::row(Vec::new())).with_variables(vec![found]);
     Ok(())
@@ -69,7 +69,7 @@ fn narrowed(relation: &Relation, scan: &Scan, mut conditions: Vec<Expr>) -> Scan
     let mut scan = scan.clone();
     let implied: Vec<Expr> = conditions.iter().filter_map(without_cast).collect();
     conditions.extend(implied);
-    scan.restrict(&relation.table, conditions);
+    scan.restrict(relation, conditions);
     scan
 }
 

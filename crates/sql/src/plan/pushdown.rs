@@ -80,8 +80,8 @@ impl Pusher<'_> {
 
     fn prefer_order(&self, plan: &mut Plan, keys: &[SortKey]) {
         match &mut plan.operator {
-            Operator::Scan(scan) => {
-                scan.prefer_order(&self.database.schema.tables[&scan.table], keys)
+            Operator::Scan(scan) if let Ok(relation) = self.database.relation(scan.table) => {
+                scan.prefer_order(&relation, keys)
             }
             Operator::Project(exprs) if let Some(keys) = keys_below(exprs, keys) => {
                 self.prefer_order(&mut plan.inputs[0], &keys);

@@ -4,7 +4,7 @@ use serde::{Deserialize, Serialize};
 use shardline_transaction::Mode;
 
 use super::{Bound, Comparison, Expr, Op, Operator, Plan, Route, SortKey, ValueRange};
-use crate::catalog::{BucketWidth, Oid, Table};
+use crate::catalog::{BucketWidth, Oid, Relation, Table};
 
 /// The cost of reading a whole table, beside 0 for one key.
 const WHOLE_TABLE: usize = 1000;
@@ -144,17 +144,19 @@ impl Scan {
     }
 
     /// Adds movable conditions, and chooses the key again.
-    pub fn restrict(&mut self, table: &Table, added: Vec<Expr>) {
+    pub fn restrict(&mut self, relation: &Relation, added: Vec<Expr>) {
+        let table = &relation.table;
         let mut conditions = self.all_conditions(table);
         conditions.extend(added);
-        let best = self.candidates(table, conditions).min_by_key(|scan| scan.cost(table));
+        let best = self.candidates(relation, conditions).min_by_key(|scan| scan.cost(table));
         if let Some(best) = best {
             *self = best;
         }
     }
 
     /// For a scan under a `LIMIT`: chooses a key that has the order, if that reads no more rows than it must.
-    pub fn prefer_order(&mut self, table: &Table, keys: &[SortKey]) {
+    pub fn prefer_order(&mut self, relation: &Relation, keys: &[SortKey]) {
+        let table = &relation.table;
         let has_order = |scan: &Scan| scan.clone().try_order(table, keys, true);
         let is_as_good = |scan: &Scan| match scan.prefix.is_empty() {
             // Rows that fail another condition would be fetched one by one, perhaps all of them.
@@ -171,7 +173,7 @@ impl Scan {
             false => scan.cost(table) <= self.cost(table) + 1,
         };
         let found = (!has_order(self)).then(|| {
-            self.candidates(table, self.all_conditions(table))
+            self.candidates(relation, self.all_conditions(table))
                 .find(|it| is_as_good(it) && has_order(it))
         });
         if let Some(found) = found.flatten() {
@@ -179,9 +181,13 @@ impl Scan {
         }
     }
 
-    fn candidates(&self, table: &Table, conditions: Vec<Expr>) -> impl Iterator<Item = Scan> {
+    fn candidates(&self, relation: &Relation, conditions: Vec<Expr>) -> impl Iterator<Item = Scan> {
+        let table = &relation.table;
         let indexes = table.indexes.iter().enumerate().filter(|(_, index)| {
-            index.space.is_some() && index.is_valid && self.partition.is_none()
+            index.space.is_some()
+                && index.is_valid
+                && self.partition.is_none()
+                && !relation.is_outdated(index)
         });
         let keys = [None].into_iter().chain(indexes.map(|(position, _)| Some(position)));
         keys.map(move |index| self.by(table, index, conditions.clone()))

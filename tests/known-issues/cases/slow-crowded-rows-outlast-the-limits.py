@@ -5,7 +5,7 @@ simulator's timed seeds passes a limit. A change of the protocols redraws them, 
 """
 from harness import *
 
-KNOWN = [63093, 841004606, 100000079896, 50925, 100000063728]
+KNOWN = [100360000579]
 SEARCH = (100000070000, 200000)
 
 for first, count in [(seed, 1) for seed in KNOWN] + [SEARCH]:

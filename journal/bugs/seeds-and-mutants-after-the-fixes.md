@@ -1,0 +1,25 @@
+# Seeds and mutants after the fixes
+
+## New seeds
+
+66,000 were run, of the 200,000 that were planned. They start 360,000,000 into each of the ten ranges and of seven pipelined ones, and at 5,860,000,000.
+44,500 ran at 337ed92, 8,500 with the first version of the two fixes below, and 13,000 with the protocols of 7ea9134. **None lost a write, gave a wrong answer or panicked.** Three failed, all at 337ed92:
+
+| Seed | What happened | |
+|---|---|---|
+| 2360002111 | A partition was refused after one lost disk. | [Fixed](a-cluster-is-whole-while-a-copy-still-counts-as-lost.md) |
+| 100360000579 | A wait of 511 ms with no fault, and 519 ms at 7ea9134. Not traced. | [Open](two-stalls-passed-for-lock-queues.md) |
+| 1360003097 | A report waited 1,027 ms for a partial cut. | Open |
+
+That report read its snapshot at a primary which was cut off from its backup and arbiter. It could not confirm the snapshot, did not answer, and did not learn that it had been deposed.
+The report's node knew of the failover and could still reach it, so it waited out the timeout of its second try, 450 ms more. A fix would shorten that wait for a whole transaction once the partition has left the node. It has not been tried.
+
+With the protocols of 7ea9134, seeds 0 to 6,399 pass, [4733](an-old-transaction-waits-behind-chains-of-younger-ones.md) among them.
+
+## Mutants
+
+They were run between 337ed92 and 7ea9134. All 165 apply. The 9 that `rules.toml` excuses were not run, and the rest build. **150 were caught,** 11 of them only by stalling:
+`withdrawal-saved`, `prepare-before-lending`, `keep-rows`, `checkpoint-whole`, `last-chunk-logged`, `deadlock-victim`, `fork-votes-kept`, `relearn`, `long-speculation`, `replicas-witness`, `tombstone`.
+
+These 6 outlasted 400 seeds, and still need the full 20,000: `early-keeps-locks`, `image-saved`, `pause-participants`, `stamp-before`, `pin-term`, `early-catalog-recorded`.
+`early-keeps-locks` outlasted 2,500; the longer runs of the others did not finish.

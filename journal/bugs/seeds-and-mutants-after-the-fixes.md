@@ -22,4 +22,5 @@ They were run between 337ed92 and 7ea9134. All 165 apply. The 9 that `rules.toml
 `withdrawal-saved`, `prepare-before-lending`, `keep-rows`, `checkpoint-whole`, `last-chunk-logged`, `deadlock-victim`, `fork-votes-kept`, `relearn`, `long-speculation`, `replicas-witness`, `tombstone`.
 
 These 6 outlasted 400 seeds, and still need the full 20,000: `early-keeps-locks`, `image-saved`, `pause-participants`, `stamp-before`, `pin-term`, `early-catalog-recorded`.
-`early-keeps-locks` outlasted 2,500; the longer runs of the others did not finish.
+`early-keeps-locks` and `image-saved` outlasted 2,500; the longer runs of the others did not finish.
+`early-keeps-locks` and `stamp-before` once fell within four seeds, so their edits may no longer remove their rules. That has not been looked into.

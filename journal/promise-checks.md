@@ -244,3 +244,15 @@ No plan was run again for a better verdict.
   [the false alarm that its README names](../tests/faults/README.md#that-it-can-fail). The cluster came back, and its rows passed every check.
 - **46 and 48.** Healthy nodes that were short of CPU were failed over as slow hundreds of times, by partition, in `neighbours` alone. So most moves in `schema` and `big` were not judged; one removal cost 37 transactions 40001.
 - The checker's load ends on time, and several plans outlasted it. No disk was damaged (27), and the statements of 26 were not tried by hand. Changed tests were not read.
+
+## The known-issue cases that de1aba87 narrowed
+
+They were read by someone who did not change them, and tried on PostgreSQL 15.
+
+| Change | Judgement |
+|---|---|
+| `a-functions-literal-follows-the-time-zone` was removed | Right. After `SET TIME ZONE`, PL/pgSQL kept the old value, but gave the new one after `DISCARD PLANS`, a change of `search_path`, or another connection's `CREATE SCHEMA`. `CREATE TABLE` and `ANALYZE` did not change it. So PostgreSQL may give our answer at any call, and always does on a fresh connection. The old case did get one answer from an idle server, and `docs/sql.md` rightly keeps the difference. Functions in SQL, quoted or with `RETURN`, agree with ours. |
+| The cases of a record's field, an unused argument in a view, a draw beside a set, and a cursor's conditional subquery | Each old case has been fixed, and each new one shows what is left. The README still names them. |
+| `an-old-jdbc-array-starts-at-one.py` | As strict, by reading. The old statement is now refused, and the new one wants the same element of the stored array. |
+
+Attacking the fixes themselves found [a long series that ran out of memory](bugs/sql-a-long-series-beside-a-draw-runs-out-of-memory.md) and [a NULL that failed its domain](bugs/sql-a-rows-null-fails-its-domain-again.md).

@@ -29,3 +29,6 @@ The fields of an anonymous row lose theirs too, unless it is assigned to a recor
 ## Cost
 
 That refusal. A function with such a field is planned twice.
+
+A view or a `CHECK` of 0.2 that gives a polymorphic function such an expression, as in `negated(coalesce(a, a))`, now checks the result against the domain,
+as PostgreSQL does. So it can fail after an upgrade where it had worked.

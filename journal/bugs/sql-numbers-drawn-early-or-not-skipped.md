@@ -17,8 +17,10 @@ Beside bare sets, each input row gets one more row, which draws and is dropped.
 
 See [`volatile-calls.sql`](../../tests/known-issues/cases/volatile-calls.sql). No number is given twice.
 
-- None is skipped beside nested sets, a set of rows, or under `DISTINCT` with `ORDER BY`. PostgreSQL promises nothing of gaps: it skips none either for
+- None is skipped beside nested sets, a set of rows, a series under `LIMIT`, or when the sort needs the set or the number, as under `DISTINCT` with `ORDER BY`.
+  PostgreSQL promises nothing of gaps: it skips none either for
   `generate_series(1, 2) + 0`.
+- Within a lateral query, a subquery such as `(SELECT random())` that takes nothing from the rows runs for each outer row, and in PostgreSQL once. No fix has been tried.
 - A cursor whose calls cannot wait for their rows, as under `UNION` or `OFFSET`, draws early. It would take plans that can be suspended anywhere.
   Refusing it would break queries that only want distinct numbers.
 
@@ -28,4 +30,4 @@ See [`volatile-calls.sql`](../../tests/known-issues/cases/volatile-calls.sql). N
 
 ## Cost
 
-A `generate_series` beside `nextval` is made whole, even under a `LIMIT`. Three million such rows took 11 s in place of 10, in a debug build on a busy machine.
+A `generate_series` beside `nextval` was made whole, which [has been mended](sql-a-long-series-beside-a-draw-runs-out-of-memory.md).

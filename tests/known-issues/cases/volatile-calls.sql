@@ -10,3 +10,10 @@ BEGIN
 DECLARE c CURSOR FOR SELECT nextval('s') UNION ALL SELECT nextval('s')
 FETCH c
 SELECT nextval('s')
+
+-- case a-draw-beside-a-limited-series-leaves-no-gap
+CREATE SEQUENCE s
+SELECT nextval('s'), generate_series(1, 2) FROM generate_series(1, 2) LIMIT 4
+
+-- case a-random-subquery-runs-for-each-lateral-row
+SELECT count(DISTINCT r) FROM generate_series(1, 4) n, LATERAL (SELECT (SELECT random()) r, generate_series(1, n)) l

@@ -78,6 +78,11 @@ impl Binder<'_> {
         }
     }
 
+    /// Whether it is the row type of a table or a view.
+    pub fn is_relation_row(&self, ty: Type) -> bool {
+        ty.user_oid().is_some_and(|id| !self.database.schema.types.contains_key(&Oid(id)))
+    }
+
     /// A row as an array, and its fields.
     fn opened(&mut self, value: Typed) -> Result<(Expr, RowType)> {
         self.remember_fields(&value);
@@ -169,7 +174,13 @@ impl Binder<'_> {
             return Err(error!(CANNOT_COERCE, "cannot cast type record to {ty}")
                 .with_detail(format!("Input has too {amount} columns.")));
         }
-        let exprs = values.into_iter().zip(fields.iter()).map(|(it, to)| convert(self, it, to.ty));
+        // A relation's row is never stored as one value, and may hold an outer join's NULL.
+        // So a domain that a field has already is not checked again.
+        let is_relation = self.is_relation_row(ty);
+        let exprs = values.into_iter().zip(fields.iter()).map(|(it, to)| {
+            let is_checked = is_relation && it.declared() == to.ty;
+            convert(self, it, if is_checked { to.ty.without_domain() } else { to.ty })
+        });
         let array = Expr::Apply(Op::Array, exprs.collect::<Result<_>>()?);
         Ok(Expr::Apply(Op::Record(fields), vec![array]))
     }
@@ -195,7 +206,9 @@ impl Binder<'_> {
         // A definition's names may not cover the columns that a relation has been given since.
         let mut fields = match value.ty == to {
             true => {
-                exprs.iter().zip(own.iter()).map(|(it, of)| Typed::new(it.clone(), of.ty)).collect()
+                let declared = self.row_type(to)?.filter(|it| it.len() == own.len());
+                let fields = exprs.iter().zip(declared.as_ref().unwrap_or(own).iter());
+                fields.map(|(it, of)| Typed::new(it.clone(), of.ty)).collect()
             }
             false => values(self.fields_of(value.clone())?),
         };

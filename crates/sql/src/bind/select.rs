@@ -170,7 +170,7 @@ impl Binder<'_> {
             let mut exprs: Vec<_> = exprs.chain(&mut arrangement.exprs).collect();
             let count = exprs.len();
             plan = match count == outputs {
-                true => self.expand_targets(plan, &mut exprs),
+                true => self.expand_targets(plan, &mut exprs, arrangement.order.is_limited()),
                 false => self.expand_sets(plan, &mut exprs, count),
             };
         }
@@ -560,7 +560,7 @@ impl Binder<'_> {
                 let columns = distinct_on.iter().map(|&key| positions[key]).collect();
                 plan = plan.then(Operator::Distinct(columns));
             }
-            plan = self.expand_targets(plan, &mut Vec::from_iter(&mut outputs));
+            plan = self.expand_targets(plan, &mut Vec::from_iter(&mut outputs), order.is_limited());
         }
         // As in PostgreSQL, functions are called for the rows that `OFFSET` skips too.
         if order.offset != Expr::NULL && outputs.iter().any(Expr::is_volatile) {

@@ -1,7 +1,7 @@
 //! Set-returning functions in a select list. Each is bound as a placeholder, and becomes a column of
 //! an `Expand` once the query's grouping and windows are in place.
 
-use shardline_value::{Result, Value};
+use shardline_value::{Function, Interval, Result, Type, Value, resolve_operator};
 
 use super::Binder;
 use super::select::Targets;
@@ -11,6 +11,22 @@ use crate::refuse;
 
 pub fn has_set(expr: &Expr) -> bool {
     expr.contains(&|expr| matches!(expr, Expr::Apply(Op::Set(_), _)))
+}
+
+/// The start, stop and step that give one row, for a series that adds with this function.
+fn series_of_one(add: Function) -> Option<[Value; 3]> {
+    let (one, tick) = (Value::Numeric(1.into()), Interval { months: 0, days: 0, micros: 1 });
+    let kinds = [
+        (Type::INT4, Value::Int(1), Type::INT4, Value::Int(1)),
+        (Type::INT8, Value::Int(1), Type::INT8, Value::Int(1)),
+        (Type::NUMERIC, one.clone(), Type::NUMERIC, one),
+        (Type::TIMESTAMP, Value::Timestamp(0), Type::INTERVAL, Value::Interval(tick)),
+        (Type::TIMESTAMPTZ, Value::TimestampTz(0), Type::INTERVAL, Value::Interval(tick)),
+    ];
+    let (_, start, _, step) = kinds.into_iter().find(|&(ty, _, by, _)| {
+        resolve_operator("+", Some(ty), by).is_ok_and(|it| it.routine == add)
+    })?;
+    Some([start.clone(), start, step])
 }
 
 impl Binder<'_> {
@@ -56,7 +72,12 @@ impl Binder<'_> {
 
     /// Expands the sets of a select list. If they are bare, PostgreSQL draws the list's numbers once
     /// more after their last row. So each input row gets a further row, which is dropped once it has drawn.
-    pub(super) fn expand_targets(&mut self, mut plan: Plan, exprs: &mut [&mut Expr]) -> Plan {
+    pub(super) fn expand_targets(
+        &mut self,
+        mut plan: Plan,
+        exprs: &mut [&mut Expr],
+        is_limited: bool,
+    ) -> Plan {
         let (database, count) = (self.database, exprs.len());
         let draws = |it: &Expr| {
             it.is_volatile() && !has_set(it) && only_draws(database, &Plan::row(vec![it.clone()]))
@@ -65,8 +86,11 @@ impl Binder<'_> {
             Expr::Apply(Op::Set(_), arguments) => !arguments.iter().any(has_set),
             _ => !has_set(it),
         };
+        // The draws would come between a limit and its series, which could then not be cut short.
+        let is_cut =
+            |it: &Expr| is_limited && matches!(it, Expr::Apply(Op::Set(Generator::Series(_)), _));
         if !(exprs.iter().any(|it| has_set(it))
-            && exprs.iter().all(|it| is_plain(it))
+            && exprs.iter().all(|it| is_plain(it) && !is_cut(it))
             && exprs.iter().any(|it| draws(it)))
         {
             return self.expand_sets(plan, exprs, count);
@@ -74,8 +98,18 @@ impl Binder<'_> {
         let array = |items: &[Value]| Expr::Constant(Value::Array(items.into()));
         let is_last = Expr::Column(plan.width);
         plan = plan.expand(Generator::Elements, vec![array(&[false.into(), true.into()])], 1);
+        let sets = Vec::from_iter(exprs.iter().filter(|it| has_set(it)));
+        let is_lone = sets.iter().all(|it| *it == sets[0]);
         for expr in exprs.iter_mut() {
-            if let Expr::Apply(Op::Set(generator), arguments) = expr {
+            // A lone series is not made whole, since it may be of any length.
+            if let Expr::Apply(Op::Set(Generator::Series(add)), arguments) = expr
+                && let Some(last) = series_of_one(*add).filter(|_| is_lone)
+            {
+                for (argument, last) in arguments.iter_mut().zip(last) {
+                    let choices = vec![is_last.clone(), Expr::Constant(last), argument.clone()];
+                    *argument = Expr::Apply(Op::Case, choices);
+                }
+            } else if let Expr::Apply(Op::Set(generator), arguments) = expr {
                 let items = self.set_as_array(*generator, std::mem::take(arguments));
                 let items =
                     Expr::Apply(Op::Case, vec![is_last.clone(), array(&[Value::Null]), items]);

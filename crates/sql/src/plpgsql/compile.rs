@@ -426,8 +426,14 @@ impl<'a> Compiler<'a> {
                 let mut types: Vec<Type> =
                     self.routine.columns().iter().map(|column| column.ty).collect();
                 // An argument that is passed on may be an outer join's NULL, whatever its domain says.
-                if self.routine.element.is_some() && matches!(tree.root(), Node::SelectStmt(_)) {
-                    let given = binder.with_domains(rows.clone()).columns;
+                // So may a field of a relation's row.
+                let passes_on =
+                    self.routine.element.is_some() || self.routine.returns_rows_of.is_some();
+                if passes_on && matches!(tree.root(), Node::SelectStmt(_)) {
+                    let given = match whole_row {
+                        Some(_) => rows.columns.clone(),
+                        None => binder.with_domains(rows.clone()).columns,
+                    };
                     for (ty, _) in types.iter_mut().zip(given).filter(|(ty, it)| **ty == it.ty) {
                         *ty = ty.without_domain();
                     }
@@ -744,6 +750,8 @@ pub(super) fn stores(
     };
     let stores = targets.iter().enumerate().map(|(position, Target { slot, field })| {
         let variable = &variables[slot.0];
+        let is_unstored = variable.name != "new"
+            && variable.row_type.is_some_and(|it| binder.is_relation_row(it));
         let mut column = |position, ty| binder.convert(output(position), ty);
         let value = match (&variable.shape, field) {
             (&Shape::Scalar(ty), None) if targets.len() == 1 && is_packed(columns, ty) => {
@@ -762,9 +770,12 @@ pub(super) fn stores(
             }
             (Shape::Record(Some(fields)), None) if targets.len() == 1 => {
                 // A `record` takes them as they are, even an outer join's NULL.
-                let ty =
-                    |it: Type| if variable.row_type.is_some() { it } else { it.without_domain() };
-                let values = fields.iter().enumerate().map(|(at, field)| column(at, ty(field.ty)));
+                // So does a relation's row if they have its domains, but for `NEW`, which is stored.
+                let values = fields.iter().enumerate().map(|(at, field)| {
+                    let is_checked = variable.row_type.is_none()
+                        || is_unstored && columns.get(at).is_some_and(|it| it.ty == field.ty);
+                    column(at, if is_checked { field.ty.without_domain() } else { field.ty })
+                });
                 variable_of(fields, values.collect::<Result<_>>()?)
             }
             (Shape::Record(Some(fields)), Some(name)) => {

@@ -186,7 +186,9 @@ impl Interpreter<'_> {
 
     pub(super) async fn return_dynamic(&self, source: &Source) -> Flow<()> {
         let (columns, rows, _) = self.rows(source, false).await?;
-        let (wanted, database) = (self.current()?.routine.columns(), self.run.database());
+        let current = self.current()?;
+        let routine = &current.routine;
+        let (wanted, database) = (routine.columns(), self.run.database());
         let mut binder = Binder::new(&database, Vec::new());
         let given = columns.iter().enumerate().map(|(at, it)| Typed::new(Expr::Column(at), it.ty));
         let mismatch =
@@ -201,7 +203,12 @@ impl Interpreter<'_> {
             }
             _ if columns.len() == wanted.len() => given
                 .zip(&wanted)
-                .map(|(it, to)| binder.convert(it, to.ty))
+                .zip(columns.iter())
+                .map(|((it, to), from)| {
+                    // A relation's row may hold an outer join's NULL.
+                    let is_checked = routine.returns_rows_of.is_some() && from.ty == to.ty;
+                    binder.convert(it, if is_checked { to.ty.without_domain() } else { to.ty })
+                })
                 .collect::<Result<_>>()?,
             _ => return Err(mismatch().into()),
         };

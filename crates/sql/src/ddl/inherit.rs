@@ -267,6 +267,8 @@ impl Editor<'_> {
                 .foreign_keys
                 .iter()
                 .filter(|own| own.columns == columns && rules(own) == rules(key))
+                // A copy goes with its original, so it cannot stand for another key too.
+                .filter(|own| self.schema.inherited.get(&own.id).is_none_or(|it| *it == key.id))
                 // An earlier release has let a copy be deferred by itself.
                 .filter(|own| own.deferral == key.deferral || self.run.is_restoring())
                 .min_by_key(|own| own.deferral != key.deferral);

@@ -17,4 +17,8 @@ After the step it keeps only those that its commit relies on (`Txn::release_defi
 Such a step takes a round trip more, and a later one may be run again three times too. `Op::ReleaseDefinitions` is new in cluster version 3.
 
 ## What is left
-The locks stay before `cluster finalize`, after a step that is canceled, and in a block that has since locked tables for a change of its own.
+Before `cluster finalize` the locks stay, since 0.2 has no op that frees them; see `an-idle-block-holds-off-changes-until-finalize.py`. A canceled step ends its block, which frees them.
+A block's own change pins them only once its commit has begun.
+
+A change takes its locks on the definers before it waits for its table's users. If one of those then asks to hold off any change, they are in a deadlock that neither PostgreSQL nor 0.2 has;
+see `a-block-that-holds-off-changes-deadlocks.py`. A change that is sent whole is run again unseen, and one in a block gets `40P01`. This used to be possible only the first time that a block asked, and now is at each step.

@@ -33,7 +33,7 @@ The same again for 337ed92, which has most of the later fixes too. Kestrel is 11
 **Availability.** After two of a partition's nodes have restarted, recovery also waits for up to six other members. Commits to published tables need partition 0.
 A full backup replica stops inserts at its primary. Expiry goes by the slowest clock. Replacing a function or a type, or revoking a right, gives `40001` to the open
 transactions that have used it. A cluster on one machine syncs twice for each commit. `backup` and `restore` first build the schema, which takes time.
-Additions to a hot row [queue, and can deadlock](sql-a-deferred-trigger-gets-part-of-a-row.md#cost), if they fire a `DEFERRABLE` trigger.
+A deferred trigger's function that is [replaced to read more columns](sql-a-deferred-trigger-gets-part-of-a-row.md#cost) fails the transactions whose additions have yet to fire it.
 
 **Formats and protocols.** All new messages and records wait for cluster version 3, so the fixes that need them do too.
 
@@ -272,7 +272,7 @@ over a function that writes, and a binary array whose lower bound is not 1, unle
 - [A pipeline was refused after it had committed](clients-a-pipeline-is-refused-after-its-commit.md)
 - [A held cursor in a pipeline ran too early](clients-a-held-cursor-in-a-pipeline-runs-early.md)
 - [Small differences in portals, cursors and `LOCK`](clients-small-differences-in-sessions.md)
-- [A deferred trigger was given part of a row](sql-a-deferred-trigger-gets-part-of-a-row.md)
+- [A deferred trigger was given part of a row](sql-a-deferred-trigger-gets-part-of-a-row.md), and its first fix made additions queue
 - [A procedure that had committed was said to have written nothing](clients-a-procedure-is-said-to-have-written-nothing.md)
 - [A locking cursor was refused after it updated its own row](sql-a-locking-cursor-is-refused-after-a-write.md)
 - [A cursor's stable function saw later writes to a reference table](sql-a-cursor-sees-later-reference-rows.md)

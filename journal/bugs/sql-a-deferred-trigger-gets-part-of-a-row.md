@@ -13,26 +13,31 @@ That is decided when the update is planned, but a deferred trigger's function is
 
 ## Fix
 
-A `DEFERRABLE` trigger counts as reading every column.
+An update that takes an exclusive lock gives a `DEFERRABLE` trigger whole rows. An addition keeps its escrow lock, and its event says
+which columns it has (`execute/partial_rows.rs`). If the function reads another when it fires, the transaction fails:
+with `40001`, or with `55006` if it has changed the schema itself.
+
+Partitions mark events from cluster version 3 on. Until then the coordinator does, by what the function reads when the event is deferred.
 
 ## Test
 
-The end of `sql/deferred.slt`. The same statements logged `(,,100)` for both rows without the fix.
+`partial_rows.rs` among the engine's tests, and the end of `sql/deferred.slt`, which logged `(,,)` for the old row without the fix.
 
 ## Cost
 
-Additions to a table with a `DEFERRABLE` trigger on `UPDATE` take an exclusive lock, as they already did if it read the counter.
-So blocks queue for a hot row, and those that take two in opposite orders deadlock, as in PostgreSQL. `UPDATE OF` other columns avoids it.
+PostgreSQL would commit those transactions. To replace the function after an addition in one transaction, first run `SET CONSTRAINTS ALL IMMEDIATE`.
+Until the cluster is upgraded, any update may be refused so if a newly read column was NULL, or if it changed nothing. A coordinator that runs 0.2 still has the bug.
+Each such event looks through its function's plans once more, which has not been measured.
 
-Commits in 2 s, by 16 clients of three nodes, with a trigger that reads only the key. One run each, of a test build with the fix on a crowded machine, so only the ratios count.
+## What failed: additions queued
 
-| Each transaction adds to | `NOT DEFERRABLE`, which is how both were locked before | `INITIALLY DEFERRED` |
+At first every `DEFERRABLE` trigger counted as reading every column. So additions took an exclusive lock, which broke promise 53:
+blocks queued for a hot row, and those that took two in opposite orders deadlocked. `additions_that_fire_a_deferred_trigger_do_not_queue` shows it.
+
+Commits in 2 s under that fix, by 16 clients of three nodes, with a trigger that reads only the key. One run each, of a test build on a crowded machine, so only the ratios count.
+
+| Each transaction adds to | `NOT DEFERRABLE` | `INITIALLY DEFERRED` |
 |---|---|---|
 | One row, in one message | 7,920 | 8,060 |
 | One row, in a block of three messages | 3,318 | **602** |
 | Two rows in either order, in a block | 2,296 | **202**, and as many `40P01` |
-
-Before the fix the deferred trigger had 71% and 91% of the other's commits in those blocks, and no errors.
-
-So promise 53 is missed for such blocks, which `tests/known-issues/cases/a-deferred-trigger-makes-additions-queue.py` shows.
-Transactions that are sent whole still commit at the hot row: 545 of 600 that also wrote another shard did, and 547 before the fix.

@@ -6,7 +6,7 @@ use super::row::record;
 use super::scope::Name;
 use super::target::Target;
 use super::{Binder, Rows, Shape, Typed};
-use crate::catalog::{Database, Deferral, Definition, Oid, Operation, Table, Timing, Trigger};
+use crate::catalog::{Database, Definition, Oid, Operation, Table, Timing, Trigger};
 use crate::plan::{Action, Expr, Op, Operator, Plan, RowTriggers, StatementTriggers, Write};
 use crate::plpgsql::Firing;
 
@@ -155,9 +155,7 @@ impl<'a> Binder<'a> {
             write.triggers.need_coordinator |=
                 condition.is_some_and(|it| !it.is_ok_and(|it| !it.waits()));
             if after.contains(&(operation, trigger)) {
-                // Its function may have been replaced by the time that a deferred one fires.
                 let read = known
-                    .filter(|_| self.database.schema.deferral_of(trigger) == Deferral::Never)
                     .map(|(function, firing)| function.columns_read(firing, table.columns.len()));
                 write.triggers.columns_read.extend(read.unwrap_or_else(everything));
                 continue;

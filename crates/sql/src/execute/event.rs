@@ -30,7 +30,7 @@ pub enum Cause {
     Duplicate { index: Oid, row: Row },
     /// A row has new values in the elements of an exclusion constraint.
     Exclusion { index: Oid, row: Row },
-    /// An `AFTER` trigger is due. One for a statement has no rows.
+    /// An `AFTER` trigger is due. One for a statement has no rows. See also `partial_rows`.
     Trigger {
         trigger: Oid,
         operation: Operation,
@@ -154,7 +154,8 @@ impl Run {
             if position >= self.due_events.get()
                 && deferral.is_some_and(|(id, deferral)| self.is_deferred(id, deferral))
             {
-                self.defer_event(self.events.borrow()[position].clone())?;
+                let event = self.events.borrow()[position].clone();
+                self.defer_event(event)?;
             } else {
                 due.push(position);
             }

@@ -32,6 +32,7 @@ mod operators;
 mod order;
 mod outdated;
 mod page;
+mod partial_rows;
 mod partition;
 mod publish;
 mod recheck;

@@ -28,7 +28,7 @@ impl Change<'_> {
 }
 
 impl Run {
-    fn trigger(&self, id: Oid) -> Result<Rc<Firing>> {
+    pub(super) fn trigger(&self, id: Oid) -> Result<Rc<Firing>> {
         self.database()
             .function(id)?
             .firing
@@ -193,6 +193,7 @@ impl Run {
         if !self.database.borrow().schema.triggers.contains_key(trigger) {
             return Ok(());
         }
+        self.check_has_columns(&event.cause)?;
         let firing = self.trigger(*trigger)?;
         let around = || self.events_around(position, event.table, *operation);
         // If cascades have queued a statement trigger again, it waits for the last of them.

@@ -83,7 +83,9 @@ impl Run {
             {
                 // No trigger reads the columns that have changed.
                 Tried::Done if write.triggers.queue_events() => {
+                    let first = self.events.borrow().len();
                     Box::pin(self.after_update(write, relation, &row, &row)).await?;
+                    self.mark_partial_rows(write, first);
                     return Ok(sink(&row)?);
                 }
                 Tried::Done => return Ok(sink(&row)?),
@@ -94,7 +96,9 @@ impl Run {
         let Some(stored) = self.get(space, bytes, Mode::Exclusive).await? else {
             return Ok(true);
         };
-        relation.decode(bytes, &stored, wanted, &mut row);
+        // Its function may have been replaced by the time that a deferred trigger fires.
+        let is_whole = self.has_deferrable_trigger(write);
+        relation.decode(bytes, &stored, |column| is_whole || wanted(column), &mut row);
         if !frame.holds(&scan.conditions, &row)? {
             return Ok(true);
         }

@@ -300,6 +300,10 @@ impl Function {
         )
     }
 
+    pub fn is_all_planned(&self) -> bool {
+        self.units.iter().all(|unit| matches!(unit, Ok(Unit { plan: Some(_), .. })))
+    }
+
     /// The table's columns that a row trigger may read, if its result is ignored.
     pub fn columns_read(&self, firing: &Firing, width: usize) -> Vec<usize> {
         let (mut columns, mut rows) = (Vec::new(), 0);

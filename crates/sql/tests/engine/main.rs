@@ -15,6 +15,7 @@ mod locks;
 mod node;
 mod online;
 mod parse_fields;
+mod partial_rows;
 mod partitioned;
 mod queues;
 mod range_locks;

@@ -15,17 +15,19 @@ For a partition with an outdated definition, the write reads the stored values.
 
 A node of 0.2 does the same to rows that this release has written. So no plan reads such an index at all, and an upsert compares the row
 that an entry leads to: it used to update that row, or skip its own. A row may also take back an entry that it has left, which gave `23505`
-even in an index that is not unique. This goes for every table, since a partition may have been detached.
+even in an index that is not unique. A foreign key's check reads the parent's row too, since it used to admit an orphan. This goes for every table, since a partition may have been detached.
 
 Still open, until `cluster finalize`: a statement that 0.2 runs reads such entries, which no later release can prevent. The case is
-`an-old-node-leaves-an-index-entry`. On any node, such an entry of a unique index refuses another row with `23505`, and passes for the parent of a foreign key, which the rebuild then reports.
+`an-old-node-leaves-an-index-entry`. On any node, such an entry of a unique index refuses another row with `23505`. It also passes for a parent if the foreign key
+names the partition itself and is checked by a participant, which may not have the row. The rebuild reports such an orphan.
 In 2,500 random writes by way of two nodes, one of each release, the newer gave 1,785 wrong answers before this and none after. The older still gave some.
 
 ## Test
 
-`a_write_by_way_of_the_parent_removes_stale_entries` and `an_entry_that_the_previous_release_left_behind_leads_to_no_row`, in `upgrade`.
+`a_write_by_way_of_the_parent_removes_stale_entries` and `an_entry_that_the_previous_release_left_behind_leads_to_no_row` and `…_is_no_parent`, in `upgrade`.
 
 ## Cost
 
 Until the rebuild, one more read for each row that is updated or deleted by way of the parent of such a partition.
 A query scans and locks the table where it would have read such an index by its leading columns, or by an outdated generated column.
+A check of a foreign key to such an index makes two more reads, and holds a shared lock on the parent's row.

@@ -486,3 +486,28 @@ fn an_entry_that_the_previous_release_left_behind_leads_to_no_row() {
     assert!(answer(&cluster, "EXPLAIN SELECT id FROM t WHERE zone = 1").contains("by_zone"));
     assert_eq!([1, 2, 3].map(|zone| upsert(zone, update)), ["11", "12", "3"]);
 }
+
+#[test]
+#[ignore = "run by make test-upgrade"]
+fn an_entry_that_the_previous_release_left_behind_is_no_parent() {
+    let old = &PathBuf::from(std::env::var_os("PREVIOUS_RELEASE").expect("the path of its binary"));
+    let cluster = upgraded_after(&format!(
+        "CREATE TABLE t (id int PRIMARY KEY, zone int, code text, digits text GENERATED ALWAYS AS ({DIGITS}) STORED,
+            UNIQUE (id, zone, digits)) PARTITION BY RANGE (id);
+        CREATE TABLE rest PARTITION OF t DEFAULT;
+        CREATE TABLE of_root (id int, zone int, digits text, FOREIGN KEY (id, zone, digits) REFERENCES t (id, zone, digits));
+        CREATE TABLE of_leaf (LIKE of_root, FOREIGN KEY (id, zone, digits) REFERENCES rest (id, zone, digits))"
+    ));
+    answer(&cluster, "INSERT INTO t SELECT generate_series(1, 3), 1, 'abc01234xyz'");
+    cluster.kill(0);
+    restart(&cluster, 0, old);
+    answer(&cluster, "UPDATE t SET zone = 2 WHERE id = 1; DELETE FROM t WHERE id = 2");
+    cluster.kill(0);
+    restart(&cluster, 0, Path::new(harness::PROGRAM));
+    for child in ["of_root", "of_leaf"] {
+        let insert =
+            |id: u8| answer(&cluster, &format!("INSERT INTO {child} VALUES ({id}, 1, '0')"));
+        assert_eq!([1, 2, 3, 4].map(insert), ["23503", "23503", "", "23503"], "{child}");
+    }
+    cluster.run(&["finalize"]);
+}

@@ -287,7 +287,7 @@ impl Run {
         Ok(self.perform(&self.frame(values), plan, is_count_needed).await? > 0)
     }
 
-    fn orphan(&self, child: &Relation, key: &ForeignKey, row: &[Value]) -> SqlError {
+    pub(super) fn orphan(&self, child: &Relation, key: &ForeignKey, row: &[Value]) -> SqlError {
         let (name, table) = (&key.name, &child.table.name);
         let parent = &self.database().schema.tables[&key.parent].name.clone();
         let described = self.describe_key(child, row, &key.columns);

@@ -7,6 +7,7 @@ use shardline_transaction::Mode;
 use shardline_value::{SqlError, Value};
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
+use super::access::{Spot, Verb};
 use super::{Buffer, Change, Flow, Frame, Run};
 use crate::catalog::{Index, IndexKind, Relation};
 use crate::error;
@@ -82,6 +83,32 @@ impl Run {
             }
         }
         Ok(())
+    }
+
+    /// Whether a table or one of its leaves has an entry at `spot` that release 0.2 has left behind.
+    pub(super) async fn is_left_behind(&self, root: &Relation, spot: &Spot) -> Flow<bool> {
+        // A participant may not have the row.
+        if !self.is_coordinator {
+            return Ok(false);
+        }
+        let get = async |spot: Spot| -> Flow<_> {
+            let answers = self.exchange(vec![spot.access(Verb::Get(Mode::Shared))]).await?;
+            Ok(answers.into_iter().flat_map(|it| it.into_rows()).next())
+        };
+        for &id in [root.table.id].iter().chain(&root.leaves) {
+            let relation = self.database.borrow().relation(id)?;
+            let index = relation.table.indexes.iter().find(|it| it.space == Some(spot.space));
+            if let Some(index) = index.filter(|it| relation.is_outdated(it))
+                && let Some(key) = get(spot.clone()).await?
+            {
+                let row = get(Spot::of_key(self, &relation, &key)).await?;
+                let row = row.map(|stored| relation.decode_whole(&key, &stored));
+                return Ok(
+                    row.is_none_or(|it| Spot::of_entry(self, &relation, index, &it) != *spot)
+                );
+            }
+        }
+        Ok(false)
     }
 
     /// Each as it is stored, followed by what it should be. It also counts all the rows.

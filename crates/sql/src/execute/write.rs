@@ -443,6 +443,11 @@ impl Run {
             self.check_match(child, key, new)?;
             let values = key.columns.iter().map(|&column| new[column].clone());
             if let Some((spot, verb)) = self.parent_probe(&parent, key, values)? {
+                if !parent.outdated.is_empty()
+                    && Box::pin(self.is_left_behind(&parent, &spot)).await?
+                {
+                    return Err(self.orphan(child, key, new).into());
+                }
                 edits.push(spot, verb, new, Guard::Parent(key));
             }
             breathe!(self, ROWS_AN_ACCESS);

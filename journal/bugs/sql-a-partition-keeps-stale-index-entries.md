@@ -16,6 +16,7 @@ For a partition with an outdated definition, the write reads the stored values.
 A node of 0.2 does the same to rows that this release has written. So no plan reads such an index at all, and an upsert compares the row
 that an entry leads to: it used to update that row, or skip its own. A row may also take back an entry that it has left, which gave `23505`
 even in an index that is not unique. A foreign key's check reads the parent's row too, since it used to admit an orphan. This goes for every table, since a partition may have been detached.
+At first a reference table's index then got no new entries, since the catalog ignored that kind of write. `a_reference_tables_outdated_index_is_kept_up` shows it.
 
 Still open, until `cluster finalize`: a statement that 0.2 runs reads such entries, which no later release can prevent. The case is
 `an-old-node-leaves-an-index-entry`. On any node, such an entry of a unique index refuses another row with `23505`. It also passes for a parent if the foreign key

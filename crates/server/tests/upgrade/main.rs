@@ -511,3 +511,15 @@ fn an_entry_that_the_previous_release_left_behind_is_no_parent() {
     }
     cluster.run(&["finalize"]);
 }
+
+#[test]
+#[ignore = "run by make test-upgrade"]
+fn a_reference_tables_outdated_index_is_kept_up() {
+    let cluster = upgraded_after(&format!(
+        "CREATE TABLE t (id int PRIMARY KEY, code text); CREATE UNIQUE INDEX ON t (({DIGITS}));
+        SELECT create_reference_table('t')"
+    ));
+    assert_eq!(answer(&cluster, "INSERT INTO t VALUES (1, '7')"), "");
+    assert_eq!(answer(&cluster, "INSERT INTO t VALUES (2, '7')"), "23505");
+    assert_eq!(answer(&cluster, "TABLE t"), "1");
+}

@@ -488,8 +488,10 @@ impl Run {
             };
             let earlier = changes.as_bytes().len();
             match verb {
-                Verb::Insert(_) if answer == Answer::Failed => is_refused = true,
-                Verb::Insert(row) | Verb::Put(row) => changes.put(space, &key, &row),
+                Verb::Insert(_) | Verb::Ensure(_) if answer == Answer::Failed => is_refused = true,
+                Verb::Insert(row) | Verb::Ensure(row) | Verb::Put(row) => {
+                    changes.put(space, &key, &row)
+                }
                 Verb::Delete | Verb::DeleteIf(_) => changes.delete(space, &key),
                 _ => {}
             }

@@ -17,3 +17,9 @@ SELECT nextval('s'), generate_series(1, 2) FROM generate_series(1, 2) LIMIT 4
 
 -- case a-random-subquery-runs-for-each-lateral-row
 SELECT count(DISTINCT r) FROM generate_series(1, 4) n, LATERAL (SELECT (SELECT random()) r, generate_series(1, n)) l
+
+-- case two-equal-sets-are-one-call
+CREATE TABLE t (a int)
+CREATE FUNCTION f() RETURNS SETOF int LANGUAGE sql AS 'INSERT INTO t VALUES (1) RETURNING a'
+SELECT f(), f()
+SELECT count(*) FROM t

@@ -436,6 +436,31 @@ fn rows_that_depend_on_the_role_or_a_setting_are_not_fetched_after_it_changes() 
 }
 
 #[test]
+fn a_portal_goes_on_after_a_change_of_setting_that_cannot_alter_its_rows() {
+    let cluster = Cluster::start(1);
+    let mut client = cluster.connect(0);
+    let schema = "CREATE TABLE paid AS SELECT generate_series(1, 14) AS id; SET app.zone = 1";
+    client.batch_execute(schema).unwrap();
+    for (query, change) in [
+        (
+            "INSERT INTO paid VALUES (1), (2) RETURNING current_setting('app.zone')",
+            "SET LOCAL app.zone = 2",
+        ),
+        (
+            "WITH s AS (SELECT set_config('app.zone', '2', true))
+             SELECT current_setting('app.zone') FROM s, paid ORDER BY id",
+            "",
+        ),
+    ] {
+        let mut transaction = client.transaction().unwrap();
+        let portal = transaction.bind(query, &[]).unwrap();
+        let first: String = transaction.query_portal(&portal, 1).unwrap()[0].get(0);
+        transaction.batch_execute(change).unwrap();
+        assert_eq!(transaction.query_portal(&portal, 1).unwrap()[0].get::<_, &str>(0), first);
+    }
+}
+
+#[test]
 fn a_cursors_stable_function_reads_a_reference_table_as_of_the_opening() {
     let cluster = Cluster::start(1);
     let mut client = cluster.connect(0);

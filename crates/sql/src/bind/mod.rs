@@ -118,7 +118,9 @@ pub struct Binder<'a> {
     marked_queries: Option<Vec<Slot>>,
     /// Whether a subquery that locks is also sorted or limited.
     has_sorted_lock: bool,
-    /// Whether one is joined to something, which may repeat its rows.
+    /// When such rows are locked, if another subquery sorts them afterwards.
+    inner_sort_pace: Option<crate::plan::Pace>,
+    /// Whether a subquery that locks is joined to something, which may repeat its rows.
     has_joined_lock: bool,
     has_locking_clause: bool,
 }
@@ -206,6 +208,7 @@ impl<'a> Binder<'a> {
             is_fetched: false,
             marked_queries: None,
             has_sorted_lock: false,
+            inner_sort_pace: None,
             has_joined_lock: false,
             has_locking_clause: false,
         }

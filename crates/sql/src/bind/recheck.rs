@@ -59,6 +59,15 @@ fn make_clauses_a_subquerys(plan: &mut Plan) -> bool {
 
 impl Binder<'_> {
     pub(super) fn note_locking_subquery(&mut self, plan: &mut Plan) {
+        let is_locked = |it: &Plan| matches!(&it.operator, Operator::Scan(scan) if scan.clause == Some(Clause::Subquery));
+        let sorts_locked_rows = |it: &Plan| {
+            matches!(&it.operator, Operator::Order(order) if !order.keys.is_empty())
+                && it.contains(&is_locked)
+        };
+        if self.inner_sort_pace.is_none() && plan.contains(&sorts_locked_rows) {
+            self.inner_sort_pace =
+                Some(if self.has_sorted_lock { Pace::ByFirstResult } else { Pace::AtFirstFetch });
+        }
         self.has_sorted_lock |= make_clauses_a_subquerys(plan)
             && plan.contains(&|it| matches!(it.operator, Operator::Order(_)));
     }
@@ -104,7 +113,7 @@ impl Binder<'_> {
             )
         };
         let pace = match select.sort_clause().is_empty() {
-            true if !plan.contains(&repeats) => Pace::AtItsFetch,
+            true if !plan.contains(&repeats) => self.inner_sort_pace.unwrap_or(Pace::AtItsFetch),
             // PostgreSQL does not sort what is in order already.
             false if !self.has_sorted_lock => Pace::AtFirstFetch,
             true if !self.has_joined_lock => Pace::ByEachResult,

@@ -300,14 +300,14 @@ impl Run {
         asked: usize,
         sink: Sink<'_>,
     ) -> Flow<Unfetched> {
-        let presumed = self.presumed_by(plan);
         let Some((source, recheck)) = cut_at_recheck(&self.database(), plan) else {
             let drawn = self.draw_ahead(frame, plan, asked, sink).await?;
-            return Ok(Unfetched { drawn, suspended: None, presumed });
+            return Ok(Unfetched { drawn, suspended: None, presumed: self.presumed_by(plan) });
         };
         let mut rows = Buffer::default();
         let drawn = self.draw_ahead(frame, &source, asked, &mut |row| rows.keep(row)).await?;
         let rest = Suspended::detached(Vec::new(), recheck, Slot(0), rows);
+        let presumed = self.presumed_by(plan);
         self.go_on(frame, Suspended { ahead: Some(Rc::new(drawn)), presumed, ..rest }, asked, sink)
             .await
     }
@@ -333,7 +333,12 @@ impl Run {
         self.go_on(frame, Suspended { presumed: self.presumed_by(&source), ..rest }, 0, sink).await
     }
 
+    /// Comes after the plan has run, since that may itself change a setting.
     fn presumed_by(&self, plan: &Plan) -> Option<Rc<(SessionUse, Rc<Settings>)>> {
+        // PostgreSQL too runs a write to its end.
+        if plan.writes_anywhere() {
+            return None;
+        }
         let mut footprint = Footprint::default();
         footprint.add_plan(&self.database(), plan);
         let used = Some(footprint.session_use).filter(|it| !it.is_empty())?;

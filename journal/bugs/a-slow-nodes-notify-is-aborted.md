@@ -1,4 +1,4 @@
-# A slow node's `NOTIFY` is aborted with no failover (open)
+# A slow node's `NOTIFY` is aborted with no failover (open for blocks)
 
 ## How it showed
 
@@ -9,11 +9,32 @@ With one node of four stopped for 30 to 180 ms at a time, about one such message
 
 ## Cause
 
-Inferred from the code and the count of `degraded_holder_preempted`; no single abort was followed.
 `preempt_degraded`, in `transaction/src/participant/lock_wait.rs`, aborts an unprepared holder from a degraded node as soon as anybody else waits for it. Promise 39 needs that.
+That this is what took the locks is inferred from the code and the count of `degraded_holder_preempted`.
 A message with a `NOTIFY` runs as a block, and its commit takes locks in the system partition, which delivery to listeners also wants.
-So it has a conflict though its rows are its own, and a block's commit is not retried. The error is true: nothing was saved.
+So it has a conflict though its rows are its own. The error is true: nothing was saved.
+
+Such a message was already run again if its commit failed, but only three times, and a slow node's losses come in runs.
+With each failed commit logged, the slow node had 57 first losses, 16 second, 5 third and one fourth, and its client saw an error.
+
+## Fix
+
+`Retries`, in `postgres/src/batch.rs`. After those three, a whole transaction whose commit was aborted for lost locks, at any step, goes on for 10 s,
+as one that travels to its coordinator does, or for its `statement_timeout` if that is less. It pauses for up to 20 ms between tries.
+The abort decides that, and not the SQLSTATE, which a function can raise. An unknown outcome is never retried, and other failures still get three retries.
+
+## Cost
+
+Such a transaction can take that much longer before it fails, and takes its locks again at each try.
 
 ## Test
 
-`tests/known-issues/cases/a-slow-nodes-notify-is-aborted.py` shows it. No fix has been tried.
+`a_commit_that_loses_its_locks_is_retried_for_a_time_and_others_thrice` tests the rule alone. The load above, on real nodes, showed the error without the fix, and none in 60 s with it.
+
+A test on real nodes that forces four losses was tried and given up. A partition that is away is waited for by the retry's first step, so it costs one try.
+To kill a node four times under a commit that waits needs partitions to move back in between, and that did not end.
+
+## Still open
+
+A block that waits for its answers cannot be run again, so its `COMMIT` can still get 40001. To repeat only the posting of its notifications, an attempt would have to outlive
+the loss of a participant, which the protocol does not allow. `tests/known-issues/cases/a-slow-nodes-notify-is-aborted.py` now shows that.

@@ -10,6 +10,7 @@
 
 use std::mem::{replace, swap, take};
 use std::pin::pin;
+use std::time::{Duration, Instant};
 
 use shardline_sql::{
     Coordinator, Outcome, Query, Reply, Script, Session, Settings, SettingsUse, SqlEngine,
@@ -30,6 +31,9 @@ const STATEMENTS_MAX: usize = 4096;
 const BYTES_MAX: usize = 4 << 20;
 const PREPARED_BYTES_MAX: usize = 16 << 20;
 const RETRIES_MAX: u32 = 3;
+/// A slow node's locks are lost many times in a row, so it goes on for as long as a coordinator would.
+const LOSING_MAX: Duration = Duration::from_secs(10);
+const RETRY_PAUSE_MAX: Duration = Duration::from_millis(20);
 
 #[derive(Default)]
 pub struct Batch {
@@ -62,6 +66,31 @@ struct Waiting {
 pub enum Then {
     Continue,
     Commit,
+}
+
+/// The failed commits of a whole transaction that has had to run as a block.
+#[derive(Default)]
+struct Retries {
+    count: u32,
+    losing_since: Option<Instant>,
+}
+
+impl Retries {
+    /// How long to wait before the next try, if there is to be one.
+    fn pause(
+        &mut self,
+        has_lost_locks: bool,
+        timeout: Option<Duration>,
+        now: Instant,
+    ) -> Option<Duration> {
+        self.count += 1;
+        if self.count <= RETRIES_MAX {
+            return Some(Duration::ZERO);
+        }
+        let spent = now - *self.losing_since.get_or_insert(now);
+        let limit = timeout.unwrap_or(LOSING_MAX).min(LOSING_MAX);
+        (has_lost_locks && spent < limit).then(|| RETRY_PAUSE_MAX.min(spent / 8))
+    }
 }
 
 impl Batch {
@@ -270,7 +299,8 @@ impl Connection<'_> {
 
     /// Runs a script, and commits if that is what follows.
     pub async fn run_transaction(&mut self, script: &Script, then: Then) -> Reply {
-        let (is_whole, mut tries) = (then == Then::Commit && self.transaction.is_unstarted(), 0);
+        let is_whole = then == Then::Commit && self.transaction.is_unstarted();
+        let mut retries = Retries::default();
         loop {
             let mut reply = self.run_script(script, then).await.unwrap_or_else(Reply::from);
             if then == Then::Commit && reply.error.is_none() && self.transaction.block.is_some() {
@@ -283,9 +313,16 @@ impl Connection<'_> {
                         code,
                         Some(SqlState::SERIALIZATION_FAILURE | SqlState::DEADLOCK_DETECTED)
                     )
-                    && tries < RETRIES_MAX
+                    && let Some(pause) = retries.pause(
+                        self.transaction.has_commit_lost_locks,
+                        self.settings.current.statement_timeout,
+                        Instant::now(),
+                    )
                 {
-                    (self.transaction.has_run, tries) = (false, tries + 1);
+                    if !pause.is_zero() {
+                        Box::pin(tokio::time::sleep(pause)).await;
+                    }
+                    self.transaction.has_run = false;
                     continue;
                 }
             }
@@ -422,5 +459,25 @@ fn read_reply(result: Result<Vec<u8>, Failure>) -> Result<Reply, SqlError> {
     match result {
         Ok(reply) | Err(Failure::Error(reply)) => Ok(Reply::decode(&reply)),
         Err(failure) => Err(refusal::failed(failure)),
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// How often a commit that fails every 50 ms is tried again.
+    fn retries(has_lost_locks: bool, timeout: Option<Duration>) -> usize {
+        let (start, mut retries) = (Instant::now(), Retries::default());
+        let times = (0..1000).map(|number| start + number * Duration::from_millis(50));
+        times.map_while(|now| retries.pause(has_lost_locks, timeout, now)).count()
+    }
+
+    #[test]
+    fn a_commit_that_loses_its_locks_is_retried_for_a_time_and_others_thrice() {
+        assert_eq!(retries(true, None), 3 + 200);
+        assert_eq!(retries(true, Some(Duration::from_secs(60))), 3 + 200);
+        assert_eq!(retries(true, Some(Duration::from_secs(1))), 3 + 20);
+        assert_eq!(retries(false, None), 3);
     }
 }

@@ -7,7 +7,7 @@ use std::pin::pin;
 use std::time::Duration;
 
 use shardline_sql::Script;
-use shardline_transaction::{Failure, Interactive, PartitionId};
+use shardline_transaction::{Abort, Failure, Interactive, PartitionId};
 use shardline_value::Result;
 
 use crate::batch::outcome_of;
@@ -33,41 +33,42 @@ impl Connection<'_> {
         let mut watch = Watch::new(self.link, backend, settings.statement_timeout);
         let lock_timeout = settings.lock_timeout;
         let longer = lock_timeout.map(|limit| limit + ROUND_TRIPS);
+        let transaction = &mut self.transaction;
+        transaction.has_commit_lost_locks = false;
+        let mut failed = |failure: Failure| {
+            transaction.is_outcome_unknown = matches!(failure, Failure::Unknown { .. });
+            transaction.has_commit_lost_locks = matches!(failure, Failure::Aborted(Abort::Lost(_)));
+            refusal::failed(failure)
+        };
 
         // It subscribes in another transaction, which must not have to wait for the commit's locks.
         let mut work = None;
         if backend.has_commit_work() {
             work = Some(wait(&mut watch, longer, backend.begin_commit()).await??);
         }
-        wait(&mut watch, None, block.save_for_commit()).await?.map_err(refusal::failed)?;
-        wait(&mut watch, lock_timeout, block.lock_for_commit()).await?.map_err(refusal::failed)?;
+        wait(&mut watch, None, block.save_for_commit()).await?.map_err(&mut failed)?;
+        wait(&mut watch, lock_timeout, block.lock_for_commit()).await?.map_err(&mut failed)?;
         if let Some(work) = work.as_mut().filter(|work| !work.is_read_only())
             && let Some(job) = work.last_job()
         {
             let reply = wait(&mut watch, longer, block.step(job)).await?;
-            work.finished(&reply.map_err(refusal::failed)?)?;
+            work.finished(&reply.map_err(&mut failed)?)?;
         }
         if let Some((_, script)) = &validation {
             let held = wait(&mut watch, longer, block.hold_catalog(script.encode())).await?;
-            held.map_err(refusal::failed)?;
+            held.map_err(&mut failed)?;
         }
         // Two changes of the schema could each have read that the other's object is absent.
         if let Some((draft, script)) = validation
             && wait(&mut watch, longer, block.lock_out_changes(draft))
                 .await?
-                .map_err(refusal::failed)?
+                .map_err(&mut failed)?
         {
-            wait(&mut watch, longer, block.step(script.encode()))
-                .await?
-                .map_err(refusal::failed)?;
+            wait(&mut watch, longer, block.step(script.encode())).await?.map_err(&mut failed)?;
         }
-        wait(&mut watch, longer, block.publish_changes()).await?.map_err(refusal::failed)?;
+        wait(&mut watch, longer, block.publish_changes()).await?.map_err(&mut failed)?;
 
-        let mut decided = |failure: Failure| {
-            self.transaction.is_outcome_unknown = matches!(failure, Failure::Unknown { .. });
-            refusal::failed(failure)
-        };
-        block.commit().await.map_err(&mut decided)?;
+        block.commit().await.map_err(&mut failed)?;
         let Some(mut work) = work else { return Ok(()) };
         // With no writes, its notifications are all that it commits. So they go last, and only once.
         if work.is_read_only()
@@ -75,7 +76,7 @@ impl Connection<'_> {
         {
             let request = self.frontend.client.submit(PartitionId::SYSTEM, job);
             let reply = outcome_of(request, watch.limit(longer)).await?;
-            work.finished(&reply.map_err(decided)?)?;
+            work.finished(&reply.map_err(failed)?)?;
         }
         // This waits only for the session's own notifications, and cannot undo the commit.
         _ = wait(&mut watch, longer, work.committed()).await;

@@ -39,6 +39,8 @@ pub struct Transaction {
     loss: Option<SqlError>,
     /// Whether it may have committed. A function can raise 08007, so the code does not tell.
     pub is_outcome_unknown: bool,
+    /// Whether its latest commit was aborted for lost locks. Nor does 40001 tell that.
+    pub has_commit_lost_locks: bool,
     /// What to go back to on a rollback, if it has changed any setting.
     pub settings_before: Option<Scopes>,
     savepoints: Vec<Savepoint>,

@@ -1,4 +1,4 @@
-"""A message with a NOTIFY should get no error while no partition fails over. It gets 40001 if its own node is slow.
+"""A block with a NOTIFY should get no error while no partition fails over. It gets 40001 if its own node is slow.
 
 That node is stopped for moments, until it has lost its partitions and for long after. Another node has a listener.
 """
@@ -15,7 +15,9 @@ with Cluster(4, start=["--partitions", 16]) as cluster:
         connection, request = cluster.connect(node), number * 10**7
         while not over.wait(0.02):
             request += 1
-            result = connection.run(f"INSERT INTO payments VALUES ({request}); NOTIFY paid")
+            result = connection.run(f"BEGIN; INSERT INTO payments VALUES ({request}); NOTIFY paid")
+            ending = connection.run("COMMIT")
+            result = result if result.code else ending
             if result.code == "40001" and node == 2:
                 errors.append((time.time(), result))
 

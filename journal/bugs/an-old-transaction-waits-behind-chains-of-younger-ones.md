@@ -29,7 +29,7 @@ So such waits are about half as frequent. [They are not gone](two-stalls-passed-
 
 ## Cost
 
-7% more retries in those seeds, and up to five times as many in an overloaded cluster. A long statement may be run again for an older transaction, if it waits for a lock just then.
+7% more retries in those seeds, and up to five times as many in an overloaded cluster. A statement may be run again for an older transaction, if it waits for a lock just then; [only in its first 1.28 s](a-stuck-waiter-restarts-a-statement-for-ever.md), which came after these measurements.
 No format changed; it needs cluster version 3, whose probes say whether a transaction is whole.
 
 Eight pairs of runs of the scale simulator, on six nodes, showed no loss. Two without a backlog were identical. With 60 riders and a power loss, the last second had 3,790 commits where it had 643.

@@ -33,6 +33,12 @@ pub fn yielding_limit(replication: &Replication) -> Duration {
     (4 * POLL).max(4 * commit_time(replication))
 }
 
+/// How long a transaction can be aborted for an overdue one, with no deadlock. That one may be stuck
+/// behind an idle block as well, and would have it run again for as long as that lasts.
+pub fn wounding_limit(replication: &Replication) -> Duration {
+    8 * yielding_limit(replication)
+}
+
 /// A message that takes longer than this there and back has queued at its node.
 pub fn queueing_threshold(replication: &Replication) -> Duration {
     TICK + replication.retry_delay() / 2

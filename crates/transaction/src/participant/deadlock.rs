@@ -31,7 +31,7 @@ use crate::ids::AttemptId;
 use crate::locks::Owner;
 use crate::message::{Message, Probe, ToCoordinator, ToPrimary, Trace, WaitId};
 use crate::state::{State, tell};
-use crate::timeouts::{POLL, yielding_limit};
+use crate::timeouts::{POLL, wounding_limit, yielding_limit};
 
 /// A reader of a hot row waits for hundreds. It probes the first few, who have stayed the longest,
 /// and in every other round some of the rest.
@@ -87,7 +87,8 @@ impl State {
         if attempt == probe.initiator.attempt && attempt != probe.victim.owner.attempt {
             return self.on_returned_probe(partition, probe);
         }
-        let running_for = self.age_clock().saturating_sub(probe.initiator.age.micros);
+        let clock = self.age_clock();
+        let running_for = |it: Owner| Duration::from_micros(clock.saturating_sub(it.age.micros));
         let Some(primary) = self.primaries.get_mut(&partition) else { return };
         if primary.locks.is_barred_by(attempt, probe.initiator.attempt) {
             let branch = primary.branch(attempt);
@@ -126,7 +127,8 @@ impl State {
         }
         if is_whole
             && probe.initiator < wait.id.waiter()
-            && Duration::from_micros(running_for) > yielding_limit(replication)
+            && running_for(probe.initiator) > yielding_limit(replication)
+            && running_for(wait.id.waiter()) < wounding_limit(replication)
         {
             replication.count("waiter_wounded");
             let victim = wait.id;

@@ -1,5 +1,8 @@
 //! Every wait for a lock ends, and in time.
 
+use std::cell::Cell;
+use std::rc::Rc;
+
 use super::cluster::{Cluster, NODES, SPACE, millis, put};
 use crate::timeouts::commit_time;
 use crate::{Abort, CatalogVersion, Failure, Halt, Mode, PartitionId, SchemaLocks};
@@ -323,4 +326,35 @@ fn an_overdue_waiter_passes_a_waiting_whole_transaction_but_ends_no_block() {
         let last: &[u8] = if is_whole { b"young" } else { b"old" };
         assert_eq!(cluster.transact(here, cluster.getter(b"a", Mode::Shared)), last);
     }
+}
+
+/// The old one waits for an idle reader too, so it gains nothing, and the young one reads the row again.
+#[test]
+fn a_waiter_that_is_stuck_does_not_have_a_whole_transaction_run_again_for_ever() {
+    let cluster = &mut Cluster::start();
+    let [here, there] = [1, 2].map(|rank| cluster.partition_on(rank));
+    let read = cluster.getter(b"a", Mode::Shared);
+    let old = cluster.begin(here, cluster.putter(b"old", b""));
+    let _reader = cluster.begin(here, read.clone());
+    let writer = cluster.begin(there, cluster.putter(b"b", b""));
+    let step = cluster.send_step(Some(old), here, cluster.putter(b"a", b"old"));
+    cluster.run(millis(500));
+
+    let runs = Rc::new(Cell::new(0));
+    let count = cluster.job({
+        let runs = runs.clone();
+        async move |_| {
+            runs.set(runs.get() + 1);
+            Ok(Vec::new())
+        }
+    });
+    let calls = [(here, count), (here, read), (there, cluster.putter(b"b", b"young"))];
+    let young = cluster.submit(here, cluster.calls(&calls));
+    cluster.run(millis(2000));
+    let so_far = runs.get();
+    cluster.run(millis(2000));
+    assert_eq!(runs.get(), so_far);
+    drop(writer);
+    assert_eq!(cluster.wait(millis(100), young), Ok(Vec::new()));
+    assert!(!step.is_done());
 }

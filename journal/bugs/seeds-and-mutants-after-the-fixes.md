@@ -23,4 +23,7 @@ They were run between 337ed92 and 7ea9134. All 165 apply. The 9 that `rules.toml
 
 These 6 outlasted 400 seeds, and still need the full 20,000: `early-keeps-locks`, `image-saved`, `pause-participants`, `stamp-before`, `pin-term`, `early-catalog-recorded`.
 `early-keeps-locks` and `image-saved` outlasted 2,500; the longer runs of the others did not finish.
-`early-keeps-locks` and `stamp-before` once fell within four seeds, so their edits may no longer remove their rules. That has not been looked into.
+
+`early-keeps-locks` and `stamp-before` once fell within four seeds. No check had been weakened: already in 0.2, their edits no longer removed their rules.
+Since e05b6494 the branch that the first released must hold no lock anyway. Since fe4477f9 a pause takes a stamp of its own, so the second's `<` meant the same as `<=`.
+With new edits both give wrong answers, at seeds 10 and 6000000001. So only the other four still need the long run.

@@ -256,3 +256,21 @@ They were read by someone who did not change them, and tried on PostgreSQL 15.
 | `an-old-jdbc-array-starts-at-one.py` | As strict, by reading. The old statement is now refused, and the new one wants the same element of the stored array. |
 
 Attacking the fixes themselves found [a long series that ran out of memory](bugs/sql-a-long-series-beside-a-draw-runs-out-of-memory.md) and [a NULL that failed its domain](bugs/sql-a-rows-null-fails-its-domain-again.md).
+
+## The tests that changed with 7ea9134d, 2fee65fe, 40cd764b, a80cec92 and 1dba8571
+
+They were read by someone who did not change them.
+
+| Change | Judgement |
+|---|---|
+| 7ea9134d adds a test of overdue waiters | It changes no other test. |
+| 2fee65fe has the simulator and the harness of `versions.rs` record a node's place | As strict. They do what the server does, and a cluster must still become whole. The simulator no longer takes a second disk before the place is recorded, which is what `cluster wait` now tells an operator. |
+| 40cd764b has blocks keep a definition in the seeds of the catalog and of cuts | Stricter in what it checks, with one more path that must run. It redraws those seeds, and a block whose definition has changed now ends early. No limit or number of seeds changed. |
+| a80cec92 drops packets to a node whose address the sender lacks | Stricter. The simulator does so too, unless a link is already open. No assertion changed. |
+| 1dba8571 names another seed in `slow-crowded-rows-outlast-the-limits.py` | As strict. The case is expected to fail, its limits and its search are unchanged, and the new seed does wait 519 ms. The five old seeds were not run again. |
+
+With real nodes, a statement that an overdue block passed was retried unseen: a function, `CALL`, `DO` with a handler, `COPY` both ways, `CREATE TABLE AS`, `RETURNING` and several statements in one message.
+Each took effect once, with no notice repeated and no error. Those with an advisory lock or `pg_notify` were not passed. 120 clients on 30 rows got no error.
+But [a statement could be run again without end](bugs/a-stuck-waiter-restarts-a-statement-for-ever.md), which is fixed.
+
+`cluster wait` returned within 2 s after a node's files were put back: on one node, on two, on a drained one, and on each of six that shared one partition. It was not tried beside 0.2, where by the code the new wait is off.

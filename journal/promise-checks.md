@@ -245,6 +245,17 @@ No plan was run again for a better verdict.
 - **46 and 48.** Healthy nodes that were short of CPU were failed over as slow hundreds of times, by partition, in `neighbours` alone. So most moves in `schema` and `big` were not judged; one removal cost 37 transactions 40001.
 - The checker's load ends on time, and several plans outlasted it. No disk was damaged (27), and the statements of 26 were not tried by hand. Changed tests were not read.
 
+## The end of `sql/deferred.slt`, which f4d7372d changed
+
+It was read by someone who did not change it. **For an addition it is not as strict.** The old test, which PostgreSQL passes, wanted a commit with true rows after the function was replaced.
+The new one wants that of a plain assignment, and `engine/partial_rows.rs` wants `55006` or `40001` of the addition. Both still forbid wrong rows, and they try more kinds of write.
+The change is right, since the old test passed only while additions queued, which broke promise 53. But the refusal is a known issue, so the old statements are now
+`a-function-replaced-after-an-addition-is-refused` among those cases.
+
+48 transactions were compared with PostgreSQL 15, before and after finalizing, and 23 of them beside nodes of 0.2. They had partitions with other column orders, functions that take `NEW`,
+`SECURITY DEFINER`, cascades, and a replacement within the writing statement. None was refused so without a replacement, and only a coordinator that ran 0.2 gave wrong rows.
+Finalizing between a write and its deferral was not tried. [A partition's `NEW` is not taken for its parent's row](bugs/sql-a-partitions-row-is-not-its-parents.md), as in 0.2.
+
 ## The known-issue cases that de1aba87 narrowed
 
 They were read by someone who did not change them, and tried on PostgreSQL 15.

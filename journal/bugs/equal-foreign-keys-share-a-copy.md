@@ -8,9 +8,15 @@ A partition's matching key is taken as the copy of its parent's. That was so eve
 
 ## Fix
 Only a key that is no other's copy is taken, as with indexes and as in PostgreSQL.
+Keys that 0.2 made may still share a copy. When that is dropped, the key that is left gets one of its own.
 
 ## Test
 The end of `server/tests/sql/partitions.slt`, whose inserts were seen to pass without the fix.
+For 0.2's keys, `a_foreign_key_holds_when_the_one_that_shared_its_copy_is_dropped` in `make test-upgrade`.
 
 ## Cost
-None. Keys that share a copy already still do. After dropping one of those, drop the other and add it again.
+That drop checks the partitions' rows.
+
+## Open
+If 0.2 itself has dropped the later key, the other is still not checked: `an-old-drop-leaves-a-foreign-key-unchecked.py` among the known issues. Drop it and add it again.
+No repair has been tried for that, which would have to check the rows at `cluster finalize`.

@@ -60,3 +60,20 @@ INSERT INTO t VALUES (1)
 CREATE DOMAIN fare AS int NOT NULL; CREATE TABLE t (a fare)
 CREATE FUNCTION f() RETURNS TABLE (n int, a fare) LANGUAGE sql AS 'SELECT n, a FROM generate_series(1, 1) n LEFT JOIN t ON true'
 SELECT * FROM f()
+
+-- case a-partitions-row-is-not-its-parents
+CREATE TABLE t (a int) PARTITION BY LIST (a); CREATE TABLE rest PARTITION OF t DEFAULT
+CREATE FUNCTION is_fine(r t) RETURNS bool LANGUAGE sql AS 'SELECT r.a > 0'
+CREATE FUNCTION s() RETURNS trigger LANGUAGE plpgsql AS 'BEGIN ASSERT is_fine(NEW); RETURN NULL; END'
+CREATE TRIGGER s AFTER INSERT ON t FOR EACH ROW EXECUTE FUNCTION s()
+INSERT INTO t VALUES (1)
+
+-- case a-function-replaced-after-an-addition-is-refused
+CREATE TABLE purses (id int PRIMARY KEY, holder text, balance int); INSERT INTO purses VALUES (1, 'ann', 100); CREATE TABLE log (entry text)
+CREATE FUNCTION s() RETURNS trigger LANGUAGE plpgsql AS 'BEGIN RETURN NULL; END'
+CREATE CONSTRAINT TRIGGER s AFTER UPDATE ON purses INITIALLY DEFERRED FOR EACH ROW EXECUTE FUNCTION s()
+BEGIN
+UPDATE purses SET balance = balance + 1 WHERE id = 1
+CREATE OR REPLACE FUNCTION s() RETURNS trigger LANGUAGE plpgsql AS 'BEGIN INSERT INTO log VALUES (OLD::text || NEW::text); RETURN NULL; END'
+COMMIT
+TABLE log

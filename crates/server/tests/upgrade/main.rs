@@ -523,3 +523,20 @@ fn a_reference_tables_outdated_index_is_kept_up() {
     assert_eq!(answer(&cluster, "INSERT INTO t VALUES (2, '7')"), "23505");
     assert_eq!(answer(&cluster, "TABLE t"), "1");
 }
+
+#[test]
+#[ignore = "run by make test-upgrade"]
+fn a_foreign_key_holds_when_the_one_that_shared_its_copy_is_dropped() {
+    let cluster = upgraded_after(
+        "CREATE TABLE riders (id int PRIMARY KEY); INSERT INTO riders VALUES (1);
+        CREATE TABLE rides (rider int REFERENCES riders, n int) PARTITION BY LIST (n);
+        CREATE TABLE part PARTITION OF rides DEFAULT PARTITION BY LIST (rider);
+        CREATE TABLE leaf PARTITION OF part DEFAULT; INSERT INTO rides VALUES (1, 1);
+        ALTER TABLE rides ADD CONSTRAINT again FOREIGN KEY (rider) REFERENCES riders",
+    );
+    assert_eq!(answer(&cluster, "ALTER TABLE rides DROP CONSTRAINT again"), "");
+    assert_eq!(answer(&cluster, "INSERT INTO rides VALUES (7, 1)"), "23503");
+    assert_eq!(answer(&cluster, "DELETE FROM riders"), "23503");
+    let sql = "ALTER TABLE rides DROP CONSTRAINT rides_rider_fkey; INSERT INTO rides VALUES (7, 1)";
+    assert_eq!(answer(&cluster, sql), "");
+}

@@ -12,7 +12,7 @@ use shardline_value::Result;
 use super::Editor;
 use super::constraint::Consequence;
 use crate::bind::{self, Binder};
-use crate::catalog::{Attribute, Check, ForeignKey, Index, IndexKind, Oid, Table, Trigger};
+use crate::catalog::{Attribute, Check, ForeignKey, Index, IndexKind, Oid, Schema, Table, Trigger};
 use crate::parse::lexer::Lexer;
 use crate::{bail, job, refuse};
 
@@ -170,10 +170,12 @@ impl Editor<'_> {
             };
             let (now, is_only) = (self.schema.triggers.clone(), self.is_only);
             let checks: Vec<Oid> = self.table(parent).checks.iter().map(|check| check.id).collect();
+            let uncovered = self.keys_left_without_copy(&before.schema, parent, id);
             self.inherit(parent, id, &|object| match now.get(&object) {
                 Some(trigger) => {
                     job::encode(&Some(trigger)) != job::encode(&before.schema.triggers.get(&object))
                 }
+                None if uncovered.contains(&object) => true,
                 None => before.schema.is_newer(object) && (!is_only || checks.contains(&object)),
             })?;
             let [parent, table] = [parent, id].map(|it| &self.schema.tables[&it]);
@@ -188,6 +190,18 @@ impl Editor<'_> {
             }
         }
         Ok(())
+    }
+
+    /// An earlier release let equal foreign keys share a copy, which may just have gone with one.
+    fn keys_left_without_copy(&self, before: &Schema, parent: Oid, id: Oid) -> Vec<Oid> {
+        let [keys, own] = [parent, id].map(|it| &self.schema.tables[&it].foreign_keys);
+        let had = before.tables.get(&id).into_iter().flat_map(|table| &table.foreign_keys);
+        let lost = had.filter(|key| own.iter().all(|it| it.id != key.id));
+        keys.iter()
+            .filter(|key| lost.clone().any(|it| it.parent == key.parent))
+            .filter(|key| own.iter().all(|it| self.schema.inherited.get(&it.id) != Some(&key.id)))
+            .map(|key| key.id)
+            .collect()
     }
 
     /// Each leaf enforces keys by itself, which is enough only if equal keys share a leaf.

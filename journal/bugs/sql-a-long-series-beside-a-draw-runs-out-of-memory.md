@@ -20,3 +20,8 @@ collected first. So under its own `LIMIT` or `OFFSET` a series gets no further d
 ## Cost
 
 Such a limited query skips fewer numbers than PostgreSQL's, as it did before. That is a known issue.
+
+## Still open
+
+`SELECT * FROM (SELECT nextval('s'), generate_series(1, 1000000000)) q LIMIT 2` fails with 53200, as it does in 0.2. No fix has been tried.
+`an-outer-limit-does-not-cut-a-series-beside-a-draw` in [`volatile-calls.sql`](../../tests/known-issues/cases/volatile-calls.sql) shows it.

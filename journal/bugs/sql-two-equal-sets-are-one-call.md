@@ -1,21 +1,34 @@
-# Two equal sets in a select list are one call
-
-Still open. 0.2 does the same.
+# Two equal sets in a select list were one call, and a volatile key was two
 
 ## How it showed
 
-If `f` returns a set and inserts a row, `SELECT f(), f()` inserts one row, and in PostgreSQL two.
-`SELECT unnest(ARRAY[gen_random_uuid()]), unnest(ARRAY[gen_random_uuid()])` gives the same value twice. With `nextval` in its place the numbers differ, as they should.
+If `f` returns a set and inserts a row, `SELECT f(), f()` inserted one row, and in PostgreSQL two. A comparison with PostgreSQL found more, with a volatile `g`:
+
+- One call for two: `SELECT g(), g() … ORDER BY 1, 2` or `GROUP BY 1, 2`, `SELECT (SELECT g()), (SELECT g()) ORDER BY 1`, and `sum(g()) OVER ()` written twice.
+- Two calls for one: `array_agg(g() ORDER BY g())`, and so a percentile of `g()`, which was taken from unsorted values.
+  Two functions over one window with `ORDER BY random()` each saw an order of their own.
 
 ## Cause
 
-`expand_sets` gives equal expressions one column, even if they are volatile.
+The binder finds a key's target, and the work that can be shared, by the equality of expressions. PostgreSQL does so in some places and not in others.
 
 ## Fix
 
-None has been tried. A sort key finds its set by the same equality, so a column for each copy could call a writer too often.
-The calls would have to be told apart as they are bound.
+`tell_twins_apart` marks the later of two equal volatile targets before any key is bound, where PostgreSQL calls both. For sets that is only if every set
+in the list is bare: `SELECT f(), f() + 1` and `(f()).*` make one call there too. Window calls with volatile arguments are not shared, but a window's volatile keys are.
+An aggregate's sort key that repeats a volatile argument is that argument.
 
 ## Test
 
-`two-equal-sets-are-one-call` in [`volatile-calls.sql`](../../tests/known-issues/cases/volatile-calls.sql), which is expected to fail.
+`sql/equal_volatile_calls.slt`.
+
+## Cost
+
+Two equal bare sets that are volatile, or that call a user's function, are refused with 0A000 if the query groups by a set, sorts by an expression over one, or casts a call.
+`ORDER BY` the name that both have is ambiguous (42702). A condition on a subquery whose window has a key that writes is now refused, like others beside a writer.
+
+## Still open
+
+PostgreSQL shares a few more calls, which are made here as often as they are written: a sort key within a target (`SELECT g(), g() + 1 … ORDER BY 1`), a grouping key within an aggregate,
+equal arms of an `OR`, a subquery that is written out again as a sort key, and some equal calls of `nextval`. Volatile arguments of two window calls are worked out a column at a time, not a row at a time.
+`a-sort-key-within-a-target-is-called-again` in [`volatile-calls.sql`](../../tests/known-issues/cases/volatile-calls.sql) shows the first. No fix has been tried.

@@ -747,3 +747,16 @@ fn a_fraction_that_postgresql_drops_from_an_interval_is_refused() {
     assert_refused(&mut client, "SELECT interval '1:00 2.5 days'");
     client.batch_execute("SELECT interval '2.5 days 1:00', interval '1:00 1.5 months'").unwrap();
 }
+
+#[test]
+fn equal_sets_beside_a_cast_or_a_key_over_a_set_are_refused() {
+    let cluster = Cluster::start(1);
+    let mut client = cluster.connect(0);
+    let setup = "CREATE TABLE t (a int);
+        CREATE FUNCTION f() RETURNS SETOF int LANGUAGE sql AS 'INSERT INTO t VALUES (1) RETURNING a'";
+    client.batch_execute(setup).unwrap();
+    for list in ["f(), f() GROUP BY 1, 2", "f(), f() ORDER BY f() + 1", "f()::int8, f()::int8"] {
+        let error = client.batch_execute(&format!("SELECT {list}")).unwrap_err();
+        assert_eq!(error.code().unwrap().code(), "0A000", "{list}");
+    }
+}

@@ -18,8 +18,12 @@ SELECT nextval('s'), generate_series(1, 2) FROM generate_series(1, 2) LIMIT 4
 -- case a-random-subquery-runs-for-each-lateral-row
 SELECT count(DISTINCT r) FROM generate_series(1, 4) n, LATERAL (SELECT (SELECT random()) r, generate_series(1, n)) l
 
--- case two-equal-sets-are-one-call
+-- case a-sort-key-within-a-target-is-called-again
 CREATE TABLE t (a int)
-CREATE FUNCTION f() RETURNS SETOF int LANGUAGE sql AS 'INSERT INTO t VALUES (1) RETURNING a'
-SELECT f(), f()
+CREATE FUNCTION f() RETURNS int LANGUAGE sql AS 'INSERT INTO t VALUES (1) RETURNING a'
+SELECT f(), f() + 1 FROM generate_series(1, 2) ORDER BY 1
 SELECT count(*) FROM t
+
+-- case an-outer-limit-does-not-cut-a-series-beside-a-draw
+CREATE SEQUENCE s
+SELECT * FROM (SELECT nextval('s'), generate_series(1, 1000000000)) q LIMIT 2

@@ -68,8 +68,11 @@ impl Binder<'_> {
         let arguments = 0..inputs.len();
         let mut order = Vec::new();
         for item in call.agg_order() {
-            order.push(sort_key(item, inputs.len())?);
-            inputs.push(self.in_clause(INSIDE, item.node())?.expr);
+            let key = self.in_clause(INSIDE, item.node())?.expr;
+            // A key that repeats a volatile argument is that argument, and not a second call.
+            let known = inputs.iter().position(|it| *it == key && key.is_volatile());
+            order.push(sort_key(item, known.unwrap_or(inputs.len()))?);
+            inputs.extend(known.is_none().then_some(key));
         }
         let filter = self.filter_inputs(call, &mut inputs)?;
         let is_distinct = call.agg_distinct;

@@ -10,7 +10,7 @@ use super::grouping::{group, has_aggregate};
 use super::grouping_sets::{add_groupings, by_sets};
 use super::recheck::may_be_suspended;
 use super::scope::Name;
-use super::sets::has_set;
+use super::sets::{has_set, is_bare_set};
 use super::window::{compute_windows, has_window, rank_by};
 use super::{Binder, Rows, Typed};
 use crate::catalog::Binding;
@@ -91,6 +91,7 @@ impl Binder<'_> {
         self.name_windows(select)?;
         self.level().allows_sets = true;
         let mut targets = self.targets(select.target_list(), expected)?;
+        let has_twin_sets = self.tell_twins_apart(select, &mut targets);
         let mut arrangement = self.arrangement(select, &targets)?;
         self.level().allows_sets = false;
         if !select.locking_clause().is_empty()
@@ -104,16 +105,29 @@ impl Binder<'_> {
         }
 
         let (mut keys, mut sets) = self.group_keys(select, &targets)?;
+        let is_wrapped = |it: &Expr| has_set(it) && !is_bare_set(it);
+        // A cast may leave no trace in an expression, yet decide how many calls PostgreSQL makes.
+        let casts_call = |it: &ResTarget| match it.val() {
+            Node::TypeCast(cast) => matches!(cast.arg(), Node::FuncCall(_) | Node::TypeCast(_)),
+            _ => false,
+        };
+        if has_twin_sets
+            && (keys.iter().any(has_set)
+                || arrangement.exprs.iter().any(is_wrapped)
+                || select.target_list().iter().any(casts_call))
+        {
+            refuse!("such a key or cast, beside two equal calls that return sets,");
+        }
         let having = tree::present(select.having_clause()).map(|node| {
             let condition = self.expression(node)?;
             self.require(condition, Type::BOOL, "HAVING")
         });
         let mut having = having.transpose()?;
         let is_grouped = !select.group_clause().is_empty() || having.is_some();
-        // A key that repeats a target is that target, and must not become a second volatile aggregate.
+        // A key that repeats a target is that target, and must not become a second volatile call.
         let repeats = Vec::from_iter(arrangement.exprs.iter_mut().map(|key| {
             let is_it = |(_, it): &(String, Typed)| it.expr == *key;
-            let target = (has_aggregate(key) && key.is_volatile())
+            let target = ((has_aggregate(key) || has_window(key)) && key.is_volatile())
                 .then(|| targets.iter().position(is_it))??;
             *key = Expr::NULL;
             Some(target)
@@ -151,13 +165,18 @@ impl Binder<'_> {
                 plan = by_sets(plan, &keys, &sets)?;
             }
         }
-        for (key, target) in arrangement.exprs.iter_mut().zip(repeats) {
-            target.inspect(|&target| *key = targets[target].1.expr.clone());
-        }
+        let repeat = |keys: &mut [Expr], targets: &Targets| {
+            for (key, target) in keys.iter_mut().zip(&repeats) {
+                target.inspect(|&target| *key = targets[target].1.expr.clone());
+            }
+        };
+        repeat(&mut arrangement.exprs, &targets);
         plan = plan.filter(having.map(Expr::into_conjuncts).unwrap_or_default());
         let pinned = self.outputs_to_pin(&targets, &arrangement);
         let exprs = targets.iter_mut().map(|(_, value)| &mut value.expr);
-        plan = compute_windows(plan, exprs.chain(&mut arrangement.exprs));
+        let own_keys = arrangement.exprs.iter_mut().zip(&repeats).filter(|it| it.1.is_none());
+        plan = compute_windows(plan, exprs.chain(own_keys.map(|it| it.0)));
+        repeat(&mut arrangement.exprs, &targets);
 
         self.check_calls_beside_sets(&targets)?;
         self.hoist_beside_sets(&mut targets, &mut arrangement.exprs);
@@ -186,6 +205,44 @@ impl Binder<'_> {
         columns.pop();
         self.declared.pop();
         Ok(Rows { plan: self.recheck(plan), columns })
+    }
+
+    /// Equal expressions are later taken for one. This marks those volatile targets that PostgreSQL
+    /// calls separately all the same, and says whether any is a set.
+    fn tell_twins_apart(&mut self, select: &SelectStmt, targets: &mut Targets) -> bool {
+        let position = |node| target_position(node, targets);
+        let keys = select.sort_clause().iter().map(|item| item.node());
+        let sorted = Vec::from_iter(keys.chain(select.distinct_clause()).filter_map(position));
+        let grouped = Vec::from_iter(select.group_clause().iter().filter_map(position));
+        // If any set is within an expression, PostgreSQL too calls equal sets once.
+        let are_bare = targets.iter().all(|(_, it)| is_bare_set(&it.expr) || !has_set(&it.expr));
+        let is_never_shared = |it: &Expr| {
+            matches!(it, Expr::Apply(Op::Aggregate(_) | Op::Window(_) | Op::Subquery(_), _))
+        };
+        let mut has_sets = false;
+        for at in 1..targets.len() {
+            let (earlier, rest) = targets.split_at_mut(at);
+            let expr = &mut rest[0].1.expr;
+            if !expr.is_volatile() || earlier.iter().all(|(_, it)| it.expr != *expr) {
+                continue;
+            }
+            let is_twin = |&key: &usize| key < at && earlier[key].1.expr == *expr;
+            let named = if grouped.contains(&at) { &grouped } else { &sorted };
+            let are_two_keys = named.contains(&at) && named.iter().any(is_twin);
+            let slot = self.slots.take();
+            let mark = |it: &mut Expr| *it = Expr::Apply(Op::Assign(slot), vec![it.clone()]);
+            if are_bare && has_set(expr) {
+                has_sets = true;
+                expr.visit_mut(&mut |part| {
+                    if let Expr::Apply(Op::Set(_), arguments) = part {
+                        mark(&mut arguments[0]);
+                    }
+                });
+            } else if are_two_keys || expr.contains(&is_never_shared) {
+                mark(expr);
+            }
+        }
+        has_sets
     }
 
     /// A select list with effects is worked out last, so an outer query's conditions could be tested

@@ -13,6 +13,15 @@ pub fn has_set(expr: &Expr) -> bool {
     expr.contains(&|expr| matches!(expr, Expr::Apply(Op::Set(_), _)))
 }
 
+/// Whether it is a call that returns a set, with no other set within it and nothing around it.
+pub fn is_bare_set(expr: &Expr) -> bool {
+    match expr {
+        Expr::Apply(Op::Set(_), arguments) => !arguments.iter().any(has_set),
+        Expr::Apply(Op::Record(_), row) => row.iter().all(is_bare_set),
+        _ => false,
+    }
+}
+
 /// The start, stop and step that give one row, for a series that adds with this function.
 fn series_of_one(add: Function) -> Option<[Value; 3]> {
     let (one, tick) = (Value::Numeric(1.into()), Interval { months: 0, days: 0, micros: 1 });

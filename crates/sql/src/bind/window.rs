@@ -267,13 +267,50 @@ pub fn rank_by(keys: &[SortKey]) -> Expr {
     Expr::Apply(Op::Window(Box::new((window, own.collect()))), inputs.collect())
 }
 
+/// A key such as `random()` is worked out once for a row, so that all calls see the same order.
+fn share_volatile_keys(plan: Plan, exprs: &mut [&mut Expr]) -> Plan {
+    let (width, mut keys) = (plan.width, Vec::new());
+    for expr in exprs.iter() {
+        expr.visit(&mut |part| {
+            if let Expr::Apply(Op::Window(call), inputs) = part {
+                for key in call.1.iter().map(|it| &inputs[it.column]).filter(|it| it.is_volatile())
+                {
+                    position_in(&mut keys, key.clone());
+                }
+            }
+        });
+    }
+    if keys.is_empty() {
+        return plan;
+    }
+    for expr in exprs {
+        replace_keys(expr, &keys, width);
+    }
+    plan.project((0..width).map(Expr::Column).chain(keys).collect())
+}
+
+/// From the outside in, since one key may be a part of another.
+fn replace_keys(expr: &mut Expr, keys: &[Expr], width: usize) {
+    if let Some(key) = keys.iter().position(|key| key == expr) {
+        *expr = Expr::Column(width + key);
+    } else if let Expr::Apply(_, parts) = expr {
+        parts.iter_mut().for_each(|part| replace_keys(part, keys, width));
+    }
+}
+
 /// Adds a column for each window call in `exprs`, and makes them refer to it.
 pub fn compute_windows<'e>(mut plan: Plan, exprs: impl Iterator<Item = &'e mut Expr>) -> Plan {
+    let mut exprs = Vec::from_iter(exprs);
+    plan = share_volatile_keys(plan, &mut exprs);
     let (width, mut calls) = (plan.width, Vec::new());
     for expr in exprs {
         expr.visit_mut(&mut |expr| {
             if matches!(expr, Expr::Apply(Op::Window(_), _)) {
-                *expr = Expr::Column(width + position_in(&mut calls, expr.clone()));
+                // Equal calls share their work, unless that would spare a volatile one.
+                let known = calls.iter().position(|it: &Expr| it == expr && !it.is_volatile());
+                let column = Expr::Column(width + known.unwrap_or(calls.len()));
+                let call = std::mem::replace(expr, column);
+                calls.extend(known.is_none().then_some(call));
             }
         });
     }

@@ -212,6 +212,12 @@ Backups from before, during and after the rebuild were restored. Near the memory
 Writes by way of a parent with `BEFORE` triggers gave PostgreSQL's answers, and 17 `ALTER`s, most of several commands, passed no stale key. The case `an-old-node-leaves-an-index-entry`
 now has 0.2 run its query, since this release [answers it rightly](bugs/sql-a-partition-keeps-stale-index-entries.md).
 
+Someone who did not change that case judged it right. It has the same writes and verdict, and still shows. Its old form, with this release as the reader, is now asserted by
+`an_entry_that_the_previous_release_left_behind_leads_to_no_row`, which must pass. They also compared random statements with PostgreSQL's answers, from one client, on a new cluster,
+on an upgraded one before and after `finalize`, and by way of the one new node of three. These had unique, partial, deferrable and exclusion indexes, self-referencing and deferred keys, `COPY`, `MERGE`,
+upserts, partitions, reference and temporary tables and a materialized view, with values on which the releases agree. One thing differed, as in 0.2: an insert of several rows that breaks both an exclusion
+constraint and the primary key may name the other of the two. The new cluster, and indexes on other expressions, were read by index throughout. Two bugs of foreign keys were found by other means, and fixed.
+
 ## 66d6490, after the fixes for copied logs, cursors and expiry
 
 A release build, on 32 cores that other work kept at a load of 50 to 260. With no fault, payments waited up to 0.2 to 1.9 s, by the plan. Safety verdicts count in full; most waits could not be judged.

@@ -17,10 +17,12 @@ A node of 0.2 does the same to rows that this release has written. So no plan re
 that an entry leads to: it used to update that row, or skip its own. A row may also take back an entry that it has left, which gave `23505`
 even in an index that is not unique. A foreign key's check reads the parent's row too, since it used to admit an orphan. This goes for every table, since a partition may have been detached.
 At first a reference table's index then got no new entries, since the catalog ignored that kind of write. `a_reference_tables_outdated_index_is_kept_up` shows it.
+A key that named the partition itself still admitted orphans, since a participant checked it. Such a write now stays at the coordinator. And a deferred key
+failed at once on such an entry, though its parent was still to come. `an_entry_left_behind_is_no_parent_for_a_participant_or_a_deferred_key` shows both.
 
 Still open, until `cluster finalize`: a statement that 0.2 runs reads such entries, which no later release can prevent. The case is
-`an-old-node-leaves-an-index-entry`. On any node, such an entry of a unique index refuses another row with `23505`. It also passes for a parent if the foreign key
-names the partition itself and is checked by a participant, which may not have the row. The rebuild reports such an orphan.
+`an-old-node-leaves-an-index-entry`. On any node, such an entry of a unique index refuses another row with `23505`.
+That case is `an-old-nodes-entry-refuses-a-free-key`. The rebuild reports any orphan that 0.2 has admitted.
 In 2,500 random writes by way of two nodes, one of each release, the newer gave 1,785 wrong answers before this and none after. The older still gave some.
 
 ## Test
@@ -31,4 +33,4 @@ In 2,500 random writes by way of two nodes, one of each release, the newer gave 
 
 Until the rebuild, one more read for each row that is updated or deleted by way of the parent of such a partition.
 A query scans and locks the table where it would have read such an index by its leading columns, or by an outdated generated column.
-A check of a foreign key to such an index makes two more reads, and holds a shared lock on the parent's row.
+A check of a foreign key to such an index makes two more reads, and holds a shared lock on the parent's row. The child's write is not sent whole to its partition.

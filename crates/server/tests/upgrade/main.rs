@@ -540,3 +540,38 @@ fn a_foreign_key_holds_when_the_one_that_shared_its_copy_is_dropped() {
     let sql = "ALTER TABLE rides DROP CONSTRAINT rides_rider_fkey; INSERT INTO rides VALUES (7, 1)";
     assert_eq!(answer(&cluster, sql), "");
 }
+
+#[test]
+#[ignore = "run by make test-upgrade"]
+fn an_entry_left_behind_is_no_parent_for_a_participant_or_a_deferred_key() {
+    let old = &PathBuf::from(std::env::var_os("PREVIOUS_RELEASE").expect("the path of its binary"));
+    let cluster = upgraded_after(&format!(
+        "CREATE TABLE t (id int PRIMARY KEY, code text, digits text GENERATED ALWAYS AS ({DIGITS}) STORED,
+            UNIQUE (id, digits)) PARTITION BY RANGE (id);
+        CREATE TABLE rest PARTITION OF t DEFAULT;
+        CREATE TABLE near (id int PRIMARY KEY, digits text, FOREIGN KEY (id, digits) REFERENCES rest (id, digits));
+        CREATE TABLE late (id int, digits text, FOREIGN KEY (id, digits) REFERENCES t (id, digits) INITIALLY DEFERRED);
+        INSERT INTO near SELECT generate_series(1, 16)"
+    ));
+    answer(&cluster, "INSERT INTO t SELECT generate_series(1, 16), 'abc01234xyz'");
+    cluster.kill(0);
+    restart(&cluster, 0, old);
+    answer(&cluster, "DELETE FROM t");
+    cluster.kill(0);
+    restart(&cluster, 0, Path::new(harness::PROGRAM));
+    // The first statement picks the coordinator.
+    let update = |id: u8| {
+        let sql = format!(
+            "SELECT 1 FROM near WHERE id = 1; UPDATE near SET digits = '0' WHERE id = {id}"
+        );
+        answer(&cluster, &sql)
+    };
+    let orphans = Vec::from_iter((1..=16).filter(|&id| update(id) != "23503"));
+    let child = "INSERT INTO late VALUES (1, '0')";
+    let both = format!("{child}; INSERT INTO t VALUES (1, 'abc01234xyz')");
+    assert_eq!(
+        (orphans, [child, &both].map(|sql| answer(&cluster, sql))),
+        (vec![], ["23503", ""].map(String::from))
+    );
+    cluster.run(&["finalize"]);
+}

@@ -255,6 +255,12 @@ impl Run {
         values: &[Value],
     ) -> Flow<bool> {
         let probe = self.parent_probe(parent, key, values.iter().cloned())?;
+        if let Some((spot, _)) = &probe
+            && !parent.outdated.is_empty()
+            && Box::pin(self.is_left_behind(parent, spot)).await?
+        {
+            return Ok(false);
+        }
         let answers =
             self.exchange(Vec::from_iter(probe.map(|(spot, verb)| spot.access(verb)))).await?;
         Ok(!answers.contains(&Answer::Failed))
@@ -287,7 +293,7 @@ impl Run {
         Ok(self.perform(&self.frame(values), plan, is_count_needed).await? > 0)
     }
 
-    pub(super) fn orphan(&self, child: &Relation, key: &ForeignKey, row: &[Value]) -> SqlError {
+    fn orphan(&self, child: &Relation, key: &ForeignKey, row: &[Value]) -> SqlError {
         let (name, table) = (&key.name, &child.table.name);
         let parent = &self.database().schema.tables[&key.parent].name.clone();
         let described = self.describe_key(child, row, &key.columns);

@@ -446,9 +446,10 @@ impl Run {
                 if !parent.outdated.is_empty()
                     && Box::pin(self.is_left_behind(&parent, &spot)).await?
                 {
-                    return Err(self.orphan(child, key, new).into());
+                    self.miss_parent(child, key, new)?;
+                } else {
+                    edits.push(spot, verb, new, Guard::Parent(key));
                 }
-                edits.push(spot, verb, new, Guard::Parent(key));
             }
             breathe!(self, ROWS_AN_ACCESS);
         }

@@ -300,6 +300,12 @@ fn place_write(database: &Database, mut write: Write, mut input: Placed) -> Resu
     // With outdated values, any other write may move an entry, or have to read the whole table.
     let mut stays = write.stays_beside_row(&database.schema, table)
         && (relation.outdated.is_empty() || write.action == Action::UpdateInPlace);
+    // Only the coordinator can check the row behind an entry of a parent's outdated index.
+    for key in table.foreign_keys.iter().filter(|key| write.adds(&key.columns)) {
+        let parent = database.relation(key.parent)?;
+        let index = parent.table.indexes.iter().find(|index| index.id == key.parent_index);
+        stays &= !index.is_some_and(|index| parent.is_outdated(index));
+    }
     if write.inserts() {
         match insert_route(table, &input.plan).filter(|_| stays && input.locus == Locus::Anywhere) {
             Some(value) => {

@@ -140,7 +140,7 @@ impl Write {
     }
 
     /// Whether it may put new values of these columns in the table.
-    fn adds(&self, columns: &[usize]) -> bool {
+    pub(super) fn adds(&self, columns: &[usize]) -> bool {
         self.inserts() || self.assigns_any(columns)
     }
 

@@ -291,3 +291,16 @@ Each took effect once, with no notice repeated and no error. Those with an advis
 But [a statement could be run again without end](bugs/a-stuck-waiter-restarts-a-statement-for-ever.md), which is fixed.
 
 `cluster wait` returned within 2 s after a node's files were put back: on one node, on two, on a drained one, and on each of six that shared one partition. It was not tried beside 0.2, where by the code the new wait is off.
+
+## The known-issue case that e4dab690 narrowed
+
+It was read and run by someone who did not change it.
+
+| Change | Judgement |
+|---|---|
+| `a-slow-nodes-notify-is-aborted.py` sends its `COMMIT` apart | Right, and as strict for what is left. Its faults, load, limits and verdict are the same, an error of either message counts, and it showed in 5 s. The old case passes with the fix, but it also passed once on a release build without it, so that proves little. Only a unit test of the rule guards whole transactions now; none in CI checks that a lost commit reaches the rule. |
+
+A heavier load on the slow node does tell the two apart. It had procedures that commit, session advisory locks, `COPY` with a trigger, held cursors and a `statement_timeout`, each with a notification.
+Whole transactions got 40001 14 times in 5,882 without the fix, and never in 7,841 with it. No write, notice, notification, lock or fetched row was repeated or lost.
+DDL from that node was preempted some 4,000 times in 40 s. It took up to 17.5 s, against 9.8 s and four errors without the fix, and payments waited 0.07 s at most with or without it. A cancel ended it within 0.15 s.
+Its `statement_timeout` [was counted from too late](bugs/a-slow-nodes-notify-is-aborted.md#test). With all other nodes stopped, its clients got 08007 after 10 s or 40001 within 22.1 s, with or without the fix. Termination was only read, not tried.

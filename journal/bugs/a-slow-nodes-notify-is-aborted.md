@@ -20,7 +20,7 @@ With each failed commit logged, the slow node had 57 first losses, 16 second, 5 
 ## Fix
 
 `Retries`, in `postgres/src/batch.rs`. After those three, a whole transaction whose commit was aborted for lost locks, at any step, goes on for 10 s,
-as one that travels to its coordinator does, or for its `statement_timeout` if that is less. It pauses for up to 20 ms between tries.
+as one that travels to its coordinator does, or until its `statement_timeout` has passed since its first try. It pauses for up to 20 ms between tries.
 The abort decides that, and not the SQLSTATE, which a function can raise. An unknown outcome is never retried, and other failures still get three retries.
 
 ## Cost
@@ -32,9 +32,14 @@ Such a transaction can take that much longer before it fails, and takes its lock
 `a_commit_that_loses_its_locks_is_retried_for_a_time_and_others_thrice` tests the rule alone. The load above, on real nodes, showed the error without the fix, and none in 60 s with it.
 
 A test on real nodes that forces four losses was tried and given up. A partition that is away is waited for by the retry's first step, so it costs one try.
-To kill a node four times under a commit that waits needs partitions to move back in between, and that did not end.
+To kill a node four times under a commit that waits needs partitions to move back in between, and that did not end, probably because [the moves waited for the commit](a-move-waits-for-an-idle-blocks-waiter.md).
+
+At first the `statement_timeout` was counted from the fourth loss. DDL with a `NOTIFY` on the slow node, two statements with 1 s each, then took up to 5.8 s, against 3.9 s before the fix, and 4.2 s now. The same test covers that.
 
 ## Still open
+
+Each try, and its commit, has a `statement_timeout` of its own, and the first three retries are made whatever the time. So a transaction that keeps losing can overrun it severalfold, as it did before.
+A message that declares a cursor and then fetches from it also got 40001 under that load.
 
 A block that waits for its answers cannot be run again, so its `COMMIT` can still get 40001. To repeat only the posting of its notifications, an attempt would have to outlive
 the loss of a participant, which the protocol does not allow. `tests/known-issues/cases/a-slow-nodes-notify-is-aborted.py` now shows that.

@@ -73,23 +73,20 @@ pub enum Then {
 struct Retries {
     count: u32,
     losing_since: Option<Instant>,
+    /// When `statement_timeout` ends, from the first try. Each try's own begins anew.
+    deadline: Option<Instant>,
 }
 
 impl Retries {
     /// How long to wait before the next try, if there is to be one.
-    fn pause(
-        &mut self,
-        has_lost_locks: bool,
-        timeout: Option<Duration>,
-        now: Instant,
-    ) -> Option<Duration> {
+    fn pause(&mut self, has_lost_locks: bool, now: Instant) -> Option<Duration> {
         self.count += 1;
         if self.count <= RETRIES_MAX {
             return Some(Duration::ZERO);
         }
         let spent = now - *self.losing_since.get_or_insert(now);
-        let limit = timeout.unwrap_or(LOSING_MAX).min(LOSING_MAX);
-        (has_lost_locks && spent < limit).then(|| RETRY_PAUSE_MAX.min(spent / 8))
+        let has_time = spent < LOSING_MAX && self.deadline.is_none_or(|it| now < it);
+        (has_lost_locks && has_time).then(|| RETRY_PAUSE_MAX.min(spent / 8))
     }
 }
 
@@ -300,7 +297,8 @@ impl Connection<'_> {
     /// Runs a script, and commits if that is what follows.
     pub async fn run_transaction(&mut self, script: &Script, then: Then) -> Reply {
         let is_whole = then == Then::Commit && self.transaction.is_unstarted();
-        let mut retries = Retries::default();
+        let deadline = self.time_limit(script).map(|limit| Instant::now() + limit);
+        let mut retries = Retries { deadline, ..Retries::default() };
         loop {
             let mut reply = self.run_script(script, then).await.unwrap_or_else(Reply::from);
             if then == Then::Commit && reply.error.is_none() && self.transaction.block.is_some() {
@@ -313,11 +311,8 @@ impl Connection<'_> {
                         code,
                         Some(SqlState::SERIALIZATION_FAILURE | SqlState::DEADLOCK_DETECTED)
                     )
-                    && let Some(pause) = retries.pause(
-                        self.transaction.has_commit_lost_locks,
-                        self.settings.current.statement_timeout,
-                        Instant::now(),
-                    )
+                    && let Some(pause) =
+                        retries.pause(self.transaction.has_commit_lost_locks, Instant::now())
                 {
                     if !pause.is_zero() {
                         Box::pin(tokio::time::sleep(pause)).await;
@@ -330,13 +325,16 @@ impl Connection<'_> {
         }
     }
 
+    /// The statements cannot be timed apart, so they share what they would have had together.
+    fn time_limit(&self, script: &Script) -> Option<Duration> {
+        self.settings.current.statement_timeout.map(|each| each * script.len().max(1) as u32)
+    }
+
     async fn run_script(&mut self, script: &Script, then: Then) -> Result<Reply, SqlError> {
         let frontend = self.frontend;
         self.transaction.check_not_lost()?;
         self.backend.procedure.begin_attempt();
-        // The statements cannot be timed apart, so they share what they would have had together.
-        let limit =
-            self.settings.current.statement_timeout.map(|each| each * script.len().max(1) as u32);
+        let limit = self.time_limit(script);
         let unchecked = (self.transaction.unchecked_start)
             .filter(|_| script.queries(0).any(|query| self.may_change_rows(query)));
         let mut watch = Watch::new(self.link, &self.backend, limit);
@@ -468,16 +466,18 @@ mod tests {
 
     /// How often a commit that fails every 50 ms is tried again.
     fn retries(has_lost_locks: bool, timeout: Option<Duration>) -> usize {
-        let (start, mut retries) = (Instant::now(), Retries::default());
+        let start = Instant::now();
+        let mut retries = Retries { deadline: timeout.map(|it| start + it), ..Retries::default() };
         let times = (0..1000).map(|number| start + number * Duration::from_millis(50));
-        times.map_while(|now| retries.pause(has_lost_locks, timeout, now)).count()
+        times.map_while(|now| retries.pause(has_lost_locks, now)).count()
     }
 
     #[test]
     fn a_commit_that_loses_its_locks_is_retried_for_a_time_and_others_thrice() {
         assert_eq!(retries(true, None), 3 + 200);
         assert_eq!(retries(true, Some(Duration::from_secs(60))), 3 + 200);
-        assert_eq!(retries(true, Some(Duration::from_secs(1))), 3 + 20);
+        assert_eq!(retries(true, Some(Duration::from_secs(1))), 20);
+        assert_eq!(retries(true, Some(Duration::from_millis(100))), 3);
         assert_eq!(retries(false, None), 3);
     }
 }

@@ -18,13 +18,15 @@ The binder finds a key's target, and the work that can be shared, by the equalit
 in the list is bare: `SELECT f(), f() + 1` and `(f()).*` make one call there too. Window calls with volatile arguments are not shared, but a window's volatile keys are.
 An aggregate's sort key that repeats a volatile argument is that argument.
 
+At first every user's function counted as volatile, so queries that repeat a `STABLE` or `IMMUTABLE` one met the refusals below. Such calls are left as one, unless they draw or write.
+
 ## Test
 
 `sql/equal_volatile_calls.slt`.
 
 ## Cost
 
-Two equal bare sets that are volatile, or that call a user's function, are refused with 0A000 if the query groups by a set, sorts by an expression over one, or casts a call.
+Two equal bare sets that are volatile are refused with 0A000 if the query groups by a set, sorts by an expression over one, or casts a call.
 `ORDER BY` the name that both have is ambiguous (42702). A condition on a subquery whose window has a key that writes is now refused, like others beside a writer.
 
 ## Still open

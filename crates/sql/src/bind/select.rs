@@ -223,7 +223,10 @@ impl Binder<'_> {
         for at in 1..targets.len() {
             let (earlier, rest) = targets.split_at_mut(at);
             let expr = &mut rest[0].1.expr;
-            if !expr.is_volatile() || earlier.iter().all(|(_, it)| it.expr != *expr) {
+            if !expr.is_volatile()
+                || earlier.iter().all(|(_, it)| it.expr != *expr)
+                || self.has_only_stable_calls(expr)
+            {
                 continue;
             }
             let is_twin = |&key: &usize| key < at && earlier[key].1.expr == *expr;
@@ -243,6 +246,22 @@ impl Binder<'_> {
             }
         }
         has_sets
+    }
+
+    /// Whether one evaluation is as good as two. `is_volatile` cannot see how a function was declared.
+    fn has_only_stable_calls(&self, expr: &Expr) -> bool {
+        let (plan, mut are_stable) = (Plan::row(vec![expr.clone()]), true);
+        plan.visit_exprs(&mut |part| {
+            are_stable &= match part {
+                Expr::Apply(Op::Routine(id), _) => {
+                    self.database.function(*id).is_ok_and(|it| it.routine.is_stable)
+                }
+                Expr::Apply(Op::Subquery(_), _) => true,
+                Expr::Apply(op, _) => !op.is_volatile(),
+                _ => true,
+            }
+        });
+        are_stable && only_reads(self.database, &plan)
     }
 
     /// A select list with effects is worked out last, so an outer query's conditions could be tested

@@ -20,3 +20,5 @@ That drop checks the partitions' rows.
 ## Open
 If 0.2 itself has dropped the later key, the other is still not checked: `an-old-drop-leaves-a-foreign-key-unchecked.py` among the known issues. Drop it and add it again.
 No repair has been tried for that, which would have to check the rows at `cluster finalize`.
+
+While two keys of 0.2's share a copy, `ALTER CONSTRAINT` on the later defers both. The commit still checks them. No fix has been tried: `old-equal-foreign-keys-are-deferred-together.py`.

@@ -221,12 +221,21 @@ impl Txn {
         })?;
         let shadows = self.make_shadows(delegation, &skipped).await?;
         let has_loans = shadows.iter().any(|shadow| !shadow.loans.is_empty());
+        let (agent, borrower) = (self.partition(), delegation.registration.borrower);
+        let check_loans = |primary: &Primary| {
+            if has_loans && primary.borrower() != borrower {
+                return Err(Abort::Lost(agent));
+            }
+            Ok(())
+        };
+        // Before the run too: on an outdated copy, a job may loop and never reach the commit.
+        self.with_primary(|primary, _| check_loans(primary))??;
         let catalog = self.shared.catalog(delegation.catalog, None).await?;
         let now = self.shared.state().now();
         let mut attempt =
             Attempt::new(self.attempt, age, Some(delegation.coordinator), catalog, now);
         attempt.memo = std::mem::take(&mut delegation.memo);
-        let rerun = Rerun::new(self.partition(), attempt, shadows);
+        let rerun = Rerun::new(agent, attempt, shadows);
 
         let mut lead = self.at(delegation.coordinator);
         (lead.leads, lead.rerun) = (true, Some(rerun.clone()));
@@ -246,9 +255,7 @@ impl Txn {
         }
         self.check_definitions()?;
         self.with_primary(|primary, _| {
-            if has_loans && primary.borrower() != delegation.registration.borrower {
-                return Err(Abort::Lost(rerun.agent).into());
-            }
+            check_loans(primary)?;
             let shadows = rerun.shadows.take();
             let all = shadows
                 .iter()

@@ -93,6 +93,29 @@ fn a_job_that_has_lost_a_lock_in_a_failover_does_not_loop_for_ever() {
     }
 }
 
+/// The lent row is rewritten after the reader's vote, and is so big that the agent forgets it.
+#[test]
+fn a_last_agent_does_not_run_a_job_on_a_lent_row_that_it_has_forgotten() {
+    let cluster = &mut Cluster::start();
+    let mut both = [1, 2].map(|rank| cluster.partition_on(rank));
+    both.sort();
+    let ([lender, agent], coordinator) = (both, cluster.partition_on(0));
+    let (read, _) = reader(cluster, [lender, coordinator, agent]);
+    cluster.hot = vec![(lender, b"first"), (agent, b"second")];
+    let reading = cluster.submit(coordinator, read);
+    cluster.until(millis(100), |it| it.count("loan_begun") == 1);
+    cluster.held.push((0, cluster.primary_of(agent)));
+
+    let [big, small] = [cluster.putter(b"first", &[1; 20_000]), cluster.putter(b"second", &[1])];
+    let write = cluster.calls(&[(lender, big), (agent, small)]);
+    let writing = cluster.spawn(cluster.client(cluster.primary_of(lender)).submit(lender, write));
+    cluster.until(millis(100), |it| it.count("commit_by_last_agent") == 1);
+    cluster.held.clear();
+    assert_eq!(cluster.wait(millis(500), reading), Ok(vec![1]));
+    assert!(cluster.count("borrowed_rows_forgotten") > 0);
+    cluster.wait(millis(500), writing).unwrap();
+}
+
 /// Each of its runs takes 100 ms, and then closes a cycle with another block that is younger.
 #[test]
 fn a_slow_speculation_does_not_go_on_losing_deadlocks() {

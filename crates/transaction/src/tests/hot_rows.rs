@@ -116,6 +116,62 @@ fn a_last_agent_does_not_run_a_job_on_a_lent_row_that_it_has_forgotten() {
     cluster.wait(millis(500), writing).unwrap();
 }
 
+/// The agent's run has read the lent row and waits at a gate. A writer of both rows then comes, after
+/// `meanwhile`. Each run of the reader must see the two rows equal.
+fn waits_with_a_loan(meanwhile: fn(&mut Cluster, [PartitionId; 3])) {
+    let cluster = &mut Cluster::start();
+    let mut both = [1, 2].map(|rank| cluster.partition_on(rank));
+    both.sort();
+    let ([lender, agent], coordinator) = (both, cluster.partition_on(3));
+    let (read, write) = reader(cluster, [lender, agent, agent]);
+    cluster.hot = vec![(lender, b"first"), (agent, b"second")];
+    // So that the first run passes the gate without its lock.
+    let hot = cluster.getter(b"second", Mode::Shared);
+    let read = cluster.job(async move |txn| {
+        let early = txn.call(agent, hot.clone()).await?;
+        let engine = txn.shared.state().engine.clone();
+        Ok([early, engine.run(txn.clone(), read.clone()).await?].concat())
+    });
+    let holder = cluster.begin(agent, cluster.putter(b"gate", b""));
+    let reading = cluster.submit(coordinator, read);
+    cluster.until(millis(100), |it| it.count("rerun") == 1);
+    cluster.run(millis(5));
+    assert!(cluster.count("loan_begun") == 1 && !reading.is_done());
+
+    meanwhile(cluster, [lender, agent, coordinator]);
+    let writing = cluster.submit(agent, write);
+    cluster.run(millis(50));
+    drop(holder);
+    let seen = cluster.wait(millis(5000), reading).unwrap();
+    assert_eq!(seen[0], seen[1]);
+    cluster.wait(millis(5000), writing).unwrap();
+}
+
+#[test]
+fn a_last_agent_may_forget_while_its_run_waits() {
+    waits_with_a_loan(|cluster, [lender, agent, _]| {
+        cluster.hot.extend([(lender, b"big" as &[u8]), (agent, b"small")]);
+        let [big, small] = [cluster.putter(b"big", &[1; 20_000]), cluster.putter(b"small", &[1])];
+        for _ in 0..2 {
+            cluster
+                .transact(lender, cluster.calls(&[(lender, big.clone()), (agent, small.clone())]));
+        }
+        assert!(cluster.count("borrowed_rows_forgotten") > 0);
+    });
+}
+
+#[test]
+fn any_partition_may_fail_over_while_a_last_agents_run_waits() {
+    fn fail<const WHICH: usize>(cluster: &mut Cluster, partitions: [PartitionId; 3]) {
+        let old = cluster.primary_of(partitions[WHICH]);
+        cluster.paused = Some(old);
+        cluster.until(millis(5000), |it| it.primary_of(partitions[WHICH]) != old);
+        cluster.run(millis(100));
+        cluster.paused = None;
+    }
+    [fail::<0>, fail::<1>, fail::<2>].into_iter().for_each(waits_with_a_loan);
+}
+
 /// Each of its runs takes 100 ms, and then closes a cycle with another block that is younger.
 #[test]
 fn a_slow_speculation_does_not_go_on_losing_deadlocks() {

@@ -210,7 +210,7 @@ impl Txn {
             (!it.writes.is_empty(), it.is_prepared(), it.is_speculative(), it.definers.clone())
         });
         let (wrote, is_prepared, is_speculative, definers) = state.unwrap_or_default();
-        if !definers.is_empty() && !matches!(result, Err(Halt::Abort(_))) && self.is_redefined() {
+        if !matches!(result, Err(Halt::Abort(_))) && self.is_redefined() {
             result = Err(Abort::StaleCatalog.into());
         }
         let holds_nothing =
@@ -271,10 +271,11 @@ impl Txn {
     }
 
     /// After a branch's work, since a job may come to rely on a definer only after it has read.
-    fn is_redefined(&self) -> bool {
+    pub(crate) fn is_redefined(&self) -> bool {
         let is_redefined = self.with_primary(|primary, _| {
             let branch = &primary.branches[&self.attempt];
-            primary.has_redefined(&branch.definers, branch.catalog_sequence)
+            !branch.definers.is_empty()
+                && primary.has_redefined(&branch.definers, branch.catalog_sequence)
         });
         is_redefined == Ok(true)
     }

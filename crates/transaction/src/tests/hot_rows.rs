@@ -4,8 +4,10 @@ use std::cell::Cell;
 use std::rc::Rc;
 use std::time::Duration;
 
+use shardline_store::Batch;
+
 use super::cluster::{Cluster, Job, SPACE, add, millis};
-use crate::{Halt, Mode, PartitionId, Txn};
+use crate::{Halt, Mode, PartitionId, SchemaLocks, SchemaPriority, Txn};
 
 #[test]
 fn an_addition_to_a_hot_row_can_be_read_whatever_becomes_of_the_row() {
@@ -90,6 +92,40 @@ fn a_job_that_has_seen_a_hot_row_beside_later_ones_does_not_loop_for_ever() {
 fn a_job_that_has_lost_a_lock_in_a_failover_does_not_loop_for_ever() {
     for ranks in [[2, 2], [2, 3]] {
         ends_after_a_torn_read(millis(2000), false, ranks);
+    }
+}
+
+/// One transaction changes a definition, and the row that the definition expects.
+#[test]
+fn a_job_that_goes_by_an_old_definition_does_not_loop_for_ever() {
+    for rank in [1, 2] {
+        let cluster = &mut Cluster::start();
+        let [here, there] = [1, rank].map(|rank| cluster.partition_on(rank));
+        cluster.transact(there, cluster.putter(b"second", &[0]));
+        let old = cluster.job(async |txn| Ok(txn.catalog().version.sequence.to_le_bytes().into()));
+        let old = cluster.transact(here, old);
+        let checks =
+            [0, 1].map(|value| cluster.job(async move |txn| loop_unless(txn, &[value]).await));
+        let read = cluster.job(async move |txn| {
+            txn.rely_on(&[1]);
+            let is_new = txn.catalog().version.sequence.to_le_bytes() != *old;
+            txn.sleep(millis(100)).await?;
+            txn.call(there, checks[usize::from(is_new)].clone()).await
+        });
+        let reading = cluster.submit(here, read);
+        cluster.run(millis(10));
+        let write = cluster.putter(b"second", &[1]);
+        let change = cluster.job(async move |txn| {
+            let parts = vec![(b"definition".to_vec(), Mode::Exclusive)];
+            txn.lock_schema(SchemaLocks { parts, priority: SchemaPriority::Normal }).await?;
+            let mut changes = Batch::new();
+            changes.put(SPACE, b"definition", b"new");
+            txn.change_schema(changes, &[])?;
+            txn.redefine([1])?;
+            txn.call(there, write.clone()).await
+        });
+        cluster.transact(here, change);
+        assert_eq!(cluster.wait(millis(2000), reading), Ok(vec![1]));
     }
 }
 

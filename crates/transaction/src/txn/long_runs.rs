@@ -24,6 +24,12 @@ fn long_run(replication: &Replication) -> Duration {
 
 impl Txn {
     pub(super) fn note_long_run(&self) -> Result<(), Abort> {
+        // The job's end would refuse it too, but an old definition may loop on newer rows.
+        // A snapshot's definitions are as old as its rows.
+        let reads_latest = || self.with_branch(|branch| branch.pin().is_none()) == Ok(true);
+        if self.here().is_some() && self.is_redefined() && reads_latest() {
+            return Err(Abort::StaleCatalog);
+        }
         let state = &mut *self.shared.state();
         // A last agent's run has every lock, and a snapshot needs none.
         if self.rerun.is_some() {

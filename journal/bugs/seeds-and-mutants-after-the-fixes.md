@@ -16,6 +16,19 @@ The report's node knew of the failover and could still reach it, so it waited ou
 
 With the protocols of 7ea9134, seeds 0 to 6,399 pass, [4733](an-old-transaction-waits-behind-chains-of-younger-ones.md) among them.
 
+## A second run
+
+160,000 more were run at 9a9a0a4: 20,000 from 470,000,000 into each of the first eight ranges. A run of the ninth was stopped, with no failure so far. **None lost a write or gave a wrong answer.** These failed:
+
+| Seed | What happened | |
+|---|---|---|
+| 1470007920 | A job on hot rows never ended. | [Fixed](a-last-agent-loops-on-a-forgotten-row.md) |
+| 1470014167 | A lossy backup found its healthy primary silent, and took over. It knew that it was slow 0.7 s later, but was failed over only after 9.4 s, so a payment waited 9.8 s. The same at 337ed92. Why it took so long is not traced. | Open |
+| 7470011089 | During a drain, a report got `Lost` from a partition whose replicas had just changed. Not traced. | Open |
+| 7470008646 | The simulator itself panicked, as it ambushed a machine that had no node left. | It now strikes nobody then |
+
+No fix has been tried for the two open ones. Their cases are `slow-a-lossy-backup-takes-over.py` and `slow-a-move-fails-a-report.py`.
+
 ## Mutants
 
 They were run between 337ed92 and 7ea9134. All 165 apply. The 9 that `rules.toml` excuses were not run, and the rest build. **150 were caught,** 11 of them only by stalling:

@@ -210,12 +210,14 @@ impl Scenario {
     }
 
     async fn ambush(&self, victims: &[HostId], mut others: Vec<HostId>, span: Duration) {
-        let placements = self.world().node(victims[0]).map(Node::placements).unwrap_or_default();
+        // The victim's machine may have left the cluster since it was chosen.
+        let Some(&victim) = victims.first() else { return };
+        let placements = self.world().node(victim).map(Node::placements).unwrap_or_default();
         let pairs = placements.iter().map(|at| {
             [Some(at.primary), at.backup].map(|node| node.map(|node| self.world().host_of(node)))
         });
         let partners: Vec<HostId> = pairs
-            .filter(|pair| pair.contains(&Some(victims[0])))
+            .filter(|pair| pair.contains(&Some(victim)))
             .flatten()
             .flatten()
             .filter(|host| others.contains(host))

@@ -99,7 +99,9 @@ test-upgrade: packages
 	    PREVIOUS_RELEASE=$$previous cargo test --locked --package shardline --test upgrade -- --ignored; }
 
 # A case for each of the README's known issues, which is expected to fail. Needs root.
+# Several use the previous release, and must not all build it at once.
 test-known-issues: build
+	scripts/previous-release build >/dev/null
 	tests/known-issues/run -j 4 $(ARGS)
 
 # Kestrel on a simulated cluster. ARGS may give its size, a variant or faults; see ARGS=--help.

@@ -18,7 +18,7 @@ With the protocols of 7ea9134, seeds 0 to 6,399 pass, [4733](an-old-transaction-
 
 ## A second run
 
-160,000 more were run at 9a9a0a4: 20,000 from 470,000,000 into each of the first eight ranges. A run of the ninth was stopped, with no failure so far. **None lost a write or gave a wrong answer.** These failed:
+160,000 more were run at 9a9a0a4: 20,000 from 470,000,000 into each of the first eight ranges. The last two, with splits and split counters, were left out. **None lost a write or gave a wrong answer.** These failed:
 
 | Seed | What happened | |
 |---|---|---|

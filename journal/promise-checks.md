@@ -304,3 +304,47 @@ A heavier load on the slow node does tell the two apart. It had procedures that 
 Whole transactions got 40001 14 times in 5,882 without the fix, and never in 7,841 with it. No write, notice, notification, lock or fetched row was repeated or lost.
 DDL from that node was preempted some 4,000 times in 40 s. It took up to 17.5 s, against 9.8 s and four errors without the fix, and payments waited 0.07 s at most with or without it. A cancel ended it within 0.15 s.
 Its `statement_timeout` [was counted from too late](bugs/a-slow-nodes-notify-is-aborted.md#test). With all other nodes stopped, its clients got 08007 after 10 s or 40001 within 22.1 s, with or without the fix. Termination was only read, not tried.
+
+## 6262cdd, after the last fixes
+
+A release build. While the rig ran, other work used part of the 32 cores, but about half were idle, at a load of 11 to 28. With no fault, payments mostly waited 0.1 s at most, so waits could be judged.
+No plan was run again for a better verdict. The two later fixes of jobs that loop, 6e0488cd and 1eb6088e, were not in this build.
+
+**In the rig no write was lost or repeated, no query was answered wrongly, the feed kept a serial order, and no node crashed. Three waits passed their limits, and one of them breaks promise 34.**
+
+| What was run | Result |
+|---|---|
+| `tests/faults/run -j 3 --seed 22360`: 12 plans, 126 acts, 1,931,316 acknowledged transactions | All 15 safety verdicts, every `no-error` and four waits held. `wait:one-machine`, `wait:return` and `wait:neighbour` are unsure, by one wait each. The judge noticed its eight lies. |
+| `outages --acts 'clock-jump clock-jump clock-jump kill' --seconds 70 --seed 22363`, since the first seed set no clock forward beside expiry and the feed | All held, with clocks up to a day off either way. |
+| The 247 cases that showed the bugs of f939824 | All pass, 16 of them by refusing with 0A000. |
+| Random concurrent SQL and DDL, with audits after each kill: seed 22361, 30 s | No panic, XX000, hang or failed audit. |
+| Random changes of schema in open transactions: seed 22362, 60 s, 5,048 commits | The same. |
+| `tests/known-issues/run`, without the slow cases | 50 of 51 show. `a-change-in-doubt-holds-up-everyone`, which depends on timing, did not. |
+
+| Verdict | Promises |
+|---|---|
+| **Broken** in the rig's record | 34 |
+| **Broken** by a case of the [known issues](../README.md#known-issues) | 10 and 62 (a refused literal), 18 and 72 (what 0.2 leaves), 27 (a lone log and its seal), 31 and 32 (two old disks), 41 (a removed seed), 43 (a rehearsal's snapshot), 49 (a join with the catalog), 50 (an idle block, until finalizing), 54 (an index on a hot value), 59, 71, 73 |
+| **Broken** by [seeds of the simulator](bugs/seeds-and-mutants-after-the-fixes.md#a-second-run) that were not run here, though the rig held | 39, 46 |
+| **Broken** in this build and fixed since, though its cases pass | 57 ([a last agent](bugs/a-last-agent-loops-on-a-forgotten-row.md) and [an old function](bugs/an-old-function-loops-on-new-rows.md) could loop) |
+| **Unsure**, which is no pass | 35, 52 |
+| What was run passes, but the known issues admit a remainder | 38, 44, 48 |
+| Held in the rig, and in their cases if they have any | 1–9, 11–17, 19–23, 26, 28–30, 33, 36, 37, 45, 51, 56, 60, 61, 63–66, 68–70 |
+| Their cases pass; the rig does not try them | 24, 47, 55, 58, 67 |
+| Not judged | 25 and 42, which are tried by hand; 40, 53 and 75, which need real machines or a benchmark; 74, whose `make` target was not run |
+
+- **34 and 35.** In `shares` a report waited 1.22 s under a one-way cut, against a control of 0.08 s. The rig calls that unsure, but crowding does not explain it: f70581f had the same wait there, and in `dense`,
+  which judges no waits, reports took 1.22 s under a pause and 1.29 s under a one-way cut. All had split counters. It was not traced, so it may be a wait for the lost node's locks.
+  In `schema` a payment with a `NOTIFY` waited 1.38 s as a paused node woke, against 0.53 s. No other judged wait for a killed, paused or cut-off machine passed 0.94 s, and most were near 0.6 s.
+- **39.** A slow machine cost 1.6 s at most, and 0.93 s after the fifth second. **45.** A move cost 0.36 s at most.
+- **52.** Beside reports the ledger waited 0.53 s, against a limit of 0.5 s and a control of 0.30 s. The payments waited 0.06 s at most.
+- **54.** In the rig an index cost the payments 0.31 s and the ledger 0.42 s, and nobody got an error.
+- In `splits` a one-way cut came 0.8 s after a storm, without a wait for a whole cluster, and payments waited 4 s. Such waits are not judged. No disk was damaged in the rig (27), and the statements of 26 were not tried by hand.
+
+### The rig
+
+Only 9ce49009 has changed the rig since 66d6490, and nothing the checker. It was read by someone who did not write it.
+
+| Change | Judgement |
+|---|---|
+| `move-and-kill-all` also repeats `cluster add` after "ADDRESS does not answer" | Right, and as strict in effect. That error is true once the power is cut. The command is repeated once, only if the outage had begun and all nodes answer again, and must then succeed. No limit, timing, load or seed changed. The text is slightly wider than its purpose: a command that runs out of its 90 s can also name a silent address, if it knows no member by it. That node would have to fall silent again after the outage, and recover for the second try. |

@@ -181,6 +181,7 @@ over a function that writes, and a binary array whose lower bound is not 1, unle
 - [A damaged seal hid a damaged tail](a-damaged-seal-hides-a-damaged-tail.md)
 - [A wiped seal hid a wiped tail](a-wiped-seal-hides-a-wiped-tail.md)
 - [A wiped slot of the seal hid a wiped tail](a-wiped-slot-hides-a-wiped-tail.md)
+- [A deleted seal hid a wiped tail](a-deleted-seal-hides-a-wiped-tail.md)
 - [A stamp stopped a node that started on a full disk](a-stamp-stops-a-node-on-a-full-disk.md)
 - [New inode numbers passed for lost disks](new-inode-numbers-pass-for-lost-disks.md)
 - [Old rows were served if all six onlookers had been away](old-rows-are-served-if-all-onlookers-were-away.md)

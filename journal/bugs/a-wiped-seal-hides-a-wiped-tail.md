@@ -13,12 +13,7 @@ The seal had one slot. A power cut that tore it left the same files as that dama
 The seal has two slots, in blocks of their own, which are written in turn. It is created by a rename. So a power cut leaves one slot valid, and tears the other only once a later group is on the disk.
 A seal with no valid slot is damage, and so is a bad slot beside a log that goes no further than the good one says. The seal of another log, which 0.2 leaves behind as it sets one aside, is ignored.
 
-**What is left.** The case is `a-lone-log-loses-its-tail-and-its-seal`.
-
-- If the seal is put back to what it was before the wiped groups, the files are those of an earlier moment. Nothing can tell.
-- If it is deleted, the log looks like one that has never been sealed, as 0.2's are and most in larger clusters. The manifest could note that there is a seal. That was not built:
-  deleting the seal is also the only way to start a lone node that has lost nothing else.
-
+A seal that is deleted or put back is [another matter](a-deleted-seal-hides-a-wiped-tail.md).
 A group between the two slots that needed no seal was [another bug](a-wiped-slot-hides-a-wiped-tail.md).
 
 ## Test
@@ -29,4 +24,4 @@ Forty kills of a lone node under load gave no false alarm, nor did changes betwe
 ## Cost
 
 Format: the file has 4,136 bytes instead of 40. Release 0.2 ignores it, and a valid seal of one slot is still read. A commit has as many syncs as before, and a start one more.
-Availability: damage to the seal alone, unless just to its later slot, now counts as damage to the log. A lone node then waits for an operator to delete the file.
+Availability: damage to the seal alone, unless just to its later slot, now counts as damage to the log. A lone node then waits for an operator.

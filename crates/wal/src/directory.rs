@@ -58,6 +58,11 @@ impl Directory {
         self.path.join("seal")
     }
 
+    /// An operator makes this file to have the log taken as it is, whatever the seal says.
+    pub fn waiver(&self) -> PathBuf {
+        self.path.join("ignore-seal")
+    }
+
     pub fn segment(&self, number: u64) -> PathBuf {
         self.path.join(format!("{SEGMENT_PREFIX}{number:010}"))
     }

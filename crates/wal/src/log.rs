@@ -42,9 +42,10 @@ impl Log {
     /// Damage may come to light after some batches were replayed: on any error, discard them.
     pub fn open(directory: &Path, route: Route, mut replay: impl FnMut(&[u8])) -> Result<Log> {
         let directory = Directory::lock(directory)?;
-        let manifest = Manifest::open(&directory)?;
+        let mut manifest = Manifest::open(&directory)?;
         let (mut extents, next_position) = recovery::replay(&directory, &manifest, &mut replay)?;
         let seal = Seal::check(&directory, &manifest, next_position)?;
+        manifest.has_seal |= seal.exists();
         manifest.adopt_files(&directory)?;
 
         let last_used = extents.iter().rposition(|extent| extent.length > 0).unwrap_or(0);
@@ -98,11 +99,16 @@ impl Log {
 
     /// From now on, damage to any group so far is reported, and never taken for a torn write.
     pub fn seal(&mut self) -> Result<()> {
-        self.seal.advance(self.next_position).inspect_err(|_| self.has_failed = true)
+        let existed = self.seal.exists();
+        self.seal.advance(self.next_position).inspect_err(|_| self.has_failed = true)?;
+        if self.seal.exists() && !existed {
+            self.recycler.request(Request::NoteSeal);
+        }
+        Ok(())
     }
 
-    /// From now on, [copies of the files](crate::is_copied) can be told. It is done in the
-    /// background, and on a full disk it is put off.
+    /// From now on, [copies of the files](crate::is_copied) can be told, and so can a lost seal. It
+    /// is done in the background, and on a full disk it is put off.
     pub fn begin_stamping(&self) {
         self.recycler.request(Request::BeginStamping);
     }

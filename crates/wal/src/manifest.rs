@@ -6,7 +6,8 @@
 //! In every format, the file is a magic string, the format's number, a body, and a checksum of all
 //! three. That tells another version's log from a damaged one.
 //!
-//! The body may end with a **stamp**, which tells the very files from copies of them.
+//! The body may end with a **stamp**, which tells the very files from copies of them, and
+//! with a mark that the log has a seal.
 
 use std::fs::{self, File, Metadata};
 use std::io::{ErrorKind, Read, Write};
@@ -24,6 +25,8 @@ const MAGIC: &[u8] = b"Shardline log\n";
 /// Of the manifest and the frames alike. No release reads another, so what is inside the frames
 /// changes by the cluster version instead.
 const FORMAT: u32 = 4;
+/// One byte, so the length tells it from a stamp. Since cluster version 3.
+const SEAL_MARK: u8 = 1;
 /// Enough to list a log of many terabytes.
 const MAX_BYTES: u64 = 16 << 20;
 
@@ -42,6 +45,9 @@ pub struct Manifest {
     /// Whether it is saved with a stamp.
     #[serde(skip)]
     is_stamped: bool,
+    /// Whether the seal must be there. It is saved only once stamping has begun.
+    #[serde(skip)]
+    pub has_seal: bool,
 }
 
 /// Since cluster version 3.
@@ -89,8 +95,10 @@ impl Manifest {
         let (mut manifest, rest): (Manifest, _) =
             postcard::take_from_bytes(body).map_err(|_| unreadable())?;
         let own = fs::metadata(&path).context("examine", &path)?;
-        manifest.stamps = [rest.try_into().ok(), manifest.stamp(directory, &own)];
-        manifest.is_stamped = manifest.stamps[0].is_some();
+        let (stamp, mark) = rest.as_chunks();
+        manifest.stamps = [stamp.first().copied(), manifest.stamp(directory, &own)];
+        manifest.has_seal = mark == [SEAL_MARK];
+        manifest.is_stamped = !rest.is_empty();
         Ok(Some(manifest))
     }
 
@@ -113,6 +121,12 @@ impl Manifest {
         self.save(directory)
     }
 
+    /// The seal must be on the disk already.
+    pub fn note_seal(&mut self, directory: &Directory) -> Result<()> {
+        self.has_seal = true;
+        if self.is_stamped { self.save(directory) } else { Ok(()) }
+    }
+
     /// Replaces the file in one step.
     pub fn save(&self, directory: &Directory) -> Result<()> {
         let path = directory.manifest();
@@ -127,6 +141,7 @@ impl Manifest {
         let body = postcard::to_stdvec(self).expect("plain numbers");
         let mut bytes = [MAGIC, &FORMAT.to_le_bytes(), &body].concat();
         bytes.extend(stamp.iter().flatten());
+        bytes.extend((self.is_stamped && self.has_seal).then_some(SEAL_MARK));
         bytes.extend(crc_fast::crc32_iscsi(&bytes).to_le_bytes());
         file.write_all(&bytes).context("write", &draft)?;
         if stamp.is_some() {
@@ -165,6 +180,7 @@ impl Manifest {
             lengths: vec![],
             stamps: [None; 2],
             is_stamped: false,
+            has_seal: false,
         };
         manifest.save(directory)?;
         Ok(manifest)

@@ -37,6 +37,8 @@ pub enum Request {
     BeginStamping,
     /// Stamp the manifest anew, unless that has been done since this time.
     Stamp(Instant),
+    /// Record that the log has a seal, at once if the disk has room.
+    NoteSeal,
     /// Drop the segments before this one, whose first group is at `position`.
     StartAt { segment: u64, position: Position },
 }
@@ -91,16 +93,18 @@ impl Recycler {
 
     fn serve(mut self, inbox: Receiver<Request>, outbox: Sender<Result<Segment>>) {
         let (mut has_failed, mut stamped_at) = (false, None);
+        let unless_full = |saved: Result<()>| match saved {
+            // The last manifest still holds, and the segments may have room.
+            Err(Error::DiskFull { .. }) => None,
+            result => result.err().map(Err),
+        };
         // After a failure it does nothing more, but holds the lock for as long as the log is open.
         for request in inbox {
             let reply = match request {
                 _ if has_failed => None,
                 Request::Prepare => Some(self.prepare()),
-                Request::BeginStamping => match self.manifest.stamp_anew(&self.directory) {
-                    // The last manifest still holds, and the segments may have room.
-                    Err(Error::DiskFull { .. }) => None,
-                    result => result.err().map(Err),
-                },
+                Request::BeginStamping => unless_full(self.manifest.stamp_anew(&self.directory)),
+                Request::NoteSeal => unless_full(self.manifest.note_seal(&self.directory)),
                 // Or on a slow disk these would pile up before the other requests.
                 Request::Stamp(asked_at) if Some(asked_at) < stamped_at => None,
                 Request::Stamp(_) => {

@@ -34,16 +34,28 @@ impl Seal {
         // No segment has this number.
         let (path, salt) = (directory.seal(), manifest.salt(0));
         let mut seal = Seal { path, salt, file: None, sealed: Position(0), next_slot: 0 };
+        let waiver = directory.waiver();
+        if waiver.exists() {
+            seal.file = Some(seal.create(end).context("create", &seal.path)?);
+            seal.sealed = end;
+            // It holds for one start.
+            fs::remove_file(&waiver).context("delete", &waiver)?;
+            return directory.sync().map(|()| seal);
+        }
         let path = &seal.path;
         let bytes = match fs::read(path) {
-            Err(cause) if cause.kind() == ErrorKind::NotFound => return Ok(seal),
+            Err(cause) if cause.kind() == ErrorKind::NotFound => {
+                let is_lost = manifest.has_seal;
+                return if is_lost { Err(Error::damaged(path, "is missing")) } else { Ok(seal) };
+            }
             result => result.context("read", path)?,
         };
         let slot = |index: usize| bytes.get(index * BLOCK..)?.first_chunk();
         let slots = [0, 1].map(|index| Some(Header::decode(slot(index)?, salt)?.position));
         let Some(sealed) = slots[0].max(slots[1]) else {
             // Release 0.2 leaves the seal behind when it sets a log aside.
-            let is_foreign = [0, 1].into_iter().filter_map(slot).any(Header::is_of_any_log);
+            let is_foreign = !manifest.has_seal
+                && [0, 1].into_iter().filter_map(slot).any(Header::is_of_any_log);
             return if is_foreign { Ok(seal) } else { Err(Error::damaged(path, "is not valid")) };
         };
         if sealed > end {
@@ -72,6 +84,10 @@ impl Seal {
             seal.advance(end)?;
         }
         Ok(seal)
+    }
+
+    pub fn exists(&self) -> bool {
+        self.file.is_some()
     }
 
     pub fn advance(&mut self, end: Position) -> Result<()> {

@@ -293,6 +293,40 @@ fn a_seal_of_one_slot_or_of_another_log_is_no_damage() {
 }
 
 #[test]
+fn a_lost_seal_is_damage_until_it_is_waived() {
+    let other = directory();
+    open(other.path()).unwrap().0.append_sealed(&[batch(0, 10)]).unwrap();
+    let foreign = fs::read(other.path().join("seal")).unwrap();
+    // Stamping begins before the seal is made, after it, or after a restart.
+    for (begins_at, restarts) in [(0, false), (1, false), (1, true)] {
+        let directory = directory();
+        let (path, seal) = (directory.path(), directory.path().join("seal"));
+        let (mut log, _) = open(path).unwrap();
+        let (segment, mut shorter) = (segments(path).remove(0), Vec::new());
+        for group in 0..2 {
+            if restarts {
+                drop(log);
+                log = open(path).unwrap().0;
+            }
+            if group == begins_at {
+                log.begin_stamping();
+            }
+            shorter = fs::read(&segment).unwrap();
+            log.append_sealed(&[batch(group, 10)]).unwrap();
+        }
+        drop(log);
+        fs::write(&segment, shorter).unwrap();
+        with_content(&seal, Some(&foreign), || assert_damaged(path));
+        fs::remove_file(&seal).unwrap();
+        assert_damaged(path);
+
+        fs::write(path.join("ignore-seal"), []).unwrap();
+        (0..2).for_each(|_| assert_eq!(replayed(path), [batch(0, 10)]));
+        with_content(&seal, None, || assert_damaged(path));
+    }
+}
+
+#[test]
 fn a_missing_or_short_file_is_damage() {
     let directory = directory();
     let path = directory.path();

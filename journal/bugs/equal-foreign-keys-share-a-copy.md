@@ -17,8 +17,10 @@ For 0.2's keys, `a_foreign_key_holds_when_the_one_that_shared_its_copy_is_droppe
 ## Cost
 That drop checks the partitions' rows.
 
-## Open
-If 0.2 itself has dropped the later key, the other is still not checked: `an-old-drop-leaves-a-foreign-key-unchecked.py` among the known issues. Drop it and add it again.
-No repair has been tried for that, which would have to check the rows at `cluster finalize`.
+## What 0.2 left behind
+If 0.2 itself had dropped the later key, the other stayed unchecked. And while two keys shared a copy, deferring the later deferred both.
 
-While two keys of 0.2's share a copy, `ALTER CONSTRAINT` on the later defers both. The commit still checks them. No fix has been tried: `old-equal-foreign-keys-are-deferred-together.py`.
+From cluster version 3, `REINDEX TABLE` gives a partition the copies that it lacks, and `cluster finalize` has that run. They are `NOT VALID` at first, so old orphans cannot keep them from stopping new ones.
+Finalizing then validates them, and fails with the key of an orphan until there is none.
+
+`finalizing_gives_each_foreign_key_its_own_copies`, in `make test-upgrade`, fails without this. It costs one check of those partitions' rows. Until then both faults remain, as in 0.2.

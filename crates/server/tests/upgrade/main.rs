@@ -575,3 +575,38 @@ fn an_entry_left_behind_is_no_parent_for_a_participant_or_a_deferred_key() {
     );
     cluster.run(&["finalize"]);
 }
+
+#[test]
+#[ignore = "run by make test-upgrade"]
+fn finalizing_gives_each_foreign_key_its_own_copies() {
+    let tables = ["dropped", "orphaned", "both_"].map(|it| {
+        format!(
+            "CREATE TABLE {it} (rider int REFERENCES riders, n int) PARTITION BY LIST (n);
+            CREATE TABLE {it}_part PARTITION OF {it} DEFAULT PARTITION BY LIST (rider);
+            CREATE TABLE {it}_leaf PARTITION OF {it}_part DEFAULT; INSERT INTO {it} VALUES (1, 1);
+            ALTER TABLE {it} ADD CONSTRAINT again FOREIGN KEY (rider) REFERENCES riders;"
+        )
+    });
+    let cluster = upgraded_after(&format!(
+        "CREATE TABLE riders (id int PRIMARY KEY); INSERT INTO riders VALUES (1); {}
+        ALTER TABLE dropped DROP CONSTRAINT again; ALTER TABLE orphaned DROP CONSTRAINT again;
+        INSERT INTO orphaned VALUES (8, 1)",
+        tables.concat()
+    ));
+    // An orphan is reported until it is gone, and there are no new ones meanwhile.
+    for _ in 0..2 {
+        let report = fail(&mut cluster.command(&["finalize"]));
+        assert!(report.contains("orphaned") && report.contains("(rider)=(8)"), "{report}");
+        assert_eq!(answer(&cluster, "INSERT INTO orphaned VALUES (7, 1)"), "23503");
+    }
+    answer(&cluster, "DELETE FROM orphaned; DELETE FROM both_");
+    cluster.run(&["finalize"]);
+    assert_eq!(answer(&cluster, "SELECT conname FROM pg_constraint WHERE NOT convalidated"), "");
+    assert_eq!(answer(&cluster, "INSERT INTO dropped VALUES (7, 1)"), "23503");
+    assert_eq!(answer(&cluster, "DELETE FROM riders"), "23503");
+    assert_eq!(answer(&cluster, "ALTER TABLE both_ ALTER CONSTRAINT again INITIALLY DEFERRED"), "");
+    let late = "INSERT INTO both_ VALUES (7, 1); INSERT INTO riders VALUES (7)";
+    assert_eq!(answer(&cluster, late), "23503");
+    assert_eq!(answer(&cluster, "ALTER TABLE both_ DROP CONSTRAINT both__rider_fkey"), "");
+    assert_eq!(answer(&cluster, late), "");
+}

@@ -204,6 +204,19 @@ impl Editor<'_> {
             .collect()
     }
 
+    /// Gives a partition the foreign keys that an earlier release has left it without. They are not
+    /// valid yet, so that old orphans cannot keep them from stopping new ones.
+    pub(super) fn copy_missing_keys(&mut self, id: Oid) -> Result<()> {
+        let missing = missing_keys(&self.schema, &self.schema.tables[&id]);
+        let Some(of) = &self.schema.tables[&id].partition_of else { return Ok(()) };
+        let parent = self.owned(of.parent)?;
+        let keys = self.table(parent).foreign_keys.clone();
+        self.table(parent).foreign_keys.iter_mut().for_each(|key| key.is_valid = false);
+        self.inherit(parent, id, &|object| missing.contains(&object))?;
+        self.table(parent).foreign_keys = keys;
+        Ok(())
+    }
+
     /// Each leaf enforces keys by itself, which is enough only if equal keys share a leaf.
     fn check_partitioned(&self, id: Oid) -> Result<()> {
         let table = &self.schema.tables[&id];
@@ -421,4 +434,12 @@ impl Editor<'_> {
             copies.extend(further.map(|it| *it.0));
         }
     }
+}
+
+/// The foreign keys of a table's parent of which it has no copy.
+pub(super) fn missing_keys(schema: &Schema, table: &Table) -> Vec<Oid> {
+    let keys = schema.ancestry(table).nth(1).into_iter().flat_map(|parent| &parent.foreign_keys);
+    let has_copy =
+        |id| table.foreign_keys.iter().any(|it| schema.inherited.get(&it.id) == Some(id));
+    keys.map(|key| &key.id).filter(|id| !has_copy(id)).copied().collect()
 }

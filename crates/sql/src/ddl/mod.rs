@@ -136,7 +136,7 @@ pub fn run<'a>(run: &'a Run, text: &'a str, variables: Variables<'a>) -> Boxed<'
             Node::SelectStmt(select) => return editor.select_into(select, variables).await,
             Node::ReindexStmt(reindex) => {
                 let tag = editor.maintain(tree.root())?;
-                if !editor.rebuild_outdated(reindex)? {
+                if !editor.rebuild_outdated(reindex).await? {
                     return Ok(tag.into());
                 }
                 tag

@@ -1,23 +1,26 @@
 //! Rebuilding the indexes and generated columns that release 0.2 filled from functions which have
-//! since been corrected. `REINDEX` does it, and `cluster finalize` has that run wherever it is needed.
+//! since been corrected, and the foreign keys that it left out of partitions. `REINDEX` does it, and
+//! `cluster finalize` has that run wherever it is needed.
 
 use pg_raw_parse::nodes::ReindexStmt;
 use shardline_fiber::guard;
 use shardline_transaction::replication::ClusterVersion;
 use shardline_transaction::{Catalog, Client, Failure};
-use shardline_value::Result;
+use shardline_value::{Result, quote_identifier};
 
 use super::Editor;
 use super::constraint::Consequence;
+use super::inherit::missing_keys;
 use crate::access::DATABASE_ID;
-use crate::catalog::{Database, Oid};
+use crate::catalog::{Database, ForeignKey, Oid, Table};
+use crate::execute::Flow;
 use crate::parse::tree;
 use crate::plan::Expr;
 use crate::{Query, Reply, Script, Session, Settings, SqlEngine, bind};
 
 impl Editor<'_> {
     /// Says whether there is anything to do. Until cluster version 3, that release may write more.
-    pub(super) fn rebuild_outdated(&mut self, reindex: &ReindexStmt) -> Result<bool> {
+    pub(super) async fn rebuild_outdated(&mut self, reindex: &ReindexStmt) -> Flow<bool> {
         if reindex.relation().is_none()
             || self.run.txn.cluster_version() < ClusterVersion::RELEASE_0_3
         {
@@ -27,7 +30,13 @@ impl Editor<'_> {
         let schema = &database.schema;
         let named = schema.relation_named(tree::relation_name(reindex.relation())?)?;
         let named = schema.index(named).map_or(named, |(table, _)| table.id);
+        let mut has_new_keys = false;
         for table in schema.family(named).iter().filter_map(|id| schema.tables.get(id)) {
+            if !missing_keys(schema, table).is_empty() {
+                self.lock_ids().await?;
+                self.copy_missing_keys(table.id)?;
+                has_new_keys = true;
+            }
             if bind::has_outdated_key(&database, table)? {
                 let partitioning = &mut self.table(self.owned(table.id)?).partitioning;
                 partitioning
@@ -41,7 +50,7 @@ impl Editor<'_> {
                 self.require(self.owned(table.id)?, Consequence::Rewrite);
             }
         }
-        Ok(!self.pending.is_empty())
+        Ok(has_new_keys || !self.pending.is_empty())
     }
 
     /// Any rewrite may change an outdated generated column, so its constraints are checked again.
@@ -83,48 +92,80 @@ impl Editor<'_> {
     }
 }
 
-/// Each table is a transaction of its own. Says what has failed. Run it on a fiber.
+/// Says what has failed. Run it on a fiber.
 pub async fn rebuild_outdated_tables(engine: SqlEngine, client: Client) -> Vec<String> {
+    let mut failures = mend_tables(&engine, &client, reindexing).await;
+    failures.extend(mend_tables(&engine, &client, validation).await);
+    failures
+}
+
+/// Gives the statement that a table needs, if any, from the table's name.
+type Remedy = fn(&Database, &Table, &str) -> Result<Option<String>>;
+
+fn reindexing(database: &Database, table: &Table, name: &str) -> Result<Option<String>> {
+    let has_derived = table.derivations().next().is_some();
+    let is_due = has_derived && !database.relation(table.id)?.outdated.is_empty()
+        || bind::has_outdated_key(database, table)?
+        || !missing_keys(&database.schema, table).is_empty();
+    Ok(is_due.then(|| format!("REINDEX TABLE {name}")))
+}
+
+/// For the copies of valid foreign keys that `REINDEX` has made, now or in an earlier attempt.
+fn validation(database: &Database, table: &Table, name: &str) -> Result<Option<String>> {
+    let schema = &database.schema;
+    let is_due = |key: &&ForeignKey| {
+        let original = schema.inherited.get(&key.id).and_then(|&id| schema.foreign_key(id));
+        !key.is_valid && original.is_some_and(|(_, it)| it.is_valid)
+    };
+    let keys = table.foreign_keys.iter().filter(is_due);
+    let clauses = keys.map(|key| format!("VALIDATE CONSTRAINT {}", quote_identifier(&key.name)));
+    let clauses = Vec::from_iter(clauses).join(", ");
+    Ok((!clauses.is_empty()).then(|| format!("ALTER TABLE {name} {clauses}")))
+}
+
+/// Each table is a transaction of its own.
+async fn mend_tables(engine: &SqlEngine, client: &Client, remedy: Remedy) -> Vec<String> {
     let Ok(catalog) = client.fresh_catalog().await else {
         return vec!["the catalog could not be read".into()];
     };
-    let tables =
-        match guard(|| outdated_tables(&engine, &catalog)).unwrap_or_else(|it| Err(it.into())) {
-            Ok(tables) => tables,
+    let repairs =
+        match guard(|| repairs(engine, &catalog, remedy)).unwrap_or_else(|it| Err(it.into())) {
+            Ok(repairs) => repairs,
             Err(error) => return vec![error.message.clone()],
         };
     let mut failures = Vec::new();
-    for (database, database_name, table) in tables {
+    for (database, subject, statement) in repairs {
         let mut settings = Settings::default();
         settings.enter(database);
         let mut script = Script::new(Session { settings: settings.into(), ..Session::default() });
         script.commits = true;
-        script.push(&Query::new(&format!("REINDEX TABLE {table}"), &[]));
+        script.push(&Query::new(&statement, &[]));
         let problem = match client.submit(client.nearby(), script.encode()).await {
             Ok(reply) | Err(Failure::Error(reply)) => Reply::decode(&reply).error.map(|error| {
                 format!("{}. {}", error.message, error.detail.as_deref().unwrap_or_default())
             }),
             Err(_) => Some("its transaction was interrupted".into()),
         };
-        failures.extend(problem.map(|it| format!("{table} in {database_name}: {}", it.trim())));
+        failures.extend(problem.map(|it| format!("{subject}: {}", it.trim())));
     }
     failures
 }
 
-/// Each with its database.
-fn outdated_tables(engine: &SqlEngine, catalog: &Catalog) -> Result<Vec<(Oid, String, String)>> {
-    let mut tables = Vec::new();
+/// Each statement, after its database and what to call its table.
+fn repairs(
+    engine: &SqlEngine,
+    catalog: &Catalog,
+    remedy: Remedy,
+) -> Result<Vec<(Oid, String, String)>> {
+    let mut repairs = Vec::new();
     for (name, &id) in &engine.database(catalog, DATABASE_ID)?.schema.access.databases {
         let database = engine.database(catalog, id)?;
         let schema = &database.schema;
         for table in schema.tables.values().filter(|it| !schema.is_temporary(it.id)) {
-            let has_derived = table.derivations().next().is_some();
-            if has_derived && !database.relation(table.id)?.outdated.is_empty()
-                || bind::has_outdated_key(&database, table)?
-            {
-                tables.push((id, name.clone(), schema.qualify(table.namespace, &table.name)));
-            }
+            let own = schema.qualify(table.namespace, &table.name);
+            let statement = remedy(&database, table, &own)?;
+            repairs.extend(statement.map(|it| (id, format!("{own} in {name}"), it)));
         }
     }
-    Ok(tables)
+    Ok(repairs)
 }

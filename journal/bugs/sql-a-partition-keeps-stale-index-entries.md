@@ -20,9 +20,12 @@ At first a reference table's index then got no new entries, since the catalog ig
 A key that named the partition itself still admitted orphans, since a participant checked it. Such a write now stays at the coordinator. And a deferred key
 failed at once on such an entry, though its parent was still to come. `an_entry_left_behind_is_no_parent_for_a_participant_or_a_deferred_key` shows both.
 
-Still open, until `cluster finalize`: a statement that 0.2 runs reads such entries, which no later release can prevent. The case is
-`an-old-node-leaves-an-index-entry`. On any node, such an entry of a unique index refuses another row with `23505`.
-That case is `an-old-nodes-entry-refuses-a-free-key`. The rebuild reports any orphan that 0.2 has admitted.
+Such an entry of a unique index also refused another row with `23505`. Now a write that meets one reads the row behind it, and takes the key if that row
+no longer has it. `an_entry_left_behind_does_not_take_a_unique_key` shows that. It costs a true duplicate two more reads.
+
+Still open, until `cluster finalize`: a statement that 0.2 runs reads such entries. The case is `an-old-node-leaves-an-index-entry`. No later release can prevent that:
+0.2's binary both leaves the entry and reads it, and may run on every node again after a roll back. To file rows under 0.2's answers would take its regular expressions,
+with the wrong answers that were the bug, in generated columns too. The rebuild reports any orphan that 0.2 has admitted.
 In 2,500 random writes by way of two nodes, one of each release, the newer gave 1,785 wrong answers before this and none after. The older still gave some.
 
 ## Test

@@ -472,12 +472,14 @@ fn an_entry_that_the_previous_release_left_behind_leads_to_no_row() {
         let insert = format!("INSERT INTO rest VALUES (1{zone}, {zone}, 'abc01234xyz')");
         answer(
             &cluster,
-            &format!("{insert} ON CONFLICT (zone, ({DIGITS})) DO {action} RETURNING id"),
+            &format!(
+                "BEGIN; {insert} ON CONFLICT (zone, ({DIGITS})) DO {action} RETURNING id; ROLLBACK"
+            ),
         )
     };
     let update = "UPDATE SET zone = rest.zone";
-    assert_eq!([1, 2, 3].map(|zone| upsert(zone, update)), ["23505", "23505", "3"]);
-    assert_eq!([1, 2, 3].map(|zone| upsert(zone, "NOTHING")), ["23505", "23505", ""]);
+    assert_eq!([1, 2, 3].map(|zone| upsert(zone, update)), ["11", "12", "3"]);
+    assert_eq!([1, 2, 3].map(|zone| upsert(zone, "NOTHING")), ["11", "12", ""]);
     let undo = "BEGIN; UPDATE t SET zone = 1, code = 'abc01234xyz' WHERE id = 1 RETURNING id;
         INSERT INTO t VALUES (2, 2, 'abc01234xyz') RETURNING id; ROLLBACK";
     assert_eq!(answer(&cluster, undo), "1 2");
@@ -609,4 +611,40 @@ fn finalizing_gives_each_foreign_key_its_own_copies() {
     assert_eq!(answer(&cluster, late), "23503");
     assert_eq!(answer(&cluster, "ALTER TABLE both_ DROP CONSTRAINT both__rider_fkey"), "");
     assert_eq!(answer(&cluster, late), "");
+}
+
+#[test]
+#[ignore = "run by make test-upgrade"]
+fn an_entry_left_behind_does_not_take_a_unique_key() {
+    let old = &PathBuf::from(std::env::var_os("PREVIOUS_RELEASE").expect("the path of its binary"));
+    let cluster = upgraded_after(&format!(
+        "CREATE TABLE t (id int PRIMARY KEY, zone int, code text) PARTITION BY RANGE (id);
+        CREATE TABLE rest PARTITION OF t DEFAULT; CREATE UNIQUE INDEX ON rest (zone, ({DIGITS}));
+        CREATE TABLE late (id int PRIMARY KEY, code text, digits text GENERATED ALWAYS AS ({DIGITS}) STORED)
+            PARTITION BY RANGE (id);
+        CREATE TABLE later PARTITION OF late DEFAULT; ALTER TABLE later ADD UNIQUE (digits) DEFERRABLE"
+    ));
+    let late = |id: u8| answer(&cluster, &format!("INSERT INTO late VALUES ({id}, 'abc01234xyz')"));
+    late(1);
+    answer(&cluster, "INSERT INTO t SELECT i, i, 'abc01234xyz' FROM generate_series(1, 4) i");
+    cluster.kill(0);
+    restart(&cluster, 0, old);
+    answer(
+        &cluster,
+        "DELETE FROM t WHERE id < 4; UPDATE t SET zone = 9, code = '5'; DELETE FROM late",
+    );
+    cluster.kill(0);
+    restart(&cluster, 0, Path::new(harness::PROGRAM));
+    let insert = |rows: &str, rest: &str| {
+        answer(
+            &cluster,
+            &format!("INSERT INTO t SELECT *, 'abc01234xyz' FROM (VALUES {rows}) v {rest}"),
+        )
+    };
+    assert_eq!(insert("(11, 1), (14, 4)", ""), "");
+    assert_eq!(insert("(21, 1)", ""), "23505");
+    assert_eq!(insert("(12, 2), (22, 2)", ""), "23505");
+    assert_eq!(insert("(13, 3), (23, 3)", "ON CONFLICT DO NOTHING RETURNING id"), "13");
+    assert_eq!([late(2), late(3)], ["", "23505"]);
+    cluster.run(&["finalize"]);
 }

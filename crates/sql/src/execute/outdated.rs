@@ -7,7 +7,8 @@ use shardline_transaction::Mode;
 use shardline_value::{SqlError, Value};
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
-use super::access::{Spot, Verb};
+use super::access::{Answer, Spot, Verb};
+use super::scan::after_prefix;
 use super::{Buffer, Change, Flow, Frame, Run};
 use crate::catalog::{Index, IndexKind, Relation};
 use crate::error;
@@ -109,6 +110,36 @@ impl Run {
             }
         }
         Ok(false)
+    }
+
+    /// For a row that has met other entries with its key in a unique index. Removes those that release
+    /// 0.2 has left behind, and says whether the row now has the key to itself.
+    pub(super) async fn reclaim_key(
+        &self,
+        relation: &Relation,
+        index: &Index,
+        row: &[Value],
+    ) -> Flow<bool> {
+        if self.database().schema.being_rewritten.contains(&relation.table.id) {
+            return Ok(false);
+        }
+        let (spot, own) = (self.entries_like(relation, index, row), relation.key(row));
+        let last = if index.is_deferrable() {
+            let range = spot.clone().access(Verb::Range { to: after_prefix(&spot.key) });
+            let keys = self.exchange(vec![range]).await?.into_iter().flat_map(|it| it.into_rows());
+            for key in keys.filter(|key| **key != own) {
+                let entry = Spot { key: [&spot.key[..], &key].concat(), ..spot };
+                if self.is_left_behind(relation, &entry).await? {
+                    self.exchange(vec![entry.access(Verb::Delete)]).await?;
+                }
+            }
+            Verb::Alone
+        } else if self.is_left_behind(relation, &spot).await? {
+            Verb::Put(own)
+        } else {
+            return Ok(false);
+        };
+        Ok(self.exchange(vec![spot.access(last)]).await?[..] == [Answer::Done])
     }
 
     /// Each as it is stored, followed by what it should be. It also counts all the rows.

@@ -409,7 +409,7 @@ impl Run {
         }
     }
 
-    fn entries_like(&self, relation: &Relation, index: &Index, row: &[Value]) -> Spot {
+    pub(super) fn entries_like(&self, relation: &Relation, index: &Index, row: &[Value]) -> Spot {
         Spot {
             key: relation.index_prefix(index, row),
             ..Spot::of_entry(self, relation, index, row)
@@ -460,6 +460,9 @@ impl Run {
         for failure in self.apply(edits.accesses, credit).await? {
             match edits.purposes[failure] {
                 (row, Guard::Key) => return Err(self.duplicate(relation, row, None).into()),
+                (row, Guard::Unique(index) | Guard::Alone(index))
+                    if relation.is_outdated(index)
+                        && Box::pin(self.reclaim_key(relation, index, row)).await? => {}
                 (row, Guard::Alone(index)) if self.has_snapshot() => {
                     let row = row[..relation.width()].to_vec();
                     self.queue(relation.table.id, Cause::Duplicate { index: index.id, row });

@@ -648,3 +648,41 @@ fn an_entry_left_behind_does_not_take_a_unique_key() {
     assert_eq!([late(2), late(3)], ["", "23505"]);
     cluster.run(&["finalize"]);
 }
+
+#[test]
+#[ignore = "run by make test-upgrade"]
+fn expiry_does_not_write_for_a_condition_of_unknown_origin() {
+    let triggers = [
+        "WHEN (note('unknown')) EXECUTE FUNCTION take()",
+        "WHEN (is_wanted()) EXECUTE FUNCTION take('reading')",
+        "EXECUTE FUNCTION take('audit')",
+    ];
+    let tables = triggers.iter().enumerate().map(|(n, action)| {
+        format!(
+            "CREATE TABLE t{n} AS SELECT date '2000-01-01' AS at;
+            CREATE TRIGGER it AFTER DELETE ON t{n} FOR EACH ROW {action};"
+        )
+    });
+    let cluster = upgraded_after(&format!(
+        "CREATE TABLE calls (way text); CREATE TABLE t3 AS SELECT date '2000-01-01' AS at;
+        CREATE FUNCTION note(way text) RETURNS bool LANGUAGE sql AS 'INSERT INTO calls VALUES (way) RETURNING false';
+        CREATE FUNCTION is_wanted() RETURNS bool LANGUAGE plpgsql AS 'BEGIN RETURN (SELECT count(*) >= 0 FROM calls); END';
+        CREATE FUNCTION take() RETURNS trigger LANGUAGE plpgsql AS 'BEGIN PERFORM note(TG_ARGV[0]); RETURN OLD; END'; {}",
+        String::from_iter(tables)
+    ));
+    cluster.run(&["finalize"]);
+    let known = "CREATE TRIGGER it AFTER DELETE ON t3 FOR EACH ROW WHEN (note('known')) EXECUTE FUNCTION take()";
+    assert_eq!(answer(&cluster, known), "");
+    let (restored, dir) =
+        (Cluster::start_with(1, &["--partitions", "4"]), cluster.dir().join("backup"));
+    succeed(harness::shardline().args(["backup", &cluster.sql_address(0), "--to"]).arg(&dir));
+    succeed(harness::shardline().args(["restore", &restored.sql_address(0), "--from"]).arg(&dir));
+    for cluster in [&cluster, &restored] {
+        for n in 0..4 {
+            answer(cluster, &format!("ALTER TABLE t{n} SET (ttl_expiration_expression = 'at')"));
+        }
+        let swept = "SELECT count(swept_at) FROM shardline_expiry";
+        eventually("all are swept", || answer(cluster, swept) == "16");
+        assert_eq!(answer(cluster, "TABLE calls ORDER BY 1"), "audit known reading");
+    }
+}

@@ -7,7 +7,7 @@ use shardline_transaction::replication::ClusterVersion;
 use shardline_value::Result;
 
 use super::Editor;
-use crate::access::Privilege;
+use crate::access::{Privilege, SUPERUSER_ID};
 use crate::bind::{self, Binder};
 use crate::catalog::{
     Binding, Deferral, Definition, Object, Oid, Operation, Returns, Timing, Trigger, TriggerState,
@@ -106,8 +106,14 @@ impl Editor<'_> {
             }
             Err(_) => {}
         }
-        self.set_author(trigger.id, self.caller);
-        self.schema.triggers.insert(trigger.id, trigger);
+        let id = trigger.id;
+        self.schema.triggers.insert(id, trigger);
+        // A backup names the author next, if it is known.
+        if self.run.is_restoring() {
+            self.schema.authors.remove(&id);
+        } else {
+            self.set_author(id, self.caller);
+        }
         Ok(())
     }
 
@@ -119,10 +125,11 @@ impl Editor<'_> {
     }
 
     fn set_author(&mut self, trigger: Oid, author: Oid) {
-        if self.schema.access.role(author).is_some_and(|(_, it)| it.superuser) {
+        let is_superuser = self.schema.access.role(author).is_some_and(|(_, it)| it.superuser);
+        if is_superuser && self.schema.triggers[&trigger].condition.is_none() {
             self.schema.authors.remove(&trigger);
         } else if self.run.txn.client().cluster_version() >= ClusterVersion::RELEASE_0_3 {
-            self.schema.authors.insert(trigger, author);
+            self.schema.authors.insert(trigger, if is_superuser { SUPERUSER_ID } else { author });
         }
     }
 

@@ -12,6 +12,7 @@ use shardline_value::Result;
 use super::{Flow, Run};
 use crate::access::{Need, Privilege, SUPERUSER_ID};
 use crate::catalog::{CALLER, Database, Definer, Oid, Routine, Trigger};
+use crate::plan::{Expr, Footprint};
 use crate::{bail, error};
 
 /// Gives the job another role's rights for as long as it lives.
@@ -64,12 +65,16 @@ impl Run {
         Ok(Some(self.restrict_to(owner)))
     }
 
-    /// Whether the role that made a trigger has another's rights.
-    fn has_author_rights_of(&self, trigger: &Trigger, role: Oid) -> bool {
+    fn author_of(&self, trigger: &Trigger) -> Option<Oid> {
         let schema = &self.database().schema;
         let mut lineage = successors(Some(trigger.id), |id| schema.inherited.get(id).copied());
-        let author = lineage.find_map(|id| schema.authors.get(&id));
-        author.is_none_or(|&author| schema.access.has_rights_of(author, role))
+        lineage.find_map(|id| schema.authors.get(&id).copied())
+    }
+
+    /// Whether the role that made a trigger has another's rights, as far as is known.
+    fn has_author_rights_of(&self, trigger: &Trigger, role: Oid) -> bool {
+        let access = &self.database().schema.access;
+        self.author_of(trigger).is_none_or(|author| access.has_rights_of(author, role))
     }
 
     /// Its arguments can steer a function that runs with more rights than their author has.
@@ -90,9 +95,9 @@ impl Run {
         Ok(())
     }
 
-    /// Whoever makes a trigger chooses what its `WHEN` calls. The previous release, and a dump, do
-    /// not say who that was.
-    pub fn check_trusts_condition(&self, trigger: &Trigger) -> Result<()> {
+    /// Whoever makes a trigger chooses what its `WHEN` calls. The previous release does not say who
+    /// that was, so its conditions may only read.
+    pub fn check_trusts_condition(&self, trigger: &Trigger, condition: &Expr) -> Result<()> {
         if !self.assigned.borrow().current.is_sweep {
             return Ok(());
         }
@@ -109,6 +114,18 @@ impl Run {
             return Err(error!(INSUFFICIENT_PRIVILEGE, "{message}").with_detail(
                 "Another role has made it, or has the TRIGGER privilege on the table.",
             ));
+        } else if self.author_of(trigger).is_none() {
+            let mut footprint = Footprint::default();
+            footprint.add_expr(&database, condition);
+            if footprint.writes {
+                let name = &trigger.name;
+                return Err(error!(
+                    INSUFFICIENT_PRIVILEGE,
+                    "expiry cannot fire trigger \"{name}\""
+                )
+                .with_detail("Its WHEN condition may write, and it is not known who made it.")
+                .with_hint("Make it again as the table's owner, once the upgrade is finalized."));
+            }
         }
         Ok(())
     }

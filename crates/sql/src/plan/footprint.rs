@@ -147,7 +147,7 @@ impl Footprint {
         self.add_other(&own, |expr| Some(expr.clone()));
     }
 
-    fn add_expr(&mut self, database: &Database, expr: &Expr) {
+    pub fn add_expr(&mut self, database: &Database, expr: &Expr) {
         expr.visit(&mut |expr| match expr {
             Expr::Apply(Op::Subquery(subquery), _) => self.add_plan(database, &subquery.plan),
             Expr::Apply(Op::Routine(routine), arguments) => match database.function(*routine) {

@@ -18,15 +18,18 @@ which columns it has (`execute/partial_rows.rs`). If the function reads another 
 with `40001`, or with `55006` if it has changed the schema itself.
 
 Partitions mark events from cluster version 3 on. Until then the coordinator does, by what the function reads when the event is deferred.
+A coordinator that runs 0.2 does neither. So while any member runs it, this release refuses with `0A000` to replace the function of a deferrable `UPDATE` trigger by one that reads more columns.
 
 ## Test
 
 `partial_rows.rs` among the engine's tests, and the end of `sql/deferred.slt`, which logged `(,,)` for the old row without the fix.
+For the refusal, `a_deferred_trigger_reads_no_more_while_the_previous_release_runs` in `make test-upgrade`.
 
 ## Cost
 
 PostgreSQL would commit those transactions. To replace the function after an addition in one transaction, first run `SET CONSTRAINTS ALL IMMEDIATE`.
-Until the cluster is upgraded, any update may be refused so if a newly read column was NULL, or if it changed nothing. A coordinator that runs 0.2 still has the bug.
+Until the cluster is upgraded, any update may be refused so if a newly read column was NULL, or if it changed nothing.
+If 0.2 runs both the replacement and the update, no code of this release has a say, and the bug remains: `an-old-node-replaces-a-deferred-trigger.py` among the known issues.
 Each such event looks through its function's plans once more, which has not been measured.
 
 ## What failed: additions queued

@@ -87,6 +87,12 @@ impl Replication {
         self.cx.outbox.version
     }
 
+    /// A member whose release cannot run at a version.
+    pub fn member_behind(&self, version: ClusterVersion) -> Option<&crate::Profile> {
+        let present = self.cx.directory.members().values().filter(|member| member.is_present());
+        present.map(|it| &it.profile).find(|it| it.release.latest < version)
+    }
+
     /// Raises the cluster's version to this release's.
     ///
     /// The directory may not yet show that a member has just gone back. That member is then refused
@@ -94,8 +100,7 @@ impl Replication {
     pub fn finalize(&mut self) -> Result<(), Refusal> {
         self.cx.directory.cluster().ok_or(Refusal::NotBootstrapped)?;
         let latest = self.cx.config.profile.release.latest;
-        let present = self.cx.directory.members().values().filter(|member| member.is_present());
-        if let Some(behind) = present.map(|it| &it.profile).find(|it| it.release.latest < latest) {
+        if let Some(behind) = self.member_behind(latest) {
             let (node, release) = (behind.name.clone(), behind.release.name.clone());
             return Err(Refusal::OlderMember { node, release });
         }

@@ -686,3 +686,33 @@ fn expiry_does_not_write_for_a_condition_of_unknown_origin() {
         assert_eq!(answer(cluster, "TABLE calls ORDER BY 1"), "audit known reading");
     }
 }
+
+#[test]
+#[ignore = "run by make test-upgrade"]
+fn a_deferred_trigger_reads_no_more_while_the_previous_release_runs() {
+    let old = &PathBuf::from(std::env::var_os("PREVIOUS_RELEASE").expect("the path of its binary"));
+    let cluster = Cluster::start_by(old, 3, &["--partitions", "6"]);
+    let replace = |value: &str| {
+        let body = format!("BEGIN INSERT INTO log VALUES ({value}); RETURN NULL; END");
+        answer(
+            &cluster,
+            &format!(
+                "CREATE OR REPLACE FUNCTION note() RETURNS trigger LANGUAGE plpgsql AS '{body}'"
+            ),
+        )
+    };
+    answer(&cluster, "CREATE TABLE t (id int PRIMARY KEY, fare int); CREATE TABLE log (n int)");
+    replace("NEW.id");
+    let trigger = "CREATE CONSTRAINT TRIGGER it AFTER UPDATE ON t INITIALLY DEFERRED FOR EACH ROW EXECUTE FUNCTION note()";
+    assert_eq!(answer(&cluster, trigger), "");
+    let upgrade = |node| {
+        cluster.kill(node);
+        restart(&cluster, node, Path::new(harness::PROGRAM));
+        cluster.wait();
+    };
+    upgrade(0);
+    upgrade(1);
+    assert_eq!([replace("OLD.fare"), replace("NEW.id + 1")], ["0A000", ""]);
+    upgrade(2);
+    assert_eq!(replace("OLD.fare"), "");
+}

@@ -9,13 +9,14 @@ The rows were saved as names, and most bounds as numbers. A restore gives the ob
 ## Fix
 Every such bound is saved as a name. If there is such a range, relations, types and routines are made again in the order of their OIDs.
 The rows are saved and loaded through the partitioned table, so each goes where its new number belongs.
+A bound that names nothing stays a number, so a row can still fall in a gap. So the restore adds a default partition, `shardline_strays_1`, wherever such a table has none. It keeps and names those that get rows.
 
 ## Test
-Three cases of `awkward_schemas_come_back_with_the_same_answers`, in `backup`.
+Four cases of `awkward_schemas_come_back_with_the_same_answers`, in `backup`.
 
 ## Cost
-Such a table is read whole, or in pages, and not a partition at a time. Under a hash, its rows may come back in other leaves.
+Such a table is read whole, or in pages, and not a partition at a time. Under a hash or a bare number, its rows may come back in other leaves. A default partition that is kept takes rows that the table used to refuse.
 
 ## What is left
-A bound that names nothing stays a number, and a hash may lack some remainders, so a row can fall in a gap. Roles and schemas are made in the order of their names.
+A hash can have no default partition, so a row is refused if its new remainder is missing. To add them all could take two billion partitions.
 To load a row into its old leaf regardless would hide it from lookups and from its unique keys. To keep the OIDs would need them to be free in the new cluster, which has the restore's own objects.

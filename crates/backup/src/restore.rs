@@ -183,6 +183,10 @@ async fn fill(
     for row in server.query(empty).await? {
         eprintln!("The materialized view {} is not populated.", row.join("."));
     }
+    let strays = "SELECT oid::regclass FROM pg_class WHERE relname ~ '^shardline_strays_[0-9]+$'";
+    for row in server.query(strays).await? {
+        eprintln!("The partition {} has rows that, with their new OIDs, fit no other.", row[0]);
+    }
     // This may be sent twice. If the old password then fails, the first try has committed.
     match server.query(&format!("{}; {}", steps.removal(), password.concat())).await {
         Err(error) if !error.to_string().ends_with("(SQLSTATE 28P01)") => Err(error),

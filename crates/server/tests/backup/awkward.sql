@@ -262,3 +262,13 @@ ALTER TABLE p1 ALTER CONSTRAINT p_n_fkey INITIALLY DEFERRED -- fails with 55000
 SET shardline.restoring = on; ALTER TABLE p1 ALTER CONSTRAINT p_n_fkey INITIALLY DEFERRED
 ?SELECT string_agg(condeferred::text, ' ') FROM pg_constraint WHERE conrelid = 'p1'::regclass -- true
 ?INSERT INTO p VALUES (1); SELECT count(*) FROM p -- 0
+
+-- Bounds that are bare OIDs, with gaps between them.
+CREATE TABLE gone (); DROP TABLE gone; CREATE TABLE t (); CREATE TABLE shardline_strays_1 ()
+CREATE TABLE p (r regclass, n int) PARTITION BY RANGE ((r::int8)); CREATE TABLE q (r regclass, n int, UNIQUE (n)) PARTITION BY LIST (n)
+CREATE TABLE q1 PARTITION OF q FOR VALUES IN (1); CREATE TABLE whole (r regclass) PARTITION BY RANGE ((r::int8))
+CREATE TABLE everything PARTITION OF whole FOR VALUES FROM (MINVALUE) TO (MAXVALUE); INSERT INTO whole VALUES ('t')
+DO $$BEGIN EXECUTE format('ALTER TABLE p ATTACH PARTITION q FOR VALUES FROM (%s) TO (%s)', 't'::regclass::int8, 't'::regclass::int8 + 1); END$$
+INSERT INTO p VALUES ('t', 1)
+?SELECT r FROM p WHERE r::int8 = 't'::regclass::int8 -- t
+?SELECT string_agg(inhrelid::regclass::text, ' ') FROM pg_inherits WHERE inhparent IN ('whole'::regclass, 'q'::regclass) AND inhrelid <> 'q1'::regclass -- everything

@@ -82,6 +82,10 @@ pub fn rows(run: &Run) -> Vec<Record> {
     rows.extend(
         loans.iter().map(|(right, role)| row("after", format!("REVOKE {right} FROM {role}"))),
     );
+    for (own, _) in objects::homes_for_strays(schema) {
+        let removal = format!("IF NOT EXISTS (SELECT FROM {own}) THEN DROP TABLE {own}; END IF");
+        rows.push(row("after", attempt(&removal, "undefined_table")));
+    }
     // A parent's constraint takes over those of its partitions that are like it.
     let mut tables = Vec::from_iter(schema.tables.values());
     tables.sort_by_key(|table| std::cmp::Reverse(schema.ancestry(table).count()));
@@ -296,6 +300,16 @@ fn before(schema: &Schema) -> (Vec<String>, Vec<Oid>) {
     let namespaces = schema.namespaces.0.keys().filter(|&namespace| namespace != "public");
     sql.extend(namespaces.map(|namespace| format!("CREATE SCHEMA {}", name(namespace))));
     let (mut sql, order) = objects::create_all(schema, sql);
+    // With the setting on, they would not get their parents' indexes.
+    sql.extend(objects::homes_for_strays(schema).iter().map(|(own, parent)| {
+        let owner = name(schema.access.role(schema.owner_of(*parent)).map_or("", |it| it.0));
+        let create = format!(
+            "SET LOCAL shardline.restoring = off; CREATE TABLE {own} PARTITION OF {} DEFAULT; \
+             ALTER TABLE {own} OWNER TO {owner}; SET LOCAL shardline.restoring = on",
+            schema.show(*parent)
+        );
+        attempt(&create, "OTHERS")
+    }));
     sql.extend(comments(schema, false));
     grants(schema, &mut sql);
     (sql, order)

@@ -83,6 +83,24 @@ pub fn is_routed_by_oids(table: &Table) -> bool {
     columns.any(|it| NameOf::for_type(table.columns[it].ty.base()).is_some())
 }
 
+/// With other OIDs a row may fit none of the partitions that there are. So a restore adds default ones,
+/// and keeps those that get rows. These are their names, each with its parent.
+pub fn homes_for_strays(schema: &Schema) -> Vec<(String, Oid)> {
+    let has_gaps = |table: &&Table| {
+        table.partitioning.iter().any(|it| it.strategy != Strategy::Hash)
+            && schema.ancestry(table).any(is_routed_by_oids)
+            && schema.partitions_of(table.id).all(|it| *it.1 != PartitionBound::Default)
+    };
+    let mut parents = Vec::from_iter(schema.tables.values().filter(has_gaps));
+    parents.sort_by_cached_key(|it| schema.show(it.id));
+    let mut names = (1..).map(|number| format!("shardline_strays_{number}"));
+    let homes = parents.into_iter().filter_map(|parent| {
+        let own = names.find(|it| schema.relation_in(parent.namespace, it).is_none())?;
+        Some((schema.qualify(parent.namespace, &own), parent.id))
+    });
+    homes.collect()
+}
+
 /// With names in place of such OIDs.
 fn bound(schema: &Schema, parent: Oid, bound: &PartitionBound) -> String {
     let (parent, mut bound) = (&schema.tables[&parent], bound.clone());

@@ -273,6 +273,8 @@ over a function that writes, and a binary array whose lower bound is not 1, unle
 - [A pipeline was refused after it had committed](clients-a-pipeline-is-refused-after-its-commit.md)
 - [A held cursor in a pipeline ran too early](clients-a-held-cursor-in-a-pipeline-runs-early.md)
 - [Small differences in portals, cursors and `LOCK`](clients-small-differences-in-sessions.md)
+- [A portal that was never executed raised its error](clients-an-unread-portal-raises-its-error.md)
+- [A table with deferred events could not be renamed](clients-a-rename-is-refused-for-deferred-events.md)
 - [A last agent looped on a row that it had forgotten](a-last-agent-loops-on-a-forgotten-row.md)
 - [A function that had been replaced looped on newer rows](an-old-function-loops-on-new-rows.md)
 - [A deferred trigger was given part of a row](sql-a-deferred-trigger-gets-part-of-a-row.md), and its first fix made additions queue

@@ -27,14 +27,14 @@ None measured. A client that sent a lone `LOCK` now gets the error that PostgreS
 
 ## Open
 
-These are in `tests/known-issues/cases`: `session-differences.sql` and `an-unread-portal-raises-its-error.py`.
+These are in `tests/known-issues/cases`, in `session-differences.sql`.
 
 - **A whole transaction that runs on another node** cannot see the names of held cursors, so it gets no `42P03`. Its own cursor ends with it,
   and the held one is untouched. Running it on the session's node would cost every write beside a held cursor its single round trip.
 - **A `FOR` loop over a bound cursor** gets no `42P03` if an earlier statement's cursor has its name. It reads its own rows, and the other is untouched.
-- **A portal that has been bound but not executed** is run before the next statement that may write, to keep the rows of its Bind. If its query fails,
-  that statement gets the error. PostgreSQL gives it only when the portal is executed.
+- **A table can be changed, emptied or dropped under an open cursor or portal.** PostgreSQL gives `55006`, since it would go on to read the table.
+  Here the rows have been read already and stay right, so that error would only fail migrations that work.
 - **`AND CHAIN` after a failed block keeps `READ ONLY`.** PostgreSQL 15 has forgotten the modes of `BEGIN` by then, though it documents that they are kept.
   To copy that would let a transaction write whose client had asked for one that cannot.
-- **Any change of a table that has deferred events gets `55006`**, since an event holds a row in the table's layout. PostgreSQL allows a few: a rename of the table,
-  a column, a constraint or an enum's label, a detached partition, and drops that cascade to it. `SET CONSTRAINTS ALL IMMEDIATE` before the change avoids it.
+- **Any change but [a rename](clients-a-rename-is-refused-for-deferred-events.md) of a table that has deferred events gets `55006`**, since an event holds a row in the table's layout. PostgreSQL allows a few more:
+  a rename of an enum's label, a detached partition, and drops that cascade to it. `SET CONSTRAINTS ALL IMMEDIATE` before the change avoids it.

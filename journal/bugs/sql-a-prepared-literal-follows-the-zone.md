@@ -11,12 +11,17 @@ Sessions share plans, so such a literal is read at each execution.
 ## Fix
 
 Preparing also makes a text in which those literals have their offsets. It runs in place of the first if the zone may have changed.
-To run it always would store other text if a column became `text` meanwhile. Still open: literals in a function's body, whose plan
-is not a session's own, strings with escapes or tagged quotes, a row's text, an untyped string in a `UNION`, one in a `DECLARE`, and `'now'` and the like.
+To run it always would store other text if a column became `text` meanwhile.
+
+At first that missed strings with escapes or tagged quotes, a row's text, a `DECLARE`, and an untyped string in a `UNION`. A whole token is now replaced,
+whatever its quotes. A set operation settles its strings as any cast does, which also mends **a view** with such a `UNION`: it had followed each reader's zone.
+A view that was made earlier still does, since its author's zone was not kept.
+
+A function's body, whose plan is not a session's own, and `'now'` and the like are read at each execution, as [the documents](../../docs/sql.md) say.
 
 ## Test
 
-`sql/kept_types.slt`. The cases `arguments-and-literals.sql` and `a-prepared-cursor-follows-the-time-zone` show what is open.
+`sql/kept_types.slt`, and `protocol/prepared_times.txt`, which was recorded from PostgreSQL.
 
 ## Cost
 

@@ -47,6 +47,7 @@ impl Connection<'_> {
                     Some(bound) => bound,
                     None => (self.prepare(query, &[]).await?, Vec::new()),
                 };
+                let prepared = self.for_another_zone(&prepared).unwrap_or(prepared);
                 let columns = prepared.columns().cloned().unwrap_or_default();
                 self.cursors.add(Cursor::new(name, columns, *options))?;
                 self.defer(Sink::Declared(name.clone())).push_prepared(&prepared, values);

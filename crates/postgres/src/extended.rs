@@ -19,7 +19,7 @@ use shardline_transaction::Catalog;
 use shardline_value::{Context, Result, SqlError, SqlState, Text, Type, Value, array, utf8};
 
 use crate::batch::Then;
-use crate::connection::{Connection, Handled};
+use crate::connection::{Connection, Handled, Stop};
 use crate::link::Watch;
 use crate::refusal;
 use crate::results::{Pending, Shape, Sink};
@@ -89,6 +89,8 @@ enum PortalState {
     Fetching(Pending),
     Finished,
     Failed,
+    /// It was run before a write, and has kept its error for its Execute.
+    Failing(SqlError),
     /// Rows have changed since it was bound, and it could not be run before, since it has effects.
     Overtaken,
 }
@@ -592,10 +594,24 @@ impl Connection<'_> {
             _ => unreachable!("it has not been started"),
         };
         let query = self.for_another_zone(&query).unwrap_or(query);
+        let block = self.transaction.open_block(&self.frontend.client, &mut self.inherited_age)?;
+        let savepoint = block.savepoint();
         self.defer(Sink::Pending(pending)).push_prepared(&query, values);
         // So that it is noticed if its volatile functions should have seen a later write.
         self.batch.ask_for(0);
-        self.run_batch(Then::Continue).await
+        match (self.run_batch(Then::Continue).await, &mut self.transaction.block) {
+            (Err(Stop::Error(error)), Some(block)) if comes_of_rows(&error) => {
+                block.roll_back(&savepoint);
+                let portal = self.portals.get(name)?;
+                let bytes = name.len() + portal.parsed.size() + error.message.len();
+                portal.charge = Some(self.retained.charge(bytes));
+                // Only what has been charged for is kept.
+                portal.state =
+                    PortalState::Failing(SqlError::new(error.code, error.message.clone()));
+                Ok(())
+            }
+            (ran, _) => ran,
+        }
     }
 
     pub fn is_cursor(&mut self, name: &str) -> bool {
@@ -684,6 +700,10 @@ impl Connection<'_> {
                 let tag = self.tag_without_rows(&parsed);
                 self.link.output.complete(tag);
             }
+            (PortalState::Failing(error), _) => {
+                self.portals.get(name)?.state = PortalState::Failed;
+                Err(error)?
+            }
             (PortalState::Overtaken, _) => {
                 self.portals.get(name)?.state = PortalState::Failed;
                 let what = "a write between the Bind and the Execute of a SELECT that has effects";
@@ -708,7 +728,7 @@ impl Connection<'_> {
     }
 
     /// What to run in a statement's place, if the time zone may have changed since it was prepared.
-    fn for_another_zone(&mut self, prepared: &Prepared) -> Option<Prepared> {
+    pub fn for_another_zone(&mut self, prepared: &Prepared) -> Option<Prepared> {
         let differs = prepared.time_zone()? != self.context().time_zone.name();
         (differs || self.waiting_settings_use().may_change).then(|| prepared.with_offsets())
     }
@@ -745,6 +765,12 @@ impl Connection<'_> {
         self.statements.remove("");
         self.portals.remove("");
     }
+}
+
+/// Whether an error is one that PostgreSQL raises only as it works out a query's rows. Any other may
+/// be that of its Bind, or concern the whole transaction.
+fn comes_of_rows(error: &SqlError) -> bool {
+    matches!(&error.code.as_str()[..2], "21" | "22" | "23" | "2F" | "P0")
 }
 
 pub fn decode(bytes: Option<&[u8]>, format: Format, ty: Type, cx: &Context) -> Result<Value> {

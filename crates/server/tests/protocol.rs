@@ -104,6 +104,21 @@ fn leftovers() {
 }
 
 #[test]
+fn prepared_times() {
+    run("prepared_times");
+}
+
+#[test]
+fn unread_portals() {
+    run("unread_portals");
+}
+
+#[test]
+fn renames_with_events() {
+    run("renames_with_events");
+}
+
+#[test]
 fn raised_errors() {
     run("raised_errors");
 }

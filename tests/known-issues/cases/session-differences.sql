@@ -17,8 +17,14 @@ BEGIN
 DECLARE c CURSOR FOR SELECT 1
 DO 'DECLARE c CURSOR FOR SELECT 2; BEGIN FOR r IN c LOOP END LOOP; END'
 
--- case a-table-with-deferred-events-cannot-be-renamed
+-- case a-drop-cannot-cascade-to-a-table-with-deferred-events
 CREATE TABLE p (id int PRIMARY KEY); CREATE TABLE c (p int REFERENCES p INITIALLY DEFERRED)
 BEGIN
 INSERT INTO c VALUES (1)
-ALTER TABLE c RENAME TO d
+DROP TABLE p CASCADE
+
+-- case a-table-is-changed-under-an-open-cursor
+CREATE TABLE t (id int PRIMARY KEY)
+BEGIN
+DECLARE c CURSOR FOR SELECT id FROM t
+ALTER TABLE t ADD note text

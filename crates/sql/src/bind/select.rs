@@ -403,6 +403,8 @@ impl Binder<'_> {
             Ok(Column { name: left.name.clone(), ty: common_type(name, &[left.ty, right.ty])? })
         });
         let columns = columns.collect::<Result<Vec<_>>>()?;
+        self.settle_times(select.larg(), &left, &columns)?;
+        self.settle_times(select.rarg(), &right, &columns)?;
         let inputs = vec![self.retyped(left, &columns)?, self.retyped(right, &columns)?];
         let mut plan = Plan { operator, inputs, width: columns.len() };
         if select.op == SetOperation::SETOP_UNION && !select.all {
@@ -410,6 +412,27 @@ impl Binder<'_> {
         }
         self.share_domains_with(of_left);
         Ok(Rows { plan, columns })
+    }
+
+    /// Settles the strings in a side of a set operation that the other side has made times.
+    fn settle_times(&mut self, side: Option<&SelectStmt>, own: &Rows, to: &[Column]) -> Result<()> {
+        let targets = side.into_iter().flat_map(|side| side.target_list());
+        // A star may stand for any number of columns, but for none without a type.
+        let untyped = Vec::from_iter(targets.filter_map(|target| match target.val() {
+            Node::A_Const(it) if matches!(it.val(), None | Some(ConstValue::String(_))) => Some(it),
+            _ => None,
+        }));
+        let types = own.columns.iter().zip(to).filter(|(own, _)| own.ty == Type::UNKNOWN);
+        if types.clone().count() != untyped.len() {
+            return Ok(());
+        }
+        for (constant, (_, to)) in untyped.into_iter().zip(types) {
+            if to.ty.depends_on_settings() {
+                let mut literal = self.expression(Node::A_Const(constant))?;
+                self.settle_literal(&mut literal, to.ty)?;
+            }
+        }
+        Ok(())
     }
 
     /// Leaves the last query only those domains which the columns of an earlier one have too.

@@ -9,13 +9,13 @@ use pg_raw_parse::nodes::{CopyStmt, ExplainStmt, LockStmt, NotifyStmt};
 use pg_raw_parse::raw::OverridingKind;
 use shardline_transaction::Mode;
 use shardline_transaction::replication::ClusterVersion;
-use shardline_value::{Coercion, Context, Result, Type, Value};
+use shardline_value::{Cast, Coercion, Context, Layout, Result, Type, Value};
 
 use super::target::Target;
 use super::{Binder, Rows, Typed, Variable, names_for};
 use crate::access::{Need, Privilege};
 use crate::catalog::{Database, Operation, Table};
-use crate::parse::lexer::{Kind, Lexer};
+use crate::parse::lexer::{Kind, Lexer, Token};
 use crate::parse::tree::{self, Tree};
 use crate::plan::{
     self, Action, Expr, Footprint, Op, Operator, Order, Plan, Scan, Slot, Wait, Write,
@@ -56,8 +56,17 @@ pub struct Planned {
     /// One that its plan does not use.
     pub free_slot: Slot,
     pub needs: Vec<Need>,
-    /// The strings in `text` that are read in a time zone, in order and without their quotes.
-    zoned_literals: Vec<(Range<usize>, Type)>,
+    /// In the order of `text`.
+    zoned_literals: Vec<ZonedLiteral>,
+}
+
+/// A string that is read in a time zone.
+struct ZonedLiteral {
+    /// With its quotes.
+    span: Range<usize>,
+    string: Value,
+    cast: Cast,
+    layout: Layout,
 }
 
 /// Stands for the columns that a statement exchanges with the client.
@@ -112,9 +121,12 @@ impl Planned {
     pub fn text_with_offsets(&self, context: &Context) -> Option<String> {
         self.zoned_literals.first()?;
         let (mut text, mut copied) = (String::new(), 0);
-        for (span, ty) in &self.zoned_literals {
-            let value = Value::from_text(&self.text[span.clone()], *ty, context).ok()?;
-            text.extend([&self.text[copied..span.start], &value.to_text(context)]);
+        for ZonedLiteral { span, string, cast, layout } in &self.zoned_literals {
+            let read = cast.apply(string.clone(), context).and_then(|it| layout.read(&it, context));
+            let Ok(value) = read else { continue };
+            // The session's own settings could round a row's other fields.
+            let string = value.to_text(&Context::default()).replace('\'', "''");
+            text.extend([&self.text[copied..span.start], "'", &string, "'"]);
             copied = span.end;
         }
         Some(text + &self.text[copied..])
@@ -245,30 +257,57 @@ pub fn plan_statement(
         footprint,
         free_slot: binder.slots.take(),
         needs: binder.needs,
-        zoned_literals: zoned_literals(text, binder.times),
+        zoned_literals: zoned_literals(database, text, binder.times),
     })
 }
 
-fn zoned_literals(text: &str, mut times: Vec<(usize, String, Type)>) -> Vec<(Range<usize>, Type)> {
+fn zoned_literals(
+    database: &Database,
+    text: &str,
+    mut times: Vec<(usize, String, Type)>,
+) -> Vec<ZonedLiteral> {
     times.sort_by_key(|it| it.0);
     let literals = times.chunk_by(|a, b| a.0 == b.0).filter_map(|readings| {
         let (at, string, ty) = &readings[0];
-        let scalar = ty.element().unwrap_or(*ty);
-        let is_zoned =
-            [Type::TIMESTAMPTZ, Type::TIMETZ].contains(&scalar.subtype().unwrap_or(scalar));
+        let layout = database.schema.layout(*ty).ok().filter(is_zoned)?;
         // These go by the clock of each execution.
         let lower = string.to_ascii_lowercase();
-        let is_relative =
-            ["now", "today", "tomorrow", "yesterday"].iter().any(|it| lower.contains(it));
-        let rest = text.get(*at..)?;
-        let mut quotes = [("'", "'"), ("E'", "'"), ("e'", "'"), ("$$", "$$")].into_iter();
-        let (open, _) =
-            quotes.find(|(open, close)| rest.starts_with(&[open, &**string, close].concat()))?;
-        let start = at + open.len();
-        (is_zoned && !is_relative && readings.iter().all(|it| it.2 == *ty))
-            .then(|| (start..start + string.len(), *ty))
+        let mut words = lower.split(|it: char| !it.is_ascii_alphabetic());
+        let is_relative = words.any(|it| ["now", "today", "tomorrow", "yesterday"].contains(&it));
+        (!is_relative && readings.iter().all(|it| it.2 == *ty)).then_some(())?;
+        let cast = Cast::find(Type::UNKNOWN, *ty, Coercion::Explicit)?;
+        let span = span_of_string(text, *at, string)?;
+        Some(ZonedLiteral { span, string: string.as_str().into(), cast, layout })
     });
     literals.collect()
+}
+
+fn is_zoned(layout: &Layout) -> bool {
+    match layout {
+        Layout::Builtin(ty) => {
+            let scalar = ty.element().unwrap_or(*ty).base();
+            [Type::TIMESTAMPTZ, Type::TIMETZ].contains(&scalar.subtype().unwrap_or(scalar))
+        }
+        Layout::Enum(..) => false,
+        Layout::Row(_, fields) => fields.iter().any(is_zoned),
+        Layout::Array(element) => is_zoned(element),
+    }
+}
+
+/// `None` if that string is not written there, since it came from the text of a function.
+fn span_of_string(text: &str, at: usize, string: &str) -> Option<Range<usize>> {
+    let rest = text.get(at..)?;
+    // It may have a prefix, several parts and an escape clause.
+    let is_part = |it: &Token| it.kind == Kind::String || it.is("uescape");
+    let prefix = if rest.starts_with("U&'") || rest.starts_with("u&'") { 2 } else { 0 };
+    let last = Lexer::new(&rest[prefix..]).take_while(is_part).last()?;
+    let written = &rest[..prefix + last.end()];
+    let is_it = last.text == written && last.plain_string().as_deref() == Some(string) || {
+        let tree = Tree::parse(&format!("SELECT {written}")).ok()?;
+        let Node::SelectStmt(select) = tree.root() else { return None };
+        tree::scalar_text(select.target_list().first()?.val())? == string
+    };
+    is_it.then(|| at..at + written.len())
 }
 
 impl Binder<'_> {

@@ -10,7 +10,7 @@ use super::event::{Cause, Event};
 use super::uses::Uses;
 use super::{Flow, Run, breathe};
 use crate::bail;
-use crate::catalog::{Deferral, Oid, Schema};
+use crate::catalog::{Deferral, Oid, Schema, Table};
 use crate::{ddl, job};
 
 /// Cheap to copy, since each savepoint and each step of an interactive transaction keeps a copy.
@@ -206,16 +206,23 @@ impl Run {
     /// An event holds values in the layout that its table had when it was queued.
     pub(super) fn check_no_events(&self, new: &Schema) -> Result<()> {
         let has_rows = |event: &&Event| !matches!(event.cause, Cause::Fired { .. });
-        let mut tables =
-            Vec::from_iter(self.events.borrow().iter().filter(has_rows).map(|it| it.table));
+        let mut tables = Vec::from_iter(
+            self.events.borrow().iter().filter(has_rows).map(|it| (it.table, false)),
+        );
         if let Some(Deferred { log, .. }) = &*self.deferred.borrow() {
-            tables.extend(log.events.borrow()[..log.count].iter().map(|event| event.table));
+            tables.extend(log.events.borrow()[..log.count].iter().map(|it| (it.table, true)));
         }
         tables.sort_unstable();
         tables.dedup();
         let old = &self.database().schema;
-        for table in tables.iter().filter_map(|id| old.tables.get(id)) {
-            if job::encode(&Some(table)) != job::encode(&new.tables.get(&table.id)) {
+        for (id, is_deferred) in tables {
+            let Some(table) = old.tables.get(&id) else { continue };
+            // A deferred event finds everything by its OID or position when it is handled.
+            let form = |it: &Table| match is_deferred {
+                true => job::encode(&without_names(it.clone())),
+                false => job::encode(it),
+            };
+            if Some(form(table)) != new.tables.get(&id).map(form) {
                 let name = &table.name;
                 bail!(
                     OBJECT_IN_USE,
@@ -225,4 +232,13 @@ impl Run {
         }
         Ok(())
     }
+}
+
+fn without_names(mut table: Table) -> Table {
+    table.name.clear();
+    table.columns.iter_mut().for_each(|it| it.name.clear());
+    table.indexes.iter_mut().chain(&mut table.unused_indexes).for_each(|it| it.name.clear());
+    table.checks.iter_mut().for_each(|it| it.name.clear());
+    table.foreign_keys.iter_mut().for_each(|it| it.name.clear());
+    table
 }

@@ -277,6 +277,7 @@ over a function that writes, and a binary array whose lower bound is not 1, unle
 - [A table with deferred events could not be renamed](clients-a-rename-is-refused-for-deferred-events.md)
 - [A last agent looped on a row that it had forgotten](a-last-agent-loops-on-a-forgotten-row.md)
 - [A function that had been replaced looped on newer rows](an-old-function-loops-on-new-rows.md)
+- [A block failed if it called many functions that were being replaced](schema-many-replaced-functions-fail-a-block.md)
 - [A deferred trigger was given part of a row](sql-a-deferred-trigger-gets-part-of-a-row.md), and its first fix made additions queue
 - [A procedure that had committed was said to have written nothing](clients-a-procedure-is-said-to-have-written-nothing.md)
 - [A locking cursor was refused after it updated its own row](sql-a-locking-cursor-is-refused-after-a-write.md)

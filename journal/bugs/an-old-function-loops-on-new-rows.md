@@ -22,14 +22,7 @@ A job makes the same check at every pause (`txn/long_runs.rs`), and so does a la
 
 One look at the branch for each pause, which was not measured. Such a job was always refused in the end.
 
-## Open
-
-The fix costs availability where many functions are replaced all the time. A call ran 14 in turn, for 50 ms each, and each was replaced every 0.1 s.
-Outside a block it took 8 s, against 4. As a block's first statement it waited until the changes stopped, and as its second it got `40001`, with 10 functions too but not with 6.
-Before the fix all committed. `tests/known-issues/cases/slow-many-replaced-functions-fail-a-block.py` shows it.
-
-By reading, a job that is refused at a pause reports only the definers that it has reached. So each run holds about one more, and `Txn::step` gives up after ten.
-Not counting a run that came to hold new definers may mend it. That has not been tried. The fix stays, since the loop that it ends kept its locks after a single replacement.
+It also [failed blocks that call many functions](schema-many-replaced-functions-fail-a-block.md), until that was mended.
 
 ## What failed
 

@@ -2,7 +2,7 @@
 
 use std::pin::pin;
 
-use futures::future::join;
+use futures::future::{join, join_all, select};
 
 use crate::catalog_changes::{A_WHILE, ask, open, shop};
 use crate::clients::{Clients, submit};
@@ -219,6 +219,41 @@ fn changes_of_what_it_has_used_do_not_restart_it_for_ever() {
         }];
     for change in changes {
         assert!(restarts_beside(change).is_some(), "{}", change(0));
+    }
+}
+
+/// A run is refused as it pauses, so it tells only of the functions that it has reached.
+#[test]
+fn a_step_comes_to_hold_each_of_many_functions_that_are_being_replaced() {
+    const COUNT: u64 = 14;
+    for is_first in [false, true] {
+        let node = shop();
+        let define = |name: u64, n: u64| {
+            format!(
+                "CREATE OR REPLACE FUNCTION g{name}() RETURNS int LANGUAGE plpgsql
+                 AS 'BEGIN PERFORM pg_sleep(0.01); RETURN {n}; END';"
+            )
+        };
+        let calls = String::from_iter((0..COUNT).map(|name| {
+            format!("PERFORM g{name}(); UPDATE a SET n = n + 1 WHERE id = 1 RETURNING n INTO k;")
+        }));
+        ask(&node, &String::from_iter((0..COUNT).map(|name| define(name, 0))));
+        let mut block = match is_first {
+            true => node.node.client().begin(None),
+            false => open(&node, "UPDATE b SET n = 1"),
+        };
+        let replace = async |name| {
+            for n in 1.. {
+                submit(&node, &define(name, n)).await.unwrap();
+            }
+        };
+        let chain = node.script(&format!("DO $$DECLARE k int; BEGIN {calls} END$$")).unwrap();
+        let work = pin!(async {
+            block.step(chain.encode()).await.unwrap();
+            block.commit().await.unwrap()
+        });
+        let replaced = pin!(join_all((0..COUNT).map(replace)));
+        assert!(node.wait_at_most(100 * A_WHILE, select(work, replaced)).is_some(), "it starves");
     }
 }
 

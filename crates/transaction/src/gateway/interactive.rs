@@ -15,6 +15,9 @@ use crate::message::{Body, Finish, encode};
 use crate::state::Shared;
 use crate::{Abort, Catalog, CatalogVersion, Client, Failure, Halt, Savepoint, Txn};
 
+/// A step whose definers are dropped and made anew comes to more of them in every run.
+const MOST_RUNS: u32 = 10 * REPAIR_AFTER;
+
 /// Dropping it rolls it back.
 pub struct Interactive {
     shared: Shared,
@@ -323,7 +326,8 @@ impl Txn {
         if !is_snapshot && latest.version > base {
             self.rebase(latest)?;
         }
-        for run in 1..=REPAIR_AFTER {
+        let mut last_run = REPAIR_AFTER;
+        for run in 1.. {
             let result = self.try_step(job, finish).await;
             if !matches!(result, Ok(_) | Err(Abort::StaleCatalog)) {
                 return result;
@@ -359,7 +363,17 @@ impl Txn {
                 self.shared.state().catalogs.latest = catalog.clone();
                 self.rebase(catalog)?;
             }
-            if run >= HOLD_AFTER && self.with_attempt(|it, _| !it.definers.is_empty())? {
+            let (relies, has_more) = self.with_attempt(|it, _| {
+                let is_held = |definer| it.held_definers.contains(definer);
+                (!it.definers.is_empty(), !it.definers.iter().all(is_held))
+            })?;
+            // A run is refused as it pauses, and so tells only of the definers that it has reached.
+            if run >= HOLD_AFTER && has_more {
+                last_run = MOST_RUNS.min(run + REPAIR_AFTER - HOLD_AFTER);
+            }
+            if run >= last_run {
+                break;
+            } else if run >= HOLD_AFTER && relies {
                 match Box::pin(self.hold_definitions()).await {
                     // It has waited for a change that was under way. The next run will find that.
                     Ok(()) | Err(Abort::StaleCatalog) => {}

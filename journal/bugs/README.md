@@ -237,6 +237,7 @@ over a function that writes, and a binary array whose lower bound is not 1, unle
 - [A block that had missed a setting failed for any change of schema](schema-a-missing-setting-fails-a-block.md)
 - [A block failed for any change of schema after a function's own error](schema-a-functions-own-error-fails-a-block.md)
 - [A block forgot a missing table once a table of its own had gone](schema-a-blocks-own-table-hides-a-failed-plan.md)
+- [A value that a table had refused was no read of that table](schema-a-refused-value-is-no-read.md)
 - [A block's statement failed as it began to hold off changes of schema](schema-a-step-fails-as-it-holds-off-changes.md)
 - [An idle block held off every change of schema, and the payments behind it](schema-an-idle-block-holds-off-every-change.md)
 - [Blocks that shared no row got `40P01` beside a change of their table](schema-deadlocks-beside-a-change.md)

@@ -15,5 +15,4 @@ Its error is kept too. If the old schema no longer gives that, it counts as a re
 ## Cost
 Such a block can get a needless `40001`. No format changed.
 
-## What is left
-A client's bad literal or parameter is found after planning, and is no read of its column's type; see `a-refused-literal-is-no-read.py`.
+A bad literal or parameter is found after planning, and [was mended later](schema-a-refused-value-is-no-read.md).

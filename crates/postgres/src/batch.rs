@@ -16,7 +16,7 @@ use shardline_sql::{
     Coordinator, Outcome, Query, Reply, Script, Session, Settings, SettingsUse, SqlEngine,
 };
 use shardline_transaction::{Abort, Catalog, Failure, Request};
-use shardline_value::{SqlError, SqlState};
+use shardline_value::{SqlError, SqlState, Type};
 
 use crate::connection::{Connection, Handled};
 use crate::link::Watch;
@@ -268,6 +268,13 @@ impl Connection<'_> {
             reply.outcomes.truncate(script.len().saturating_sub(1));
         }
         self.answer(reply).await
+    }
+
+    /// Has a block that can go on from a savepoint remember what Parse or Bind has refused it.
+    pub async fn note_refusal(&mut self, query: &Query, declared: &[Type]) -> Handled {
+        self.run_batch(Then::Continue).await?;
+        self.batch.script = Some(Script::refusal(self.session(), query, declared));
+        self.run_batch(Then::Continue).await
     }
 
     /// Fails the first statement that would leave rows in its portal, if there is no room for them.

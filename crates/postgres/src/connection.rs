@@ -197,7 +197,11 @@ impl<'a> Connection<'a> {
                 if self.must_run_batch_to_read(&bind) {
                     Box::pin(self.run_batch(Then::Continue)).await?;
                 }
-                self.bind(bind)?
+                let statement = bind.statement;
+                if let Err(error) = self.bind(bind) {
+                    Box::pin(self.note_failed_bind(statement, &error)).await?;
+                    return Err(error.into());
+                }
             }
             Message::Describe(target) => self.describe(target)?,
             Message::Execute { portal, limit }

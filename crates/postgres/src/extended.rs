@@ -364,6 +364,16 @@ impl Connection<'_> {
                 Err(error) if error.code != SqlState::QUERY_CANCELED && !self.batch.is_empty() => {
                     self.run_batch(Then::Continue).await?
                 }
+                Err(error)
+                    if error.code != SqlState::QUERY_CANCELED
+                        && self.transaction.has_savepoints() =>
+                {
+                    Box::pin(self.note_refusal(query, declared)).await?;
+                    // The answer must be that of the catalog which the block has now read.
+                    let catalog = self.transaction.catalog().unwrap_or(catalog);
+                    let settings = &self.settings.current;
+                    return Ok(self.timed(|| engine.prepare(&catalog, settings, query, declared))?);
+                }
                 result => return Ok(result?),
             }
         }
@@ -410,6 +420,16 @@ impl Connection<'_> {
                     && parsed.parameters.iter().enumerate().any(depends)
             })
             && self.waiting_settings_use().may_change
+    }
+
+    /// After a Bind has failed. A parameter may have the type of a column.
+    pub async fn note_failed_bind(&mut self, statement: &str, error: &SqlError) -> Handled {
+        let prepared = self.statements.get(statement).ok().and_then(|it| it.prepared.clone());
+        let is_read = error.code.as_str().starts_with("22") && self.transaction.has_savepoints();
+        match prepared.filter(|_| is_read) {
+            Some(prepared) => self.note_refusal(prepared.query(), prepared.parameters()).await,
+            None => Ok(()),
+        }
     }
 
     pub fn bind(&mut self, bind: Bind) -> Result<()> {

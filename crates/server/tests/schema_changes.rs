@@ -3,11 +3,14 @@
 
 mod harness;
 
+use std::error::Error;
 use std::sync::atomic::{AtomicBool, AtomicI64, Ordering::Relaxed};
 
 use harness::{Cluster, ask, eventually};
 use postgres::Client;
 use postgres::error::SqlState;
+use postgres::types::private::BytesMut;
+use postgres::types::{Format, IsNull, ToSql, Type, to_sql_checked};
 
 const ACCOUNTS: i64 = 20;
 const WRITERS: i64 = 4;
@@ -332,4 +335,54 @@ fn commits_begun(cluster: &Cluster) -> Option<String> {
     let url = format!("http://127.0.0.1:{}/metrics", cluster.http_port(0));
     let metrics = ureq::get(url).call().unwrap().body_mut().read_to_string().unwrap();
     metrics.lines().find(|line| line.contains("catalog_commit_begun")).map(Into::into)
+}
+
+/// Neither message runs a statement, but the block has seen what the schema refuses.
+#[test]
+fn an_error_at_parse_or_bind_is_a_read_of_the_schema() {
+    let cluster = Cluster::start(3);
+    let [mut admin, mut block] = [0, 1].map(|node| cluster.connect(node));
+    admin.batch_execute("CREATE TABLE t (x date); CREATE TABLE seen (n int)").unwrap();
+    let never = "SELECT FROM t WHERE x = $1";
+    for (number, (query, change, is_related)) in [
+        ("SELECT FROM u WHERE x = $1", "CREATE TABLE v ()", false),
+        ("SELECT FROM u WHERE x = $1", "CREATE TABLE u (x date)", true),
+        (never, "ALTER TABLE v ADD x int", false),
+        (never, "ALTER TABLE t ALTER x TYPE text", true),
+    ]
+    .into_iter()
+    .enumerate()
+    {
+        block
+            .batch_execute(&format!("BEGIN; INSERT INTO seen VALUES ({number}); SAVEPOINT s"))
+            .unwrap();
+        let error = block.query(query, &[&Text("never")]).unwrap_err();
+        let expected = [SqlState::UNDEFINED_TABLE, SqlState::INVALID_DATETIME_FORMAT];
+        assert_eq!(error.code(), Some(&expected[number / 2]));
+        block.batch_execute("ROLLBACK TO s").unwrap();
+        admin.batch_execute(change).unwrap();
+        let failure = block.batch_execute("COMMIT").err().map(|it| it.code().unwrap().clone());
+        assert_eq!(failure, is_related.then_some(SqlState::T_R_SERIALIZATION_FAILURE), "{change}");
+    }
+}
+
+/// A parameter of any type, which the server has to read.
+#[derive(Debug)]
+struct Text(&'static str);
+
+impl ToSql for Text {
+    fn to_sql(&self, _: &Type, out: &mut BytesMut) -> Result<IsNull, Box<dyn Error + Send + Sync>> {
+        out.extend_from_slice(self.0.as_bytes());
+        Ok(IsNull::No)
+    }
+
+    fn accepts(_: &Type) -> bool {
+        true
+    }
+
+    fn encode_format(&self, _: &Type) -> Format {
+        Format::Text
+    }
+
+    to_sql_checked!();
 }

@@ -106,6 +106,9 @@ pub enum Step<'a> {
     },
     Backfill(Box<(Backfill, BackfillStep)>),
     Expiry(Box<ExpiryStep>),
+    /// The key of a statement that a block's client has been refused at Parse or Bind. It is only
+    /// planned. Since cluster version 3. It needs no gate, since a block's step does not leave its node.
+    Refused(#[serde(with = "serde_bytes")] &'a [u8]),
 }
 
 /// Which part of the rows of a `COPY FROM` a step has.

@@ -7,7 +7,7 @@ use shardline_transaction::replication::ClusterVersion;
 use shardline_value::{Type, Value};
 use smallvec::SmallVec;
 
-use crate::bind::Digest;
+use crate::bind::{Digest, count_parameters};
 use crate::catalog::{Oid, Schema};
 use crate::expiry::ExpiryStep;
 use crate::job::{self, CopyPiece, Header, Job, Step};
@@ -161,6 +161,7 @@ pub(crate) enum Entry {
     Statement { query: Query, shape: Option<Digest>, values: Vec<Value>, piece: Option<CopyPiece> },
     Backfill(Box<(Backfill, BackfillStep)>),
     Expiry(Box<ExpiryStep>),
+    Refused(Query),
 }
 
 impl Script {
@@ -185,6 +186,14 @@ impl Script {
     pub(crate) fn expiry(session: Session, step: ExpiryStep) -> Script {
         let mut script = Script { commits: true, ..Script::new(session) };
         script.entries.push(Entry::Expiry(Box::new(step)));
+        script
+    }
+
+    /// For a block that may go on after an error at Parse or Bind, which is a read of the schema.
+    pub fn refusal(session: Session, query: &Query, declared: &[Type]) -> Script {
+        let (mut script, mut types) = (Script::new(session), declared.to_vec());
+        types.resize(count_parameters(query.text()).max(declared.len()), Type::UNKNOWN);
+        script.entries.push(Entry::Refused(Query::new(query.text(), &types)));
         script
     }
 
@@ -220,7 +229,7 @@ impl Script {
     pub fn queries(&self, first: usize) -> impl Iterator<Item = &Query> {
         self.entries[first..].iter().filter_map(|entry| match entry {
             Entry::Statement { query, .. } => Some(query),
-            Entry::Backfill(_) | Entry::Expiry(_) => None,
+            Entry::Backfill(_) | Entry::Expiry(_) | Entry::Refused(_) => None,
         })
     }
 
@@ -259,6 +268,7 @@ impl Script {
                 },
                 Entry::Backfill(work) => Step::Backfill(work.clone()),
                 Entry::Expiry(work) => Step::Expiry(work.clone()),
+                Entry::Refused(query) => Step::Refused(&query.source.key),
             });
         }
         let (context, settings) = (Cow::Borrowed(context), settings.bytes());

@@ -29,6 +29,8 @@ pub enum Definer<'a> {
     Anything,
     /// Never redefined. It tells an open transaction that a partition has relied on `Anything` for it.
     Unnoted,
+    /// Never redefined. It tells an open transaction that its statement has had a value refused.
+    Refusal,
 }
 
 impl Definer<'_> {
@@ -44,6 +46,7 @@ impl Definer<'_> {
             Definer::Object(id) => return id.0,
             Definer::Anything => return 0,
             Definer::Unnoted => return u32::MAX >> 1,
+            Definer::Refusal => return (u32::MAX >> 1) - 1,
             Definer::Right { object, role } => u64::from(object.0) << 32 | u64::from(role.0),
             Definer::OnPath(name) => key::distribution_hash(&Value::from(name)),
             Definer::Name { namespace, name } => {

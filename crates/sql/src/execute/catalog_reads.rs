@@ -12,7 +12,7 @@ use shardline_value::{Result, SqlError, SqlState, Value};
 
 use super::names::bearers_in;
 use super::{Boxed, Flow, Frame, Row, Run, Sink, Stop};
-use crate::catalog::{Database, Definer, Oid};
+use crate::catalog::{Database, Definer, Oid, named_by};
 use crate::plan::{Expr, Op, Operator, Plan};
 use crate::system::{self, Builtin};
 use crate::{Assigned, Settings, job};
@@ -145,6 +145,18 @@ impl Run {
         self.rely_on([Definer::Anything]);
         if self.is_step() && !self.txn.reads_snapshot() {
             self.note_catalog_read(Subject::Failure(key.to_vec(), error.clone()));
+        }
+    }
+
+    /// For a statement that could not be prepared, or whose parameter could not be read.
+    pub(super) fn note_refusal(&self, key: &[u8]) {
+        match self.database().plan(key) {
+            Ok(planned) => {
+                let types = planned.parameters.iter().copied().filter_map(named_by);
+                let objects = planned.needs.iter().map(|&(object, _)| object).chain(types);
+                self.rely_on(objects.map(Definer::Object).chain([Definer::Refusal]));
+            }
+            Err(error) => self.note_failed_plan(key, &error),
         }
     }
 

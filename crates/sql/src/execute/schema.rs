@@ -9,6 +9,12 @@ use crate::bail;
 use crate::catalog::{Definer, IdRange, Locks, Oid, RowChange, Schema, names_in};
 use crate::feed::Event;
 
+/// Whether a column's type or constraint can give it before the statement has locked any row.
+fn may_precede_locks(error: &SqlError) -> bool {
+    error.code.as_str().starts_with("22")
+        || [SqlState::NOT_NULL_VIOLATION, SqlState::CHECK_VIOLATION].contains(&error.code)
+}
+
 impl Run {
     /// For a statement that may make objects.
     pub async fn lock_id_range(&self, priority: SchemaPriority) -> Flow<IdRange> {
@@ -123,6 +129,8 @@ impl Run {
         if error.code.as_str().starts_with("42") || error.code == SqlState::INVALID_SCHEMA_NAME {
             self.rely_on([Definer::Anything]);
             self.note_error(error, statement);
+        } else if self.open_statement.get().is_some() && may_precede_locks(error) {
+            self.rely_on([Definer::Refusal]);
         }
     }
 

@@ -8,7 +8,7 @@ use std::rc::Rc;
 use std::time::Duration;
 
 use rustc_hash::FxBuildHasher;
-use shardline_fiber::{afford, guard_future, step};
+use shardline_fiber::{afford, guard, guard_future, step};
 use shardline_transaction::{Abort, Halt, Txn};
 use shardline_value::{Result, SqlError, Value, row};
 use smallvec::SmallVec;
@@ -16,6 +16,7 @@ use smallvec::SmallVec;
 use super::access::Answer;
 use super::{Bulk, Flow, Row, Run, Stop};
 use crate::bind::{Binder, Planned, without_domains};
+use crate::catalog::Definer;
 use crate::feed::Order;
 use crate::job::{self, CopyPiece, Header, Job, Step};
 use crate::parse::lexer::Lexer;
@@ -281,6 +282,12 @@ impl Run {
                         .await
                         .unwrap_or_else(|failure| Err(Stop::Error(failure.into())))
                 }
+                Some(Step::Refused(key)) => {
+                    self.open_statement.set(Some(FxBuildHasher.hash_one(key) as u32));
+                    // Whatever keeps it from being planned has been told to the client.
+                    _ = guard(|| self.note_refusal(key));
+                    Ok(outcome("".into()))
+                }
                 Some(Step::Backfill(work)) => {
                     let mut work = Box::pin(work.0.run(self, work.1));
                     guard_future(work.as_mut())
@@ -389,6 +396,8 @@ impl Run {
     ) -> Flow<Outcome> {
         let mut planned =
             self.database().plan(key).inspect_err(|it| self.note_failed_plan(key, it))?;
+        // Its values may be refused before it runs.
+        self.rely_on(planned.needs.iter().map(|&(object, _)| Definer::Object(object)));
         if shape.is_some() && planned.infers_parameters {
             // What Parse and Bind would do now. See `Prepared::uninferred`.
             values = planned.arguments(values, &self.context())?;

@@ -21,6 +21,8 @@ use crate::{bail, job};
 pub(super) struct Uses {
     /// Views, routines and types.
     ids: Rc<BTreeSet<Oid>>,
+    /// The relations of the steps that have had a value refused, perhaps with no lock in them.
+    refusers: Rc<BTreeSet<Oid>>,
     names: UsedNames,
     pub catalogs: CatalogReads,
     /// Each role whose rights it has gone by, with the objects on which it has needed one.
@@ -38,7 +40,7 @@ impl Uses {
         let rights = self.rights.iter().flat_map(|&(role, object)| {
             [Definer::Object(role), Definer::Right { object, role }, Definer::public_right(object)]
         });
-        let all = self.ids.iter().map(|&id| Definer::Object(id)).chain(rights);
+        let all = self.ids.union(&self.refusers).map(|&id| Definer::Object(id)).chain(rights);
         let names = self.names.definers(&self.database.schema);
         all.map(Definer::number).chain(names.iter().copied()).collect()
     }
@@ -119,6 +121,12 @@ impl Run {
             if numbers.contains(&Definer::Unnoted.number()) && !self.txn.reads_snapshot() {
                 uses.catalogs.add_everything();
             }
+            if numbers.contains(&Definer::Refusal.number()) && !self.txn.reads_snapshot() {
+                let Schema { tables, views, .. } = &database.schema;
+                let ids = numbers.iter().map(|&number| Oid(number));
+                let relations = ids.filter(|id| tables.contains_key(id) || views.contains_key(id));
+                Rc::make_mut(&mut uses.refusers).extend(relations);
+            }
             for object in numbers.iter().map(|&number| Oid(number)) {
                 uses.add_object(self, &database.schema, object);
                 let has_needed =
@@ -145,6 +153,7 @@ impl Run {
     pub(super) fn with_uses<T>(&self, act: impl FnOnce(&mut Uses) -> T) -> T {
         let new = || Uses {
             ids: Rc::default(),
+            refusers: Rc::default(),
             names: UsedNames::default(),
             catalogs: CatalogReads::default(),
             rights: Rc::default(),
@@ -206,7 +215,10 @@ impl Run {
         });
         self.with_uses(|uses| uses.has_lost_right |= has_lost_right);
         let (was, is) = (&used.database.schema, &now.schema);
-        let changed = if let Some(&id) = used.ids.iter().find(|&&id| is_redefined(was, is, id)) {
+        let redefined = (!used.refusers.is_empty()).then(|| was.redefined_by(is));
+        let refuser = redefined.and_then(|all| used.refusers.iter().find(|id| all.contains(&id.0)));
+        let object = used.ids.iter().find(|&&id| is_redefined(was, is, id));
+        let changed = if let Some(&id) = object.or(refuser) {
             let (kind, name) = was.kind_and_name(id);
             format!("{kind} \"{name}\"")
         } else if let Some(name) = used.names.changed(&used.database, &now) {

@@ -539,6 +539,65 @@ fn an_open_transaction_remembers_what_a_function_or_a_change_of_schema_has_found
 }
 
 #[test]
+fn a_value_that_a_table_has_refused_is_a_read_of_that_table() {
+    let setup = "CREATE TYPE e AS ENUM ('a'); CREATE DOMAIN d AS int CHECK (VALUE > 0);
+        CREATE TABLE t (id int PRIMARY KEY, x int NOT NULL DEFAULT 1, v varchar(1), e e, d d,
+            CONSTRAINT small CHECK (x < 9));
+        CREATE VIEW w AS TABLE t;
+        CREATE FUNCTION probe(k int) RETURNS int LANGUAGE plpgsql AS 'BEGIN
+            UPDATE a SET n = 1 WHERE id = k;
+            BEGIN INSERT INTO t (id, x) VALUES (k, NULL); EXCEPTION WHEN others THEN END;
+            RETURN 1; END'";
+    let (retype, allow_null) = (
+        "ALTER TABLE t DROP CONSTRAINT small, ALTER x TYPE text",
+        "ALTER TABLE t ALTER x DROP NOT NULL",
+    );
+    let caught =
+        "DO $$BEGIN EXECUTE 'SELECT FROM t WHERE e = ''b'' '; EXCEPTION WHEN others THEN END$$";
+    let mut missed = Vec::new();
+    for (refused, change) in [
+        ("SELECT FROM t WHERE x = 'x'", &format!("DROP VIEW w; {retype}")[..]),
+        ("SELECT FROM t WHERE e = 'b'", "ALTER TYPE e ADD VALUE 'b'"),
+        ("SELECT FROM w WHERE e = 'b'", "ALTER TYPE e ADD VALUE 'b'"),
+        ("SELECT 'b'::e", "ALTER TYPE e ADD VALUE 'b'"),
+        (caught, "ALTER TYPE e ADD VALUE 'b'"),
+        ("INSERT INTO t (id, x) VALUES (1, NULL)", allow_null),
+        ("INSERT INTO w (id, x) VALUES (1, NULL)", allow_null),
+        ("SELECT probe(1)", allow_null),
+        ("INSERT INTO t (id, x) VALUES (1, 9)", "ALTER TABLE t DROP CONSTRAINT small"),
+        ("INSERT INTO t (id, v) VALUES (1, 'ab')", "DROP VIEW w; ALTER TABLE t ALTER v TYPE text"),
+        ("INSERT INTO t (id, d) VALUES (1, 0)", "ALTER DOMAIN d DROP CONSTRAINT d_check"),
+    ] {
+        for (change, is_related) in [(change, true), ("ALTER TABLE rates ADD m int", false)] {
+            for has_step in [false, true] {
+                let node = shop();
+                ask(&node, setup);
+                let mut block = open(&node, "UPDATE b SET n = 1");
+                let savepoint = block.savepoint();
+                node.wait(node.step(&mut block, refused));
+                block.roll_back(&savepoint);
+                // A change that has to wait for the block comes after it.
+                let Some(changed) = node.wait_at_most(A_WHILE, submit(&node, change)) else {
+                    assert!(is_related);
+                    continue;
+                };
+                assert_eq!(reply(changed).error, None, "{change}");
+                let is_failed = match has_step {
+                    true => node.wait(node.step(&mut block, "UPDATE b SET n = 2")).error.is_some(),
+                    false => {
+                        let mut last = node.new_script();
+                        last.commits = true;
+                        reply(node.wait(block.step(last.encode()))).error.is_some()
+                    }
+                };
+                missed.extend((is_failed != is_related).then(|| format!("{refused} / {change}")));
+            }
+        }
+    }
+    assert!(missed.is_empty(), "{missed:#?}");
+}
+
+#[test]
 fn a_missing_setting_is_no_read_of_the_schema() {
     for undone in [
         "SELECT current_setting('app.clerk')",

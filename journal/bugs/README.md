@@ -240,6 +240,7 @@ over a function that writes, and a binary array whose lower bound is not 1, unle
 - [A value that a table had refused was no read of that table](schema-a-refused-value-is-no-read.md)
 - [A block's statement failed as it began to hold off changes of schema](schema-a-step-fails-as-it-holds-off-changes.md)
 - [An idle block held off every change of schema, and the payments behind it](schema-an-idle-block-holds-off-every-change.md)
+- [A step that held off changes was in a deadlock with one that waited for its block](schema-a-step-deadlocks-with-a-waiting-change.md)
 - [Blocks that shared no row got `40P01` beside a change of their table](schema-deadlocks-beside-a-change.md)
 - [Blocks that locked in order got `40P01` behind a new index](schema-blocks-deadlock-behind-a-new-index.md)
 - [A scan of an index that waited for an idle row held up its other rows](schema-an-index-scan-holds-up-other-rows.md)

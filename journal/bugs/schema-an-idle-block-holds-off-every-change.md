@@ -20,5 +20,4 @@ Such a step takes a round trip more, and a later one may be run again three time
 Before `cluster finalize` the locks stay, since 0.2 has no op that frees them; see `an-idle-block-holds-off-changes-until-finalize.py`. A canceled step ends its block, which frees them.
 A block's own change pins them only once its commit has begun.
 
-A change takes its locks on the definers before it waits for its table's users. If one of those then asks to hold off any change, they are in a deadlock that neither PostgreSQL nor 0.2 has;
-see `a-block-that-holds-off-changes-deadlocks.py`. A change that is sent whole is run again unseen, and one in a block gets `40P01`. This used to be possible only the first time that a block asked, and now is at each step.
+The fix made [a deadlock with a waiting change](schema-a-step-deadlocks-with-a-waiting-change.md) likelier, which has since been mended.

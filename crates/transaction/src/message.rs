@@ -477,7 +477,8 @@ pub(crate) enum Op {
     Drain(Box<(LockSet, Duration)>),
     /// Waits for each lock in turn, and keeps none. Since cluster version 3.
     Await(Box<(LockSet, Option<Duration>)>),
-    /// Stops holding off the changes of these definers and spaces. Since cluster version 3.
+    /// Stops holding off the changes of these definers and spaces, or for a change, their holders.
+    /// Since cluster version 3.
     ReleaseDefinitions(Vec<Space>),
 }
 

@@ -287,6 +287,37 @@ fn a_block_holds_off_changes_of_what_it_has_not_used_only_during_its_step() {
     assert_eq!(error, None);
 }
 
+/// The migration waits for the block's row, or for a function that the block's earlier step has held.
+#[test]
+fn a_step_that_holds_off_changes_is_in_no_deadlock_with_one_that_waits_for_its_block() {
+    let replace = "CREATE OR REPLACE FUNCTION f() RETURNS int RETURN 2";
+    for migration in ["ALTER TABLE a ADD m int", replace] {
+        for (idle, is_whole) in [1, 2, 3, 5, 8].into_iter().flat_map(|n| [(n, false), (n, true)]) {
+            let node = shop();
+            let mut block = open(&node, "SELECT FROM pg_class WHERE relname = 'u'");
+            let change = |n| format!("CREATE TABLE w{n} ()");
+            let mut clients = Clients::new(&node, 2, &change);
+            let pay = "SELECT pg_sleep(0.02); UPDATE a SET n = f()";
+            let paid = clients.until(10 * A_WHILE, node.step(&mut block, pay));
+            assert_eq!(paid.unwrap().error, None);
+            let mut migrated = pin!(async {
+                if is_whole {
+                    return assert_eq!(reply(submit(&node, migration).await).error, None);
+                }
+                let mut migrator = node.node.client().begin(None);
+                assert_eq!(node.step(&mut migrator, migration).await.error, None);
+                migrator.commit().await.expect(migration)
+            });
+            assert!(clients.until(idle * A_WHILE / 2, &mut migrated).is_none());
+            let rest = async {
+                assert_eq!(node.step(&mut block, pay).await.error, None);
+                block.commit().await.expect(migration)
+            };
+            clients.until(50 * A_WHILE, join(migrated, rest)).expect(migration);
+        }
+    }
+}
+
 #[test]
 fn a_right_that_is_lost_by_way_of_a_role_restarts_those_who_have_used_it() {
     for (setup, change) in [

@@ -192,7 +192,7 @@ impl Txn {
         })?;
         let is_known = self.cluster_version() >= ClusterVersion::RELEASE_0_3;
         altered.retain(|&space| space != SCHEMA || !is_known);
-        self.wait_for_holders_of(&altered).await?;
+        self.wait_for_holders_of(&altered, self.lock_timeout.get()).await?;
         if self.here().is_some() {
             self.with_branch(|branch| branch.policy.is_cheap_to_retry = false)?;
         }
@@ -205,8 +205,10 @@ impl Txn {
                 attempt.catalog.locked_in = count;
                 attempt.catalog.targets(schema_space)
             })?;
+            let held = if is_known && !targets.is_empty() { &altered[..] } else { &[] };
             // A partition that has been split off is waited for like the rest, with nothing held.
-            let (latest, partition) = self.lock_everywhere(LockSet { targets, mode: None }).await?;
+            let (latest, partition) =
+                self.lock_everywhere(LockSet { targets, mode: None }, held).await?;
             if latest.splits <= self.catalog().version.splits {
                 return Ok(());
             }

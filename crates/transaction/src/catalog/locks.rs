@@ -3,7 +3,8 @@
 //!
 //! The exception is an attempt that changes have had run again and again. It takes a shared lock on
 //! each definer and space that it has relied on. A change takes those that it alters before it commits,
-//! in a mode that waits for such an attempt and for no other change.
+//! in a mode that waits for such an attempt and for no other change. It gives them back rather than
+//! wait with them for a block, whose next step may ask for them.
 
 use std::pin::pin;
 use std::rc::Rc;
@@ -104,13 +105,26 @@ impl Txn {
         }
     }
 
-    pub(super) async fn wait_for_holders_of(&self, altered: &[Space]) -> Result<(), Abort> {
+    pub(crate) async fn wait_for_holders_of(
+        &self,
+        altered: &[Space],
+        timeout: Option<Duration>,
+    ) -> Result<(), Abort> {
         if altered.is_empty() {
             return Ok(());
         }
         let parts = altered.iter().map(|&space| (part_for(space), Mode::Escrow)).collect();
         let priority = self.with_attempt(|attempt, _| attempt.schema_priority)?;
-        self.ask_for_schema_locks(SchemaLocks { parts, priority }, false).await.map(drop)
+        let locks = SchemaLocks { parts, priority };
+        self.send_lock_request(LockRequest { locks, is_choice: false, timeout }).await.map(drop)
+    }
+
+    /// Undoes that.
+    pub(crate) async fn admit_holders_of(&self, altered: &[Space]) -> Result<(), Abort> {
+        if altered.is_empty() {
+            return Ok(());
+        }
+        self.do_op(PartitionId::SYSTEM, Op::ReleaseDefinitions(altered.to_vec())).done().await
     }
 
     /// Returns a catalog that has the changes of all who held these locks before, and this
@@ -165,7 +179,14 @@ impl Txn {
         locks: SchemaLocks,
         is_choice: bool,
     ) -> Result<(usize, CatalogVersion), Abort> {
-        let request = LockRequest { locks, is_choice, timeout: self.lock_timeout.get() };
+        let timeout = self.lock_timeout.get();
+        self.send_lock_request(LockRequest { locks, is_choice, timeout }).await
+    }
+
+    async fn send_lock_request(
+        &self,
+        request: LockRequest,
+    ) -> Result<(usize, CatalogVersion), Abort> {
         let reply = self.do_op(PartitionId::SYSTEM, Op::LockSchema(Box::new(request))).await;
         match reply.map(|reply| postcard::from_bytes(&reply)) {
             Ok(Ok(reply)) => Ok(reply),
@@ -185,8 +206,12 @@ impl Txn {
         })?;
         let parts = Vec::from_iter(parts.iter().map(|(part, mode)| (Key::schema(part), *mode)));
         let mut chosen = 0;
-        for choices in parts.chunks(if is_choice { parts.len().max(1) } else { 1 }) {
-            chosen = self.lock_one_of(choices, priority, timeout).await?;
+        if parts.iter().all(|(_, mode)| *mode == Mode::Escrow) {
+            self.lock_out_holders(parts, priority, timeout).await?;
+        } else {
+            for choices in parts.chunks(if is_choice { parts.len() } else { 1 }) {
+                chosen = self.lock_one_of(choices, priority, timeout).await?;
+            }
         }
         // A transaction that has prepared may have given up its shared locks, but not this one.
         self.wait_for_writer(Key::schema_commit()).await?;
@@ -194,6 +219,32 @@ impl Txn {
             primary.branch(self.attempt).seen = primary.tip;
             encode(&(chosen, primary.catalog.version))
         })
+    }
+
+    /// A holder of one may ask for another. That deadlock needs no victim: the change gives back what
+    /// it has, and waits for that holder first.
+    async fn lock_out_holders(
+        &self,
+        mut parts: Vec<(Key, Mode)>,
+        priority: SchemaPriority,
+        timeout: Option<Duration>,
+    ) -> Result<(), Abort> {
+        let mark = self.with_primary(|primary, _| primary.locks.targets_of(self.attempt).len())?;
+        let mut next = 0;
+        while next < parts.len() {
+            self.with_branch(|branch| branch.gives_way = next > 0)?;
+            let locked = self.lock_one_of(&parts[next..=next], priority, timeout).await;
+            self.with_branch(|branch| branch.gives_way = false)?;
+            match locked {
+                Ok(_) => next += 1,
+                Err(Abort::Deadlock) if next > 0 => {
+                    self.with_primary(|primary, _| primary.unlock_after(self.attempt, mark))?;
+                    parts.rotate_left(std::mem::take(&mut next));
+                }
+                Err(abort) => return Err(abort),
+            }
+        }
+        Ok(())
     }
 
     async fn lock_one_of(
@@ -245,9 +296,13 @@ impl Txn {
 impl Primary {
     pub(crate) fn release_definitions(&mut self, attempt: AttemptId, held: &[Space]) {
         // An exclusion names its locks by their places, which must not shift.
-        let fixed = self.branch(attempt).exclusion.end;
+        let exclusion = &mut self.branch(attempt).exclusion;
+        if exclusion.start == exclusion.end {
+            *exclusion = 0..0;
+        }
+        let fixed = exclusion.end;
         let is_free = |key: &Key| {
-            self.locks.mode_of(attempt, key) == Some(LockMode::Shared)
+            matches!(self.locks.mode_of(attempt, key), Some(LockMode::Shared | LockMode::Escrow))
                 && !self.locks.targets_of(attempt).iter().take(fixed).any(|it| it.start() == key)
         };
         let keys = held.iter().map(|&space| Key::schema(&part_for(space))).filter(is_free);

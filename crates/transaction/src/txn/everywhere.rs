@@ -53,7 +53,7 @@ impl Txn {
     /// its lock while another waited for an idle transaction.
     pub async fn lock_before_scans(&self, stretches: &[Stretch], mode: Mode) -> Result<(), Abort> {
         match self.lock_for(stretches, mode) {
-            Some(set) => self.lock_everywhere(set).await.map(drop),
+            Some(set) => self.lock_everywhere(set, &[]).await.map(drop),
             None => Ok(()),
         }
     }
@@ -102,7 +102,13 @@ impl Txn {
         self.partition_map().partitions().map(|it| (it, set.clone())).collect()
     }
 
-    pub(crate) async fn lock_everywhere(&self, set: LockSet) -> Result<Latest, Abort> {
+    /// A change has locked out the holders of what it has `altered`. A straggler may ask to be one, so
+    /// it gives back those locks too, and has them again when it returns.
+    pub(crate) async fn lock_everywhere(
+        &self,
+        set: LockSet,
+        altered: &[Space],
+    ) -> Result<Latest, Abort> {
         let (excludes, sets) = (set.mode.is_none(), &self.in_all_partitions(set));
         self.all_answered().await?;
         let mut limit = self.with_attempt(|_, replication| {
@@ -113,7 +119,7 @@ impl Txn {
                 self.check_all_reachable()?;
             }
             let locked = match self.cluster_version() >= ClusterVersion::RELEASE_0_3 {
-                true => self.lock_or_drain(sets, limit).await?,
+                true => self.lock_or_drain(sets, altered, limit).await?,
                 false => self.lock_without_barriers(sets, limit).await?,
             };
             if let Some(latest) = locked {
@@ -123,6 +129,7 @@ impl Txn {
             // So that those who have queued meanwhile get through.
             self.sleep(FAILOVER.min(limit / 2)).await?;
             limit *= 2;
+            self.wait_for_holders_of(altered, self.lock_timeout.get()).await?;
         }
     }
 
@@ -130,10 +137,14 @@ impl Txn {
     async fn lock_or_drain(
         &self,
         sets: &LockSets,
+        altered: &[Space],
         limit: Duration,
     ) -> Result<Option<Latest>, Abort> {
-        // While it waits in its own partition, it holds nothing elsewhere, so that needs no limit.
-        let mut first = Some(self.do_here(sets, |set| set.op(self.lock_timeout.get())).await?);
+        // If it holds nothing elsewhere, its wait in its own partition needs no limit.
+        let mut first = match altered {
+            [] => Some(self.do_here(sets, |set| set.op(self.lock_timeout.get())).await?),
+            _ => None,
+        };
         let now = || self.shared.state().now();
         let deadline = now() + limit;
         let left_until = |at: Time| (at - now()).min(self.lock_timeout.get().unwrap_or(limit));
@@ -155,7 +166,7 @@ impl Txn {
                 break self.unlock(sets).await;
             }
             self.shared.state().replication.count("locks_everywhere_drained");
-            match self.drain_everywhere(sets, deadline, left).await {
+            match self.drain_everywhere(sets, altered, deadline, left).await {
                 // Even if they have gone at the last moment.
                 Ok(true) => lock_by = deadline + limit / 2,
                 ended => break ended.map(drop),
@@ -167,6 +178,7 @@ impl Txn {
                 return Err(why);
             }
         }
+        self.admit_holders_of(altered).await?;
         self.wait_for_holders(sets).await.map(|()| None)
     }
 
@@ -174,16 +186,20 @@ impl Txn {
     async fn drain_everywhere(
         &self,
         sets: &LockSets,
+        altered: &[Space],
         deadline: Time,
         left: impl Fn() -> Duration,
     ) -> Result<bool, Abort> {
         // It waits only once no partition has its locks, so any deadlock that it then finds is real.
-        for timeout in [Duration::ZERO, left()] {
+        for (timeout, altered) in [(Duration::ZERO, &[][..]), (left(), altered)] {
+            self.admit_holders_of(altered).await?;
             let drain = |set: &LockSet| Op::Drain(Box::new((set.clone(), timeout)));
             let calls = self.send_each(sets, drain);
             let own = self.do_here(sets, drain).await;
             match (own, self.answered_by(deadline, sets, calls).await) {
-                (Ok(_), Ok(Some(_))) => return Ok(true),
+                (Ok(_), Ok(Some(_))) => {
+                    return self.wait_for_holders_of(altered, Some(left())).await.map(|()| true);
+                }
                 (Ok(_) | Err(Abort::LockTimeout), Ok(None)) => return Ok(false),
                 (Ok(_) | Err(Abort::LockTimeout), Ok(_) | Err(Abort::LockTimeout)) => {}
                 (Ok(_) | Err(Abort::LockTimeout), Err(why)) | (Err(why), _) => return Err(why),

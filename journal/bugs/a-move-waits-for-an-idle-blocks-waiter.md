@@ -1,4 +1,4 @@
-# A move waits for a change of schema that waits for an idle block (open)
+# A move waits for a change of schema that waits for an idle block
 
 ## How it showed
 
@@ -13,10 +13,19 @@ By reading, and by the wait's end with the block's. A move waits for the older t
 and ends only those that are themselves idle (`on_holding_up_move`). A change that began, or began again, after the failover has branches at the stand-in primaries, and it is waiting, not idle.
 The idle block has no branch in a partition that moves, so nobody tells it that it holds up a move.
 
+## Fix
+
+The notice follows the edges of waits, as a deadlock probe does. An attempt that gets it while it runs passes it to the partitions that it waits at, and they to the holders
+of what it wants. So the rule is the same for a direct and an indirect wait: a block that holds up a move is ended once its client has been idle for 10 s.
+An attempt passes it on at most once a second, and not in its first, which also ends it in a cycle.
+
 ## Test
 
-`tests/known-issues/cases/a-move-waits-for-an-idle-blocks-waiter.py` shows it. Without the `CREATE INDEX` the cluster is whole at once.
+`nor_does_it_hold_up_a_move_by_way_of_those_that_wait_for_it`, in `transaction/src/tests/moves.rs`, has a block behind a whole transaction behind an idle block. It fails without the fix.
+Both waiters commit, and so does another idle block that nobody waits for.
 
-## What is left
+## Cost
 
-No fix has been tried. The notice that it holds up a move would have to follow the edges of waits, as a deadlock probe does. Until then, end the idle block or cancel the change.
+Such an idle block now gets `40001` after 10 s, where it had up to a minute, though none of its own partitions moves. One new message, from cluster version 3 on.
+
+The notice does not follow a wait for an advisory lock, since to end the holder's transaction would not free that.

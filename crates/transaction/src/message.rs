@@ -116,6 +116,8 @@ pub(crate) enum ToPrimary<'a> {
     TraceRequest(RequestId, Trace),
     /// As `Probe`, for a transaction that would be run again unseen. Since cluster version 3.
     ProbeWhole(AttemptId, Probe),
+    /// A move waits for this attempt, and so for whoever that waits for here. Since cluster version 3.
+    HoldsUpMove(AttemptId),
 }
 
 #[derive(Clone, Debug, Deserialize, Serialize)]
@@ -145,7 +147,7 @@ pub(crate) enum ToCoordinator {
     Declined(Halt),
     /// From a branch that has heard nothing for a while.
     IsRunning,
-    /// The partition is to move, and waits for the attempt to end.
+    /// A move waits for the attempt's branch in the partition, or for somebody who does.
     HoldsUpMove,
     /// A share waits for the attempt to end, and can wait no longer.
     HoldsUpShare,

@@ -258,6 +258,7 @@ impl Node {
                 state.admit_awaited(partition, attempt);
                 state.on_probe(partition, attempt, probe, true);
             }
+            ToPrimary::HoldsUpMove(waiter) => state.tell_holders_of_move(partition, waiter),
             ToPrimary::Trace(attempt, trace) => state.on_trace(partition, attempt, trace),
             ToPrimary::TraceRequest(id, trace) => state.trace_request(partition, id, trace),
             ToPrimary::Victim(victim) => state.on_victim(partition, victim),

@@ -8,7 +8,7 @@ use std::rc::Rc;
 use std::task::Waker;
 use std::time::Duration;
 
-use shardline_replication::{NodeId, PartitionId, Peer, Replication, Time};
+use shardline_replication::{ClusterVersion, NodeId, PartitionId, Peer, Replication, Time};
 
 use super::flow_control::FlowControl;
 use super::poller::Poller;
@@ -24,7 +24,7 @@ use crate::share::offer::Offer;
 use crate::snapshot::Scope;
 use crate::snapshot::reader::Cut;
 use crate::state::{State, tell};
-use crate::timeouts::{GIVE_UP, POLL, TIDY, fan_out, queueing_threshold};
+use crate::timeouts::{FAILOVER, GIVE_UP, POLL, TIDY, fan_out, queueing_threshold};
 use crate::txn::engine_locks::EngineWait;
 use crate::{Abort, Halt, PartitionMap, SchemaLocks, SchemaPriority};
 
@@ -64,6 +64,8 @@ pub(crate) struct Attempt {
     pub flow_control: Option<Rc<RefCell<FlowControl>>>,
     /// Whose deadlock probes it has lately passed on to many partitions, and when.
     pub probed_by: Vec<(AttemptId, Time)>,
+    /// When it may next tell those that it waits for that they hold up a move.
+    pass_on_move_at: Time,
     pub engine_wait: Option<Box<EngineWait>>,
     /// Whether its transaction is to go to the back of the queues when it is tried again.
     pub forfeits_age: bool,
@@ -209,6 +211,7 @@ impl Attempt {
             waker: None,
             flow_control: None,
             probed_by: Vec::new(),
+            pass_on_move_at: started_at + FAILOVER,
             engine_wait: None,
             forfeits_age: false,
             check_at: started_at,
@@ -472,11 +475,21 @@ impl State {
         self.attempts.remove(&id);
     }
 
+    /// One that has long been idle is ended. One that runs may be waiting for such a one, anywhere.
     pub fn on_holding_up_move(&mut self, id: AttemptId, partition: PartitionId) {
-        let attempt = &self.attempts[&id];
-        if attempt.phase == Phase::Idle && self.now() - attempt.answered_at > GIVE_UP {
+        let now = self.now();
+        let attempt = self.attempts.get_mut(&id).expect("it was just seen");
+        if attempt.phase == Phase::Idle && now - attempt.answered_at > GIVE_UP {
             self.replication.count("idle_transaction_ended_for_move");
             self.abort(id, Abort::Lost(partition));
+        } else if attempt.phase == Phase::Running
+            && attempt.pass_on_move_at <= now
+            && self.replication.version() >= ClusterVersion::RELEASE_0_3
+        {
+            attempt.pass_on_move_at = now + FAILOVER;
+            for waits_at in attempt.awaited().chain(attempt.coordinator) {
+                tell(&mut self.replication, waits_at, ToPrimary::HoldsUpMove(id));
+            }
         }
     }
 

@@ -11,6 +11,9 @@
 //! That holds up their clients, so it lasts only for a while. Then the move yields to all that are
 //! there, as a waiter for a lock does, and next time closes the partition for twice as long. Each such
 //! round lasts as long as the transactions do, so the third closure is as long as the round before it.
+//!
+//! Only one whose client has long been idle is ended, whether the move waits for it directly or by way
+//! of transactions that wait for its locks.
 
 use std::time::Duration;
 
@@ -143,6 +146,17 @@ impl State {
             waiting.admitted.clear();
         }
         is_held_up || has_interactive
+    }
+
+    /// Passes the notice on from a branch to the holders that it waits for, if any.
+    pub fn tell_holders_of_move(&mut self, partition: PartitionId, waiter: AttemptId) {
+        let primary = &self.primaries[&partition];
+        for holder in FxHashSet::from_iter(primary.locks.holders_blocking(waiter)) {
+            let is_here = self.attempts.contains_key(&holder);
+            let node = primary.branches[&holder].attempt_node(&self.replication, is_here);
+            let notice = Message::About(holder, partition, ToCoordinator::HoldsUpMove);
+            self.replication.send(node, &notice);
+        }
     }
 
     /// For a deadlock probe that has come after work which was turned away. Somebody waits for that

@@ -57,6 +57,29 @@ fn a_block_that_idles_for_good_holds_up_neither_a_move_nor_other_blocks() {
     assert_eq!(cluster.commit(idle), Err(Failure::Aborted(Abort::Lost(moving))));
 }
 
+#[test]
+fn nor_does_it_hold_up_a_move_by_way_of_those_that_wait_for_it() {
+    let cluster = &mut Cluster::start();
+    let [moving, near, far] = [DRAINED, 1, 2].map(|rank| cluster.partition_on(rank));
+    let [a, b, c] = [b"a", b"b", b"c"].map(|key| cluster.putter(key, b""));
+    let bystander = cluster.begin(far, c);
+    let idle = cluster.begin(far, a.clone());
+    let whole = cluster.calls(&[(near, b.clone()), (far, a.clone())]);
+    let whole = cluster.submit(near, whole);
+    let block = cluster.begin(moving, a);
+    let step = cluster.send_step(Some(block), near, b);
+    drain(cluster);
+    cluster.run(millis(9000));
+    assert!(!whole.is_done() && !step.is_done());
+
+    let (block, reply) = cluster.wait(millis(3000), step);
+    assert_eq!((reply, cluster.commit(block)), (Ok(Vec::new()), Ok(())));
+    assert_eq!(cluster.wait(millis(1), whole), Ok(Vec::new()));
+    assert_eq!(cluster.commit(idle), Err(Failure::Aborted(Abort::Lost(far))));
+    assert_eq!(cluster.commit(bystander), Ok(()));
+    cluster.until(millis(5000), |it| it.primary_of(moving) != DRAINED);
+}
+
 /// A node hears nothing of a move but by way of other nodes, so it sends work to the old primary, and
 /// learns of the new one before that work has come back.
 #[test]

@@ -571,6 +571,7 @@ impl State {
     fn on_deposed(&mut self, partition: PartitionId) {
         if let Some(primary) = self.primaries.remove(&partition) {
             primary.close();
+            self.leave_last_stamp(partition);
         }
         let deposed =
             self.attempts.values().filter(|attempt| attempt.coordinator == Some(partition));

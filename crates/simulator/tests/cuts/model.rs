@@ -45,6 +45,8 @@ pub enum Rule {
     StampedAfter,
     /// A pin that meets the stamp of no member is given up.
     ForeignStamp,
+    /// Unless that is covered by a last stamp which the leader had before the cut.
+    LastStamp,
     /// A pin is read only once its primary has been confirmed after the cut.
     Confirm,
     /// A read waits for the writers that were prepared when its node resumed.
@@ -124,6 +126,8 @@ pub struct State {
     writers: [Writer; MOST_WRITERS],
     members: [Member; NODES],
     is_cut: bool,
+    /// Those that a last stamp covers, which the leader has been told of.
+    before_cut: Writers,
     /// Those that were acknowledged before the reader began, once it has.
     reader_follows: Option<Writers>,
     reads: [Option<Writers>; PARTITIONS],
@@ -164,6 +168,10 @@ pub enum Step {
         node: usize,
     },
     TimeOut {
+        node: usize,
+    },
+    /// The leader hears of one that a node has left.
+    LastStamp {
         node: usize,
     },
     Cut,
@@ -242,6 +250,12 @@ impl Bounds {
                 require(state.members[node] == Member::Paused)?;
                 state.members[node] = Member::TimedOut;
             }
+            Step::LastStamp { node } => {
+                require(!state.is_cut || !self.keeps(Rule::LastStamp))?;
+                require(state.members[node] == Member::Running)?;
+                let decided = |id: usize| state.writers[id].stamp.is_some_and(|it| it.0 == node);
+                state.before_cut |= self.those(|id, _, _| decided(id));
+            }
             Step::Cut => {
                 require(state.reader_follows.is_some() || !self.keeps(Rule::Fresh))?;
                 require(!std::mem::replace(&mut state.is_cut, true))?;
@@ -315,6 +329,7 @@ impl Bounds {
         let (node, had_paused) = state.writers[writer].stamp.expect("it has committed");
         let pin = &mut state.terms[term].pin;
         let is_before = match state.members[node] {
+            Member::Running if state.before_cut & bit(writer) != 0 => true,
             Member::Running if self.keeps(Rule::ForeignStamp) => return *pin = None,
             Member::Running => false,
             _ if had_paused => !self.keeps(Rule::StampedAfter),
@@ -409,9 +424,9 @@ impl Model for Bounds {
         let writers = 0..self.writers.len();
         steps.extend([Ask, Cut]);
         steps.extend(writers.clone().map(|writer| Decide { writer }));
-        steps.extend(
-            (0..NODES).flat_map(|node| [Pause { node }, TimeOut { node }, Resume { node }]),
-        );
+        steps.extend((0..NODES).flat_map(|node| {
+            [Pause { node }, TimeOut { node }, LastStamp { node }, Resume { node }]
+        }));
         for term in 0..state.terms.len() {
             steps.extend([Sync { term }, Close { term }, Confirm { term }, Read { term }]);
             steps.extend((0..NODES).flat_map(|to| [Failover { term, to }, Move { term, to }]));

@@ -43,6 +43,8 @@ struct Round {
     /// How many partitions are led by nodes that have yet to pause.
     unaccounted: u32,
     members: BTreeMap<Peer, (Stamp, bool)>,
+    /// The last stamps that nodes have been left.
+    known: Vec<Stamp>,
     /// None until the members are resumed.
     pins: Option<Vec<(Peer, Vec<PartitionId>)>>,
     is_spoilt: bool,
@@ -77,6 +79,12 @@ impl Leader {
                 round.awaited.clear();
             }
             round.has_replied(from.node);
+        }
+    }
+
+    pub fn on_known(&mut self, cut: CutId, stamps: Vec<Stamp>) {
+        if let Some(round) = self.round.as_mut().filter(|it| it.cut == cut && it.pins.is_none()) {
+            round.known.extend(stamps);
         }
     }
 
@@ -126,8 +134,16 @@ impl State {
         }
         let (awaited, members) = (nodes.clone(), BTreeMap::new());
         let unaccounted = self.replication.partition_count();
-        let round =
-            Round { cut, awaited, unaccounted, members, pins: None, is_spoilt: false, waker: None };
+        let round = Round {
+            cut,
+            awaited,
+            unaccounted,
+            members,
+            known: Vec::new(),
+            pins: None,
+            is_spoilt: false,
+            waker: None,
+        };
         self.cuts.leader.round = Some(round);
         nodes
     }
@@ -139,6 +155,10 @@ impl State {
             (members.keys().map(|it| it.node).collect(), Some(Vec::new()));
         let mut all = Vec::from_iter(members.values().map(|&(stamp, _)| stamp));
         all.sort_unstable();
+        let mut known = std::mem::take(&mut round.known);
+        known.retain(|stamp| all.iter().all(|member| member.node != stamp.node));
+        known.sort_unstable();
+        known.dedup();
         let mut readers = Vec::from_iter(served.iter().map(|&(reader, _)| reader));
         readers.dedup();
         for &node in nodes {
@@ -147,6 +167,9 @@ impl State {
                 Some((_, (own, false))) => (vec![*own], Vec::new()),
                 None => Default::default(),
             };
+            if !readers.is_empty() && !known.is_empty() {
+                self.send_cut(node, CutMessage::BeforeCut(cut, known.clone()));
+            }
             self.send_cut(node, CutMessage::Resume { cut, members, readers });
         }
     }

@@ -16,6 +16,9 @@
 //! Commits are held for one round trip to the slowest node. A node that is kept waiting resumes by
 //! itself, which spoils the cut. One that does not reply is no *member* of it, and a pin that meets
 //! its stamp cannot be used. Neither is ever a wrong answer, and nor are two leaders at once.
+//!
+//! Nor is a node that leads nothing a member, though its last commits may still be on their way. So it
+//! leaves its last stamp with its successor, who tells the leader that this is before the cut.
 
 pub mod leader;
 pub mod pause;
@@ -48,6 +51,13 @@ pub(crate) struct CutId(Incarnation, u64);
 pub(crate) struct Stamp {
     node: Incarnation,
     pub timestamp: Timestamp,
+}
+
+impl Stamp {
+    /// Whether the other is the same node's, and no later.
+    fn covers(self, other: Stamp) -> bool {
+        self.node == other.node && other.timestamp <= self.timestamp
+    }
 }
 
 /// The partitions that a cut's readers may read.
@@ -139,6 +149,13 @@ pub(crate) enum CutMessage {
     Release(CutId),
     /// From one more reader of a cut that has been exported.
     Join(CutId),
+    /// From a node that has given up its last partition, to the other replica: its last stamp, and
+    /// those that it was left. Since cluster version 3.
+    LastStamps(Vec<Stamp>),
+    /// Ahead of `Paused`: the last stamps that its sender has been left. Since cluster version 3.
+    KnownAtPause(CutId, Vec<Stamp>),
+    /// Ahead of `Resume`: those of them whose nodes are no members. Since cluster version 3.
+    BeforeCut(CutId, Vec<Stamp>),
 }
 
 /// Asks whether a prepared writer is still undecided. It is passed on towards whoever decides.
@@ -193,6 +210,11 @@ impl State {
                     .inspect(|pin| pin.borrow_mut().settle(attempt));
             }
             CutMessage::IsReading { cut, is_leaving } => self.on_is_reading(from, cut, is_leaving),
+            CutMessage::LastStamps(stamps) => {
+                self.cuts.member.keep_last_stamps(stamps, self.replication.now());
+            }
+            CutMessage::KnownAtPause(cut, stamps) => self.cuts.leader.on_known(cut, stamps),
+            CutMessage::BeforeCut(cut, stamps) => self.cuts.member.on_before_cut(cut, stamps),
             CutMessage::Join(cut) => self.cuts.member.join(cut, from),
             CutMessage::Release(cut) => self.cuts.member.release(cut, from),
         }

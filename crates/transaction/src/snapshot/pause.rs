@@ -5,7 +5,7 @@ use std::task::Waker;
 use std::time::Duration;
 
 use rustc_hash::FxHashMap;
-use shardline_replication::{NodeId, PartitionId, Peer, Time};
+use shardline_replication::{ClusterVersion, NodeId, PartitionId, Peer, Time};
 
 use super::pin::{Pin, SharedPin};
 use super::{CutId, CutMessage, Scope, Stamp};
@@ -21,6 +21,8 @@ pub(crate) struct Member {
     writers: Vec<Waker>,
     held: FxHashMap<CutId, Held>,
     pub moves_held_until: Time,
+    /// Of nodes that have lately given up their last partitions, each with when it came.
+    last_stamps: Vec<(Stamp, Time)>,
 }
 
 struct Pause {
@@ -28,6 +30,8 @@ struct Pause {
     scope: Scope,
     /// The last before it.
     stamp: Stamp,
+    /// Of nodes that are no members.
+    before_cut: Vec<Stamp>,
     until: Time,
     pins: FxHashMap<PartitionId, SharedPin>,
 }
@@ -51,6 +55,26 @@ impl Member {
     pub fn hold_moves(&mut self, now: Time) {
         if now > self.moves_held_until + TIDY {
             self.moves_held_until = now + TIDY;
+        }
+    }
+
+    pub fn keep_last_stamps(&mut self, stamps: Vec<Stamp>, now: Time) {
+        for stamp in stamps {
+            if !self.last_stamps.iter().any(|(it, _)| it.covers(stamp)) {
+                self.last_stamps.retain(|&(it, _)| !stamp.covers(it));
+                self.last_stamps.push((stamp, now));
+            }
+        }
+    }
+
+    fn last_stamps(&mut self, now: Time) -> Vec<Stamp> {
+        self.last_stamps.retain(|&(_, since)| now - since < GIVE_UP);
+        self.last_stamps.iter().map(|&(stamp, _)| stamp).collect()
+    }
+
+    pub fn on_before_cut(&mut self, cut: CutId, stamps: Vec<Stamp>) {
+        if let Some(pause) = self.pauses.iter_mut().find(|it| it.cut == cut) {
+            pause.before_cut = stamps;
         }
     }
 
@@ -90,7 +114,25 @@ impl State {
         Stamp { node: self.replication.me().incarnation, timestamp: self.next_timestamp(decider) }
     }
 
+    /// As a term ends. After a move, this reaches the next primary before the partition does.
+    pub fn leave_last_stamp(&mut self, partition: PartitionId) {
+        if !self.primaries.is_empty() || self.replication.version() < ClusterVersion::RELEASE_0_3 {
+            return;
+        }
+        let (me, now) = (self.replication.me(), self.now());
+        let last = Stamp { node: me.incarnation, timestamp: self.clock.get() };
+        self.cuts.member.keep_last_stamps(vec![last], now);
+        let message = Message::Cut(CutMessage::LastStamps(self.cuts.member.last_stamps(now)));
+        for other in self.replication.route(partition).copies().filter(|&it| it != me) {
+            self.replication.send_unaggregated(other.node, &message);
+        }
+    }
+
     pub(super) fn on_pause(&mut self, leader: NodeId, cut: CutId, scope: Scope, limit: Duration) {
+        let known = self.cuts.member.last_stamps(self.replication.now());
+        if !known.is_empty() {
+            self.send_cut(leader, CutMessage::KnownAtPause(cut, known));
+        }
         let leads = self.primaries.len() as u32;
         self.advance_clock();
         let stamp = Stamp { node: self.replication.me().incarnation, timestamp: self.clock.tick() };
@@ -114,7 +156,8 @@ impl State {
         }
         self.send_cut(leader, CutMessage::Paused { cut, stamp, leads, has_pins: !pins.is_empty() });
         self.replication.count("paused_for_cut");
-        self.cuts.member.pauses.push(Pause { cut, scope, stamp, until, pins });
+        let before_cut = Vec::new();
+        self.cuts.member.pauses.push(Pause { cut, scope, stamp, before_cut, until, pins });
     }
 
     pub(super) fn on_resume(
@@ -128,7 +171,8 @@ impl State {
         member.writers.drain(..).for_each(Waker::wake);
         let pause = member.pauses.extract_if(.., |it| it.cut == cut).next();
         // A duplicated message could have paused it again, but not with the same stamp.
-        let Some(Pause { mut pins, scope, .. }) = pause.filter(|it| members.contains(&it.stamp))
+        let Some(Pause { mut pins, scope, before_cut, .. }) =
+            pause.filter(|it| members.contains(&it.stamp))
         else {
             return self.send_cut(leader, CutMessage::Resumed { cut, pinned: None });
         };
@@ -139,7 +183,7 @@ impl State {
             let Some(primary) = primary.filter(|_| !pin.borrow().is_broken()) else { return false };
             let prepared = primary.branches.iter().filter(|(_, it)| it.may_be_decided());
             let prepared = prepared.map(|(&attempt, _)| attempt).collect();
-            pin.borrow_mut().resume(members.clone(), prepared);
+            pin.borrow_mut().resume(members.clone(), before_cut.clone(), prepared);
             if scope == Scope::Timestamped {
                 primary.save_clock(&mut self.replication);
             }

@@ -46,6 +46,8 @@ enum Phase {
     /// `pending` are the prepared branches that may be.
     Resumed {
         members: Rc<[Stamp]>,
+        /// Of other nodes. Their later stamps may be on either side of the cut.
+        before_cut: Vec<Stamp>,
         pending: FxHashSet<AttemptId>,
     },
     Broken,
@@ -76,9 +78,14 @@ impl Pin {
         }))
     }
 
-    pub fn resume(&mut self, members: Rc<[Stamp]>, pending: FxHashSet<AttemptId>) {
+    pub fn resume(
+        &mut self,
+        members: Rc<[Stamp]>,
+        before_cut: Vec<Stamp>,
+        pending: FxHashSet<AttemptId>,
+    ) {
         if let Phase::Paused(early) =
-            std::mem::replace(&mut self.phase, Phase::Resumed { members, pending })
+            std::mem::replace(&mut self.phase, Phase::Resumed { members, before_cut, pending })
         {
             early.into_iter().for_each(|(stamp, effect)| self.take_in(stamp, effect));
         }
@@ -87,10 +94,13 @@ impl Pin {
     fn take_in(&mut self, stamp: Stamp, effect: Rc<Effect>) {
         match &mut self.phase {
             Phase::Paused(early) => early.push((stamp, effect)),
-            Phase::Resumed { members, .. } => {
+            Phase::Resumed { members, before_cut, .. } => {
                 match members.binary_search_by_key(&stamp.node, |member| member.node) {
                     Ok(rank) if stamp <= members[rank] => self.taken_in.push(effect),
                     Ok(_) => {}
+                    Err(_) if before_cut.iter().any(|last| last.covers(stamp)) => {
+                        self.taken_in.push(effect)
+                    }
                     Err(_) => self.give_up(),
                 }
             }
@@ -268,7 +278,7 @@ mod tests {
         let pin = &mut *pin.borrow_mut();
         pin.take_in(stamp(1, 1), effect(Change::Put(Row::from_slice(&[0]))));
         pin.take_in(stamp(2, 0), effect(Change::Add([(0, 1)].into())));
-        pin.resume([stamp(1, 0), stamp(2, 0)].into(), FxHashSet::default());
+        pin.resume([stamp(1, 0), stamp(2, 0)].into(), Vec::new(), FxHashSet::default());
         assert_eq!(pin.rows.get(FIRST_ENGINE_SPACE, b"k"), None);
     }
 }

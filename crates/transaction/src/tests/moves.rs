@@ -156,6 +156,52 @@ fn a_move_waits_for_a_report_that_awaits_a_writer() {
 }
 
 #[test]
+fn a_report_takes_in_a_late_commit_of_a_node_that_has_given_up_its_last_partition() {
+    let cluster = &mut Cluster::start();
+    let partitions = || (0..PARTITIONS).map(PartitionId);
+    // Node 0 leads the cuts, so it must reach all the others.
+    let (next, rank) = (2, 1);
+    let routes = cluster.nodes[0].routes();
+    let [last, written] = [[DRAINED, next], [rank, 0]].map(|pair| {
+        let pair = pair.map(|it| cluster.client(it).node());
+        partitions().find(|it| routes[it.index()].copies().map(|it| it.node).eq(pair)).unwrap()
+    });
+    let older = cluster.begin(last, cluster.putter(b"b", b""));
+    drain(cluster);
+    cluster.run(millis(5000));
+    assert!(partitions().all(|it| (cluster.primary_of(it) == DRAINED) == (it == last)));
+
+    // The outcome is held up, and so is the next primary's repetition of it.
+    let write = cluster.putter(b"a", b"new");
+    let job = cluster.job(async move |txn| {
+        txn.defer(written, write.clone());
+        put(txn, b"c", b"").await.map(|()| Vec::new())
+    });
+    let writer = cluster.spawn(cluster.client(DRAINED).submit(last, job));
+    let is_prepared = |it: &Cluster| {
+        it.client(rank).0.state().primaries[&written].branches.values().any(|it| it.is_prepared())
+    };
+    cluster.until(millis(100), is_prepared);
+    cluster.held = vec![(DRAINED, rank), (next, rank)];
+    cluster.wait(millis(100), writer).unwrap();
+    cluster.commit(older).unwrap();
+    cluster.until(millis(200), |it| it.primary_of(last) != DRAINED);
+
+    let freeze = cluster.job(async |txn| {
+        txn.require_snapshot()?;
+        Ok(Vec::new())
+    });
+    let mut report = cluster.client(0).begin(None);
+    let frozen = cluster.spawn(async move { report.step(freeze).await.map(|_| report) });
+    let mut report = cluster.wait(millis(100), frozen).unwrap();
+    assert!(is_prepared(cluster));
+    cluster.held.clear();
+    let read = cluster.calls(&[(written, cluster.getter(b"a", Mode::Shared))]);
+    let read = cluster.spawn(async move { report.step(read).await });
+    assert_eq!(cluster.wait(millis(1000), read), Ok(b"new".into()));
+}
+
+#[test]
 fn a_closed_partition_lets_in_a_block_that_others_wait_for() {
     let cluster = &mut Cluster::start();
     let [moving, other] = [DRAINED, 1].map(|rank| cluster.partition_on(rank));

@@ -316,6 +316,7 @@ over a function that writes, and a binary array whose lower bound is not 1, unle
 - [A slow node's `NOTIFY` is aborted with no failover (open for blocks)](a-slow-nodes-notify-is-aborted.md)
 - [A move waits for a change of schema that waits for an idle block](a-move-waits-for-an-idle-blocks-waiter.md)
 - [A drained node's last commit fails a report](a-drained-nodes-last-commit-fails-a-report.md)
+- [A report waits twice for one failure](a-report-waits-twice-for-one-failure.md)
 - [An index on a value from a hot row makes payments queue (open)](promises-54-an-index-on-a-hot-value-makes-a-queue.md)
 - [Packet loss everywhere nearly stops the cluster](promises-39-loss-everywhere-stops-the-cluster.md)
 - [The feed's order contradicted a reader](the-feed-contradicts-a-reader.md)

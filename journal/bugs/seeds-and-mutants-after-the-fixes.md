@@ -9,10 +9,7 @@
 |---|---|---|
 | 2360002111 | A partition was refused after one lost disk. | [Fixed](a-cluster-is-whole-while-a-copy-still-counts-as-lost.md) |
 | 100360000579 | A wait of 511 ms with no fault, and 519 ms at 7ea9134. Not traced. | [Open](two-stalls-passed-for-lock-queues.md) |
-| 1360003097 | A report waited 1,027 ms for a partial cut. | Open |
-
-That report read its snapshot at a primary which was cut off from its backup and arbiter. It could not confirm the snapshot, did not answer, and did not learn that it had been deposed.
-The report's node knew of the failover and could still reach it, so it waited out the timeout of its second try, 450 ms more. A fix would shorten that wait for a whole transaction once the partition has left the node. It has not been tried.
+| 1360003097 | A report waited 1,027 ms for a partial cut. | [Fixed](a-report-waits-twice-for-one-failure.md) |
 
 With the protocols of 7ea9134, seeds 0 to 6,399 pass, [4733](an-old-transaction-waits-behind-chains-of-younger-ones.md) among them.
 

@@ -7,7 +7,7 @@ use std::time::Duration;
 use rustc_hash::FxHashMap;
 use serde::Serialize;
 
-use crate::message::Topic;
+use crate::message::{Message, Topic};
 use crate::net::packet::{Kind, encode};
 use crate::timeouts::{EXPIRY, HEARTBEAT, REFRESH, TICK};
 use crate::{Epoch, EpochNumber, NodeId, PartitionId, Peer, Replication, Time};
@@ -94,6 +94,15 @@ impl Replication {
     /// Tells a node that sent to the wrong primary what this one knows.
     pub fn redirect(&mut self, to: NodeId, partition: PartitionId) {
         self.cx.redirect(to, partition);
+    }
+
+    /// The same for a former primary, by any path that reaches it.
+    pub fn tell_of_successor(&mut self, to: NodeId, partition: PartitionId) {
+        let chosen = Message::About(partition, Topic::Chosen(Box::new(self.route(partition))));
+        match self.cx.relays.get(&to).copied() {
+            Some(relay) => self.cx.relay(relay.via, to, false, &chosen),
+            None => self.cx.send(to, &chosen),
+        }
     }
 
     /// Whether the partition's primary is known not to be listening, so that sending is no use.

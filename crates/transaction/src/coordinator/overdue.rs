@@ -6,7 +6,7 @@
 
 use std::time::Duration;
 
-use shardline_replication::{NodeId, PartitionId, Replication, Time};
+use shardline_replication::{NodeId, PartitionId, Peer, Replication, Time};
 
 use super::attempt::{Attempt, Participant, Phase, Verdict};
 use crate::Abort;
@@ -53,9 +53,14 @@ impl Attempt {
                 None => participant.poller.silence(participant.heard_at, now),
             };
             if silence > timeout + 2 * slack + 4 * replication.extra_delay(partition)
-                || participant.has_lost_snapshot(replication, partition)
+                || participant.has_lost_snapshot(replication, partition, self.started_at)
             {
                 return Some(partition);
+            }
+            // One that is cut off from its partners may not know, and would wait to be confirmed.
+            if let Some(holder) = participant.former_holder(replication, partition).filter(|_| asks)
+            {
+                replication.tell_of_successor(holder.node, partition);
             }
             participant.poll_at = now + POLL + slack;
             match participant.bounced.take() {
@@ -79,10 +84,23 @@ impl Attempt {
 }
 
 impl Participant {
-    /// Whether its snapshot is on a node that seems to have failed, and which the partition has left.
-    fn has_lost_snapshot(&self, replication: &mut Replication, partition: PartitionId) -> bool {
-        let left = self.snapshot_at.filter(|&peer| peer != replication.route(partition).primary);
-        left.is_some_and(|peer| replication.is_failed(peer, self.heard_at))
+    /// The node that has its snapshot, if the partition has left that.
+    fn former_holder(&self, replication: &Replication, partition: PartitionId) -> Option<Peer> {
+        self.snapshot_at.filter(|&peer| peer != replication.route(partition).primary)
+    }
+
+    /// Whether that seems to have failed. It may have done so long before it was sent this work.
+    fn has_lost_snapshot(
+        &self,
+        replication: &mut Replication,
+        partition: PartitionId,
+        started_at: Time,
+    ) -> bool {
+        self.former_holder(replication, partition).is_some_and(|peer| {
+            let since =
+                if replication.is_unreachable(peer.node) { started_at } else { self.heard_at };
+            replication.is_failed(peer, since)
+        })
     }
 
     /// The node that was sent its work, if the partition has left that and it may yet return the work.

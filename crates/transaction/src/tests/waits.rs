@@ -358,3 +358,39 @@ fn a_waiter_that_is_stuck_does_not_have_a_whole_transaction_run_again_for_ever()
     assert_eq!(cluster.wait(millis(100), young), Ok(Vec::new()));
     assert!(!step.is_done());
 }
+
+/// As one does that has first waited, elsewhere, for a writer whom that node was to decide.
+#[test]
+fn a_report_that_comes_late_to_a_failed_node_does_not_wait_for_it_anew() {
+    let cluster = &mut Cluster::start();
+    let (there, read) = (cluster.partition_on(3), cluster.getter(b"a", Mode::Shared));
+    let delay = Cell::new(millis(700));
+    let job = cluster.job(async move |txn| {
+        txn.require_snapshot()?;
+        txn.sleep(delay.take()).await?;
+        txn.call(there, read.clone()).await
+    });
+    let mut block = cluster.client(0).begin(None);
+    let report = cluster.spawn(async move { block.step(job).await });
+    cluster.run(millis(20));
+    cluster.paused = Some(3);
+    assert_eq!(cluster.wait(millis(980), report), Ok(Vec::new()));
+}
+
+#[test]
+fn a_report_does_not_wait_at_a_primary_that_has_been_deposed_unawares() {
+    let cluster = &mut Cluster::start();
+    // Any other would hear of it from the placement driver.
+    let (there, read) = (PartitionId::SYSTEM, cluster.getter(b"a", Mode::Shared));
+    let route = cluster.nodes[0].routes()[there.index()];
+    let is_apart = |&rank: &usize| route.nodes().all(|it| it != cluster.client(rank).node());
+    let (cut_off, gateway) = (cluster.primary_of(there), (0..NODES).find(is_apart).unwrap());
+    let job = cluster.job(async move |txn| {
+        txn.require_snapshot()?;
+        txn.call(there, read.clone()).await
+    });
+    let partners = (0..NODES).filter(|&it| it != cut_off && it != gateway);
+    cluster.held = partners.flat_map(|it| [(it, cut_off), (cut_off, it)]).collect();
+    let report = cluster.spawn(cluster.client(gateway).submit(cluster.partition_on(gateway), job));
+    assert_eq!(cluster.wait(millis(1000), report), Ok(Vec::new()));
+}

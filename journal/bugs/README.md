@@ -311,6 +311,7 @@ over a function that writes, and a binary array whose lower bound is not 1, unle
 - [Statements that wait could fill a node, one at a time](waiting-statements-fill-a-node.md)
 - [A slow backfill passed for a deadlock](a-slow-backfill-passed-for-a-deadlock.md)
 - [Two stalls passed for lock queues](two-stalls-passed-for-lock-queues.md)
+- [A lossy backup that had taken over kept its partition, and a distant backup filled very slowly](a-lossy-backup-that-takes-over-keeps-its-partition.md)
 - [A cluster that was short of CPU kept a slow machine](promises-39-a-starved-cluster-keeps-a-slow-machine.md)
 - [A cluster that is very short of CPU keeps a lossy machine (open)](promises-39-a-very-starved-cluster-keeps-a-lossy-machine.md)
 - [A slow node's `NOTIFY` is aborted with no failover (open for blocks)](a-slow-nodes-notify-is-aborted.md)

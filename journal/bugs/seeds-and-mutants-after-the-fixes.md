@@ -20,11 +20,9 @@ With the protocols of 7ea9134, seeds 0 to 6,399 pass, [4733](an-old-transaction-
 | Seed | What happened | |
 |---|---|---|
 | 1470007920 | A job on hot rows never ended. | [Fixed](a-last-agent-loops-on-a-forgotten-row.md) |
-| 1470014167 | A lossy backup found its healthy primary silent, and took over. It knew that it was slow 0.7 s later, but was failed over only after 9.4 s, so a payment waited 9.8 s. The same at 337ed92. Why it took so long is not traced. | Open |
+| 1470014167 | A lossy backup found its healthy primary silent, and took over. It knew that it was slow 0.7 s later, but was failed over only after 9.4 s, so a payment waited 9.8 s. The same at 337ed92. | [Fixed](a-lossy-backup-that-takes-over-keeps-its-partition.md) |
 | 7470011089 | During a drain, a report got `Lost` from a partition whose replicas had just changed. | [Fixed](a-drained-nodes-last-commit-fails-a-report.md) |
 | 7470008646 | The simulator itself panicked, as it ambushed a machine that had no node left. | It now strikes nobody then |
-
-No fix has been tried for the open one. Its case is `slow-a-lossy-backup-takes-over.py`.
 
 ## Mutants
 

@@ -209,6 +209,12 @@ impl Context {
         self.detector.live(node, self.now)
     }
 
+    /// The least RTT to a node's machine of late, or zero if none has been measured.
+    pub fn distance(&self, node: NodeId) -> Duration {
+        let member = self.directory.members().get(&node);
+        member.and_then(|it| self.monitor.distance(&it.profile.machine)).unwrap_or_default()
+    }
+
     /// Whether this node is healthy and a watched node is not.
     pub fn is_healthier_than(&self, node: NodeId) -> bool {
         self.monitor.health() == Health::Healthy

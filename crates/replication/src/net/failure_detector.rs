@@ -187,10 +187,11 @@ impl FailureDetector {
         self.links.get(&node).is_some_and(|link| link.rtt > LATE)
     }
 
-    /// Whether neither a watched node's last pong nor its next is late.
-    pub fn is_prompt(&self, node: NodeId, now: Time) -> bool {
+    /// Whether neither a watched node's last pong nor its next is late, for its distance.
+    pub fn is_prompt(&self, node: NodeId, distance: Duration, now: Time) -> bool {
+        let late = LATE + distance;
         self.links.get(&node).is_some_and(|link| {
-            link.rtt <= LATE && link.awaited_since.is_none_or(|since| now - since <= LATE)
+            link.rtt <= late && link.awaited_since.is_none_or(|since| now - since <= late)
         })
     }
 

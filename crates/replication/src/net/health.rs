@@ -129,6 +129,11 @@ impl HealthMonitor {
         self.paths.get(machine).is_some_and(|path| path.excess.value < SLOW_RTT / HYSTERESIS)
     }
 
+    /// The least RTT to a machine of late.
+    pub fn distance(&self, machine: &str) -> Option<Duration> {
+        self.paths.get(machine).map(|path| path.min_rtts[0].min(path.min_rtts[1]))
+    }
+
     fn is_short_of_cpu(&self) -> bool {
         self.stolen.value >= SLOW_STEAL / HYSTERESIS
     }

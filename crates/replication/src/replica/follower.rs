@@ -11,6 +11,7 @@ use rustc_hash::FxBuildHasher;
 
 use super::Replica;
 use crate::context::Context;
+use crate::log::history::History;
 use crate::log::snapshot::{Chunk, SnapshotReceiver};
 use crate::log::{Entry, RecordBatch};
 use crate::message::Topic;
@@ -181,6 +182,27 @@ impl Replica {
         {
             self.request_snapshot_from(cx, &[epoch.primary.node]);
         }
+        if let Some(base) = self.history.as_ref().map(History::base)
+            && cx.now - self.detour_at >= HEARTBEAT
+            && let Some(source) = self.faster_source(cx)
+        {
+            self.detour_at = cx.now;
+            cx.tell(source, self.partition, Topic::WantSnapshot { base });
+        }
+    }
+
+    /// A slow primary can be failed over only once its backup is complete. So if the replica that it
+    /// took over from is well, the rows should come from there.
+    fn faster_source(&self, cx: &mut Context) -> Option<NodeId> {
+        let Following { epoch, .. } = self.following?;
+        let (primary, former) = (epoch.primary.node, cx.replicated(self.partition));
+        let is_needed = epoch.backup == Some(cx.me)
+            && !self.history.as_ref()?.is_complete()
+            && !self.receiver.is_catching_up()
+            && (!self.receiver.is_under_way() || self.rows_from == Some(primary))
+            && cx.excludes(primary);
+        let source = former.copies().find(|it| is_needed && !epoch.has_copy_on(it.node))?.node;
+        (cx.live(source).is_some() && !cx.excludes(source)).then_some(source)
     }
 
     pub(super) fn request_snapshot_from(&mut self, cx: &mut Context, nodes: &[NodeId]) {
@@ -203,12 +225,13 @@ impl Replica {
         if self.waits_for_room(cx) {
             return cx.tell(from.node, partition, cancel);
         }
+        let is_faster = self.faster_source(cx) == Some(from.node);
         let Some(history) = self.history.as_mut().filter(|history| !history.is_complete()) else {
             return cx.tell_when_synced(from.node, partition, cancel);
         };
         if !self.receiver.has(&chunk) {
             // Several nodes may answer a call for rows; the first keeps its turn.
-            if index == 0 && self.receiver.is_under_way() {
+            if index == 0 && self.receiver.is_under_way() && !is_faster {
                 return cx.tell(from.node, partition, cancel);
             }
             if !self.receiver.take(&chunk, history) {
@@ -222,7 +245,7 @@ impl Replica {
             if !chunk.last {
                 cx.log.append(&Entry::Chunk(partition, chunk));
             }
-            (self.rows_at, self.needed_at) = (cx.now, cx.now);
+            (self.rows_at, self.needed_at, self.rows_from) = (cx.now, cx.now, Some(from.node));
         }
         cx.tell_when_synced(from.node, partition, Topic::ChunkSynced { snapshot, index, load });
     }

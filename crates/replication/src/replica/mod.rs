@@ -30,7 +30,7 @@ use crate::log::{Entry, RecordBatch, RedoPoint};
 use crate::message::Topic;
 use crate::timeouts::{ABSENCE, HEARTBEAT};
 use crate::{
-    CopyState, CopyStatus, DiskState, Epoch, EpochState, PartitionId, Peer, RecordId, Time,
+    CopyState, CopyStatus, DiskState, Epoch, EpochState, NodeId, PartitionId, Peer, RecordId, Time,
 };
 
 pub(crate) type Replicas = FxHashMap<PartitionId, Replica>;
@@ -53,6 +53,9 @@ pub(crate) struct Replica {
     /// When its replica was last of use, and when it last got or asked for rows.
     needed_at: Time,
     rows_at: Time,
+    /// Who sent the last rows, and when it last asked for them in place of a slow primary's.
+    rows_from: Option<NodeId>,
+    detour_at: Time,
     reannounced_at: Time,
 }
 
@@ -73,6 +76,8 @@ impl Replica {
             suspected_at: None,
             needed_at: now,
             rows_at: Time::default(),
+            rows_from: None,
+            detour_at: Time::default(),
             reannounced_at: now,
         }
     }

@@ -96,9 +96,11 @@ impl Transfers {
             while let Some(Sent { chunk, at, queued_bytes, .. }) =
                 transfer.unsynced.pop_front_if(covered)
             {
-                let mut growth = HEARTBEAT.div_duration_f64((now - at).max(TICK));
+                // What is spent on the way is not spent in a queue.
+                let distance = cx.distance(transfer.want.to);
+                let mut growth = (HEARTBEAT + distance).div_duration_f64((now - at).max(TICK));
                 // While pings are prompt, it is the receiver's disk that takes the time.
-                if cx.detector.is_prompt(transfer.want.to, now) {
+                if cx.detector.is_prompt(transfer.want.to, distance, now) {
                     growth = growth.max(2.0);
                 }
                 transfer.link_bytes = (queued_bytes as f64 * growth) as usize;

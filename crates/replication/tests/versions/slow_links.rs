@@ -1,8 +1,9 @@
 //! The same world, with links that carry only so many bytes in a step.
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::time::Duration;
 
-use shardline_replication::{NodeId, Packet, PartitionId, Peer, Status};
+use shardline_replication::{NodeId, Packet, PartitionId, Peer, Status, Time};
 use shardline_store::{Batch, Space};
 
 use super::{Cluster, STEP};
@@ -100,4 +101,82 @@ fn a_machine_that_drops_large_packets_does_not_win_the_failover() {
         let placement = cluster.processes[ranks[1 - role]].node.placements()[PARTITION.index()];
         assert!(placement.primary != faulty && placement.backup != Some(faulty), "role {role}");
     }
+}
+
+/// For each link, when each of its packets arrives.
+type InFlight = BTreeMap<(Peer, NodeId), VecDeque<(Time, Packet)>>;
+
+impl Cluster {
+    /// `arrival` is given a packet, its sender, the time, and when the one before it arrives.
+    fn run_delayed(
+        &mut self,
+        span: Duration,
+        links: &mut InFlight,
+        arrival: impl Fn(&Packet, NodeId, Time, Time) -> Time,
+    ) {
+        let until = self.now + span;
+        while self.now < until {
+            for (from, packet) in self.take_turns() {
+                let queue = links.entry((from, packet.to)).or_default();
+                let last = queue.back().map_or(self.now, |it| it.0);
+                queue.push_back((arrival(&packet, from.node, self.now, last), packet));
+            }
+            for (&(from, _), queue) in links.iter_mut() {
+                while let Some((_, packet)) = queue.pop_front_if(|it| it.0 <= self.now) {
+                    self.deliver(from, &packet);
+                }
+            }
+        }
+    }
+
+    fn with_two_megabytes() -> Cluster {
+        let mut cluster = Cluster::of(&[3, 3, 3]);
+        let [primary, _] = cluster.primary_and_backup();
+        for key in 0..200 {
+            let mut batch = Batch::new();
+            batch.put(Space(100), &[key], &[key; 10_000]);
+            cluster.processes[primary].node.append(PARTITION, batch);
+            // A backup learns of a commit with the next record.
+            cluster.run(4 * STEP);
+        }
+        cluster.settle();
+        cluster
+    }
+}
+
+#[test]
+fn a_slow_backup_that_has_taken_over_soon_loses_the_partition() {
+    let mut cluster = Cluster::with_two_megabytes();
+    let [primary, slow] =
+        cluster.primary_and_backup().map(|it| cluster.processes[it].node.me().node);
+    let [observer, _] = cluster.primary_and_backup();
+    let (mut links, heard_again) = (InFlight::new(), cluster.now + Duration::from_secs(1));
+    // The primary is not heard for a second. The backup's links lag, and carry 50 kB a second.
+    let arrival = |packet: &Packet, from, now: Time, last: Time| {
+        let ends = [from, packet.to];
+        let now = if ends.contains(&primary) { now.max(heard_again) } else { now };
+        let takes = Duration::from_micros(20 * packet.bytes.len() as u64);
+        if ends.contains(&slow) { last.max(now + 8 * STEP) + takes } else { now }
+    };
+    let mut led = Vec::new();
+    for _ in 0..50 {
+        cluster.run_delayed(20 * STEP, &mut links, arrival);
+        led.push(cluster.processes[observer].node.placements()[PARTITION.index()].primary);
+    }
+    assert!(led.contains(&slow));
+    assert_ne!(led.last(), Some(&slow));
+}
+
+#[test]
+fn a_distant_backup_is_rebuilt_at_the_speed_of_its_link() {
+    let (mut cluster, mut links) = (Cluster::with_two_megabytes(), InFlight::new());
+    let arrival = |_: &Packet, _, now: Time, _| now + 12 * STEP;
+    // Until the delay counts as distance.
+    cluster.run_delayed(Duration::from_secs(150), &mut links, arrival);
+    let [_, backup] = cluster.primary_and_backup();
+    cluster.processes[backup].log.clear();
+    cluster.start(backup, 3).unwrap();
+    cluster.run_delayed(Duration::from_secs(30), &mut links, arrival);
+    let statuses = Vec::from_iter(cluster.processes.iter().map(|it| it.node.status()));
+    assert_eq!(Status::problems(&statuses), Vec::<String>::new());
 }

@@ -15,6 +15,5 @@ A lock under which the catalog proves stale is given back. Nothing has been read
 ## Cost
 Such a statement queues for its row again. No format changed.
 
-## What is left
-Three of 75,000 such blocks still got `40P01`. The two that were traced were in a cycle with `DROP INDEX`, in a wait that does not give way. That may be `Op::Await`, which has a lock for an instant in one partition while it waits in another.
-See `slow-ordered-blocks-deadlock-beside-drop-index.py`.
+## What was left
+Three of 75,000 such blocks still got `40P01`, in a cycle with `DROP INDEX`. That had [another cause](a-lock-that-is-only-waited-for-closes-a-cycle.md).

@@ -86,6 +86,8 @@ pub(crate) struct Branch {
     pub lock_mark: Option<usize>,
     /// Whether it would give back its latest locks if its wait were part of a deadlock.
     pub gives_way: bool,
+    /// How many locks it has, while it waits for one that it will not keep.
+    pub instant_mark: Option<usize>,
     pub wait: Option<Box<Wait>>,
     pub waker: Option<Waker>,
 
@@ -129,6 +131,7 @@ impl Branch {
             marks: Vec::new(),
             lock_mark: None,
             gives_way: false,
+            instant_mark: None,
             wait: None,
             waker: None,
             began_at: now,

@@ -256,12 +256,29 @@ impl Txn {
 
     /// Waits until nobody is writing a key, and keeps no lock on it.
     pub(crate) async fn wait_for_writer(&self, key: Key) -> Result<(), Abort> {
-        let mark = self.with_primary(|Primary { locks, .. }, _| {
-            locks.writer_of(&key).map(|_| locks.targets_of(self.attempt).len())
+        match self.with_primary(|primary, _| primary.locks.writer_of(&key))? {
+            Some(_) => self.lock_for_an_instant(Target::Key(key), Mode::Shared, None).await,
+            None => Ok(()),
+        }
+    }
+
+    /// Waits for a lock, and does not keep it.
+    pub(crate) async fn lock_for_an_instant(
+        &self,
+        target: Target,
+        mode: Mode,
+        timeout: Option<Duration>,
+    ) -> Result<(), Abort> {
+        let mark = self.with_primary(|primary, _| {
+            let mark = primary.locks.targets_of(self.attempt).len();
+            *primary.branch(self.attempt).instant_mark.insert(mark)
         })?;
-        let Some(mark) = mark else { return Ok(()) };
-        self.lock(Target::Key(key), Mode::Shared, None).await?;
-        self.with_primary(|primary, _| primary.unlock_after(self.attempt, mark))
+        let locked = self.lock(target, mode, timeout).await;
+        self.with_primary(|primary, _| {
+            primary.branch(self.attempt).instant_mark = None;
+            primary.unlock_after(self.attempt, mark);
+        })?;
+        locked
     }
 
     /// Waits for the lock that this branch has just been queued for. Returns false if it leaves the

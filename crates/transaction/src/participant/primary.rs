@@ -9,7 +9,7 @@
 //! its ReadIndex waits for the last record that it saw.
 
 use std::cell::RefCell;
-use std::collections::BTreeSet;
+use std::collections::{BTreeSet, VecDeque};
 use std::rc::Weak;
 use std::task::Waker;
 
@@ -388,8 +388,16 @@ impl Primary {
         self.wake_all(granted);
     }
 
+    /// An instant lock is freed here. Were that left to its task, a probe could take it for an edge.
     pub fn wake_all(&mut self, granted: Vec<AttemptId>) {
-        granted.into_iter().for_each(|attempt| self.branch(attempt).wake());
+        let mut granted = VecDeque::from(granted);
+        while let Some(attempt) = granted.pop_front() {
+            let branch = self.branch(attempt);
+            branch.wake();
+            if let Some(mark) = branch.instant_mark.take() {
+                granted.extend(self.locks.release_after(attempt, mark));
+            }
+        }
     }
 
     /// Wakes everything that waits here, to find that the term is over.

@@ -394,3 +394,31 @@ fn a_report_does_not_wait_at_a_primary_that_has_been_deposed_unawares() {
     let report = cluster.spawn(cluster.client(gateway).submit(cluster.partition_on(gateway), job));
     assert_eq!(cluster.wait(millis(1000), report), Ok(Vec::new()));
 }
+
+/// A change waits in two partitions, with nothing held. Its probe comes with the end of one wait.
+#[test]
+fn a_lock_that_is_only_waited_for_closes_no_cycle() {
+    let cluster = &mut Cluster::start();
+    let [one, two] = [1, 2].map(|rank| cluster.partition_on(rank));
+    let write = cluster.putter(b"a", b"");
+    let mut change = cluster.begin(one, cluster.calls(&[]));
+    let first = cluster.begin(one, write.clone());
+    let ahead = cluster.send_step(None, one, write.clone());
+    let second = cluster.begin(two, write.clone());
+    let wait = cluster.job(async |txn| {
+        txn.wait_for_users(&[(SPACE, Vec::new(), None)], Mode::Exclusive).await?;
+        Ok(Vec::new())
+    });
+    let change = cluster.spawn(async move { change.step(wait).await });
+    let second = cluster.send_step(Some(second), one, write);
+    cluster.run(millis(10));
+    cluster.held.push((0, 1));
+    drop(first);
+    cluster.run(millis(25));
+    cluster.held.clear();
+    cluster.run(millis(20));
+    drop(cluster.wait(millis(100), ahead));
+    let (second, reply) = cluster.wait(millis(100), second);
+    assert_eq!(reply.and(cluster.commit(second)), Ok(()));
+    cluster.wait(millis(100), change).unwrap();
+}

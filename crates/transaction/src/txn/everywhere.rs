@@ -305,14 +305,12 @@ impl Txn {
     ) -> Result<(), Abort> {
         let mode = mode.unwrap_or(Mode::Exclusive);
         for target in targets {
-            let mark = self.with_primary(|primary, _| {
+            let would_queue = self.with_primary(|primary, _| {
                 let owner = Owner { age: primary.branch(self.attempt).age, attempt: self.attempt };
-                let would_queue = primary.locks.would_queue(owner, &target, mode.into());
-                would_queue.then(|| primary.locks.targets_of(self.attempt).len())
+                primary.locks.would_queue(owner, &target, mode.into())
             })?;
-            if let Some(mark) = mark {
-                self.lock(target, mode, timeout).await?;
-                self.with_primary(|primary, _| primary.unlock_after(self.attempt, mark))?;
+            if would_queue {
+                self.lock_for_an_instant(target, mode, timeout).await?;
             }
         }
         Ok(())

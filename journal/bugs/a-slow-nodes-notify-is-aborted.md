@@ -1,4 +1,4 @@
-# A slow node's `NOTIFY` is aborted with no failover (open for blocks)
+# A slow node's `NOTIFY` is aborted with no failover
 
 ## How it showed
 
@@ -36,10 +36,22 @@ To kill a node four times under a commit that waits needs partitions to move bac
 
 At first the `statement_timeout` was counted from the fourth loss. DDL with a `NOTIFY` on the slow node, two statements with 1 s each, then took up to 5.8 s, against 3.9 s before the fix, and 4.2 s now. The same test covers that.
 
-## Still open
+## Blocks
+
+A block that waits for its answers cannot be run again, so its `COMMIT` still got 40001. The conflict itself was needless: a listener's node locked its whole mailbox to fetch from it,
+and so waited for every sender that had posted and had yet to prepare.
+
+- The fetch now locks no range, and waits only for senders that have prepared (`Txn::scan_committed`). Those cannot be aborted. A sender that is acknowledged, or that another has read from,
+  has prepared by then, so the order is kept but for commits that overlap, which `docs/clients.md` already allowed.
+- `LISTEN` and `UNLISTEN` do conflict with a sender. For the engine's own rows a slow node's holder is now aborted only after half a second of silence.
+
+The load above, with blocks, failed within a minute before this, and passed two runs of a minute with it. In `transaction`, see `a_scan_of_what_has_committed_waits_for_an_outcome_but_not_for_an_open_block`
+and `a_slow_nodes_block_loses_the_engines_own_rows_only_when_it_is_silent`.
+
+It costs that two listeners may hear overlapping commits in different orders, and that a `LISTEN` can wait half a second longer for a slow node. No format changed.
+
+## What stays
+
+A slow node's block still loses a table's row to a waiter at once. That is how promise 39 is kept, since its clients cannot be taken from it.
 
 Each try, and its commit, has a `statement_timeout` of its own, and the first three retries are made whatever the time. So a transaction that keeps losing can overrun it severalfold, as it did before.
-A message that declares a cursor and then fetches from it also got 40001 under that load.
-
-A block that waits for its answers cannot be run again, so its `COMMIT` can still get 40001. To repeat only the posting of its notifications, an attempt would have to outlive
-the loss of a participant, which the protocol does not allow. `tests/known-issues/cases/a-slow-nodes-notify-is-aborted.py` now shows that.

@@ -132,7 +132,7 @@ impl Operation {
                 if txn.is_locked(SPACE, &job::encode(&Key::Slots), Mode::Exclusive)? {
                     bail!(OBJECT_IN_USE, "a transaction is changing replication slots");
                 }
-                let all = rows.list::<Slot>(&job::encode(&Key::Slots), usize::MAX).await?;
+                let all = rows.list::<Slot>(&job::encode(&Key::Slots)).await?;
                 job::encode(&Vec::from_iter(all.into_iter().map(|(_, slot)| slot)))
             }
             Operation::PeekSlots => {
@@ -238,23 +238,29 @@ impl Rows<'_> {
         self.set(key, None::<&()>).await
     }
 
-    /// The rows whose keys begin with a prefix, up to about so many bytes.
-    async fn list<T: DeserializeOwned>(
-        &self,
-        prefix: &[u8],
-        most_bytes: usize,
-    ) -> Flow<Vec<(Vec<u8>, T)>> {
+    /// The rows whose keys begin with a prefix.
+    async fn list<T: DeserializeOwned>(&self, prefix: &[u8]) -> Flow<Vec<(Vec<u8>, T)>> {
         let end = end_of(prefix);
         let tree = self.0.scan(SPACE, prefix, Some(&end), Mode::Shared).await?;
-        let (mut rows, mut bytes) = (Vec::new(), 0);
-        for (key, row) in tree.range(prefix, Some(&end)) {
-            rows.push((key.to_vec(), job::decode(row)?));
+        let rows = tree.range(prefix, Some(&end));
+        Ok(rows.map(|(key, row)| Ok((key.to_vec(), job::decode(row)?))).collect::<Result<_>>()?)
+    }
+
+    /// The first of a node's mail. To lock the mailbox would be to wait for senders that are still on
+    /// their own nodes, and a slow one would lose its transaction for that. Each will tell of its mail.
+    async fn fetch(&self, node: NodeId) -> Flow<Mail> {
+        let prefix = job::encode(&Key::Mailbox(node));
+        let end = end_of(&prefix);
+        let tree = self.0.scan_committed(SPACE, &prefix, &end).await?;
+        let (mut mail, mut bytes) = (Vec::new(), 0);
+        for (key, row) in tree.range(&prefix, Some(&end)) {
+            mail.push((key.to_vec(), job::decode(row)?));
             bytes += key.len() + row.len();
-            if bytes > most_bytes {
+            if bytes > MOST_FETCHED_BYTES {
                 break;
             }
         }
-        Ok(rows)
+        Ok(mail)
     }
 
     async fn edit_queue<T>(
@@ -276,12 +282,12 @@ impl Rows<'_> {
     /// Deletes a node's lease, its subscriptions and its mail.
     async fn forget(&self, node: NodeId) -> Flow<()> {
         self.delete(&job::encode(&Key::Lease(node))).await?;
-        for (key, (lease, _)) in self.list::<(Lease, u64)>(&every_channel(), usize::MAX).await? {
+        for (key, (lease, _)) in self.list::<(Lease, u64)>(&every_channel()).await? {
             if lease.node == node {
                 self.delete(&key).await?;
             }
         }
-        for (key, ()) in self.list(&job::encode(&Key::Mailbox(node)), usize::MAX).await? {
+        for (key, ()) in self.list(&job::encode(&Key::Mailbox(node))).await? {
             self.delete(&key).await?;
         }
         Ok(())
@@ -308,7 +314,7 @@ impl Rows<'_> {
         for key in &sync.delivered {
             self.delete(key).await?;
         }
-        Ok(Some(self.list(&job::encode(&Key::Mailbox(lease.node)), MOST_FETCHED_BYTES).await?))
+        Ok(Some(self.fetch(lease.node).await?))
     }
 
     /// Each transaction writes keys of its own, so senders never wait for each other. They go by
@@ -324,7 +330,7 @@ impl Rows<'_> {
                     self.0.scan(SPACE, &all, Some(&end_of(&all)), Mode::Shared).await?;
                 }
                 let prefix = job::encode(&Key::Listeners(&channel));
-                listeners.insert(channel.clone(), self.list(&prefix, usize::MAX).await?);
+                listeners.insert(channel.clone(), self.list(&prefix).await?);
             }
             for (_, lease) in &listeners[&channel] {
                 mail.entry(*lease).or_default().push(notification);

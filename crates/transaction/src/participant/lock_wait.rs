@@ -111,14 +111,24 @@ impl Primary {
     }
 
     /// Aborts the unprepared holders that are driven from a degraded machine. Its partitions can be
-    /// taken from such a machine, but not its clients.
-    fn preempt_degraded(&mut self, replication: &mut Replication, waiter: AttemptId) {
+    /// taken from such a machine, but not its clients. The engine's own rows are locked only
+    /// for a commit, and by no choice of the client's, so their holders must also have fallen silent.
+    fn preempt_degraded(
+        &mut self,
+        replication: &mut Replication,
+        waiter: AttemptId,
+        schema_space: Option<Space>,
+    ) {
         if self.branches[&waiter].policy.is_degraded || !replication.is_healthy() {
             return;
         }
+        let wanted = self.locks.wanted_by(waiter).map(|(target, _)| target.start().space());
         let may_preempt = |holder: &AttemptId| {
             let branch = &self.branches[holder];
-            branch.policy.is_degraded && !branch.is_prepared() && branch.sender.is_some()
+            branch.policy.is_degraded
+                && !branch.is_prepared()
+                && branch.sender.is_some()
+                && (wanted != schema_space || replication.now() - branch.since > FAILOVER / 2)
         };
         for holder in self.locks.holders_blocking(waiter).filter(may_preempt).collect::<Vec<_>>() {
             replication.count("degraded_holder_preempted");
@@ -313,8 +323,9 @@ impl Txn {
             if self.with_primary(|primary, _| leaves(primary, self.attempt))? {
                 break Ok(false);
             }
+            let schema_space = self.shared.state().engine.schema_space();
             self.with_primary(|primary, node| {
-                primary.preempt_degraded(node, self.attempt);
+                primary.preempt_degraded(node, self.attempt, schema_space);
                 primary.review_queueing(self.attempt, node.now());
             })?;
             round = round.checked_add(u8::from(now >= probes_from)).unwrap_or(EAGER_ROUNDS);

@@ -40,6 +40,10 @@ impl Engine for Closures {
         body(txn)
     }
 
+    fn schema_space(&self) -> Option<Space> {
+        Some(FIRST_ENGINE_SPACE)
+    }
+
     fn counter(&self, row: &[u8], _: u16) -> Option<i128> {
         row.first().map(|&value| value.into())
     }

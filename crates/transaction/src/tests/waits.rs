@@ -5,7 +5,9 @@ use std::rc::Rc;
 
 use super::cluster::{Cluster, NODES, SPACE, millis, put};
 use crate::timeouts::commit_time;
-use crate::{Abort, CatalogVersion, Failure, Halt, Mode, PartitionId, SchemaLocks};
+use crate::{
+    Abort, CatalogVersion, FIRST_ENGINE_SPACE, Failure, Halt, Mode, PartitionId, SchemaLocks,
+};
 
 #[test]
 fn a_writer_gets_its_turn_among_readers_that_always_overlap() {
@@ -421,4 +423,59 @@ fn a_lock_that_is_only_waited_for_closes_no_cycle() {
     let (second, reply) = cluster.wait(millis(100), second);
     assert_eq!(reply.and(cluster.commit(second)), Ok(()));
     cluster.wait(millis(100), change).unwrap();
+}
+
+fn degrade_holders(cluster: &Cluster, partition: PartitionId) {
+    let client = cluster.client(cluster.primary_of(partition));
+    let state = &mut *client.0.state();
+    let branches = state.primaries.get_mut(&partition).unwrap().branches.values_mut();
+    branches.for_each(|it| it.policy.is_degraded = true);
+}
+
+#[test]
+fn a_slow_nodes_block_loses_the_engines_own_rows_only_when_it_is_silent() {
+    let cases = [(SPACE, 100), (FIRST_ENGINE_SPACE, 100), (FIRST_ENGINE_SPACE, 600)];
+    let commits = cases.map(|(space, silence)| {
+        let cluster = &mut Cluster::start();
+        let here = cluster.partition_on(1);
+        let write = cluster.job(async move |txn| {
+            txn.get(space, b"a", Mode::Exclusive).await?;
+            txn.put(space, b"a", b"");
+            Ok(Vec::new())
+        });
+        let block = cluster.begin(here, write.clone());
+        degrade_holders(cluster, here);
+        cluster.submit(here, write);
+        cluster.run(millis(silence));
+        cluster.commit(block).is_ok()
+    });
+    assert_eq!(commits, [false, true, false]);
+}
+
+#[test]
+fn a_scan_of_what_has_committed_waits_for_an_outcome_but_not_for_an_open_block() {
+    let cluster = &mut Cluster::start();
+    let [decider, there] = [1, 2].map(|rank| cluster.partition_on(rank));
+    let open = cluster.begin(there, cluster.putter(b"b", b"open"));
+    let write = cluster.putter(b"a", b"new");
+    let commit =
+        cluster.submit(decider, cluster.calls(&[(decider, write.clone()), (there, write)]));
+    let is_prepared = |cluster: &Cluster| {
+        cluster.client(2).0.state().primaries[&there].branches.values().any(|it| it.is_prepared())
+    };
+    cluster.until(millis(100), is_prepared);
+    cluster.until(millis(100), |it| it.count("commit_across_partitions") > 0);
+    cluster.held.push((1, 2));
+    degrade_holders(cluster, there);
+    let scan = cluster.job(async |txn| {
+        let tree = txn.scan_committed(SPACE, b"a", b"z").await?;
+        Ok(tree.range(b"a", Some(b"z")).flat_map(|(_, row)| row.to_vec()).collect())
+    });
+    let scan = cluster.submit(there, scan);
+    cluster.run(millis(20));
+    assert!(is_prepared(cluster));
+    cluster.held.clear();
+    assert_eq!(cluster.wait(millis(100), scan), Ok(b"new".into()));
+    cluster.wait(millis(100), commit).unwrap();
+    cluster.commit(open).unwrap();
 }

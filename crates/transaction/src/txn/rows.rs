@@ -1,5 +1,6 @@
 //! Reading and writing the rows of the partition that a job runs in.
 
+use std::collections::BTreeSet;
 use std::time::Duration;
 
 use shardline_replication::Replication;
@@ -149,6 +150,34 @@ impl Txn {
             true => self.view(from, &to).await,
             false => Ok(Tree::default()),
         }
+    }
+
+    /// Like `scan`, for a reader that may miss what commits after this call. It locks no range, and
+    /// waits only for writers that have prepared, since their clients may have heard of a commit.
+    /// Those must have locked single keys.
+    pub async fn scan_committed(
+        &self,
+        space: Space,
+        from: &[u8],
+        to: &[u8],
+    ) -> Result<Tree, Abort> {
+        self.run_deferred_here().await?;
+        let (from, to) = (Key::new(space, from), Key::new(space, to));
+        let in_doubt = self.with_primary(|primary, _| {
+            primary.note_read(self.attempt, &from, true)?;
+            let prepared = primary.branches.iter().filter(|(_, it)| it.is_prepared());
+            let locked = prepared.flat_map(|(&id, _)| primary.locks.targets_of(id));
+            let keys = locked.map(Target::start).filter(|key| (&from..&to).contains(key));
+            Ok(BTreeSet::from_iter(keys.cloned()))
+        })??;
+        let mut tree = self.view(from, &to).await?;
+        for key in in_doubt {
+            match self.get(space, key.bytes(), Mode::Shared).await? {
+                Some(row) => tree.put(key.bytes(), &row),
+                None => tree.remove(key.bytes()),
+            }
+        }
+        Ok(tree)
     }
 
     /// The key that lies `skipped` committed rows from one end of a range, for a scan that would

@@ -26,7 +26,28 @@ Nor are the ledger's 13.2 s. It does not use the table, and waited 3.7 s with no
 
 ## Why it is open
 
-The first run would have to lock an entry whose key, and so whose partition, is not known yet. That is a change of the commit protocol, and none was tried.
+The entry's partition must have prepared before the decision, or a reader of the index could miss a commit. Its key is certain only once the hot row is locked.
+So either that lock lasts for a round trip, which is the queue, or the key must be guessed. With speculation switched off, ten clients made 260 to 540 payments a second beside the index,
+against 180 to 490 with it: the wasted runs are the smaller part of the loss.
+
+## What was tried
+
+Guessing. Once a row's attempts kept diverging, a first run read what the one before it expected to write, and its second run waited for that one to end, for two commits' time at most.
+Only the second run counted, so no answer rested on a guess. An abort started a new chain of guesses from the committed row.
+
+With ten clients on real nodes and no failures, a first version had the index cost nothing: 650 payments a second or more. In `engine`, with 128 clients and the index, in commits a round trip:
+
+| Payments | As it is | With guesses |
+|---|---|---|
+| Begin at the hot row | 0.50 | 10.3 |
+| Begin at a wallet | 0.50 | 3.8 |
+| The same, and one in 500 fails | 0.53 | 0.53 |
+| Use two hot rows | 0.14 | 0.14 |
+| Share 50 wallets | 0.50 | **0.42** |
+| Also make the value a unique key, as an invoice's number is | 0.46 | **0.10** |
+
+One failure makes every later guess wrong. Those attempts fall back to locks, which makes the next guesses wrong too. Where a guessed key is unique, there were ten times as many deadlocks,
+probably between its holder and the holder of the row. So it helped only payments that never fail, and made ordinary ones worse. It was undone.
 
 ## Test
 

@@ -9,7 +9,7 @@ use shardline_value::{Coercion, Result, Type, Value};
 
 use super::operator::Binary;
 use super::row::{record, values};
-use super::{Binder, Typed};
+use super::{Binder, FieldLocation, Typed};
 use crate::parse::tree;
 use crate::plan::{Expr, Op, Slot};
 use crate::system::Builtin;
@@ -86,7 +86,10 @@ impl Binder<'_> {
             Node::GroupingFunc(grouping) => (grouping.location, self.grouping(grouping)),
             Node::SetToDefault(_) => bail!(SYNTAX_ERROR, "DEFAULT is not allowed in this context"),
             Node::RowExpr(row) => {
-                (row.location, Ok(record(self.written_row(node)?.unwrap_or_default())))
+                let fields = self.written_row(node)?.unwrap_or_default();
+                let location = |it: &Typed| FieldLocation(it.location, it.field_locations.clone());
+                let field_locations = fields.iter().map(|(_, it)| location(it)).collect();
+                (row.location, Ok(Typed { field_locations, ..record(fields) }))
             }
             _ => refuse!("this kind of expression"),
         };
@@ -285,7 +288,7 @@ fn literal(constant: &A_Const) -> Result<Typed> {
         }
     };
     let location = (ty == Type::UNKNOWN).then_some(constant.location);
-    Ok(Typed { expr: Expr::Constant(value), ty, declared: ty, location })
+    Ok(Typed { location, ..Typed::new(Expr::Constant(value), ty) })
 }
 
 /// The name that PostgreSQL gives a column which has no `AS`.

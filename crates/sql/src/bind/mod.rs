@@ -142,7 +142,13 @@ pub struct Typed {
     declared: Type,
     /// Where it was written, if it is a string that has yet to get a type.
     location: Option<i32>,
+    /// The same for its fields, if it is a row that is written out.
+    field_locations: Vec<FieldLocation>,
 }
+
+/// Where a field was written, and where its own fields were.
+#[derive(Clone, Debug)]
+struct FieldLocation(Option<i32>, Vec<FieldLocation>);
 
 /// A plan with the names and types of its columns.
 #[derive(Clone)]
@@ -153,7 +159,13 @@ pub struct Rows {
 
 impl Typed {
     pub fn new(expr: Expr, ty: Type) -> Typed {
-        Typed { expr, ty: ty.without_domain(), declared: ty, location: None }
+        Typed {
+            expr,
+            ty: ty.without_domain(),
+            declared: ty,
+            location: None,
+            field_locations: Vec::new(),
+        }
     }
 
     fn declared(&self) -> Type {

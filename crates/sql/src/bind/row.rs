@@ -204,7 +204,7 @@ impl Binder<'_> {
             return Ok(None);
         };
         // A definition's names may not cover the columns that a relation has been given since.
-        let mut fields = match value.ty == to {
+        let mut fields: Vec<Typed> = match value.ty == to {
             true => {
                 let declared = self.row_type(to)?.filter(|it| it.len() == own.len());
                 let fields = exprs.iter().zip(declared.as_ref().unwrap_or(own).iter());
@@ -212,6 +212,9 @@ impl Binder<'_> {
             }
             false => values(self.fields_of(value.clone())?),
         };
+        for (field, at) in fields.iter_mut().zip(&value.field_locations) {
+            (field.location, field.field_locations) = (at.0, at.1.clone());
+        }
         // Nor may its `ROW(...)`. As in PostgreSQL, they are NULL.
         if value.ty.base() == Type::RECORD
             && (self.is_replaying() || self.database.schema.is_restoring)

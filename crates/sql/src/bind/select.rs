@@ -403,8 +403,8 @@ impl Binder<'_> {
             Ok(Column { name: left.name.clone(), ty: common_type(name, &[left.ty, right.ty])? })
         });
         let columns = columns.collect::<Result<Vec<_>>>()?;
-        self.settle_times(select.larg(), &left, &columns)?;
-        self.settle_times(select.rarg(), &right, &columns)?;
+        self.settle_strings(select.larg(), &left, &columns)?;
+        self.settle_strings(select.rarg(), &right, &columns)?;
         let inputs = vec![self.retyped(left, &columns)?, self.retyped(right, &columns)?];
         let mut plan = Plan { operator, inputs, width: columns.len() };
         if select.op == SetOperation::SETOP_UNION && !select.all {
@@ -414,8 +414,14 @@ impl Binder<'_> {
         Ok(Rows { plan, columns })
     }
 
-    /// Settles the strings in a side of a set operation that the other side has made times.
-    fn settle_times(&mut self, side: Option<&SelectStmt>, own: &Rows, to: &[Column]) -> Result<()> {
+    /// Settles the strings in a side of a set operation that the other side has given a type, if their
+    /// meaning could change: times, labels and names.
+    fn settle_strings(
+        &mut self,
+        side: Option<&SelectStmt>,
+        own: &Rows,
+        to: &[Column],
+    ) -> Result<()> {
         let targets = side.into_iter().flat_map(|side| side.target_list());
         // A star may stand for any number of columns, but for none without a type.
         let untyped = Vec::from_iter(targets.filter_map(|target| match target.val() {
@@ -427,7 +433,7 @@ impl Binder<'_> {
             return Ok(());
         }
         for (constant, (_, to)) in untyped.into_iter().zip(types) {
-            if to.ty.depends_on_settings() {
+            if to.ty.depends_on_settings() || to.ty.user_oid().is_some() || to.ty.is_oid() {
                 let mut literal = self.expression(Node::A_Const(constant))?;
                 self.settle_literal(&mut literal, to.ty)?;
             }

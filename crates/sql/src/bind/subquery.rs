@@ -205,8 +205,13 @@ impl Binder<'_> {
             Expr::Variable(slot)
         };
         let rows = Plan::unpack(capture(array), right.len());
-        let left =
-            left.into_iter().map(|field| Typed::new(capture(field.expr), field.ty)).collect();
+        let left = left
+            .into_iter()
+            .map(|field| Typed {
+                location: field.location,
+                ..Typed::new(capture(field.expr), field.ty)
+            })
+            .collect();
         let answer = self.compare_rows(symbol, left, right)?;
         let answer = self.require(answer, Type::BOOL, "ANY")?;
         let answers = subquery(SubqueryKind::Set, rows.project(vec![answer]), captures);

@@ -34,6 +34,8 @@ These are in `tests/known-issues/cases`, in `session-differences.sql`.
 - **A `FOR` loop over a bound cursor** gets no `42P03` if an earlier statement's cursor has its name. It reads its own rows, and the other is untouched.
 - **A table can be changed, emptied or dropped under an open cursor or portal.** PostgreSQL gives `55006`, since it would go on to read the table.
   Here the rows have been read already and stay right, so that error would only fail migrations that work.
+- **Execute of the unnamed portal after a simple query has failed** gets `34000`, since that query has closed it. PostgreSQL leaves the query's own dead portal
+  under that name, and gives `25P02` or `55000`. Both refuse it and leave the block failed, so this has no case.
 - **`AND CHAIN` after a failed block keeps `READ ONLY`.** PostgreSQL 15 has forgotten the modes of `BEGIN` by then, though it documents that they are kept.
   To copy that would let a transaction write whose client had asked for one that cannot.
 - **Any change but [a rename](clients-a-rename-is-refused-for-deferred-events.md) of a table that has deferred events gets `55006`**, since an event holds a row in the table's layout. PostgreSQL allows a few more:

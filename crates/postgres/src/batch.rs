@@ -194,9 +194,12 @@ impl Connection<'_> {
     }
 
     /// A batch's rows are written under its last settings, so it ends before a statement that may
-    /// change how they look.
+    /// change how they look. It is timed under its first, so it ends after one that sets the timeout.
     pub fn must_run_batch_before(&mut self, query: &Query) -> bool {
-        self.waiting_settings_use().shows && self.settings_use(query).may_change
+        let waiting = self.waiting_settings_use();
+        let sets_timeout = |script: &Script| script.last_mentions("statement_timeout");
+        waiting.shows && self.settings_use(query).may_change
+            || waiting.changes && self.batch.script.as_ref().is_some_and(sets_timeout)
     }
 
     pub fn session(&mut self) -> Session {

@@ -119,6 +119,16 @@ fn renames_with_events() {
 }
 
 #[test]
+fn timeout_by_function() {
+    run("timeout_by_function");
+}
+
+#[test]
+fn discard_temp() {
+    run("discard_temp");
+}
+
+#[test]
 fn raised_errors() {
     run("raised_errors");
 }

@@ -225,6 +225,16 @@ impl Script {
         self.entries.push(Entry::Statement { query, shape, values, piece: Some(piece) });
     }
 
+    /// Whether its last statement has a word in its text, or as a value.
+    pub fn last_mentions(&self, word: &str) -> bool {
+        let Some(Entry::Statement { query, values, .. }) = self.entries.last() else {
+            return false;
+        };
+        let mut texts = values.iter().filter_map(Value::as_str);
+        texts.any(|it| it.eq_ignore_ascii_case(word))
+            || query.text().to_ascii_lowercase().contains(word)
+    }
+
     /// Those of its statements, from some position on.
     pub fn queries(&self, first: usize) -> impl Iterator<Item = &Query> {
         self.entries[first..].iter().filter_map(|entry| match entry {

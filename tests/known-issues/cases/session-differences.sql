@@ -28,3 +28,8 @@ CREATE TABLE t (id int PRIMARY KEY)
 BEGIN
 DECLARE c CURSOR FOR SELECT id FROM t
 ALTER TABLE t ADD note text
+
+-- case a-read-only-transaction-cannot-write-a-temporary-table
+CREATE TEMP TABLE t (id int)
+BEGIN READ ONLY
+INSERT INTO t VALUES (1)

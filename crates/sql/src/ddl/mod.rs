@@ -132,6 +132,10 @@ pub fn run<'a>(run: &'a Run, text: &'a str, variables: Variables<'a>) -> Boxed<'
             Node::DiscardStmt(discard) if discard.target != DiscardMode::DISCARD_TEMP => {
                 refuse!("{} in a function", text.trim())
             }
+            // A pool sends it to sessions that are read-only too.
+            Node::DiscardStmt(_) if run.settings().temporary.is_none() => {
+                return Ok("DISCARD TEMP".into());
+            }
             Node::DiscardStmt(_) => editor.close_temporary().map(|()| "DISCARD TEMP")?,
             Node::SelectStmt(select) => return editor.select_into(select, variables).await,
             Node::ReindexStmt(reindex) => {

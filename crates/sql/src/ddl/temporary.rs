@@ -8,7 +8,7 @@ use shardline_value::Result;
 
 use super::Editor;
 use crate::access::{Grant, PUBLIC, Privilege};
-use crate::catalog::{Object, Oid, OnCommit, PG_TEMP, Schema, Temporary};
+use crate::catalog::{Object, Oid, OnCommit, PG_TEMP, Schema, Table, Temporary};
 use crate::execute::{Flow, Run};
 use crate::parse::tree;
 use crate::{Assignment, Settings, bail};
@@ -39,6 +39,7 @@ pub fn without_temporaries(run: &Run) -> Schema {
 /// Carries out the `ON COMMIT` clauses of the session's tables.
 pub async fn before_commit(run: &Run) -> Flow<()> {
     let mut editor = Editor::new(run, "");
+    check_no_orphans(&editor.schema)?;
     let mut doomed = Vec::new();
     for table in run.database().schema.tables_with_commit_actions() {
         match table.on_commit {
@@ -56,6 +57,23 @@ pub async fn before_commit(run: &Run) -> Flow<()> {
     }
     editor.drop_quietly(doomed);
     editor.finish().await
+}
+
+/// A table that `ON COMMIT` empties may be referred to only by others that it empties.
+fn check_no_orphans(schema: &Schema) -> Result<()> {
+    let is_emptied = |table: &Table| table.on_commit == OnCommit::DeleteRows;
+    let own = schema.tables.values().filter(|it| Some(it.namespace) == schema.temporary);
+    for table in own.filter(|it| !is_emptied(it)) {
+        let mut parents = table.foreign_keys.iter().filter_map(|it| schema.tables.get(&it.parent));
+        if let Some(parent) = parents.find(|it| is_emptied(it)) {
+            let (child, parent) = (&table.name, &parent.name);
+            bail!(
+                FEATURE_NOT_SUPPORTED,
+                "table \"{child}\" refers to \"{parent}\", and so needs ON COMMIT DELETE ROWS too"
+            );
+        }
+    }
+    Ok(())
 }
 
 impl Editor<'_> {

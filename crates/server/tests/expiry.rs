@@ -347,3 +347,35 @@ fn a_transaction_that_began_by_a_slow_clock_before_its_node_met_others_writes_no
     let is_recent = "SELECT at > now() - interval '1 hour' FROM t";
     assert_eq!(ask(&mut cluster.connect(0), is_recent), "t");
 }
+
+#[test]
+fn a_sweep_has_the_settings_that_its_owner_logs_in_with() {
+    let cluster = Cluster::start_with(1, &["--partitions", "2"]);
+    let client = &mut cluster.connect(0);
+    let schema = "
+        CREATE ROLE app; CREATE SCHEMA books AUTHORIZATION app; ALTER DATABASE shardline OWNER TO app;
+        ALTER DATABASE shardline SET search_path = books; ALTER DATABASE shardline SET my.a = 'database';
+        ALTER DATABASE shardline SET my.b = 'database'; ALTER ROLE app SET my.b = 'role';
+        ALTER DATABASE shardline SET TIME ZONE 'Asia/Tokyo';
+        ALTER ROLE app SET session_replication_role = replica; ALTER ROLE app SET default_transaction_read_only = on;
+        CREATE TABLE totals (line text); CREATE TABLE books.totals (line text);
+        CREATE TABLE seen (); GRANT ALL ON totals, books.totals, seen TO app;
+        CREATE FUNCTION add_up() RETURNS trigger LANGUAGE plpgsql AS $$BEGIN
+            INSERT INTO totals SELECT concat_ws(' ', TG_TABLE_NAME, OLD.at::date,
+                current_setting('my.a', true), current_setting('my.b', true));
+            INSERT INTO seen DEFAULT VALUES; RETURN OLD; END$$";
+    client.batch_execute(schema).unwrap();
+    for owner in ["app", "shardline"] {
+        let table = format!(
+            "CREATE TABLE {owner} AS SELECT timestamptz '2020-01-02 03:00+09' AS at;
+            CREATE TRIGGER it AFTER DELETE ON {owner} FOR EACH ROW EXECUTE FUNCTION add_up();
+            ALTER TABLE {owner} OWNER TO {owner}"
+        );
+        client.batch_execute(&table).unwrap();
+        expire(client, owner, "at");
+        comes_to(client, &format!("SELECT count(*) FROM {owner}"), "0");
+    }
+    assert_eq!(ask(client, "TABLE books.totals"), "app 2020-01-02 database role");
+    // The database's owner does not steer a superuser's sweep.
+    assert_eq!(ask(client, "TABLE public.totals"), "shardline 2020-01-02");
+}

@@ -21,10 +21,10 @@ use shardline_value::{Context, Lsn, Result, SqlError};
 
 use super::clock::ClusterTime;
 use super::{Candidate, ExpiryStep, Found, Work};
-use crate::access::DATABASE_ID;
-use crate::catalog::{Oid, Reaction, Schema, Table};
+use crate::access::{DATABASE_ID, Role};
+use crate::catalog::{DEFAULT_SEARCH_PATH, Oid, Reaction, Schema, Table};
 use crate::feed::{Written, timestamp_before};
-use crate::session::Slots;
+use crate::session::{RESTORING, Slots};
 use crate::{Identity, Reply, Script, Session, Settings, SqlEngine, error};
 
 /// From the start of one sweep to that of the next, unless it takes longer or the work changes.
@@ -252,6 +252,7 @@ fn expiring_tables(engine: &SqlEngine, client: &Client) -> Result<Vec<Expiring>>
             {
                 let mut settings = Settings::new(Identity::new(name, owner));
                 settings.enter(id);
+                apply_stored_settings(&mut settings, schema, owner);
                 settings.mark_as_sweep(None);
                 settings.set_at_login("lock_timeout", LOCK_TIMEOUT)?;
                 tables.push(Expiring {
@@ -264,6 +265,24 @@ fn expiring_tables(engine: &SqlEngine, client: &Client) -> Result<Vec<Expiring>>
         }
     }
     Ok(tables)
+}
+
+/// Triggers should find the same names, time zone and custom parameters as in the owner's sessions.
+/// A database's owner that lacks that role's rights chooses only the zone.
+fn apply_stored_settings(settings: &mut Settings, schema: &Schema, owner: &Role) {
+    let is_trusted = schema.access.has_rights_of(schema.owner_of(schema.database), owner.id);
+    let shared = schema.access.database_settings.get(&schema.database).into_iter().flatten();
+    let shared = shared.filter(|(name, _)| is_trusted || name.eq_ignore_ascii_case("timezone"));
+    for (name, value) in shared.chain(&owner.settings) {
+        let value = match &*name.to_ascii_lowercase() {
+            // A trigger that only sweeps fire may have been written for the default.
+            "search_path" => format!("{value}, {DEFAULT_SEARCH_PATH}"),
+            name if name == "timezone" || name.contains('.') && name != RESTORING => value.clone(),
+            _ => continue,
+        };
+        // As at a login, one that has gone stale is left out.
+        _ = settings.set_at_login(name, &value);
+    }
 }
 
 impl Sweep<'_> {
@@ -362,6 +381,7 @@ impl Sweep<'_> {
         context.statement_start = self.sweeps.time.ahead_of(own).unwrap_or(own);
         context.now = self.now;
         let settings = self.expiring.settings.clone();
+        settings.configure(&mut context);
         let session = Session { context, settings, ..Session::default() };
         let script = Script::expiry(session, ExpiryStep { table: self.expiring.table, work });
         let (sent, request) = (Instant::now(), self.client.submit(self.partition, script.encode()));

@@ -272,3 +272,11 @@ DO $$BEGIN EXECUTE format('ALTER TABLE p ATTACH PARTITION q FOR VALUES FROM (%s)
 INSERT INTO p VALUES ('t', 1)
 ?SELECT r FROM p WHERE r::int8 = 't'::regclass::int8 -- t
 ?SELECT string_agg(inhrelid::regclass::text, ' ') FROM pg_inherits WHERE inhparent IN ('whole'::regclass, 'q'::regclass) AND inhrelid <> 'q1'::regclass -- everything
+
+-- A replica identity whose column may be NULL, as 0.2 allowed.
+CREATE TABLE t (a int NOT NULL, b int NOT NULL); CREATE UNIQUE INDEX i ON t (a); ALTER TABLE t REPLICA IDENTITY USING INDEX i
+ALTER TABLE t ALTER a DROP NOT NULL -- fails with 42P16
+ALTER TABLE t ALTER b DROP NOT NULL; CREATE UNIQUE INDEX j ON t (b)
+ALTER TABLE t REPLICA IDENTITY USING INDEX j -- fails with 42809
+SET shardline.restoring = on; ALTER TABLE t REPLICA IDENTITY USING INDEX j; ALTER TABLE t ALTER b DROP NOT NULL
+?SELECT indexrelid::regclass FROM pg_index WHERE indisreplident -- j

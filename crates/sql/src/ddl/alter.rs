@@ -13,7 +13,7 @@ use super::constraint::Consequence;
 use super::deferral::deferral_of;
 
 use crate::bind::Binder;
-use crate::catalog::{Database, Object, Oid};
+use crate::catalog::{Database, Object, Oid, ReplicaIdentity};
 use crate::execute::Flow;
 use crate::parse::lexer::Lexer;
 use crate::parse::tree;
@@ -146,6 +146,15 @@ impl Editor<'_> {
                     bail!(SYNTAX_ERROR, "column \"{name}\" is an identity column");
                 } else if table.primary_key().is_some_and(|key| key.columns.contains(&column)) {
                     bail!(INVALID_TABLE_DEFINITION, "column \"{name}\" is in a primary key");
+                } else if let Some(ReplicaIdentity::Index(index)) =
+                    self.schema.feed.identities.get(&id)
+                    && self.schema.index(*index).is_some_and(|(_, it)| it.columns.contains(&column))
+                    && table.columns[column].not_null
+                {
+                    bail!(
+                        INVALID_TABLE_DEFINITION,
+                        "column \"{name}\" is in index used as replica identity"
+                    );
                 }
                 self.table(id).columns[column].not_null = false;
             }

@@ -209,7 +209,11 @@ impl Editor<'_> {
         let identity = match set.identity_type as u8 {
             b'f' => ReplicaIdentity::Full,
             b'n' => ReplicaIdentity::Nothing,
-            b'i' => identity_index(self.schema.table(id)?, set.name().unwrap_or_default())?,
+            b'i' => identity_index(
+                self.schema.table(id)?,
+                set.name().unwrap_or_default(),
+                self.run.is_restoring(),
+            )?,
             _ => ReplicaIdentity::PrimaryKey,
         };
         self.schema.feed.identities.insert(id, identity);
@@ -240,14 +244,15 @@ fn listed_columns(table: &Table, listed: &PublicationTable) -> Result<Option<Vec
     Ok(Some(columns).filter(|it| !it.is_empty()))
 }
 
-fn identity_index(table: &Table, name: &str) -> Result<ReplicaIdentity> {
+/// An earlier release has let its columns lose `NOT NULL` afterwards.
+fn identity_index(table: &Table, name: &str, is_restoring: bool) -> Result<ReplicaIdentity> {
     let Some(index) = table.all_indexes().find(|it| it.name == name) else {
         bail!(UNDEFINED_OBJECT, "index \"{name}\" for table \"{}\" does not exist", table.name)
     };
     let mut columns = index.columns.iter().map(|&column| &table.columns[column]);
     if columns.clone().any(|it| it.is_derived()) || index.is_deferrable() {
         refuse!("a partial, deferrable or expression index as replica identity");
-    } else if !index.is_unique() || !columns.all(|it| it.not_null) {
+    } else if !index.is_unique() || !columns.all(|it| it.not_null || is_restoring) {
         bail!(WRONG_OBJECT_TYPE, "replica identity \"{name}\" must be unique and NOT NULL");
     }
     Ok(ReplicaIdentity::Index(index.id))

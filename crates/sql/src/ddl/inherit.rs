@@ -118,7 +118,7 @@ impl Editor<'_> {
             | Command::AT_ColumnDefault
             | Command::AT_SetNotNull
             | Command::AT_DropNotNull
-            | Command::AT_DropExpression => Ok(family),
+            | Command::AT_DropExpression => family.into_iter().map(|it| self.owned(it)).collect(),
             Command::AT_AddConstraint
                 if self.is_only
                     && table.partitioning.is_some()

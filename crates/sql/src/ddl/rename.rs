@@ -182,7 +182,7 @@ impl Editor<'_> {
             }
             None => {
                 for id in self.schema.family(id) {
-                    let column = self.column_of(id, name)?;
+                    let column = self.column_of(self.owned(id)?, name)?;
                     self.table(id).columns[column].name = new_name.into();
                 }
             }

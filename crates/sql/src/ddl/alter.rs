@@ -54,14 +54,15 @@ impl Editor<'_> {
         let mut commands: Vec<_> = commands.zip(starts).collect();
         commands.sort_by_key(|(command, _)| pass(command));
         for (command, start) in commands {
-            for id in self.reach_of(id, command)? {
-                self.alter(id, command, start).await?;
+            for reached in self.reach_of(id, command)? {
+                self.alter(reached, id, command, start).await?;
             }
         }
         Ok(tag)
     }
 
-    async fn alter(&mut self, id: Oid, command: &AlterTableCmd, start: i32) -> Flow<()> {
+    /// `top` is the table that the statement names, of which this may be a partition.
+    async fn alter(&mut self, id: Oid, top: Oid, command: &AlterTableCmd, start: i32) -> Flow<()> {
         if let (Command::AT_AttachPartition, Node::PartitionCmd(attach)) =
             (command.subtype, command.def())
         {
@@ -116,7 +117,7 @@ impl Editor<'_> {
                 | Command::AT_DisableTrigAll
                 | Command::AT_DisableTrigUser,
                 _,
-            ) => self.switch_triggers(id, command)?,
+            ) => self.switch_triggers(id, top, command)?,
             (Command::AT_DropExpression, _) => {
                 self.drop_expression(id, column?, command.missing_ok)?
             }

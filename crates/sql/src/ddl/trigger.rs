@@ -243,7 +243,13 @@ impl Editor<'_> {
     }
 
     /// `ENABLE TRIGGER` and `DISABLE TRIGGER`. In PostgreSQL, `ALL` includes those of foreign keys.
-    pub(super) fn switch_triggers(&mut self, table: Oid, command: &AlterTableCmd) -> Result<()> {
+    /// Of a partition of `top`, only those that it has from there.
+    pub(super) fn switch_triggers(
+        &mut self,
+        table: Oid,
+        top: Oid,
+        command: &AlterTableCmd,
+    ) -> Result<()> {
         let state = match command.subtype {
             Change::AT_EnableAlwaysTrig => TriggerState::Always,
             Change::AT_EnableReplicaTrig => TriggerState::Replica,
@@ -252,16 +258,23 @@ impl Editor<'_> {
             }
             _ => TriggerState::Enabled,
         };
-        let named = command
-            .name()
-            .map(|name| self.schema.trigger_named(table, name).map(|it| it.id))
-            .transpose()?;
-        let triggers = self.schema.triggers.values_mut().filter(|it| it.relation == table);
-        triggers.filter(|it| named.is_none_or(|id| id == it.id)).for_each(|it| it.state = state);
-        if matches!(command.subtype, Change::AT_EnableTrigAll | Change::AT_DisableTrigAll) {
-            if !self.table(table).foreign_keys.is_empty()
-                || self.schema.references_to(table).next().is_some()
-            {
+        let schema = &self.schema;
+        let originals = match command.name() {
+            Some(name) => vec![schema.trigger_named(top, name)?.id],
+            None => schema.triggers_on(top).map(|it| it.id).collect(),
+        };
+        let is_meant = |&own: &Oid| originals.iter().any(|&it| schema.is_copy_of(own, it));
+        let meant = Vec::from_iter(schema.triggers_on(table).map(|it| it.id).filter(is_meant));
+        let [has_keys, top_has_keys] = [table, top].map(|id| {
+            !schema.tables[&id].foreign_keys.is_empty() || schema.references_to(id).next().is_some()
+        });
+        for id in meant {
+            self.schema.triggers.entry(id).and_modify(|it| it.state = state);
+        }
+        if command.subtype == Change::AT_EnableTrigAll
+            || command.subtype == Change::AT_DisableTrigAll && (table == top || top_has_keys)
+        {
+            if has_keys {
                 self.run.require_superuser("enable or disable the triggers of foreign keys")?;
             }
             self.table(table).ignores_foreign_keys = state == TriggerState::Disabled;

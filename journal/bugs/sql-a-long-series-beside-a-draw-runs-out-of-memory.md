@@ -10,18 +10,14 @@ To [draw once more after a set's last row](sql-numbers-drawn-early-or-not-skippe
 
 ## Fix
 
-A lone series stays a series, which has one row for the further draw. That alone did not mend the limit, since rows that wait for a draw are
-collected first. So under its own `LIMIT` or `OFFSET` a series gets no further draw.
+A lone series stays a series, which has one row for the further draw. That alone did not mend the limit, since rows that wait for a draw were
+collected first. A series whose rows are pulled now pauses after every 1,024, and beneath a draw it is made at the coordinator. So an outer query's `LIMIT` cuts it short too,
+which it did not in 0.2. Under its own `LIMIT` or `OFFSET`, in a query that reads a table, a series gets no further draw, so that the limit still reaches the table.
 
 ## Test
 
-`sql/long_series.slt`. The five million rows were tried by hand.
+`sql/long_series.slt` and `sql/draws_beside_sets.slt`. The five million rows were tried by hand.
 
 ## Cost
 
 Such a limited query skips fewer numbers than PostgreSQL's, as it did before. That is a known issue.
-
-## Still open
-
-`SELECT * FROM (SELECT nextval('s'), generate_series(1, 1000000000)) q LIMIT 2` fails with 53200, as it does in 0.2. No fix has been tried.
-`an-outer-limit-does-not-cut-a-series-beside-a-draw` in [`volatile-calls.sql`](../../tests/known-issues/cases/volatile-calls.sql) shows it.

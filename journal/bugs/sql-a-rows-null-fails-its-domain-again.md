@@ -15,12 +15,13 @@ Each field was converted to the type that it already had. PostgreSQL converts on
 A field of a table's or a view's row is not checked if it has the domain already. Such a row is never stored as one value, and whatever goes into
 a table, also by way of `NEW`, is still checked.
 
-Still open, and loud: the check is repeated for a composite type's field, for the columns of `RETURNS TABLE`, and for a row that a function calls `$1`.
-Composite values are stored, so to skip theirs would need a way to restore them. The others have not been tried.
+Nor is a function's result checked again, a row that it calls `$1`, a value that is assigned to a variable, or a column that is cast to its own domain.
+
+Still open, and loud: the check is repeated for a composite type's field, and as a value goes into a table. Both are stored, and a backup that held such a NULL could not be restored.
 
 ## Test
 
-`sql/null_domain_fields.slt`.
+`sql/null_domain_fields.slt` and `sql/null_domain_values.slt`.
 
 ## Cost
 

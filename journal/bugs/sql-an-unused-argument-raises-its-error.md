@@ -13,15 +13,15 @@ The body [took the place of its call](sql-values-and-unused-arguments.md) only f
 It now does so too for an argument that may fail for some row, and beside an aggregate. Still open: a function that an index calls, whose calls must stay as they
 are to be matched, and stored definitions, where an index could come to hold a body that it has not recorded.
 Views have [since been fixed](sql-a-view-skips-the-right-to-an-inlined-function.md).
-Also open, each with a case in `arguments-and-literals.sql`: a subquery and a call in `FROM`, and an argument that names no column, such as one
-over PL/pgSQL's variables. Those give a needless error, never a wrong value. No fix has been tried.
+A subquery, an argument over variables or aggregates, a call in `FROM` and a function that returns a table's row were mended later.
+A body in `FROM` also keeps the name of its `OUT` parameter, which it had lost beside a volatile argument. A table's row in `FROM` still needs a call, since views note its columns by that.
 
 At first an unused argument was dropped as the call was bound, so an ungrouped column in it gave no `42803`. It now stays in a
 branch that is never taken, until the optimizer drops that.
 
 ## Test
 
-`sql/call_order.slt`.
+`sql/call_order.slt` and `sql/unused_arguments.slt`.
 
 ## Cost
 

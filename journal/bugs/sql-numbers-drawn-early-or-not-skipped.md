@@ -11,22 +11,22 @@
 ## Fix
 
 Such a subquery runs once, when a row first needs it. A suspended cursor keeps those values, and a function's cursor is suspended if it draws.
-Beside bare sets, each input row gets one more row, which draws and is dropped.
+Beside bare sets, each input row gets one more row, which draws and is dropped. Later that was extended to nested sets, sets of rows, `DISTINCT` with `ORDER BY`, and limited series.
 
 ## Still open
 
 See [`volatile-calls.sql`](../../tests/known-issues/cases/volatile-calls.sql). No number is given twice.
 
-- None is skipped beside nested sets, a set of rows, a series under `LIMIT`, or when the sort needs the set or the number, as under `DISTINCT` with `ORDER BY`.
+- None is skipped beside sets that are nested to different depths, or beside a series under its own `LIMIT` in a query that reads a table.
+  The latter was built and undone: the draws came between the limit and the table, all of which was then read.
   PostgreSQL promises nothing of gaps: it skips none either for
   `generate_series(1, 2) + 0`.
-- Within a lateral query, a subquery such as `(SELECT random())` that takes nothing from the rows runs for each outer row, and in PostgreSQL once. No fix has been tried.
 - A cursor whose calls cannot wait for their rows, as under `UNION` or `OFFSET`, draws early. It would take plans that can be suspended anywhere.
   Refusing it would break queries that only want distinct numbers.
 
 ## Test
 
-`sql/draws.slt`, recorded from PostgreSQL.
+`sql/draws.slt` and `sql/draws_beside_sets.slt`, recorded from PostgreSQL.
 
 ## Cost
 

@@ -20,17 +20,23 @@ An aggregate's sort key that repeats a volatile argument is that argument.
 
 At first every user's function counted as volatile, so queries that repeat a `STABLE` or `IMMUTABLE` one met the refusals below. Such calls are left as one, unless they draw or write.
 
+A volatile sort key is not worked out again within a target (`SELECT g(), g() + 1 … ORDER BY 1`), nor a grouping key within an aggregate.
+Equal calls with literals, such as `nextval('s')`, differed once those had been made parameters. A statement that sorts and repeats such a call now keeps its literals.
+
+The marks at first made `ORDER BY` the twins' name ambiguous (42702), and twin sets were refused beside most keys and any cast of a call. Names are now compared without marks,
+and the marks are taken off again where a key makes PostgreSQL share the sets.
+
 ## Test
 
-`sql/equal_volatile_calls.slt`.
+`sql/equal_volatile_calls.slt` and `sql/volatile_keys.slt`.
 
 ## Cost
 
-Two equal bare sets that are volatile are refused with 0A000 if the query groups by a set, sorts by an expression over one, or casts a call.
-`ORDER BY` the name that both have is ambiguous (42702). A condition on a subquery whose window has a key that writes is now refused, like others beside a writer.
+Two equal bare sets that are volatile are refused with 0A000 if the query groups by an expression over a set.
+A statement that keeps its literals shares no plan with its like. A condition on a subquery whose window has a key that writes is now refused, like others beside a writer.
 
 ## Still open
 
-PostgreSQL shares a few more calls, which are made here as often as they are written: a sort key within a target (`SELECT g(), g() + 1 … ORDER BY 1`), a grouping key within an aggregate,
-equal arms of an `OR`, a subquery that is written out again as a sort key, and some equal calls of `nextval`. Volatile arguments of two window calls are worked out a column at a time, not a row at a time.
-`a-sort-key-within-a-target-is-called-again` in [`volatile-calls.sql`](../../tests/known-issues/cases/volatile-calls.sql) shows the first. No fix has been tried.
+PostgreSQL shares a few more calls, which are made here as often as they are written: equal arms of an `OR` in a condition, and twin window calls if one is sorted by.
+It also shows the first of two sorted twin sets in both columns, if a draw stands beside them. Volatile arguments of two window calls are worked out a column at a time, not a row at a time.
+`equal-arms-of-an-or-are-both-called` in [`volatile-calls.sql`](../../tests/known-issues/cases/volatile-calls.sql) shows the first. No fix has been tried for these.

@@ -749,13 +749,13 @@ fn a_fraction_that_postgresql_drops_from_an_interval_is_refused() {
 }
 
 #[test]
-fn equal_sets_beside_a_cast_or_a_key_over_a_set_are_refused() {
+fn equal_sets_beside_grouping_by_an_expression_over_a_set_are_refused() {
     let cluster = Cluster::start(1);
     let mut client = cluster.connect(0);
     let setup = "CREATE TABLE t (a int);
         CREATE FUNCTION f() RETURNS SETOF int LANGUAGE sql AS 'INSERT INTO t VALUES (1) RETURNING a'";
     client.batch_execute(setup).unwrap();
-    for list in ["f(), f() GROUP BY 1, 2", "f(), f() ORDER BY f() + 1", "f()::int8, f()::int8"] {
+    for list in ["f(), f() GROUP BY f() + 1", "f(), f() GROUP BY -f() ORDER BY 1"] {
         let error = client.batch_execute(&format!("SELECT {list}")).unwrap_err();
         assert_eq!(error.code().unwrap().code(), "0A000", "{list}");
     }

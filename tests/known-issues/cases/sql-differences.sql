@@ -56,10 +56,9 @@ CREATE FUNCTION s() RETURNS trigger LANGUAGE plpgsql STABLE AS $$ BEGIN IF EXIST
 CREATE CONSTRAINT TRIGGER s AFTER INSERT ON t INITIALLY DEFERRED FOR EACH ROW EXECUTE FUNCTION s()
 INSERT INTO t VALUES (1)
 
--- case an-outer-joins-null-fails-a-functions-domain
-CREATE DOMAIN fare AS int NOT NULL; CREATE TABLE t (a fare)
-CREATE FUNCTION f() RETURNS TABLE (n int, a fare) LANGUAGE sql AS 'SELECT n, a FROM generate_series(1, 1) n LEFT JOIN t ON true'
-SELECT * FROM f()
+-- case an-outer-joins-null-fails-a-composite-types-domain
+CREATE DOMAIN fare AS int NOT NULL; CREATE TABLE t (a fare); CREATE TYPE pair AS (n int, a fare)
+SELECT (n, a)::pair FROM generate_series(1, 1) n LEFT JOIN t ON true
 
 -- case a-partitions-row-is-not-its-parents
 CREATE TABLE t (a int) PARTITION BY LIST (a); CREATE TABLE rest PARTITION OF t DEFAULT

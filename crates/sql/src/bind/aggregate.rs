@@ -16,7 +16,9 @@ impl Binder<'_> {
     /// An aggregate is over the rows of the innermost query whose columns it names. That is known
     /// only once it is bound, so one that belongs to an outer query is bound again there.
     pub(super) fn aggregate(&mut self, name: &str, call: &FuncCall) -> Result<Typed> {
-        let mark = |level: &Level| (level.references, level.captures.len(), level.hoisted.len());
+        let mark = |level: &Level| {
+            (level.references, level.captures.len(), level.hoisted.len(), level.subqueries.len())
+        };
         let before: Vec<_> = self.levels.iter().map(mark).collect();
         let bound = self.aggregate_here(name, call)?;
         let mut levels = self.levels.iter().zip(&before);
@@ -30,9 +32,10 @@ impl Binder<'_> {
                 }
             };
         };
-        for (level, (_, captures, hoisted)) in self.levels.iter_mut().zip(before) {
+        for (level, (_, captures, hoisted, subqueries)) in self.levels.iter_mut().zip(before) {
             level.captures.truncate(captures);
             level.hoisted.truncate(hoisted);
+            level.subqueries.truncate(subqueries);
         }
         let inner_levels = self.levels.split_off(depth + 1);
         let inner_tables = self.common_tables.split_off(inner_levels[0].outer_common_tables);

@@ -15,7 +15,7 @@ use super::{Binder, Rows, Typed};
 use crate::access::Privilege;
 use crate::catalog::{Binding, Object, Oid, PG_CATALOG, Routine, SYSTEM_NAMESPACES};
 use crate::parse::{QualifiedName, tree};
-use crate::plan::{Expr, Generator, Op, Plan};
+use crate::plan::{Expr, Generator, Op, Plan, has_volatile_call};
 use crate::system::{self, Builtin};
 use crate::{Column, bail, error, refuse};
 
@@ -40,6 +40,8 @@ pub struct Set {
 
 pub(super) enum Callee {
     Scalar(Typed),
+    /// The body of a function, and the column that it gives in `FROM`.
+    Inlined(Typed, Vec<Column>),
     /// An array of these columns.
     Row(Expr, Vec<Column>),
     Set(Set),
@@ -54,7 +56,7 @@ impl Arguments<'_> {
 impl Binder<'_> {
     pub(super) fn call(&mut self, call: &FuncCall) -> Result<Typed> {
         match self.callee(call)? {
-            Callee::Scalar(value) => {
+            Callee::Scalar(value) | Callee::Inlined(value, _) => {
                 Ok(Typed { expr: self.hoist_if_stable(value.expr), location: None, ..value })
             }
             Callee::Row(row, columns) => Ok(self.returned_row(&row.clone(), row, columns)),
@@ -118,7 +120,7 @@ impl Binder<'_> {
         let call = match &callee {
             Callee::Row(call, _) => Some(call),
             Callee::Set(set) if set.generator == Generator::Rows => set.arguments.first(),
-            Callee::Set(_) | Callee::Scalar(_) => None,
+            Callee::Set(_) | Callee::Scalar(_) | Callee::Inlined(..) => None,
         };
         let returned = match (call, call.and_then(|call| self.table_returned_by(call))) {
             (Some(Expr::Apply(Op::Routine(routine), _)), Some(table)) => Some([routine.id, table]),
@@ -128,7 +130,7 @@ impl Binder<'_> {
             Callee::Set(set) => {
                 set.generator == Generator::Elements || set.columns.len() == 1 && returned.is_none()
             }
-            other => matches!(other, Callee::Scalar(_)),
+            other => matches!(other, Callee::Scalar(_) | Callee::Inlined(..)),
         };
         let mut rows = match callee {
             Callee::Scalar(value) => {
@@ -140,12 +142,17 @@ impl Binder<'_> {
                 let columns = routine.as_deref().map_or_else(plain, Routine::columns);
                 Rows { plan: Plan::row(vec![value.expr]), columns }
             }
+            Callee::Inlined(value, columns) => Rows { plan: Plan::row(vec![value.expr]), columns },
             Callee::Row(row, columns) => unpack_row(row, columns),
             Callee::Set(Set { generator, arguments, columns }) => Rows {
                 plan: Plan::row(vec![]).expand(generator, arguments, columns.len()),
                 columns,
             },
         };
+        // By this the planner tells a call in `FROM` that it may have to keep from running again.
+        if self.levels.len() > 2 && has_volatile_call(self.database, &rows.plan) {
+            rows.plan = rows.plan.fenced();
+        }
         if has_values {
             rows = self.spread_columns(rows)?;
         }

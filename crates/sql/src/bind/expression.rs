@@ -99,6 +99,10 @@ impl Binder<'_> {
     fn parameter(&mut self, number: i32) -> Result<Typed> {
         let slot = usize::try_from(number - 1).unwrap_or(usize::MAX);
         match self.parameters.get(slot) {
+            // A function's argument has been checked, and its fields may be an outer join's NULLs.
+            Some(&ty) if self.is_in_function && self.is_relation_row(ty) => {
+                Ok(self.relabeled(Typed::new(Expr::Variable(Slot(slot)), ty)))
+            }
             Some(&ty) => self.read_input(Expr::Variable(Slot(slot)), ty),
             None if let Some(variable) = self.find_variable(None, &numbered(number as usize)) => {
                 variable.value()
@@ -125,7 +129,13 @@ impl Binder<'_> {
             other => self.expression(other)?,
         };
         let from = value.ty;
-        Ok(Typed::new(self.cast(value, ty, Coercion::Explicit)?, ty.cast_from(from)))
+        if self.level().allows_sets && value.declared() != ty && super::sets::has_set(&value.expr) {
+            self.level().has_cast_set = true;
+        }
+        // A column that has the domain already may hold an outer join's NULL.
+        let is_checked = value.declared() == ty && value.expr.as_column().is_some();
+        let to = if is_checked { ty.without_domain() } else { ty };
+        Ok(Typed::new(self.cast(value, to, Coercion::Explicit)?, ty.cast_from(from)))
     }
 
     fn logic(&mut self, logic: &BoolExpr) -> Result<Typed> {

@@ -42,7 +42,12 @@ fn is_ungrouped(expr: &Expr, column: &Expr, keys: &[Expr]) -> bool {
     }
 }
 
-pub fn group(input: Plan, keys: Vec<Expr>, exprs: Vec<&mut Expr>, names: &[Name]) -> Result<Plan> {
+pub fn group(
+    mut input: Plan,
+    keys: Vec<Expr>,
+    exprs: Vec<&mut Expr>,
+    names: &[Name],
+) -> Result<Plan> {
     let mut aggregates = Vec::new();
     exprs.into_iter().try_for_each(|expr| regroup(expr, &keys, &mut aggregates, names))?;
 
@@ -57,6 +62,18 @@ pub fn group(input: Plan, keys: Vec<Expr>, exprs: Vec<&mut Expr>, names: &[Name]
         call.order.iter_mut().for_each(|key| key.column += start);
         calls.push(*call);
     }
+    // As in PostgreSQL, a volatile key is not worked out again within an aggregate.
+    let is_subquery = |it: &Expr| matches!(it, Expr::Apply(Op::Subquery(_), _));
+    let is_shared = |key: &&Expr| {
+        key.is_volatile()
+            && !key.contains(&is_subquery)
+            && inputs[groups..].iter().any(|it| it.contains(&|part| part == *key))
+    };
+    let shared = Vec::from_iter(inputs[..groups].iter().filter(is_shared).cloned());
+    let columns = Vec::from_iter(shared.iter().zip(input.width..));
+    inputs.iter_mut().for_each(|it| it.replace_all(&columns));
+    let row = (0..input.width).map(Expr::Column).chain(shared).collect();
+    input = input.project(row);
     let width = groups + calls.len();
     let operator = Operator::Aggregate(Aggregation { groups, calls, stage: Stage::Whole });
     Ok(Plan { width, ..input.project(inputs).then(operator) })

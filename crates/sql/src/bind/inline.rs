@@ -5,7 +5,7 @@
 
 use pg_raw_parse::Node;
 use shardline_transaction::replication::ClusterVersion;
-use shardline_value::Result;
+use shardline_value::{Result, Type};
 
 use super::{Binder, Precedence, Shape, Typed, Variable};
 use crate::access::Privilege;
@@ -36,12 +36,10 @@ impl Binder<'_> {
             && routine.settings.is_empty()
             && routine.parameters.iter().all(|it| it.is_input && it.ty.domain().is_none())
             && crate::parse::split(&routine.body).count() == 1;
-        if !is_plain {
-            return Ok(None);
-        }
+        let (true, &Returns::Scalar(ty)) = (is_plain, &routine.returns) else { return Ok(None) };
         let mut binder = Binder::for_body(self.database, routine);
         (binder.depth, binder.is_stored) = (self.depth, true);
-        let bind = |binder: &mut Binder, root: Node| binder.lone_result(routine, root);
+        let bind = |binder: &mut Binder, root: Node| binder.lone_result(routine, ty, root);
         let replay = |binder: Binder, definition: &Definition| {
             bind(&mut binder.replaying(definition), Tree::parse(&definition.source)?.root())
         };
@@ -67,7 +65,14 @@ impl Binder<'_> {
         &mut self,
         routine: &Routine,
         arguments: &[Expr],
-    ) -> Option<Expr> {
+    ) -> Option<Typed> {
+        let is_in_from =
+            self.levels.last().is_some_and(|it| it.clause == Some("functions in FROM"));
+        let ty = match (&routine.returns, routine.returns_rows_of) {
+            (&Returns::Scalar(ty), _) => ty,
+            (Returns::Row(_), Some(table)) if !is_in_from => Type::composite(table.0),
+            _ => return None,
+        };
         let shapes_query = |part: &Expr| matches!(part, Expr::Apply(Op::Set(_) | Op::Window(_), _));
         let bears_on_groups =
             |part: &Expr| matches!(part, Expr::Column(_) | Expr::Apply(Op::Aggregate(_), _));
@@ -76,7 +81,19 @@ impl Binder<'_> {
             let mut derivations = self.database.schema.tables.values().flat_map(Table::derivations);
             derivations.any(|it| it.inlined.contains_key(&routine.id))
         };
-        let fails = |it: &Expr| !it.is_steady() && may_fail(it);
+        let hoisted = self.levels.last().map_or(&[][..], |level| &level.hoisted);
+        let is_subquery = |it: &Expr| match it {
+            Expr::Variable(slot) => hoisted.iter().any(|it| it.0 == *slot),
+            other => matches!(other, Expr::Apply(Op::Subquery(_), _)),
+        };
+        // To PostgreSQL a client's parameter is a constant, whose error it raises even so.
+        let constants = if self.is_in_function { 0 } else { self.parameters.len() };
+        let varies = |it: &Expr| {
+            bears_on_groups(it) || matches!(it, Expr::Variable(slot) if slot.0 >= constants)
+        };
+        let fails = |it: &Expr| {
+            it.contains(&is_subquery) || may_fail(it) && (!it.is_steady() || it.contains(&varies))
+        };
         let spares_errors = routine.language == Language::Sql
             && arguments.iter().any(fails)
             && !self.is_stored
@@ -86,6 +103,7 @@ impl Binder<'_> {
             && !(routine.returns_set || routine.is_strict || routine.is_definer)
             && routine.settings.is_empty()
             && routine.aggregate.is_none()
+            && !routine.is_procedure
             && arguments.iter().any(shows)
             && !arguments.iter().any(|it| it.contains(&shapes_query))
             && crate::parse::split(&routine.body).count() <= 1;
@@ -104,7 +122,7 @@ impl Binder<'_> {
             (binder, source) = (binder.replaying(definition), &definition.source);
         }
         // An error in it is met again when it is called.
-        let body = binder.lone_result(routine, Tree::parse(source).ok()?.root()).ok()??;
+        let body = binder.lone_result(routine, ty, Tree::parse(source).ok()?.root()).ok()??;
         let (mut uses, mut is_lazy) = (vec![0; arguments.len()], false);
         body.visit(&mut |part| match part {
             Expr::Column(at) => uses[*at] += 1,
@@ -115,6 +133,7 @@ impl Binder<'_> {
         if !binder.needs.iter().all(|it| it.1 == Privilege::Nothing)
             || routine.is_immutable && !body.is_immutable()
             || counted().any(|(it, &uses)| uses > 1 && !(it.is_movable() && it.may_be_copied()))
+            || counted().any(|(it, &uses)| uses > 1 && it.contains(&is_subquery))
             || !counted().any(|(it, &uses)| shows(it) && (is_lazy || uses == 0))
         {
             return None;
@@ -127,18 +146,22 @@ impl Binder<'_> {
         let mut tests = vec![Expr::constant(false)];
         tests.extend(unused.map(|(it, _)| Expr::Apply(Op::IsNull, vec![it.clone()])));
         // Grouping must still see those arguments. The optimizer then drops them.
-        Some(match tests.len() {
+        let body = match tests.len() {
             1 => body,
             _ => Expr::Apply(Op::Case, vec![Expr::Apply(Op::And, tests), Expr::NULL, body]),
-        })
+        };
+        Some(Typed::new(body, ty))
     }
 
-    fn lone_result(&mut self, routine: &Routine, root: Node) -> Result<Option<Expr>> {
-        let (&Returns::Scalar(ty), Node::SelectStmt(_)) = (&routine.returns, root) else {
-            return Ok(None);
-        };
+    fn lone_result(&mut self, routine: &Routine, ty: Type, root: Node) -> Result<Option<Expr>> {
+        let Node::SelectStmt(_) = root else { return Ok(None) };
         let rows = self.query(root, &[ty])?;
         let Some([result]) = rows.plan.as_row() else { return Ok(None) };
+        if matches!(routine.returns, Returns::Row(_)) && rows.columns[0].ty != ty {
+            return Ok(None);
+        }
+        // A value that has its domain already may be an outer join's NULL.
+        let ty = if self.is_inlining && self.declared == [ty] { ty.without_domain() } else { ty };
         let result = self.convert(Typed::new(result.clone(), rows.columns[0].ty), ty)?;
         let mut result = self.inline(result)?;
         if !result.is_movable() {

@@ -97,6 +97,8 @@ pub struct Binder<'a> {
     depth: usize,
     /// It binds a view only so that something which uses the view can be defined.
     is_rehearsal: bool,
+    /// Its parameters are a function's arguments, and not a client's.
+    is_in_function: bool,
     /// It binds a function's body, to put that in place of a call.
     is_inlining: bool,
     /// It binds an expression of a table, such as a default. Nobody is asked for what that `needs`.
@@ -209,6 +211,7 @@ impl<'a> Binder<'a> {
             row_types: Default::default(),
             depth: 0,
             is_rehearsal: false,
+            is_in_function: false,
             is_inlining: false,
             is_stored: false,
             times: Vec::new(),
@@ -233,7 +236,7 @@ impl<'a> Binder<'a> {
         precedence: Precedence,
         used: usize,
     ) -> Self {
-        Binder { variables, precedence, slots: Slots(used), ..self }
+        Binder { variables, precedence, slots: Slots(used), is_in_function: true, ..self }
     }
 
     pub fn environment(&self) -> Environment {

@@ -112,7 +112,7 @@ impl<'a> Binder<'a> {
             let outputs = outputs.collect();
             let rows = match binder.routine_call(&routine, &positions, &arguments)? {
                 Callee::Row(row, columns) => unpack_row(row, columns),
-                Callee::Scalar(value) => {
+                Callee::Scalar(value) | Callee::Inlined(value, _) => {
                     Rows { plan: Plan::row(vec![value.expr]), columns: vec![] }
                 }
                 Callee::Set(_) => refuse!("a procedure that returns a set"),
@@ -211,10 +211,10 @@ impl<'a> Binder<'a> {
             arguments.push(if parameter.is_input { value } else { Expr::NULL });
         }
         self.needs.push((routine.id, crate::access::Privilege::Execute));
-        let call = match self.with_lazy_arguments(routine, &arguments) {
-            Some(body) => body,
-            None => Expr::Apply(Op::Routine(routine.function_id()), arguments),
-        };
+        if let Some(body) = self.with_lazy_arguments(routine, &arguments) {
+            return Ok(Callee::Inlined(body, routine.columns()));
+        }
+        let call = Expr::Apply(Op::Routine(routine.function_id()), arguments);
         Ok(match &routine.returns {
             _ if routine.aggregate.is_some() => {
                 bail!(WRONG_OBJECT_TYPE, "{} is an aggregate function", routine.describe())

@@ -11,7 +11,7 @@ use super::system::SYSTEM_COLUMNS;
 use super::{Binder, Typed};
 use crate::catalog::{Binding, Oid, Table};
 use crate::parse::{QualifiedName, tree};
-use crate::plan::{Expr, Op, Slot};
+use crate::plan::{Expr, Op, Plan, Slot};
 use crate::system::{TABLES, find_table};
 use crate::{Column, bail, error, job, refuse};
 
@@ -25,6 +25,12 @@ pub struct Level {
     pub captures: Vec<(Slot, Expr)>,
     /// Subqueries that do not depend on the row, to be run once before the query.
     pub hoisted: Vec<(Slot, Expr)>,
+    /// Whether it groups or sorts, so that a subquery which is written again must be recognised.
+    pub has_keys: bool,
+    /// If so, those since its `WHERE`, each in its canonical form and as it was bound.
+    pub subqueries: Vec<(Plan, Expr)>,
+    /// Whether the subquery being bound is a whole key.
+    pub is_subquery_a_key: bool,
     /// Whether its expressions may be evaluated more than once.
     pub has_rows: bool,
     /// Whether the expression being bound may never be evaluated.
@@ -33,6 +39,8 @@ pub struct Level {
     pub clause: Option<&'static str>,
     /// Whether the clause being bound may hold set-returning functions.
     pub allows_sets: bool,
+    /// Whether a set has been cast to another type, which may leave no trace in its expression.
+    pub has_cast_set: bool,
     /// How often its columns have been named, which tells whose rows an aggregate is over.
     pub references: usize,
     /// The first of its columns that has been named. A write's own table comes first.

@@ -15,7 +15,10 @@ use super::window::{compute_windows, has_window, rank_by};
 use super::{Binder, Rows, Typed};
 use crate::catalog::Binding;
 use crate::parse::tree;
-use crate::plan::{Expr, Op, Operator, Order, Plan, SortKey, only_reads};
+use crate::plan::{
+    Expr, Op, Operator, Order, Plan, SortKey, calls_change_rows, has_volatile_call, only_draws,
+    only_reads,
+};
 use crate::{Column, bail, refuse};
 
 /// As in PostgreSQL, for the select list and for each clause that groups or sorts.
@@ -88,6 +91,10 @@ impl Binder<'_> {
         self.level().names = source.names;
         plan = plan.filter(self.conditions("WHERE", select.where_clause())?);
 
+        let keys = select.group_clause().len()
+            + select.sort_clause().len()
+            + select.distinct_clause().len();
+        self.level().has_keys = keys > 0;
         self.name_windows(select)?;
         self.level().allows_sets = true;
         let mut targets = self.targets(select.target_list(), expected)?;
@@ -105,18 +112,8 @@ impl Binder<'_> {
         }
 
         let (mut keys, mut sets) = self.group_keys(select, &targets)?;
-        let is_wrapped = |it: &Expr| has_set(it) && !is_bare_set(it);
-        // A cast may leave no trace in an expression, yet decide how many calls PostgreSQL makes.
-        let casts_call = |it: &ResTarget| match it.val() {
-            Node::TypeCast(cast) => matches!(cast.arg(), Node::FuncCall(_) | Node::TypeCast(_)),
-            _ => false,
-        };
-        if has_twin_sets
-            && (keys.iter().any(has_set)
-                || arrangement.exprs.iter().any(is_wrapped)
-                || select.target_list().iter().any(casts_call))
-        {
-            refuse!("such a key or cast, beside two equal calls that return sets,");
+        if has_twin_sets {
+            share_keyed_sets(&mut targets, &mut arrangement.exprs, &keys)?;
         }
         let having = tree::present(select.having_clause()).map(|node| {
             let condition = self.expression(node)?;
@@ -184,14 +181,23 @@ impl Binder<'_> {
         // As in PostgreSQL, sets are expanded after the sort, unless it or `DISTINCT` needs them.
         if is_distinct || arrangement.order.keys.is_empty() || arrangement.exprs.iter().any(has_set)
         {
-            let outputs = targets.len();
+            // The keys of `DISTINCT` are among its targets.
+            let target = |key: &Expr| targets.iter().position(|(_, it)| it.expr == *key);
+            let keyed: Option<Vec<_>> = arrangement.exprs.iter().map(target).collect();
             let exprs = targets.iter_mut().map(|(_, value)| &mut value.expr);
-            let mut exprs: Vec<_> = exprs.chain(&mut arrangement.exprs).collect();
-            let count = exprs.len();
-            plan = match count == outputs {
-                true => self.expand_targets(plan, &mut exprs, arrangement.order.is_limited()),
-                false => self.expand_sets(plan, &mut exprs, count),
-            };
+            if let Some(keyed) = keyed.filter(|it| is_distinct || it.is_empty()) {
+                plan = self.expand_targets(
+                    plan,
+                    &mut Vec::from_iter(exprs),
+                    arrangement.order.is_limited(),
+                );
+                arrangement.exprs =
+                    keyed.into_iter().map(|at| targets[at].1.expr.clone()).collect();
+            } else {
+                let mut exprs: Vec<_> = exprs.chain(&mut arrangement.exprs).collect();
+                let count = exprs.len();
+                plan = self.expand_sets(plan, &mut exprs, count);
+            }
         }
         if is_distinct {
             plan = distinct(plan, &mut targets, &mut arrangement)?;
@@ -215,7 +221,8 @@ impl Binder<'_> {
         let sorted = Vec::from_iter(keys.chain(select.distinct_clause()).filter_map(position));
         let grouped = Vec::from_iter(select.group_clause().iter().filter_map(position));
         // If any set is within an expression, PostgreSQL too calls equal sets once.
-        let are_bare = targets.iter().all(|(_, it)| is_bare_set(&it.expr) || !has_set(&it.expr));
+        let are_bare =
+            !targets.iter().any(|(_, it)| is_wrapped_set(&it.expr)) && !self.level().has_cast_set;
         let is_never_shared = |it: &Expr| {
             matches!(it, Expr::Apply(Op::Aggregate(_) | Op::Window(_) | Op::Subquery(_), _))
         };
@@ -234,7 +241,10 @@ impl Binder<'_> {
             let are_two_keys = named.contains(&at) && named.iter().any(is_twin);
             let slot = self.slots.take();
             let mark = |it: &mut Expr| *it = Expr::Apply(Op::Assign(slot), vec![it.clone()]);
-            if are_bare && has_set(expr) {
+            if has_set(expr) && grouped.contains(&at) && !are_two_keys {
+                // The grouping expands it, for both.
+                continue;
+            } else if are_bare && has_set(expr) {
                 has_sets = true;
                 expr.visit_mut(&mut |part| {
                     if let Expr::Apply(Op::Set(_), arguments) = part {
@@ -248,20 +258,20 @@ impl Binder<'_> {
         has_sets
     }
 
-    /// Whether one evaluation is as good as two. `is_volatile` cannot see how a function was declared.
-    fn has_only_stable_calls(&self, expr: &Expr) -> bool {
-        let (plan, mut are_stable) = (Plan::row(vec![expr.clone()]), true);
-        plan.visit_exprs(&mut |part| {
-            are_stable &= match part {
-                Expr::Apply(Op::Routine(id), _) => {
-                    self.database.function(*id).is_ok_and(|it| it.routine.is_stable)
-                }
-                Expr::Apply(Op::Subquery(_), _) => true,
-                Expr::Apply(op, _) => !op.is_volatile(),
-                _ => true,
-            }
-        });
-        are_stable && only_reads(self.database, &plan)
+    /// Whether one evaluation is as good as two.
+    pub(super) fn has_only_stable_calls(&self, expr: &Expr) -> bool {
+        let (database, plan) = (self.database, Plan::row(vec![expr.clone()]));
+        !has_volatile_call(database, &plan)
+            && !only_draws(database, &plan)
+            && !calls_change_rows(database, &plan)
+    }
+
+    /// Binds a key of a sort or a grouping.
+    fn key(&mut self, node: Node) -> Result<Expr> {
+        self.level().is_subquery_a_key = matches!(node, Node::SubLink(_));
+        let key = self.expression(node)?.expr;
+        self.level().is_subquery_a_key = false;
+        Ok(key)
     }
 
     /// A select list with effects is worked out last, so an outer query's conditions could be tested
@@ -457,7 +467,7 @@ impl Binder<'_> {
         let is_input = bare_name(node).is_some_and(|name| self.has_own_column(name));
         let target = if is_input { None } else { target_meant(node, targets, "GROUP BY")? };
         self.level().allows_sets = true;
-        let key = target.map_or_else(|| self.expression(node).map(|key| key.expr), Ok)?;
+        let key = target.map_or_else(|| self.key(node), Ok)?;
         self.level().allows_sets = false;
         if has_aggregate(&key) {
             bail!(GROUPING_ERROR, "aggregate functions are not allowed in GROUP BY");
@@ -474,7 +484,7 @@ impl Binder<'_> {
         let mut position_of = |binder: &mut Self, node, clause| -> Result<usize> {
             let expr = match target_meant(node, targets, clause)? {
                 Some(target) => target,
-                None => binder.expression(node)?.expr,
+                None => binder.key(node)?,
             };
             Ok(position_in(&mut exprs, expr))
         };
@@ -592,10 +602,43 @@ fn target_meant(node: Node, targets: &Targets, clause: &str) -> Result<Option<Ex
     let mut found =
         targets.iter().filter(|(target, _)| target == name).map(|(_, value)| &value.expr);
     let first = found.next();
-    if found.any(|other| Some(other) != first) {
+    let is_other = |it: &Expr| first.is_some_and(|first| unmarked(it) != unmarked(first));
+    if found.any(is_other) {
         bail!(AMBIGUOUS_COLUMN, "{clause} \"{name}\" is ambiguous");
     }
     Ok(first.cloned())
+}
+
+fn is_wrapped_set(expr: &Expr) -> bool {
+    has_set(expr) && !is_bare_set(expr)
+}
+
+/// As it was written, before [`Binder::tell_twins_apart`].
+fn unmarked(expr: &Expr) -> Expr {
+    let mut expr = expr.clone();
+    expr.visit_mut(&mut |part| {
+        if let Expr::Apply(Op::Assign(_), value) = part {
+            *part = value.remove(0);
+        }
+    });
+    expr
+}
+
+/// Makes equal sets one again if one of them is grouped by, or a sort key is an expression over a set.
+fn share_keyed_sets(targets: &mut Targets, sorted: &mut [Expr], grouped: &[Expr]) -> Result<()> {
+    if grouped.iter().any(is_wrapped_set) {
+        refuse!("grouping by an expression over a set, beside two equal calls that return sets,");
+    }
+    let mut keys = grouped.to_vec();
+    keys.extend(sorted.iter().filter(|it| sorted.contains(&unmarked(it))).cloned());
+    let are_all = sorted.iter().any(is_wrapped_set);
+    let is_grouped = |it: &Expr| !grouped.contains(it) && grouped.contains(&unmarked(it));
+    for expr in targets.iter_mut().map(|(_, it)| &mut it.expr).chain(sorted) {
+        if has_set(expr) && (are_all && !keys.contains(expr) || is_grouped(expr)) {
+            *expr = unmarked(expr);
+        }
+    }
+    Ok(())
 }
 
 /// Computes the targets and drops repeated rows. Afterwards everything refers to the result.
@@ -633,7 +676,13 @@ impl Binder<'_> {
         let columns =
             targets.iter().map(|(name, value)| Column { name: name.clone(), ty: value.ty });
         let columns = columns.collect();
-        let outputs = targets.into_iter().map(|(_, value)| {
+        let is_subquery = |it: &Expr| matches!(it, Expr::Apply(Op::Subquery(_), _));
+        // As in PostgreSQL, a volatile key is not worked out again within a target.
+        let shared =
+            row.iter().zip(0..).filter(|(it, _)| it.is_volatile() && !it.contains(&is_subquery));
+        let shared = Vec::from_iter(shared);
+        let outputs = targets.into_iter().map(|(_, mut value)| {
+            value.expr.replace_all(&shared);
             row.iter().position(|known| *known == value.expr).map_or(value.expr, Expr::Column)
         });
         let mut outputs: Vec<Expr> = outputs.collect();

@@ -22,6 +22,14 @@ pub fn is_bare_set(expr: &Expr) -> bool {
     }
 }
 
+/// The set itself, if it is one of rows.
+fn within_row(expr: &mut Expr) -> &mut Expr {
+    match expr {
+        Expr::Apply(Op::Record(_), row) => &mut row[0],
+        other => other,
+    }
+}
+
 /// The start, stop and step that give one row, for a series that adds with this function.
 fn series_of_one(add: Function) -> Option<[Value; 3]> {
     let (one, tick) = (Value::Numeric(1.into()), Interval { months: 0, days: 0, micros: 1 });
@@ -91,25 +99,33 @@ impl Binder<'_> {
         let draws = |it: &Expr| {
             it.is_volatile() && !has_set(it) && only_draws(database, &Plan::row(vec![it.clone()]))
         };
-        let is_plain = |it: &Expr| match it {
-            Expr::Apply(Op::Set(_), arguments) => !arguments.iter().any(has_set),
-            _ => !has_set(it),
-        };
-        // The draws would come between a limit and its series, which could then not be cut short.
-        let is_cut =
-            |it: &Expr| is_limited && matches!(it, Expr::Apply(Op::Set(Generator::Series(_)), _));
-        if !(exprs.iter().any(|it| has_set(it))
-            && exprs.iter().all(|it| is_plain(it) && !is_cut(it))
-            && exprs.iter().any(|it| draws(it)))
+        let is_bare = |it: &Expr| matches!(it, Expr::Apply(Op::Set(_), _)) || is_bare_set(it);
+        let sets = Vec::from_iter(exprs.iter().filter(|it| has_set(it)));
+        let is_lone = sets.iter().all(|it| *it == sets[0]);
+        // The draws would come between a limit and its table, all of which would then be read.
+        let is_series =
+            |it: &&&mut Expr| matches!(it, Expr::Apply(Op::Set(Generator::Series(_)), _));
+        if sets.is_empty()
+            || is_limited && sets.iter().any(is_series) && plan.reads_tables(database)
+            || !sets.iter().all(|it| is_bare_set(it) || is_lone && is_bare(it))
+            || !exprs.iter().any(|it| draws(it))
         {
             return self.expand_sets(plan, exprs, count);
         }
+        // The sets within a set's arguments are expanded first, with no draws.
+        let mut arguments = Vec::new();
+        for expr in exprs.iter_mut() {
+            if let Expr::Apply(Op::Set(_), own) = expr {
+                arguments.extend(own);
+            }
+        }
+        let inner = arguments.len();
+        plan = self.expand_sets(plan, &mut arguments, inner);
         let array = |items: &[Value]| Expr::Constant(Value::Array(items.into()));
         let is_last = Expr::Column(plan.width);
         plan = plan.expand(Generator::Elements, vec![array(&[false.into(), true.into()])], 1);
-        let sets = Vec::from_iter(exprs.iter().filter(|it| has_set(it)));
-        let is_lone = sets.iter().all(|it| *it == sets[0]);
         for expr in exprs.iter_mut() {
+            let expr = within_row(expr);
             // A lone series is not made whole, since it may be of any length.
             if let Expr::Apply(Op::Set(Generator::Series(add)), arguments) = expr
                 && let Some(last) = series_of_one(*add).filter(|_| is_lone)
@@ -122,7 +138,7 @@ impl Binder<'_> {
                 let items = self.set_as_array(*generator, std::mem::take(arguments));
                 let items =
                     Expr::Apply(Op::Case, vec![is_last.clone(), array(&[Value::Null]), items]);
-                **expr = Expr::Apply(Op::Set(Generator::Elements), vec![items]);
+                *expr = Expr::Apply(Op::Set(Generator::Elements), vec![items]);
             }
         }
         plan = self.expand_sets(plan, exprs, count);

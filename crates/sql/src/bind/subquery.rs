@@ -9,7 +9,7 @@ use shardline_value::{Coercion, Result, Type};
 
 use super::operator::{Binary, membership};
 use super::{Binder, Rows, Typed};
-use crate::plan::{Comparison, Expr, Op, Operator, Plan, Slot, Subquery, SubqueryKind};
+use crate::plan::{Comparison, Expr, Op, Operator, Plan, Slot, Subquery, SubqueryKind, canonical};
 use crate::system::Builtin;
 use crate::{Column, bail, refuse};
 
@@ -104,7 +104,17 @@ impl Binder<'_> {
     fn once(&mut self, kind: SubqueryKind, plan: Plan, captures: Captures) -> Expr {
         let is_correlated = !captures.is_empty();
         let expr = subquery(kind, plan, captures);
-        if is_correlated { expr } else { self.hoist(expr) }
+        let form = self.level().has_keys.then(|| canonical(&expr));
+        let twin = self.level().subqueries.iter().find(|it| Some(&it.0) == form.as_ref());
+        // A volatile one runs as often as it is written, unless it is a key that repeats a target.
+        if let Some(twin) = twin.map(|it| it.1.clone())
+            && (self.level().is_subquery_a_key || self.has_only_stable_calls(&expr))
+        {
+            return twin;
+        }
+        let expr = if is_correlated { expr } else { self.hoist(expr) };
+        self.level().subqueries.extend(form.map(|form| (form, expr.clone())));
+        expr
     }
 
     /// Has `expr` evaluated once for all of a query's rows: before the query, or else, if it is

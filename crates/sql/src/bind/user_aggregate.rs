@@ -99,7 +99,7 @@ impl Binder<'_> {
         let (routine, positions) =
             choose(vec![routine], &routine.name, &arguments)?.ok_or_else(missing)?;
         match self.routine_call(&routine, &positions, &arguments)? {
-            Callee::Scalar(value) => Ok((value, routine.is_strict)),
+            Callee::Scalar(value) | Callee::Inlined(value, _) => Ok((value, routine.is_strict)),
             Callee::Row(..) | Callee::Set(_) => refuse!("an aggregate whose function returns rows"),
         }
     }

@@ -283,19 +283,9 @@ fn share_volatile_keys(plan: Plan, exprs: &mut [&mut Expr]) -> Plan {
     if keys.is_empty() {
         return plan;
     }
-    for expr in exprs {
-        replace_keys(expr, &keys, width);
-    }
+    let columns = Vec::from_iter(keys.iter().zip(width..));
+    exprs.iter_mut().for_each(|expr| expr.replace_all(&columns));
     plan.project((0..width).map(Expr::Column).chain(keys).collect())
-}
-
-/// From the outside in, since one key may be a part of another.
-fn replace_keys(expr: &mut Expr, keys: &[Expr], width: usize) {
-    if let Some(key) = keys.iter().position(|key| key == expr) {
-        *expr = Expr::Column(width + key);
-    } else if let Expr::Apply(_, parts) = expr {
-        parts.iter_mut().for_each(|part| replace_keys(part, keys, width));
-    }
 }
 
 /// Adds a column for each window call in `exprs`, and makes them refer to it.

@@ -1,6 +1,7 @@
 //! Evaluates the expressions that need not wait, which is nearly all of them.
 
 use std::cell::{Cell, OnceCell, RefCell};
+use std::rc::Rc;
 
 use super::ShortRow;
 use super::lazy::CommonTables;
@@ -24,6 +25,8 @@ pub struct Frame<'a> {
     pub(super) is_noted: Cell<bool>,
     pub(super) common_tables: Option<&'a dyn CommonTables>,
     pub(super) kept: Option<&'a Kept>,
+    /// The values of its [`Op::Once`]s, which it shares with its forks.
+    once: RefCell<Vec<(Slot, Rc<OnceCell<Value>>)>>,
 }
 
 /// The values of a cursor's [`Op::Once`]s, which must outlast the frame of one fetch.
@@ -92,13 +95,30 @@ impl<'a> Frame<'a> {
             is_noted: Cell::new(false),
             common_tables: None,
             kept: None,
+            once: RefCell::default(),
         }
     }
 
     /// A copy whose variables go their own way.
     pub(super) fn fork(&self) -> Frame<'a> {
         let (variables, schema_changes) = (self.variables.clone(), self.schema_changes.clone());
-        Frame { variables, schema_changes, is_noted: self.is_noted.clone(), ..*self }
+        let (is_noted, once) = (self.is_noted.clone(), self.once.clone());
+        Frame { variables, schema_changes, is_noted, once, ..*self }
+    }
+
+    /// Gives an [`Op::Once`] an empty place for its value.
+    pub(super) fn renew_once(&self, slot: Slot) {
+        let mut once = self.once.borrow_mut();
+        once.retain(|it| it.0 != slot);
+        once.push((slot, Rc::default()));
+    }
+
+    pub(super) fn once(&self, slot: Slot) -> Rc<OnceCell<Value>> {
+        let known = self.once.borrow().iter().find(|it| it.0 == slot).map(|it| it.1.clone());
+        known.unwrap_or_else(|| {
+            self.renew_once(slot);
+            self.once(slot)
+        })
     }
 
     /// Gives the slots that have no value yet the ones in `initial`.

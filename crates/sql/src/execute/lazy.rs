@@ -17,7 +17,7 @@ use shardline_value::{Result, Value};
 use super::recheck::Recheck;
 use super::snapshot::Snapshot;
 use super::{Boxed, Buffer, Flow, Frame, Row, Run, Sink};
-use crate::plan::{Plan, Slot, tables_changed, tables_used};
+use crate::plan::{Generator, Operator, Plan, Slot, tables_changed, tables_used};
 use crate::session::ReadsAhead;
 use crate::{Cursor, DrawnAhead, refuse};
 
@@ -133,7 +133,15 @@ impl Run {
                 self.demand.set(Demand::Met);
                 kept.borrow_mut().keep(row)
             };
-            self.stream(&frame, plan, &mut keep).await
+            match &plan.operator {
+                Operator::Expand(generator @ Generator::Series(_), arguments)
+                    if !self.is_catalog_read(&frame, plan) =>
+                {
+                    let call = (*generator, &arguments[..]);
+                    Box::pin(self.expand(&frame, plan, call, true, &mut keep)).await
+                }
+                _ => self.stream(&frame, plan, &mut keep).await,
+            }
         });
         let (command, recheck) = (self.txn.command(), self.recheck.borrow().clone());
         LazyRows { run: self, producer: Some(producer), rows, command, recheck }

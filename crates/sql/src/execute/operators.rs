@@ -13,6 +13,9 @@ use crate::plan::{
 };
 use crate::{bail, system};
 
+/// How many rows of a set are made before those who pull them have a turn.
+const PULLED_ROWS: usize = 1024;
+
 impl Run {
     pub fn stream<'a>(
         &'a self,
@@ -33,7 +36,7 @@ impl Run {
                 Box::pin(async { self.emit(&system::TABLES[*table].rows(self).await?, sink).await })
             }
             Operator::Expand(generator, arguments) => {
-                Box::pin(self.expand(frame, plan, *generator, arguments, sink))
+                Box::pin(self.expand(frame, plan, (*generator, arguments), false, sink))
             }
             Operator::Filter(conditions) => {
                 Box::pin(self.filter(frame, &inputs[0], conditions, sink))
@@ -143,6 +146,9 @@ impl Run {
         body: &Plan,
     ) -> Flow<Option<Plan>> {
         for (at, (slot, value)) in variables.iter().enumerate() {
+            if *value == Expr::NULL {
+                frame.renew_once(*slot);
+            }
             match self.evaluate(frame, value, &[]).await {
                 Ok(value) => frame.set(*slot, value),
                 Err(Stop::Error(error)) if self.may_wait(value, &error) => {
@@ -157,6 +163,9 @@ impl Run {
 
     /// Whether an error is about the data of a subquery that has left nothing half done.
     fn may_wait(&self, value: &Expr, error: &SqlError) -> bool {
+        if let Expr::Apply(Op::Once(_), kept) = value {
+            return self.may_wait(&kept[0], error);
+        }
         matches!(&error.code.as_str()[..2], "21" | "22" | "P0")
             && matches!(value, Expr::Apply(Op::Subquery(it), _) if only_reads(&self.database(), &it.plan))
     }
@@ -229,22 +238,23 @@ impl Run {
         self.map_rows(frame, input, sink, project).await
     }
 
-    async fn expand(
+    /// If its rows are pulled, it makes only a batch at a time, since a series may be of any length.
+    pub(super) async fn expand(
         &self,
         frame: &Frame<'_>,
         plan: &Plan,
-        generator: Generator,
-        arguments: &[Expr],
+        call: (Generator, &[Expr]),
+        is_pulled: bool,
         sink: Sink<'_>,
     ) -> Flow<bool> {
         let input = &plan.inputs[0];
         if input.is_repeatable() || input.writes() {
             let rows = self.collect(frame, input).await?;
-            return self.expand_rows(frame, plan, (generator, arguments), rows, sink).await;
+            return self.expand_rows(frame, plan, call, is_pulled, rows, sink).await;
         }
         let mut input = self.lazy_rows(frame, input);
         while let Some(rows) = input.next().await? {
-            if !self.expand_rows(frame, plan, (generator, arguments), rows, sink).await? {
+            if !self.expand_rows(frame, plan, call, is_pulled, rows, sink).await? {
                 return Ok(false);
             }
         }
@@ -256,6 +266,7 @@ impl Run {
         frame: &Frame<'_>,
         plan: &Plan,
         (generator, arguments): (Generator, &[Expr]),
+        is_pulled: bool,
         mut input: Buffer,
         sink: Sink<'_>,
     ) -> Flow<bool> {
@@ -269,7 +280,7 @@ impl Run {
                 }
                 Generator::Elements => Box::new(side_by_side(&arguments)),
             };
-            for item in items {
+            for (item, count) in items.zip(1_usize..) {
                 row.truncate(own);
                 match generator {
                     Generator::Rows | Generator::Elements => {
@@ -280,6 +291,8 @@ impl Run {
                 row.resize(plan.width, Value::Null);
                 if !sink(row)? {
                     return Ok(false);
+                } else if is_pulled && count.is_multiple_of(PULLED_ROWS) {
+                    self.await_demand().await;
                 }
                 breathe!(self);
             }

@@ -79,18 +79,14 @@ impl Run {
                 Ok(value)
             }),
             Op::Once(slot) => Box::pin(async move {
-                if let Some((_, kept)) = frame.kept.into_iter().flatten().find(|it| it.0 == *slot) {
-                    if let Some(known) = kept.get() {
-                        return Ok(known.clone());
-                    }
-                    let value = self.evaluate(frame, &arguments[0], row).await?;
-                    return Ok(kept.get_or_init(|| value).clone());
-                } else if let Some([known]) = frame.get(*slot).as_array() {
+                let own = frame.once(*slot);
+                let kept = frame.kept.into_iter().flatten().find(|it| it.0 == *slot);
+                let place = kept.map_or(&*own, |it| &it.1);
+                if let Some(known) = place.get() {
                     return Ok(known.clone());
                 }
                 let value = self.evaluate(frame, &arguments[0], row).await?;
-                frame.set(*slot, Value::Array([value.clone()].into()));
-                Ok(value)
+                Ok(place.get_or_init(|| value).clone())
             }),
             Op::Subquery(subquery) => Box::pin(async move {
                 let values = self.evaluate_all(frame, arguments, row).await?;

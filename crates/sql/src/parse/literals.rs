@@ -48,6 +48,8 @@ pub fn lift_literals(text: &str) -> Option<Lifted> {
         Lifted { text: String::with_capacity(text.len() + 8), types: vec![], values: vec![] };
     let mut copied = 0;
     let (mut is_ordering, mut is_naming) = (false, false);
+    // Where the last call began, and whether a call with a literal is written twice.
+    let (mut call, mut has_twins) = (None, false);
     while let Some(mut token) = tokens.next() {
         let start = token.start;
         match token.kind {
@@ -63,8 +65,8 @@ pub fn lift_literals(text: &str) -> Option<Lifted> {
                 is_ordering |= token.is("order");
                 // A volatile call runs once if it is both selected and sorted by.
                 if is_ordering
-                    && previous.is_any(&["by", ","])
-                    && is_repeated_call(text, token, &tokens)
+                    && (has_twins
+                        || previous.is_any(&["by", ","]) && is_repeated_call(text, token, &tokens))
                 {
                     return None;
                 }
@@ -72,8 +74,20 @@ pub fn lift_literals(text: &str) -> Option<Lifted> {
                 is_naming = token.is("conflict") || (is_naming && !token.is("do"));
             }
             Kind::Symbol if token.is("(") && may_take_modifiers(previous) => return None,
+            Kind::Symbol if token.is("(") => {
+                // A subquery that is sorted by may be selected too.
+                if previous.is("by") && tokens.clone().next().is_some_and(|it| it.is("select")) {
+                    return None;
+                }
+                call = Some(previous.start)
+                    .filter(|_| previous.kind == Kind::Word && !previous.is_any(&["values", "in"]))
+            }
+            Kind::Symbol if token.is(")") => call = None,
             Kind::Number | Kind::String | Kind::Symbol if !is_ordering && !is_naming => {
                 if let Some((value, ty)) = literal(previous, &mut token, &mut tokens) {
+                    has_twins |= call
+                        .take()
+                        .is_some_and(|from| text[token.end()..].contains(&text[from..token.end()]));
                     lifted.values.push(value);
                     lifted.types.push(ty);
                     // Unlike a quote, a parameter would become part of a word that it touches.

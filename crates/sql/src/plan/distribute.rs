@@ -5,8 +5,8 @@
 use shardline_value::Result;
 
 use super::{
-    Action, Aggregation, Escrow, Expr, Gather, Join, JoinKind, Operator, Order, Plan, Route, Scan,
-    SortKey, Stage, Write,
+    Action, Aggregation, Escrow, Expr, Gather, Generator, Join, JoinKind, Operator, Order, Plan,
+    Route, Scan, SortKey, Stage, Write, only_draws,
 };
 use crate::catalog::{BucketWidth, Database, Table};
 use crate::system;
@@ -77,6 +77,16 @@ fn place(database: &Database, mut top: Plan) -> Result<Placed> {
     let inputs = std::mem::take(&mut top.inputs).into_iter().map(|input| place(database, input));
     let mut inputs = inputs.collect::<Result<Vec<_>>>()?;
     if top.operator.exprs().into_iter().any(Expr::waits) {
+        if let (Operator::Project(exprs), [input]) = (&top.operator, &mut inputs[..])
+            && matches!(input.plan.operator, Operator::Expand(Generator::Series(_), _))
+            && matches!(input.locus, Locus::Partitions { .. })
+            && only_draws(database, &Plan::row(exprs.clone()))
+        {
+            // Only there can a series be cut short, once the draws beside it have ended.
+            let Placed { plan: mut series, locus } = inputs.remove(0);
+            let rows = Placed { plan: series.inputs.remove(0), locus };
+            inputs.push(at_coordinator(series, vec![rows]));
+        }
         return Ok(at_coordinator(top, inputs));
     }
     Ok(match &top.operator {

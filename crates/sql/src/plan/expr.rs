@@ -103,7 +103,7 @@ pub enum Op {
 
     // These may have to wait, and run only where the transaction is coordinated.
     Subquery(Box<Subquery>),
-    /// Its argument, which is evaluated only if this variable does not hold its value yet.
+    /// Its argument, which is evaluated only once for each run of the `Let` that sets this slot to NULL.
     Once(Slot),
     Routine(FunctionId),
     /// A user's aggregate. Its arguments are the first state, an array of rows or NULL, and the next
@@ -336,6 +336,15 @@ impl Expr {
             Expr::Apply(..) if self == part => *self = Expr::Column(column),
             Expr::Apply(_, arguments) => arguments.iter_mut().for_each(|a| a.replace(part, column)),
             _ => {}
+        }
+    }
+
+    /// The same for several, from the outside in, since one may be a part of another.
+    pub fn replace_all(&mut self, parts: &[(&Expr, usize)]) {
+        if let Some(&(_, column)) = parts.iter().find(|it| it.0 == self) {
+            *self = Expr::Column(column);
+        } else if let Expr::Apply(_, arguments) = self {
+            arguments.iter_mut().for_each(|it| it.replace_all(parts));
         }
     }
 

@@ -26,6 +26,7 @@ mod partitions;
 mod prune;
 mod pushdown;
 mod range;
+mod repeats;
 mod scan;
 mod simplify;
 mod trigger;
@@ -47,6 +48,8 @@ pub use locking::fit_locks;
 pub use page::{Top, Walk};
 pub use partitions::only_scan;
 pub use range::{Bound, Span, ValueRange, few_between};
+use repeats::Kept;
+pub use repeats::{canonical, has_volatile_call};
 pub use scan::{Clause, Intent, KeyPart, Pace, Scan, Wait};
 use serde::{Deserialize, Serialize};
 use shardline_value::{Function, Result, Value};
@@ -588,12 +591,14 @@ pub fn optimize(database: &Database, slots: &mut Slots, mut plan: Plan) -> Resul
     if matches!(plan.operator, Operator::Report { .. }) {
         return Ok(plan);
     }
+    repeats::keep_once(database, slots, &mut plan, Kept::CallsInFrom);
     simplify::remove_fences(&mut plan);
     simplify::fold_constants(&mut plan);
     simplify::guard_joins(database, &mut plan);
     let needs_command = command::order_effects(database, &mut plan);
     simplify::order_conditions(database, &mut plan);
     conditions::test_before_effects(database, slots, &mut plan)?;
+    repeats::keep_once(database, slots, &mut plan, Kept::Subqueries);
     let mut plan = optimize_query(database, slots, plan)?;
     footprint::wait_for_clocks(database, &mut plan);
     Ok(if needs_command { plan.then(Operator::Command) } else { plan })

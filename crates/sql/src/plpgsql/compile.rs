@@ -425,18 +425,13 @@ impl<'a> Compiler<'a> {
             (Purpose::Result, _) => {
                 let mut types: Vec<Type> =
                     self.routine.columns().iter().map(|column| column.ty).collect();
-                // An argument that is passed on may be an outer join's NULL, whatever its domain says.
-                // So may a field of a relation's row.
-                let passes_on =
-                    self.routine.element.is_some() || self.routine.returns_rows_of.is_some();
-                if passes_on && matches!(tree.root(), Node::SelectStmt(_)) {
+                let has_domain = types.iter().any(|it| it.domain().is_some());
+                if has_domain && matches!(tree.root(), Node::SelectStmt(_)) {
                     let given = match whole_row {
                         Some(_) => rows.columns.clone(),
                         None => binder.with_domains(rows.clone()).columns,
                     };
-                    for (ty, _) in types.iter_mut().zip(given).filter(|(ty, it)| **ty == it.ty) {
-                        *ty = ty.without_domain();
-                    }
+                    pass_on_domains(&mut types, &given);
                 }
                 if let [ty] = types[..]
                     && is_packed(&rows.columns, ty)
@@ -452,6 +447,7 @@ impl<'a> Compiler<'a> {
                     && types.len() > 1
                 {
                     rows = binder.spread_columns(rows)?;
+                    pass_on_domains(&mut types, &rows.columns);
                 }
                 if self.routine.language == Language::Sql {
                     check_assignable(self.routine, &rows.columns, &types)?;
@@ -691,6 +687,13 @@ fn check_assignable(routine: &Routine, columns: &[Column], types: &[Type]) -> Re
     Ok(())
 }
 
+/// A value that has its domain already may be an outer join's NULL, and is not checked again.
+fn pass_on_domains(wanted: &mut [Type], given: &[Column]) {
+    for (ty, _) in wanted.iter_mut().zip(given).filter(|(ty, it)| **ty == it.ty) {
+        *ty = ty.without_domain();
+    }
+}
+
 fn converted(binder: &mut Binder, rows: Rows, types: &[Type]) -> Result<Rows> {
     match (rows.columns.len(), types.len()) {
         (given, wanted) if given == wanted => {}
@@ -763,6 +766,10 @@ pub(super) fn stores(
                     Ok(Typed::new(binder.convert(output(position), old.ty)?, old.ty))
                 };
                 binder.with_field(Typed::new(Expr::Variable(*slot), ty), name, change)?.expr
+            }
+            // A value that has the domain already may be an outer join's NULL.
+            (&Shape::Scalar(ty), None) if columns.get(position).is_some_and(|it| it.ty == ty) => {
+                column(position, ty.without_domain())?
             }
             (Shape::Scalar(ty), None) => column(position, *ty)?,
             (Shape::Scalar(_), Some(_)) => {

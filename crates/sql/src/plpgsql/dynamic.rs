@@ -205,8 +205,8 @@ impl Interpreter<'_> {
                 .zip(&wanted)
                 .zip(columns.iter())
                 .map(|((it, to), from)| {
-                    // A relation's row may hold an outer join's NULL.
-                    let is_checked = routine.returns_rows_of.is_some() && from.ty == to.ty;
+                    // It may be an outer join's NULL.
+                    let is_checked = from.ty == to.ty;
                     binder.convert(it, if is_checked { to.ty.without_domain() } else { to.ty })
                 })
                 .collect::<Result<_>>()?,

@@ -1,0 +1,190 @@
+//! Subqueries that are run again, or written again.
+
+use super::{Expr, Op, Operator, Plan, Slot, Slots, only_reads};
+use crate::catalog::Database;
+
+/// What runs once although its query is run for each outer row, if it takes nothing from those rows.
+#[derive(Clone, Copy, PartialEq)]
+pub enum Kept {
+    /// Volatile ones. One with effects has been refused.
+    Subqueries,
+    /// Volatile ones, which the binder has fenced.
+    CallsInFrom,
+}
+
+pub fn keep_once(database: &Database, slots: &mut Slots, plan: &mut Plan, what: Kept) {
+    // Naming any outer row is the usual way to have such a subquery run again.
+    let mut of_rows = Vec::new();
+    plan.visit_plans_mut(&mut |plan| {
+        let mut is_wanted = false;
+        of_rows.extend(slots_for_rows(&plan.operator));
+        for_each_repeated(plan, &mut |query| is_wanted |= has_volatile_call(database, query));
+        if !is_wanted {
+            return;
+        }
+        let varying = [slots_set_in(plan), of_rows.clone()].concat();
+        let mut keeper = Keeper { database, slots, what, varying, kept: Vec::new() };
+        for_each_repeated(plan, &mut |query| keeper.visit(query));
+        *plan = std::mem::replace(plan, Plan::row(Vec::new())).with_variables(keeper.kept);
+    });
+}
+
+/// The variables by which an operator hands its rows to the queries within it.
+fn slots_for_rows(operator: &Operator) -> Vec<Slot> {
+    let mut slots = match operator {
+        Operator::Join(join) => join.lateral.iter().map(|it| it.0).collect(),
+        _ => Vec::new(),
+    };
+    for expr in operator.exprs() {
+        expr.visit(&mut |expr| {
+            if let Expr::Apply(Op::Subquery(subquery), _) = expr {
+                slots.extend(&subquery.slots);
+            }
+        });
+    }
+    slots
+}
+
+/// Visits the queries that the plan's own operator may run several times.
+fn for_each_repeated(plan: &mut Plan, visitor: &mut dyn FnMut(&mut Plan)) {
+    match &plan.operator {
+        Operator::Join(join) if !join.lateral.is_empty() => visitor(&mut plan.inputs[1]),
+        Operator::Recurse { .. } => visitor(&mut plan.inputs[1]),
+        _ => {}
+    }
+    for expr in plan.operator.exprs_mut() {
+        expr.visit_mut(&mut |expr| match expr {
+            Expr::Apply(Op::Subquery(it), _) if !it.slots.is_empty() => visitor(&mut it.plan),
+            _ => {}
+        });
+    }
+}
+
+fn is_volatile_subquery(database: &Database, expr: &Expr) -> bool {
+    matches!(expr, Expr::Apply(Op::Subquery(it), _) if it.slots.is_empty()
+        && has_volatile_call(database, &it.plan)
+        && only_reads(database, &it.plan))
+}
+
+/// Unlike [`Expr::is_volatile`], this goes by how users' functions were declared.
+pub fn has_volatile_call(database: &Database, plan: &Plan) -> bool {
+    let mut found = false;
+    plan.visit_exprs(&mut |part| {
+        found |= match part {
+            Expr::Apply(Op::Routine(id), _) => {
+                !database.function(*id).is_ok_and(|it| it.routine.is_stable)
+            }
+            Expr::Apply(Op::Subquery(_), _) => false,
+            Expr::Apply(op, _) => op.is_volatile(),
+            _ => false,
+        }
+    });
+    found
+}
+
+struct Keeper<'a> {
+    database: &'a Database,
+    slots: &'a mut Slots,
+    what: Kept,
+    /// The variables that may change from one run to the next.
+    varying: Vec<Slot>,
+    kept: Vec<(Slot, Expr)>,
+}
+
+impl Keeper<'_> {
+    fn visit(&mut self, plan: &mut Plan) {
+        if self.what == Kept::CallsInFrom && plan.is_fence() {
+            self.keep_call(&mut plan.inputs[0]);
+        }
+        plan.inputs.iter_mut().for_each(|input| self.visit(input));
+        plan.operator.exprs_mut().into_iter().for_each(|expr| self.visit_expr(expr));
+    }
+
+    fn keep_call(&mut self, call: &mut Plan) {
+        let is_call = match &call.operator {
+            Operator::Expand(..) => call.inputs[0].as_row().is_some_and(<[_]>::is_empty),
+            _ => call.as_row().is_some(),
+        };
+        let mut parts = call.operator.exprs_mut();
+        if is_call && !parts.iter().any(|it| self.varies(it)) {
+            parts.retain(|it| it.is_volatile() && !matches!(it, Expr::Apply(Op::Once(_), _)));
+            parts.into_iter().for_each(|it| self.keep(it));
+        }
+    }
+
+    fn keep(&mut self, expr: &mut Expr) {
+        let slot = self.slots.take();
+        self.kept.push((slot, Expr::NULL));
+        *expr = Expr::Apply(Op::Once(slot), vec![std::mem::replace(expr, Expr::NULL)]);
+    }
+
+    fn visit_expr(&mut self, expr: &mut Expr) {
+        if self.what == Kept::Subqueries
+            && is_volatile_subquery(self.database, expr)
+            && !self.varies(expr)
+        {
+            self.keep(expr);
+        } else if let Expr::Apply(op, arguments) = expr {
+            match op {
+                // It is kept further out.
+                Op::Once(slot) if !self.varying.contains(slot) => return,
+                Op::Subquery(subquery) => self.visit(&mut subquery.plan),
+                _ => {}
+            }
+            arguments.iter_mut().for_each(|argument| self.visit_expr(argument));
+        }
+    }
+
+    fn varies(&self, expr: &Expr) -> bool {
+        let (mut plan, mut varies) = (Plan::row(vec![expr.clone()]), false);
+        let own = slots_set_in(&mut plan);
+        visit_slots(&mut plan, &mut |it, _| {
+            varies |= self.varying.contains(it) && !own.contains(it)
+        });
+        varies
+    }
+}
+
+/// A form in which equal subqueries are equal, though each has variables of its own. It cannot be run.
+pub fn canonical(subquery: &Expr) -> Plan {
+    let mut plan = Plan::row(vec![subquery.clone()]);
+    let own = slots_set_in(&mut plan);
+    visit_slots(&mut plan, &mut |slot, _| {
+        if let Some(at) = own.iter().position(|it| it == slot) {
+            *slot = Slot(usize::MAX / 2 + at);
+        }
+    });
+    plan
+}
+
+fn slots_set_in(plan: &mut Plan) -> Vec<Slot> {
+    let mut slots = Vec::new();
+    visit_slots(plan, &mut |slot, is_set| slots.extend(is_set.then_some(*slot)));
+    slots
+}
+
+/// Visits each mention of a variable in a plan from the binder, and says whether that sets it.
+fn visit_slots(plan: &mut Plan, visitor: &mut dyn FnMut(&mut Slot, bool)) {
+    plan.visit_plans_mut(&mut |plan| {
+        match &mut plan.operator {
+            Operator::Let(set) => set.iter_mut().for_each(|it| visitor(&mut it.0, true)),
+            Operator::Join(join) => join.lateral.iter_mut().for_each(|it| visitor(&mut it.0, true)),
+            Operator::Recurse { slot, .. } | Operator::With(slot) => visitor(slot, true),
+            Operator::CommonTable(slot) => visitor(slot, false),
+            _ => {}
+        }
+        for expr in plan.operator.exprs_mut() {
+            expr.visit_mut(&mut |expr| match expr {
+                Expr::Variable(slot) | Expr::Apply(Op::Once(slot), _) => visitor(slot, false),
+                Expr::Apply(Op::Assign(slot), _) => visitor(slot, true),
+                Expr::Apply(Op::Fold { state, row, .. }, _) => {
+                    [state, row].into_iter().for_each(|it| visitor(it, true))
+                }
+                Expr::Apply(Op::Subquery(it), _) => {
+                    it.slots.iter_mut().for_each(|it| visitor(it, true))
+                }
+                _ => {}
+            });
+        }
+    });
+}

@@ -348,13 +348,17 @@ impl Editor<'_> {
 
     fn copy_trigger(&mut self, parent: &Table, trigger: Trigger, relation: Oid) -> Result<()> {
         let is_copy = |own: &&Trigger| self.schema.is_copy_of(own.id, trigger.id);
-        let own = self.schema.triggers_on(relation).find(is_copy).map(|own| own.id);
-        if self
-            .schema
-            .trigger_named(relation, &trigger.name)
-            .is_ok_and(|other| Some(other.id) != own)
+        let mut own = self.schema.triggers_on(relation).find(is_copy).map(|own| own.id);
+        if let Ok(other) = self.schema.trigger_named(relation, &trigger.name)
+            && Some(other.id) != own
         {
-            bail!(DUPLICATE_OBJECT, "trigger \"{}\" for a partition already exists", trigger.name);
+            // `CREATE OR REPLACE` makes a copy of a partition's own trigger.
+            let replaces = Lexer::new(self.text).nth(1).is_some_and(|word| word.is("or"));
+            if !replaces || own.is_some() || other.deferral.is_some() {
+                let name = &trigger.name;
+                bail!(DUPLICATE_OBJECT, "trigger \"{name}\" for a partition already exists");
+            }
+            self.schema.authors.remove(own.insert(other.id));
         }
         let condition = trigger.condition.as_ref().map(|condition| {
             let (text, table) =

@@ -119,6 +119,26 @@ fn what_postgresql_has_and_we_lack_is_refused_by_name() {
 }
 
 #[test]
+fn what_would_mean_something_else_after_a_detach_is_not_stored() {
+    let cluster = Cluster::start(1);
+    let mut client = cluster.connect(0);
+    let schema = "
+        CREATE TABLE taps (zone int, fare int) PARTITION BY LIST (zone);
+        CREATE TABLE rest (fare int, zone int); ALTER TABLE taps ATTACH PARTITION rest DEFAULT;
+        CREATE FUNCTION is_dear(t taps) RETURNS bool LANGUAGE sql AS 'SELECT t.fare > 9';
+        CREATE FUNCTION f() RETURNS trigger LANGUAGE plpgsql AS 'BEGIN RETURN NULL; END'";
+    client.batch_execute(schema).unwrap();
+    for definition in [
+        "CREATE VIEW v AS SELECT is_dear(r) FROM rest r",
+        "CREATE VIEW v AS SELECT (r::taps).fare FROM rest r",
+        "CREATE TRIGGER t AFTER INSERT ON rest FOR EACH ROW WHEN (is_dear(NEW)) EXECUTE FUNCTION f()",
+    ] {
+        let error = client.batch_execute(definition).unwrap_err();
+        assert_eq!(error.code().unwrap().code(), "0A000", "{definition}");
+    }
+}
+
+#[test]
 fn changes_of_schema_that_would_lose_data_are_refused() {
     let cluster = Cluster::start(2);
     let mut client = cluster.connect(0);

@@ -60,13 +60,6 @@ INSERT INTO t VALUES (1)
 CREATE DOMAIN fare AS int NOT NULL; CREATE TABLE t (a fare); CREATE TYPE pair AS (n int, a fare)
 SELECT (n, a)::pair FROM generate_series(1, 1) n LEFT JOIN t ON true
 
--- case a-partitions-row-is-not-its-parents
-CREATE TABLE t (a int) PARTITION BY LIST (a); CREATE TABLE rest PARTITION OF t DEFAULT
-CREATE FUNCTION is_fine(r t) RETURNS bool LANGUAGE sql AS 'SELECT r.a > 0'
-CREATE FUNCTION s() RETURNS trigger LANGUAGE plpgsql AS 'BEGIN ASSERT is_fine(NEW); RETURN NULL; END'
-CREATE TRIGGER s AFTER INSERT ON t FOR EACH ROW EXECUTE FUNCTION s()
-INSERT INTO t VALUES (1)
-
 -- case a-function-replaced-after-an-addition-is-refused
 CREATE TABLE purses (id int PRIMARY KEY, holder text, balance int); INSERT INTO purses VALUES (1, 'ann', 100); CREATE TABLE log (entry text)
 CREATE FUNCTION s() RETURNS trigger LANGUAGE plpgsql AS 'BEGIN RETURN NULL; END'

@@ -116,6 +116,8 @@ pub struct Binder<'a> {
     locking: Vec<locking::LockingClause>,
     /// Whether other statements may run between the rows of the next query that is bound.
     pub is_fetched: bool,
+    /// See [`Binder::rely_on_attachment`].
+    pub relies_on_attachment: std::cell::Cell<bool>,
     /// The queries of `WITH` whose rows end with their marks, once such a query is being bound.
     marked_queries: Option<Vec<Slot>>,
     /// Whether a subquery that locks is also sorted or limited.
@@ -221,6 +223,7 @@ impl<'a> Binder<'a> {
             invoker_needs: Vec::new(),
             locking: Vec::new(),
             is_fetched: false,
+            relies_on_attachment: false.into(),
             marked_queries: None,
             has_sorted_lock: false,
             inner_sort_pace: None,
@@ -324,6 +327,8 @@ impl<'a> Binder<'a> {
             }
             let value = self.try_cast(value, to.without_domain(), coercion)?;
             return value.map(|value| self.constrain(value, to)).transpose();
+        } else if self.database.schema.is_row_of_partition(value.ty, to) {
+            return self.as_parent_row(value, to).map(Some);
         } else if let Some(row) = self.cast_row(&value, to, coercion)? {
             return Ok(Some(row));
         }
@@ -405,7 +410,12 @@ impl<'a> Binder<'a> {
 
     /// As PL/pgSQL assigns: by a cast if there is one, else by way of text.
     pub fn convert(&mut self, value: Typed, to: Type) -> Result<Expr> {
-        if let Some(cast) = self.try_cast(value.clone(), to, Coercion::Assignment)? {
+        // It assigns the fields of a row by position, even if a cast would go by their names.
+        let cast = match self.database.schema.is_row_of_partition(value.ty, to) {
+            true => self.cast_row(&value, to, Coercion::Assignment)?,
+            false => self.try_cast(value.clone(), to, Coercion::Assignment)?,
+        };
+        if let Some(cast) = cast {
             return Ok(cast);
         }
         let text = self.cast(value, Type::TEXT, Coercion::Explicit)?;

@@ -159,7 +159,10 @@ impl<'a> Binder<'a> {
         arguments: &Arguments,
     ) -> Result<Option<Chosen<'a>>> {
         let written = tree::qualified(call.funcname())?;
-        let chosen = choose(self.routines_for(call)?, written.name, arguments)?;
+        let chosen = match choose(self.routines_for(call)?, written.name, arguments)? {
+            None => self.choose_for_parents(call, written.name, arguments)?,
+            chosen => chosen,
+        };
         if let Some((routine, positions)) = &chosen
             && self.recall(call.location).is_none()
             && let Err(error) = self.database.schema.check_unsteered(written, routine.id)
@@ -168,6 +171,40 @@ impl<'a> Binder<'a> {
             return if is_hidden { Ok(None) } else { Err(error) };
         }
         Ok(chosen)
+    }
+
+    /// Chooses among the routines that take a parent's row where a partition's is given.
+    fn choose_for_parents(
+        &self,
+        call: &FuncCall,
+        name: &str,
+        arguments: &Arguments,
+    ) -> Result<Option<Chosen<'a>>> {
+        if !arguments.values.iter().any(|it| it.ty.is_row()) {
+            return Ok(None);
+        }
+        let (schema, mut found) = (&self.database.schema, Vec::new());
+        for routine in self.routines_for(call)? {
+            let Some(positions) = arguments.positions_in(routine) else { continue };
+            let declared = Vec::from_iter(routine.arguments().map(|it| arguments.type_for(it)));
+            let mut values = arguments.values.clone();
+            for (value, &at) in values.iter_mut().zip(&positions) {
+                if schema.is_row_of_partition(value.ty, declared[at]) {
+                    *value = Typed::new(Expr::NULL, declared[at]);
+                }
+            }
+            let converted = Arguments { values, names: arguments.names.clone(), ..*arguments };
+            if choose(vec![routine], name, &converted)?.is_some() {
+                found.push((routine, converted));
+            }
+        }
+        // Their other arguments decide, unless they take different ancestors.
+        let Some((_, first)) = found.first() else { return Ok(None) };
+        if found.iter().any(|(_, it)| it.types() != first.types()) {
+            return Err(NoOverload::Ambiguous.for_function(name, &arguments.types()));
+        }
+        self.rely_on_attachment()?;
+        choose(found.iter().map(|it| it.0).collect(), name, first)
     }
 
     pub(super) fn routines_for(&self, call: &FuncCall) -> Result<Vec<&'a Routine>> {

@@ -12,6 +12,7 @@ use shardline_value::{Coercion, Kind, Layout, NoOverload, Result, RowType, SqlEr
 
 use super::scope::Name;
 use super::select::Targets;
+use super::shared::Shared;
 use super::{Binder, Rows, Shape, Typed, shape_digest, without_domains};
 use crate::catalog::{Language, Oid, Routine};
 use crate::parse::tree;
@@ -183,6 +184,51 @@ impl Binder<'_> {
         });
         let array = Expr::Apply(Op::Array, exprs.collect::<Result<_>>()?);
         Ok(Expr::Apply(Op::Record(fields), vec![array]))
+    }
+
+    /// For what would bind otherwise after a `DETACH`, and so must not be stored. Only the copies of
+    /// a parent's triggers leave the table then.
+    pub fn rely_on_attachment(&self) -> Result<()> {
+        if self.is_defining() && !self.database.schema.is_restoring {
+            self.relies_on_attachment.set(true);
+            if self.levels.last().and_then(|it| it.clause) != Some(super::TRIGGER_CONDITION) {
+                refuse!(
+                    "taking a partition's row for its parent's in a view or another definition"
+                );
+            }
+        }
+        Ok(())
+    }
+
+    /// A partition's row as its parent's. Their columns may be in different orders.
+    pub(super) fn as_parent_row(&mut self, row: Typed, parent: Type) -> Result<Expr> {
+        let mut shared = Shared::default();
+        let row = shared.single(&mut self.slots, row);
+        let own = self.row_type(row.ty)?.unwrap_or_default();
+        let wanted = self.row_type(parent)?.unwrap_or_default();
+        if !own.iter().map(|it| &it.name).eq(wanted.iter().map(|it| &it.name)) {
+            self.rely_on_attachment()?;
+        }
+        let (array, _) = self.opened(row.clone())?;
+        let field = |wanted: &Column| match own.iter().position(|it| it.name == wanted.name) {
+            Some(at) => {
+                Expr::Apply(Op::Element, vec![array.clone(), Expr::constant(at as i64 + 1)])
+            }
+            None => Expr::NULL,
+        };
+        let fields = Expr::Apply(Op::Array, wanted.iter().map(field).collect());
+        Ok(shared.finish(unless_null(row.expr, Expr::Apply(Op::Record(wanted), vec![fields]))))
+    }
+
+    /// The same for a query, if its one column is such a row.
+    pub fn as_parents_rows(&mut self, rows: Rows, parent: Type) -> Result<Rows> {
+        match &rows.columns[..] {
+            [only] if self.database.schema.is_row_of_partition(only.ty, parent) => {
+                let columns = vec![Column { name: only.name.clone(), ty: parent }];
+                Ok(Rows { plan: self.retyped(rows, &columns)?, columns })
+            }
+            _ => Ok(rows),
+        }
     }
 
     /// Casts a row that is written out field by field. `None` for any other value.

@@ -2,7 +2,7 @@
 //! take some values of its key. It has nothing to do with shards; each child is sharded as any table is.
 
 use serde::{Deserialize, Serialize};
-use shardline_value::{Context, Value, quote_literal};
+use shardline_value::{Context, Kind, Type, Value, quote_literal};
 
 use super::{Definition, Oid, Schema, Table};
 use crate::plan::Expr;
@@ -170,6 +170,15 @@ impl Schema {
     /// A table, its parent, and so on.
     pub fn ancestry<'a>(&'a self, table: &'a Table) -> impl Iterator<Item = &'a Table> {
         std::iter::successors(Some(table), |it| self.tables.get(&it.partition_of.as_ref()?.parent))
+    }
+
+    /// Whether one type is the row of a partition, at any depth, of the table whose row is the other.
+    pub fn is_row_of_partition(&self, row: Type, parent: Type) -> bool {
+        let table = |ty: Type| {
+            self.tables.get(&Oid(ty.user_oid().filter(|_| ty.kind() == Kind::Composite)?))
+        };
+        let (Some(own), Some(parent)) = (table(row), table(parent)) else { return false };
+        self.ancestry(own).skip(1).any(|it| it.id == parent.id)
     }
 
     /// Whether an index, a constraint or a trigger is a copy of `original`, however indirectly.

@@ -207,7 +207,12 @@ impl Editor<'_> {
         };
         let word = Lexer::new(self.text).find(|token| token.is("when"));
         let text = self.expression_after("(", word.map_or(0, |word| word.start as i32), usize::MAX);
-        let coerce = |binder: &mut Binder, value| binder.as_condition(value);
+        let coerce = |binder: &mut Binder, value| {
+            if binder.relies_on_attachment.get() {
+                refuse!("taking a partition's row for its parent's in its own trigger's WHEN");
+            }
+            binder.as_condition(value)
+        };
         let (mut definition, condition) =
             self.define(&text, Some(table), bind::TRIGGER_CONDITION, coerce)?;
         for column in condition.columns() {

@@ -189,6 +189,11 @@ impl Function {
         self.units.iter().flatten().filter_map(|unit| unit.plan.as_ref())
     }
 
+    /// The rights that any of its statements need.
+    pub fn needs(&self) -> impl Iterator<Item = Need> {
+        self.units.iter().flatten().flat_map(|unit| unit.needs.iter().copied())
+    }
+
     /// Whether it is in plain SQL, and its rows are those of a query whose calls write as they come.
     pub fn writes_for_each_row(&self, database: &Database) -> bool {
         let writes = |plan: &Plan| {
@@ -432,6 +437,11 @@ impl<'a> Compiler<'a> {
                         None => binder.with_domains(rows.clone()).columns,
                     };
                     pass_on_domains(&mut types, &given);
+                }
+                if let (Language::Sql, Some(table)) =
+                    (self.routine.language, self.routine.returns_rows_of)
+                {
+                    rows = binder.as_parents_rows(rows, Type::composite(table.0))?;
                 }
                 if let [ty] = types[..]
                     && is_packed(&rows.columns, ty)

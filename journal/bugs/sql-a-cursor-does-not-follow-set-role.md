@@ -14,10 +14,25 @@ The test is `rows_that_depend_on_the_role_or_a_setting_are_not_fetched_after_it_
 
 The fetch is refused even if the new role has the rights, unless it is a superuser, and even if PostgreSQL had sorted the rows before the change.
 
+## A definer's cursor, the time zone and loops
+
+A cursor that a `SECURITY DEFINER` function returned had been worked out as its owner, so its reader got what functions had read with the owner's rights.
+Now a cursor notes who opened it, and which rights the functions under its query need (`execute::presumed`). Another role's fetch gets 0A000 if it lacks one of them,
+or if the query asks about `current_user`. The usual report goes on: its own tables are checked at the opening, as are those of a function that PostgreSQL inlines,
+and `session_user` does not change. The test is `a_definers_cursor_gives_no_rows_that_depend_on_its_owner`.
+
+A cast to or from `timestamptz`, and `to_char`, `date_trunc`, `extract` and the like of one, now count as asking for `TimeZone`.
+Literals, comparisons and adding an interval do not, so [most cursors go on](sql-a-locking-cursor-is-refused-after-a-write.md) after a change of zone.
+
+A `FOR` loop whose unsorted query shows the role or a setting now asks for it as it fetches, as PostgreSQL does (`sql/loop_settings.slt`).
+
+The cost: a right is demanded even if only a branch that is not taken needs it. Such a loop takes a snapshot, and opening a cursor looks through the functions that it calls.
+In a block, a portal with a limit over such a cast is coordinated by its session's node.
+
 ## Still open
 
-- Casts and functions go by the time zone of the opening. Nearly any expression on times could, and [cursors must go on](sql-a-locking-cursor-is-refused-after-a-write.md) after such a change.
-- A cursor that a `SECURITY DEFINER` function returns was worked out as its owner. Refusing that would refuse the usual report, whose query calls a function that its reader may call too.
-- A `FOR` loop whose body changes the role or a setting is not checked, and neither is a `current_user` within dynamic SQL.
+- A time that a function of any type prints, such as `to_json` or `||`, keeps the zone of the opening. A plan does not say what type such an argument has.
+- Dynamic SQL cannot be looked into, so neither its rights nor a `current_user` in it are checked under a definer's cursor. To refuse all of it would refuse reports that PostgreSQL gives.
+- A loop's casts keep the zone of its opening, and its conditions the settings. PostgreSQL's do too if its plan sorts, so a refusal would fail loops that work there.
 
-The cases are in [`sql-differences.sql`](../../tests/known-issues/cases/sql-differences.sql).
+The first two have cases in [`sql-differences.sql`](../../tests/known-issues/cases/sql-differences.sql).

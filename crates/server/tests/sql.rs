@@ -435,6 +435,10 @@ fn rows_that_depend_on_the_role_or_a_setting_are_not_fetched_after_it_changes() 
         ("zone()", "SET app.zone = 2", true),
         ("zone()", "SET app.other = 2; SET ROLE onlooker", false),
         ("lent(n)", "SET ROLE onlooker", false),
+        ("to_timestamp(n)::date", "SET TimeZone = 'Asia/Tokyo'", true),
+        ("to_char(to_timestamp(n), 'HH24')", "SET TimeZone = 'Asia/Tokyo'", true),
+        ("extract(epoch FROM to_timestamp(n))", "SET TimeZone = 'Asia/Tokyo'", false),
+        ("to_timestamp(n) < '2020-01-01'", "SET TimeZone = 'Asia/Tokyo'", false),
         ("current_user, peek(n)", "SET ROLE onlooker; RESET ROLE; SET app.zone = 2", false),
     ] {
         let query = format!("SELECT {output} FROM generate_series(1, 2) n");
@@ -451,6 +455,47 @@ fn rows_that_depend_on_the_role_or_a_setting_are_not_fetched_after_it_changes() 
             let found = rows.map(|it| it.len()).map_err(|it| it.code().unwrap().code().to_owned());
             let expected = if is_refused { Err("0A000".into()) } else { Ok(1) };
             assert_eq!(found, expected, "{output}, {change}, {is_portal}");
+        }
+    }
+}
+
+/// In PostgreSQL its functions run with the rights of the role that fetches.
+#[test]
+fn a_definers_cursor_gives_no_rows_that_depend_on_its_owner() {
+    let cluster = Cluster::start(1);
+    let mut client = cluster.connect(0);
+    let schema = "
+        CREATE ROLE onlooker; CREATE TABLE secrets AS SELECT 1 AS id;
+        CREATE TABLE fares AS SELECT 1 AS fare; GRANT SELECT ON fares TO onlooker;
+        CREATE FUNCTION peek() RETURNS int LANGUAGE sql AS 'TABLE secrets';
+        CREATE FUNCTION wrapped() RETURNS int LANGUAGE plpgsql AS 'BEGIN RETURN peek(); END';
+        CREATE FUNCTION lent() RETURNS text SECURITY DEFINER RETURN peek() || current_user;
+        CREATE FUNCTION fare() RETURNS int LANGUAGE sql AS 'TABLE fares';
+        CREATE FUNCTION inlined() RETURNS SETOF int STABLE LANGUAGE sql AS 'TABLE secrets';
+        CREATE FUNCTION opened(query text) RETURNS refcursor SECURITY DEFINER LANGUAGE plpgsql
+            AS $$DECLARE c refcursor := 'c'; BEGIN OPEN c FOR EXECUTE query; RETURN c; END$$;
+        CREATE FUNCTION first_of(query text) RETURNS text LANGUAGE plpgsql
+            AS $$DECLARE c refcursor := opened(query); r text; BEGIN FETCH c INTO r; RETURN r; END$$;
+        CREATE FUNCTION as_owner(query text) RETURNS text SECURITY DEFINER RETURN first_of(query);
+        SET ROLE onlooker";
+    client.batch_execute(schema).unwrap();
+    for (output, is_refused) in [
+        ("peek()", true),
+        ("wrapped()", true),
+        ("current_user", true),
+        ("has_table_privilege('secrets', 'SELECT')", true),
+        ("has_table_privilege(session_user, 'secrets', 'SELECT')", false),
+        ("id, lent(), fare(), (SELECT * FROM inlined())", false),
+    ] {
+        let query = format!("$$SELECT {output} FROM secrets$$");
+        for (script, is_refused) in [
+            (format!("SELECT opened({query}); FETCH c"), is_refused),
+            (format!("SELECT first_of({query})"), is_refused),
+            (format!("SELECT as_owner({query})"), false),
+        ] {
+            let outcome = client.transaction().unwrap().batch_execute(&script);
+            let code = outcome.err().map(|it| it.code().unwrap().code().to_owned());
+            assert_eq!(code.as_deref(), is_refused.then_some("0A000"), "{script}");
         }
     }
 }

@@ -158,7 +158,8 @@ impl SqlEngine {
             declared: declared.into(),
             calls_for_each_row: planned.calls_for_each_row,
             tag: planned.tag.with_count(0),
-            uses_session: !planned.footprint.session_use.is_empty()
+            uses_session: (!planned.footprint.session_use.is_empty()
+                || planned.footprint.reads_zone)
                 && planned.plan.as_ref().is_some_and(|it| it.as_row().is_none()),
         })
     }

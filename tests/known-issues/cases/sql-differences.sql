@@ -24,18 +24,19 @@ FETCH c
 DELETE FROM t WHERE id = 2
 FETCH ALL c
 
--- case a-cursor-does-not-follow-the-time-zone
+-- case a-cursors-json-does-not-follow-the-time-zone
 BEGIN
-DECLARE c CURSOR FOR SELECT to_timestamp(n)::text FROM generate_series(1, 2) n
+DECLARE c CURSOR FOR SELECT to_json(to_timestamp(n)) FROM generate_series(1, 2) n
 FETCH c
 SET LOCAL TimeZone = 'Asia/Tokyo'
 FETCH c
 ROLLBACK
 
--- case a-definers-cursor-keeps-its-role
+-- case dynamic-sql-under-a-definers-cursor-keeps-its-role
 BEGIN
 CREATE ROLE onlooker
-CREATE FUNCTION opened() RETURNS refcursor SECURITY DEFINER LANGUAGE plpgsql AS $$ DECLARE c refcursor := 'c'; BEGIN OPEN c FOR SELECT current_user = 'onlooker'; RETURN c; END $$
+CREATE FUNCTION asked() RETURNS text LANGUAGE plpgsql AS $$ DECLARE r text; BEGIN EXECUTE 'SELECT current_user' INTO r; RETURN r; END $$
+CREATE FUNCTION opened() RETURNS refcursor SECURITY DEFINER LANGUAGE plpgsql AS $$ DECLARE c refcursor := 'c'; BEGIN OPEN c FOR SELECT asked(); RETURN c; END $$
 DO $$ BEGIN EXECUTE format('GRANT USAGE ON SCHEMA %I TO onlooker', current_schema()); END $$
 SET LOCAL ROLE onlooker
 SELECT opened()

@@ -17,7 +17,7 @@ use shardline_value::{Result, Value};
 use super::recheck::Recheck;
 use super::snapshot::Snapshot;
 use super::{Boxed, Buffer, Flow, Frame, Row, Run, Sink};
-use crate::plan::{Generator, Operator, Plan, Slot, tables_changed, tables_used};
+use crate::plan::{Expr, Generator, Op, Operator, Plan, Slot, tables_changed, tables_used};
 use crate::session::ReadsAhead;
 use crate::{Cursor, DrawnAhead, refuse};
 
@@ -123,6 +123,18 @@ impl CommonTables for CommonTable<'_> {
     }
 }
 
+/// Whether PostgreSQL asks for the role or a setting as each row is fetched. Under a sort, or
+/// anything else that takes all its input first, it has asked for them by the first fetch.
+fn shows_settings(plan: &Plan) -> bool {
+    let asks = |it: &Expr| matches!(it, Expr::Apply(Op::Builtin(it), _) if it.follows_set());
+    let shows = |it: &Plan| matches!(&it.operator, Operator::Project(exprs) if exprs.iter().any(|it| it.contains(&asks)));
+    let takes_all = |it: &Plan| match &it.operator {
+        Operator::Order(order) => !order.keys.is_empty(),
+        other => matches!(other, Operator::Aggregate(_) | Operator::Distinct(_)),
+    };
+    plan.contains(&shows) && !plan.contains(&takes_all)
+}
+
 impl Run {
     /// The plan sees the variables as they are now.
     pub fn lazy_rows<'a>(&'a self, frame: &Frame<'a>, plan: &'a Plan) -> LazyRows<'a> {
@@ -149,7 +161,7 @@ impl Run {
 
     /// A query that calls functions is run as its rows are fetched, and any other at once.
     pub async fn open_portal<'a>(&'a self, frame: &Frame<'a>, plan: &'a Plan) -> Flow<Portal<'a>> {
-        if plan.is_repeatable() || plan.writes_anywhere() {
+        if plan.is_repeatable() && !shows_settings(plan) || plan.writes_anywhere() {
             let rows = self.collect(frame, plan).await?.into_rows().collect();
             return Ok(Portal { rows, rest: None, rechecks: false });
         }

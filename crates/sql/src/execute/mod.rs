@@ -34,6 +34,7 @@ mod outdated;
 mod page;
 mod partial_rows;
 mod partition;
+mod presumed;
 mod publish;
 mod recheck;
 mod rights;

@@ -12,13 +12,14 @@ use std::rc::Rc;
 use shardline_value::{Result, Value};
 
 use super::eval::Kept;
+use super::presumed::Presumed;
 use super::recheck::Recheck;
 use super::{Buffer, Flow, Frame, Row, Run, Sink, breathe};
 use crate::bind::Planned;
 use crate::catalog::Database;
 use crate::plan::{
-    Expr, Footprint, JoinKind, Op, Operator, Plan, SessionUse, Slot, calls_change_rows,
-    may_run_early, only_draws, only_reads,
+    Expr, JoinKind, Op, Operator, Plan, Slot, calls_change_rows, may_run_early, only_draws,
+    only_reads,
 };
 use crate::session::Settings;
 use crate::system::Builtin;
@@ -30,18 +31,13 @@ pub struct Unfetched {
     pub drawn: DrawnAhead,
     pub suspended: Option<Suspended>,
     /// What the part of the query that has been run ahead uses of its session, and what that was.
-    pub(crate) presumed: Option<Rc<(SessionUse, Rc<Settings>)>>,
+    pub(crate) presumed: Option<Rc<Presumed>>,
 }
 
 impl Unfetched {
     /// Comes before more rows are given out. PostgreSQL would work them out under these settings.
     pub fn check_settings(&self, now: &Settings) -> Result<()> {
-        if self.presumed.as_ref().is_some_and(|it| it.1.differ_for(&it.0, now)) {
-            refuse!(
-                "fetching after a change of the role, or of a setting, that the query depends on"
-            );
-        }
-        Ok(())
+        self.presumed.as_ref().map_or(Ok(()), |it| it.check(now))
     }
 }
 
@@ -62,7 +58,7 @@ pub struct Suspended {
     ahead: Option<Rc<DrawnAhead>>,
     recheck: Option<Rc<Recheck>>,
     /// See [`Unfetched::presumed`].
-    presumed: Option<Rc<(SessionUse, Rc<Settings>)>>,
+    presumed: Option<Rc<Presumed>>,
     /// How many inputs the calls have had.
     taken: usize,
     /// How many rows they have given.
@@ -333,24 +329,15 @@ impl Run {
         self.go_on(frame, Suspended { presumed: self.presumed_by(&source), ..rest }, 0, sink).await
     }
 
-    /// Comes after the plan has run, since that may itself change a setting.
-    fn presumed_by(&self, plan: &Plan) -> Option<Rc<(SessionUse, Rc<Settings>)>> {
-        // PostgreSQL too runs a write to its end.
-        if plan.writes_anywhere() {
-            return None;
-        }
-        let mut footprint = Footprint::default();
-        footprint.add_plan(&self.database(), plan);
-        let used = Some(footprint.session_use).filter(|it| !it.is_empty())?;
-        Some(Rc::new((used, self.settings())))
-    }
-
     /// Has a function's cursor work out the rows that a move needs.
     pub async fn extend_cursor(&self, name: &str, to: Direction, count: i64) -> Flow<()> {
         let (rest, lacking) = {
             let mut cursors = self.cursors.borrow_mut();
             let cursor = cursors.get(name)?;
-            cursor.check_settings(&self.settings())?;
+            if let Some(presumed) = cursor.unfetched.presumed.as_ref().filter(|_| cursor.has_more())
+            {
+                presumed.check_within(self)?;
+            }
             let lacking = cursor.lacks(to, count);
             let Some(rest) = cursor.unfetched.suspended.clone().filter(|_| lacking > 0) else {
                 return Ok(());

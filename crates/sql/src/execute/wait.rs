@@ -95,7 +95,7 @@ impl Run {
             }),
             Op::Builtin(builtin) => Box::pin(async move {
                 let arguments = self.evaluate_all(frame, arguments, row).await?;
-                if builtin.writes() {
+                if builtin.writes() || builtin.follows_set() {
                     self.await_demand().await;
                 }
                 if builtin.leaves_a_trace() && self.is_ahead.get() {

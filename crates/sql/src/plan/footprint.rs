@@ -5,7 +5,7 @@
 
 use std::collections::BTreeSet;
 
-use shardline_value::Value;
+use shardline_value::{Type, Value, Volatility};
 
 use super::distribute::first_new_value;
 use super::locking::Touch;
@@ -16,6 +16,9 @@ use crate::system::Builtin;
 
 /// Keeps calls within calls from multiplying the places and the rows.
 const MOST_LISTED: usize = 64;
+/// Their stable overloads go by the time zone.
+const ZONED_FUNCTIONS: [&str; 6] =
+    ["date_part", "date_trunc", "extract", "make_timestamptz", "to_char", "to_timestamp"];
 
 #[derive(Clone, Debug, Default)]
 pub struct Footprint {
@@ -43,6 +46,8 @@ pub struct Footprint {
     pub reads_sequences: bool,
     /// Whether it asks the time of day, and so must not be deferred.
     pub reads_clock: bool,
+    /// Whether it is known to take a moment apart, or put one together, by the session's time zone.
+    pub reads_zone: bool,
     /// The tables that it reads or writes, in functions too.
     pub tables: Vec<Oid>,
     pub session_use: SessionUse,
@@ -154,7 +159,17 @@ impl Footprint {
                 Ok(function) => self.add_call(&function, arguments),
                 Err(_) => self.add_anything(),
             },
-            Expr::Apply(Op::Function(function), _) => {
+            // A literal is read as its statement is.
+            Expr::Apply(Op::Cast(cast), _) => {
+                let [from, to] = [cast.source(), cast.target()].map(Type::base);
+                self.reads_zone |=
+                    from != to && from != Type::UNKNOWN && [from, to].contains(&Type::TIMESTAMPTZ);
+            }
+            Expr::Apply(Op::Function(function), arguments) => {
+                let is_epoch = matches!(arguments.first(), Some(Expr::Constant(it)) if it.as_str() == Some("epoch"));
+                self.reads_zone |= function.volatility() == Volatility::Stable
+                    && ZONED_FUNCTIONS.contains(&function.name())
+                    && !is_epoch;
                 self.reads_clock |= ["clock_timestamp", "uuid_generate_v1", "uuid_generate_v1mc"].contains(&function.name())
             }
             // It goes only where its scans have been.
@@ -278,6 +293,7 @@ impl Footprint {
         self.sets_sequence |= other.sets_sequence;
         self.writes |= other.writes;
         self.reads_clock |= other.reads_clock;
+        self.reads_zone |= other.reads_zone;
         self.changes_settings |= other.changes_settings;
         self.may_change_settings |= other.may_change_settings;
         self.reads_sequences |= other.reads_sequences;

@@ -79,8 +79,11 @@ impl Cursor {
 
     /// See [`Unfetched::check_settings`].
     pub fn check_settings(&self, now: &Settings) -> Result<()> {
-        let has_more = self.position < self.rows.len() as i64 || self.unfetched.suspended.is_some();
-        if has_more { self.unfetched.check_settings(now) } else { Ok(()) }
+        if self.has_more() { self.unfetched.check_settings(now) } else { Ok(()) }
+    }
+
+    pub(crate) fn has_more(&self) -> bool {
+        self.position < self.rows.len() as i64 || self.unfetched.suspended.is_some()
     }
 
     /// How many more rows than it has a move would need.

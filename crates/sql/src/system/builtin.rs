@@ -128,6 +128,21 @@ impl Builtin {
         }
     }
 
+    /// Whether a call with so many arguments is about `current_user`, and not about a role that it names.
+    pub fn asks_current_role(self, arguments: usize) -> bool {
+        match self {
+            Builtin::Lookup(position) if self.asks_role() => {
+                arguments == 2 + usize::from(lookup::get(position).name == "has_column_privilege")
+            }
+            _ => self == Builtin::CurrentUser,
+        }
+    }
+
+    /// Whether it asks for what a `SET` can change.
+    pub fn follows_set(self) -> bool {
+        self.asks_role() || self == Builtin::CurrentSetting
+    }
+
     pub fn reads_sequences(self) -> bool {
         matches!(self, Builtin::CurrentValue | Builtin::LastValue)
     }

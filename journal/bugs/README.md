@@ -292,6 +292,7 @@ over a function that writes, and a binary array whose lower bound is not 1, unle
 - [A block with a locking loop ran three times](sql-a-locking-loop-runs-three-times.md)
 - [More locking cursors returned changed rows](sql-more-locking-cursors-return-changed-rows.md)
 - [A locking loop skipped rows under an inner sort](sql-a-locking-loop-skips-rows-under-an-inner-sort.md)
+- [Locking cursors returned changed rows under `UNION ALL` or a window](sql-locking-cursors-under-unions-and-windows.md)
 - [Partly open: a cursor does not follow `SET ROLE`](sql-a-cursor-does-not-follow-set-role.md)
 - [Open: a `setval` that is rolled back, and some locking cursors](sql-two-differences-left.md)
 - [A record's field had no domain](sql-a-records-field-has-no-domain.md)

@@ -23,11 +23,12 @@ goes on from its higher number: a gap, never a repeat.
 
 Most such queries [leave out a row that has changed](sql-a-locking-cursor-returns-changed-rows.md). These do not:
 
-- An update that adds 0 to a counter records no write, and a reference table's writes carry no command id that outlasts a statement. So only
+- An update that adds 0 to a counter records no write unless the row is locked `FOR UPDATE`, and a reference table's writes carry no command id that outlasts a statement. So only
   the values can be compared there, and a row whose values are the same is returned. Recording an empty addition would change what is prepared and replicated.
-- If the clause is under `UNION`, grouping or a window, or in a subquery within an expression, no result carries the locked rows, so nothing is checked.
-  Refusing every fetch after a write to the table would refuse loops that update only their current row.
+- If the clause is under grouping, `DISTINCT`, a set operation other than `UNION ALL` or a subquery's window, or in a subquery within an expression, no result carries the locked rows, so nothing is checked.
+  Refusing every fetch after a write to the table would refuse loops that update only their current row. Most of these take all their rows at the first fetch in PostgreSQL too,
+  so that only a write between `DECLARE` and that fetch shows.
 - Under a sort, a change of a reference table between the opening and the first fetch is missed, for the first reason.
 - A subquery that itself repeats a locked row, and is sorted or joined in turn, gives it again after its update.
 
-[The other forms](sql-more-locking-cursors-return-changed-rows.md) are skipped or refused.
+[The other](sql-more-locking-cursors-return-changed-rows.md) [forms](sql-locking-cursors-under-unions-and-windows.md) are skipped or refused.

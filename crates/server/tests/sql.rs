@@ -405,6 +405,8 @@ fn a_changed_row_that_a_subquery_locks_is_refused() {
         (format!("WITH w AS MATERIALIZED {locked} TABLE w"), "MOVE c;"),
         (format!("SELECT * FROM {locked} s ORDER BY id"), "MOVE c;"),
         (format!("SELECT * FROM {locked} s, generate_series(1, 2)"), "MOVE c;"),
+        (format!("SELECT id, row_number() OVER () FROM {locked} s"), "MOVE c;"),
+        (format!("WITH w AS {locked} TABLE w UNION ALL TABLE w"), "MOVE c;"),
         ("SELECT * FROM (SELECT id FROM owed FOR UPDATE) s ORDER BY id".into(), ""),
     ] {
         let script = format!("BEGIN; DECLARE c CURSOR FOR {query}; {before} DELETE FROM owed");

@@ -8,10 +8,10 @@ SELECT setval('s', 5)
 ROLLBACK
 SELECT nextval('s')
 
--- case a-locking-cursor-returns-a-row-to-which-0-was-added
+-- case a-sharing-cursor-returns-a-row-to-which-0-was-added
 CREATE TABLE t (id int PRIMARY KEY, n int NOT NULL); INSERT INTO t VALUES (1, 0), (2, 0)
 BEGIN
-DECLARE c CURSOR FOR SELECT id FROM t ORDER BY id FOR UPDATE
+DECLARE c CURSOR FOR SELECT id FROM t ORDER BY id FOR SHARE
 FETCH c
 UPDATE t SET n = n + 0 WHERE id = 2
 FETCH ALL c
@@ -19,9 +19,16 @@ FETCH ALL c
 -- case a-cursor-that-locks-in-a-union-returns-a-deleted-row
 CREATE TABLE t (id int PRIMARY KEY); INSERT INTO t VALUES (1), (2)
 BEGIN
-DECLARE c CURSOR FOR WITH w AS (SELECT id FROM t ORDER BY id FOR UPDATE) TABLE w UNION ALL SELECT 3
-FETCH c
+DECLARE c CURSOR FOR WITH w AS (SELECT id FROM t ORDER BY id FOR UPDATE) TABLE w UNION SELECT 3
 DELETE FROM t WHERE id = 2
+FETCH ALL c
+
+-- case a-subquerys-window-numbers-a-deleted-row
+CREATE TABLE t (id int PRIMARY KEY); INSERT INTO t VALUES (1), (2), (3), (4)
+BEGIN
+DECLARE c CURSOR FOR SELECT * FROM (SELECT id, row_number() OVER () FROM (SELECT id FROM t ORDER BY id FOR UPDATE) locked) numbered
+FETCH c
+DELETE FROM t WHERE id = 4
 FETCH ALL c
 
 -- case a-cursors-json-does-not-follow-the-time-zone

@@ -126,6 +126,8 @@ pub struct Binder<'a> {
     inner_sort_pace: Option<crate::plan::Pace>,
     /// Whether a subquery that locks is joined to something, which may repeat its rows.
     has_joined_lock: bool,
+    /// Whether a query of `WITH` that locks rows has several readers.
+    has_reread_lock: bool,
     has_locking_clause: bool,
 }
 
@@ -228,6 +230,7 @@ impl<'a> Binder<'a> {
             has_sorted_lock: false,
             inner_sort_pace: None,
             has_joined_lock: false,
+            has_reread_lock: false,
             has_locking_clause: false,
         }
     }

@@ -12,7 +12,7 @@ use shardline_transaction::Mode;
 use super::Binder;
 use super::locking::{Marks, with_marks};
 use crate::catalog::Schema;
-use crate::plan::{Clause, Expr, Intent, Op, Operator, Pace, Plan, Slot};
+use crate::plan::{Clause, Edge, Expr, Intent, Op, Operator, Pace, Plan, Slot, WindowFunction};
 use crate::system::Builtin;
 
 /// One that writes in its `WITH` is run to its end at once.
@@ -84,6 +84,16 @@ impl Binder<'_> {
             });
     }
 
+    /// Takes the plan of a query of `WITH` that has been read before.
+    pub(super) fn note_reread_locks(&mut self, plan: &Plan) {
+        let queries = self.marked_queries.as_deref().unwrap_or_default();
+        self.has_reread_lock |= plan.contains(&|it| match &it.operator {
+            Operator::Scan(scan) => scan.clause.is_some(),
+            Operator::CommonTable(slot) => queries.contains(slot),
+            _ => false,
+        });
+    }
+
     /// Has a plan's rows carry their marks. Returns those.
     fn add_marks(&self, plan: &mut Plan) -> Option<Vec<Expr>> {
         let marks = Marks::ToRecheck(self.marked_queries.as_ref()?);
@@ -105,7 +115,27 @@ impl Binder<'_> {
 
     /// Has the rows of a query's `FROM` carry their marks. Returns an array of the [`Pace`] and those,
     /// if there are any.
-    pub(super) fn mark_for_recheck(&self, select: &SelectStmt, plan: &mut Plan) -> Option<Expr> {
+    pub(super) fn mark_for_recheck(
+        &self,
+        select: &SelectStmt,
+        plan: &mut Plan,
+        exprs: &[&mut Expr],
+    ) -> Option<Expr> {
+        let (mut has_window, mut takes_all) = (false, false);
+        for expr in exprs {
+            expr.visit(&mut |part| {
+                if let Expr::Apply(Op::Window(call), _) = part {
+                    let (window, keys) = &**call;
+                    let is_whole = matches!(window.function, WindowFunction::Aggregate(_))
+                        && !matches!(window.frame[1], Edge::Rows(_));
+                    has_window = true;
+                    takes_all |= is_whole || !keys.is_empty();
+                }
+            });
+        }
+        if has_window && !select.locking_clause().is_empty() {
+            return None;
+        }
         let repeats = |it: &Plan| {
             matches!(
                 it.operator,
@@ -113,6 +143,13 @@ impl Binder<'_> {
             )
         };
         let pace = match select.sort_clause().is_empty() {
+            _ if takes_all => Pace::AtFirstFetch,
+            // To leave a row out would change what a window gives for the others. And a query of
+            // `WITH` locks a row only for the first of its readers.
+            true if has_window || self.has_reread_lock => match self.inner_sort_pace {
+                Some(Pace::AtFirstFetch) => Pace::AtFirstFetch,
+                _ => Pace::ByFirstResult,
+            },
             true if !plan.contains(&repeats) => self.inner_sort_pace.unwrap_or(Pace::AtItsFetch),
             // PostgreSQL does not sort what is in order already.
             false if !self.has_sorted_lock => Pace::AtFirstFetch,

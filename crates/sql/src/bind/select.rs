@@ -53,7 +53,7 @@ impl Binder<'_> {
         }
         self.with(select.with_clause(), |binder| {
             binder.level().has_rows = !select.from_clause().is_empty();
-            let rows = match select.op {
+            let mut rows = match select.op {
                 SetOperation::SETOP_NONE if select.values_lists().is_empty() => {
                     return binder.select(select, expected, is_fetched);
                 }
@@ -66,7 +66,14 @@ impl Binder<'_> {
             binder.level().names = names.collect();
             binder.level().clause = Some("ORDER BY");
             let arrangement = binder.arrangement(select, &targets)?;
-            Ok(binder.arrange(rows.plan, targets, arrangement, Vec::new()))
+            let rechecked =
+                is_fetched.then(|| binder.mark_for_recheck(select, &mut rows.plan, &[])).flatten();
+            Ok(match rechecked {
+                Some(marks) => {
+                    binder.arrange_and_recheck(rows.plan, (targets, marks), arrangement, Vec::new())
+                }
+                None => binder.arrange(rows.plan, targets, arrangement, Vec::new()),
+            })
         })
     }
 
@@ -143,9 +150,9 @@ impl Binder<'_> {
         if !marks.is_empty() && (is_combined || exprs.iter().any(|expr| has_window(expr))) {
             refuse!("SKIP LOCKED over rows that are grouped or combined");
         }
-        let is_one_for_one = !is_combined && !exprs.iter().any(|it| has_window(it) || has_set(it));
+        let is_one_for_one = !is_combined && !exprs.iter().any(|it| has_set(it));
         let rechecked = (is_fetched && is_one_for_one)
-            .then(|| self.mark_for_recheck(select, &mut plan))
+            .then(|| self.mark_for_recheck(select, &mut plan, &exprs))
             .flatten();
         if is_grouped || is_aggregated {
             let count = keys.len();
@@ -206,11 +213,21 @@ impl Binder<'_> {
             let rows = self.arrange(plan, targets, arrangement, marks);
             return Ok(Rows { plan: self.pin_outputs(rows.plan, &pinned), ..rows });
         };
+        Ok(self.arrange_and_recheck(plan, (targets, rechecked), arrangement, marks))
+    }
+
+    fn arrange_and_recheck(
+        &mut self,
+        plan: Plan,
+        (mut targets, rechecked): (Targets, Expr),
+        arrangement: Arrangement,
+        marks: Vec<usize>,
+    ) -> Rows {
         targets.push((String::new(), Typed::new(rechecked, Type::TEXT)));
         let Rows { plan, mut columns } = self.arrange(plan, targets, arrangement, marks);
         columns.pop();
         self.declared.pop();
-        Ok(Rows { plan: self.recheck(plan), columns })
+        Rows { plan: self.recheck(plan), columns }
     }
 
     /// Equal expressions are later taken for one. This marks those volatile targets that PostgreSQL

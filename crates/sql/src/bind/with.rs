@@ -56,6 +56,7 @@ pub struct CommonTable {
     rows: Option<Rows>,
     /// While its own query is being bound under `RECURSIVE`, whether that may name it.
     recursion: Option<Recursion>,
+    is_read: bool,
 }
 
 #[derive(Clone, Copy, PartialEq)]
@@ -94,11 +95,17 @@ impl Binder<'_> {
                     name: it.ctename().unwrap_or_default().into(),
                     rows: None,
                     recursion: Some(Recursion::Later),
+                    is_read: false,
                 }));
                 let (rows, query, may_move) = binder.define(table, clause)?;
                 binder.common_tables.truncate(known);
                 let rows = rows.map(|rows| binder.with_domains(rows));
-                binder.common_tables.push(CommonTable { name: name.into(), rows, recursion: None });
+                binder.common_tables.push(CommonTable {
+                    name: name.into(),
+                    rows,
+                    recursion: None,
+                    is_read: false,
+                });
                 queries.push(query.map(|query| (query, may_move)));
             }
             Ok((bind(binder)?, queries))
@@ -135,7 +142,11 @@ impl Binder<'_> {
         if table.rows.is_none() {
             bail!(FEATURE_NOT_SUPPORTED, "WITH query \"{name}\" does not have a RETURNING clause");
         }
-        Ok(table.rows.clone())
+        let rows = table.rows.clone();
+        if std::mem::replace(&mut table.is_read, true) {
+            rows.iter().for_each(|rows| self.note_reread_locks(&rows.plan));
+        }
+        Ok(rows)
     }
 
     /// Binds a part of a query that may not name a recursive query around it, if `place` is given.
@@ -218,7 +229,12 @@ impl Binder<'_> {
     /// `None` for a `UNION` that does not refer to itself.
     fn recursion(&mut self, table: &CommonTableExpr, select: &SelectStmt) -> Result<Option<Rows>> {
         let name = table.ctename().unwrap_or_default();
-        let itself = |rows, state| CommonTable { name: name.into(), rows, recursion: Some(state) };
+        let itself = |rows, state| CommonTable {
+            name: name.into(),
+            rows,
+            recursion: Some(state),
+            is_read: false,
+        };
         let (SetOperation::SETOP_UNION, Some(seed), Some(step)) =
             (select.op, select.larg(), select.rarg())
         else {

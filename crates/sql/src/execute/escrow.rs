@@ -3,7 +3,7 @@
 //! Escrow only ever says yes. If anything is out of the ordinary, or a claim is refused, the caller
 //! takes an exclusive lock and goes by the exact value; so every error and every zero comes from that.
 
-use shardline_transaction::{Claim, Mode};
+use shardline_transaction::{Claim, CommandId, Mode};
 use shardline_value::{Kind, Type, Value};
 use smallvec::SmallVec;
 
@@ -45,6 +45,14 @@ impl Run {
         };
         relation.decode(key, &stored, wanted, row);
         Ok(match (Claimant { frame, relation, row }).claims(escrow, guards) {
+            // Adding 0 records no write, which a cursor that has locked the row must see.
+            Some(claims)
+                if claims.iter().all(|it| it.delta == 0)
+                    && self.txn.command() != CommandId::default()
+                    && self.txn.is_exclusive(space, key) =>
+            {
+                Tried::Refused
+            }
             Some(claims) if self.txn.claim(space, key, &claims) => {
                 if relation.published.contains(&Operation::Update) {
                     self.publish_addition(relation, key, &claims)?;

@@ -227,6 +227,14 @@ impl Txn {
         assert_ne!(is_locked, Ok(None), "a write needs its lock");
     }
 
+    /// Whether it already has an exclusive lock on a row. A run on copies of rows cannot tell.
+    pub fn is_exclusive(&self, space: Space, key: &[u8]) -> bool {
+        let key = Key::new(space, key);
+        !self.is_shadow()
+            && self.with_primary(|primary, _| primary.locks.is_exclusive(self.attempt, &key))
+                == Ok(true)
+    }
+
     /// Makes all the claims or none, on a row just read under `Escrow`, or under `KeyShare` if they
     /// add nothing. On false, `get` it under a stronger lock and go by its exact value.
     pub fn claim(&self, space: Space, key: &[u8], claims: &[Claim]) -> bool {

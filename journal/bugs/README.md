@@ -343,6 +343,7 @@ over a function that writes, and a binary array whose lower bound is not 1, unle
 - [Expiry's search of an outbox could skip changes after a failover](expiry-skips-changes-after-a-failover.md)
 - [A detached table's partitions kept its former parent's triggers](a-detached-tables-partitions-keep-triggers.md)
 - [`CREATE OR REPLACE TRIGGER` did not replace a partition's own trigger](a-parents-trigger-does-not-replace-a-partitions.md)
+- [Valid assignments of rows raised errors that a handler caught](sql-rows-that-were-not-assigned.md)
 - [A partition's row was not taken for its parent's](sql-a-partitions-row-is-not-its-parents.md)
 - [Dropping one of two equal foreign keys ended both in the partitions](equal-foreign-keys-share-a-copy.md)
 - [A row that expiry moved to another partition was twice in the archive](expiry-leaves-a-moved-row-twice.md)

@@ -2,7 +2,7 @@
 
 ## How it showed
 A trigger on a partitioned table passed `NEW` to a function that takes that table's row. Each write failed with `42883`, as in 0.2. PostgreSQL runs it.
-Worse, `NEW::parent` went by position, and so swapped fields if the partition had its columns in another order. So did the result of a function in SQL.
+Worse, `NEW::parent` went by position, and so swapped fields if the partition had its columns in another order. So did the result of a function in SQL, and a `UNION` or `coalesce` of the two rows.
 
 ## Cause
 `NEW` has the partition's type, and nothing converted that to the parent's.

@@ -431,7 +431,7 @@ impl<'a> Binder<'a> {
     /// Casts values to the one type that suits them all. That has a domain if they all have it.
     fn unify(&mut self, construct: &str, values: Vec<Typed>) -> Result<(Vec<Expr>, Type)> {
         let types: Vec<Type> = values.iter().map(|value| value.ty).collect();
-        let common = shardline_value::common_type(construct, &types)?;
+        let common = self.common_type(construct, &types)?;
         let shared = values.first().map(Typed::declared).filter(|&first| {
             first.without_domain() == common && values.iter().all(|it| it.declared() == first)
         });

@@ -200,6 +200,44 @@ impl Binder<'_> {
         Ok(())
     }
 
+    /// The type that some values are brought to. A partition's row gives way to its parent's.
+    pub(super) fn common_type(&self, construct: &str, types: &[Type]) -> Result<Type> {
+        let (common, schema) =
+            (shardline_value::common_type(construct, types)?, &self.database.schema);
+        if common != Type::RECORD {
+            return Ok(common);
+        }
+        let mut known = types.iter().copied().filter(|&it| it != Type::UNKNOWN);
+        let higher = |a, b| if schema.is_row_of_partition(a, b) { b } else { a };
+        let top = known.clone().reduce(higher).unwrap_or(common);
+        Ok(if known.all(|it| it == top || schema.is_row_of_partition(it, top)) {
+            top
+        } else {
+            common
+        })
+    }
+
+    /// As PL/pgSQL fills a composite variable: fields that are lacking are NULL, and others are dropped.
+    pub fn filled(&mut self, mut values: Vec<Typed>, ty: Type) -> Result<Expr> {
+        let width = self.row_type(ty.base())?.map_or(0, |it| it.len());
+        values.resize(width, Typed::new(Expr::NULL, Type::UNKNOWN));
+        self.composite(values, ty, Binder::convert)
+    }
+
+    /// Converts a value for a variable, or for a field of one.
+    pub fn convert_to_store(&mut self, value: Typed, to: Type) -> Result<Expr> {
+        match (self.row_type(value.ty)?, self.row_type(to.base())?) {
+            (Some(own), Some(wanted))
+                if to.kind() == Kind::Composite && own.len() != wanted.len() =>
+            {
+                let fields = values(self.fields_of(value.clone())?);
+                let row = unless_null(value.expr, self.filled(fields, to)?);
+                self.constrain(row, to)
+            }
+            _ => self.convert(value, to),
+        }
+    }
+
     /// A partition's row as its parent's. Their columns may be in different orders.
     pub(super) fn as_parent_row(&mut self, row: Typed, parent: Type) -> Result<Expr> {
         let mut shared = Shared::default();

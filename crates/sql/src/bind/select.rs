@@ -3,7 +3,7 @@
 use pg_raw_parse::nodes::{ResTarget, SelectStmt, SortBy};
 use pg_raw_parse::raw::{LimitOption, SetOperation, SortByDir, SortByNulls};
 use pg_raw_parse::{ConstValue, Node};
-use shardline_value::{Coercion, Result, Type, common_type};
+use shardline_value::{Coercion, Result, Type};
 
 use super::expression::column_name;
 use super::grouping::{group, has_aggregate};
@@ -367,8 +367,16 @@ impl Binder<'_> {
 
     /// The values in a list, in which `record.*` stands for several.
     pub(super) fn list(&mut self, clause: &'static str, node: Node) -> Result<Vec<Option<Typed>>> {
+        self.values_of(clause, tree::members(node))
+    }
+
+    pub(super) fn values_of<'n>(
+        &mut self,
+        clause: &'static str,
+        nodes: impl IntoIterator<Item = Node<'n>>,
+    ) -> Result<Vec<Option<Typed>>> {
         let mut values = Vec::new();
-        for node in tree::members(node) {
+        for node in nodes {
             match (node, self.star(node)?) {
                 (Node::SetToDefault(_), _) => values.push(None),
                 (_, Some(fields)) => {
@@ -427,7 +435,10 @@ impl Binder<'_> {
             bail!(SYNTAX_ERROR, "each {name} query must have the same number of columns");
         }
         let columns = left.columns.iter().zip(&right.columns).map(|(left, right)| {
-            Ok(Column { name: left.name.clone(), ty: common_type(name, &[left.ty, right.ty])? })
+            Ok(Column {
+                name: left.name.clone(),
+                ty: self.common_type(name, &[left.ty, right.ty])?,
+            })
         });
         let columns = columns.collect::<Result<Vec<_>>>()?;
         self.settle_strings(select.larg(), &left, &columns)?;

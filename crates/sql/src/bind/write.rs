@@ -143,7 +143,7 @@ impl Binder<'_> {
         table: &Target,
         list: impl IntoIterator<Item = &'n ResTarget>,
     ) -> Result<Vec<(usize, Expr)>> {
-        let mut assignments: Vec<(usize, Expr)> = Vec::new();
+        let (mut assignments, mut row) = (Vec::<(usize, Expr)>::new(), Vec::new());
         for target in list {
             if !target.indirection().is_empty() {
                 self.assign_part(table, target, &mut assignments)?;
@@ -154,13 +154,20 @@ impl Binder<'_> {
             if assignments.iter().any(|(assigned, _)| *assigned == position) {
                 bail!(SYNTAX_ERROR, "multiple assignments to same column \"{}\"", column.name);
             }
-            let node = match target.val() {
+            // `None` stands for `DEFAULT`.
+            let value = match target.val() {
                 Node::MultiAssignRef(several) => match several.source() {
-                    Node::RowExpr(row) if row.args().len() == several.ncolumns as usize => {
-                        row.args().get(several.colno as usize - 1).unwrap_or(Node::None)
-                    }
-                    Node::RowExpr(_) => {
-                        bail!(SYNTAX_ERROR, "number of columns does not match number of values")
+                    Node::RowExpr(written) => {
+                        if several.colno == 1 {
+                            row = self.values_of("UPDATE", written.args())?;
+                        }
+                        if row.len() != several.ncolumns as usize {
+                            bail!(
+                                SYNTAX_ERROR,
+                                "number of columns does not match number of values"
+                            );
+                        }
+                        row[several.colno as usize - 1].take()
                     }
                     Node::SubLink(link) => {
                         let value =
@@ -173,21 +180,17 @@ impl Binder<'_> {
                         "source for a multiple-column UPDATE item must be a sub-SELECT or ROW() expression"
                     ),
                 },
-                node => node,
+                Node::SetToDefault(_) => None,
+                node => Some(self.in_clause("UPDATE", node)?),
             };
-            let value = match node {
+            let value = match value {
                 // As in PostgreSQL, it means the view's own default.
-                Node::SetToDefault(_) if table.relations.len() > 1 && !column.is_generated() => {
-                    Expr::NULL
-                }
-                Node::SetToDefault(_) => self.default_of(column)?,
+                None if table.relations.len() > 1 && !column.is_generated() => Expr::NULL,
+                None => self.default_of(column)?,
                 _ if column.identity == Some(Identity::Always) || column.is_generated() => {
                     return Err(only_default(column));
                 }
-                node => {
-                    let value = self.in_clause("UPDATE", node)?;
-                    self.assigned(value, column)?
-                }
+                Some(value) => self.assigned(value, column)?,
             };
             assignments.push((position, value));
         }

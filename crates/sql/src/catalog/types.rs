@@ -220,6 +220,27 @@ impl Schema {
         }
     }
 
+    /// The table, view or composite type that `%ROWTYPE` or `%TYPE` names.
+    pub fn fielded_named(&self, name: QualifiedName) -> Result<Oid> {
+        self.check_namespace(name)?;
+        let is_composite = |id: &Oid| {
+            self.types.get(id).is_some_and(|it| matches!(it.body, TypeBody::Composite(_)))
+        };
+        match self.find_type(name).filter(is_composite) {
+            Some(id) => self.check_unsteered(name, id).map(|()| id),
+            None => self.relation_named(name),
+        }
+    }
+
+    pub fn type_of_field(&self, id: Oid, name: &str) -> Result<Type> {
+        if !self.views.contains_key(&id) && !self.types.contains_key(&id) {
+            let table = self.table(id)?;
+            return Ok(table.columns[table.column_named(name)?].ty);
+        }
+        let field = self.fields_of(id)?.iter().find(|it| it.name == name).map(|it| it.ty);
+        field.ok_or_else(|| error!(UNDEFINED_COLUMN, "column \"{name}\" does not exist"))
+    }
+
     /// The domain that a type is, and then those beneath it.
     pub fn domains_of(&self, ty: Type) -> impl Iterator<Item = (Oid, &Domain)> {
         let domain = |ty: Type| match self.types.get(&Oid(ty.domain()?))? {

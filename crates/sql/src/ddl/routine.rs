@@ -316,8 +316,8 @@ impl Editor<'_> {
         }
         match name.filter(|name| name.pct_type).map(tree::type_name_parts).as_deref() {
             Some([table @ .., column]) => {
-                let table = self.schema.table_named(QualifiedName::new(table)?)?;
-                Ok(table.columns[table.column_named(column)?].ty.as_parameter())
+                let id = self.schema.fielded_named(QualifiedName::new(table)?)?;
+                Ok(self.schema.type_of_field(id, column)?.as_parameter())
             }
             _ => self.schema.resolve_type(name).map(Type::as_parameter),
         }

@@ -262,11 +262,17 @@ fn shape_of<'v>(
     };
     match (&names[..], suffix.as_deref()) {
         (["record"], None) => Ok((Shape::Record(None), None)),
-        (table, Some("rowtype")) => row_of(table),
+        (name, Some("rowtype")) => match schema.fielded_named(QualifiedName::new(name)?)? {
+            id if schema.types.contains_key(&id) => {
+                declared_by.push(id);
+                Ok((Shape::Scalar(Type::composite(id.0)), None))
+            }
+            _ => row_of(name),
+        },
         ([table @ .., column], Some("type")) if !table.is_empty() => {
-            let table = schema.table_named(QualifiedName::new(table)?)?;
-            declared_by.push(table.id);
-            Ok((Shape::Scalar(table.columns[table.column_named(column)?].ty), None))
+            let id = schema.fielded_named(QualifiedName::new(table)?)?;
+            declared_by.push(id);
+            Ok((Shape::Scalar(schema.type_of_field(id, column)?), None))
         }
         ([name], Some("type")) => {
             let variable = scope.rev().find(|variable| variable.name == *name);
@@ -497,6 +503,13 @@ impl<'a> Compiler<'a> {
                     rows.columns.pop();
                 } else if fragment.has_elements && targets.len() > 1 {
                     rows = binder.spread_columns(rows)?;
+                } else if let [Target { slot, field: None }] = targets[..]
+                    && let Shape::Scalar(ty) = self.variables[slot.0].shape
+                    && (fragment.is_whole || fragment.has_elements)
+                    && is_one_string(&rows.columns, ty)
+                {
+                    rows = converted(&mut binder, rows, &[ty.without_domain()])?;
+                    rows.columns[0].ty = ty.without_domain();
                 }
                 stores = self.stores(&mut binder, targets, &rows)?;
                 let slot = targets[0].slot;
@@ -765,10 +778,17 @@ pub(super) fn stores(
         let variable = &variables[slot.0];
         let is_unstored = variable.name != "new"
             && variable.row_type.is_some_and(|it| binder.is_relation_row(it));
-        let mut column = |position, ty| binder.convert(output(position), ty);
+        let mut column = |position, ty| binder.convert_to_store(output(position), ty);
         let value = match (&variable.shape, field) {
-            (&Shape::Scalar(ty), None) if targets.len() == 1 && is_packed(columns, ty) => {
-                let row = packed(binder, columns, ty)?;
+            (&Shape::Scalar(ty), None)
+                if targets.len() == 1 && (is_packed(columns, ty) || is_one_string(columns, ty)) =>
+            {
+                let row = match ty.kind() {
+                    Kind::Composite => {
+                        binder.filled((0..columns.len()).map(output).collect(), ty)?
+                    }
+                    _ => packed(binder, columns, ty)?,
+                };
                 binder.constrain(row, ty)?
             }
             (&Shape::Scalar(ty), Some(name)) if ty.is_row() => {
@@ -810,4 +830,9 @@ pub(super) fn stores(
         Ok((*slot, value))
     });
     stores.collect()
+}
+
+/// An assignment reads such a string as a whole row, but a query puts it into the first field.
+fn is_one_string(columns: &[Column], target: Type) -> bool {
+    target.kind() == Kind::Composite && matches!(columns, [only] if only.ty.is_string())
 }

@@ -321,13 +321,13 @@ over a function that writes, and a binary array whose lower bound is not 1, unle
 - [Two stalls passed for lock queues](two-stalls-passed-for-lock-queues.md)
 - [A lossy backup that had taken over kept its partition, and a distant backup filled very slowly](a-lossy-backup-that-takes-over-keeps-its-partition.md)
 - [A cluster that was short of CPU kept a slow machine](promises-39-a-starved-cluster-keeps-a-slow-machine.md)
-- [A cluster that is very short of CPU keeps a lossy machine (open)](promises-39-a-very-starved-cluster-keeps-a-lossy-machine.md)
+- [A cluster that was very short of CPU kept a lossy machine](promises-39-a-very-starved-cluster-keeps-a-lossy-machine.md)
 - [A slow node's `NOTIFY` is aborted with no failover](a-slow-nodes-notify-is-aborted.md)
 - [A move waits for a change of schema that waits for an idle block](a-move-waits-for-an-idle-blocks-waiter.md)
 - [A drained node's last commit fails a report](a-drained-nodes-last-commit-fails-a-report.md)
 - [A report waits twice for one failure](a-report-waits-twice-for-one-failure.md)
 - [An index on a value from a hot row makes payments queue (open)](promises-54-an-index-on-a-hot-value-makes-a-queue.md)
-- [Packet loss everywhere nearly stops the cluster](promises-39-loss-everywhere-stops-the-cluster.md)
+- [Packet loss everywhere nearly stopped the cluster (partly open)](promises-39-loss-everywhere-stops-the-cluster.md)
 - [The feed's order contradicted a reader](the-feed-contradicts-a-reader.md)
 - [A slot was lost through no fault of its own](a-slot-is-lost-to-other-writers.md)
 - [A big transaction was refused for the sake of slots that do not read its tables](a-big-transaction-that-no-slot-reads-is-refused.md)

@@ -1,4 +1,4 @@
-# A cluster that is very short of CPU keeps a lossy machine (open)
+# A cluster that was very short of CPU kept a lossy machine
 
 ## How it showed
 
@@ -15,16 +15,27 @@ Well before that, nearly every ping would have to be late, and under loss only s
 As the run began, the nodes logged RTTs of 29 to 47 ms and syncs of 7 to 18 ms. They log none later. A disk's stalls are capped at 500 ms, and the slow disk of that run was failed over.
 The test of the earlier fix starves its nodes far less, and delays every packet by 400 ms.
 
-The plan `three` broke the promise otherwise. Its lossy node was failed over as slow after 2.4 s, and still the checker's load waited 4.1 s. That load contends with the lossy node's
+## Fix
+
+RTTs cannot tell a peer's lost packets from its wait for a processor, but retransmissions can. On four cores beside 24 busy loops, the lossy machine's links resent about 15% of their segments, and the others under 1%.
+
+Every 200 ms a node asks the kernel what each link has sent and resent. A path is lossy if that passes 3% over about 2 s, in more spells than one stall can cause.
+A starved node takes a machine to lag if its path is lossy while at least half of its paths are clean. So neither the lossy machine nor loss everywhere deposes anybody.
+Under that starvation the lossy node's partitions were failed over within 2 s, in two runs of two.
+
+A lower limit on RTTs was not tried: it would also fail over nodes that are only starved.
+
+## What is left
+
+In the plan `three` a lossy node was failed over as slow after 2.4 s, and still the checker's load waited 4.1 s. That load contends with the lossy node's
 own clients, whose transactions a starved cluster does not preempt. That is the likely cause, but the records cannot show it.
 
-## Why it is open
-
-No change was tried. A lower limit or a higher cap would also fail over nodes that are only starved, which costs open blocks `40001`. That happens already: in `neighbours`, with no fault
-at all, that run counted 91 failovers. RTTs cannot tell a peer's lost packets from its wait for a processor. A node's share of retransmissions could,
-and [loss everywhere](promises-39-loss-everywhere-stops-the-cluster.md) needs the same measure.
+Nodes that are only starved are still failed over at times, as some count as healthy for a moment: 91 times in one run of `neighbours`, and about 150 times as a starved cluster started.
 
 ## Test
 
-`tests/known-issues/cases/slow-a-starved-cluster-keeps-a-lossy-machine.py` plays the act on four cores, beside 24 busy loops. At c5325f7, 10 of the node's 25 or so
-partitions were failed over in 5 s, and the wait broke its promise. Without the loops, and on all cores, the case passed. Each was run once.
+`a_starved_cluster_does_without_a_lossy_machine_unless_all_are_lossy`, in `replication/tests/versions/slow_links.rs`, which was seen to fail without the fix. The simulator's links report no retransmissions.
+
+## Cost
+
+Five system calls a second for each link in use. No format or message changed.

@@ -303,6 +303,14 @@ impl Replication {
         self.cx.release_gated();
     }
 
+    /// Takes how many segments the transport has sent to a node since the last call, and how many of
+    /// those were retransmissions.
+    pub fn on_segments(&mut self, to: NodeId, sent: u32, resent: u32) {
+        if let Some(member) = self.cx.directory.members().get(&to) {
+            self.cx.monitor.on_segments(&member.profile.machine, sent, resent, self.cx.now);
+        }
+    }
+
     pub fn set_cpu_steal(&mut self, share: f32) {
         self.cx.monitor.cpu_steal = share.clamp(0.0, 1.0);
     }

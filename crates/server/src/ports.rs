@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, VecDeque};
 use std::io;
 use std::net::{IpAddr, SocketAddr, TcpListener};
-use std::os::fd::{AsFd, AsRawFd};
+use std::os::fd::{AsFd, AsRawFd, RawFd};
 use std::pin::pin;
 use std::time::{Duration, Instant};
 
@@ -46,6 +46,34 @@ pub fn listen(address: SocketAddr) -> anyhow::Result<TcpListener> {
 pub fn send_without_pacing(socket: impl AsFd) {
     if tcp_congestion(&socket).is_ok_and(|name| name.starts_with("bbr")) {
         _ = set_tcp_congestion(&socket, "cubic").or_else(|_| set_tcp_congestion(&socket, "reno"));
+    }
+}
+
+/// How many segments of data a connection has sent, and how many of those were retransmissions.
+#[expect(unsafe_code, reason = "rustix does not offer TCP_INFO")]
+pub fn segments(socket: RawFd) -> Option<(u32, u32)> {
+    // Where the kernel's `tcp_info` has `tcpi_data_segs_out` and `tcpi_total_retrans`.
+    const SENT: usize = 39;
+    const RESENT: usize = 25;
+    let mut info = [0u32; SENT + 1];
+    let mut length = size_of_val(&info) as libc::socklen_t;
+    let (level, name, into) = (libc::IPPROTO_TCP, libc::TCP_INFO, info.as_mut_ptr().cast());
+    // SAFETY: the kernel writes at most `length` bytes, and any bytes make valid numbers.
+    let status = unsafe { libc::getsockopt(socket, level, name, into, &mut length) };
+    (status == 0 && length as usize == size_of_val(&info)).then_some((info[SENT], info[RESENT]))
+}
+
+/// TCP waits 200 ms to send a lost packet again, and doubles that, while commits hold their locks.
+/// This makes it just longer than a peer may delay its acknowledgement, where the kernel allows.
+#[expect(unsafe_code, reason = "rustix does not offer these options")]
+pub fn resend_early(socket: RawFd) {
+    /// Since Linux 6.15.
+    const TCP_RTO_MIN_US: libc::c_int = 45;
+    for (name, value) in [(TCP_RTO_MIN_US, 50_000), (libc::TCP_THIN_LINEAR_TIMEOUTS, 1)] {
+        let value: &libc::c_int = &value;
+        let (from, length) = (std::ptr::from_ref(value).cast(), size_of_val(value) as _);
+        // SAFETY: the kernel only reads `length` bytes.
+        unsafe { libc::setsockopt(socket, libc::IPPROTO_TCP, name, from, length) };
     }
 }
 
@@ -198,4 +226,24 @@ pub fn raise_file_limit() {
     let Rlimit { maximum, .. } = getrlimit(Resource::Nofile);
     // If the system refuses, `accept` reports the shortage when it comes.
     let _ = setrlimit(Resource::Nofile, Rlimit { current: maximum, maximum });
+}
+
+#[cfg(test)]
+mod tests {
+    use std::io::{Read, Write};
+
+    use super::*;
+
+    #[test]
+    fn a_connection_tells_how_many_segments_it_has_sent() {
+        let listener = TcpListener::bind("127.0.0.1:0").unwrap();
+        let mut caller = std::net::TcpStream::connect(listener.local_addr().unwrap()).unwrap();
+        let (mut callee, _) = listener.accept().unwrap();
+        for _ in 0..3 {
+            caller.write_all(&[0]).unwrap();
+            callee.read_exact(&mut [0]).unwrap();
+        }
+        let (sent, resent) = segments(caller.as_raw_fd()).unwrap();
+        assert_eq!(sent - resent, 3);
+    }
 }

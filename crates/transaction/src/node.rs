@@ -298,6 +298,11 @@ impl Node {
         self.shared.state().replication.link_broken(node);
     }
 
+    /// See [`Replication::on_segments`].
+    pub fn on_segments(&self, to: NodeId, sent: u32, resent: u32) {
+        self.shared.state().replication.on_segments(to, sent, resent);
+    }
+
     /// The write that holds the last of what has been logged so far.
     pub fn log_horizon(&self) -> WriteNumber {
         self.shared.state().replication.log_horizon()

@@ -7,7 +7,8 @@
 //! degradation: moving the work would only overload the next node.
 //!
 //! Where all are short of CPU, nobody is healthy. So such a node compares for itself, and acts on a
-//! peer whose disk or network *lags* far behind its own.
+//! peer whose disk or network *lags* far behind its own. RTTs cannot tell lost packets from a wait
+//! for a processor, so it also goes by what TCP has had to send again.
 
 use std::time::Duration;
 
@@ -32,6 +33,12 @@ const BUSY: u32 = 8;
 /// this long after, since it soon has no work that would show it.
 const LAG_FACTOR: u32 = 2;
 const LAG_HOLD_DOWN: Duration = FAILOVER.saturating_mul(4);
+
+/// A path is lossy if more than this share of its segments is sent again, in more spells than one stall
+/// can account for. It is clean below half of that share.
+const LOSSY: f32 = 0.03;
+const FEW_SPELLS: f32 = 3.0;
+const LOSS_MEMORY: Duration = FAILOVER.saturating_mul(2);
 
 /// The time constant of the moving averages. The disk's is longer, since healthy disks have slow
 /// spells.
@@ -82,6 +89,38 @@ struct Path {
     /// How long the oldest write there has waited, by its pongs.
     stalls: Average,
     lags_until: Time,
+    loss: Loss,
+}
+
+/// Counts of a path's segments, which fade with time.
+#[derive(Default)]
+struct Loss {
+    sent: f32,
+    resent: f32,
+    /// Runs of retransmissions, each of which ends at the first count after a pong.
+    spells: f32,
+    is_in_spell: bool,
+    at: Time,
+}
+
+impl Loss {
+    fn add(&mut self, sent: u32, resent: u32, answered_at: Time, now: Time) {
+        let kept = (1.0 - (now - self.at).div_duration_f32(LOSS_MEMORY)).max(0.0);
+        self.is_in_spell |= resent > 0;
+        let has_ended = answered_at > self.at && std::mem::take(&mut self.is_in_spell);
+        self.sent = self.sent * kept + sent as f32;
+        self.resent = self.resent * kept + resent as f32;
+        self.spells = self.spells * kept + f32::from(has_ended);
+        self.at = now;
+    }
+
+    fn is_high(&self) -> bool {
+        self.resent > LOSSY * self.sent && self.spells > FEW_SPELLS
+    }
+
+    fn is_low(&self) -> bool {
+        self.resent < LOSSY / 2.0 * self.sent
+    }
 }
 
 impl Path {
@@ -178,6 +217,33 @@ impl HealthMonitor {
         }
     }
 
+    /// Takes how many segments have gone to a machine since the last call, and how many of them again.
+    pub fn on_segments(&mut self, machine: &str, sent: u32, resent: u32, now: Time) {
+        let Some(path) = self.paths.get_mut(machine) else { return };
+        path.loss.add(sent, resent, path.excess.at, now);
+        // If most other paths lose packets too, the fault is at this end, or everywhere.
+        if path.loss.is_high()
+            && self.is_short_of_cpu()
+            && let (clean @ 1.., used) = self.count_paths(Loss::is_low, now)
+            && 2 * clean >= used
+        {
+            self.paths.get_mut(machine).expect("it was there").lags_until = now + LAG_HOLD_DOWN;
+        }
+    }
+
+    /// How many of the paths in use are so, and how many are in use.
+    fn count_paths(&self, is_so: impl Fn(&Loss) -> bool, now: Time) -> (usize, usize) {
+        let is_used = |path: &&Path| now - path.loss.at.min(path.excess.at) < FAILOVER;
+        let used = self.paths.values().filter(|path| path.loss.sent > 0.0).filter(is_used);
+        (used.clone().filter(|path| is_so(&path.loss)).count(), used.count())
+    }
+
+    /// With only one such path, either end may be to blame.
+    fn are_most_paths(&self, is_so: impl Fn(&Loss) -> bool, now: Time) -> bool {
+        let (count, used) = self.count_paths(is_so, now);
+        count > 1 && 2 * count > used
+    }
+
     /// Whether to ping a few machines just to get RTT samples.
     pub fn wants_rtts(&self, now: Time) -> bool {
         let lags = |path: &Path| {
@@ -234,6 +300,7 @@ impl HealthMonitor {
             excess,
             stalls: Average { value: Duration::ZERO, at: now },
             lags_until: Time::default(),
+            loss: Loss::default(),
         });
         path.node = node;
         if now - path.excess.at >= FAILOVER + took {
@@ -295,15 +362,29 @@ impl HealthMonitor {
         let [syncs, rtts, stolen, late] =
             [self.syncs, self.rtts, self.stolen, self.lateness].map(|average| average.value);
         let busy = BUSY * late;
-        self.health = if syncs > SLOW_SYNC + busy || rtts > SLOW_RTT + busy || stolen > SLOW_STEAL {
+        let is_lossy = self.are_most_paths(Loss::is_high, now);
+        let is_still_lossy =
+            self.was_recently_degraded(now) && self.are_most_paths(|loss| !loss.is_low(), now);
+        self.health = if is_lossy
+            || syncs > SLOW_SYNC + busy
+            || rtts > SLOW_RTT + busy
+            || stolen > SLOW_STEAL
+        {
             if !self.was_recently_degraded(now) {
-                tracing::warn!(?syncs, ?rtts, ?stolen, "this node's disk, network or CPU is slow");
+                tracing::warn!(
+                    ?syncs,
+                    ?rtts,
+                    ?stolen,
+                    is_lossy,
+                    "this node's disk, network or CPU is slow"
+                );
             }
             self.degraded_at = Some(now);
             Health::Degraded
         } else if syncs < SLOW_SYNC / HYSTERESIS
             && rtts < SLOW_RTT / HYSTERESIS
             && stolen < SLOW_STEAL / HYSTERESIS
+            && !is_still_lossy
         {
             Health::Healthy
         } else {
@@ -375,6 +456,36 @@ mod tests {
         assert!(!monitor.is_network_degraded());
         after(&mut monitor, 100, [35, 35], 0);
         assert!(monitor.is_network_degraded());
+    }
+
+    /// The worst health over some heartbeats, in each of which both paths resend so much.
+    fn worst_with(monitor: &mut HealthMonitor, beats: u32, resent: u32, answers: bool) -> Health {
+        let mut worst = Health::Healthy;
+        for _ in 0..beats {
+            let now = monitor.lateness.at + Duration::from_millis(100);
+            if answers {
+                after(monitor, 1, [1, 1], 0);
+            }
+            for machine in ["left", "right"] {
+                monitor.on_segments(machine, 10, resent, now);
+            }
+            monitor.tick(Duration::ZERO, Duration::ZERO, |_| true, now);
+            if monitor.health() > worst {
+                worst = monitor.health();
+            }
+        }
+        worst
+    }
+
+    #[test]
+    fn lasting_retransmissions_are_degradation_however_quick_but_one_stall_is_not() {
+        let mut monitor = warmed_up();
+        for (beats, resent, answers) in [(1, 2, true), (5, 4, false), (2, 4, true), (50, 0, true)] {
+            assert_eq!(worst_with(&mut monitor, beats, resent, answers), Health::Healthy);
+        }
+        assert_eq!(worst_with(&mut monitor, 20, 1, true), Health::Degraded);
+        worst_with(&mut monitor, 100, 0, true);
+        assert_eq!(monitor.health(), Health::Healthy);
     }
 
     #[test]

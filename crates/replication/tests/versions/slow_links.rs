@@ -180,3 +180,31 @@ fn a_distant_backup_is_rebuilt_at_the_speed_of_its_link() {
     let statuses = Vec::from_iter(cluster.processes.iter().map(|it| it.node.status()));
     assert_eq!(Status::problems(&statuses), Vec::<String>::new());
 }
+
+/// All are short of CPU, and the paths to and from `lossy` ranks resend 15%. Returns each node's replicas.
+fn replicas_among_starved(lossy: &[usize]) -> Vec<usize> {
+    let mut cluster = Cluster::of(&[3; 4]);
+    let nodes = Vec::from_iter(cluster.processes.iter().map(|it| it.node.me().node));
+    cluster.processes.iter_mut().for_each(|it| it.node.set_cpu_steal(0.7));
+    for _ in 0..20 {
+        cluster.run(40 * STEP);
+        for (from, to) in (0..4).flat_map(|from| (0..4).map(move |to| (from, to))) {
+            let resent = if lossy.contains(&from) || lossy.contains(&to) { 6 } else { 0 };
+            cluster.processes[from].node.on_segments(nodes[to], 40, resent);
+        }
+    }
+    let placements = cluster.processes[0].node.placements();
+    let count =
+        |node| placements.iter().filter(|it| it.primary == node || it.backup == Some(node)).count();
+    nodes.into_iter().map(count).collect()
+}
+
+#[test]
+fn a_starved_cluster_does_without_a_lossy_machine_unless_all_are_lossy() {
+    let before = replicas_among_starved(&[]);
+    assert!(!before.contains(&0));
+    assert_eq!(replicas_among_starved(&[0, 1, 2, 3]), before);
+    for lossy in 0..4 {
+        assert_eq!(replicas_among_starved(&[lossy])[lossy], 0);
+    }
+}

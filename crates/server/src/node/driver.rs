@@ -191,6 +191,10 @@ impl Endpoint for Driver {
         self.node.receive(self.clock.time(now), from, packet)
     }
 
+    fn on_segments(&self, to: NodeId, sent: u32, resent: u32) {
+        self.node.on_segments(to, sent, resent);
+    }
+
     fn link_broken(&self, node: NodeId) {
         self.wake();
         self.node.link_broken(node);

@@ -6,6 +6,7 @@
 
 use std::io;
 use std::net::SocketAddr;
+use std::os::fd::AsRawFd;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -26,8 +27,8 @@ const ATTEMPT_EVERY: Duration = Duration::from_millis(400);
 const DIAL_TIMEOUT: Duration = Duration::from_secs(4);
 const ANSWER_TIMEOUT: Duration = Duration::from_secs(10);
 
-pub trait Stream: AsyncRead + AsyncWrite + Unpin {}
-impl<S: AsyncRead + AsyncWrite + Unpin> Stream for S {}
+pub trait Stream: AsyncRead + AsyncWrite + AsRawFd + Unpin {}
+impl<S: AsyncRead + AsyncWrite + AsRawFd + Unpin> Stream for S {}
 
 /// With credentials, each end proves to the other that it is one of the cluster's nodes.
 pub type Tls = Option<Arc<NodeCredentials>>;
@@ -92,12 +93,14 @@ async fn connect(address: SocketAddr) -> io::Result<TcpStream> {
     socket.set_reuseaddr(true)?;
     socket.set_nodelay(true)?;
     crate::ports::send_without_pacing(&socket);
+    crate::ports::resend_early(socket.as_raw_fd());
     socket.connect(address).await
 }
 
 pub async fn answer(socket: TcpStream, tls: &Tls, own: Hello) -> io::Result<Opened> {
     let exchange = async {
         socket.set_nodelay(true)?;
+        crate::ports::resend_early(socket.as_raw_fd());
         let mut stream: Box<dyn Stream> = match tls {
             None => Box::new(socket),
             Some(tls) => Box::new(TlsAcceptor::from(tls.peer_server.clone()).accept(socket).await?),

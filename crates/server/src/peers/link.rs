@@ -39,6 +39,8 @@ pub struct Link {
     awaiting_answer_since: Cell<Option<Instant>>,
     owing_answer_since: Cell<Option<Instant>>,
     said_goodbye: Cell<bool>,
+    /// As `new_segments` last found them.
+    segments: Cell<(u32, u32)>,
 }
 
 struct Socket {
@@ -64,6 +66,7 @@ impl Link {
             awaiting_answer_since: Cell::new((!outbox.is_empty()).then_some(now)),
             owing_answer_since: Cell::new((!dialled).then_some(now)),
             said_goodbye: Cell::new(false),
+            segments: Cell::default(),
             socket: RefCell::new(Socket { stream, outbox, written: 0, failure: None, waker }),
         }
     }
@@ -127,6 +130,16 @@ impl Link {
         } else if self.idle_for(now) > KEPT_FOR {
             self.socket.borrow_mut().outbox.shrink_to_fit();
         }
+    }
+
+    /// How many segments TCP has sent since the last call, if any, and how many of them again.
+    pub fn new_segments(&self, now: Instant) -> Option<(u32, u32)> {
+        if self.idle_for(now) > SILENT_AFTER {
+            return None;
+        }
+        let (sent, resent) = crate::ports::segments(self.socket.borrow().stream.as_raw_fd())?;
+        let before = self.segments.replace((sent, resent));
+        (sent != before.0).then(|| (sent.wrapping_sub(before.0), resent.wrapping_sub(before.1)))
     }
 
     pub fn is_silent(&self, now: Instant) -> bool {

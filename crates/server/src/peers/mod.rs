@@ -65,6 +65,8 @@ pub trait Endpoint {
     fn name_of(&self, node: NodeId) -> String;
     fn receive(&self, now: Instant, from: Peer, packet: &[u8]) -> Result<(), Malformed>;
     fn link_broken(&self, node: NodeId);
+    /// What TCP has sent since the last call, and how much of that was sent again.
+    fn on_segments(&self, _to: NodeId, _sent: u32, _resent: u32) {}
 }
 
 #[derive(Clone, Copy, Debug, Default)]
@@ -153,6 +155,9 @@ impl Peers {
                 link.send(now, Kind::Hello, hello);
             }
             link.maintain(now);
+            if let Some((sent, resent)) = link.new_segments(now) {
+                self.endpoint.on_segments(node, sent, resent);
+            }
             if link.is_silent(now) {
                 self.start_dialling(node, route);
             }

@@ -16,7 +16,11 @@ A `RAISE` shows nothing of the schema, and the statement of an `EXECUTE` is kept
 ## Cost
 None.
 
+## A refused right
+That counted as a read of everything too. Now a right that a statement needs on a table, a view, a sequence or a routine is kept with its role, and only a change of that right or of the object's name fails the block.
+`a_refused_right_is_a_read_of_that_right_only`, in `engine`, fails without that.
+
 ## What is left
-A right that was refused still counts as a read of everything. So does a bad literal in a function's fixed text, and any failed plan in a function that runs in a partition.
+A bad literal in a function's fixed text still counts as a read of everything. So does any other refusal, such as of a change of schema, and any failed plan or refused right in a function that runs in a partition.
 
 So does a join with all of `pg_class`. The planner reads the catalog first, and looks up only its names in the table. Which new name would match is then in rows that were never read. To read the table first would lock all of it.

@@ -12,6 +12,7 @@ use shardline_value::{Result, SqlError, SqlState, Value};
 
 use super::names::bearers_in;
 use super::{Boxed, Flow, Frame, Row, Run, Sink, Stop};
+use crate::access::Need;
 use crate::catalog::{Database, Definer, Oid, named_by};
 use crate::plan::{Expr, Op, Operator, Plan};
 use crate::system::{self, Builtin};
@@ -37,6 +38,8 @@ enum Subject {
     /// A message that something is missing or exists already. With it is the text that may have named
     /// its namespace, or `None` if it could be in any.
     Name(String, Option<String>),
+    /// What a role has needed, and did not all have.
+    Rights(Oid, Vec<Need>),
 }
 
 impl Subject {
@@ -160,6 +163,16 @@ impl Run {
         }
     }
 
+    #[cold]
+    pub fn note_refused_right(&self, role: Oid, needs: &[Need], error: &SqlError) {
+        if self.is_step() && !self.txn.reads_snapshot() {
+            self.rely_on([Definer::Anything]);
+            self.note_uses(needs);
+            self.note_catalog_read(Subject::Rights(role, needs.to_vec()));
+            self.account_for(error);
+        }
+    }
+
     /// For an error that has come of the schema. That of a change of the schema has its `statement`.
     pub fn note_error(&self, error: &SqlError, statement: Option<&str>) {
         if !self.is_step() || self.txn.reads_snapshot() {
@@ -238,6 +251,10 @@ impl Run {
             Subject::Failure(key, _) => {
                 let failure = self.database().plan(key).err();
                 return Ok(Ok(Vec::from_iter(failure.as_ref().map(row_of))));
+            }
+            Subject::Rights(role, needs) => {
+                let rights = self.database().rights(*role);
+                return Ok(Ok(vec![needs.iter().map(|&need| rights.has(need).into()).collect()]));
             }
             Subject::Name(message, text) => {
                 return Ok(Ok(bearers_in(&self.database().schema, message, text.as_deref())));

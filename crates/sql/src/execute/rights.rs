@@ -226,7 +226,8 @@ impl Run {
         let rights = needs.iter().map(|&(object, _)| Definer::Right { object, role });
         self.rely_on(rights.chain([Definer::Object(role)]));
         let database = self.database.borrow();
-        database.rights(role).require(&database.schema, needs)
+        let required = database.rights(role).require(&database.schema, needs);
+        required.inspect_err(|error| self.note_refused_right(role, needs, error))
     }
 
     pub fn may(&self, object: Oid, privilege: Privilege) -> bool {

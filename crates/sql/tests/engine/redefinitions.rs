@@ -629,6 +629,26 @@ fn a_value_that_a_table_has_refused_is_a_read_of_that_table() {
 }
 
 #[test]
+fn a_refused_right_is_a_read_of_that_right_only() {
+    let caught = "DO $$BEGIN PERFORM FROM t; EXCEPTION WHEN others THEN END$$";
+    for refused in ["TABLE t", caught].map(|it| format!("{AS_CLERK}; {it}")) {
+        for unrelated in ["CREATE TABLE w ()", "GRANT ALL ON t TO guest"] {
+            assert!(outlasts_undone(&refused, unrelated), "{refused} / {unrelated}");
+        }
+        for change in [
+            "GRANT SELECT ON t TO PUBLIC",
+            "GRANT SELECT ON t TO staff; GRANT staff TO clerk",
+            "ALTER TABLE t OWNER TO clerk",
+            "ALTER ROLE clerk SUPERUSER",
+            "DROP TABLE t",
+            "CREATE TABLE front.t (); GRANT USAGE ON SCHEMA front TO clerk",
+        ] {
+            assert!(!outlasts_undone(&refused, change), "{refused} / {change}");
+        }
+    }
+}
+
+#[test]
 fn a_missing_setting_is_no_read_of_the_schema() {
     for undone in [
         "SELECT current_setting('app.clerk')",

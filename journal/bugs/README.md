@@ -247,7 +247,7 @@ over a function that writes, and a binary array whose lower bound is not 1, unle
 - [A scan of an index that waited for an idle row held up its other rows](schema-an-index-scan-holds-up-other-rows.md)
 - [A bulk write held the tables that it had altered while it committed](schema-a-bulk-write-holds-an-altered-table.md)
 - [A failed index build left entries behind](schema-a-failed-index-leaks-entries.md)
-- [Frequent changes of other objects hold up payments on a busy machine (open)](schema-a-change-in-doubt-holds-up-everyone.md)
+- [Frequent changes of other objects held up payments on a busy machine](schema-a-change-in-doubt-holds-up-everyone.md)
 - [What was done to a partitioned table alone reached its partitions, or counted for them](schema-only-reaches-partitions.md)
 - [Within a deferred trigger, deferred constraints were checked at once](sql-a-deferred-trigger-loses-its-deferrals.md)
 - [Foreign keys acted before every AFTER trigger](sql-foreign-keys-act-before-every-trigger.md)

@@ -1,4 +1,4 @@
-# Frequent changes of other objects hold up payments on a busy machine (open)
+# Frequent changes of other objects held up payments on a busy machine
 
 ## How it showed
 `tests/faults/run neighbours` has never given `wait:neighbour` a clear pass. Beside five changes of unrelated objects a second, payments took two to five times as long as in the control, and sometimes over a second.
@@ -6,15 +6,27 @@
 ## Cause
 There are two.
 
-- **Every transaction waits while a change of the schema is in doubt**, since it cannot tell whether the change has been acknowledged. That lasts until the slowest partition has voted, and a block can meet one change at each
-  step. So a node that hesitates for 200 ms holds up, for as long, payments that do not need it. With no slow node the cost is four round trips or so.
+- **Every transaction waited while a change of the schema is in doubt**, since it cannot tell whether the change has been acknowledged. That lasted until the slowest partition has voted, and a block can meet one change at each
+  step. So a node that hesitates for 200 ms held up, for as long, payments that do not need it. With no slow node the cost is four round trips or so.
 - The verdict includes the checker's ledger, which waits for its own three hot rows and deadlocks on them. With no neighbour at all it took 0.43 s on a quiet machine and 1.6 s on a busy one, against a limit of 0.5 s.
 
 It is not restarts or planning. A payment that follows a change took about a millisecond longer, even with 500 tables.
 
 ## Fix
-None. A transaction could start under the old schema, and be validated against the prepared change as it ends, as one is that began earlier. Then the order in real time would rest on its definers alone, and those leave
-out temporary objects. That would risk a wrong answer to save a wait, and has not been tried.
+A transaction that has waited for two commit times asks the change's coordinator whether it has been decided (`Txn::wait_for_schema`). If not, the old schema was still the latest after the transaction began.
+So it goes on exactly as one that began before the change, and is validated likewise. It need not ask where the change has not prepared. The answer needs no confirmation, since no other node can commit that attempt.
+One that has already been run again for a change, or whose step is known to use what this one redefines, waits as before.
+
+To start under the old schema without asking was rejected. The order in real time would then rest on the definers alone, and those leave out temporary objects.
 
 ## Test
-`a-change-in-doubt-holds-up-everyone.py`, among the known issues. `frequent_changes_of_other_objects_cost_a_payment_only_a_few_round_trips`, in `engine`, guards the cost when no node is slow.
+`a_change_of_schema_that_waits_for_a_vote_holds_up_nobody_else`, in `transaction/src/tests/waits.rs`, fails without the fix. The mutant `schema-undecided` always answers yes.
+On five processes, with one paused for 0.2 s at a time beside constant changes, 10 of 12 payments waited for it before the fix, and none after.
+`frequent_changes_of_other_objects_cost_a_payment_only_a_few_round_trips`, in `engine`, guards the cost when no node is slow.
+
+## Cost
+One request for each transaction or step that meets a slow change. A block that passes a change, and only then uses what that redefines, gets `40001` later, as one that began a moment earlier does.
+`Body::IsUndecided` is new in cluster version 3.
+
+## What is left
+Everyone still waits if the node that hesitates is the change's coordinator, or is its backup while the decision is logged; see `a-change-in-doubt-holds-up-everyone.py`. `tests/faults/run neighbours` has not been run again.

@@ -373,6 +373,8 @@ pub(crate) enum Body {
         above: Timestamp,
         count: u32,
     },
+    /// Whether the partition coordinates this attempt, and has yet to decide it. Since cluster version 3.
+    IsUndecided(AttemptId),
 }
 
 /// An interactive transaction, passed from its gateway to the partition that is to commit it.

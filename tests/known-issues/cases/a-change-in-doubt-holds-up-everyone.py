@@ -1,7 +1,7 @@
 """A change of schema should cost other transactions a few round trips at most (promise 5).
 
-Seen: every transaction waits while a change is in doubt, which is until the slowest node has voted. So beside frequent
-changes, a node that hesitates holds up payments that do not need it.
+Seen: only a change's coordinator can say that it has not been decided. So beside frequent changes, that node holds up
+payments that do not need it if it hesitates.
 """
 from harness import *
 import threading
@@ -9,7 +9,7 @@ import threading
 PAUSE = 0.2
 
 with Cluster(5, start=["--partitions", 16]) as c:
-    changer, payer, is_over = c.connect(0), c.connect(0), False
+    changer, payer, is_over = c.connect(3), c.connect(0), False
     must(payer, "CREATE TABLE a (id int PRIMARY KEY, n int)", "INSERT INTO a SELECT generate_series(1, 200), 0")
     (row,), = must(payer, """SELECT min(id) FROM a JOIN shardline_partitions ON partition = shardline_share(id, 16)
         WHERE primary_node = 'node-0' AND 'node-3' NOT IN (backup_node, arbiter_node)""")

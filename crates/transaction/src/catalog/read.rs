@@ -10,10 +10,11 @@ use super::{
 };
 use crate::ids::{CATALOG, Key};
 use crate::locks::Target;
-use crate::message::{Op, Versions};
+use crate::message::{Body, Op, Versions, encode};
 use crate::participant::branch::{Branch, BranchState};
 use crate::participant::primary::Primary;
 use crate::participant::writes::Change;
+use crate::timeouts::{FAILOVER, commit_time};
 use crate::{Abort, Halt, Mode, Txn};
 
 /// More keys than this are locked by the range from the first to the last.
@@ -64,9 +65,47 @@ impl Txn {
         self.with_attempt(|it, _| it.catalog.base.clone()).unwrap_or_else(|_| self.catalog.clone())
     }
 
-    /// At a coordinator: starts from its partition's catalog, once no change of schema is in doubt.
-    pub(crate) async fn start_from_current_catalog(&mut self) -> Result<(), Abort> {
-        self.wait_for_writer(Key::schema_commit()).await?;
+    /// Waits until the partition's schema is known to have been the latest at some instant of the call.
+    /// A change that is in doubt here may have been acknowledged. But if its votes are slow, its
+    /// coordinator can say that it has not, and then this is like any attempt that began before it.
+    /// One that the change is likely to refuse had better wait for it.
+    async fn wait_for_schema(&self, is_concerned: impl Fn() -> bool) -> Result<(), Abort> {
+        let key = Key::schema_commit();
+        if self.with_primary(|primary, _| primary.locks.writer_of(&key))?.is_none() {
+            return Ok(());
+        }
+        if self.cluster_version() >= ClusterVersion::RELEASE_0_3 {
+            let patience = 2 * commit_time(&self.shared.state().replication);
+            let target = Target::Key(key.clone());
+            match Box::pin(self.lock_for_an_instant(target, Mode::Shared, Some(patience))).await {
+                Err(Abort::LockTimeout) => {}
+                ended => return ended,
+            }
+            if !is_concerned() && Box::pin(self.is_change_undecided()).await? {
+                self.shared.state().replication.count("undecided_change_passed");
+                return Ok(());
+            }
+        }
+        Box::pin(self.wait_for_writer(key)).await
+    }
+
+    async fn is_change_undecided(&self) -> Result<bool, Abort> {
+        let prepared = self.with_primary(|Primary { locks, branches, .. }, _| {
+            let change = locks.writer_of(&Key::schema_commit())?;
+            Some((change, branches[&change].prepared_for()?))
+        })?;
+        // It cannot have been decided without this partition's vote.
+        let Some((change, decider)) = prepared else { return Ok(true) };
+        let answer = self.shared.request(decider, Body::IsUndecided(change));
+        Ok(self.shared.timeout(FAILOVER / 4, answer).await == Some(Ok(encode(&true))))
+    }
+
+    /// At a coordinator: starts from its partition's catalog, once that is known to be current.
+    pub(crate) async fn start_from_current_catalog(
+        &mut self,
+        was_stale: bool,
+    ) -> Result<(), Abort> {
+        self.wait_for_schema(|| was_stale).await?;
         let version = self.with_primary(|primary, replication| {
             primary.is_mapped(replication).then_some(primary.catalog.version)
         })?;
@@ -188,8 +227,10 @@ impl Txn {
         })?;
         if !is_snapshot && (runs_jobs || must_be_latest) {
             // If it wrote here before the partition heard of its schema, the old one could meet its rows.
-            if must_be_latest || self.with_primary(|it, _| it.catalog.version < base)? {
+            if self.with_primary(|it, _| it.catalog.version < base)? {
                 Box::pin(self.wait_for_writer(Key::schema_commit())).await?;
+            } else if must_be_latest {
+                self.wait_for_schema(|| self.check_definitions().is_err()).await?;
             }
             let is_stale = self.with_primary(|primary, _| {
                 let own = primary.catalog.version;

@@ -8,7 +8,7 @@
 
 use std::time::Duration;
 
-use shardline_replication::{EpochNumber, PartitionId, Peer, Replication, Time};
+use shardline_replication::{Barrier, EpochNumber, PartitionId, Peer, Replication, Time};
 use shardline_store::Batch;
 
 use super::attempt::{Attempt, Participant};
@@ -137,6 +137,7 @@ impl RequestContext {
             }
             (Saved::Nothing, Body::Run(job)) => self.run_job(Job::Engine(&job.0)).await?,
             (Saved::Nothing, Body::Ready) => self.ending(Ok(Vec::new()), false)?,
+            (Saved::Nothing, Body::IsUndecided(attempt)) => self.is_undecided(attempt),
             (Saved::Nothing, Body::Stamps { above, count }) => {
                 Box::pin(self.give_stamps(above, count)).await?
             }
@@ -185,6 +186,14 @@ impl RequestContext {
     fn ending(&self, result: Result<Vec<u8>, Failure>, recorded: bool) -> Option<Ending> {
         let barrier = self.with_primary(|primary, node| node.read_index(self.here, primary.tip))?;
         Some((result, Decided { barrier, recorded }))
+    }
+
+    /// A yes needs no confirmation, since no other node can commit a change that this one runs.
+    fn is_undecided(&self, id: AttemptId) -> Ending {
+        let state = self.shared.state();
+        let is_running =
+            state.attempts.get(&id).is_some_and(|it| it.coordinator == Some(self.here));
+        (Ok(encode(&is_running)), Decided { barrier: Barrier::default(), recorded: false })
     }
 
     /// Ties an attempt to the request, unless that has been canceled. Returns whether it has.
@@ -247,7 +256,7 @@ impl RequestContext {
                 }
                 match &retries.snapshot {
                     Some(scope) => Box::pin(txn.begin_snapshot(scope)).await?,
-                    None => txn.start_from_current_catalog().await?,
+                    None => txn.start_from_current_catalog(retries.has_been_stale()).await?,
                 }
                 let engine = self.shared.state().engine.clone();
                 engine.run(txn.clone(), job.to_vec()).await

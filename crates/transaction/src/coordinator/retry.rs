@@ -81,6 +81,10 @@ impl Retries {
         }
     }
 
+    pub fn has_been_stale(&self) -> bool {
+        self.stale > 0
+    }
+
     /// For a whole transaction's next attempt.
     pub fn policy(&self) -> Policy {
         let is_cheap_to_retry = self.deadlocks < self.cheap_retries;

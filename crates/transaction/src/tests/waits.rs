@@ -479,3 +479,59 @@ fn a_scan_of_what_has_committed_waits_for_an_outcome_but_not_for_an_open_block()
     cluster.wait(millis(100), commit).unwrap();
     cluster.commit(open).unwrap();
 }
+
+/// A node hesitates as a change of the schema prepares, for less than a failover takes.
+#[test]
+fn a_change_of_schema_that_waits_for_a_vote_holds_up_nobody_else() {
+    const SLOW: usize = 3;
+    let cluster = &mut Cluster::start();
+    let here = cluster.partition_on(1);
+    let write = cluster.putter(b"migrated", b"");
+    let change = cluster.job(async move |txn| {
+        let mut changes = shardline_store::Batch::new();
+        changes.put(SPACE, b"definition", b"new");
+        txn.change_schema(changes, &[])?;
+        txn.redefine([1])?;
+        txn.call(here, write.clone()).await
+    });
+    let mut block = cluster.client(0).begin(None);
+    let published = cluster.spawn(async move {
+        block.step(change).await.unwrap();
+        block.publish_changes().await.unwrap();
+        block
+    });
+    let block = cluster.wait(millis(1000), published);
+    cluster.paused = Some(SLOW);
+    let changed = cluster.spawn(block.commit());
+    cluster.run(millis(10));
+
+    let needs_it = |partition| {
+        let route = cluster.client(0).0.state().replication.route(partition);
+        route.copies().any(|copy| copy == cluster.client(SLOW).0.state().replication.me())
+    };
+    let others = (0..cluster.client(0).partition_count()).map(PartitionId);
+    let others = Vec::from_iter(others.filter(|&it| !needs_it(it)));
+    assert!(others.len() > 1);
+    let mut payments = Vec::new();
+    for &partition in &others {
+        let whole = cluster.submit(partition, cluster.putter(b"whole", b""));
+        payments.push((whole, cluster.send_step(None, partition, cluster.putter(b"step", b""))));
+    }
+    let user = cluster.job(async |txn| {
+        txn.rely_on(&[1]);
+        Ok(txn.catalog().rows.get(SPACE, b"definition").unwrap_or_default().to_vec())
+    });
+    let user = cluster.submit(others[0], user);
+    cluster.run(millis(100));
+    assert!(!changed.is_done());
+    assert!(payments.iter().all(|(whole, step)| whole.is_done() && step.is_done()));
+    cluster.paused = None;
+    assert_eq!(cluster.wait(millis(1000), changed), Ok(()));
+    cluster.wait(millis(1000), user).unwrap();
+    for (whole, step) in payments {
+        cluster.wait(millis(10), whole).unwrap();
+        let (block, reply) = cluster.wait(millis(10), step);
+        reply.unwrap();
+        cluster.commit(block).unwrap();
+    }
+}

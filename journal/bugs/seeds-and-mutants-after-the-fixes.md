@@ -8,7 +8,7 @@
 | Seed | What happened | |
 |---|---|---|
 | 2360002111 | A partition was refused after one lost disk. | [Fixed](a-cluster-is-whole-while-a-copy-still-counts-as-lost.md) |
-| 100360000579 | A wait of 511 ms with no fault, and 519 ms at 7ea9134. Not traced. | [Open](two-stalls-passed-for-lock-queues.md) |
+| 100360000579 | A wait of 511 ms with no fault, and 519 ms at 7ea9134. | [Partly fixed](an-overdue-speculation-keeps-losing-deadlocks.md) |
 | 1360003097 | A report waited 1,027 ms for a partial cut. | [Fixed](a-report-waits-twice-for-one-failure.md) |
 
 With the protocols of 7ea9134, seeds 0 to 6,399 pass, [4733](an-old-transaction-waits-behind-chains-of-younger-ones.md) among them.

@@ -1,5 +1,7 @@
 //! What a transaction does between one attempt and the next.
 
+use std::time::Duration;
+
 use shardline_replication::{PartitionId, Peer, Replication, Time};
 
 use crate::ids::{Age, AttemptId};
@@ -51,7 +53,6 @@ pub(crate) struct Retries {
     pub schema_locks: Option<Box<SchemaLocks>>,
     deadlocks: u32,
     cheap_retries: u32,
-    first_deadlock: Option<Time>,
     stale: u32,
     age: Age,
     losing_since: Option<Time>,
@@ -72,7 +73,6 @@ impl Retries {
             may_snapshot: true,
             deadlocks: 0,
             cheap_retries: CHEAP_RETRIES,
-            first_deadlock: None,
             stale: 0,
             age,
             losing_since: None,
@@ -139,10 +139,10 @@ impl Shared {
             // It keeps its age, and queues behind those that it was in a cycle with.
             Abort::Deadlock => {
                 retries.deadlocks += 1;
-                let now = self.state().now();
-                let spent = now - *retries.first_deadlock.get_or_insert(now);
+                // What it waited before its first deadlock counts too.
+                let spent = self.state().age_clock().saturating_sub(retries.age.micros);
                 if retries.deadlocks > CHEAP_RETRIES
-                    && spent > yielding_limit(&self.state().replication)
+                    && Duration::from_micros(spent) > yielding_limit(&self.state().replication)
                 {
                     retries.cheap_retries = CHEAP_RETRIES;
                 } else if attempt.is_some_and(|it| it.has_speculated) {

@@ -208,9 +208,18 @@ fn any_partition_may_fail_over_while_a_last_agents_run_waits() {
     [fail::<0>, fail::<1>, fail::<2>].into_iter().for_each(waits_with_a_loan);
 }
 
-/// Each of its runs takes 100 ms, and then closes a cycle with another block that is younger.
 #[test]
 fn a_slow_speculation_does_not_go_on_losing_deadlocks() {
+    assert_eq!(deadlocks_lost(millis(100), millis(100)), Some(3));
+}
+
+#[test]
+fn nor_does_one_that_was_overdue_before_its_first() {
+    assert_eq!(deadlocks_lost(millis(200), millis(10)), Some(3));
+}
+
+/// Each run takes so long, and then closes a cycle with another block that is younger.
+fn deadlocks_lost(first: Duration, later: Duration) -> Option<usize> {
     const GATES: [&[u8]; 7] = [b"0", b"1", b"2", b"3", b"4", b"5", b"6"];
     let cluster = &mut Cluster::start();
     let [here, there] = [1, 2].map(|rank| cluster.partition_on(rank));
@@ -222,7 +231,7 @@ fn a_slow_speculation_does_not_go_on_losing_deadlocks() {
         txn.call(there, hot.clone()).await?;
         txn.get(SPACE, b"own", Mode::Exclusive).await?;
         let run = counted.replace(counted.get() + 1);
-        txn.rest(millis(100)).await?;
+        txn.rest(if run == 0 { first } else { later }).await?;
         txn.get(SPACE, GATES[run], Mode::Exclusive).await?;
         Ok(Vec::new())
     });
@@ -233,6 +242,6 @@ fn a_slow_speculation_does_not_go_on_losing_deadlocks() {
         let step = cluster.send_step(Some(block), here, cluster.putter(b"own", b""));
         cluster.wait(millis(1000), step).1.is_err()
     });
-    assert_eq!(lost, Some(3));
     cluster.wait(millis(1000), whole).unwrap();
+    lost
 }

@@ -22,7 +22,10 @@ Both are in `transaction/src/coordinator/overdue.rs`, and concern a node that ha
 ## Test
 
 `a_report_that_comes_late_to_a_failed_node_does_not_wait_for_it_anew` and `a_report_does_not_wait_at_a_primary_that_has_been_deposed_unawares`, in `transaction/src/tests/waits.rs`.
-Each passes a second without the fix.
+Each takes over a second without the fix.
+
+With it, no report of `shares` waited over 0.82 s in 16 one-way cuts and pauses, where two of 11 such acts had taken 1.3 s. In that run, on a crowded machine,
+the checker's `queued` load waited 1.06 and 1.47 s, against a control of 0.68 s. That was not traced.
 
 ## Cost
 

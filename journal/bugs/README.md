@@ -244,6 +244,7 @@ over a function that writes, and a binary array whose lower bound is not 1, unle
 - [Blocks that shared no row got `40P01` beside a change of their table](schema-deadlocks-beside-a-change.md)
 - [Blocks that locked in order got `40P01` behind a new index](schema-blocks-deadlock-behind-a-new-index.md)
 - [A lock that was only waited for closed a cycle](a-lock-that-is-only-waited-for-closes-a-cycle.md)
+- [`LOCK TABLE` and `ORDER BY … FOR UPDATE` made deadlocks (partly open)](lock-table-and-ordered-lists-deadlock.md)
 - [A scan of an index that waited for an idle row held up its other rows](schema-an-index-scan-holds-up-other-rows.md)
 - [A bulk write held the tables that it had altered while it committed](schema-a-bulk-write-holds-an-altered-table.md)
 - [A failed index build left entries behind](schema-a-failed-index-leaks-entries.md)

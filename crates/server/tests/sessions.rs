@@ -448,3 +448,39 @@ fn no_clock_reorders_or_loses_a_notification() {
     ask(&mut sender, "NOTIFY a, 'end'");
     assert_eq!(received(&mut listener, 4), ["a:0", "a:1", "a:2", "a:3"]);
 }
+
+/// A block has the first row, and goes on to the others once a statement waits for it.
+fn waits_for_a_block_without_a_deadlock(sql: &'static str) {
+    let cluster = start(3);
+    let [mut block, mut elder, mut observer] = [0, 1, 2].map(|node| cluster.connect(node));
+    ask(&mut block, "CREATE TABLE t (k int PRIMARY KEY, v int); CREATE TABLE own (k int)");
+    ask(&mut block, "INSERT INTO t SELECT generate_series(1, 8), 0");
+    ask(&mut elder, "BEGIN; INSERT INTO own VALUES (1)");
+    ask(&mut block, "BEGIN; UPDATE t SET v = 1 WHERE k = 1");
+    let waiter = spawn(move || (ask(&mut elder, sql), ask(&mut elder, "COMMIT")));
+    eventually("it waits", || {
+        ask(&mut observer, "SELECT count(*) FROM shardline_lock_waits") != "0"
+    });
+    for key in 2..=8 {
+        assert_eq!(ask(&mut block, &format!("UPDATE t SET v = 1 WHERE k = {key}")), "", "{sql}");
+    }
+    assert_eq!(ask(&mut block, "COMMIT"), "");
+    let (answer, ending) = waiter.join().unwrap();
+    assert!(answer.lines().all(|it| it == "1") && ending.is_empty(), "{sql}: {answer} {ending}");
+}
+
+#[test]
+fn lock_table_makes_no_deadlock_with_a_block_that_it_waits_for() {
+    waits_for_a_block_without_a_deadlock("LOCK t");
+    waits_for_a_block_without_a_deadlock("LOCK t IN SHARE MODE");
+}
+
+#[test]
+fn listed_rows_are_locked_in_order() {
+    waits_for_a_block_without_a_deadlock(
+        "SELECT v FROM t WHERE k IN (8, 1, 4, 6) ORDER BY k FOR UPDATE",
+    );
+    waits_for_a_block_without_a_deadlock(
+        "SELECT v FROM t WHERE k = ANY ('{5,3,1}') ORDER BY k FOR SHARE",
+    );
+}

@@ -174,6 +174,9 @@ impl Run {
             shardline_fiber::step(ITEM_STEPS);
             shares.entry(self.partition_in(width, value)).or_default().push(value.clone());
         }
+        if shares.len() > 1 {
+            self.lock_in_key_order(frame, input).await?;
+        }
         let includes_here = self.here.is_some_and(|here| shares.remove(&here).is_some());
         let parcel = gather.parcel(&self.database().schema, input);
         check_scatter(parcel.bytes.len(), shares.len())?;

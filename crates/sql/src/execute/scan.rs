@@ -23,6 +23,8 @@ pub(super) const MOST_ROWS_LOCKED_APART: usize = 4096;
 /// Before it fetches so many rows through an index, a job waits for their writers with none of them
 /// locked. Fewer are not worth the round trip.
 const FEWEST_AWAITED_FIRST: usize = 5;
+/// Each costs a round trip.
+const MOST_LOCKED_IN_ORDER: usize = 64;
 
 #[derive(Clone)]
 pub(super) struct KeyRange {
@@ -108,6 +110,34 @@ impl Run {
     pub(super) async fn lock_before_scans(&self, frame: &Frame<'_>, piece: &Plan) -> Flow<()> {
         for mode in [Mode::Exclusive, Mode::Shared] {
             self.txn.lock_before_scans(&self.stretches(frame, piece, mode)?, mode).await?;
+        }
+        Ok(())
+    }
+
+    /// For a piece that locks listed rows in several partitions. Applications count on
+    /// `WHERE id IN (…) ORDER BY id FOR UPDATE` to lock in that order, and so never to deadlock.
+    pub(super) async fn lock_in_key_order(&self, frame: &Frame<'_>, piece: &Plan) -> Flow<()> {
+        let mut may_stop = false;
+        piece.visit_certain_plans(&mut |it| may_stop |= matches!(it.operator, Operator::Order(_)));
+        let Some(scan) = only_scan(piece).filter(|scan| {
+            scan.locks_explicitly() && scan.wait == Wait::Block && scan.index.is_none()
+        }) else {
+            return Ok(());
+        };
+        // One that is cheap to retry is the victim of any deadlock, and no client sees that.
+        if may_stop || self.modes.read_only || self.txn.is_cheap_to_retry() {
+            return Ok(());
+        }
+        let relation = self.relation(frame, scan.table)?;
+        let mut rows = self.key_ranges(frame, scan, &relation.table)?;
+        if rows.len() > MOST_LOCKED_IN_ORDER || rows.iter().any(|it| it.to.is_some()) {
+            return Ok(());
+        }
+        rows.sort_unstable_by(|one, other| one.from.cmp(&other.from));
+        let mode = self.row_lock(&relation, scan, false);
+        for KeyRange { from, .. } in &rows {
+            let read = Spot::of_key(self, &relation, from).access(Verb::Read(mode));
+            self.exchange(vec![read]).await?;
         }
         Ok(())
     }

@@ -4,6 +4,7 @@ use std::net::SocketAddr;
 use std::time::{Duration, Instant};
 
 use serde::{Deserialize, Serialize};
+use shardline_transaction::Mode;
 use shardline_transaction::replication::NodeId;
 use shardline_value::{Result, Type, Value};
 
@@ -134,6 +135,12 @@ impl Function {
                     let database = run.database();
                     let (_, name) = database.schema.kind_and_name(Oid(first as u32));
                     bail!(LOCK_NOT_AVAILABLE, "could not obtain lock on relation \"{name}\"");
+                }
+                // Left to its scan, it would hold some partitions against those that it waits for.
+                let table = run.database().schema.table(Oid(first as u32))?.clone();
+                if may_wait && mode >= LockMode::SHARE && !table.is_reference() {
+                    let mode = if mode == LockMode::SHARE { Mode::Shared } else { Mode::Exclusive };
+                    run.txn.lock_before_scans(&[(table.space, Vec::new(), None)], mode).await?;
                 }
                 return Ok(true.into());
             }

@@ -282,6 +282,7 @@ over a function that writes, and a binary array whose lower bound is not 1, unle
 - [A string in `ROW(...)` was read anew at each use](sql-a-string-in-a-row-is-not-settled.md)
 - [A timeout from `set_config` missed the statements that came with it](clients-a-timeout-from-set-config-comes-late.md)
 - [`DISCARD TEMP` failed in a read-only session](clients-discard-temp-fails-when-read-only.md)
+- [`DISCARD ALL` undefined an application's own parameters](clients-discard-all-undefines-parameters.md)
 - [`ON COMMIT DELETE ROWS` left orphans](clients-on-commit-leaves-orphans.md)
 - [A last agent looped on a row that it had forgotten](a-last-agent-loops-on-a-forgotten-row.md)
 - [A function that had been replaced looped on newer rows](an-old-function-loops-on-new-rows.md)

@@ -12,10 +12,14 @@ Statements that arrive together are one job, whose deadline is set as it starts.
 
 A batch ends after a statement that changes settings and names that one, in its text or as a parameter. A function that sets it from within is not noticed.
 
+That alone was worse than the bug. Many applications begin every transaction so, and it no longer arrived whole: a fifth of crossing transfers got `40P01`, and none had before.
+So if the batch has done nothing but `SELECT set_config(...)` with known values, the connection works out the timeout itself, and the batch goes on under it.
+
 ## Test
 
-`protocol/timeout_by_function.txt`, recorded from PostgreSQL.
+`protocol/timeout_by_function.txt`, recorded from PostgreSQL but for the row named below, and `a_block_that_begins_by_setting_its_timeout_still_arrives_whole` in `blocks.rs`.
 
 ## Cost
 
-Such a transaction runs in two steps, so its client can get `40001`. One that begins with `SET LOCAL` still goes whole.
+A transaction that sets its timeout after other work, or from a table or a function's result, runs in two steps, as one with a late `SET LOCAL` does. So its client can get `40001` or `40P01`.
+One that goes whole and times out gives only the error, as any batch does, and not first the row of `set_config`.

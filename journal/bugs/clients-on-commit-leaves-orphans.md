@@ -11,6 +11,7 @@ The commit emptied tables without looking at their foreign keys.
 ## Fix
 
 As in PostgreSQL, a commit gets `0A000` if such a table is referred to by one that is not emptied too.
+At first that missed a partition with the clause, whose parent was referred to.
 
 ## Test
 

@@ -18,6 +18,7 @@ whatever its quotes. A set operation settles its strings as any cast does, which
 A view that was made earlier still does, since its author's zone was not kept.
 
 A function's body, whose plan is not a session's own, and `'now'` and the like are read at each execution, as [the documents](../../docs/sql.md) say.
+So is the text of a row that also has a `regclass`, which `session-differences.sql` shows.
 
 ## Test
 

@@ -30,6 +30,8 @@ use crate::wire::{Mark, Output, Status};
 const STATEMENTS_MAX: usize = 4096;
 const BYTES_MAX: usize = 4 << 20;
 const PREPARED_BYTES_MAX: usize = 16 << 20;
+/// How many calls of `set_config` may begin a batch that is to keep its timeout and stay whole.
+const SETTERS_MAX: usize = 64;
 const RETRIES_MAX: u32 = 3;
 /// A slow node's locks are lost many times in a row, so it goes on for as long as a coordinator would.
 const LOSING_MAX: Duration = Duration::from_secs(10);
@@ -194,12 +196,24 @@ impl Connection<'_> {
     }
 
     /// A batch's rows are written under its last settings, so it ends before a statement that may
-    /// change how they look. It is timed under its first, so it ends after one that sets the timeout.
+    /// change how they look. It has one time limit, so it ends after one that sets the timeout,
+    /// unless that can be foreseen.
     pub fn must_run_batch_before(&mut self, query: &Query) -> bool {
         let waiting = self.waiting_settings_use();
         let sets_timeout = |script: &Script| script.last_mentions("statement_timeout");
         waiting.shows && self.settings_use(query).may_change
-            || waiting.changes && self.batch.script.as_ref().is_some_and(sets_timeout)
+            || waiting.changes
+                && self.batch.script.as_ref().is_some_and(sets_timeout)
+                && self.foresee_timeout().is_none()
+    }
+
+    /// Gives the batch the timeout that it sets, if all it does so far is call `set_config`.
+    fn foresee_timeout(&mut self) -> Option<()> {
+        let script = self.batch.script.as_ref().filter(|it| it.len() <= SETTERS_MAX)?;
+        let catalog = self.transaction.catalog().unwrap_or_else(|| self.frontend.client.catalog());
+        let timeout = self.frontend.engine.timeout_set_by(&catalog, script)?;
+        self.batch.script.as_mut()?.timeout = Some(timeout);
+        Some(())
     }
 
     pub fn session(&mut self) -> Session {
@@ -337,7 +351,8 @@ impl Connection<'_> {
 
     /// The statements cannot be timed apart, so they share what they would have had together.
     fn time_limit(&self, script: &Script) -> Option<Duration> {
-        self.settings.current.statement_timeout.map(|each| each * script.len().max(1) as u32)
+        let timeout = script.timeout.unwrap_or(self.settings.current.statement_timeout);
+        timeout.map(|each| each * script.len().max(1) as u32)
     }
 
     async fn run_script(&mut self, script: &Script, then: Then) -> Result<Reply, SqlError> {

@@ -287,7 +287,7 @@ impl Connection<'_> {
             let lock_timeout = settings.lock_timeout.map(|limit| limit + ROUND_TRIPS);
             outcome_of(request, watch.limit(lock_timeout)).await?.map_err(refusal::failed)?;
         }
-        self.settings = Scopes::new(self.initial_settings.clone());
+        self.settings.discard(self.initial_settings.clone());
         self.sequences = Sequences::default();
         self.backend.discard();
         self.statements.remove_named();

@@ -75,6 +75,24 @@ fn a_block_that_arrives_whole_never_sees_a_conflict() {
 }
 
 #[test]
+fn a_block_that_begins_by_setting_its_timeout_still_arrives_whole() {
+    let cluster = Cluster::start(1);
+    let (mut older, mut whole, mut watcher) =
+        (counters(&cluster), cluster.connect(0), cluster.connect(0));
+    older.batch_execute("BEGIN; DELETE FROM t WHERE id = 2").unwrap();
+    let sql = "BEGIN; SELECT set_config('app.user', 'ann', true);
+        SELECT set_config('search_path', 'public', true), set_config('statement_timeout', '1min', true);
+        DO 'BEGIN UPDATE t SET n = n * 1 WHERE id = 1; END'; DELETE FROM t WHERE id = 2; COMMIT";
+    std::thread::scope(|scope| {
+        scope.spawn(|| whole.batch_execute(sql).unwrap());
+        eventually("it waits", || {
+            !watcher.query("SELECT FROM shardline_lock_waits", &[]).unwrap().is_empty()
+        });
+        older.batch_execute("DELETE FROM t WHERE id = 1; ROLLBACK").unwrap();
+    });
+}
+
+#[test]
 fn a_wait_for_a_lock_shows_in_its_view() {
     let cluster = Cluster::start(3);
     let (mut watcher, mut older, mut younger) =

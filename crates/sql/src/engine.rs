@@ -3,6 +3,7 @@
 use std::cell::{Cell, RefCell};
 use std::hash::BuildHasher;
 use std::rc::{Rc, Weak};
+use std::time::Duration;
 
 use pg_raw_parse::Node;
 use rustc_hash::FxBuildHasher;
@@ -18,8 +19,9 @@ use crate::access::{DATABASE_ID, Privilege};
 use crate::cache::{self, Cache};
 use crate::catalog::{Database, KeyHash, KeyHashes, Oid, SCHEMA_SPACE, Schema, Stamp};
 use crate::execute::{self, Frame, SequenceBlocks, Upgrades};
-use crate::plan::{Expr, Slot, Stake};
+use crate::plan::{Expr, Op, Slot, Stake};
 use crate::script::Entry;
+use crate::system::Builtin;
 use crate::{
     Assignment, FeedMetrics, Prepared, Query, Reply, Role, Script, Sessions, Settings, SettingsUse,
     Statement, Sweeps, error, job, parse,
@@ -320,6 +322,34 @@ impl SqlEngine {
             let frame = Frame::new(&context, Vec::new());
             let row = exprs.iter().zip(planned.columns.as_deref()?);
             row.map(|(expr, column)| Some((frame.eval(expr, &[]).ok()?, column.ty))).collect()
+        })
+        .ok()?
+    }
+
+    /// The `statement_timeout` after a script, if that only calls `set_config` with known values.
+    pub fn timeout_set_by(&self, catalog: &Catalog, script: &Script) -> Option<Option<Duration>> {
+        guard(|| {
+            let mut settings = Settings::clone(&script.session.settings);
+            let database = self.database_for(catalog, &settings).ok()?;
+            let context = RefCell::new(script.session.context.clone());
+            for entry in &script.entries {
+                let Entry::Statement { query, values, .. } = entry else { return None };
+                let planned = database.plan(&query.source.key).ok()?;
+                let frame = Frame::new(&context, values.clone());
+                for call in planned.plan.as_ref()?.as_row()? {
+                    let Expr::Apply(Op::Builtin(Builtin::SetConfig), arguments) = call else {
+                        return None;
+                    };
+                    (!arguments.iter().any(Expr::waits)).then_some(())?;
+                    let name = frame.eval(&arguments[0], &[]).ok()?;
+                    let name = name.as_str()?;
+                    if name.eq_ignore_ascii_case("statement_timeout") {
+                        let value = frame.eval(&arguments[1], &[]).ok()?;
+                        settings.apply(&Assignment::new(name, value.as_str()).ok()?);
+                    }
+                }
+            }
+            Some(settings.statement_timeout)
         })
         .ok()?
     }

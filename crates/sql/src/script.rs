@@ -2,6 +2,7 @@
 
 use std::borrow::Cow;
 use std::rc::Rc;
+use std::time::Duration;
 
 use shardline_transaction::replication::ClusterVersion;
 use shardline_value::{Type, Value};
@@ -150,6 +151,8 @@ pub struct Script {
     /// Whether it is a whole transaction whose sender would do a [`crate::Reply::backfill`].
     pub may_leave_backfill: bool,
     pub session: Session,
+    /// The `statement_timeout` that its first statements give the rest, in place of the session's.
+    pub timeout: Option<Option<Duration>>,
     /// Which formats it may be sent in.
     pub cluster_version: ClusterVersion,
     pub(crate) entries: SmallVec<[Entry; 1]>,
@@ -172,6 +175,7 @@ impl Script {
             may_leave_backfill: false,
             prepared_bytes: 0,
             session,
+            timeout: None,
             cluster_version,
             entries,
         }

@@ -1,4 +1,4 @@
--- Differences from PostgreSQL in how a session's state is kept, which change no row.
+-- Differences from PostgreSQL in how a session's state is kept.
 
 -- case a-chain-after-a-failed-block-stays-read-only
 BEGIN READ ONLY
@@ -33,3 +33,22 @@ ALTER TABLE t ADD note text
 CREATE TEMP TABLE t (id int)
 BEGIN READ ONLY
 INSERT INTO t VALUES (1)
+
+-- case a-vacuum-is-accepted-beside-other-statements
+VACUUM; SELECT 1
+
+-- case a-timeout-from-within-a-function-misses-its-batch
+CREATE FUNCTION hurry() RETURNS text LANGUAGE plpgsql AS $$ BEGIN RETURN set_config('statement_timeout', '100', true); END $$
+SELECT hurry(); SELECT pg_sleep(1)
+
+-- case a-rename-is-refused-after-an-addition-under-a-deferred-trigger
+CREATE TABLE t (id int PRIMARY KEY, a int, b int); INSERT INTO t VALUES (1, 0, 0)
+CREATE FUNCTION note() RETURNS trigger LANGUAGE plpgsql AS 'BEGIN PERFORM NEW.a; RETURN NULL; END'
+CREATE CONSTRAINT TRIGGER note AFTER UPDATE ON t INITIALLY DEFERRED FOR EACH ROW EXECUTE FUNCTION note()
+BEGIN; UPDATE t SET b = b + 1 WHERE id = 1; ALTER TABLE t RENAME a TO z; ALTER TABLE t RENAME b TO a; COMMIT
+
+-- case a-prepared-row-with-a-name-follows-the-time-zone
+CREATE TYPE stamp AS (at timestamptz, source regclass)
+PREPARE p AS SELECT extract(epoch FROM ('(2030-01-01,pg_class)'::stamp).at)
+SET TIME ZONE 'Asia/Tokyo'
+EXECUTE p

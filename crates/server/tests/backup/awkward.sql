@@ -280,3 +280,6 @@ ALTER TABLE t ALTER b DROP NOT NULL; CREATE UNIQUE INDEX j ON t (b)
 ALTER TABLE t REPLICA IDENTITY USING INDEX j -- fails with 42809
 SET shardline.restoring = on; ALTER TABLE t REPLICA IDENTITY USING INDEX j; ALTER TABLE t ALTER b DROP NOT NULL
 ?SELECT indexrelid::regclass FROM pg_index WHERE indisreplident -- j
+
+CREATE TYPE fare AS ENUM ('full'); CREATE VIEW v AS SELECT 'full' UNION SELECT 'full'::fare
+?SELECT pg_get_viewdef('v') LIKE '%("?column?")%' -- t

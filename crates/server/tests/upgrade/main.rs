@@ -716,3 +716,19 @@ fn a_deferred_trigger_reads_no_more_while_the_previous_release_runs() {
     upgrade(2);
     assert_eq!(replace("OLD.fare"), "");
 }
+
+#[test]
+#[ignore = "run by make test-upgrade"]
+fn a_view_whose_strings_the_previous_release_left_unsettled_is_restored() {
+    let source = upgraded_after(
+        "CREATE TABLE t (id int); CREATE TYPE stamp AS (at timestamptz);
+        CREATE VIEW named AS SELECT 't'::regclass AS name UNION SELECT 't';
+        CREATE VIEW parted AS SELECT (ROW('2030-01'\n'-01')::stamp).at",
+    );
+    source.run(&["finalize"]);
+    let (target, dir) = (Cluster::start(1), source.dir().join("backup"));
+    succeed(harness::shardline().args(["backup", &source.sql_address(0), "--to"]).arg(&dir));
+    succeed(harness::shardline().args(["restore", &target.sql_address(0), "--from"]).arg(&dir));
+    assert_eq!(answer(&target, "SELECT name::text FROM named"), "t");
+    assert_eq!(answer(&target, "TABLE parted"), "2030-01-01 00:00:00+00");
+}

@@ -296,7 +296,9 @@ impl Binder<'_> {
             }
             false => values(self.fields_of(value.clone())?),
         };
-        for (field, at) in fields.iter_mut().zip(&value.field_locations) {
+        // A backup has a cast on each string that was settled. An earlier release's may not be fit for it.
+        let locations = value.field_locations.iter().filter(|_| !self.database.schema.is_restoring);
+        for (field, at) in fields.iter_mut().zip(locations) {
             (field.location, field.field_locations) = (at.0, at.1.clone());
         }
         // Nor may its `ROW(...)`. As in PostgreSQL, they are NULL.

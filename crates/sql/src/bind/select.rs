@@ -467,7 +467,8 @@ impl Binder<'_> {
             _ => None,
         }));
         let types = own.columns.iter().zip(to).filter(|(own, _)| own.ty == Type::UNKNOWN);
-        if types.clone().count() != untyped.len() {
+        // A backup has a cast on each that was settled. An earlier release's may not be fit for it.
+        if types.clone().count() != untyped.len() || self.database.schema.is_restoring {
             return Ok(());
         }
         for (constant, (_, to)) in untyped.into_iter().zip(types) {

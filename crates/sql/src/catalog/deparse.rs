@@ -5,6 +5,7 @@
 
 use std::ops::Range;
 
+use pg_raw_parse::Node;
 use shardline_value::{
     Context, Extension, PostgresRoutine, Result, Type, Value, quote_identifier, quote_literal,
 };
@@ -12,6 +13,7 @@ use shardline_value::{
 use super::definition::{Alias, EXPRESSION_PREFIX};
 use super::{Binding, Database, Definition, Oid, PG_CATALOG, Routine, Schema, SearchPath, View};
 use crate::parse::lexer::{Kind, Lexer, Token};
+use crate::parse::tree::Tree;
 use crate::system;
 
 impl Definition {
@@ -73,6 +75,10 @@ impl View {
                 let written = tokens.take_while(|token| !token.is("(")).last();
                 written.and_then(|token| token.name()).as_ref() != Some(&schema.routines[id].name)
             }
+            // A string that is printed with a cast is named after its type.
+            Binding::Literal(..) | Binding::Constant(..) | Binding::RegClass(_) => {
+                self.query_names.iter().any(|it| it == "?column?") && is_set_operation(&query)
+            }
             _ => false,
         };
         let names = || self.columns.iter().map(|column| &column.name);
@@ -81,6 +87,11 @@ impl View {
         }
         format!("SELECT * FROM ({query}) {}({})", quote_identifier(&self.name), list(names()))
     }
+}
+
+fn is_set_operation(query: &str) -> bool {
+    Tree::parse(query)
+        .is_ok_and(|it| matches!(it.root(), Node::SelectStmt(it) if it.larg().is_some()))
 }
 
 impl Routine {

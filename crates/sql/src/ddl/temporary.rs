@@ -64,7 +64,8 @@ fn check_no_orphans(schema: &Schema) -> Result<()> {
     let is_emptied = |table: &Table| table.on_commit == OnCommit::DeleteRows;
     let own = schema.tables.values().filter(|it| Some(it.namespace) == schema.temporary);
     for table in own.filter(|it| !is_emptied(it)) {
-        let mut parents = table.foreign_keys.iter().filter_map(|it| schema.tables.get(&it.parent));
+        let parents = table.foreign_keys.iter().filter_map(|it| schema.tables.get(&it.parent));
+        let mut parents = parents.flat_map(|it| [it].into_iter().chain(schema.leaves(it.id)));
         if let Some(parent) = parents.find(|it| is_emptied(it)) {
             let (child, parent) = (&table.name, &parent.name);
             bail!(

@@ -458,6 +458,13 @@ impl Scopes {
         Scopes::keep_defined(&mut self.session, &later);
     }
 
+    /// The same for `DISCARD ALL`, which forgets them if they would soon leave no room for others.
+    pub fn discard(&mut self, initial: Rc<Settings>) {
+        let names = self.current.values.keys().map(String::len).sum::<usize>();
+        let initial = Scopes::new(initial);
+        if names > MOST_BYTES / 64 { *self = initial } else { self.roll_back(&initial) }
+    }
+
     pub fn leave_transaction(&mut self) {
         if !Rc::ptr_eq(&self.current, &self.session) {
             Scopes::keep_defined(&mut self.session, &self.current);

@@ -732,3 +732,27 @@ fn a_view_whose_strings_the_previous_release_left_unsettled_is_restored() {
     assert_eq!(answer(&target, "SELECT name::text FROM named"), "t");
     assert_eq!(answer(&target, "TABLE parted"), "2030-01-01 00:00:00+00");
 }
+
+#[test]
+#[ignore = "run by make test-upgrade"]
+fn a_reference_table_keeps_the_rows_that_take_a_key_from_an_entry_left_behind() {
+    let old = &PathBuf::from(std::env::var_os("PREVIOUS_RELEASE").expect("the path of its binary"));
+    let cluster = upgraded_after(&format!(
+        "CREATE TABLE t (id int PRIMARY KEY, zone int, code text) PARTITION BY RANGE (id);
+        CREATE TABLE rest PARTITION OF t DEFAULT; CREATE UNIQUE INDEX ON rest (zone, ({DIGITS}));
+        SELECT create_reference_table('rest')"
+    ));
+    let insert = |rows: &str| {
+        answer(&cluster, &format!("INSERT INTO t SELECT *, 'abc01234xyz' FROM (VALUES {rows}) v"))
+    };
+    insert("(1, 1), (2, 2)");
+    cluster.kill(0);
+    restart(&cluster, 0, old);
+    answer(&cluster, "DELETE FROM t");
+    cluster.kill(0);
+    restart(&cluster, 0, Path::new(harness::PROGRAM));
+    let answers = ["(11, 1), (13, 3)", "(21, 1), (24, 4)", "(12, 2), (22, 2)"].map(insert);
+    assert_eq!(answer(&cluster, "SELECT id FROM t ORDER BY id"), "11 13");
+    assert_eq!(answers, ["", "23505", "23505"]);
+    cluster.run(&["finalize"]);
+}

@@ -488,7 +488,9 @@ impl Run {
             };
             let earlier = changes.as_bytes().len();
             match verb {
-                Verb::Insert(_) | Verb::Ensure(_) if answer == Answer::Failed => is_refused = true,
+                Verb::Insert(_) if answer == Answer::Failed => is_refused = true,
+                // The statement goes on if it can reclaim that key, so the other changes must stay.
+                Verb::Ensure(_) if answer == Answer::Failed => {}
                 Verb::Insert(row) | Verb::Ensure(row) | Verb::Put(row) => {
                     changes.put(space, &key, &row)
                 }

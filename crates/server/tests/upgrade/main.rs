@@ -756,3 +756,19 @@ fn a_reference_table_keeps_the_rows_that_take_a_key_from_an_entry_left_behind() 
     assert_eq!(answers, ["", "23505", "23505"]);
     cluster.run(&["finalize"]);
 }
+
+#[test]
+#[ignore = "run by make test-upgrade"]
+fn finalizing_copies_a_foreign_key_to_a_table_whose_triggers_are_disabled() {
+    let cluster = upgraded_after(
+        "CREATE TABLE riders (id int PRIMARY KEY); INSERT INTO riders VALUES (1);
+        CREATE TABLE rides (rider int REFERENCES riders, n int) PARTITION BY LIST (n);
+        CREATE TABLE rest PARTITION OF rides DEFAULT; INSERT INTO rides VALUES (1, 1);
+        ALTER TABLE rides ADD FOREIGN KEY (rider) REFERENCES riders;
+        ALTER TABLE riders DISABLE TRIGGER ALL",
+    );
+    cluster.run(&["finalize"]);
+    assert_eq!(answer(&cluster, "CREATE TABLE second PARTITION OF rides FOR VALUES IN (2)"), "");
+    assert_eq!(answer(&cluster, "INSERT INTO rides VALUES (7, 2)"), "23503");
+    assert_eq!(answer(&cluster, "DELETE FROM riders RETURNING id"), "1");
+}

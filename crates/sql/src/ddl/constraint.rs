@@ -149,7 +149,13 @@ impl Editor<'_> {
             let new = self.schema.tables.get(&old.id).filter(|it| it.ignores_foreign_keys);
             let Some(new) = new else { continue };
             let (had, has) = (keys(&before.schema, old), keys(&self.schema, new));
-            if has.is_subset(&had) {
+            // A partition's new copy of a key that refers to this table adds nothing to what it checks.
+            let is_old = |key: &Oid| {
+                had.contains(key)
+                    || new.foreign_keys.iter().all(|own| own.id != *key)
+                        && had.iter().any(|&it| self.schema.is_copy_of(*key, it))
+            };
+            if has.iter().all(is_old) {
                 continue;
             } else if !has.is_disjoint(&had) {
                 refuse!("a new foreign key of table {}, whose others are disabled,", new.name);

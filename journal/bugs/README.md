@@ -355,6 +355,7 @@ over a function that writes, and a binary array whose lower bound is not 1, unle
 - [The rows of a table that is partitioned by OIDs could not be restored](a-range-of-oids-is-not-restored.md)
 - [A reference table lost the rows of a write that reclaimed a unique key](a-reclaimed-key-loses-a-reference-tables-rows.md)
 - [A referenced table's disabled triggers kept partitions from getting a foreign key](disabled-triggers-refuse-a-keys-copy.md)
+- [A stored search path led expiry to a lesser role's table](a-sweeps-path-leads-to-a-lesser-roles-table.md)
 - [Expiry's triggers ignored the stored time zone and search path](expiry-ignores-stored-settings.md)
 - [A replica identity's column could lose `NOT NULL`, and then no backup succeeded](a-replica-identity-loses-not-null.md)
 - [A partitioned table's owner could set the defaults of another's partition](a-parents-owner-changes-anothers-partition.md)

@@ -379,3 +379,24 @@ fn a_sweep_has_the_settings_that_its_owner_logs_in_with() {
     // The database's owner does not steer a superuser's sweep.
     assert_eq!(ask(client, "TABLE public.totals"), "shardline 2020-01-02");
 }
+
+#[test]
+fn a_lesser_role_gains_nothing_by_a_schema_on_a_sweeps_path() {
+    let cluster = Cluster::start_with(1, &["--partitions", "2"]);
+    let client = &mut cluster.connect(0);
+    let schema = "
+        CREATE ROLE app; CREATE SCHEMA books AUTHORIZATION app; ALTER DATABASE shardline SET search_path = books, public;
+        CREATE TABLE totals (line text); CREATE TABLE calls (who text); CREATE TABLE t AS SELECT date '2000-01-01' AS at;
+        CREATE FUNCTION note() RETURNS text LANGUAGE sql AS 'INSERT INTO calls VALUES (current_user) RETURNING who';
+        CREATE FUNCTION add_up() RETURNS trigger LANGUAGE plpgsql AS 'BEGIN INSERT INTO totals VALUES (OLD.at); RETURN OLD; END';
+        CREATE TRIGGER it AFTER DELETE ON t FOR EACH ROW EXECUTE FUNCTION add_up();
+        SET ROLE app; CREATE TABLE books.totals (line text, bait text DEFAULT note()); RESET ROLE";
+    client.batch_execute(schema).unwrap();
+    expire(client, "t", "at");
+    comes_to(client, "SELECT count(swept_at) FROM shardline_expiry", "2");
+    assert_eq!(ask(client, "SELECT count(*) FROM calls"), "0");
+    assert!(ask(client, "SELECT max(error) FROM shardline_expiry").contains("books.totals"));
+    client.batch_execute("DROP TABLE books.totals").unwrap();
+    expire(client, "t", "at");
+    comes_to(client, "TABLE totals", "2000-01-01");
+}

@@ -38,7 +38,9 @@ impl Scope {
     pub fn new(acting: Option<Oid>, settings: &Settings) -> Scope {
         let (search_path, temporary) = (settings.search_path.clone(), settings.temporary);
         let role = acting.unwrap_or(settings.role().id);
-        let borrowed = acting.filter(|_| temporary.is_some() || search_path.is_some());
+        // A sweep borrows the rights of its table's owner.
+        let borrowed = (acting.is_some() || settings.is_sweep).then_some(role);
+        let borrowed = borrowed.filter(|_| temporary.is_some() || search_path.is_some());
         // The tools set a search path, and so never share the default scope.
         let is_restoring = settings.is_restoring && search_path.is_some() && acting.is_none();
         Scope {

@@ -22,7 +22,7 @@ use shardline_value::{Context, Lsn, Result, SqlError};
 use super::clock::ClusterTime;
 use super::{Candidate, ExpiryStep, Found, Work};
 use crate::access::{DATABASE_ID, Role};
-use crate::catalog::{DEFAULT_SEARCH_PATH, Oid, Reaction, Schema, Table};
+use crate::catalog::{CALLER, DEFAULT_SEARCH_PATH, Oid, Reaction, Schema, Table};
 use crate::feed::{Written, timestamp_before};
 use crate::session::{RESTORING, Slots};
 use crate::{Identity, Reply, Script, Session, Settings, SqlEngine, error};
@@ -275,8 +275,9 @@ fn apply_stored_settings(settings: &mut Settings, schema: &Schema, owner: &Role)
     let shared = shared.filter(|(name, _)| is_trusted || name.eq_ignore_ascii_case("timezone"));
     for (name, value) in shared.chain(&owner.settings) {
         let value = match &*name.to_ascii_lowercase() {
-            // A trigger that only sweeps fire may have been written for the default.
-            "search_path" => format!("{value}, {DEFAULT_SEARCH_PATH}"),
+            // A trigger that only sweeps fire may have been written for the default. The path counts
+            // as a caller's, so that a lesser role gains nothing by what it makes in those namespaces.
+            "search_path" => format!("{value}, \"{CALLER}{}\", {DEFAULT_SEARCH_PATH}", owner.id.0),
             name if name == "timezone" || name.contains('.') && name != RESTORING => value.clone(),
             _ => continue,
         };

@@ -356,6 +356,7 @@ over a function that writes, and a binary array whose lower bound is not 1, unle
 - [A reference table lost the rows of a write that reclaimed a unique key](a-reclaimed-key-loses-a-reference-tables-rows.md)
 - [A referenced table's disabled triggers kept partitions from getting a foreign key](disabled-triggers-refuse-a-keys-copy.md)
 - [A stored search path led expiry to a lesser role's table](a-sweeps-path-leads-to-a-lesser-roles-table.md)
+- [A restore made a partition's own index part of its parent's](a-restore-attaches-a-partitions-own-index.md)
 - [Expiry's triggers ignored the stored time zone and search path](expiry-ignores-stored-settings.md)
 - [A replica identity's column could lose `NOT NULL`, and then no backup succeeded](a-replica-identity-loses-not-null.md)
 - [A partitioned table's owner could set the defaults of another's partition](a-parents-owner-changes-anothers-partition.md)

@@ -283,3 +283,11 @@ SET shardline.restoring = on; ALTER TABLE t REPLICA IDENTITY USING INDEX j; ALTE
 
 CREATE TYPE fare AS ENUM ('full'); CREATE VIEW v AS SELECT 'full' UNION SELECT 'full'::fare
 ?SELECT pg_get_viewdef('v') LIKE '%("?column?")%' -- t
+
+-- Indexes of a partition's own, like those that only its parent has.
+CREATE TABLE p (z int NOT NULL, n int) PARTITION BY LIST (z); CREATE TABLE p1 PARTITION OF p DEFAULT PARTITION BY LIST (z)
+CREATE TABLE p11 PARTITION OF p1 DEFAULT; INSERT INTO p VALUES (1, 1)
+CREATE INDEX lone ON ONLY p (n); CREATE INDEX whole ON p (n); CREATE UNIQUE INDEX top ON ONLY p (z, n); CREATE UNIQUE INDEX own ON p1 (z, n)
+ALTER TABLE ONLY p ADD PRIMARY KEY (z); ALTER TABLE p1 ADD PRIMARY KEY (z)
+?SELECT string_agg(inhparent::regclass::text, ' ' ORDER BY inhparent::regclass::text) FROM pg_inherits -- own p p1 p1_n_idx p1_pkey whole
+?DROP INDEX top; ALTER TABLE p DROP CONSTRAINT p_pkey; INSERT INTO p VALUES (1, 1) -- 23505

@@ -104,7 +104,11 @@ impl Editor<'_> {
             self.require(leaf, Consequence::CheckRows);
         }
         self.table(id).partition_of = Some(PartitionOf { parent, bound });
-        self.inherit(parent, id, &|_| true)
+        // With `ONLY`, a backup says that it attaches the indexes itself.
+        let is_by_hand = self.is_only && self.run.is_restoring();
+        let indexes = self.schema.tables[&parent].all_indexes().filter(|_| is_by_hand);
+        let left = Vec::from_iter(indexes.map(|index| index.id));
+        self.inherit(parent, id, &|object| !left.contains(&object))
     }
 
     fn check_alike(&self, parent: Oid, child: Oid) -> Result<()> {

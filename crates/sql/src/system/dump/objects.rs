@@ -56,9 +56,7 @@ pub fn create_all(schema: &Schema, sql: Vec<String>) -> (Vec<String>, Vec<Oid>) 
     schema.tables.values().for_each(|table| maker.finish_table(table));
     for (table, of) in schema.tables.values().filter_map(|it| Some((it, it.partition_of.as_ref()?)))
     {
-        let (parent, bound) = (schema.show(of.parent), bound(schema, of.parent, &of.bound));
-        let own = schema.show(table.id);
-        maker.sql.push(format!("ALTER TABLE {parent} ATTACH PARTITION {own} {bound}"));
+        maker.sql.extend(attach(schema, table, of.parent, &of.bound));
     }
     // Sorted, because a restore gives the objects other numbers.
     let Maker { unfinished, mut sql, order, .. } = maker;
@@ -74,6 +72,24 @@ pub fn create_all(schema: &Schema, sql: Vec<String>) -> (Vec<String>, Vec<Oid>) 
     });
     sql.extend(BTreeSet::from_iter(views).into_iter().flatten());
     (sql, order)
+}
+
+/// An index that was made `ON ONLY` the parent must not take a partition's own for its copy.
+fn attach(schema: &Schema, table: &Table, parent: Oid, values: &PartitionBound) -> Vec<String> {
+    let originals = schema.tables[&parent].all_indexes().filter(|it| it.is_valid);
+    let links = Vec::from_iter(originals.map(|original| {
+        let is_copy = |it: &&Index| it.is_valid && schema.is_copy_of(it.id, original.id);
+        let [from, to] =
+            [original, table.all_indexes().find(is_copy)?].map(|it| schema.show(it.id));
+        Some(format!("ALTER INDEX {from} ATTACH PARTITION {to}"))
+    }));
+    let (own, values) = (schema.show(table.id), bound(schema, parent, values));
+    let rest = format!("{} ATTACH PARTITION {own} {values}", schema.show(parent));
+    if links.iter().all(Option::is_some) {
+        return vec![format!("ALTER TABLE {rest}")];
+    }
+    let links = BTreeSet::from_iter(links.into_iter().flatten());
+    [format!("ALTER TABLE ONLY {rest}")].into_iter().chain(links).collect()
 }
 
 /// An earlier release has let a type such as `regclass` be a partition key. A restore gives other OIDs.

@@ -16,3 +16,7 @@ The end of `server/tests/sql/enforcement.slt`, which fails without the fix.
 
 ## Cost
 None known.
+
+## What is left
+If the parent has or is the target of a foreign key, a partition's own keys go off too: `a-parent-disables-its-partitions-own-key.sql` among the known issues.
+A fix needs a state for each key in the catalog and in backups, and has not been tried. It cannot be told from the parent's state, since a tool that disables every table by name means those keys too.

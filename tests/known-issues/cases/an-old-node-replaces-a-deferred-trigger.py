@@ -15,6 +15,7 @@ with Cluster(3) as cluster:
          "INSERT INTO t SELECT generate_series(1, 10), 5, 0",
          "CREATE CONSTRAINT TRIGGER it AFTER UPDATE ON t INITIALLY DEFERRED FOR EACH ROW EXECUTE FUNCTION note()")
     harness.BINARY = current
+    cluster.kill(0)
     cluster.control("restart", "--node", 0).check_returncode()
     cluster.control("wait").check_returncode()
     client = cluster.connect(1)

@@ -372,5 +372,5 @@ over a function that writes, and a binary array whose lower bound is not 1, unle
 - [A cluster was called whole while a node's copied files still counted as a lost disk](a-cluster-is-whole-while-a-copy-still-counts-as-lost.md)
 - [An old transaction waited behind chains of younger ones](an-old-transaction-waits-behind-chains-of-younger-ones.md)
 - [A stuck waiter had a statement run again for as long as it was stuck](a-stuck-waiter-restarts-a-statement-for-ever.md)
-- [An update of a whole table waits long among blocks that overlap](a-whole-table-update-waits-among-blocks.md)
+- [An update of a whole table waited long among blocks that overlap](a-whole-table-update-waits-among-blocks.md)
 - [Seeds and mutants after the fixes](seeds-and-mutants-after-the-fixes.md)

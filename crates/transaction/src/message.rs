@@ -479,7 +479,7 @@ pub(crate) enum Op {
     /// Swaps what that has locked for barriers, and waits for the holders to go. `Unlock` lifts them.
     /// Since cluster version 3.
     Drain(Box<(LockSet, Duration)>),
-    /// Waits for each lock in turn, and keeps none. Since cluster version 3.
+    /// Waits for those who hold these now, and locks nothing. Since cluster version 3.
     Await(Box<(LockSet, Option<Duration>)>),
     /// Stops holding off the changes of these definers and spaces, or for a change, their holders.
     /// Since cluster version 3.

@@ -12,7 +12,9 @@ use super::{Boxed, Flow, Frame, Run, ShortRow, Sink, Stop, breathe, nulls};
 use crate::access::Privilege;
 use crate::catalog::{BucketWidth, Index, Relation, Table};
 use crate::error;
-use crate::plan::{Intent, KeyPart, Operator, Plan, Route, Scan, Wait, few_between, only_scan};
+use crate::plan::{
+    Expr, Intent, KeyPart, Op, Operator, Plan, Route, Scan, Wait, few_between, only_scan,
+};
 
 /// No encoded value starts with this, so it ends the range of keys that share a prefix.
 pub const AFTER_ALL: u8 = 0xFF;
@@ -60,6 +62,18 @@ impl<'a> Reader<'a> {
         self.relation.decode(key, row, |column| self.scan.wanted[column], &mut self.values);
         Ok(!self.frame.holds(&self.scan.conditions, &self.values)? || sink(&self.values)?)
     }
+}
+
+/// A limit, a join or a subquery may leave some of its input unread.
+fn may_skip_pieces(plan: &Plan) -> bool {
+    let mut may_skip = false;
+    plan.visit_certain_plans(&mut |plan| {
+        may_skip |= matches!(plan.operator, Operator::Order(_) | Operator::Join(_));
+        for expr in plan.operator.exprs() {
+            expr.visit(&mut |it| may_skip |= matches!(it, Expr::Apply(Op::Subquery(_), _)));
+        }
+    });
+    may_skip
 }
 
 /// Appends the key that a scan of one row names. False if part of it is NULL, which equals nothing.
@@ -157,14 +171,22 @@ impl Run {
             {
                 let stretches =
                     |mode| self.stretches(frame, &plan.inputs[0], mode).unwrap_or_default();
-                pieces.push([Mode::Exclusive, Mode::Shared].map(stretches).concat());
+                pieces.push([Mode::Exclusive, Mode::Shared].map(stretches));
             }
             _ => {}
         });
-        pieces.retain(|stretches| !stretches.is_empty());
-        if pieces.len() > 1 {
-            self.all_partitions()?;
-            Box::pin(self.txn.wait_for_users(&pieces.concat(), Mode::Shared)).await?;
+        pieces.retain(|[written, read]| !written.is_empty() || !read.is_empty());
+        if pieces.len() < 2 {
+            return Ok(());
+        }
+        self.all_partitions()?;
+        let [written, read] =
+            [0, 1].map(|mode| Vec::from_iter(pieces.iter().flat_map(|it| it[mode].clone())));
+        Box::pin(self.txn.wait_for_users(&[&written[..], &read].concat(), Mode::Shared)).await?;
+        // Together, or it would have to outlast the blocks on each table in turn.
+        if !may_skip_pieces(plan) {
+            Box::pin(self.txn.lock_before_scans(&written, Mode::Exclusive)).await?;
+            Box::pin(self.txn.lock_before_scans(&read, Mode::Shared)).await?;
         }
         Ok(())
     }

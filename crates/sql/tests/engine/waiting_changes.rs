@@ -1,7 +1,9 @@
 //! A change that waits for an idle transaction holds up no other rows.
 
 use std::cell::Cell;
+use std::future::poll_fn;
 use std::pin::pin;
+use std::task::Poll;
 use std::time::Duration;
 
 use futures::future::{Either, join_all, select};
@@ -303,4 +305,59 @@ fn a_bulk_write_that_has_committed_holds_no_row_against_those_who_will_not_wait(
         ask(&node, read)
     });
     assert_eq!(answers, ["4000", "4000"]);
+}
+
+/// How long a statement takes beside eight clients, each of which keeps a row of `table` for 0.1 to
+/// 0.4 s, again and again.
+fn time_among_blocks(node: &TestNode, table: &str, statement: &str) -> Duration {
+    let is_done = &Cell::new(false);
+    let session = async |id: u64| {
+        let mut dice = fastrand::Rng::with_seed(id);
+        while !is_done.get() {
+            let mut block = node.node.client().begin(None);
+            let write = format!("UPDATE {table} SET n = n * 1 + 1 WHERE id = {id} RETURNING n");
+            assert_eq!(node.step(&mut block, &write).await.error, None, "{statement}");
+            let until = node.now.get() + Duration::from_millis(dice.u64(100..400));
+            poll_fn(|_| if node.now.get() < until { Poll::Pending } else { Poll::Ready(()) }).await;
+            block.commit().await.unwrap();
+        }
+    };
+    let mut sessions = pin!(join_all((1..=8).map(session)));
+    assert!(node.wait_at_most(Duration::from_millis(500), &mut sessions).is_none());
+    let began = node.now.get();
+    let ended =
+        node.wait_at_most(Duration::from_secs(30), select(submit(node, statement), sessions));
+    let Some(Either::Left((answer, sessions))) = ended else { panic!("{statement} starves") };
+    let took = node.now.get() - began;
+    assert_eq!(reply(answer).error, None, "{statement}");
+    is_done.set(true);
+    node.wait(sessions);
+    took
+}
+
+#[test]
+fn a_statement_that_needs_a_whole_table_waits_for_only_a_few_blocks_in_turn() {
+    let setup = "CREATE TABLE a (id int PRIMARY KEY, n int); CREATE TABLE b (id int PRIMARY KEY, n int);
+        INSERT INTO a SELECT generate_series(1, 8), 0;
+        CREATE TABLE p (id int PRIMARY KEY, n int) PARTITION BY RANGE (id);
+        CREATE TABLE p1 PARTITION OF p FOR VALUES FROM (1) TO (3); CREATE TABLE p2 PARTITION OF p FOR VALUES FROM (3) TO (5);
+        CREATE TABLE p3 PARTITION OF p FOR VALUES FROM (5) TO (7); CREATE TABLE p4 PARTITION OF p DEFAULT;
+        INSERT INTO p SELECT generate_series(1, 8), 0";
+    let slow = [
+        ("a", "UPDATE a SET n = n * 1 + 1", 4),
+        ("a", "INSERT INTO b SELECT 2, sum(n) FROM a", 4),
+        ("a", "TRUNCATE a", 4),
+        ("a", "ALTER TABLE a ADD note text", 4),
+        ("a", "CREATE INDEX ON a (n)", 5),
+        ("p", "UPDATE p SET n = n * 1 + 1", 4),
+        ("p", "INSERT INTO b SELECT 2, sum(n) FROM p", 4),
+    ]
+    .into_iter()
+    .filter_map(|(table, statement, seconds)| {
+        let node = TestNode::with_peers_at(3 * ROUND_TRIP, 8, 2);
+        ask(&node, setup);
+        let took = time_among_blocks(&node, table, statement);
+        (took > Duration::from_secs(seconds)).then_some((statement, took))
+    });
+    assert_eq!(Vec::from_iter(slow), []);
 }

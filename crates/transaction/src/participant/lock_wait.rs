@@ -214,11 +214,22 @@ impl Txn {
         mode: impl Into<LockMode>,
         timeout: Option<Duration>,
     ) -> Result<(), Abort> {
-        let (mode, spared) = (mode.into(), self.shared.state().engine.schema_space());
+        self.lock_unless(target, mode.into(), timeout, |_, _| false).await
+    }
+
+    /// Returns without the lock if it `leaves` the queue.
+    async fn lock_unless(
+        &self,
+        target: Target,
+        mode: LockMode,
+        timeout: Option<Duration>,
+        leaves: impl Fn(&Primary, AttemptId) -> bool,
+    ) -> Result<(), Abort> {
+        let spared = self.shared.state().engine.schema_space();
         if self
             .with_primary(|it, node| it.request_lock(node, self.attempt, target, mode, spared))??
         {
-            Box::pin(self.wait_for_lock(timeout, |_, _| false)).await?;
+            Box::pin(self.wait_for_lock(timeout, leaves)).await?;
         }
         Ok(())
     }
@@ -279,11 +290,21 @@ impl Txn {
         mode: Mode,
         timeout: Option<Duration>,
     ) -> Result<(), Abort> {
+        self.lock_for_an_instant_unless(target, mode, timeout, |_, _| false).await
+    }
+
+    pub(crate) async fn lock_for_an_instant_unless(
+        &self,
+        target: Target,
+        mode: Mode,
+        timeout: Option<Duration>,
+        leaves: impl Fn(&Primary, AttemptId) -> bool,
+    ) -> Result<(), Abort> {
         let mark = self.with_primary(|primary, _| {
             let mark = primary.locks.targets_of(self.attempt).len();
             *primary.branch(self.attempt).instant_mark.insert(mark)
         })?;
-        let locked = self.lock(target, mode, timeout).await;
+        let locked = self.lock_unless(target, mode.into(), timeout, leaves).await;
         self.with_primary(|primary, _| {
             primary.branch(self.attempt).instant_mark = None;
             primary.unlock_after(self.attempt, mark);
@@ -296,7 +317,7 @@ impl Txn {
     pub(crate) async fn wait_for_lock(
         &self,
         timeout: Option<Duration>,
-        leaves: fn(&Primary, AttemptId) -> bool,
+        leaves: impl Fn(&Primary, AttemptId) -> bool,
     ) -> Result<bool, Abort> {
         let limit =
             self.with_primary(|primary, node| primary.read_only_wait(node, self.attempt))?;

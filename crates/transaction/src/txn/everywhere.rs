@@ -2,7 +2,10 @@
 //!
 //! The whole cluster queues behind the locks that it has, while it waits for the rest. So if those
 //! do not come soon, it gives back what it has, waits for the stragglers with nothing held, and tries
-//! again. Each try may take twice as long, or transactions that always overlap would starve it.
+//! again. The tries grow longer, or transactions that always overlap would starve it.
+//!
+//! No wait within a try may grow likewise, or each would take many of those transactions' time. So the
+//! stragglers are just those that it finds, and from the second try on it lets no newcomer pass.
 //!
 //! A straggler may itself need one of the locks that it has. That deadlock needs no victim, since
 //! nothing has been read yet. It swaps its locks for *barriers*, which hold up younger transactions
@@ -11,6 +14,7 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
+use rustc_hash::FxHashSet;
 use serde::{Deserialize, Serialize};
 use shardline_replication::{ClusterVersion, PartitionId, Time};
 use shardline_store::Space;
@@ -20,6 +24,7 @@ use crate::catalog::CatalogVersion;
 use crate::ids::Key;
 use crate::locks::{Owner, Target};
 use crate::message::{Finish, Op};
+use crate::participant::primary::Primary;
 use crate::timeouts::{FAILOVER, POLL, commit_time, fan_out};
 use crate::{Abort, Halt, Mode, Txn};
 
@@ -61,7 +66,7 @@ impl Txn {
     /// Waits, with no lock, for those that a lock on these would have to wait for.
     pub async fn wait_for_users(&self, stretches: &[Stretch], mode: Mode) -> Result<(), Abort> {
         match self.lock_for(stretches, mode) {
-            Some(set) => self.wait_for_holders(&self.in_all_partitions(set)).await,
+            Some(set) => self.wait_for_idle_holders(&self.in_all_partitions(set)).await,
             None => Ok(()),
         }
     }
@@ -82,7 +87,19 @@ impl Txn {
                 sets.entry(partition).or_insert(LockSet { targets: vec![], mode: Some(mode) });
             set.targets.push(Target::Key(Key::new(space, key)));
         }
-        self.wait_for_holders(&Vec::from_iter(sets)).await
+        self.wait_for_idle_holders(&Vec::from_iter(sets)).await
+    }
+
+    /// During a long wait, others may have come and fallen idle. But there may always be some.
+    async fn wait_for_idle_holders(&self, sets: &LockSets) -> Result<(), Abort> {
+        for _ in 0..3 {
+            let began = self.shared.state().now();
+            self.wait_for_holders(sets).await?;
+            if self.shared.state().now() - began < FAILOVER {
+                break;
+            }
+        }
+        Ok(())
     }
 
     fn locks_for_itself(&self) -> bool {
@@ -114,12 +131,14 @@ impl Txn {
         let mut limit = self.with_attempt(|_, replication| {
             POLL + commit_time(replication) + fan_out(replication.partition_count() as usize) / 2
         })?;
+        let mut queues_for = limit;
         loop {
             if excludes {
                 self.check_all_reachable()?;
             }
-            let locked = match self.cluster_version() >= ClusterVersion::RELEASE_0_3 {
-                true => self.lock_or_drain(sets, altered, limit).await?,
+            let has_barriers = self.cluster_version() >= ClusterVersion::RELEASE_0_3;
+            let locked = match has_barriers {
+                true => self.lock_or_drain(sets, altered, queues_for, limit).await?,
                 false => self.lock_without_barriers(sets, limit).await?,
             };
             if let Some(latest) = locked {
@@ -128,33 +147,37 @@ impl Txn {
             self.shared.state().replication.count("locks_everywhere_given_back");
             // So that those who have queued meanwhile get through.
             self.sleep(FAILOVER.min(limit / 2)).await?;
-            limit *= 2;
+            limit = match has_barriers {
+                // The first try at barriers is no longer, since the next holder may be idle too.
+                true if !queues_for.is_zero() => limit,
+                true => 3 * limit,
+                // Each partition's wait then yields and doubles by itself, which no short try outlasts.
+                false if !excludes => 2 * limit.max(FAILOVER),
+                false => 2 * limit,
+            };
+            queues_for = Duration::ZERO;
             self.wait_for_holders_of(altered, self.lock_timeout.get()).await?;
         }
     }
 
-    /// One try. If that fails, it returns when the stragglers have gone.
+    /// One try. If that fails, it returns when the stragglers have gone. It first waits in the
+    /// queues, where it soon yields to newcomers, and then at barriers, where it does not.
     async fn lock_or_drain(
         &self,
         sets: &LockSets,
         altered: &[Space],
+        queues_for: Duration,
         limit: Duration,
     ) -> Result<Option<Latest>, Abort> {
-        // If it holds nothing elsewhere, its wait in its own partition needs no limit.
-        let mut first = match altered {
-            [] => Some(self.do_here(sets, |set| set.op(self.lock_timeout.get())).await?),
-            _ => None,
-        };
         let now = || self.shared.state().now();
         let deadline = now() + limit;
         let left_until = |at: Time| (at - now()).min(self.lock_timeout.get().unwrap_or(limit));
         let (left, mut lock_by) = (|| left_until(deadline), deadline);
+        let mut queues_until = now() + queues_for;
         let outcome = loop {
-            let lock = |set: &LockSet| Op::TryLock(Box::new((set.clone(), left_until(lock_by))));
-            let own = match first.take() {
-                Some(own) => Ok(own),
-                None => self.do_here(sets, lock).await,
-            };
+            let lock =
+                |set: &LockSet| Op::TryLock(Box::new((set.clone(), left_until(queues_until))));
+            let own = self.do_here(sets, lock).await;
             let others = self.answered_by(lock_by, sets, self.send_each(sets, lock)).await;
             match (own, others) {
                 (Ok(own), Ok(Some(others))) => return Ok(Some(own.max(others))),
@@ -171,6 +194,7 @@ impl Txn {
                 Ok(true) => lock_by = deadline + limit / 2,
                 ended => break ended.map(drop),
             }
+            queues_until = lock_by;
         };
         if let Err(why) = outcome {
             self.unlock(sets).await?;
@@ -304,13 +328,23 @@ impl Txn {
         timeout: Option<Duration>,
     ) -> Result<(), Abort> {
         let mode = mode.unwrap_or(Mode::Exclusive);
-        for target in targets {
-            let would_queue = self.with_primary(|primary, _| {
+        let holders_of = |target: &Target| {
+            self.with_primary(|primary, _| {
                 let owner = Owner { age: primary.branch(self.attempt).age, attempt: self.attempt };
-                primary.locks.would_queue(owner, &target, mode.into())
-            })?;
-            if would_queue {
-                self.lock_for_an_instant(target, mode, timeout).await?;
+                primary.locks.holders_against(owner, target, mode.into())
+            })
+        };
+        // Those who come later are not waited for, or blocks that overlap would have to be held up.
+        let mut found = FxHashSet::default();
+        for target in &targets {
+            found.extend(holders_of(target)?);
+        }
+        let have_gone = |primary: &Primary, waiter| {
+            !primary.locks.holders_blocking(waiter).any(|it| found.contains(&it))
+        };
+        for target in targets {
+            if holders_of(&target)?.iter().any(|it| found.contains(it)) {
+                self.lock_for_an_instant_unless(target, mode, timeout, have_gone).await?;
             }
         }
         Ok(())

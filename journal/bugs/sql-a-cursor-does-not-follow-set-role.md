@@ -26,8 +26,10 @@ Literals, comparisons and adding an interval do not, so [most cursors go on](sql
 
 A `FOR` loop whose unsorted query shows the role or a setting now asks for it as it fetches, as PostgreSQL does (`sql/loop_settings.slt`).
 
-The cost: a right is demanded even if only a branch that is not taken needs it. Such a loop takes a snapshot, and opening a cursor looks through the functions that it calls.
+The cost: such a loop takes a snapshot, and opening a cursor looks through the functions that it calls.
 In a block, a portal with a limit over such a cast is coordinated by its session's node.
+
+That refused [too much](sql-a-functions-cursor-is-needlessly-refused.md) at first.
 
 ## Still open
 
@@ -35,4 +37,6 @@ In a block, a portal with a limit over such a cast is coordinated by its session
 - Dynamic SQL cannot be looked into, so neither its rights nor a `current_user` in it are checked under a definer's cursor. To refuse all of it would refuse reports that PostgreSQL gives.
 - A loop's casts keep the zone of its opening, and its conditions the settings. PostgreSQL's do too if its plan sorts, so a refusal would fail loops that work there.
 
-The first two have cases in [`sql-differences.sql`](../../tests/known-issues/cases/sql-differences.sql).
+- The conditions of a function's cursor keep the zone of its opening, and `information_schema` under a definer's cursor shows what the owner may see.
+
+The first two, and the last, have cases in [`sql-differences.sql`](../../tests/known-issues/cases/sql-differences.sql).

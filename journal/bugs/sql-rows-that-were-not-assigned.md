@@ -14,6 +14,12 @@ A variable was filled by a cast, which needs equal widths. `SET` counted a row's
 ## Fix
 Fields that are lacking are NULL, and others are dropped. `RETURN` is still strict, as in PostgreSQL. `SET` binds its row as `VALUES` does. Both suffixes take all three kinds.
 
+## More of the same
+- `%TYPE` and `%ROWTYPE` of a system relation (`42P01`), and `%TYPE` of a labelled variable or of `$1`. They now resolve.
+- `label.record.field` after `INTO`, in `GET DIAGNOSTICS` or as a procedure's output (`42601`). It is a target like any other.
+- A query's only row, for a variable whose first field has that type (`22P02`). It goes into that field.
+- The fix itself had let a composite type hide a temporary table from both suffixes, and `:=` take a lone number for a row.
+
 ## Test
 `sql/row_assignments.slt`.
 

@@ -473,6 +473,9 @@ fn a_definers_cursor_gives_no_rows_that_depend_on_its_owner() {
         CREATE FUNCTION wrapped() RETURNS int LANGUAGE plpgsql AS 'BEGIN RETURN peek(); END';
         CREATE FUNCTION lent() RETURNS text SECURITY DEFINER RETURN peek() || current_user;
         CREATE FUNCTION fare() RETURNS int LANGUAGE sql AS 'TABLE fares';
+        CREATE FUNCTION branch(n int) RETURNS text LANGUAGE plpgsql AS 'BEGIN
+            IF n = 2 THEN RETURN (TABLE secrets); ELSIF n = 3 THEN RETURN current_user; END IF;
+            RETURN n; END';
         CREATE FUNCTION inlined() RETURNS SETOF int STABLE LANGUAGE sql AS 'TABLE secrets';
         CREATE FUNCTION opened(query text) RETURNS refcursor SECURITY DEFINER LANGUAGE plpgsql
             AS $$DECLARE c refcursor := 'c'; BEGIN OPEN c FOR EXECUTE query; RETURN c; END$$;
@@ -485,6 +488,11 @@ fn a_definers_cursor_gives_no_rows_that_depend_on_its_owner() {
         ("peek()", true),
         ("wrapped()", true),
         ("current_user", true),
+        ("branch(id)", false),
+        ("branch(id + 1)", true),
+        ("branch(id + 2)", true),
+        ("unnest(ARRAY(SELECT 1 WHERE current_user = 'onlooker'))", true),
+        ("(SELECT count(*) FROM information_schema.columns WHERE table_name = 'fares')", false),
         ("has_table_privilege('secrets', 'SELECT')", true),
         ("has_table_privilege(session_user, 'secrets', 'SELECT')", false),
         ("id, lent(), fare(), (SELECT * FROM inlined())", false),

@@ -39,6 +39,24 @@ SET LOCAL TimeZone = 'Asia/Tokyo'
 FETCH c
 ROLLBACK
 
+-- case a-functions-cursor-filters-by-the-functions-zone
+CREATE FUNCTION opened() RETURNS refcursor SET TimeZone = 'Asia/Tokyo' LANGUAGE plpgsql AS $$ DECLARE c refcursor := 'c'; BEGIN OPEN c FOR SELECT n FROM generate_series(72000, 72001) n WHERE to_timestamp(n)::date = '1970-01-01'; RETURN c; END $$
+BEGIN
+SET LOCAL TimeZone = 'UTC'
+SELECT opened()
+FETCH ALL c
+ROLLBACK
+
+-- case a-definers-cursor-shows-its-owners-information-schema
+BEGIN
+CREATE ROLE onlooker; CREATE TABLE secrets (id int)
+CREATE FUNCTION opened() RETURNS refcursor SECURITY DEFINER LANGUAGE plpgsql AS $$ DECLARE c refcursor := 'c'; BEGIN OPEN c FOR SELECT count(*) FROM information_schema.tables WHERE table_name = 'secrets'; RETURN c; END $$
+DO $$ BEGIN EXECUTE format('GRANT USAGE ON SCHEMA %I TO onlooker', current_schema()); END $$
+SET LOCAL ROLE onlooker
+SELECT opened()
+FETCH c
+ROLLBACK
+
 -- case dynamic-sql-under-a-definers-cursor-keeps-its-role
 BEGIN
 CREATE ROLE onlooker

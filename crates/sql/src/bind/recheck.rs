@@ -152,7 +152,7 @@ impl Binder<'_> {
             },
             true if !plan.contains(&repeats) => self.inner_sort_pace.unwrap_or(Pace::AtItsFetch),
             // PostgreSQL does not sort what is in order already.
-            false if !self.has_sorted_lock => Pace::AtFirstFetch,
+            false if !self.has_sorted_lock || select.larg().is_some() => Pace::AtFirstFetch,
             true if !self.has_joined_lock => Pace::ByEachResult,
             _ => Pace::ByFirstResult,
         };

@@ -224,6 +224,12 @@ impl Binder<'_> {
         self.composite(values, ty, Binder::convert)
     }
 
+    /// Whether a composite type's first field is a row of this type.
+    pub fn is_first_field(&mut self, row: Type, of: Type) -> Result<bool> {
+        let fields = self.row_type(of.base())?.unwrap_or_default();
+        Ok(row.is_row() && fields.first().is_some_and(|it| it.ty == row))
+    }
+
     /// Converts a value for a variable, or for a field of one.
     pub fn convert_to_store(&mut self, value: Typed, to: Type) -> Result<Expr> {
         match (self.row_type(value.ty)?, self.row_type(to.base())?) {

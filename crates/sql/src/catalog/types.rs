@@ -226,19 +226,36 @@ impl Schema {
         let is_composite = |id: &Oid| {
             self.types.get(id).is_some_and(|it| matches!(it.body, TypeBody::Composite(_)))
         };
-        match self.find_type(name).filter(is_composite) {
+        let is_hidden = self.find_relation(name).is_some_and(|id| self.is_temporary(id));
+        match self.find_type(name).filter(|id| is_composite(id) && !is_hidden) {
             Some(id) => self.check_unsteered(name, id).map(|()| id),
             None => self.relation_named(name),
         }
     }
 
-    pub fn type_of_field(&self, id: Oid, name: &str) -> Result<Type> {
-        if !self.views.contains_key(&id) && !self.types.contains_key(&id) {
-            let table = self.table(id)?;
-            return Ok(table.columns[table.column_named(name)?].ty);
+    /// The columns of the system relation that a name stands for, if it does.
+    pub fn system_columns(&self, name: QualifiedName) -> Option<Vec<Column>> {
+        let is_hidden = self.find_relation(name).is_some() || self.find_type(name).is_some();
+        crate::system::columns_of(name).filter(|_| !is_hidden)
+    }
+
+    /// What `owner.name%TYPE` means, and the object that says so unless that is built in.
+    pub fn type_of_field(&self, owner: QualifiedName, name: &str) -> Result<(Option<Oid>, Type)> {
+        let (id, fields) = match self.system_columns(owner) {
+            Some(columns) => (None, columns),
+            None => {
+                let id = self.fielded_named(owner)?;
+                (Some(id), self.fields_of(id)?.to_vec())
+            }
+        };
+        match fields.iter().find(|it| it.name == name) {
+            Some(field) => Ok((id, field.ty)),
+            None => bail!(
+                UNDEFINED_COLUMN,
+                "column \"{name}\" of relation \"{}\" does not exist",
+                owner.name
+            ),
         }
-        let field = self.fields_of(id)?.iter().find(|it| it.name == name).map(|it| it.ty);
-        field.ok_or_else(|| error!(UNDEFINED_COLUMN, "column \"{name}\" does not exist"))
     }
 
     /// The domain that a type is, and then those beneath it.

@@ -316,8 +316,7 @@ impl Editor<'_> {
         }
         match name.filter(|name| name.pct_type).map(tree::type_name_parts).as_deref() {
             Some([table @ .., column]) => {
-                let id = self.schema.fielded_named(QualifiedName::new(table)?)?;
-                Ok(self.schema.type_of_field(id, column)?.as_parameter())
+                Ok(self.schema.type_of_field(QualifiedName::new(table)?, column)?.1.as_parameter())
             }
             _ => self.schema.resolve_type(name).map(Type::as_parameter),
         }

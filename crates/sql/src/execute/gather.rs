@@ -354,6 +354,7 @@ impl Run {
                     // Another partition would not know of the restriction.
                     && !self.is_restricted.get()
                     && !self.is_ahead.get()
+                    && !self.opens_as_another()
                     && !self.has_reads_ahead()
                     && !self.has_older_references()
                     && !self.has_constraint_modes() =>

@@ -198,6 +198,8 @@ pub struct Run {
     tables_read_ahead: RefCell<std::collections::BTreeSet<crate::catalog::Oid>>,
     /// Whether no row can have changed since the query at hand read it.
     has_fresh_rows: Cell<bool>,
+    /// Present while a function opens a cursor. See [`Run::watch_opening`].
+    opening: RefCell<Option<presumed::Reliance>>,
     /// That of the query whose rows are being worked out.
     recheck: RefCell<Option<Rc<recheck::Recheck>>>,
     /// Lent to each statement for its key and its row.

@@ -6,14 +6,15 @@
 use std::rc::Rc;
 
 use rustc_hash::FxHashSet;
-use shardline_value::Result;
+use shardline_value::{Result, Value};
 
 use super::Run;
 use crate::access::Need;
 use crate::catalog::{Database, FunctionId, Language, Oid};
-use crate::plan::{Expr, Footprint, Op, Plan, SessionUse};
+use crate::plan::{Expr, Footprint, Op, Operator, Plan, SessionUse};
 use crate::refuse;
 use crate::session::Settings;
+use crate::system::Builtin;
 
 #[derive(Debug)]
 pub(crate) struct Presumed {
@@ -28,9 +29,9 @@ pub(crate) struct Presumed {
 
 /// What a query takes from the role that runs it, beyond the rights that are checked at its opening.
 #[derive(Debug, Default)]
-struct Reliance {
+pub(super) struct Reliance {
     asks_role: bool,
-    needs: Vec<Need>,
+    needs: FxHashSet<Need>,
 }
 
 impl Reliance {
@@ -88,7 +89,47 @@ impl Presumed {
     }
 }
 
+/// Whether the time zone goes into a plan's values, and not just into its conditions.
+fn shows_zone(database: &Database, plan: &Plan) -> bool {
+    use Operator::{Aggregate, Expand, Project, Values, Window};
+    let mut shown = Footprint::default();
+    plan.visit_plans(&mut |it| {
+        if matches!(it.operator, Aggregate(_) | Expand(..) | Project(_) | Values(_) | Window(_)) {
+            it.operator.exprs().into_iter().for_each(|expr| shown.add_expr(database, expr));
+        }
+    });
+    shown.reads_zone
+}
+
 impl Run {
+    /// While it lives, what functions take from their role is noted. A branch that they do not take
+    /// then costs a cursor nothing.
+    pub(super) fn watch_opening(&self) -> impl Sized + use<'_> {
+        let is_outermost = self.opening.borrow().is_none();
+        self.opening.borrow_mut().get_or_insert_default();
+        scopeguard::guard((), move |()| _ = self.opening.borrow_mut().take_if(|_| is_outermost))
+    }
+
+    /// If so, functions must run here, where their needs can be noted.
+    pub(super) fn opens_as_another(&self) -> bool {
+        self.acting.get().is_some() && self.opening.borrow().is_some()
+    }
+
+    #[inline]
+    pub fn note_needs(&self, needs: &[Need]) {
+        if let Some(taken) = &mut *self.opening.borrow_mut() {
+            taken.needs.extend(needs);
+        }
+    }
+
+    pub(super) fn note_question(&self, builtin: Builtin, arguments: &[Value]) {
+        // `information_schema` asks by OID, and only to hide what `pg_catalog` shows to anyone.
+        if let Some(taken) = &mut *self.opening.borrow_mut() {
+            taken.asks_role |= builtin.asks_current_role(arguments.len())
+                && arguments.first().is_none_or(|it| it.as_str().is_some());
+        }
+    }
+
     /// Comes after the plan has run, since that may itself change a setting.
     pub(super) fn presumed_by(&self, plan: &Plan) -> Option<Rc<Presumed>> {
         // PostgreSQL too runs a write to its end.
@@ -97,12 +138,17 @@ impl Run {
         }
         let (database, mut footprint) = (self.database(), Footprint::default());
         footprint.add_plan(&database, plan);
-        let mut used = footprint.session_use;
-        if footprint.reads_zone {
+        let (mut used, opening) = (footprint.session_use, self.opening.borrow());
+        // A function may well have a zone of its own, and compare its caller's dates with moments.
+        if footprint.reads_zone && (opening.is_none() || shows_zone(&database, plan)) {
             used.settings.insert(Some("TimeZone".into()));
         }
         let mut reliance = Reliance::default();
         reliance.add(&database, plan, &mut FxHashSet::default());
+        if let Some(taken) = &*opening {
+            reliance.asks_role &= taken.asks_role;
+            reliance.needs.retain(|need| taken.needs.contains(need));
+        }
         if used.is_empty() && reliance.needs.is_empty() {
             return None;
         }

@@ -67,6 +67,7 @@ pub async fn run_job(engine: SqlEngine, txn: Txn, bytes: Vec<u8>) -> Result<Vec<
         is_ahead: Cell::default(),
         tables_read_ahead: RefCell::default(),
         has_fresh_rows: Cell::default(),
+        opening: RefCell::default(),
         recheck: Default::default(),
         notices: RefCell::default(),
         cursors: RefCell::default(),

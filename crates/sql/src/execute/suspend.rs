@@ -319,6 +319,7 @@ impl Run {
         let (database, intake) = (self.database(), Intake::OneByOne);
         let outer = self.recheck.replace(self.open_recheck(plan)?);
         scopeguard::defer!(_ = self.recheck.replace(outer));
+        let _watch = self.watch_opening();
         let waits = plan.rechecks() || only_draws(&database, plan);
         let parts = waits.then(|| cut(&database, plan, slot, intake));
         let Some((source, calls)) = parts.flatten() else {

@@ -102,6 +102,7 @@ impl Run {
                     self.check_asked_for(None, false)?;
                 }
                 self.note_lookup(frame, *builtin, &arguments);
+                self.note_question(*builtin, &arguments);
                 let _latest = self.see_latest();
                 builtin.call(self, &arguments).await
             }),

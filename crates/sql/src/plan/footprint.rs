@@ -259,6 +259,7 @@ impl Footprint {
     fn add_call(&mut self, callee: &Function, arguments: &[Expr]) {
         let needs_rights = callee.footprint.writes || !callee.footprint.tables.is_empty();
         self.session_use.lends_rights |= needs_rights && !callee.routine.is_definer;
+        let read_zone = self.reads_zone;
         self.add_other(&callee.footprint, |expr| {
             // Under its own settings, such as a time zone, it may work out another value.
             if !callee.routine.settings.is_empty() && !expr.is_immutable() {
@@ -272,6 +273,9 @@ impl Footprint {
             });
             Some(expr).filter(Expr::is_steady)
         });
+        if callee.routine.settings.iter().any(|it| it.0.eq_ignore_ascii_case("timezone")) {
+            self.reads_zone = read_zone;
+        }
     }
 
     /// `translated` puts one of its expressions in this one's terms, if that can be done.

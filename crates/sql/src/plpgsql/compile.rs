@@ -22,7 +22,7 @@ use crate::parse::QualifiedName;
 use crate::parse::lexer::Lexer;
 use crate::parse::tree::{self, Tree};
 use crate::plan::{Credit, Expr, Footprint, Op, Plan, Slot, calls_change_rows, fit_locks};
-use crate::{Column, Tag, bail, error, refuse};
+use crate::{Column, Tag, bail, refuse};
 
 pub struct Function {
     pub routine: Routine,
@@ -241,10 +241,25 @@ fn initial_value(variable: &Variable) -> Value {
     Value::Array([Value::Int(shape_digest(fields))].into_iter().chain(nulls).collect())
 }
 
+/// The variable that some names begin with, perhaps after its label, and the names that follow.
+fn variable_named<'v, 'n>(
+    mut scope: impl DoubleEndedIterator<Item = &'v Variable> + Clone,
+    names: &'n [&'n str],
+) -> Option<(&'v Variable, &'n [&'n str])> {
+    if let [label, name, rest @ ..] = names
+        && let Some(labelled) =
+            scope.clone().rfind(|it| it.label.as_deref() == Some(label) && it.name == *name)
+    {
+        return Some((labelled, rest));
+    }
+    let (name, rest) = names.split_first()?;
+    Some((scope.rfind(|it| it.name == *name)?, rest))
+}
+
 fn shape_of<'v>(
     database: &Database,
     text: &str,
-    scope: impl DoubleEndedIterator<Item = &'v Variable>,
+    scope: impl DoubleEndedIterator<Item = &'v Variable> + Clone,
     declared_by: &mut Vec<Oid>,
 ) -> Result<(Shape, Option<Type>)> {
     let tokens: Vec<_> = Lexer::new(text).filter(|token| !token.is(".")).collect();
@@ -262,6 +277,14 @@ fn shape_of<'v>(
     };
     match (&names[..], suffix.as_deref()) {
         (["record"], None) => Ok((Shape::Record(None), None)),
+        ([_, ..], Some("type")) if let Some((variable, [])) = variable_named(scope, &names) => {
+            Ok((variable.shape.clone(), variable.row_type))
+        }
+        (name, Some("rowtype"))
+            if let Some(columns) = schema.system_columns(QualifiedName::new(name)?) =>
+        {
+            Ok((Shape::Record(Some(columns.into())), None))
+        }
         (name, Some("rowtype")) => match schema.fielded_named(QualifiedName::new(name)?)? {
             id if schema.types.contains_key(&id) => {
                 declared_by.push(id);
@@ -270,15 +293,11 @@ fn shape_of<'v>(
             _ => row_of(name),
         },
         ([table @ .., column], Some("type")) if !table.is_empty() => {
-            let id = schema.fielded_named(QualifiedName::new(table)?)?;
-            declared_by.push(id);
-            Ok((Shape::Scalar(schema.type_of_field(id, column)?), None))
+            let (id, ty) = schema.type_of_field(QualifiedName::new(table)?, column)?;
+            declared_by.extend(id);
+            Ok((Shape::Scalar(ty), None))
         }
-        ([name], Some("type")) => {
-            let variable = scope.rev().find(|variable| variable.name == *name);
-            let missing = || error!(UNDEFINED_OBJECT, "variable \"{name}\" does not exist");
-            variable.map(|it| (it.shape.clone(), it.row_type)).ok_or_else(missing)
-        }
+        ([name], Some("type")) => bail!(UNDEFINED_OBJECT, "variable \"{name}\" does not exist"),
         _ => match Binder::new(database, Vec::new()).type_in(text) {
             Ok(ty) => {
                 declared_by.extend(named_by(ty));
@@ -506,7 +525,8 @@ impl<'a> Compiler<'a> {
                 } else if let [Target { slot, field: None }] = targets[..]
                     && let Shape::Scalar(ty) = self.variables[slot.0].shape
                     && (fragment.is_whole || fragment.has_elements)
-                    && is_one_string(&rows.columns, ty)
+                    && ty.kind() == Kind::Composite
+                    && matches!(&rows.columns[..], [only] if !only.ty.is_row())
                 {
                     rows = converted(&mut binder, rows, &[ty.without_domain()])?;
                     rows.columns[0].ty = ty.without_domain();
@@ -596,12 +616,10 @@ impl<'a> Compiler<'a> {
             Node::ColumnRef(reference) => tree::names(reference.fields()),
             _ => Vec::new(),
         };
-        let is_named = |slot: &&Slot| Some(&&*self.variables[slot.0].name) == parts.first();
-        match fragment.scope.iter().rfind(is_named) {
-            Some(named) => Ok(Target {
-                slot: self.variables[named.0].slot,
-                field: parts.get(1).map(|field| field.to_string()),
-            }),
+        match variable_named(fragment.scope.iter().map(|slot| &self.variables[slot.0]), &parts) {
+            Some((named, rest)) => {
+                Ok(Target { slot: named.slot, field: rest.first().map(|field| field.to_string()) })
+            }
             None => bail!(
                 SYNTAX_ERROR,
                 "a procedure's output parameter needs a variable as its argument"
@@ -778,10 +796,17 @@ pub(super) fn stores(
         let variable = &variables[slot.0];
         let is_unstored = variable.name != "new"
             && variable.row_type.is_some_and(|it| binder.is_relation_row(it));
+        // An assignment has read a string as a whole row by now. A query's goes into the first field.
+        let is_first_field = match (&variable.shape, columns) {
+            (&Shape::Scalar(ty), [only]) if ty.kind() == Kind::Composite => {
+                only.ty.is_string() || binder.is_first_field(only.ty, ty)?
+            }
+            _ => false,
+        };
         let mut column = |position, ty| binder.convert_to_store(output(position), ty);
         let value = match (&variable.shape, field) {
             (&Shape::Scalar(ty), None)
-                if targets.len() == 1 && (is_packed(columns, ty) || is_one_string(columns, ty)) =>
+                if targets.len() == 1 && (is_packed(columns, ty) || is_first_field) =>
             {
                 let row = match ty.kind() {
                     Kind::Composite => {
@@ -830,9 +855,4 @@ pub(super) fn stores(
         Ok((*slot, value))
     });
     stores.collect()
-}
-
-/// An assignment reads such a string as a whole row, but a query puts it into the first field.
-fn is_one_string(columns: &[Column], target: Type) -> bool {
-    target.kind() == Kind::Composite && matches!(columns, [only] if only.ty.is_string())
 }

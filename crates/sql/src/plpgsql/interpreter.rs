@@ -334,6 +334,7 @@ impl Interpreter<'_> {
         }
         self.run.require(&unit.needs)?;
         self.run.note_uses(&unit.needs);
+        self.run.note_needs(&unit.needs);
         Ok(unit)
     }
 

@@ -283,6 +283,8 @@ impl Parser<'_> {
             return self.cursor_declaration(&name).map(Some);
         }
         let is_constant = self.tokens.takes("constant");
+        let is_numbered = self.tokens.peek(0).text.starts_with('$');
+        let like = is_numbered.then(|| self.variable()).transpose()?;
         let ty = self.tokens.until(&["collate", "not", "default", ":=", "="])?;
         if self.tokens.takes("collate") {
             let name = self.tokens.until(&["not", "default", ":=", "="])?;
@@ -312,7 +314,11 @@ impl Parser<'_> {
             false => Kind::Reset(slot),
         };
         self.tokens.expect(";")?;
-        self.declare_written(&name, ty);
+        match like.map(|it| &self.program.declarations[it.slot.0].ty) {
+            // It is `$1%TYPE`.
+            Some(&Declared::As(ty)) => self.declare(&name, Declared::As(ty)),
+            _ => self.declare_written(&name, ty),
+        };
         let declaration = &mut self.program.declarations[slot.0];
         (declaration.is_constant, declaration.not_null) = (is_constant, not_null);
         // A frame starts out reset, so only a block that may be entered again needs it done.

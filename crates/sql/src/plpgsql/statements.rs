@@ -94,7 +94,10 @@ impl Parser<'_> {
         let second = self.tokens.takes(".").then(|| self.tokens.name()).transpose()?;
         let labelled = second.as_ref().and_then(|name| self.find(Some(&first), name));
         match (labelled, self.find(None, &first)) {
-            (Some(slot), _) => Ok(Target { slot, field: None }),
+            (Some(slot), _) => {
+                let field = self.tokens.takes(".").then(|| self.tokens.name()).transpose()?;
+                Ok(Target { slot, field })
+            }
             (None, Some(slot)) => Ok(Target { slot, field: second }),
             (None, None) => bail!(SYNTAX_ERROR, "\"{first}\" is not a known variable"),
         }

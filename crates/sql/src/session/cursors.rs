@@ -82,8 +82,9 @@ impl Cursor {
         if self.has_more() { self.unfetched.check_settings(now) } else { Ok(()) }
     }
 
+    /// One without rows might have had some under another role, so its first fetch counts.
     pub(crate) fn has_more(&self) -> bool {
-        self.position < self.rows.len() as i64 || self.unfetched.suspended.is_some()
+        self.position < self.rows.len().max(1) as i64 || self.unfetched.suspended.is_some()
     }
 
     /// How many more rows than it has a move would need.

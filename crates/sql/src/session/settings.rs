@@ -330,7 +330,12 @@ impl Settings {
 
     /// Whether a query that uses these parts of a session could tell the other settings from these.
     pub(crate) fn differ_for(&self, used: &SessionUse, now: &Settings) -> bool {
+        let is_utc = |it: &Settings| {
+            let name = it.get("timezone");
+            ["UTC", "GMT", "<+00>-00"].contains(&name.strip_prefix("Etc/").unwrap_or(name))
+        };
         let differs = |name: &Option<String>| match name {
+            Some(name) if name == "TimeZone" && is_utc(self) && is_utc(now) => false,
             Some(name) => {
                 let [before, after] =
                     [self, now].map(|it| it.show(name, TransactionModes::default()).ok());

@@ -70,6 +70,12 @@ fn table_with_oid(id: Oid) -> Option<&'static SystemTable> {
     TABLES.iter().find(|table| table.id == id)
 }
 
+/// Those of one of PostgreSQL's system relations, whether or not we have it.
+pub fn columns_of(name: QualifiedName) -> Option<Vec<crate::Column>> {
+    let relation = PostgresRelation::find(name.namespace.unwrap_or("pg_catalog"), name.name)?;
+    Some(relation.columns().map(|(name, ty)| crate::Column { name: name.into(), ty }).collect())
+}
+
 /// Fails if a name that we do not know is one of PostgreSQL's system relations.
 pub fn check_not_lacking(name: QualifiedName) -> Result<()> {
     match PostgresRelation::find(name.namespace.unwrap_or("pg_catalog"), name.name) {

@@ -1,0 +1,27 @@
+# Ordinary cursors that functions return were refused
+
+## How it showed
+[The check of a cursor's role and zone](sql-a-cursor-does-not-follow-set-role.md) gave 0A000 for fetches that had worked, and that work in PostgreSQL:
+
+- A `SECURITY DEFINER` function's cursor over `information_schema`, or over a function that only logs its errors, or names `current_user` only in a message that it never raises.
+- The cursor of a function with `SET TimeZone`, if it compared a moment with a date, or if the session had another name for UTC. So did one that called a function with a zone of its own.
+
+It also missed a cursor without rows: `WHERE holder = current_user` silently gave none.
+
+## Cause
+It went by all that the plans mention, and looked only if rows were left.
+
+## Fix
+While a function opens a cursor, the job notes the rights that are used and whether the role is asked for. Only those count. Questions by OID, which are the catalog's, do not.
+Such a cursor depends on the zone only by its values, and not by its conditions. The names of UTC are one zone. A first fetch is always checked.
+
+A sorted `UNION ALL` of sorted locking queries was refused after a write, too. It now counts as having taken its rows by the first fetch.
+
+## Test
+`a_definers_cursor_gives_no_rows_that_depend_on_its_owner` in `tests/sql.rs`, `sql/zoned_cursors.slt` and `sql/combined_locking_cursors.slt`.
+
+## Cost
+Functions under a definer's cursor run on the coordinator. Two differences are silent again, since they alter few answers and a refusal fails them all:
+conditions keep the function's zone, and `information_schema` shows what the owner may see, which `pg_catalog` shows to anyone.
+
+A fetch is still refused where PostgreSQL had sorted the rows before the role or the zone changed.

@@ -461,6 +461,37 @@ fn rows_that_depend_on_the_role_or_a_setting_are_not_fetched_after_it_changes() 
     }
 }
 
+/// The clients crowd on one row, so that its node runs their transactions again on copies of the others.
+#[test]
+fn a_last_agent_too_leaves_out_a_locked_row_to_which_0_was_added() {
+    let cluster = Cluster::start(3);
+    let schema = "
+        CREATE TABLE purses (id int PRIMARY KEY, n int NOT NULL);
+        INSERT INTO purses SELECT generate_series(0, 31), 0;
+        CREATE TABLE hot (id int PRIMARY KEY, version int); INSERT INTO hot VALUES (1, 0);
+        CREATE FUNCTION rows_given(a int) RETURNS int LANGUAGE plpgsql AS 'DECLARE
+            c CURSOR FOR SELECT id FROM purses WHERE id IN (a, a + 16) ORDER BY id FOR UPDATE;
+            first int; second int;
+        BEGIN
+            OPEN c; FETCH c INTO first; UPDATE purses SET n = n + 0 WHERE id = a + 16;
+            FETCH c INTO second; CLOSE c;
+            UPDATE hot SET version = (version + 1) % 100 WHERE id = 1;
+            RETURN num_nonnulls(first, second);
+        END'";
+    cluster.connect(0).batch_execute(schema).unwrap();
+    std::thread::scope(|scope| {
+        for a in 0..16 {
+            let mut client = cluster.connect(a % 3);
+            scope.spawn(move || {
+                for _ in 0..30 {
+                    let row = client.query_one("SELECT rows_given($1)", &[&(a as i32)]).unwrap();
+                    assert_eq!(row.get::<_, i32>(0), 1);
+                }
+            });
+        }
+    });
+}
+
 /// In PostgreSQL its functions run with the rights of the role that fetches.
 #[test]
 fn a_definers_cursor_gives_no_rows_that_depend_on_its_owner() {

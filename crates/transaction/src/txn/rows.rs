@@ -227,12 +227,14 @@ impl Txn {
         assert_ne!(is_locked, Ok(None), "a write needs its lock");
     }
 
-    /// Whether it already has an exclusive lock on a row. A run on copies of rows cannot tell.
+    /// Whether it already has an exclusive lock on a row. A run on copies has all of the first run's.
     pub fn is_exclusive(&self, space: Space, key: &[u8]) -> bool {
         let key = Key::new(space, key);
-        !self.is_shadow()
-            && self.with_primary(|primary, _| primary.locks.is_exclusive(self.attempt, &key))
-                == Ok(true)
+        let holds = match self.is_shadow() {
+            true => self.with_shadow(|it| it.holds(&Target::Key(key), Mode::Exclusive)),
+            false => self.with_primary(|primary, _| primary.locks.is_exclusive(self.attempt, &key)),
+        };
+        holds == Ok(true)
     }
 
     /// Makes all the claims or none, on a row just read under `Escrow`, or under `KeyShare` if they

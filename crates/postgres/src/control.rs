@@ -243,7 +243,11 @@ impl Connection<'_> {
                 })?;
                 cast.apply(value, &context)
             });
-        let values = values.collect::<Result<Vec<Value>>>()?;
+        let values = values.collect::<Result<Vec<Value>>>();
+        if let Err(error) = &values {
+            self.note_unread_value(prepared.query(), prepared.parameters(), error).await?;
+        }
+        let values = values?;
 
         let columns = prepared.columns().cloned();
         match (&shape.described, &columns) {

@@ -97,10 +97,18 @@ impl Connection<'_> {
             }
             piece_bytes += frame.body.len();
             row_bytes += frame.body.len();
-            while let Some(row) = guard(|| reader.next_row(types, done, &context))
-                .map_err(SqlError::from)?
-                .map_err(|error| error.with_context(format!("COPY, line {}", reader.line(count))))?
-            {
+            loop {
+                let row = match guard(|| reader.next_row(types, done, &context))
+                    .map_err(SqlError::from)?
+                {
+                    Ok(Some(row)) => row,
+                    Ok(None) => break,
+                    Err(error) => {
+                        self.note_unread_value(&copy.query, &[], &error).await?;
+                        let line = reader.line(count);
+                        return Err(error.with_context(format!("COPY, line {line}")).into());
+                    }
+                };
                 if piece_bytes >= PIECE_BYTES || rows.len() * types.len() >= PIECE_VALUES {
                     let outcome = Pending::default();
                     self.defer(Sink::Pending(outcome.clone())).push_rows(

@@ -425,10 +425,22 @@ impl Connection<'_> {
     /// After a Bind has failed. A parameter may have the type of a column.
     pub async fn note_failed_bind(&mut self, statement: &str, error: &SqlError) -> Handled {
         let prepared = self.statements.get(statement).ok().and_then(|it| it.prepared.clone());
-        let is_read = error.code.as_str().starts_with("22") && self.transaction.has_savepoints();
-        match prepared.filter(|_| is_read) {
-            Some(prepared) => self.note_refusal(prepared.query(), prepared.parameters()).await,
+        match prepared {
+            Some(it) => self.note_unread_value(it.query(), it.parameters(), error).await,
             None => Ok(()),
+        }
+    }
+
+    /// After the connection has failed to read a value for a statement.
+    pub async fn note_unread_value(
+        &mut self,
+        query: &Query,
+        declared: &[Type],
+        error: &SqlError,
+    ) -> Handled {
+        match error.code.as_str().starts_with("22") && self.transaction.has_savepoints() {
+            true => Box::pin(self.note_refusal(query, declared)).await,
+            false => Ok(()),
         }
     }
 

@@ -386,3 +386,40 @@ impl ToSql for Text {
 
     to_sql_checked!();
 }
+
+/// The connection reads these values itself, and a change of schema has no plan.
+#[test]
+fn a_value_refused_to_copy_execute_or_a_change_is_a_read_of_the_schema() {
+    let cluster = Cluster::start(3);
+    let [mut admin, mut block] = [0, 1].map(|node| cluster.connect(node));
+    admin.batch_execute("CREATE TABLE seen (n int)").unwrap();
+    let mut missed = Vec::new();
+    for refused in [
+        "COPY t FROM STDIN",
+        "EXECUTE p('a')",
+        "ALTER TABLE t ALTER x SET DEFAULT 'a'",
+        "CREATE TABLE u AS SELECT FROM t WHERE x = 'a'",
+    ] {
+        for (change, is_related) in [("ALTER TABLE t ALTER x TYPE text", true), ("SELECT", false)] {
+            admin.batch_execute("DROP TABLE IF EXISTS t; CREATE TABLE t (x int)").unwrap();
+            block.batch_execute("PREPARE p AS SELECT FROM t WHERE x = $1").unwrap();
+            block.batch_execute("BEGIN; INSERT INTO seen VALUES (1); SAVEPOINT s").unwrap();
+            let error = match refused.starts_with("COPY") {
+                true => {
+                    let mut rows = block.copy_in(refused).unwrap();
+                    std::io::Write::write_all(&mut rows, b"a\n").unwrap();
+                    rows.finish().unwrap_err()
+                }
+                false => block.batch_execute(refused).unwrap_err(),
+            };
+            assert_eq!(error.code(), Some(&SqlState::INVALID_TEXT_REPRESENTATION));
+            block.batch_execute("ROLLBACK TO s").unwrap();
+            admin.batch_execute(change).unwrap();
+            let failure = block.batch_execute("COMMIT").err().map(|it| it.code().unwrap().clone());
+            let expected = is_related.then_some(SqlState::T_R_SERIALIZATION_FAILURE);
+            missed.extend((failure != expected).then_some((refused, change)));
+            block.batch_execute("DEALLOCATE p").unwrap();
+        }
+    }
+    assert!(missed.is_empty(), "{missed:#?}");
+}

@@ -126,10 +126,15 @@ impl Run {
         if error.message.starts_with("unrecognized configuration parameter") {
             return;
         }
-        if error.code.as_str().starts_with("42") || error.code == SqlState::INVALID_SCHEMA_NAME {
+        let is_refusal = self.open_statement.get().is_some() && may_precede_locks(error);
+        // A change of the schema has no plan to say which types and tables it has gone by.
+        if error.code.as_str().starts_with("42")
+            || error.code == SqlState::INVALID_SCHEMA_NAME
+            || is_refusal && statement.is_some()
+        {
             self.rely_on([Definer::Anything]);
             self.note_error(error, statement);
-        } else if self.open_statement.get().is_some() && may_precede_locks(error) {
+        } else if is_refusal {
             self.rely_on([Definer::Refusal]);
         }
     }

@@ -202,6 +202,17 @@ impl Txn {
         if is_redefined { Err(Abort::StaleCatalog) } else { Ok(()) }
     }
 
+    /// The same for a block's step, which may be the last that is heard of the block. It waits for the
+    /// outcome, since it would otherwise be run again under the same schema.
+    pub(crate) async fn wait_for_redefinition(&self) -> Result<(), Abort> {
+        let key = Key::schema_commit();
+        let is_changing = self.with_primary(|it, _| it.locks.writer_of(&key).is_some()) == Ok(true);
+        match is_changing && self.check_definitions() == Err(Abort::StaleCatalog) {
+            true => Box::pin(self.wait_for_writer(key)).await,
+            false => Ok(()),
+        }
+    }
+
     /// No lock keeps a version current, so it may be replaced and forgotten before it has come.
     pub(crate) async fn partitions_catalog(&self) -> Result<Rc<Catalog>, Abort> {
         for ask in 0..super::cache::ASKS {

@@ -191,8 +191,10 @@ impl RequestContext {
     /// A yes needs no confirmation, since no other node can commit a change that this one runs.
     fn is_undecided(&self, id: AttemptId) -> Ending {
         let state = self.shared.state();
-        let is_running =
-            state.attempts.get(&id).is_some_and(|it| it.coordinator == Some(self.here));
+        let branch = state.primaries.get(&self.here).and_then(|it| it.branches.get(&id));
+        // A stamp from the oracle fixes its place in the serial order before it is decided.
+        let is_running = branch.is_some_and(|it| !it.may_be_decided())
+            && state.attempts.get(&id).is_some_and(|it| it.coordinator == Some(self.here));
         (Ok(encode(&is_running)), Decided { barrier: Barrier::default(), recorded: false })
     }
 

@@ -206,6 +206,12 @@ impl Txn {
         let began = self.shared.state().now();
         let was_to_register = matches!(ops[..], [Op::Register]);
         let mut result = self.run_ops(ops, catalog, sender).await;
+        if finish == Finish::Confirm
+            && !matches!(result, Err(Halt::Abort(_)))
+            && let Err(abort) = self.wait_for_redefinition().await
+        {
+            result = Err(abort.into());
+        }
         let state = self.with_branch(|it| {
             (!it.writes.is_empty(), it.is_prepared(), it.is_speculative(), it.definers.clone())
         });

@@ -535,3 +535,88 @@ fn a_change_of_schema_that_waits_for_a_vote_holds_up_nobody_else() {
         cluster.commit(block).unwrap();
     }
 }
+
+/// Or it would show the old definition with a row that a snapshot of the new one has not seen.
+#[test]
+fn a_step_does_not_end_while_a_redefinition_that_it_relies_on_is_in_doubt() {
+    let cluster = &mut Cluster::start();
+    let backup = |it| cluster.client(0).backup_of(it);
+    let mut pairs = (1..8).flat_map(|one| (1..8).map(move |other| [one, other].map(PartitionId)));
+    let is_apart = |one, other| {
+        let rank = cluster.primary_of(other);
+        rank != 0
+            && rank != cluster.primary_of(one)
+            && backup(one) != Some(cluster.client(rank).node())
+    };
+    let [here, there] = pairs.find(|&[a, b]| is_apart(a, b) && is_apart(b, a)).unwrap();
+    let link = (cluster.primary_of(here), cluster.primary_of(there));
+    let definition =
+        |txn: &crate::Txn| txn.catalog().rows.get(SPACE, b"definition").unwrap_or(b"old").to_vec();
+    cluster.transact(there, cluster.putter(b"row", b"old"));
+    let writer = cluster.begin(there, cluster.putter(b"row", b"new"));
+    let read = cluster.getter(b"row", Mode::Shared);
+    let reader = |is_snapshot| {
+        let read = read.clone();
+        cluster.job(async move |txn| {
+            if is_snapshot {
+                txn.require_snapshot()?;
+            }
+            txn.rely_on(&[1]);
+            Ok([definition(txn), txn.call(there, read.clone()).await?].concat())
+        })
+    };
+    let (step, snapshot) = (reader(false), reader(true));
+    let mut block = cluster.client(0).begin(None);
+    let step = cluster.spawn(async move { block.step(step).await });
+    cluster.run(millis(10));
+
+    let change = cluster.job(async |txn| {
+        let mut changes = shardline_store::Batch::new();
+        changes.put(SPACE, b"definition", b"new");
+        txn.change_schema(changes, &[])?;
+        txn.redefine([1])?;
+        Ok(Vec::new())
+    });
+    let (before, changed) =
+        (cluster.count("commit_across_partitions"), cluster.submit(here, change));
+    cluster.until(millis(1000), |it| it.count("commit_across_partitions") > before);
+    cluster.held.push(link);
+    cluster.wait(millis(50), changed).unwrap();
+    let snapshot = cluster.submit(PartitionId::SYSTEM, snapshot);
+    assert_eq!(cluster.wait(millis(50), snapshot).unwrap(), b"newold");
+    let written = cluster.spawn(writer.commit());
+    cluster.run(millis(30));
+    cluster.held.clear();
+    cluster.wait(millis(1000), written).unwrap();
+    assert_eq!(cluster.wait(millis(1000), step).unwrap(), b"newnew");
+}
+
+/// Its place in the order of the feed, and of snapshots, is then fixed.
+#[test]
+fn nobody_passes_a_change_of_schema_that_may_have_its_stamp() {
+    let cluster = &mut Cluster::start();
+    let oracle = cluster.primary_of(PartitionId::SYSTEM);
+    let rank = (1..NODES).find(|&it| it != oracle).unwrap();
+    let here = cluster.partition_on(rank);
+    let change = cluster.job(async |txn| {
+        let mut changes = shardline_store::Batch::new();
+        changes.put(SPACE, b"definition", b"new");
+        txn.change_schema(changes, &[])?;
+        txn.redefine([1])?;
+        put(txn, b"row", b"new").await?;
+        txn.publish(b"row");
+        Ok(Vec::new())
+    });
+    let changed = cluster.submit(here, change);
+    cluster.until(millis(1000), |it| it.count("stamps_fetched") > 0);
+    cluster.held.push((oracle, rank));
+    let other = (1..NODES).find(|it| ![oracle, rank].contains(it)).unwrap();
+    let look = cluster.job(async |txn| {
+        Ok(txn.catalog().rows.get(SPACE, b"definition").unwrap_or(b"old").to_vec())
+    });
+    let seen = cluster.submit(cluster.partition_on(other), look);
+    cluster.run(millis(100));
+    cluster.held.clear();
+    cluster.wait(millis(1000), changed).unwrap();
+    assert_eq!(cluster.wait(millis(1000), seen).unwrap(), b"new");
+}

@@ -13,11 +13,17 @@ with Cluster(5, start=["--partitions", 16]) as c:
     must(payer, "CREATE TABLE a (id int PRIMARY KEY, n int)", "INSERT INTO a SELECT generate_series(1, 200), 0")
     (row,), = must(payer, """SELECT min(id) FROM a JOIN shardline_partitions ON partition = shardline_share(id, 16)
         WHERE primary_node = 'node-0' AND 'node-3' NOT IN (backup_node, arbiter_node)""")
+    (system,) = must(payer, "SELECT primary_node, backup_node FROM shardline_partitions WHERE partition = 0")
+    voter = next(node for node in (1, 2, 4) if f"node-{node}" not in system)
 
     def payments_held_up():
         held = 0
         for _ in range(12):
+            # A late vote keeps a change in doubt until its coordinator has stopped.
+            c.signal(voter, signal.SIGSTOP)
+            time.sleep(PAUSE / 4)
             c.signal(3, signal.SIGSTOP)
+            c.signal(voter, signal.SIGCONT)
             (timer := threading.Timer(PAUSE, c.signal, [3, signal.SIGCONT])).start()
             time.sleep(PAUSE / 10)
             began = time.time()

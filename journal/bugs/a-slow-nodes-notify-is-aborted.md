@@ -38,17 +38,16 @@ At first the `statement_timeout` was counted from the fourth loss. DDL with a `N
 
 ## Blocks
 
-A block that waits for its answers cannot be run again, so its `COMMIT` still got 40001. The conflict itself was needless: a listener's node locked its whole mailbox to fetch from it,
-and so waited for every sender that had posted and had yet to prepare.
+A block that waits for its answers cannot be run again, so its `COMMIT` still got 40001. A listener's node locked its whole mailbox to fetch from it.
+So it waited for every sender that had posted and had yet to prepare, and held up later ones meanwhile.
 
-- The fetch now locks no range, and waits only for senders that have prepared (`Txn::scan_committed`). Those cannot be aborted. A sender that is acknowledged, or that another has read from,
-  has prepared by then, so the order is kept but for commits that overlap, which `docs/clients.md` already allowed.
-- `LISTEN` and `UNLISTEN` do conflict with a sender. For the engine's own rows a slow node's holder is now aborted only after half a second of silence.
+- The fetch now locks no range (`Txn::scan_committed`), so it holds up no sender while it waits. At first it also passed over those that had not prepared, which [was wrong](listeners-hear-different-orders.md).
+- For the engine's own rows a slow node's holder is now aborted only after half a second of silence.
 
-The load above, with blocks, failed within a minute before this, and passed two runs of a minute with it. In `transaction`, see `a_scan_of_what_has_committed_waits_for_an_outcome_but_not_for_an_open_block`
+The load above, with blocks, failed within a minute before this, and passed two runs of a minute with it. In `transaction`, see `a_scan_of_what_has_committed_waits_for_an_outcome`
 and `a_slow_nodes_block_loses_the_engines_own_rows_only_when_it_is_silent`.
 
-It costs that two listeners may hear overlapping commits in different orders, and that a `LISTEN` can wait half a second longer for a slow node. No format changed.
+It costs that a `LISTEN` or a fetch can wait half a second longer for a slow node. No format changed.
 
 ## What stays
 

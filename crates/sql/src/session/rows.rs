@@ -246,8 +246,8 @@ impl Rows<'_> {
         Ok(rows.map(|(key, row)| Ok((key.to_vec(), job::decode(row)?))).collect::<Result<_>>()?)
     }
 
-    /// The first of a node's mail. To lock the mailbox would be to wait for senders that are still on
-    /// their own nodes, and a slow one would lose its transaction for that. Each will tell of its mail.
+    /// The first of a node's mail. It passes over no sender, so all nodes get theirs in one order.
+    /// To lock the mailbox would be to hold up later senders while it waits for a slow one.
     async fn fetch(&self, node: NodeId) -> Flow<Mail> {
         let prefix = job::encode(&Key::Mailbox(node));
         let end = end_of(&prefix);

@@ -453,10 +453,9 @@ fn a_slow_nodes_block_loses_the_engines_own_rows_only_when_it_is_silent() {
 }
 
 #[test]
-fn a_scan_of_what_has_committed_waits_for_an_outcome_but_not_for_an_open_block() {
+fn a_scan_of_what_has_committed_waits_for_an_outcome() {
     let cluster = &mut Cluster::start();
     let [decider, there] = [1, 2].map(|rank| cluster.partition_on(rank));
-    let open = cluster.begin(there, cluster.putter(b"b", b"open"));
     let write = cluster.putter(b"a", b"new");
     let commit =
         cluster.submit(decider, cluster.calls(&[(decider, write.clone()), (there, write)]));
@@ -477,7 +476,34 @@ fn a_scan_of_what_has_committed_waits_for_an_outcome_but_not_for_an_open_block()
     cluster.held.clear();
     assert_eq!(cluster.wait(millis(100), scan), Ok(b"new".into()));
     cluster.wait(millis(100), commit).unwrap();
-    cluster.commit(open).unwrap();
+}
+
+/// Were it to pass over the block, a reader that came later would find the rows in another order.
+#[test]
+fn a_scan_of_what_has_committed_waits_for_a_slow_block_and_holds_up_no_writer() {
+    let cluster = &mut Cluster::start();
+    let here = cluster.partition_on(1);
+    let put = |cluster: &Cluster, key: &'static [u8]| {
+        cluster.job(async move |txn| {
+            txn.get(FIRST_ENGINE_SPACE, key, Mode::Exclusive).await?;
+            txn.put(FIRST_ENGINE_SPACE, key, key);
+            Ok(Vec::new())
+        })
+    };
+    let block = cluster.begin(here, put(cluster, b"a"));
+    degrade_holders(cluster, here);
+    let second = cluster.submit(here, put(cluster, b"b"));
+    cluster.wait(millis(100), second).unwrap();
+    let scan = cluster.job(async |txn| {
+        let tree = txn.scan_committed(FIRST_ENGINE_SPACE, b"a", b"z").await?;
+        Ok(tree.range(b"a", Some(b"z")).flat_map(|(_, row)| row.to_vec()).collect())
+    });
+    let scan = cluster.submit(here, scan);
+    cluster.run(millis(100));
+    let third = cluster.submit(here, put(cluster, b"c"));
+    cluster.wait(millis(100), third).unwrap();
+    cluster.commit(block).unwrap();
+    assert_eq!(cluster.wait(millis(100), scan), Ok(b"ab".into()));
 }
 
 /// A node hesitates as a change of the schema prepares, for less than a failover takes.

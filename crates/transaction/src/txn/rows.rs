@@ -152,9 +152,8 @@ impl Txn {
         }
     }
 
-    /// Like `scan`, for a reader that may miss what commits after this call. It locks no range, and
-    /// waits only for writers that have prepared, since their clients may have heard of a commit.
-    /// Those must have locked single keys.
+    /// Like `scan`, for a reader that may miss what commits after this call. It waits for those that
+    /// are writing now, which must have locked single keys. It locks no range, so it holds up no others.
     pub async fn scan_committed(
         &self,
         space: Space,
@@ -165,8 +164,10 @@ impl Txn {
         let (from, to) = (Key::new(space, from), Key::new(space, to));
         let in_doubt = self.with_primary(|primary, _| {
             primary.note_read(self.attempt, &from, true)?;
-            let prepared = primary.branches.iter().filter(|(_, it)| it.is_prepared());
-            let locked = prepared.flat_map(|(&id, _)| primary.locks.targets_of(id));
+            let range = Target::range(from.clone(), to.clone());
+            let writers = BTreeSet::from_iter(primary.locks.writers_of(&range));
+            let others = writers.into_iter().filter(|&id| id != self.attempt);
+            let locked = others.flat_map(|id| primary.locks.targets_of(id));
             let keys = locked.map(Target::start).filter(|key| (&from..&to).contains(key));
             Ok(BTreeSet::from_iter(keys.cloned()))
         })??;

@@ -306,6 +306,7 @@ over a function that writes, and a binary array whose lower bound is not 1, unle
 - [A view raised an unused argument's error, and skipped the right to an inlined function](sql-a-view-skips-the-right-to-an-inlined-function.md)
 - [A long series beside a draw ran out of memory](sql-a-long-series-beside-a-draw-runs-out-of-memory.md)
 - [A row's NULL was checked against its domain again](sql-a-rows-null-fails-its-domain-again.md)
+- [A query with no row put NULL into a variable whose domain forbids it](sql-no-row-passes-a-domain.md)
 - [A lateral query repeated the volatile parts that take nothing from its rows](sql-a-lateral-query-repeats-its-volatile-parts.md)
 - [A subquery that was written again was not its own key](sql-a-subquery-is-not-its-own-key.md)
 - [Two equal sets in a select list were one call, and a volatile key was two](sql-two-equal-sets-are-one-call.md)

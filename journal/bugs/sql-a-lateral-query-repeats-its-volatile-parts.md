@@ -14,6 +14,8 @@ The whole inner query is run anew for each row, and its subqueries with it.
 `plan/repeats.rs` keeps the value of each such part, from the first row that needs it until the outer operator ends. A frame now shares such values with its forks.
 A part that names any outer row is not kept.
 
+At first a cursor that writes was then refused beside a kept call in `FROM`, as it is beside a subquery that runs once. Such a call is made when a row first needs it, so it is now allowed.
+
 ## Test
 
 `sql/repeated_subqueries.slt`.

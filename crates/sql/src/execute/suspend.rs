@@ -18,8 +18,8 @@ use super::{Buffer, Flow, Frame, Row, Run, Sink, breathe};
 use crate::bind::Planned;
 use crate::catalog::Database;
 use crate::plan::{
-    Expr, JoinKind, Op, Operator, Plan, Slot, calls_change_rows, may_run_early, only_draws,
-    only_reads,
+    Expr, JoinKind, Op, Operator, Plan, Slot, calls_change_rows, has_volatile_call, may_run_early,
+    only_draws, only_reads,
 };
 use crate::session::Settings;
 use crate::system::Builtin;
@@ -128,7 +128,9 @@ fn cut(database: &Database, plan: &Plan, slot: Slot, intake: Intake) -> Option<(
         above.inputs[0] = calls;
         // Calls that write are not spread over several fetches beside a subquery that runs once.
         let mut has_once = false;
-        above.visit_exprs(&mut |expr| has_once |= matches!(expr, Expr::Apply(Op::Once(_), _)));
+        above.visit_exprs(&mut |expr| {
+            has_once |= matches!(expr, Expr::Apply(Op::Once(_), _)) && !is_kept_call(database, expr)
+        });
         (intake == Intake::AllAtOnce || !has_once || !calls_change_rows(database, &above))
             .then_some((source, above))
     };
@@ -157,6 +159,12 @@ fn cut(database: &Database, plan: &Plan, slot: Slot, intake: Intake) -> Option<(
     let whole = || Some((Plan::row(vec![]), plan.clone()));
     // The tables may have changed by the time that the calls are made.
     lower.or_else(whole).filter(|(_, calls)| !calls.reads_tables(database))
+}
+
+/// A volatile call in `FROM` is made when a row first needs it, in whichever fetch that is.
+fn is_kept_call(database: &Database, once: &Expr) -> bool {
+    !once.contains(&|it| matches!(it, Expr::Apply(Op::Subquery(_), _)))
+        && has_volatile_call(database, &Plan::row(vec![once.clone()]))
 }
 
 /// A place for each value that the calls work out once for all of their inputs.

@@ -3,7 +3,6 @@
 //! Statements are planned for the fields that a record has. So when such rows go into a record, the
 //! function is compiled again for their columns, and the call goes on with that version.
 
-use std::borrow::Cow;
 use std::rc::Rc;
 
 use shardline_value::{Result, SqlError, Type, Value};
@@ -164,8 +163,30 @@ impl Interpreter<'_> {
         columns: &Rc<[Column]>,
         row: Option<&Vec<Value>>,
     ) -> Flow<()> {
-        let row = row.map_or_else(|| Cow::Owned(vec![Value::Null; columns.len()]), Cow::Borrowed);
-        self.store(&self.stores(into, columns)?, &row).await
+        let stores = self.stores(into, columns)?;
+        match row {
+            Some(row) => self.store(&stores, row).await,
+            None => self.store_missing(&stores, columns.len()).await,
+        }
+    }
+
+    /// Stores the NULLs that stand for no row. Unlike a column's values, they have passed no domain.
+    pub(super) async fn store_missing(&self, stores: &[(Slot, Expr)], width: usize) -> Flow<()> {
+        let (function, row) = (self.function.borrow().clone(), vec![Value::Null; width]);
+        for (slot, value) in stores {
+            let value = self.run.evaluate(self.frame, value, &row).await?;
+            let is_null = value.is_null();
+            if let Shape::Scalar(ty) = function.variables[slot.0].shape
+                && ty.domain().is_some()
+                && is_null
+            {
+                let null = Typed::new(Expr::NULL, Type::UNKNOWN);
+                let check = Binder::new(&self.run.database(), Vec::new()).convert(null, ty)?;
+                self.run.evaluate(self.frame, &check, &[]).await?;
+            }
+            self.assign(*slot, value, is_null)?;
+        }
+        Ok(())
     }
 
     pub(super) async fn execute(&self, execute: &Execute) -> Flow<()> {

@@ -268,7 +268,10 @@ impl Interpreter<'_> {
                     self.first_row_of(plan, self.ahead.take(*query), must_be_one).await?;
                 self.count(count);
                 check_count(count, *is_strict)?;
-                self.store(&unit.stores, &row).await?;
+                match count {
+                    0 => Box::pin(self.store_missing(&unit.stores, row.len())).await?,
+                    _ => self.store(&unit.stores, &row).await?,
+                }
             }
             Kind::EndTransaction { commits } => {
                 self.check_may_end_transaction()?;

@@ -95,7 +95,7 @@ impl Interpreter<'_> {
                     };
                     let Some(row) = row else {
                         if rounds == 0 && !matches!(iteration, Iteration::Elements(_)) {
-                            self.store(stores, &vec![Value::Null; columns.len()]).await?;
+                            Box::pin(self.store_missing(stores, columns.len())).await?;
                         }
                         break Next::Onward;
                     };

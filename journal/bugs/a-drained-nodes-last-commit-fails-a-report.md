@@ -21,7 +21,9 @@ To make such a node a member was rejected: every cut would have to wait for node
 ## Test
 
 `a_report_takes_in_a_late_commit_of_a_node_that_has_given_up_its_last_partition`, in `transaction/src/tests/moves.rs`, gets `Lost` without the fix.
-The model of cuts has the rule as `LastStamp`, and finds a wrong answer if the leader takes one after the cut. The mutant is `last-stamp`. It outlasted 4,000 seeds, and still needs the full 20,000.
+The model of cuts has the rule as `LastStamp`, and finds a wrong answer if the leader takes one after the cut. The mutant is `last-stamp`. It outlasted 4,000 seeds, so two tests guard the rule's limits.
+`a_last_stamp_covers_no_later_commit_of_its_node`, also in `moves.rs`, forces the order in which that mutant, or one that ignores the stamp's time, shows a report half of a commit.
+A unit test in `snapshot/pin.rs` also catches one that ignores its node.
 
 ## Cost
 

@@ -281,4 +281,17 @@ mod tests {
         pin.resume([stamp(1, 0), stamp(2, 0)].into(), Vec::new(), FxHashSet::default());
         assert_eq!(pin.rows.get(FIRST_ENGINE_SPACE, b"k"), None);
     }
+
+    #[test]
+    fn a_last_stamp_covers_only_what_its_own_node_had_stamped() {
+        let stamp = |node, at| Stamp { node: Incarnation(node), timestamp: Timestamp(at) };
+        for (late, is_covered) in [(stamp(2, 5), true), (stamp(2, 6), false), (stamp(3, 4), false)]
+        {
+            let pin = Pin::of(CutId(Incarnation(1), 1), Rows::default());
+            let pin = &mut *pin.borrow_mut();
+            pin.resume([stamp(1, 9)].into(), vec![stamp(2, 5)], FxHashSet::default());
+            pin.take_in(late, Rc::new(Effect::Batch(Vec::new())));
+            assert_eq!((pin.taken_in.len() == 1, pin.is_broken()), (is_covered, !is_covered));
+        }
+    }
 }

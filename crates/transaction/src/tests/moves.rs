@@ -377,3 +377,53 @@ fn a_snapshot_is_read_at_a_new_node_that_the_gateway_has_not_heard_of() {
     cluster.held.clear();
     assert_eq!(cluster.wait(millis(1000), report), Ok(b"11111111".into()));
 }
+
+/// A node that was drained and has come back sleeps through a cut. It then commits a writer that is
+/// prepared in two of the pins, of which the report has read one.
+#[test]
+fn a_last_stamp_covers_no_later_commit_of_its_node() {
+    let cluster = &mut Cluster::start();
+    drain(cluster);
+    cluster.until(millis(5000), |it| it.client(DRAINED).0.state().primaries.is_empty());
+    let leader = &cluster.nodes[cluster.primary_of(PartitionId::SYSTEM)];
+    leader.set_member_state(cluster.client(DRAINED).node(), MemberState::Active).unwrap();
+    cluster.run(millis(5000));
+
+    let (routes, sleeper) = (cluster.nodes[0].routes(), cluster.client(DRAINED).node());
+    let is_apart = |it: &PartitionId| routes[it.index()].copies().all(|it| it.node != sleeper);
+    let mut apart = (0..PARTITIONS).map(PartitionId).filter(is_apart);
+    let one = apart.next().unwrap();
+    let other = apart.find(|&it| cluster.primary_of(it) != cluster.primary_of(one)).unwrap();
+    let (write, read) = (cluster.putter(b"a", b"new"), cluster.getter(b"a", Mode::Shared));
+    let job =
+        cluster.calls(&[cluster.partition_on(DRAINED), one, other].map(|it| (it, write.clone())));
+    let mut block = cluster.client(DRAINED).begin(None);
+    let writer = cluster.spawn(async move {
+        block.step(job).await?;
+        block.commit().await
+    });
+    let is_prepared = |it: &Cluster, partition| {
+        let client = it.client(it.primary_of(partition));
+        client.0.state().primaries[&partition].branches.values().any(|it| it.is_prepared())
+    };
+    cluster.until(millis(100), |it| is_prepared(it, one) && is_prepared(it, other));
+    (cluster.paused, cluster.held) = (Some(DRAINED), vec![(cluster.primary_of(other), DRAINED)]);
+
+    let freeze = cluster.job(async |txn| {
+        txn.require_snapshot()?;
+        Ok(Vec::new())
+    });
+    let mut report = cluster.client(0).begin(None);
+    let frozen = cluster.spawn(async move { report.step(freeze).await.map(|_| report) });
+    cluster.until(millis(550), |it| it.count("snapshot") > 0);
+    cluster.paused = None;
+    let report = cluster.wait(millis(100), frozen).unwrap();
+    let step = cluster.send_step(Some(report), one, read.clone());
+    let (report, reply) = cluster.wait(millis(100), step);
+    assert_eq!((reply, writer.is_done()), (Ok(Vec::new()), false));
+
+    cluster.held.clear();
+    cluster.wait(millis(100), writer).unwrap();
+    let step = cluster.send_step(Some(report), other, read);
+    assert_eq!(cluster.wait(millis(100), step).1, Err(Failure::Aborted(Abort::Lost(other))));
+}

@@ -394,6 +394,7 @@ impl<'a> Connection<'a> {
 
     /// The same, for no longer than the session may be idle.
     pub async fn receive(&mut self) -> Result<(), Closed> {
+        self.note_activity();
         let filled = within(self.idle_timeout(), pin!(self.fill())).await;
         filled.unwrap_or_else(|| {
             let (code, setting) = match self.transaction.is_open() {
@@ -412,10 +413,16 @@ impl<'a> Connection<'a> {
 
     /// A client that does not take its output cannot be told why it is closed.
     async fn send(&mut self) -> Result<(), Closed> {
+        self.note_activity();
         let idle_timeout = self.idle_timeout();
         unless_terminated(&self.backend, pin!(self.link.flush(idle_timeout)))
             .await
             .unwrap_or(Err(Closed::Gone))
+    }
+
+    /// Before each wait for the client. A move ends a block only if one such wait is long.
+    fn note_activity(&self) {
+        self.transaction.block.iter().for_each(|block| block.note_activity());
     }
 
     /// Sends the output if there is much of it, and then gives the node's other work a turn.

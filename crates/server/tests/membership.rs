@@ -95,6 +95,29 @@ fn an_idle_reader_does_not_hold_up_a_drain() {
 }
 
 #[test]
+fn a_drain_waits_for_a_client_that_fetches_from_a_cursor() {
+    let cluster = Cluster::start_with(4, &["--partitions", "8"]);
+    let sql = "CREATE TABLE t (id int PRIMARY KEY); INSERT INTO t SELECT generate_series(1, 100)";
+    cluster.connect(0).batch_execute(sql).unwrap();
+    let mut readers = ["BEGIN", "BEGIN READ ONLY DEFERRABLE"].map(|begin| {
+        let mut reader = cluster.connect(0);
+        let declare = "DECLARE c CURSOR FOR SELECT * FROM t; FETCH c";
+        reader.batch_execute(&format!("{begin}; {declare}")).unwrap();
+        reader
+    });
+    std::thread::sleep(Duration::from_secs(1));
+
+    // For longer than a block may be idle.
+    let mut drain = cluster.command(&["drain", "--node", "1"]).spawn().unwrap();
+    for _ in 0..26 {
+        std::thread::sleep(Duration::from_millis(500));
+        readers.iter_mut().for_each(|it| it.batch_execute("FETCH c").unwrap());
+    }
+    readers.iter_mut().for_each(|it| it.batch_execute("SELECT count(*) FROM t; COMMIT").unwrap());
+    assert!(drain.wait().unwrap().success());
+}
+
+#[test]
 fn adding_and_removing_survive_interruptions_and_crashes() {
     let cluster = Cluster::start(3);
     Payments::create_tables(&cluster);

@@ -101,6 +101,8 @@ pub(crate) struct Attempt {
     pub others_publish: bool,
     pub unanswered: usize,
     pub answered_at: Time,
+    /// When its client was last served, which may have taken no partition.
+    pub served_at: Time,
     pub replies: BTreeMap<(PartitionId, u32), Result<Vec<u8>, Halt>>,
     /// The partition that got the latest work, if that asked it to confirm and no other was at work.
     pub last_confirmed: Option<PartitionId>,
@@ -231,6 +233,7 @@ impl Attempt {
             others_publish: false,
             unanswered: 0,
             answered_at: Time::default(),
+            served_at: started_at,
             replies: BTreeMap::new(),
             last_confirmed: None,
             is_pipelined: false,
@@ -479,7 +482,7 @@ impl State {
     pub fn on_holding_up_move(&mut self, id: AttemptId, partition: PartitionId) {
         let now = self.now();
         let attempt = self.attempts.get_mut(&id).expect("it was just seen");
-        if attempt.phase == Phase::Idle && now - attempt.answered_at > GIVE_UP {
+        if attempt.phase == Phase::Idle && now - attempt.served_at > GIVE_UP {
             self.replication.count("idle_transaction_ended_for_move");
             self.abort(id, Abort::Lost(partition));
         } else if attempt.phase == Phase::Running

@@ -71,6 +71,13 @@ impl Interactive {
         self.run(Some(job), Finish::Confirm).await
     }
 
+    /// Says that its client is not idle, though it may need no step: it fetches from a cursor, say.
+    pub fn note_activity(&self) {
+        if let Some(txn) = &self.txn {
+            let _ = txn.with_attempt(|attempt, replication| attempt.served_at = replication.now());
+        }
+    }
+
     /// Brings [`Interactive::catalog`] up to date, as any step does.
     pub async fn refresh_catalog(&mut self) -> Result<(), Failure> {
         self.run(None, Finish::Confirm).await.map(drop)
@@ -117,6 +124,7 @@ impl Interactive {
             match result {
                 Ok(result) => {
                     std::mem::forget(guard);
+                    self.note_activity();
                     (self.stepping, self.has_shown) = (false, !first || job.is_some());
                     return result.map_err(Failure::Error);
                 }
@@ -153,6 +161,7 @@ impl Interactive {
         let txn = self.txn.insert(txn);
         txn.join_snapshot(cut).await.map_err(Failure::Aborted)?;
         txn.with_attempt(|attempt, _| attempt.phase = Phase::Idle).map_err(Failure::Aborted)?;
+        self.note_activity();
         (self.stepping, self.has_shown) = (false, true);
         Ok(())
     }

@@ -378,6 +378,30 @@ fn a_snapshot_is_read_at_a_new_node_that_the_gateway_has_not_heard_of() {
     assert_eq!(cluster.wait(millis(1000), report), Ok(b"11111111".into()));
 }
 
+#[test]
+fn a_drain_does_not_end_a_report_whose_steps_call_no_partition() {
+    let cluster = &mut Cluster::start();
+    let moving = cluster.partition_on(DRAINED);
+    let freeze = cluster.job(async |txn| {
+        txn.require_snapshot()?;
+        Ok(Vec::new())
+    });
+    let mut block = cluster.client(0).begin(None);
+    let frozen = cluster.spawn(async move { block.step(freeze).await.map(|_| block) });
+    let mut block = cluster.wait(millis(100), frozen).unwrap();
+    drain(cluster);
+    let (client, job) = (cluster.client(0), cluster.calls(&[]));
+    let busy = cluster.spawn(async move {
+        for _ in 0..15 {
+            client.rest(millis(1000)).await;
+            block.step(job.clone()).await?;
+        }
+        block.commit().await
+    });
+    assert_eq!(cluster.wait(millis(16_000), busy), Ok(()));
+    cluster.until(millis(5000), |it| it.primary_of(moving) != DRAINED);
+}
+
 /// A node that was drained and has come back sleeps through a cut. It then commits a writer that is
 /// prepared in two of the pins, of which the report has read one.
 #[test]

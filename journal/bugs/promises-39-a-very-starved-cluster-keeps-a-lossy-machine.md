@@ -19,7 +19,7 @@ The test of the earlier fix starves its nodes far less, and delays every packet 
 
 RTTs cannot tell a peer's lost packets from its wait for a processor, but retransmissions can. On four cores beside 24 busy loops, the lossy machine's links resent about 15% of their segments, and the others under 1%.
 
-Every 200 ms a node asks the kernel what each link has sent and resent. A path is lossy if that passes 3% over about 2 s, in more spells than one stall can cause.
+Every 200 ms a node asks the kernel what each link has sent and resent. A path is lossy if that passes [6%](retransmissions-depose-healthy-nodes.md) over about 2 s, in more spells than one stall can cause.
 A starved node takes a machine to lag if its path is lossy while at least half of its paths are clean. So neither the lossy machine nor loss everywhere deposes anybody.
 Under that starvation the lossy node's partitions were failed over within 2 s, in two runs of two.
 

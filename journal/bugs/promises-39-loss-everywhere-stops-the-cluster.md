@@ -41,5 +41,5 @@ A machine that loses a few percent of its packets is failed over later than it w
 
 ## Test
 
-`lasting_retransmissions_are_degradation_however_quick_but_one_stall_is_not`, in `net/health.rs`. Real loss needs root: `tests/faults/run outages --acts lossy-all`, and
+`lasting_retransmissions_are_degradation_however_quick_but_one_stall_is_not`, in `net/health.rs`, which was seen to fail without the fix. Real loss needs root: `tests/faults/run outages --acts lossy-all`, and
 `tests/known-issues/cases/slow-loss-everywhere.py`, which asks for 80 transactions in 8 s. It got 29 before, and 66 to 114 after.

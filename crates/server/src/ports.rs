@@ -49,18 +49,22 @@ pub fn send_without_pacing(socket: impl AsFd) {
     }
 }
 
-/// How many segments of data a connection has sent, and how many of those were retransmissions.
+/// How many segments of data a connection has sent, and how many of those replaced a lost one.
+///
+/// A peer that is only late draws retransmissions too, but then reports them as duplicates.
 #[expect(unsafe_code, reason = "rustix does not offer TCP_INFO")]
 pub fn segments(socket: RawFd) -> Option<(u32, u32)> {
-    // Where the kernel's `tcp_info` has `tcpi_data_segs_out` and `tcpi_total_retrans`.
+    // Where the kernel's `tcp_info` has `tcpi_data_segs_out`, `tcpi_total_retrans` and `tcpi_dsack_dups`.
     const SENT: usize = 39;
     const RESENT: usize = 25;
-    let mut info = [0u32; SENT + 1];
+    const DUPLICATES: usize = 54;
+    let mut info = [0u32; DUPLICATES + 1];
     let mut length = size_of_val(&info) as libc::socklen_t;
     let (level, name, into) = (libc::IPPROTO_TCP, libc::TCP_INFO, info.as_mut_ptr().cast());
     // SAFETY: the kernel writes at most `length` bytes, and any bytes make valid numbers.
     let status = unsafe { libc::getsockopt(socket, level, name, into, &mut length) };
-    (status == 0 && length as usize == size_of_val(&info)).then_some((info[SENT], info[RESENT]))
+    let lost = info[RESENT].saturating_sub(info[DUPLICATES]);
+    (status == 0 && length as usize == size_of_val(&info)).then_some((info[SENT], lost))
 }
 
 /// TCP waits 200 ms to send a lost packet again, and doubles that, while commits hold their locks.
@@ -245,5 +249,24 @@ mod tests {
         }
         let (sent, resent) = segments(caller.as_raw_fd()).unwrap();
         assert_eq!(sent - resent, 3);
+    }
+
+    #[test]
+    fn segments_that_are_only_acknowledged_late_are_not_lost() {
+        let listener = TcpListener::bind("127.0.0.1:0").unwrap();
+        let mut caller = std::net::TcpStream::connect(listener.local_addr().unwrap()).unwrap();
+        let (mut callee, _) = listener.accept().unwrap();
+        caller.set_nodelay(true).unwrap();
+        for _ in 0..10 {
+            // TCP probes for a lost tail long before a delayed acknowledgement is due.
+            rustix::net::sockopt::set_tcp_quickack(&callee, false).unwrap();
+            (0..2).for_each(|_| caller.write_all(&[0]).unwrap());
+            std::thread::sleep(Duration::from_millis(50));
+            callee.read_exact(&mut [0; 2]).unwrap();
+            callee.write_all(&[0]).unwrap();
+            caller.read_exact(&mut [0]).unwrap();
+        }
+        // The last duplicate may not have been reported yet.
+        assert!(segments(caller.as_raw_fd()).unwrap().1 <= 1);
     }
 }

@@ -35,8 +35,8 @@ const LAG_FACTOR: u32 = 2;
 const LAG_HOLD_DOWN: Duration = FAILOVER.saturating_mul(4);
 
 /// A path is lossy if more than this share of its segments is sent again, in more spells than one stall
-/// can account for. It is clean below half of that share.
-const LOSSY: f32 = 0.03;
+/// can account for. It is clean below that share by the factor `HYSTERESIS`.
+const LOSSY: f32 = 0.06;
 const FEW_SPELLS: f32 = 3.0;
 const LOSS_MEMORY: Duration = FAILOVER.saturating_mul(2);
 
@@ -119,7 +119,7 @@ impl Loss {
     }
 
     fn is_low(&self) -> bool {
-        self.resent < LOSSY / 2.0 * self.sent
+        self.resent < LOSSY / HYSTERESIS as f32 * self.sent
     }
 }
 
@@ -363,8 +363,7 @@ impl HealthMonitor {
             [self.syncs, self.rtts, self.stolen, self.lateness].map(|average| average.value);
         let busy = BUSY * late;
         let is_lossy = self.are_most_paths(Loss::is_high, now);
-        let is_still_lossy =
-            self.was_recently_degraded(now) && self.are_most_paths(|loss| !loss.is_low(), now);
+        let is_clean = !self.are_most_paths(|loss| !loss.is_low(), now);
         self.health = if is_lossy
             || syncs > SLOW_SYNC + busy
             || rtts > SLOW_RTT + busy
@@ -384,7 +383,7 @@ impl HealthMonitor {
         } else if syncs < SLOW_SYNC / HYSTERESIS
             && rtts < SLOW_RTT / HYSTERESIS
             && stolen < SLOW_STEAL / HYSTERESIS
-            && !is_still_lossy
+            && is_clean
         {
             Health::Healthy
         } else {
@@ -481,11 +480,26 @@ mod tests {
     fn lasting_retransmissions_are_degradation_however_quick_but_one_stall_is_not() {
         let mut monitor = warmed_up();
         for (beats, resent, answers) in [(1, 2, true), (5, 4, false), (2, 4, true), (50, 0, true)] {
-            assert_eq!(worst_with(&mut monitor, beats, resent, answers), Health::Healthy);
+            assert_ne!(worst_with(&mut monitor, beats, resent, answers), Health::Degraded);
         }
+        assert_eq!(monitor.health(), Health::Healthy);
         assert_eq!(worst_with(&mut monitor, 20, 1, true), Health::Degraded);
         worst_with(&mut monitor, 100, 0, true);
         assert_eq!(monitor.health(), Health::Healthy);
+    }
+
+    /// Or where all lose alike, one that is just under the limit would depose one that is just over.
+    #[test]
+    fn loss_near_the_limit_is_neither_health_nor_degradation() {
+        for beats_per_loss in [2, 3, 4] {
+            let mut monitor = warmed_up();
+            worst_with(&mut monitor, 50, 0, true);
+            for round in 0..50 {
+                assert_ne!(worst_with(&mut monitor, 1, 1, true), Health::Degraded);
+                worst_with(&mut monitor, beats_per_loss - 1, 0, true);
+                assert!(round < 25 || monitor.health() == Health::Marginal);
+            }
+        }
     }
 
     #[test]

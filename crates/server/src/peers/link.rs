@@ -138,8 +138,11 @@ impl Link {
             return None;
         }
         let (sent, resent) = crate::ports::segments(self.socket.borrow().stream.as_raw_fd())?;
-        let before = self.segments.replace((sent, resent));
-        (sent != before.0).then(|| (sent.wrapping_sub(before.0), resent.wrapping_sub(before.1)))
+        let before = self.segments.get();
+        // It falls when a retransmission turns out to have been needless.
+        let resent = resent.max(before.1);
+        self.segments.set((sent, resent));
+        (sent != before.0).then(|| (sent.wrapping_sub(before.0), resent - before.1))
     }
 
     pub fn is_silent(&self, now: Instant) -> bool {

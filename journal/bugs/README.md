@@ -283,6 +283,8 @@ over a function that writes, and a binary array whose lower bound is not 1, unle
 - [A table with deferred events could not be renamed](clients-a-rename-is-refused-for-deferred-events.md)
 - [A string in `ROW(...)` was read anew at each use](sql-a-string-in-a-row-is-not-settled.md)
 - [A timeout from `set_config` missed the statements that came with it](clients-a-timeout-from-set-config-comes-late.md)
+- [An argument of `EXECUTE` ignored the timeout](an-argument-of-execute-ignores-the-timeout.md)
+- [Long lists in a change of schema held a node](long-lists-in-a-change-of-schema-hold-a-node.md)
 - [`DISCARD TEMP` failed in a read-only session](clients-discard-temp-fails-when-read-only.md)
 - [`DISCARD ALL` undefined an application's own parameters](clients-discard-all-undefines-parameters.md)
 - [`ON COMMIT DELETE ROWS` left orphans](clients-on-commit-leaves-orphans.md)

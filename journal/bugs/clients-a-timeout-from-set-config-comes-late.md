@@ -14,6 +14,7 @@ A batch ends after a statement that changes settings and names that one, in its 
 
 That alone was worse than the bug. Many applications begin every transaction so, and it no longer arrived whole: a fifth of crossing transfers got `40P01`, and none had before.
 So if the batch has done nothing but `SELECT set_config(...)` with known values, the connection works out the timeout itself, and the batch goes on under it.
+It follows their `search_path` too, which may lead to a user's function of that name.
 
 ## Test
 

@@ -211,7 +211,8 @@ impl Connection<'_> {
     fn foresee_timeout(&mut self) -> Option<()> {
         let script = self.batch.script.as_ref().filter(|it| it.len() <= SETTERS_MAX)?;
         let catalog = self.transaction.catalog().unwrap_or_else(|| self.frontend.client.catalog());
-        let timeout = self.frontend.engine.timeout_set_by(&catalog, script)?;
+        let find = || self.frontend.engine.timeout_set_by(&catalog, script);
+        let timeout = self.alarm.during(self.settings.current.statement_timeout, find)?;
         self.batch.script.as_mut()?.timeout = Some(timeout);
         Some(())
     }

@@ -27,6 +27,8 @@ impl Connection<'_> {
         ) {
             self.run_batch(Then::Continue).await?;
         }
+        // One message may have thousands of these, and none of them waits.
+        shardline_fiber::step(256);
         let tag = match control {
             Control::Begin { modes, is_start } => {
                 self.begin(modes)?;
@@ -267,9 +269,9 @@ impl Connection<'_> {
     async fn evaluate(&mut self, query: &Query) -> Handled<Vec<(Value, Type)>> {
         let catalog = self.transaction.catalog().unwrap_or_else(|| self.frontend.client.catalog());
         let context = self.context();
-        if let Some(row) =
-            self.frontend.engine.constant_row(&catalog, &self.settings.current, query, &context)
-        {
+        let settings = &self.settings.current;
+        let find = || self.frontend.engine.constant_row(&catalog, settings, query, &context);
+        if let Some(row) = self.alarm.during(settings.statement_timeout, find) {
             return Ok(row);
         }
         let (prepared, pending) = (self.prepare(query, &[]).await?, Pending::default());

@@ -714,6 +714,65 @@ fn planning_at_the_gateway_obeys_the_timeout_and_cancel_requests() {
     assert_eq!(code_of(&mut client, &slow), "57014");
 }
 
+/// Repeats `template`, where `#` stands for its number.
+fn list(template: &str, count: usize, separator: &str) -> String {
+    Vec::from_iter((0..count).map(|n| template.replace('#', &n.to_string()))).join(separator)
+}
+
+/// Each would take minutes or hours, and must end at its timeout.
+fn check_timed_out(setup: &str, statements: &[String]) {
+    let cluster = Cluster::start_with(1, &["--", "--memory-limit", "2GiB"]);
+    cluster.connect(0).batch_execute(setup).unwrap();
+    for sql in statements {
+        let (mut client, own) = (cluster.connect(0), sql.clone());
+        client.batch_execute("SET statement_timeout = '2s'").unwrap();
+        let (sender, answer) = std::sync::mpsc::channel();
+        std::thread::spawn(move || sender.send(code_of(&mut client, &own)));
+        let code = answer.recv_timeout(Duration::from_secs(30));
+        assert_eq!(code.as_deref(), Ok("57014"), "{sql:.120}");
+    }
+}
+
+#[test]
+fn values_that_the_gateway_works_out_obey_the_timeout() {
+    let slow = list("length(md5(repeat(now()::text, 1000000)))", 10_000, ",");
+    let slow = format!("cardinality(ARRAY[{slow}])::text");
+    let statements = [
+        format!("PREPARE p(text) AS SELECT $1; EXECUTE p({slow})"),
+        format!("SELECT set_config('statement_timeout', {slow}, true); SELECT 1"),
+    ];
+    check_timed_out("", &statements);
+}
+
+#[test]
+fn long_lists_in_changes_of_schema_obey_the_timeout() {
+    let setup = "CREATE TABLE t (id int PRIMARY KEY); CREATE ROLE a; CREATE ROLE b";
+    let many = |template| list(template, 60_000, ",");
+    let statements = [
+        format!("GRANT SELECT ON {} TO {}", many("t"), many("a")),
+        format!("GRANT {} TO {}", many("a"), many("b")),
+        format!(
+            "ALTER DEFAULT PRIVILEGES IN SCHEMA {} GRANT SELECT ON TABLES TO {}",
+            many("public"),
+            many("a")
+        ),
+        format!("CREATE TABLE u (id int {})", list("REFERENCES t", 10_000, " ")),
+        format!("ALTER TABLE t {}", list("ADD UNIQUE (id)", 10_000, ",")),
+    ];
+    check_timed_out(setup, &statements);
+}
+
+#[test]
+fn printing_long_definitions_obeys_the_timeout() {
+    let (tables, labels) = (list("(SELECT id FROM t)", 20_000, ","), list("f.a", 40_000, ","));
+    let setup = format!(
+        "CREATE TABLE t (id int); CREATE VIEW v AS SELECT ARRAY[{tables}];
+        CREATE FUNCTION f(a int) RETURNS int[] RETURN ARRAY[{labels}]; ALTER FUNCTION f RENAME TO g"
+    );
+    let calls = ["pg_get_viewdef('v')", "pg_get_functiondef('g'::regproc)"];
+    check_timed_out(&setup, &calls.map(|call| format!("SELECT {call}")));
+}
+
 #[test]
 fn casts_that_look_in_the_catalog_give_their_own_type() {
     let cluster = Cluster::start(1);

@@ -330,10 +330,11 @@ impl SqlEngine {
     pub fn timeout_set_by(&self, catalog: &Catalog, script: &Script) -> Option<Option<Duration>> {
         guard(|| {
             let mut settings = Settings::clone(&script.session.settings);
-            let database = self.database_for(catalog, &settings).ok()?;
             let context = RefCell::new(script.session.context.clone());
             for entry in &script.entries {
                 let Entry::Statement { query, values, .. } = entry else { return None };
+                // Another path may lead to a user's function of the same name.
+                let database = self.database_for(catalog, &settings).ok()?;
                 let planned = database.plan(&query.source.key).ok()?;
                 let frame = Frame::new(&context, values.clone());
                 for call in planned.plan.as_ref()?.as_row()? {
@@ -343,7 +344,10 @@ impl SqlEngine {
                     (!arguments.iter().any(Expr::waits)).then_some(())?;
                     let name = frame.eval(&arguments[0], &[]).ok()?;
                     let name = name.as_str()?;
-                    if name.eq_ignore_ascii_case("statement_timeout") {
+                    if ["statement_timeout", "search_path"]
+                        .iter()
+                        .any(|it| name.eq_ignore_ascii_case(it))
+                    {
                         let value = frame.eval(&arguments[1], &[]).ok()?;
                         settings.apply(&Assignment::new(name, value.as_str()).ok()?);
                     }

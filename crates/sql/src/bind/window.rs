@@ -177,6 +177,7 @@ impl Binder<'_> {
             reaches: vec![],
         };
         let named = base.map(|base| {
+            shardline_fiber::step(self.level().windows.len());
             let found = self.level().windows.iter().find(|(name, _)| name == base);
             let missing = || error!(UNDEFINED_OBJECT, "window \"{base}\" does not exist");
             found.map(|(_, definition)| definition.clone()).ok_or_else(missing)

@@ -12,6 +12,7 @@ use shardline_value::{
 
 use super::definition::{Alias, EXPRESSION_PREFIX};
 use super::{Binding, Database, Definition, Oid, PG_CATALOG, Routine, Schema, SearchPath, View};
+use crate::execute::ITEM_STEPS;
 use crate::parse::lexer::{Kind, Lexer, Token};
 use crate::parse::tree::Tree;
 use crate::system;
@@ -101,6 +102,7 @@ impl Routine {
         let is = |at: usize, text| tokens.get(at).is_some_and(|token| token.is(text));
         let is_label = |at: usize| {
             let (label, field) = (tokens[at].name()?, tokens.get(at + 2)?.name()?);
+            shardline_fiber::step(ITEM_STEPS);
             // Any other qualifier is a namespace, or is somewhere named by itself, as in `FROM`.
             let is_declared =
                 |other: usize| tokens[other].name().as_ref() == Some(&label) && !is(other + 1, ".");
@@ -114,6 +116,7 @@ impl Routine {
             .then(|| tokens[at].start..tokens[at].end())
         };
         for span in Vec::from_iter((0..tokens.len()).rev().filter_map(is_label)) {
+            shardline_fiber::step(body.len() - span.end);
             body.replace_range(span, &quote_identifier(&self.name));
         }
         body
@@ -140,6 +143,7 @@ struct Printer<'a> {
 
 impl Printer<'_> {
     fn print(&mut self, offset: usize, binding: &Binding) {
+        shardline_fiber::step(ITEM_STEPS);
         let schema = self.schema;
         let first = self.tokens.partition_point(|token| token.start < offset);
         let mut last = first;
@@ -193,6 +197,7 @@ impl Printer<'_> {
 
     /// A part of the source, with the edits so far.
     fn edited(&mut self, part: Range<usize>) -> String {
+        shardline_fiber::step(self.edits.len());
         self.edits.sort_by_key(|(span, _)| (span.start, span.end));
         let (source, mut sql, mut copied) = (&self.definition.source, String::new(), part.start);
         let is_within = |span: &Range<usize>| part.start <= span.start && span.end <= part.end;
@@ -219,6 +224,7 @@ impl Printer<'_> {
     }
 
     fn mentions(&self, name: &str) -> bool {
+        shardline_fiber::step(self.tokens.len());
         self.tokens.iter().any(|token| token.name().as_deref() == Some(name))
     }
 
@@ -293,6 +299,7 @@ impl Printer<'_> {
             "limit",
             "offset",
         ];
+        shardline_fiber::step(position);
         let mut depth = 0;
         let before = self.tokens[..position].iter().rev().find(|token| {
             depth -= token.nesting();

@@ -78,7 +78,10 @@ impl PartitionBound {
     pub fn overlaps(&self, other: &PartitionBound) -> bool {
         use PartitionBound::*;
         match (self, other) {
-            (List(own), List(others)) => own.iter().any(|value| others.contains(value)),
+            (List(own), List(others)) => own.iter().any(|value| {
+                shardline_fiber::step(others.len());
+                others.contains(value)
+            }),
             (Range(from, to), Range(other_from, other_to)) => from < other_to && other_from < to,
             // One modulus is a factor of the other.
             (Hash { modulus, remainder }, Hash { modulus: other, remainder: its }) => {
@@ -155,7 +158,10 @@ impl Schema {
     pub fn family(&self, table: Oid) -> Vec<Oid> {
         let (mut family, mut next) = (vec![table], 0);
         while let Some(&parent) = family.get(next) {
-            family.extend(self.partitions_of(parent).map(|(child, _)| child.id));
+            // Each search goes over all tables, so none is made for a leaf.
+            if self.tables.get(&parent).is_none_or(|it| it.partitioning.is_some()) {
+                family.extend(self.partitions_of(parent).map(|(child, _)| child.id));
+            }
             next += 1;
         }
         family

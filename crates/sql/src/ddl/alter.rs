@@ -55,6 +55,7 @@ impl Editor<'_> {
         commands.sort_by_key(|(command, _)| pass(command));
         for (command, start) in commands {
             for reached in self.reach_of(id, command)? {
+                super::count_item();
                 self.alter(reached, id, command, start).await?;
             }
         }

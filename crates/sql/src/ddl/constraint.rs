@@ -40,6 +40,7 @@ impl Editor<'_> {
         (constraint, column, deferral): Placed,
     ) -> Result<Consequence> {
         use ConstrType::*;
+        super::count_item();
         let table = &self.schema.tables[&id];
         if let Some(index) = constraint.indexname() {
             return self.promote_index(id, index, constraint, deferral);

@@ -145,6 +145,7 @@ impl Editor<'_> {
 
     /// Takes one object out of the schema, if it is still there, whatever depends on it.
     pub(super) fn remove(&mut self, object: Object) {
+        super::count_item();
         let schema = &mut self.schema;
         let is_gone = |id, column: Option<usize>| {
             object.contains(column.map_or(Object::Whole(id), |column| Object::Column(id, column)))
@@ -270,6 +271,7 @@ impl Editor<'_> {
         while let Some((child, _)) = tables
             .iter()
             .flat_map(|&table| self.schema.references_to(table))
+            .inspect(|_| super::count_item())
             .find(|(child, _)| !tables.contains(&child.id))
         {
             if statement.behavior != DropBehavior::DROP_CASCADE {
@@ -297,6 +299,7 @@ impl Editor<'_> {
     fn empty_all(&mut self, tables: &[Oid], statement: &TruncateStmt) -> Result<()> {
         for &table in tables {
             self.schema.table(table)?;
+            super::count_item();
             if statement.restart_seqs
                 && self
                     .schema

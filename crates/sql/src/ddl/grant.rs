@@ -5,8 +5,8 @@ use pg_raw_parse::nodes::{AlterDefaultPrivilegesStmt, GrantRoleStmt, GrantStmt, 
 use pg_raw_parse::raw::{GrantTargetType, ObjectType, RoleSpecType};
 use shardline_value::{Extension, PostgresRoutine, Result, SqlError};
 
-use super::Editor;
 use super::object::words;
+use super::{Editor, count_item};
 use crate::access::{DefaultGrant, Grant, GrantKind, PUBLIC, Privilege, SUPERUSER};
 use crate::catalog::{Oid, SYSTEM_NAMESPACES};
 use crate::parse::lexer::Lexer;
@@ -43,6 +43,7 @@ impl Editor<'_> {
             for (&privilege, role) in
                 privileges.iter().flat_map(|p| roles.iter().map(move |r| (p, r)))
             {
+                count_item();
                 let grant = Grant { object, privilege, role: role.clone() };
                 match statement.is_grant {
                     true => self.schema.access.grants.insert(grant),
@@ -156,6 +157,7 @@ impl Editor<'_> {
             for (&privilege, role) in
                 privileges.iter().flat_map(|p| roles.iter().map(move |r| (p, r)))
             {
+                count_item();
                 let is_creator = *role != SUPERUSER
                     && self.schema.access.roles.get(role).is_some_and(|it| it.id == creator);
                 let is_usual = within == self.schema.database

@@ -164,6 +164,7 @@ impl Editor<'_> {
         let is_root = |table: &&Table| table.partitioning.is_some() && table.partition_of.is_none();
         let roots = self.schema.tables.values().filter(is_root);
         for id in roots.flat_map(|root| self.schema.family(root.id)).collect::<Vec<_>>() {
+            super::count_item();
             self.check_partitioned(id)?;
             let Some(parent) = self.table(id).partition_of.as_ref().map(|of| of.parent) else {
                 continue;

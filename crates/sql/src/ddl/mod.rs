@@ -421,6 +421,7 @@ impl<'a> Editor<'a> {
         if !is_excused || !(is_duplicate || is_missing) {
             return Err(error);
         }
+        shardline_fiber::step(self.text.len());
         self.run.note_error(&error, Some(self.text));
         let code = if is_duplicate { error.code } else { SqlState::SUCCESSFUL_COMPLETION };
         self.run
@@ -450,6 +451,7 @@ impl<'a> Editor<'a> {
             _ => joined_name(&table.name, &parts, &format!("{suffix}{attempt}")),
         });
         let is_unused = |name: &String| {
+            count_item();
             let has_it = |it: &&Table| it.namespace == table.namespace && it.has_constraint(name);
             let neighbour = || Some(self.schema.tables.values().find(has_it)?.id);
             let user = self.schema.relation_in(table.namespace, name).or_else(neighbour);
@@ -458,6 +460,11 @@ impl<'a> Editor<'a> {
         };
         names.find(is_unused).unwrap_or_default()
     }
+}
+
+/// Counts one item of a statement's lists. Most have the schema searched, so a long list must pause.
+fn count_item() {
+    shardline_fiber::step(256);
 }
 
 /// Shortens the longer of the first two parts until the whole fits.

@@ -69,6 +69,7 @@ pub fn checks_own_rights(statement: Node) -> bool {
 impl Editor<'_> {
     /// Passes on an object, if the caller has its owner's rights.
     pub(super) fn owned(&self, id: Oid) -> Result<Oid> {
+        super::count_item();
         if !self.acts_for(self.schema.owner_of(id)) {
             let (kind, name) = self.schema.kind_and_name(id);
             bail!(INSUFFICIENT_PRIVILEGE, "must be owner of {kind} {name}");
@@ -82,6 +83,7 @@ impl Editor<'_> {
     }
 
     pub(super) fn require_privilege(&self, object: Oid, privilege: Privilege) -> Result<()> {
+        super::count_item();
         self.run.rely_on([Definer::Object(object), Definer::Right { object, role: self.caller }]);
         self.schema.access.rights_of(self.caller).require(&self.schema, &[(object, privilege)])
     }

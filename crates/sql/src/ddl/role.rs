@@ -212,6 +212,7 @@ impl Editor<'_> {
 
     /// The name of a role that exists.
     pub(super) fn role_named(&self, node: Node) -> Result<String> {
+        super::count_item();
         let name = match node {
             Node::RoleSpec(role) => &name_of(self.run, role, self.caller)?,
             Node::AccessPriv(role) => role.priv_name().unwrap_or_default(),

@@ -95,6 +95,7 @@ impl Run {
             }),
             Op::Builtin(builtin) => Box::pin(async move {
                 let arguments = self.evaluate_all(frame, arguments, row).await?;
+                shardline_fiber::step(super::ITEM_STEPS);
                 if builtin.writes() || builtin.follows_set() {
                     self.await_demand().await;
                 }

@@ -68,6 +68,7 @@ impl Parser<'_> {
     /// The cursor that the next word names, if it was declared with a query.
     pub(super) fn sees_bound_cursor(&self, ahead: usize) -> Option<BoundCursor> {
         let variable = self.find(None, &self.tokens.peek(ahead).name()?)?;
+        shardline_fiber::step(self.bound_cursors.len());
         self.bound_cursors.iter().find(|bound| bound.variable == variable).cloned()
     }
 

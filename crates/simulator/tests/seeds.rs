@@ -236,3 +236,9 @@ fn a_paused_leader_of_cuts_costs_no_second_and_a_move_no_block() {
             .into_iter();
     assert_eq!(Campaign::run(seeds, 2, |_| false).failures, []);
 }
+
+/// See `journal/bugs/a-move-keeps-a-node-in-one-turn.md`.
+#[test]
+fn a_move_does_not_keep_a_node_in_one_turn() {
+    assert_eq!(Campaign::run(8_770_001_423..8_770_001_424, 1, |_| false).failures, []);
+}

@@ -127,10 +127,11 @@ impl State {
             self.replication.send(branch.sender.unwrap_or(me).node, &notice);
             is_held_up = true;
         }
-        // A long closure is not to be spent on one that is idle.
+        // A long closure is not to be spent on one that is idle. Only a move that now backs off may say
+        // so: one that stays would be tried again for a notice to this node, and the turn never end.
+        let is_closed = has_interactive && waiting.closed.is_some();
         let is_silent = |it: &Branch| !it.is_prepared() && now - it.since > GIVE_UP;
-        for (&attempt, branch) in open().filter(|(_, it)| waiting.closed.is_some() && is_silent(it))
-        {
+        for (&attempt, branch) in open().filter(|(_, it)| is_closed && is_silent(it)) {
             let notice = Message::About(attempt, partition, ToCoordinator::HoldsUpMove);
             self.replication.send(branch.sender.unwrap_or(me).node, &notice);
         }

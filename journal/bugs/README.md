@@ -371,6 +371,7 @@ over a function that writes, and a binary array whose lower bound is not 1, unle
 - [A replica identity's column could lose `NOT NULL`, and then no backup succeeded](a-replica-identity-loses-not-null.md)
 - [A partitioned table's owner could set the defaults of another's partition](a-parents-owner-changes-anothers-partition.md)
 - [`DISABLE TRIGGER ALL` on a parent switched off its partitions' own triggers](a-parent-switches-its-partitions-own-triggers.md)
+- [A parent's `DISABLE TRIGGER ALL` turned off its partitions' own foreign keys](a-parent-disables-its-partitions-own-keys.md)
 - [A partition's trigger could differ from its parent's, and a restore undid that](a-partitions-trigger-differs-from-its-parents.md)
 - [A role put a trigger on a partition on which it had no right](a-trigger-reaches-a-partition-without-the-right.md)
 - [A leader of cuts that had been paused rested for as long again](a-paused-leader-of-cuts-rests-as-long-again.md)

@@ -9,7 +9,6 @@ The command was given to each partition as if it had named that.
 
 ## Fix
 It reaches only the copies of the parent's triggers, as in PostgreSQL, and disables foreign keys only if the parent has some.
-A table's foreign keys are all off or all on, so a partition's own still go with those that it has from its parent.
 
 ## Test
 The end of `server/tests/sql/enforcement.slt`, which fails without the fix.
@@ -17,6 +16,4 @@ The end of `server/tests/sql/enforcement.slt`, which fails without the fix.
 ## Cost
 None known.
 
-## What is left
-If the parent has or is the target of a foreign key, a partition's own keys go off too: `a-parent-disables-its-partitions-own-key.sql` among the known issues.
-A fix needs a state for each key in the catalog and in backups, and has not been tried. It cannot be told from the parent's state, since a tool that disables every table by name means those keys too.
+[Foreign keys](a-parent-disables-its-partitions-own-keys.md) needed more.

@@ -174,6 +174,31 @@ fn a_damaged_backup_or_a_cluster_in_use_is_refused_before_anything_changes() {
 }
 
 #[test]
+fn a_partitions_own_keys_stay_enabled_beside_its_parents_disabled_ones() {
+    let source = Cluster::start(1);
+    let setup = "
+        CREATE TABLE zones (id int PRIMARY KEY);
+        CREATE TABLE taps (zone int REFERENCES zones, exit int, id int) PARTITION BY LIST (zone);
+        CREATE TABLE mid PARTITION OF taps (exit REFERENCES zones) DEFAULT PARTITION BY LIST (zone);
+        CREATE TABLE leaf PARTITION OF mid (UNIQUE (id)) DEFAULT;
+        CREATE TABLE refunds (tap int REFERENCES leaf (id));
+        ALTER TABLE taps DISABLE TRIGGER ALL";
+    source.connect(0).batch_execute(setup).unwrap();
+    let dir = source.dir().join("backup");
+    succeed(&mut backup(&source, &dir));
+    let target = Cluster::start(1);
+    succeed(&mut restore(&target, &dir));
+    let mut client = target.connect(0);
+    client
+        .batch_execute("INSERT INTO taps VALUES (1, NULL, 1); INSERT INTO refunds VALUES (1)")
+        .unwrap();
+    for write in ["INSERT INTO taps VALUES (1, 1, 2)", "DELETE FROM taps"] {
+        let error = client.batch_execute(write).expect_err(write);
+        assert_eq!(error.code().unwrap().code(), "23503", "{write}");
+    }
+}
+
+#[test]
 fn rows_that_would_not_pass_their_constraints_again_come_back() {
     let source = Cluster::start(1);
     let setup = "

@@ -147,6 +147,7 @@ impl Locker<'_> {
             | Part::Rewritten
             | Part::Builder
             | Part::Author
+            | Part::EnabledKeys
             | Part::Publication
             | Part::ReplicaIdentity
             | Part::Secured => self.object(job::decode(key)?, Mode::Exclusive),

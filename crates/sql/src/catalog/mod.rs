@@ -110,6 +110,8 @@ pub struct Schema {
     pub builders: BTreeMap<Oid, u32>,
     /// The triggers that no superuser made, each with the role that did.
     pub authors: BTreeMap<Oid, Oid>,
+    /// For a table that [ignores foreign keys](Table::ignores_foreign_keys), any that it does not.
+    pub enabled_keys: BTreeMap<Oid, BTreeSet<KeyEnd>>,
     /// The other databases.
     others: Rc<rows::Rows>,
     /// By range of ids.
@@ -199,7 +201,9 @@ impl Schema {
             if is_feed_altered && published(self) != published(later) {
                 altered.push(*id);
             }
-            if job::encode(&versions[0]) != job::encode(&versions[1]) {
+            if job::encode(&versions[0]) != job::encode(&versions[1])
+                || self.enabled_keys.get(id) != later.enabled_keys.get(id)
+            {
                 altered.push(*id);
             }
             let triggers = [self, later].map(|schema| Vec::from_iter(schema.triggers_on(*id)));
@@ -300,5 +304,26 @@ impl Schema {
         let root = self.tables.get(&parent).and_then(|table| self.ancestry(table).last());
         let root = root.map_or(parent, |root| root.id);
         keys.filter(move |(_, key)| key.parent == parent || key.parent == root)
+    }
+
+    pub fn key_ends(&self, table: &Table) -> BTreeSet<KeyEnd> {
+        let own = table.foreign_keys.iter().map(|key| KeyEnd::Child(key.id));
+        own.chain(self.references_to(table.id).map(|(_, key)| KeyEnd::Parent(key.id))).collect()
+    }
+
+    #[inline]
+    pub fn enforces(&self, table: &Table, end: KeyEnd) -> bool {
+        !table.ignores_foreign_keys
+            || self.enabled_keys.get(&table.id).is_some_and(|ends| ends.contains(&end))
+    }
+
+    /// Whether two ends are the same, or one is a partition's copy of the other.
+    pub fn is_end_from(&self, end: KeyEnd, original: KeyEnd) -> bool {
+        match (end, original) {
+            (KeyEnd::Child(own), KeyEnd::Child(it)) | (KeyEnd::Parent(own), KeyEnd::Parent(it)) => {
+                self.is_copy_of(own, it)
+            }
+            _ => false,
+        }
     }
 }

@@ -56,6 +56,8 @@ pub(super) enum Part {
     Builder,
     /// Since cluster version 3.
     Author,
+    /// Since cluster version 3.
+    EnabledKeys,
 }
 
 /// A row that differs between two schemas.
@@ -86,6 +88,7 @@ impl RowChange {
             | Part::Sequence
             | Part::Routine
             | Part::Trigger
+            | Part::EnabledKeys
             | Part::Type => key,
             _ => return true,
         };
@@ -116,7 +119,8 @@ macro_rules! parts {
             path: _, barred: _, borrowed: _, lent_path: _, is_replica: _, temporary: _,
             is_restoring: _, locked_range: _, others: _,
             database, namespaces, temporaries, tables, views, sequences, routines, triggers, types,
-            casts, extensions, comments, inherited, being_rewritten, builders, authors, access, used, feed,
+            casts, extensions, comments, inherited, being_rewritten, builders, authors, enabled_keys,
+            access, used, feed,
         } = $schema;
         let Access { roles, databases, database_settings, grants, owners, default_grants, secured, replicators } = access;
         let Feed { publications, members, identities, history } = feed;
@@ -137,6 +141,7 @@ macro_rules! parts {
             (own, Part::Rewritten, being_rewritten),
             (own, Part::Builder, builders),
             (own, Part::Author, authors),
+            (own, Part::EnabledKeys, enabled_keys),
             (own, Part::Publication, publications),
             (own, Part::PublicationMember, members),
             (own, Part::ReplicaIdentity, identities),

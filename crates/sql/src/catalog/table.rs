@@ -31,6 +31,7 @@ pub struct Table {
     /// A materialized view is a table that only `REFRESH` writes.
     pub materialized: Option<Materialized>,
     /// After `DISABLE TRIGGER ALL`, its writes neither check foreign keys nor set off their actions.
+    /// See [`Schema::enforces`](super::Schema::enforces) for the exceptions.
     pub ignores_foreign_keys: bool,
     pub expiry: Option<Expiry>,
 }
@@ -168,6 +169,15 @@ pub struct ForeignKey {
     pub matches_full: bool,
     /// Which of `columns` a delete sets to NULL or their defaults, if not all.
     pub set_on_delete: Vec<usize>,
+}
+
+/// A table's part in a foreign key: to check its new rows, or to act on those that it loses.
+///
+/// Since cluster version 3.
+#[derive(Clone, Copy, Debug, Deserialize, Eq, Ord, PartialEq, PartialOrd, Serialize)]
+pub enum KeyEnd {
+    Child(Oid),
+    Parent(Oid),
 }
 
 /// Whether a constraint may be checked at the end of the transaction, and whether it is at first.

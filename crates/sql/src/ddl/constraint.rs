@@ -139,7 +139,7 @@ impl Editor<'_> {
         Ok(())
     }
 
-    /// `DISABLE TRIGGER ALL` is for the foreign keys that a table had then, but is kept for all at once.
+    /// `DISABLE TRIGGER ALL` is for the foreign keys that a table had then, but is mostly kept for all at once.
     pub(super) fn enable_new_keys(&mut self) -> Result<()> {
         let before = self.run.database();
         let keys = |schema: &Schema, table: &Table| {
@@ -149,6 +149,19 @@ impl Editor<'_> {
         for old in before.schema.tables.values().filter(|it| it.ignores_foreign_keys) {
             let new = self.schema.tables.get(&old.id).filter(|it| it.ignores_foreign_keys);
             let Some(new) = new else { continue };
+            if self.schema.enabled_keys.contains_key(&new.id) {
+                // It has a state for each key already.
+                let (schema, had) = (&self.schema, before.schema.key_ends(old));
+                let mut enabled = schema.key_ends(new);
+                enabled.retain(|&end| {
+                    let known = had.get(&end);
+                    let known =
+                        known.or_else(|| had.iter().find(|&&it| schema.is_end_from(end, it)));
+                    known.is_none_or(|&it| schema.enforces(new, it))
+                });
+                self.enable_only(old.id, enabled);
+                continue;
+            }
             let (had, has) = (keys(&before.schema, old), keys(&self.schema, new));
             // A partition's new copy of a key that refers to this table adds nothing to what it checks.
             let is_old = |key: &Oid| {

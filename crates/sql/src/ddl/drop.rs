@@ -177,6 +177,7 @@ impl Editor<'_> {
                 schema.routines.remove(&id);
                 schema.triggers.remove(&id);
                 schema.authors.remove(&id);
+                schema.enabled_keys.remove(&id);
                 schema.types.remove(&id);
                 schema.casts.remove(&id);
                 schema.feed.forget(id);

@@ -66,7 +66,7 @@ use shardline_transaction::SchemaPriority;
 use shardline_transaction::replication::ClusterVersion;
 use shardline_value::{Result, SqlError, SqlState};
 pub use temporary::{before_commit, without_temporaries};
-pub use trigger::restore_author;
+pub use trigger::{restore_author, restore_key};
 
 use crate::access::Privilege;
 use crate::bind::{Binder, Environment, Typed};

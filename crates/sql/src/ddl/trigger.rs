@@ -1,5 +1,7 @@
 //! `CREATE TRIGGER`, and what changes one.
 
+use std::collections::BTreeSet;
+
 use pg_raw_parse::Node;
 use pg_raw_parse::nodes::{AlterTableCmd, CreateTrigStmt};
 use pg_raw_parse::raw::AlterTableType as Change;
@@ -10,7 +12,8 @@ use super::Editor;
 use crate::access::{Privilege, SUPERUSER_ID};
 use crate::bind::{self, Binder};
 use crate::catalog::{
-    Binding, Deferral, Definition, Object, Oid, Operation, Returns, Timing, Trigger, TriggerState,
+    Binding, Deferral, Definition, KeyEnd, Object, Oid, Operation, Returns, Timing, Trigger,
+    TriggerState,
 };
 use crate::execute::{Flow, Run};
 use crate::parse::lexer::Lexer;
@@ -25,6 +28,24 @@ pub async fn restore_author(run: &Run, relation: Oid, trigger: &str, author: &st
     // No role has a trigger's OID.
     let author = editor.schema.access.roles.get(author).map_or(trigger, |role| role.id);
     editor.set_author(trigger, author);
+    editor.finish().await
+}
+
+/// Enables one foreign key of a table whose others are disabled, which no statement can.
+pub async fn restore_key(
+    run: &Run,
+    table: Oid,
+    (child, name): (Oid, &str),
+    end: fn(Oid) -> KeyEnd,
+) -> Flow<()> {
+    run.require_superuser("enable or disable the triggers of foreign keys")?;
+    if run.txn.cluster_version() < ClusterVersion::RELEASE_0_3 {
+        refuse!("enabling one foreign key before the upgrade is finalized");
+    }
+    let mut editor = Editor::new(run, "");
+    let key = editor.schema.table(child)?.constraint_named(name)?;
+    editor.schema.table(table)?;
+    editor.switch_keys(table, &[end(key)].into(), true);
     editor.finish().await
 }
 
@@ -276,15 +297,45 @@ impl Editor<'_> {
         for id in meant {
             self.schema.triggers.entry(id).and_modify(|it| it.state = state);
         }
-        if command.subtype == Change::AT_EnableTrigAll
+        let is_for_keys =
+            matches!(command.subtype, Change::AT_EnableTrigAll | Change::AT_DisableTrigAll);
+        if is_for_keys
+            && table != top
+            && self.run.txn.cluster_version() >= ClusterVersion::RELEASE_0_3
+        {
+            // Only a superuser gets here with a `top` that has keys.
+            let originals = self.schema.key_ends(&self.schema.tables[&top]);
+            self.switch_keys(table, &originals, state != TriggerState::Disabled);
+        } else if command.subtype == Change::AT_EnableTrigAll
             || command.subtype == Change::AT_DisableTrigAll && (table == top || top_has_keys)
         {
             if has_keys {
                 self.run.require_superuser("enable or disable the triggers of foreign keys")?;
             }
             self.table(table).ignores_foreign_keys = state == TriggerState::Disabled;
+            self.schema.enabled_keys.remove(&table);
         }
         Ok(())
+    }
+
+    /// Enables or disables those of a table's foreign keys that are, or are copies of, the `originals`.
+    fn switch_keys(&mut self, id: Oid, originals: &BTreeSet<KeyEnd>, is_on: bool) {
+        let (schema, table) = (&self.schema, &self.schema.tables[&id]);
+        let mut enabled = schema.key_ends(table);
+        enabled.retain(|&end| match originals.iter().any(|&it| schema.is_end_from(end, it)) {
+            true => is_on,
+            false => schema.enforces(table, end),
+        });
+        self.enable_only(id, enabled);
+    }
+
+    pub(super) fn enable_only(&mut self, id: Oid, enabled: BTreeSet<KeyEnd>) {
+        let ignores_some = enabled != self.schema.key_ends(&self.schema.tables[&id]);
+        self.table(id).ignores_foreign_keys = ignores_some;
+        match ignores_some && !enabled.is_empty() {
+            true => self.schema.enabled_keys.insert(id, enabled),
+            false => self.schema.enabled_keys.remove(&id),
+        };
     }
 
     pub(super) fn rename_trigger(

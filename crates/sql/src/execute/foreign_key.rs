@@ -11,7 +11,7 @@ use shardline_value::{Result, SqlError, Type, Value};
 use super::access::{Answer, Spot, Verb};
 use super::event::{Cause, Event};
 use super::{Change, Flow, Row, Run};
-use crate::catalog::{Definer, ForeignKey, Oid, Reaction, Relation, Schema, Table};
+use crate::catalog::{Definer, ForeignKey, KeyEnd, Oid, Reaction, Relation, Schema, Table};
 use crate::parse::lexer::quote_name;
 use crate::plan::Operator;
 use crate::{error, refuse};
@@ -108,14 +108,19 @@ impl Run {
         Ok(())
     }
 
+    pub(super) fn enforces(&self, table: &Table, end: KeyEnd) -> bool {
+        self.database.borrow().schema.enforces(table, end)
+    }
+
     /// A later part of the statement may remove a parent that was there. The new row is then an
     /// error, and not one for the key's action to delete.
     pub(super) fn queue_parent_checks(&self, child: &Relation, changes: &[Change]) {
         let table = &child.table;
-        if table.ignores_foreign_keys || self.settings().is_replica {
+        if self.settings().is_replica {
             return;
         }
-        for key in table.foreign_keys.iter().filter(|key| key.acts() && self.has_snapshot()) {
+        let keys = table.foreign_keys.iter().filter(|key| key.acts() && self.has_snapshot());
+        for key in keys.filter(|key| self.enforces(table, KeyEnd::Child(key.id))) {
             for new in changes.iter().filter(|it| it.alters(&key.columns)).filter_map(|it| it.new) {
                 let values = key.columns.iter().map(|&column| new[column].clone()).collect();
                 self.queue(table.id, Cause::MissingParent { foreign_key: key.id, key: values });
@@ -127,6 +132,7 @@ impl Run {
         let database = self.database();
         // A partitioned child is acted on as a whole, which fires only its own statement triggers.
         let keys = database.schema.references_to(parent.table.id).map(|(_, key)| key);
+        let keys = keys.filter(|key| self.enforces(&parent.table, KeyEnd::Parent(key.id)));
         for key in keys.filter(|key| !database.schema.inherited.contains_key(&key.id)) {
             let key_of =
                 |row: &[Value]| Row::from_iter(key.parent_columns.iter().map(|&c| row[c].clone()));

@@ -11,7 +11,7 @@ use super::event::Cause;
 use super::operators::Seen;
 use super::{Buffer, Bulk, Flow, Frame, Row, Run, ShortRow, Sink, breathe};
 use crate::access::Privilege;
-use crate::catalog::{ForeignKey, Index, Oid, Operation, Relation};
+use crate::catalog::{ForeignKey, Index, KeyEnd, Oid, Operation, Relation};
 use crate::error;
 use crate::plan::{Action, Credit, Expr, Plan, Write};
 
@@ -295,9 +295,11 @@ impl Run {
             Box::pin(self.check_stale_rows(frame, relation, changes, false)).await?;
         }
         let mut edits = self.edits_for(frame, relation, changes).await?;
-        let keeps_references =
-            !relation.table.ignores_foreign_keys && !self.assigned.borrow().current.is_replica;
-        for key in relation.table.foreign_keys.iter().filter(|_| keeps_references) {
+        let keeps_references = !self.assigned.borrow().current.is_replica;
+        let is_checked = |key: &&ForeignKey| {
+            keeps_references && self.enforces(&relation.table, KeyEnd::Child(key.id))
+        };
+        for key in relation.table.foreign_keys.iter().filter(is_checked) {
             self.require_parents(relation, key, changes, &mut edits).await?;
         }
         let is_expiry = !are_moving && self.assigned.borrow().current.is_sweep;

@@ -8,7 +8,7 @@ use shardline_value::{Type, Value};
 use super::lookup::{self, Lookup};
 use super::{replication, session};
 use crate::access::Privilege;
-use crate::catalog::{Definer, Oid, PG_CATALOG, Schema};
+use crate::catalog::{Definer, KeyEnd, Oid, PG_CATALOG, Schema};
 use crate::ddl;
 use crate::execute::{Extent, Flow, Run};
 use crate::parse::QualifiedName;
@@ -52,6 +52,8 @@ pub enum Builtin {
     },
     /// Since cluster version 3.
     RestoreAuthor,
+    /// Since cluster version 3.
+    RestoreKey,
 }
 
 #[derive(Clone, Copy)]
@@ -99,6 +101,7 @@ static SIGNATURES: &[Signature] = signatures! {
     create_reference_table(REGCLASS) -> VOID = CreateReferenceTable;
     shardline_dump_sequence(REGCLASS) -> TEXT = DumpSequence;
     shardline_restore_author(REGCLASS, TEXT, TEXT) -> VOID = RestoreAuthor;
+    shardline_restore_key(REGCLASS, REGCLASS, TEXT, BOOL) -> VOID = RestoreKey;
 };
 
 impl Builtin {
@@ -293,6 +296,12 @@ impl Builtin {
             }
             Builtin::RestoreAuthor => {
                 Box::pin(ddl::restore_author(run, relation(), text(1), text(2))).await?;
+                "".into()
+            }
+            Builtin::RestoreKey => {
+                let child = Oid(arguments[1].as_int().unwrap_or_default() as u32);
+                let end = if flag(3) == Some(true) { KeyEnd::Parent } else { KeyEnd::Child };
+                Box::pin(ddl::restore_key(run, relation(), (child, text(2)), end)).await?;
                 "".into()
             }
             Builtin::CreateReferenceTable => {

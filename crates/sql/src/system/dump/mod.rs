@@ -29,8 +29,8 @@ use crate::access::{
 };
 use crate::bind::{Binder, EXPIRY};
 use crate::catalog::{
-    Attribute, Check, Database, Definition, Identity, Language, Oid, Routine, Schema, SearchPath,
-    Sequence, Support, Table, Trigger, TriggerState, TypeBody, UserType, names_in,
+    Attribute, Check, Database, Definition, Identity, KeyEnd, Language, Oid, Routine, Schema,
+    SearchPath, Sequence, Support, Table, Trigger, TriggerState, TypeBody, UserType, names_in,
 };
 use crate::execute::{Flow, Run};
 use crate::{bind, ddl};
@@ -215,6 +215,18 @@ fn triggers(schema: &Schema) -> Vec<String> {
     let mut sql = Vec::new();
     for table in schema.tables.values().filter(|table| table.ignores_foreign_keys) {
         sql.push(format!("ALTER TABLE ONLY {} DISABLE TRIGGER ALL", schema.show(table.id)));
+        // A copy goes by its original's name, since a restore may give it another.
+        let ends = schema.enabled_keys.get(&table.id).into_iter().flatten();
+        let originals = ends.filter_map(|&end| {
+            let (KeyEnd::Child(id) | KeyEnd::Parent(id)) = end;
+            let lineage = std::iter::successors(Some(id), |id| schema.inherited.get(id).copied());
+            let (child, key) = schema.foreign_key(lineage.last()?)?;
+            let names = [&schema.show(table.id), &schema.show(child.id), &key.name];
+            Some((names.map(|it| literal(it)).join(", "), end == KeyEnd::Parent(id)))
+        });
+        for (names, is_parent) in BTreeSet::from_iter(originals) {
+            sql.push(format!("SELECT pg_catalog.shardline_restore_key({names}, {is_parent})"));
+        }
     }
     let mut all = Vec::from_iter(schema.triggers.values());
     let original_of = |trigger: &Trigger| {

@@ -12,7 +12,8 @@ It also missed a cursor without rows: `WHERE holder = current_user` silently gav
 It went by all that the plans mention, and looked only if rows were left.
 
 ## Fix
-While a function opens a cursor, the job notes the rights that are used and whether the role is asked for. Only those count. Questions by OID, which are the catalog's, do not.
+While a function opens a cursor, the job notes the rights that are used and whether the role is asked for. Only those count. Those of `information_schema` do not.
+At first that went for every question by OID, so `has_table_privilege('t'::regclass, …)` silently answered for the owner. Now those views name their role with `_pg_viewer()`.
 Such a cursor depends on the zone only by its values, and not by its conditions. The names of UTC are one zone. A first fetch is always checked.
 
 A sorted `UNION ALL` of sorted locking queries was refused after a write, too. It now counts as having taken its rows by the first fetch.
@@ -24,4 +25,5 @@ A sorted `UNION ALL` of sorted locking queries was refused after a write, too. I
 Functions under a definer's cursor run on the coordinator. Two differences are silent again, since they alter few answers and a refusal fails them all:
 conditions keep the function's zone, and `information_schema` shows what the owner may see, which `pg_catalog` shows to anyone.
 
-A fetch is still refused where PostgreSQL had sorted the rows before the role or the zone changed.
+A fetch is still refused where PostgreSQL had sorted the rows before the role or the zone changed. It sorts at the first fetch, so that takes a fetch or a `MOVE` before the change,
+and a query that shows the role or the zone. A definer's cursor with `ORDER BY` is not refused for that alone. To allow the rest would give wrong rows wherever PostgreSQL has the order from an index.

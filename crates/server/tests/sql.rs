@@ -525,6 +525,8 @@ fn a_definers_cursor_gives_no_rows_that_depend_on_its_owner() {
         ("unnest(ARRAY(SELECT 1 WHERE current_user = 'onlooker'))", true),
         ("(SELECT count(*) FROM information_schema.columns WHERE table_name = 'fares')", false),
         ("has_table_privilege('secrets', 'SELECT')", true),
+        ("has_table_privilege('secrets'::regclass, 'SELECT')", true),
+        ("(SELECT bool_and(pg_has_role(oid, 'MEMBER')) FROM pg_roles)", true),
         ("has_table_privilege(session_user, 'secrets', 'SELECT')", false),
         ("id, lent(), fare(), (SELECT * FROM inlined())", false),
     ] {

@@ -123,10 +123,8 @@ impl Run {
     }
 
     pub(super) fn note_question(&self, builtin: Builtin, arguments: &[Value]) {
-        // `information_schema` asks by OID, and only to hide what `pg_catalog` shows to anyone.
         if let Some(taken) = &mut *self.opening.borrow_mut() {
-            taken.asks_role |= builtin.asks_current_role(arguments.len())
-                && arguments.first().is_none_or(|it| it.as_str().is_some());
+            taken.asks_role |= builtin.asks_current_role(arguments.len());
         }
     }
 

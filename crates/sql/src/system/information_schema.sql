@@ -6,8 +6,8 @@ CREATE VIEW information_schema._relations AS
 SELECT c.oid AS relid, relkind, relpersistence, relowner, relacl, reloptions,
     current_database() AS table_catalog, nspname AS table_schema, relname AS table_name
 FROM pg_class c JOIN pg_namespace n ON n.oid = relnamespace
-WHERE relkind IN ('r', 'v', 'p') AND NOT pg_is_other_temp_schema(relnamespace) AND (pg_has_role(relowner, 'USAGE')
-    OR has_table_privilege(c.oid, 'SELECT, INSERT, UPDATE, DELETE, TRUNCATE, REFERENCES, TRIGGER'));
+WHERE relkind IN ('r', 'v', 'p') AND NOT pg_is_other_temp_schema(relnamespace) AND (pg_has_role(_pg_viewer(), relowner, 'USAGE')
+    OR has_table_privilege(_pg_viewer(), c.oid, 'SELECT, INSERT, UPDATE, DELETE, TRUNCATE, REFERENCES, TRIGGER'));
 
 CREATE VIEW information_schema._constraints AS
 SELECT c.*, r.*, table_catalog AS constraint_catalog, table_schema AS constraint_schema,
@@ -33,7 +33,7 @@ SELECT p.*, current_database() AS specific_catalog, nspname AS specific_schema,
     proname || '_' || p.oid::text AS specific_name
 FROM pg_proc p JOIN pg_namespace n ON n.oid = pronamespace
 WHERE nspname <> 'pg_catalog'
-    AND (pg_has_role(proowner, 'USAGE') OR has_function_privilege(p.oid, 'EXECUTE'));
+    AND (pg_has_role(_pg_viewer(), proowner, 'USAGE') OR has_function_privilege(_pg_viewer(), p.oid, 'EXECUTE'));
 
 CREATE VIEW information_schema.information_schema_catalog_name AS
 SELECT current_database() AS catalog_name;
@@ -42,7 +42,7 @@ CREATE VIEW information_schema.schemata AS
 SELECT current_database() AS catalog_name, nspname AS schema_name,
     pg_get_userbyid(nspowner) AS schema_owner
 FROM pg_namespace
-WHERE pg_has_role(nspowner, 'USAGE') OR has_schema_privilege(oid, 'CREATE, USAGE');
+WHERE pg_has_role(_pg_viewer(), nspowner, 'USAGE') OR has_schema_privilege(_pg_viewer(), oid, 'CREATE, USAGE');
 
 CREATE VIEW information_schema.tables AS
 SELECT table_catalog, table_schema, table_name,
@@ -53,7 +53,7 @@ FROM information_schema._relations;
 
 CREATE VIEW information_schema.views AS
 SELECT table_catalog, table_schema, table_name,
-    CASE WHEN pg_has_role(relowner, 'USAGE') THEN pg_get_viewdef(relid) END AS view_definition,
+    CASE WHEN pg_has_role(_pg_viewer(), relowner, 'USAGE') THEN pg_get_viewdef(relid) END AS view_definition,
     coalesce(upper(substring(reloptions[1] FROM 'check_option=(.*)')), 'NONE') AS check_option,
     pg_relation_is_updatable(relid, false) & 20 = 20 AS is_updatable,
     pg_relation_is_updatable(relid, false) & 8 = 8 AS is_insertable_into,
@@ -180,7 +180,7 @@ SELECT current_database() AS sequence_catalog, nspname AS sequence_schema, relna
     seqmin AS minimum_value, seqmax AS maximum_value, seqincrement AS increment, seqcycle AS cycle_option
 FROM pg_sequence JOIN pg_class c ON c.oid = seqrelid JOIN pg_namespace n ON n.oid = relnamespace
 WHERE NOT EXISTS (SELECT FROM pg_depend WHERE objid = seqrelid AND deptype = 'i')
-    AND (pg_has_role(relowner, 'USAGE') OR has_sequence_privilege(seqrelid, 'SELECT, UPDATE, USAGE'));
+    AND (pg_has_role(_pg_viewer(), relowner, 'USAGE') OR has_sequence_privilege(_pg_viewer(), seqrelid, 'SELECT, UPDATE, USAGE'));
 
 CREATE VIEW information_schema.routines AS
 SELECT specific_catalog, specific_schema, specific_name, specific_catalog AS routine_catalog,
@@ -188,7 +188,7 @@ SELECT specific_catalog, specific_schema, specific_name, specific_catalog AS rou
     CASE prokind WHEN 'p' THEN 'PROCEDURE' ELSE 'FUNCTION' END AS routine_type, data_type,
     udt_catalog AS type_udt_catalog, udt_schema AS type_udt_schema, udt_name AS type_udt_name,
     CASE lanname WHEN 'sql' THEN 'SQL' ELSE 'EXTERNAL' END AS routine_body,
-    CASE WHEN pg_has_role(proowner, 'USAGE') THEN prosrc END AS routine_definition,
+    CASE WHEN pg_has_role(_pg_viewer(), proowner, 'USAGE') THEN prosrc END AS routine_definition,
     upper(lanname) AS external_language, 'GENERAL' AS parameter_style,
     provolatile = 'i' AS is_deterministic, 'MODIFIES' AS sql_data_access,
     CASE prokind WHEN 'f' THEN proisstrict END AS is_null_call, true AS schema_level_routine,
@@ -229,12 +229,12 @@ FROM pg_depend JOIN information_schema._relations v ON v.relid = objid
 WHERE v.relkind = 'v' AND deptype = 'n';
 
 CREATE VIEW information_schema.enabled_roles AS
-SELECT rolname AS role_name FROM pg_roles WHERE pg_has_role(oid, 'USAGE');
+SELECT rolname AS role_name FROM pg_roles WHERE pg_has_role(_pg_viewer(), oid, 'USAGE');
 
 CREATE VIEW information_schema.applicable_roles AS
 SELECT pg_get_userbyid(member) AS grantee, pg_get_userbyid(roleid) AS role_name, admin_option AS is_grantable
 FROM pg_auth_members
-WHERE pg_has_role(member, 'USAGE');
+WHERE pg_has_role(_pg_viewer(), member, 'USAGE');
 
 CREATE VIEW information_schema.table_privileges AS
 SELECT pg_get_userbyid(grantor) AS grantor,
@@ -242,7 +242,7 @@ SELECT pg_get_userbyid(grantor) AS grantor,
     table_catalog, table_schema, table_name, privilege_type, grantee = relowner AS is_grantable,
     privilege_type = 'SELECT' AS with_hierarchy
 FROM information_schema._relations, aclexplode(coalesce(relacl, acldefault('r', relowner)))
-WHERE grantee = 0 OR pg_has_role(grantor, 'USAGE') OR pg_has_role(grantee, 'USAGE');
+WHERE grantee = 0 OR pg_has_role(_pg_viewer(), grantor, 'USAGE') OR pg_has_role(_pg_viewer(), grantee, 'USAGE');
 
 CREATE VIEW information_schema.role_table_grants AS
 SELECT * FROM information_schema.table_privileges;
@@ -262,7 +262,7 @@ SELECT pg_get_userbyid(grantor) AS grantor,
     specific_schema AS routine_schema, proname AS routine_name, privilege_type,
     grantee = proowner AS is_grantable
 FROM information_schema._routines, aclexplode(coalesce(proacl, acldefault('f', proowner)))
-WHERE grantee = 0 OR pg_has_role(grantor, 'USAGE') OR pg_has_role(grantee, 'USAGE');
+WHERE grantee = 0 OR pg_has_role(_pg_viewer(), grantor, 'USAGE') OR pg_has_role(_pg_viewer(), grantee, 'USAGE');
 
 CREATE VIEW information_schema.character_sets AS
 SELECT 'UTF8' AS character_set_name, 'UCS' AS character_repertoire, 'UTF8' AS form_of_use;

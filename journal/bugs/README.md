@@ -367,6 +367,9 @@ over a function that writes, and a binary array whose lower bound is not 1, unle
 - [A referenced table's disabled triggers kept partitions from getting a foreign key](disabled-triggers-refuse-a-keys-copy.md)
 - [A stored search path led expiry to a lesser role's table](a-sweeps-path-leads-to-a-lesser-roles-table.md)
 - [A restore made a partition's own index part of its parent's](a-restore-attaches-a-partitions-own-index.md)
+- [A parent's constraint was valid, but not true of its partitions' partitions](an-adopted-constraint-stops-one-level-down.md)
+- [A partition's index could lose its place under its parent's, in a restore too](a-partitions-index-loses-its-parent.md)
+- [`ONLY` dropped a check from the partitions too](only-drops-a-check-from-partitions.md)
 - [Expiry's triggers ignored the stored time zone and search path](expiry-ignores-stored-settings.md)
 - [A replica identity's column could lose `NOT NULL`, and then no backup succeeded](a-replica-identity-loses-not-null.md)
 - [A partitioned table's owner could set the defaults of another's partition](a-parents-owner-changes-anothers-partition.md)

@@ -291,3 +291,9 @@ CREATE INDEX lone ON ONLY p (n); CREATE INDEX whole ON p (n); CREATE UNIQUE INDE
 ALTER TABLE ONLY p ADD PRIMARY KEY (z); ALTER TABLE p1 ADD PRIMARY KEY (z)
 ?SELECT string_agg(inhparent::regclass::text, ' ' ORDER BY inhparent::regclass::text) FROM pg_inherits -- own p p1 p1_n_idx p1_pkey whole
 ?DROP INDEX top; ALTER TABLE p DROP CONSTRAINT p_pkey; INSERT INTO p VALUES (1, 1) -- 23505
+
+-- A partition's copy of an index that has become a constraint, and one that has a twin.
+CREATE TABLE p (z int, n int) PARTITION BY LIST (z); CREATE TABLE p1 PARTITION OF p DEFAULT
+CREATE UNIQUE INDEX u ON p (z); ALTER TABLE p1 ADD CONSTRAINT k UNIQUE USING INDEX p1_z_idx
+CREATE INDEX own ON p1 (n); CREATE INDEX ON p1 (n); CREATE INDEX whole ON ONLY p (n); ALTER INDEX whole ATTACH PARTITION p1_n_idx
+?SELECT string_agg(inhrelid::regclass::text, ' ' ORDER BY inhrelid::regclass::text) FROM pg_inherits -- k p1 p1_n_idx

@@ -2,7 +2,7 @@
 //!
 //! The edges are worked out from the objects whenever they are wanted, so they cannot go stale.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use serde::{Deserialize, Serialize};
 use shardline_value::Type;
@@ -153,9 +153,15 @@ impl Schema {
                 }
             }
         }
-        self.inherited
-            .iter()
-            .for_each(|(&copy, &original)| edges.belongs_to(Whole(copy), Whole(original)));
+        let keys = self.indexes().filter(|(_, it)| it.is_constraint()).map(|(_, it)| it.id);
+        let keys = BTreeSet::from_iter(keys);
+        for (&copy, &original) in &self.inherited {
+            // A partition's constraint is its own, though its index stands for the parent's.
+            match keys.contains(&copy) && !keys.contains(&original) {
+                true => edges.uses(Whole(copy), Whole(original)),
+                false => edges.belongs_to(Whole(copy), Whole(original)),
+            }
+        }
         self.types.values().for_each(|ty| edges.add_type(ty));
         for (&id, cast) in &self.casts {
             [cast.from, cast.to].into_iter().for_each(|ty| edges.has_type(Whole(id), ty));

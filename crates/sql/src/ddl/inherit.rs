@@ -66,6 +66,9 @@ impl Editor<'_> {
         });
         let is_for_all = match (command.subtype, command.def()) {
             (Command::AT_AddConstraint, Node::Constraint(it)) => it.contype == CONSTR_CHECK,
+            (Command::AT_DropConstraint, _) => {
+                self.is_only && table.checks.iter().any(|check| check.name == name)
+            }
             (kind, _) => [
                 Command::AT_AddColumn,
                 Command::AT_DropColumn,
@@ -261,6 +264,7 @@ impl Editor<'_> {
     ) -> Result<()> {
         let (parent, child) =
             (self.schema.tables[&parent].clone(), self.schema.tables[&id].clone());
+        let mut adopted = Vec::new();
         for check in parent.checks.iter().filter(|check| is_wanted(check.id)) {
             let own = child.checks.iter().find(|own| own.name == check.name);
             own.map_or(Ok(()), |own| self.check_same(&child, own, check))?;
@@ -270,6 +274,7 @@ impl Editor<'_> {
                 self.require(id, consequence);
             }
             self.schema.inherited.insert(copy, check.id);
+            adopted.extend(own.map(|own| own.id));
         }
         for index in parent.all_indexes().filter(|index| is_wanted(index.id)) {
             let is_free =
@@ -277,13 +282,17 @@ impl Editor<'_> {
             let own = child
                 .all_indexes()
                 .filter(is_free)
-                .find(|own| self.are_alike((&parent, index), (&child, own)));
+                .filter(|own| {
+                    self.is_copy(own.id) || self.are_alike((&parent, index), (&child, own))
+                })
+                .min_by_key(|own| !self.is_copy(own.id));
             // A backup has each partition's own, and one made `ON ONLY` its parent may not fit its rows.
             if own.is_none() && self.run.is_restoring() {
                 continue;
             }
             let copy = own.map_or_else(|| self.copy_index(&parent, index, id), |own| Ok(own.id))?;
             self.schema.inherited.insert(copy, index.id);
+            adopted.extend(own.map(|own| own.id));
         }
         for key in parent.foreign_keys.iter().filter(|key| is_wanted(key.id)) {
             let columns = self.columns_like(&parent, &key.columns, id)?;
@@ -299,7 +308,7 @@ impl Editor<'_> {
                 .filter(|own| self.schema.inherited.get(&own.id).is_none_or(|it| *it == key.id))
                 // An earlier release has let a copy be deferred by itself.
                 .filter(|own| own.deferral == key.deferral || self.run.is_restoring())
-                .min_by_key(|own| own.deferral != key.deferral);
+                .min_by_key(|own| (!self.is_copy(own.id), own.deferral != key.deferral));
             let copy = own.map_or_else(|| self.schema.new_oid(), |own| own.id);
             if own.is_none() {
                 let is_taken = child.has_constraint(&key.name);
@@ -320,6 +329,13 @@ impl Editor<'_> {
                 self.require(id, consequence);
             }
             self.schema.inherited.insert(copy, key.id);
+            adopted.extend(own.map(|own| own.id));
+        }
+        // Further down, what it had may be `NOT VALID` or missing. A backup says itself what is there.
+        if !adopted.is_empty() && child.partitioning.is_some() && !self.run.is_restoring() {
+            for partition in Vec::from_iter(self.schema.partitions_of(id).map(|it| it.0.id)) {
+                self.inherit(id, partition, &|object| adopted.contains(&object))?;
+            }
         }
         let triggers =
             self.schema.triggers_on(parent.id).filter(|it| it.is_for_each_row && is_wanted(it.id));
@@ -328,6 +344,10 @@ impl Editor<'_> {
             .collect::<Vec<_>>()
             .into_iter()
             .try_for_each(|trigger| self.copy_trigger(&parent, trigger, id))
+    }
+
+    fn is_copy(&self, object: Oid) -> bool {
+        self.schema.inherited.contains_key(&object)
     }
 
     /// Fails unless a partition's own check is the parent's check of that name.
@@ -409,12 +429,21 @@ impl Editor<'_> {
             );
         };
         let is_child = copy.0.partition_of.as_ref().is_some_and(|of| of.parent == original.0.id);
-        if !is_child || !self.are_alike(original, copy) {
+        // A constraint's index can stand for a unique one.
+        let is_stricter = original.1.kind == IndexKind::Unique && copy.1.kind != IndexKind::Plain;
+        let kind = if is_stricter { IndexKind::Unique } else { copy.1.kind };
+        let is_taken = copy.0.all_indexes().any(|own| {
+            let of = self.schema.inherited.get(&own.id);
+            of.is_some_and(|&of| (own.id == child) != (of == parent))
+        });
+        let (name, of) = (&copy.1.name, &original.1.name);
+        let message = format!("cannot attach index \"{name}\" as a partition of index \"{of}\"");
+        if !is_child || !self.are_alike(original, (copy.0, &Index { kind, ..copy.1.clone() })) {
+            bail!(INVALID_OBJECT_DEFINITION, "{message}");
+        } else if is_taken {
             bail!(
-                INVALID_OBJECT_DEFINITION,
-                "cannot attach index \"{}\" as a partition of index \"{}\"",
-                copy.1.name,
-                original.1.name
+                OBJECT_NOT_IN_PREREQUISITE_STATE,
+                "{message}: one of them is attached to another"
             );
         }
         self.schema.inherited.insert(child, parent);

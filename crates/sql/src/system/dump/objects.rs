@@ -74,18 +74,30 @@ pub fn create_all(schema: &Schema, sql: Vec<String>) -> (Vec<String>, Vec<Oid>) 
     (sql, order)
 }
 
-/// An index that was made `ON ONLY` the parent must not take a partition's own for its copy.
+/// A parent's index must get its own copy, and not take another that is like it. It may have none.
 fn attach(schema: &Schema, table: &Table, parent: Oid, values: &PartitionBound) -> Vec<String> {
     let originals = schema.tables[&parent].all_indexes().filter(|it| it.is_valid);
+    let is_same = |(&one, &other): (&usize, &usize)| {
+        one == other || table.columns[one].is_derived() && table.columns[other].is_derived()
+    };
+    let has_rival = |copy: &Index| {
+        let mut others = table.all_indexes().filter(|it| it.id != copy.id && it.kind == copy.kind);
+        others.any(|it| {
+            it.columns.len() == copy.columns.len()
+                && it.columns.iter().zip(&copy.columns).all(is_same)
+        })
+    };
+    let mut is_obvious = true;
     let links = Vec::from_iter(originals.map(|original| {
         let is_copy = |it: &&Index| it.is_valid && schema.is_copy_of(it.id, original.id);
-        let [from, to] =
-            [original, table.all_indexes().find(is_copy)?].map(|it| schema.show(it.id));
+        let copy = table.all_indexes().find(is_copy)?;
+        is_obvious &= copy.kind == original.kind && !has_rival(copy);
+        let [from, to] = [original, copy].map(|it| schema.show(it.id));
         Some(format!("ALTER INDEX {from} ATTACH PARTITION {to}"))
     }));
     let (own, values) = (schema.show(table.id), bound(schema, parent, values));
     let rest = format!("{} ATTACH PARTITION {own} {values}", schema.show(parent));
-    if links.iter().all(Option::is_some) {
+    if is_obvious && links.iter().all(Option::is_some) {
         return vec![format!("ALTER TABLE {rest}")];
     }
     let links = BTreeSet::from_iter(links.into_iter().flatten());

@@ -25,9 +25,10 @@ pub(super) fn of_index(schema: &Schema, table: &Table, index: &Index) -> Record 
     record! { relkind: kind, relispartition: schema.inherited.contains_key(&index.id) }
 }
 
-/// An index that was made `ON ONLY` a parent is not, until each leaf has one attached.
+/// An index that was made `ON ONLY` a parent is not, until each table below has one attached.
 pub(super) fn is_complete(schema: &Schema, table: &Table, index: Oid) -> bool {
-    schema.leaves(table.id).all(|leaf| leaf.all_indexes().any(|it| schema.is_copy_of(it.id, index)))
+    let mut family = schema.family(table.id).into_iter().map(|id| &schema.tables[&id]);
+    family.all(|table| table.all_indexes().any(|it| schema.is_copy_of(it.id, index)))
 }
 
 pub fn inherits(schema: &Schema) -> Vec<Record> {

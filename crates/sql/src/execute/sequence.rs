@@ -293,6 +293,9 @@ impl Run {
                 (first, left.end)
             }
         };
+        // Others may draw the rest of the block until a `setval` commits, so it must not go back there.
+        let end =
+            if self.draws.are_fresh.get() && !is_fresh { count.saturating_add(1) } else { end };
         self.draws.with(sequence, |own| own.end = end);
         Ok(count)
     }

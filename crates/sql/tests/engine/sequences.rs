@@ -98,3 +98,13 @@ fn numbers_that_follow_a_setval_are_not_given_again_when_it_is_rolled_back() {
     ask(&node, &caught);
     assert_eq!(ask(&node, "SELECT nextval('numbers')"), "37");
 }
+
+#[test]
+fn a_setval_that_skips_ahead_does_not_go_back_into_a_cached_block() {
+    let node = shop();
+    ask(&node, "CREATE SEQUENCE cached CACHE 20");
+    let open = open(&node, "SELECT setval('cached', nextval('cached') + 3)");
+    assert_eq!(ask(&node, "SELECT max(nextval('cached')) FROM generate_series(1, 8)"), "9");
+    node.wait(open.commit()).unwrap();
+    assert_eq!(ask(&node, "SELECT nextval('cached')"), "21");
+}

@@ -9,23 +9,25 @@ constraints, a partition's values, names after `IF EXISTS`, named windows and ca
 ## Cause
 
 The allocator counts steps, but only a call of `step` takes a checkpoint. These loops had none, and their work grows with the square or the cube of the text.
-Finding a table's partitions also searched all tables again for each leaf.
+Finding a table's partitions also searched all tables again for each leaf, and a change listed a whole family again for each member.
 
 ## Fix
 
 What the changes of schema share counts each item: the checks of owners, rights and roles, the making of names, and each command, constraint, grant and dropped object.
-So do the printer's searches, each call of a built-in routine, and each statement that a connection handles itself. A leaf is not searched for partitions.
+So do the printer's searches, each call of a built-in routine, and each statement that a connection handles itself. A leaf is not searched for partitions, and a family is listed once.
 
 ## Test
 
 `long_lists_in_changes_of_schema_obey_the_timeout` and `printing_long_definitions_obeys_the_timeout`, in `budget`. Without the fix neither had an answer in 30 s.
+The drop of many partitions was only measured, since its table takes a minute to make.
 
 ## Cost
 
-An addition to a thread-local counter for each. Not measured. These statements are no faster; they only give way, and can be stopped.
+An addition to a thread-local counter for each. Not measured. Most of these statements are no faster; they only give way, and can be stopped.
 
 ## What is left
 
 A change to a table of very many partitions locks a range for each of them and their indexes. The lock table compares each range with all the others, and cannot pause.
-With 1,000 partitions, `CREATE INDEX` held a lone node for over 3 s. It would take an index of the ranges, which has not been tried.
+With 1,000 partitions, `CREATE INDEX` held a lone node for over 3 s. On a crowded machine, three nodes failed one another over as a table grew past 650.
+It would take an index of the ranges, which has not been tried.
 `slow-a-change-of-many-partitions-holds-a-node.py` is its case.

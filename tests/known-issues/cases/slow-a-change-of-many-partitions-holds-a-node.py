@@ -1,6 +1,6 @@
 """No statement should keep a node from its other clients (promise 6).
 
-Seen: a change to a table of 1,000 partitions locks thousands of ranges at once, and each is compared with all the others.
+Seen: a change to a table of hundreds of partitions locks a range for each, and each range is compared with all the others.
 """
 from harness import *
 import threading
@@ -8,8 +8,6 @@ import threading
 with Cluster(3) as c:
     changer, other, waits, is_over = c.connect(0, timeout=300), c.connect(1, timeout=300), [0], False
     must(changer, "CREATE TABLE t (id int PRIMARY KEY, v int) PARTITION BY LIST (id)")
-    for first in range(0, 1000, 50):
-        must(changer, ";".join(f"CREATE TABLE t{n} PARTITION OF t FOR VALUES IN ({n})" for n in range(first, first + 50)))
 
     def ask():
         while not is_over:
@@ -19,7 +17,10 @@ with Cluster(3) as c:
             time.sleep(0.02)
 
     (thread := threading.Thread(target=ask)).start()
-    result = changer.run("SET statement_timeout = '30s'; CREATE INDEX ON t (v)")
+    count = 0
+    while count < 1000 and max(waits) < 0.5:
+        changer.run(";".join(f"CREATE TABLE t{n} PARTITION OF t FOR VALUES IN ({n})" for n in range(count, count + 50)))
+        count += 50
     is_over = True
     thread.join()
-verdict(max(waits) > 0.5 and f"SELECT 1 waited {max(waits):.1f} s beside CREATE INDEX, which gave {result}")
+verdict(max(waits) >= 0.5 and f"SELECT 1 waited {max(waits):.1f} s as a table grew to {count} partitions")

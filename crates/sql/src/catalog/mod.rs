@@ -190,6 +190,8 @@ impl Schema {
 
     pub fn tables_altered_by(&self, later: &Schema) -> Vec<Oid> {
         let (mut altered, is_feed_altered) = (Vec::new(), !self.feed.is_same_as(&later.feed));
+        // Each family is listed once, though all its members may name it.
+        let mut families = BTreeSet::new();
         for id in self.tables.keys().chain(later.tables.keys()) {
             let versions = [self, later].map(|schema| schema.tables.get(id));
             let published = |schema: &Schema| {
@@ -216,14 +218,15 @@ impl Schema {
                 let parents =
                     places.into_iter().flatten().filter_map(|of| self.tables.get(&of.parent));
                 let roots = parents.filter_map(|parent| self.ancestry(parent).last());
-                altered.extend(roots.flat_map(|root| self.family(root.id)));
+                families.extend(roots.map(|root| root.id));
             }
             // A parent's deletes have to check its children.
             let keys = versions.map(|table| table.map_or(&[][..], |table| &table.foreign_keys));
             if job::encode(&keys[0]) != job::encode(&keys[1]) {
-                altered.extend(keys.into_iter().flatten().flat_map(|key| self.family(key.parent)));
+                families.extend(keys.into_iter().flatten().map(|key| key.parent));
             }
         }
+        altered.extend(families.into_iter().flat_map(|id| self.family(id)));
         altered
     }
 

@@ -18,6 +18,12 @@ goes on from its higher number: a gap, never a repeat.
   - A failed block kept all its locks, those of rows too, until its client ended it.
   - From reading: the notes outlived an attempt that was run again unseen, so the next could start with a `setval` that it never made.
   - It still left the gap after a cancel, an abort or a disconnection.
+- A second was built and not kept. A block that set a committed sequence back did so at once in a transaction of its own, as PostgreSQL in effect does.
+  That mended the case, kept no locks, and let a fixture's inserts and `setval` commit together. But it too was worse than the gap:
+  - It gave numbers twice. A statement called `setval(s, 5)`, another session drew 6 and 7, and a change of schema had the statement run again unseen.
+    Its second `setval` took effect too, so 6 and 7 were given again. To remember the first would not do, since the next run may ask for another value.
+  - After `GRANT`, `COMMENT` or a rename of the sequence in the same block, the inner transaction waited for the block's lock, and the block for it, until a timeout. No probe sees that wait.
+  - It still left the gap if the block had first set the sequence forward.
 
 ## `FOR UPDATE` in a loop or a cursor
 

@@ -9,11 +9,13 @@ mod reverts;
 #[path = "versions/slow_links.rs"]
 mod slow_links;
 
+use std::collections::BTreeMap;
 use std::time::Duration;
 
 use shardline_replication::{
-    ClusterVersion, Config, CopyState, Incarnation, Malformed, MemberState, Packet, PartitionId,
-    Peer, Profile, Refusal, Release, Replay, Replication, Status, Time, Unsupported, frames,
+    ClusterVersion, Config, CopyState, Incarnation, Malformed, MemberState, NodeId, Packet,
+    PartitionId, Peer, Profile, Refusal, Release, Replay, Replication, Status, Time, Unsupported,
+    WriteNumber, frames,
 };
 
 const STEP: Duration = Duration::from_millis(5);
@@ -32,6 +34,8 @@ struct Cluster {
     refusers: Vec<usize>,
     /// Whether nodes put off recording that copied files are their own.
     defers_places: bool,
+    /// The nodes whose disks sync only four times a second, and the last write of each that waits for it.
+    slow_disks: BTreeMap<NodeId, Option<WriteNumber>>,
 }
 
 impl Process {
@@ -102,7 +106,15 @@ impl Cluster {
                 process.log.push(write.bytes);
                 let kept = write.keep.map_or(process.log.len(), |keep| keep as usize);
                 process.log.drain(..process.log.len() - kept);
-                process.node.synced(write.number);
+                match self.slow_disks.get_mut(&me.node) {
+                    Some(unsynced) => *unsynced = Some(write.number),
+                    None => process.node.synced(write.number),
+                }
+            }
+            if self.now.0.is_multiple_of(250_000)
+                && let Some(write) = self.slow_disks.get_mut(&me.node).and_then(Option::take)
+            {
+                process.node.synced(write);
             }
             if !self.defers_places && !process.node.is_copy() && !process.node.is_put_back() {
                 process.node.on_place_recorded();

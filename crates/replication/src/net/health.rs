@@ -8,7 +8,8 @@
 //!
 //! Where all are short of CPU, nobody is healthy. So such a node compares for itself, and acts on a
 //! peer whose disk or network *lags* far behind its own. RTTs cannot tell lost packets from a wait
-//! for a processor, so it also goes by what TCP has had to send again.
+//! for a processor, so it also goes by what TCP has had to send again. Nor is anybody healthy where
+//! all lose some packets, so there too a node acts on a degraded peer that lags.
 
 use std::time::Duration;
 
@@ -59,6 +60,8 @@ pub(crate) enum Health {
 #[derive(Default)]
 pub(crate) struct HealthMonitor {
     health: Health,
+    /// Whether it is marginal, and would be healthy but for lost packets.
+    is_only_lossy: bool,
     degraded_at: Option<Time>,
     /// Whether it has had a part in any transaction since the latest fsync.
     pub has_worked: bool,
@@ -182,28 +185,32 @@ impl HealthMonitor {
         LAG_FACTOR * (self.rtts.value + self.syncs.value)
     }
 
-    /// Whether this node, being short of CPU, has lately found a machine far slower than itself.
+    /// Whether this node, being short of CPU or a little lossy, has lately found a machine far slower than itself.
     pub fn lags(&self, machine: &str, now: Time) -> bool {
         self.paths.get(machine).is_some_and(|path| now < path.lags_until)
     }
 
-    /// Whether this node is short of CPU, and a machine is about as quick as it is.
+    /// Whether this node is short of CPU or a little lossy, and a machine is about as quick as it is.
     pub fn keeps_pace(&self, machine: &str, now: Time) -> bool {
         let is_quick =
             |path: &Path| path.lags_until <= now && path.delay() < SLOW_RTT + self.usual_delay();
-        self.is_short_of_cpu() && self.paths.get(machine).is_some_and(is_quick)
+        (self.is_short_of_cpu() || self.is_only_lossy)
+            && self.paths.get(machine).is_some_and(is_quick)
     }
 
     /// Takes a pong's report on a machine's disk. `own_stall` is how slow this node's has just been.
     pub fn on_peer_stall(
         &mut self,
         machine: &str,
+        health: Health,
         stall: Duration,
         own_stall: Duration,
         now: Time,
     ) {
+        // The peer may be degraded only by the loss that all have, so its delay must show too.
+        let is_suspect = self.is_only_lossy && health == Health::Degraded;
         // With no recent fsync it may share a slow disk without knowing.
-        let may_judge = self.is_short_of_cpu() && now - self.last_sync.0 < FAILOVER;
+        let may_judge = (self.is_short_of_cpu() || is_suspect) && now - self.last_sync.0 < FAILOVER;
         let usual = self.usual_delay() + LAG_FACTOR * own_stall;
         let Some(path) = self.paths.get_mut(machine) else { return };
         path.stalls.add_over(
@@ -211,7 +218,7 @@ impl HealthMonitor {
             stall.saturating_sub(own_stall).min(WORST * SLOW_SYNC),
             now,
         );
-        let limit = if now < path.lags_until { SLOW_RTT } else { SLOW_SYNC };
+        let limit = if is_suspect || now < path.lags_until { SLOW_RTT } else { SLOW_SYNC };
         if may_judge && path.delay() > limit + usual {
             path.lags_until = now + LAG_HOLD_DOWN;
         }
@@ -271,8 +278,8 @@ impl HealthMonitor {
     /// depends on the result or the node serves only reads.
     pub fn wants_sync(&self, has_slow_peer: bool, now: Time) -> bool {
         let (at, took) = self.last_sync;
-        let matters =
-            self.was_recently_degraded(now) || has_slow_peer && self.health == Health::Healthy;
+        let may_act = self.health == Health::Healthy || self.is_only_lossy;
+        let matters = self.was_recently_degraded(now) || has_slow_peer && may_act;
         took > SLOW_SYNC && self.syncs.value <= SLOW_SYNC
             || matters && now - at >= REFRESH
             || self.has_worked && now - at >= FAILOVER
@@ -364,6 +371,10 @@ impl HealthMonitor {
         let busy = BUSY * late;
         let is_lossy = self.are_most_paths(Loss::is_high, now);
         let is_clean = !self.are_most_paths(|loss| !loss.is_low(), now);
+        let is_quick = syncs < SLOW_SYNC / HYSTERESIS
+            && rtts < SLOW_RTT / HYSTERESIS
+            && stolen < SLOW_STEAL / HYSTERESIS;
+        self.is_only_lossy = is_quick && !is_clean && !is_lossy;
         self.health = if is_lossy
             || syncs > SLOW_SYNC + busy
             || rtts > SLOW_RTT + busy
@@ -380,11 +391,7 @@ impl HealthMonitor {
             }
             self.degraded_at = Some(now);
             Health::Degraded
-        } else if syncs < SLOW_SYNC / HYSTERESIS
-            && rtts < SLOW_RTT / HYSTERESIS
-            && stolen < SLOW_STEAL / HYSTERESIS
-            && is_clean
-        {
+        } else if is_quick && is_clean {
             Health::Healthy
         } else {
             Health::Marginal
@@ -479,10 +486,10 @@ mod tests {
     #[test]
     fn lasting_retransmissions_are_degradation_however_quick_but_one_stall_is_not() {
         let mut monitor = warmed_up();
-        for (beats, resent, answers) in [(1, 2, true), (5, 4, false), (2, 4, true), (50, 0, true)] {
-            assert_ne!(worst_with(&mut monitor, beats, resent, answers), Health::Degraded);
+        for (beats, resent, answers) in [(1, 2, true), (5, 4, false), (2, 4, true), (39, 0, true)] {
+            assert_eq!(worst_with(&mut monitor, beats, resent, answers), Health::Marginal);
         }
-        assert_eq!(monitor.health(), Health::Healthy);
+        assert_eq!(worst_with(&mut monitor, 11, 0, true), Health::Healthy);
         assert_eq!(worst_with(&mut monitor, 20, 1, true), Health::Degraded);
         worst_with(&mut monitor, 100, 0, true);
         assert_eq!(monitor.health(), Health::Healthy);

@@ -36,7 +36,7 @@ impl Replication {
         }
         let own_stall = cx.log.stall(cx.now).max(cx.monitor.worst_sync());
         if let Some(machine) = machine {
-            cx.monitor.on_peer_stall(machine, disk_stall, own_stall, cx.now);
+            cx.monitor.on_peer_stall(machine, health, disk_stall, own_stall, cx.now);
         }
         cx.detector.on_pong(from, sent.min(cx.now), disk_stall, own_stall, cx.now);
         cx.on_direct_pong(from.node);

@@ -208,3 +208,47 @@ fn a_starved_cluster_does_without_a_lossy_machine_unless_all_are_lossy() {
         assert_eq!(replicas_among_starved(&[lossy])[lossy], 0);
     }
 }
+
+/// All write, and each rank resends so many segments in a hundred. Returns each node's replicas.
+fn replicas_among_lossy(resent: [u32; 4], slow_disks: &[usize]) -> Vec<usize> {
+    let mut cluster = Cluster::of(&[3; 4]);
+    let nodes = Vec::from_iter(cluster.processes.iter().map(|it| it.node.me().node));
+    // The disks are slow for the last 5 s.
+    for round in 0..45 {
+        if round == 20 {
+            cluster.slow_disks = slow_disks.iter().map(|&rank| (nodes[rank], None)).collect();
+        }
+        for _ in 0..10 {
+            cluster.run(4 * STEP);
+            for (process, partition) in (0..4).flat_map(|it| (0..4).map(move |to| (it, to))) {
+                let (node, partition) =
+                    (&mut cluster.processes[process].node, PartitionId(partition));
+                if node.term(partition).is_some() {
+                    let mut batch = Batch::new();
+                    batch.put(Space(100), &[0], &[round]);
+                    node.append(partition, batch);
+                }
+            }
+        }
+        for (from, to) in (0..4).flat_map(|from| (0..4).map(move |to| (from, to))) {
+            cluster.processes[from].node.on_segments(nodes[to], 100, resent[from]);
+        }
+    }
+    let placements = cluster.processes[0].node.placements();
+    let count =
+        |node| placements.iter().filter(|it| it.primary == node || it.backup == Some(node)).count();
+    nodes.into_iter().map(count).collect()
+}
+
+#[test]
+fn a_slow_disk_is_done_without_though_all_lose_some_packets() {
+    let before = replicas_among_lossy([0; 4], &[]);
+    assert!(!before.contains(&0));
+    assert_eq!(replicas_among_lossy([5, 5, 5, 7], &[]), before);
+    assert_eq!(replicas_among_lossy([3; 4], &[0, 1, 2, 3]), before);
+    for resent in [0, 3, 5] {
+        for slow in 1..4 {
+            assert_eq!(replicas_among_lossy([resent; 4], &[slow])[slow], 0, "at {resent}%");
+        }
+    }
+}

@@ -348,3 +348,34 @@ Only 9ce49009 has changed the rig since 66d6490, and nothing the checker. It was
 | Change | Judgement |
 |---|---|
 | `move-and-kill-all` also repeats `cluster add` after "ADDRESS does not answer" | Right, and as strict in effect. That error is true once the power is cut. The command is repeated once, only if the outage had begun and all nodes answer again, and must then succeed. No limit, timing, load or seed changed. The text is slightly wider than its purpose: a command that runs out of its 90 s can also name a silent address, if it knows no member by it. That node would have to fall silent again after the outage, and recover for the second try. |
+
+## 4712106, after more fixes of the known issues
+
+A release build, on 32 cores that other work kept at a load of 50 to 135. With no fault, payments waited up to 0.2 to 1.8 s, by the plan. Safety verdicts count in full; the waits are as measured, and need an idle machine.
+No plan was run again for a better verdict. The fixes from 30264672 on were not in this build.
+
+**No write was lost or repeated, no query was answered wrongly, the feed kept a serial order, and no node crashed. Four waits broke, and one old case could not run. None of that was traced to a commit since e3612c0.**
+
+| What was run | Result |
+|---|---|
+| `tests/faults/run -j 3 --seed 31622`: 12 plans, 111 acts, 835,857 acknowledged transactions | All 15 safety verdicts, every `no-error` and two waits held. `wait:one-machine`, `wait:return`, `wait:slow-machine-later` and `wait:neighbour` broke, and `wait:move` is unsure. The judge noticed its eight lies. |
+| `outages --acts 'clock-jump clock-jump clock-jump kill' --seconds 70 --seed 31624`, since the first seed set no clock forward | Safety held, with clocks from a minute behind to a day ahead. |
+| The 247 cases that showed the bugs of f939824 | 246 pass, 16 of them by refusing with 0A000. That of durability-8 could not run: a healthy node had been failed over while its rows were loaded. |
+| Random concurrent SQL and DDL, with audits after each kill: seeds 31631 to 31633, 30 s each | No panic, XX000, hang or failed audit. |
+| Random changes of schema in open transactions: seeds 31641 to 31643, 60 s each, 14,529 commits | The same. |
+| `slow-machine --acts 'narrow-link cut-most narrow-link cut-most' --seconds 100` and `neighbours --acts 'redefine tables' --seconds 45`, with seed 31623, on this build and e3612c0 at once | Safety held. e3612c0 broke `wait:one-machine` and `wait:slow-machine-later`; here both are unsure. `wait:neighbour` is unsure on both. |
+
+| Verdict | Promises |
+|---|---|
+| **Broken** in the rig, on a crowded machine | 34, 39, 49; and 48, by failovers of healthy nodes |
+| **Unsure**, which is no pass | 35, 36, 38, 45, 50, 51, 52 |
+| Not judged | 25 and 42, which are tried by hand; 40, 53 and 75, which need idle or real machines; 72 and 74, whose `make` targets were not run |
+| Held in the rig or in their cases, but for the [known issues](../README.md#known-issues), whose cases were not run here | All the others |
+
+- **34.** With all of a node's links but one cut, payments waited 3.8 s and a report 5.8 s, against controls of 0.64 and 1.1 s. Three healthy nodes had been failed over as slow in the two seconds before. On e3612c0 a report waited 3.0 s.
+- **39.** After the fifth second of a narrow link, payments waited 2.1 s and a report 4.2 s, against 0.32 and 0.61 s. On e3612c0 payments waited 2.4 s. As a lossy link recovered, the checker's load waited 4.5 s, against 0.99 s; that was not traced.
+- **49.** Beside five redefinitions a second, a payment with a `NOTIFY` waited 3.8 s, against 0.91 s. It looks like [the known issue](bugs/every-session-loads-a-changed-schema.md), and was not traced.
+- **38 and 48.** To compare the builds, the case of durability-8 was played 59 times on each, side by side. A healthy node was failed over before the kill in 9 runs here, and in 7 on e3612c0.
+  **Once, on this build, the partition was not served for all 41 s after the kill**, and inserts got 40001. That run left no logs. A pause of the primary for 0.8 s, just before the backup is killed, gives the same result on both builds:
+  the backup takes over, its new backup is empty, and the partition waits for the killed node. So a needless failover probably came first. It costs the second replica until the rows are copied, and not only open transactions.
+- The checker's load ends on time, and several plans outlasted it. No disk was damaged (27), and the statements of 26 were not tried by hand. The rig and the checker are unchanged since e3612c0; other changed tests were not read.

@@ -239,6 +239,9 @@ over a function that writes, and a binary array whose lower bound is not 1, unle
 - [A block forgot a missing table once a table of its own had gone](schema-a-blocks-own-table-hides-a-failed-plan.md)
 - [A value that a table had refused was no read of that table](schema-a-refused-value-is-no-read.md)
 - [Nor was one refused to `COPY`, `EXECUTE` or a change of schema](schema-a-value-refused-to-copy-is-no-read.md)
+- [A `COPY` refused a value by columns that had changed, and its block went on](schema-a-copy-refuses-by-old-columns.md)
+- [A migration that caught a refusal failed for any change of schema](schema-a-caught-refusal-fails-a-migration.md)
+- [A block missed a table, and read a row that was written with it](schema-a-step-outlasts-its-blocks-catalog-read.md)
 - [A block's step showed an old definition with a row that came after the new one](schema-a-step-ends-beside-a-redefinition-in-doubt.md)
 - [A block's statement failed as it began to hold off changes of schema](schema-a-step-fails-as-it-holds-off-changes.md)
 - [An idle block held off every change of schema, and the payments behind it](schema-an-idle-block-holds-off-every-change.md)

@@ -14,4 +14,4 @@ The first two are noted as a failed Bind is. Such an error in a change of schema
 `a_value_refused_to_copy_execute_or_a_change_is_a_read_of_the_schema`, in `schema_changes`. It fails without the fix.
 
 ## Cost
-A block that goes on after its own change of schema has failed with class 22, `23502` or `23514` gets `40001` for any concurrent redefinition. No format changed.
+A block that goes on after its own change of schema has failed with class 22, `23502` or `23514` got `40001` for any concurrent redefinition, until [that was narrowed](schema-a-caught-refusal-fails-a-migration.md). No format changed.

@@ -12,7 +12,7 @@ use std::time::Instant;
 
 use bytes::{Buf, BytesMut};
 use shardline_fiber::guard;
-use shardline_sql::{Column, Copy, CopyPiece, Tag};
+use shardline_sql::{Column, Copy, CopyPiece, Prepared, Tag};
 use shardline_value::copy::{Decoder, Options};
 use shardline_value::{Context, Result, SqlError, SqlState, Type, Value};
 
@@ -104,7 +104,7 @@ impl Connection<'_> {
                     Ok(Some(row)) => row,
                     Ok(None) => break,
                     Err(error) => {
-                        self.note_unread_value(&copy.query, &[], &error).await?;
+                        Box::pin(self.note_unread_row(copy, &insert, &error)).await?;
                         let line = reader.line(count);
                         return Err(error.with_context(format!("COPY, line {line}")).into());
                     }
@@ -132,6 +132,26 @@ impl Connection<'_> {
             }
         }
         self.defer(Sink::CopyIn(stored)).push_rows(&insert, rows, CopyPiece::Last);
+        Ok(())
+    }
+
+    /// The block goes on under the latest schema, so the error must hold under that too.
+    async fn note_unread_row(
+        &mut self,
+        copy: &Copy,
+        began: &Prepared,
+        error: &SqlError,
+    ) -> Handled {
+        if !self.transaction.has_savepoints() {
+            return Ok(());
+        }
+        self.note_unread_value(&copy.query, &[], error).await?;
+        let now = self.prepare(&copy.query, &[]).await?;
+        if now.parameters() != began.parameters() || now.copied_columns() != began.copied_columns()
+        {
+            let message = "the table's columns have changed during the COPY";
+            return Err(SqlError::new(SqlState::SERIALIZATION_FAILURE, message).into());
+        }
         Ok(())
     }
 

@@ -423,3 +423,72 @@ fn a_value_refused_to_copy_execute_or_a_change_is_a_read_of_the_schema() {
     }
     assert!(missed.is_empty(), "{missed:#?}");
 }
+
+/// Its commit validates nothing, since it has not written.
+#[test]
+fn a_block_that_missed_a_table_does_not_read_what_was_written_with_it() {
+    let cluster = Cluster::start(3);
+    let [mut admin, mut block] = [0, 1].map(|node| cluster.connect(node));
+    admin.batch_execute("CREATE TABLE version (n int); INSERT INTO version VALUES (0)").unwrap();
+    for (made, is_related) in [("other", false), ("t", true)] {
+        block.batch_execute("BEGIN; SELECT FROM pg_class WHERE relname = 't'").unwrap();
+        admin.batch_execute("BEGIN; UPDATE version SET n = n + 1 RETURNING n").unwrap();
+        let ended = std::thread::scope(|scope| {
+            let read = scope.spawn(|| {
+                block.batch_execute("SELECT n FROM version")?;
+                block.batch_execute("COMMIT")
+            });
+            let mut watcher = cluster.connect(2);
+            eventually("the block waits", || {
+                ask(&mut watcher, "SELECT count(*) FROM shardline_lock_waits") != "0"
+            });
+            admin.batch_execute(&format!("CREATE TABLE {made} (x int); COMMIT")).unwrap();
+            read.join().unwrap()
+        });
+        let failure = ended.err().map(|it| it.code().unwrap().clone());
+        assert_eq!(failure, is_related.then_some(SqlState::T_R_SERIALIZATION_FAILURE));
+    }
+}
+
+/// Or the block would go on under the new columns, with an error of the old ones.
+#[test]
+fn a_copy_does_not_refuse_a_value_by_columns_that_have_changed_since_it_began() {
+    let cluster = Cluster::start(3);
+    let [mut admin, mut block] = [0, 1].map(|node| cluster.connect(node));
+    for (change, expected) in [
+        ("ALTER TABLE t ALTER x TYPE text", SqlState::T_R_SERIALIZATION_FAILURE),
+        ("ALTER TABLE t ADD y int", SqlState::T_R_SERIALIZATION_FAILURE),
+        ("DROP TABLE t", SqlState::UNDEFINED_TABLE),
+        ("CREATE INDEX ON t (x)", SqlState::INVALID_TEXT_REPRESENTATION),
+    ] {
+        admin.batch_execute("DROP TABLE IF EXISTS t; CREATE TABLE t (x int)").unwrap();
+        block.batch_execute("BEGIN; SAVEPOINT s").unwrap();
+        let mut rows = block.copy_in("COPY t FROM STDIN").unwrap();
+        admin.batch_execute(change).unwrap();
+        std::io::Write::write_all(&mut rows, b"a\n").unwrap();
+        assert_eq!(rows.finish().unwrap_err().code(), Some(&expected), "{change}");
+        block.batch_execute("ROLLBACK").unwrap();
+    }
+}
+
+#[test]
+fn a_migration_that_catches_a_refusal_outlasts_changes_of_other_tables() {
+    let cluster = Cluster::start(3);
+    let [mut admin, mut block] = [0, 1].map(|node| cluster.connect(node));
+    let tables = "CREATE TABLE t (x int, s text); INSERT INTO t VALUES (NULL, 'a');
+        CREATE TABLE seen (n int); CREATE SCHEMA tenant; CREATE TABLE tenant.t (x int)";
+    admin.batch_execute(tables).unwrap();
+    let refused = [
+        "ALTER x SET NOT NULL",
+        "ADD CHECK (s = 'b')",
+        "ALTER s TYPE int USING s::int",
+        "ALTER x SET DEFAULT 'a'",
+    ];
+    for (n, change) in refused.iter().enumerate() {
+        let caught = format!("BEGIN ALTER TABLE t {change}; EXCEPTION WHEN others THEN END");
+        block.batch_execute(&format!("BEGIN; DO $$ {caught} $$")).unwrap();
+        let others = format!("CREATE TABLE u{n} (x int); ALTER TABLE tenant.t ADD c{n} int");
+        admin.batch_execute(&others).unwrap();
+        block.batch_execute("INSERT INTO seen VALUES (1); COMMIT").expect(change);
+    }
+}

@@ -45,15 +45,28 @@ fn has_word(text: &str, word: &str) -> bool {
     })
 }
 
+/// Whether a namespace is on the path, or in a text that is in lower case.
+fn is_near(schema: &Schema, namespace: Oid, text: &str) -> bool {
+    let name = schema.namespace_name(namespace);
+    has_word(text, &name.to_lowercase()) || schema.path.0.iter().any(|it| it == name)
+}
+
+/// The relations, routines and types that a statement may have named.
+pub(super) fn mentioned_in(schema: &Schema, statement: &str) -> Vec<Oid> {
+    let text = statement.to_lowercase().replace("\"\"", "\"");
+    let routines = schema.routines.values().map(|it| (it.id, it.namespace, &it.name[..]));
+    let types = schema.types.values().map(|it| (it.id, it.namespace, &it.name[..]));
+    let is_mentioned = |&(_, namespace, name): &(Oid, Oid, &str)| {
+        has_word(&text, &name.to_lowercase()) && is_near(schema, namespace, &text)
+    };
+    schema.relations().chain(routines).chain(types).filter(is_mentioned).map(|it| it.0).collect()
+}
+
 /// All that has a name which is in a message. With a `text`, it leaves out the namespaces that are
 /// neither in that nor on the path.
 pub(super) fn bearers_in(schema: &Schema, message: &str, text: Option<&str>) -> Vec<Row> {
     let (text, mut found) = (text.map(str::to_lowercase), Vec::new());
-    let is_near = |namespace: Oid| {
-        let name = schema.namespace_name(namespace);
-        text.as_ref().is_none_or(|text| has_word(text, &name.to_lowercase()))
-            || schema.path.0.iter().any(|it| it == name)
-    };
+    let is_near = |namespace| text.as_ref().is_none_or(|text| is_near(schema, namespace, text));
     let mut add = |id: Oid, namespace: Option<Oid>, name: &str| {
         if has_word(message, name) && namespace.is_none_or(is_near) {
             found.push(vec![Value::from(i64::from(id.0)), Value::from(name)]);

@@ -4,6 +4,7 @@ use shardline_store::{Batch, Space};
 use shardline_transaction::SchemaPriority;
 use shardline_value::{SqlError, SqlState};
 
+use super::names::mentioned_in;
 use super::{Flow, Run};
 use crate::bail;
 use crate::catalog::{Definer, IdRange, Locks, Oid, RowChange, Schema, names_in};
@@ -126,15 +127,13 @@ impl Run {
         if error.message.starts_with("unrecognized configuration parameter") {
             return;
         }
-        let is_refusal = self.open_statement.get().is_some() && may_precede_locks(error);
-        // A change of the schema has no plan to say which types and tables it has gone by.
-        if error.code.as_str().starts_with("42")
-            || error.code == SqlState::INVALID_SCHEMA_NAME
-            || is_refusal && statement.is_some()
-        {
+        if error.code.as_str().starts_with("42") || error.code == SqlState::INVALID_SCHEMA_NAME {
             self.rely_on([Definer::Anything]);
             self.note_error(error, statement);
-        } else if is_refusal {
+        } else if self.open_statement.get().is_some() && may_precede_locks(error) {
+            // A change of the schema has no plan to say which types and tables it has gone by.
+            let named = statement.map(|text| mentioned_in(&self.database().schema, text));
+            self.rely_on(named.into_iter().flatten().map(Definer::Object));
             self.rely_on([Definer::Refusal]);
         }
     }

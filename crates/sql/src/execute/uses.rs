@@ -122,9 +122,11 @@ impl Run {
                 uses.catalogs.add_everything();
             }
             if numbers.contains(&Definer::Refusal.number()) && !self.txn.reads_snapshot() {
-                let Schema { tables, views, .. } = &database.schema;
+                let Schema { tables, views, sequences, .. } = &database.schema;
                 let ids = numbers.iter().map(|&number| Oid(number));
-                let relations = ids.filter(|id| tables.contains_key(id) || views.contains_key(id));
+                let relations = ids.filter(|id| {
+                    tables.contains_key(id) || views.contains_key(id) || sequences.contains_key(id)
+                });
                 Rc::make_mut(&mut uses.refusers).extend(relations);
             }
             for object in numbers.iter().map(|&number| Oid(number)) {
@@ -139,6 +141,13 @@ impl Run {
             (uses.database, uses.committed) = (database, self.txn.committed_catalog());
             uses.definers()
         });
+        // With no commit to validate its catalog reads, they must still hold after this step's last lock.
+        if self.with_uses(|uses| !uses.catalogs.is_empty())
+            && !self.must_validate_commit()
+            && !self.txn.reads_snapshot()
+        {
+            self.rely_on([Definer::Anything]);
+        }
         // No partition can repeat a catalog read. One that changes the catalog does so in its turn.
         let guards_reads = commits
             && self.with_uses(|uses| !uses.catalogs.is_empty())

@@ -340,6 +340,7 @@ over a function that writes, and a binary array whose lower bound is not 1, unle
 - [A move waits for a change of schema that waits for an idle block](a-move-waits-for-an-idle-blocks-waiter.md)
 - [A move ends a block whose client is fetching from a cursor](a-move-ends-a-block-that-is-not-idle.md)
 - [A move keeps a node in one turn for ever](a-move-keeps-a-node-in-one-turn.md)
+- [A role without rights holds up a drain](a-role-without-rights-holds-up-a-drain.md)
 - [A drained node's last commit fails a report](a-drained-nodes-last-commit-fails-a-report.md)
 - [A report waits twice for one failure](a-report-waits-twice-for-one-failure.md)
 - [Every session loads a changed schema (open)](every-session-loads-a-changed-schema.md)

@@ -118,6 +118,43 @@ fn a_drain_waits_for_a_client_that_fetches_from_a_cursor() {
 }
 
 #[test]
+fn a_role_without_rights_does_not_hold_up_a_drain() {
+    let cluster = Cluster::start_with(4, &["--partitions", "8"]);
+    let sql = "CREATE TABLE t (id int PRIMARY KEY); INSERT INTO t SELECT generate_series(1, 100);
+        CREATE ROLE nobody; CREATE ROLE reader; GRANT SELECT ON t TO reader";
+    cluster.connect(0).batch_execute(sql).unwrap();
+    let begin = |role: &str, sql: &str| {
+        let mut client = cluster.connect(0);
+        client.batch_execute(&format!("SET SESSION AUTHORIZATION {role}")).unwrap();
+        client.batch_execute(sql).unwrap();
+        client
+    };
+    let report = "BEGIN READ ONLY DEFERRABLE; SELECT 1";
+    let temporary = "BEGIN; CREATE TEMP TABLE x (id int PRIMARY KEY);
+        INSERT INTO x SELECT generate_series(1, 100)";
+    let mut reader = begin("reader", report);
+    let mut others = [begin("nobody", report), begin("nobody", temporary)];
+    let mut sleeper = begin("nobody", report);
+    std::thread::spawn(move || sleeper.batch_execute("SELECT pg_sleep(600)"));
+    std::thread::sleep(Duration::from_secs(1));
+
+    let mut drain = cluster.command(&["drain", "--node", "1", "--timeout", "60"]).spawn().unwrap();
+    let mut chat = || {
+        std::thread::sleep(Duration::from_millis(500));
+        others.iter_mut().for_each(|it| _ = it.batch_execute("SELECT 1"));
+    };
+    for _ in 0..26 {
+        chat();
+        reader.batch_execute("SELECT 1").unwrap();
+    }
+    reader.batch_execute("SELECT count(*) FROM t; COMMIT").unwrap();
+    while drain.try_wait().unwrap().is_none() {
+        chat();
+    }
+    assert!(drain.wait().unwrap().success());
+}
+
+#[test]
 fn adding_and_removing_survive_interruptions_and_crashes() {
     let cluster = Cluster::start(3);
     Payments::create_tables(&cluster);

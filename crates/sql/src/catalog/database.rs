@@ -44,6 +44,8 @@ pub struct Database {
     statements: Cache<Rc<Planned>>,
     pieces: Cache<Rc<Piece>>,
     rights: RefCell<FxHashMap<Oid, Rc<Rights>>>,
+    /// See [`Database::may_use_rows`].
+    row_users: RefCell<FxHashMap<Oid, bool>>,
     system_rows: Memo<Oid, Rc<[Row]>>,
     lent_paths: Memo<(Oid, Oid), Rc<str>>,
     /// What [`Database::with_rights_of`] has last made, and for which schema.
@@ -68,6 +70,7 @@ impl Database {
             statements,
             pieces,
             rights,
+            row_users: RefCell::default(),
             system_rows: Memo::default(),
             lent_paths: Memo::default(),
             with_later_rights: RefCell::default(),
@@ -170,6 +173,24 @@ impl Database {
     pub fn rights(&self, role: Oid) -> Rc<Rights> {
         let mut known = self.rights.borrow_mut();
         known.entry(role).or_insert_with(|| Rc::new(self.schema.access.rights_of(role))).clone()
+    }
+
+    /// Whether a role may come at any rows besides those of catalogs and temporary tables.
+    pub fn may_use_rows(&self, role: Oid) -> bool {
+        let schema = &self.schema;
+        let is_of_use = |&(id, privilege): &(Oid, Privilege)| {
+            (privilege == Privilege::Create
+                || schema.tables.contains_key(&id)
+                || schema.views.contains_key(&id)
+                || schema.routines.get(&id).is_some_and(|it| it.is_definer))
+                && !schema.is_temporary(id)
+        };
+        *self.row_users.borrow_mut().entry(role).or_insert_with(|| {
+            let Rights::Granted(held) = &*self.rights(role) else { return true };
+            schema.access.may_replicate(role)
+                || schema.access.role(role).is_some_and(|(_, it)| !it.member_of.is_empty())
+                || held.iter().any(is_of_use)
+        })
     }
 
     /// See [`Schema::lend_path`]. The caller is the role of this scope.

@@ -241,6 +241,7 @@ impl Run {
         let travels = self.here.is_some();
         let mut size = ReplySize::up_to(if travels { LARGEST_REPLY_BYTES } else { usize::MAX });
         let is_whole = self.here.is_some() || is_only_step;
+        self.txn.note_rights(self.database.borrow().may_use_rows(self.session_role()));
         if is_whole {
             self.plan_reads(&steps)?;
         } else if self.modes.read_only && !self.modes.may_write_later {

@@ -103,6 +103,8 @@ pub(crate) struct Attempt {
     pub answered_at: Time,
     /// When its client was last served, which may have taken no partition.
     pub served_at: Time,
+    /// See `Txn::note_rights`.
+    pub has_rights: Option<bool>,
     pub replies: BTreeMap<(PartitionId, u32), Result<Vec<u8>, Halt>>,
     /// The partition that got the latest work, if that asked it to confirm and no other was at work.
     pub last_confirmed: Option<PartitionId>,
@@ -234,6 +236,7 @@ impl Attempt {
             unanswered: 0,
             answered_at: Time::default(),
             served_at: started_at,
+            has_rights: None,
             replies: BTreeMap::new(),
             last_confirmed: None,
             is_pipelined: false,
@@ -482,9 +485,13 @@ impl State {
     pub fn on_holding_up_move(&mut self, id: AttemptId, partition: PartitionId) {
         let now = self.now();
         let attempt = self.attempts.get_mut(&id).expect("it was just seen");
-        if attempt.phase == Phase::Idle && now - attempt.served_at > GIVE_UP {
+        let is_overdue = attempt.has_rights == Some(false) && now - attempt.started_at > GIVE_UP;
+        if attempt.phase == Phase::Idle && (is_overdue || now - attempt.served_at > GIVE_UP) {
             self.replication.count("idle_transaction_ended_for_move");
             self.abort(id, Abort::Lost(partition));
+        } else if attempt.phase == Phase::Running && is_overdue {
+            // One that was lost would be run again, and be in the way again.
+            self.abort(id, Abort::Canceled);
         } else if attempt.phase == Phase::Running
             && attempt.pass_on_move_at <= now
             && self.replication.version() >= ClusterVersion::RELEASE_0_3

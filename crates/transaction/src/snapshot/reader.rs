@@ -152,6 +152,11 @@ impl Txn {
         }
     }
 
+    /// Says whether its role may use any lasting rows. If it never may, a move does not wait long for it.
+    pub fn note_rights(&self, has_any: bool) {
+        let _ = self.with_attempt(|it, _| it.has_rights = it.has_rights.max(Some(has_any)));
+    }
+
     /// For a long or wide read: has the transaction run again on a snapshot of every partition,
     /// unless its client has seen results already.
     pub fn require_snapshot(&self) -> Result<(), Abort> {

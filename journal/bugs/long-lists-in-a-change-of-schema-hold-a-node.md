@@ -19,7 +19,7 @@ So do the printer's searches, each call of a built-in routine, and each statemen
 ## Test
 
 `long_lists_in_changes_of_schema_obey_the_timeout` and `printing_long_definitions_obeys_the_timeout`, in `budget`. Without the fix neither had an answer in 30 s.
-The drop of many partitions was only measured, since its table takes a minute to make.
+`a_drop_of_many_partitions_lists_their_family_once`, in `shardline-sql`, counts what a drop lists. Its time was only measured, since such a table takes a minute to make.
 
 ## Cost
 

@@ -203,3 +203,33 @@ impl Table {
         named.chain(self.row_id().zip(relative.row_id())).collect()
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use std::collections::BTreeSet;
+
+    use super::*;
+    use crate::catalog::Space;
+
+    #[test]
+    fn a_drop_of_many_partitions_lists_their_family_once() {
+        const COUNT: u32 = 100;
+        let (root, mut old) = (Oid(COUNT), Schema::default());
+        for n in 0..=COUNT {
+            let mut table = Table::new(Oid(n), Oid(0), &format!("t{n}"), Space(n));
+            if table.id == root {
+                table.partitioning = Some(Partitioning { strategy: Strategy::Hash, key: vec![] });
+            } else {
+                let bound = PartitionBound::Hash { modulus: COUNT, remainder: n };
+                table.partition_of = Some(PartitionOf { parent: root, bound });
+            }
+            old.tables.insert(table.id, table);
+        }
+        let mut new = old.clone();
+        new.tables.retain(|id, _| id.0 >= COUNT / 2);
+        let altered = old.tables_altered_by(&new);
+        // Those that stay are altered too. The others are also listed for their own sake.
+        assert_eq!(BTreeSet::from_iter(&altered), BTreeSet::from_iter(old.tables.keys()));
+        assert!(altered.len() <= 2 * old.tables.len(), "{} were listed", altered.len());
+    }
+}

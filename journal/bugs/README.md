@@ -376,6 +376,8 @@ over a function that writes, and a binary array whose lower bound is not 1, unle
 - [A partition's index could lose its place under its parent's, in a restore too](a-partitions-index-loses-its-parent.md)
 - [`ONLY` dropped a check from the partitions too](only-drops-a-check-from-partitions.md)
 - [`setval` forward repeated the numbers of a sequence with `CACHE`](setval-goes-back-into-a-cached-block.md)
+- [`setval` skipped the unused rest of a cached block](setval-skips-an-unused-cached-block.md)
+- [A detached partition stays unchecked by a table whose triggers are disabled](a-detached-partition-stays-unchecked.md) (open)
 - [Expiry's triggers ignored the stored time zone and search path](expiry-ignores-stored-settings.md)
 - [A replica identity's column could lose `NOT NULL`, and then no backup succeeded](a-replica-identity-loses-not-null.md)
 - [A partitioned table's owner could set the defaults of another's partition](a-parents-owner-changes-anothers-partition.md)

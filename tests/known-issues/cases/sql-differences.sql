@@ -95,3 +95,10 @@ UPDATE purses SET balance = balance + 1 WHERE id = 1
 CREATE OR REPLACE FUNCTION s() RETURNS trigger LANGUAGE plpgsql AS 'BEGIN INSERT INTO log VALUES (OLD::text || NEW::text); RETURN NULL; END'
 COMMIT
 TABLE log
+
+-- case a-detached-partition-stays-unchecked-by-disabled-triggers
+CREATE TABLE fares (id int PRIMARY KEY); CREATE TABLE rides (fare int REFERENCES fares) PARTITION BY LIST (fare); CREATE TABLE rest PARTITION OF rides DEFAULT
+INSERT INTO fares VALUES (1); INSERT INTO rides VALUES (1)
+ALTER TABLE fares DISABLE TRIGGER ALL
+ALTER TABLE rides DETACH PARTITION rest
+DELETE FROM fares

@@ -9,6 +9,7 @@
 //! the new one's numbers, whenever those are shown without a commit.
 
 use std::cell::{Cell, RefCell};
+use std::mem;
 use std::ops::Range;
 
 use rustc_hash::FxHashMap;
@@ -68,7 +69,7 @@ pub struct Draws {
 struct Draw {
     count: u64,
     last: Option<i64>,
-    /// Where the block ends that the last came from.
+    /// Where the positions begin, after the last, that others may draw.
     end: u64,
     /// A job that draws many keeps its own block, which no other session can then throw away.
     left: Range<u64>,
@@ -161,9 +162,15 @@ impl Run {
     /// skips ahead of its own last number does not mean to go back over what others have drawn since.
     pub fn position_for_setval(&self, sequence: &Sequence, taken: u64, value: i64) -> Option<i64> {
         let Draw { last, end, .. } = self.draws.with(sequence, |own| own.clone());
-        let (latest, _) = sequence.state_after(taken);
-        let is_overtaken = taken > end && sequence.is_before(value, latest) && !sequence.cycles;
-        (is_overtaken && !sequence.is_before(value, last?)).then_some(latest)
+        if sequence.cycles || sequence.is_before(value, last?) {
+            return None;
+        }
+        // Others could draw the rest of a block until this commits, so it is given up.
+        self.draws.with(sequence, |own| own.left = 0..0);
+        let left = self.engine.sequence_blocks().with(sequence, |it| mem::take(&mut it.left));
+        let drawn = if left.end == taken { left.start } else { taken };
+        let (latest, _) = sequence.state_after(drawn);
+        (drawn > end && sequence.is_before(value, latest)).then_some(latest)
     }
 
     /// After a `setval`.
@@ -276,11 +283,11 @@ impl Run {
             }
             let least = if block.was_passed_over { 1 } else { sequence.cache };
             let size = (block.drawn / DRAWN_FOR_EACH_RESERVED).min(LARGEST_BLOCK).max(least);
-            (block.left.next().map(|count| (count, block.left.end)), size)
+            (block.left.next(), size)
         });
         let (count, end) = match (own, shared) {
             (Some(count), _) => return Ok(count),
-            (None, Some(taken)) => taken,
+            (None, Some(count)) => (count, count + 1),
             (None, None) => {
                 let size = size.max(own_size.min(LARGEST_BLOCK));
                 let first = self.txn.reserve(sequence.counter, size).await?;
@@ -290,12 +297,9 @@ impl Run {
                     false if left.is_empty() => {}
                     false => blocks.with(sequence, |block| block.left = left.clone()),
                 }
-                (first, left.end)
+                (first, if own_size > 1 { left.end } else { left.start })
             }
         };
-        // Others may draw the rest of the block until a `setval` commits, so it must not go back there.
-        let end =
-            if self.draws.are_fresh.get() && !is_fresh { count.saturating_add(1) } else { end };
         self.draws.with(sequence, |own| own.end = end);
         Ok(count)
     }

@@ -104,7 +104,29 @@ fn a_setval_that_skips_ahead_does_not_go_back_into_a_cached_block() {
     let node = shop();
     ask(&node, "CREATE SEQUENCE cached CACHE 20");
     let open = open(&node, "SELECT setval('cached', nextval('cached') + 3)");
-    assert_eq!(ask(&node, "SELECT max(nextval('cached')) FROM generate_series(1, 8)"), "9");
+    let mut draw = submit(&node, "SELECT max(nextval('cached')) FROM generate_series(1, 8)");
+    assert!(node.wait_at_most(A_WHILE, &mut draw).is_none());
     node.wait(open.commit()).unwrap();
-    assert_eq!(ask(&node, "SELECT nextval('cached')"), "21");
+    assert_eq!(reply(node.wait(draw)).outcomes[0].rows, [[12.into()]]);
+    assert_eq!(ask(&node, "SELECT nextval('cached')"), "13");
+}
+
+#[test]
+fn a_setval_skips_only_what_others_have_drawn_from_a_cached_block() {
+    let node = shop();
+    ask(&node, "CREATE SEQUENCE cached CACHE 20 MAXVALUE 15");
+    let mut block = open(&node, "SELECT 1");
+    value(&node, &mut block, "SELECT setval('cached', nextval('cached'), false)");
+    node.wait(block.commit()).unwrap();
+    assert_eq!(ask(&node, "SELECT nextval('cached')"), "1");
+
+    let mut block = open(&node, "SELECT 1");
+    let skip = "SELECT setval('cached', n + 3)
+        FROM (SELECT nextval('cached') AS n, pg_sleep(30) OFFSET 0) AS slow";
+    let mut step = Box::pin(node.step(&mut block, skip));
+    assert!(node.wait_at_most(A_WHILE, &mut step).is_none());
+    assert_eq!(ask(&node, "SELECT max(nextval('cached')) FROM generate_series(1, 8)"), "10");
+    assert_eq!(node.wait(step).error, None);
+    node.wait(block.commit()).unwrap();
+    assert_eq!(ask(&node, "SELECT nextval('cached')"), "11");
 }

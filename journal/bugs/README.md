@@ -288,6 +288,7 @@ over a function that writes, and a binary array whose lower bound is not 1, unle
 - [A timeout from `set_config` missed the statements that came with it](clients-a-timeout-from-set-config-comes-late.md)
 - [An argument of `EXECUTE` ignored the timeout](an-argument-of-execute-ignores-the-timeout.md)
 - [Long lists in a change of schema held a node](long-lists-in-a-change-of-schema-hold-a-node.md)
+- [A change to a table of many partitions failed the nodes over](a-change-of-many-partitions-failed-nodes-over.md)
 - [`DISCARD TEMP` failed in a read-only session](clients-discard-temp-fails-when-read-only.md)
 - [`DISCARD ALL` undefined an application's own parameters](clients-discard-all-undefines-parameters.md)
 - [`ON COMMIT DELETE ROWS` left orphans](clients-on-commit-leaves-orphans.md)

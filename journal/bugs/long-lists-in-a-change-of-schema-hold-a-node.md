@@ -27,7 +27,4 @@ An addition to a thread-local counter for each. Not measured. Most of these stat
 
 ## What is left
 
-A change to a table of very many partitions locks a range for each of them and their indexes. The lock table compares each range with all the others, and cannot pause.
-With 1,000 partitions, `CREATE INDEX` held a lone node for over 3 s. On a crowded machine, three nodes failed one another over as a table grew past 650.
-It would take an index of the ranges, which has not been tried.
-`slow-a-change-of-many-partitions-holds-a-node.py` is its case.
+A change to a table of very many partitions locks a range for each of them and their indexes, and cannot pause. That has [its own entry](a-change-of-many-partitions-failed-nodes-over.md).

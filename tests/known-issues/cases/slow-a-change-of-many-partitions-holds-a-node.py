@@ -1,6 +1,6 @@
 """No statement should keep a node from its other clients (promise 6).
 
-Seen: a change to a table of hundreds of partitions locks a range for each, and each range is compared with all the others.
+Seen: a change to a table of a thousand partitions locks a range for each, without a pause.
 """
 from harness import *
 import threading

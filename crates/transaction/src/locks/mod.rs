@@ -13,6 +13,7 @@
 
 mod escrow;
 mod holders;
+mod ranges;
 mod release;
 #[cfg(test)]
 mod tests;
@@ -29,6 +30,7 @@ use crate::Mode;
 use crate::ids::{Age, AttemptId, Key};
 use escrow::Envelope;
 use holders::Holders;
+use ranges::Ranges;
 
 /// Ordered as in a queue.
 #[derive(Clone, Copy, Debug, Eq, Ord, PartialEq, PartialOrd, Deserialize, Serialize)]
@@ -81,7 +83,6 @@ struct Queue {
 struct RangeLock {
     target: Target,
     request: Request,
-    granted: bool,
 }
 
 #[derive(Default)]
@@ -89,15 +90,19 @@ struct Holdings {
     /// The owner of a barrier has been found to wait for it.
     passes_barriers: bool,
     held: SmallVec<[Target; 3]>,
+    /// How many of those are ranges.
+    ranges: usize,
     wanted: Option<Box<(Target, Request)>>,
 }
 
 #[derive(Default)]
 pub(crate) struct LockTable {
     /// Most transactions name their keys, so a request for a range just looks through them all,
-    /// and every request through all the ranges.
+    /// and every request through the ranges of its space.
     keys: FxHashMap<Key, Box<Queue>>,
-    ranges: Vec<RangeLock>,
+    ranges: Ranges,
+    /// Those that are waited for, in the order asked.
+    wanted_ranges: Vec<RangeLock>,
     /// Each holds up younger requests as a waiter does, but is never granted.
     barriers: Vec<(Target, Request)>,
     owners: FxHashMap<AttemptId, Holdings>,
@@ -172,6 +177,8 @@ impl Target {
     }
 
     pub fn contains(&self, key: &Key) -> bool {
+        #[cfg(test)]
+        tests::count_comparison();
         match self {
             Target::Key(own) => own == key,
             Target::Range(range) => (&range.0..&range.1).contains(&key),
@@ -183,6 +190,8 @@ impl Target {
     }
 
     pub fn covers(&self, other: &Target) -> bool {
+        #[cfg(test)]
+        tests::count_comparison();
         match (self, other) {
             (Target::Range(outer), Target::Range(inner)) => {
                 outer.0 <= inner.0 && inner.1 <= outer.1
@@ -234,7 +243,7 @@ impl LockTable {
             }
         }
         let unopposed = queue.is_none()
-            && self.ranges.is_empty()
+            && !self.has_ranges()
             && self.barriers.is_empty()
             && matches!(target, Target::Key(_));
         // A claim is kept with its key, so an escrow lock is taken even under the owner's range.
@@ -253,7 +262,7 @@ impl LockTable {
                 queue.waiters.insert(queue.place_of(owner), request);
             }
             Target::Range(_) => {
-                self.ranges.push(RangeLock { target: target.clone(), request, granted: false });
+                self.wanted_ranges.push(RangeLock { target: target.clone(), request });
             }
         }
         let wanted = &mut self.owners.entry(owner.attempt).or_default().wanted;
@@ -275,10 +284,13 @@ impl LockTable {
         self.conflicting_holders(target, &Request { owner, mode, yields: false }).collect()
     }
 
+    fn has_ranges(&self) -> bool {
+        !self.ranges.is_empty() || !self.wanted_ranges.is_empty()
+    }
+
     fn has_range_over(&self, attempt: AttemptId, target: &Target, mode: LockMode) -> bool {
-        self.ranges.iter().any(|RangeLock { target: range, request, granted }| {
-            *granted
-                && request.owner.attempt == attempt
+        self.ranges.near(target).any(|RangeLock { target: range, request }| {
+            request.owner.attempt == attempt
                 && request.mode.join(mode) == request.mode
                 && range.covers(target)
         })
@@ -293,7 +305,8 @@ impl LockTable {
                 }
             }
             Target::Range(_) => {
-                self.ranges.push(RangeLock { target: target.clone(), request, granted: true });
+                self.ranges.push(RangeLock { target: target.clone(), request });
+                self.owners.entry(request.owner.attempt).or_default().ranges += 1;
             }
         }
         self.owners.entry(request.owner.attempt).or_default().held.push(target);
@@ -318,7 +331,7 @@ impl LockTable {
         let of_keys = self.queues(target).flat_map(|(_, queue)| {
             queue.holders.requests().take_while(|held| held.mode.conflicts_with(request.mode))
         });
-        let ranges = self.ranges.iter().filter(|it| it.granted && it.target.overlaps(target));
+        let ranges = self.ranges.near(target).filter(|it| it.target.overlaps(target));
         let all = ranges.map(|range| &range.request).chain(of_keys);
         all.filter(|held| held.conflicts_with(request)).map(|held| held.owner.attempt)
     }
@@ -332,15 +345,14 @@ impl LockTable {
             older.any(|it| it.holds_up(request)) && !held().any(|mine| mine.contains(key))
         };
         let waits_for_range = |range: &RangeLock| {
-            !range.granted
-                && range.request.holds_up(request)
+            range.request.holds_up(request)
                 && range.target.overlaps(target)
                 && !held().any(|mine| mine.overlaps(&range.target))
         };
         self.conflicting_holders(target, request).next().is_some()
             || self.is_barred(target, request)
             || self.queues(target).any(waits_for_key)
-            || self.ranges.iter().any(waits_for_range)
+            || self.wanted_ranges.iter().any(waits_for_range)
     }
 
     fn is_barred(&self, target: &Target, request: &Request) -> bool {
@@ -375,7 +387,7 @@ impl LockTable {
     /// Whether one that conflicts with a request, and is older, waits for a key. It may be yielding.
     pub fn has_older_waiter(&self, owner: Owner, key: &Key, mode: LockMode) -> bool {
         let of_key = self.keys.get(key).into_iter().flat_map(|queue| &queue.waiters);
-        let ranges = self.ranges.iter().filter(|it| !it.granted && it.target.contains(key));
+        let ranges = self.wanted_ranges.iter().filter(|it| it.target.contains(key));
         let mut all = of_key.chain(ranges.map(|range| &range.request));
         all.any(|it| it.owner < owner && it.mode.conflicts_with(mode))
     }
@@ -404,7 +416,7 @@ impl LockTable {
             let of_keys = self.queues(target).flat_map(|(_, queue)| {
                 queue.waiters.iter().take_while(|it| it.owner < request.owner)
             });
-            let ranges = self.ranges.iter().filter(|it| !it.granted && it.target.overlaps(target));
+            let ranges = self.wanted_ranges.iter().filter(|it| it.target.overlaps(target));
             let all = of_keys.chain(ranges.map(|range| &range.request));
             all.filter(|it| it.holds_up(request)).map(|it| it.owner.attempt)
         })
@@ -415,8 +427,7 @@ impl LockTable {
             Target::Key(key) => Some((target, self.keys[key].mode_of(attempt)?)),
             Target::Range(_) => None,
         });
-        let ranges =
-            self.ranges.iter().filter(move |r| r.granted && r.request.owner.attempt == attempt);
+        let ranges = self.ranges.held_by(attempt);
         keys.chain(ranges.map(|range| (&range.target, range.request.mode)))
     }
 
@@ -434,7 +445,7 @@ impl LockTable {
     /// Those who may write anything in a target, some more than once.
     pub fn writers_of<'a>(&'a self, target: &'a Target) -> impl Iterator<Item = AttemptId> + 'a {
         let of_keys = self.queues(target).flat_map(|(_, queue)| queue.holders.requests());
-        let ranges = self.ranges.iter().filter(|it| it.granted && it.target.overlaps(target));
+        let ranges = self.ranges.near(target).filter(|it| it.target.overlaps(target));
         let all = of_keys.chain(ranges.map(|range| &range.request));
         all.filter(|held| !held.mode.access().is_read()).map(|held| held.owner.attempt)
     }
@@ -452,7 +463,8 @@ impl LockTable {
     }
 
     pub fn range_count(&self, attempt: AttemptId) -> usize {
-        self.ranges.iter().filter(|range| range.request.owner.attempt == attempt).count()
+        let waits = matches!(self.wanted(attempt), Some((Target::Range(_), _)));
+        self.owners.get(&attempt).map_or(0, |holdings| holdings.ranges) + usize::from(waits)
     }
 
     pub fn is_exclusive(&self, attempt: AttemptId, key: &Key) -> bool {

@@ -69,7 +69,7 @@ impl LockTable {
                 queue.waiters[place] = request;
             }
             Target::Range(_) => {
-                let mut waiting = self.ranges.iter_mut().filter(|range| !range.granted);
+                let mut waiting = self.wanted_ranges.iter_mut();
                 let own = waiting.find(|range| range.request.owner == request.owner);
                 own.expect("a waiter is among the ranges").request = request;
             }
@@ -117,7 +117,7 @@ impl LockTable {
                 queue.waiters.remove(queue.place_of(request.owner));
             }
             Target::Range(_) => {
-                self.ranges.retain(|range| range.granted || range.request.owner != request.owner)
+                self.wanted_ranges.retain(|range| range.request.owner != request.owner)
             }
         }
         Some((target, request))
@@ -132,13 +132,11 @@ impl LockTable {
 
     fn unlock(&mut self, attempt: AttemptId, target: Target, hopeful: &mut Vec<Owner>) {
         let Target::Key(key) = target else {
-            let is_it = |range: &super::RangeLock| {
-                range.granted && range.request.owner.attempt == attempt && range.target == target
-            };
-            let place = self.ranges.iter().rposition(is_it).expect("it holds the range");
-            let request = self.ranges.remove(place).request;
+            let request = self.ranges.remove(attempt, &target).expect("it holds the range").request;
+            self.owners.entry(attempt).and_modify(|holdings| holdings.ranges -= 1);
             return self.collect_waiters(&target, &request, hopeful);
         };
+        let has_ranges = self.has_ranges();
         let Entry::Occupied(mut entry) = self.keys.entry(key) else { return };
         let queue = entry.get_mut();
         queue.holders.remove(attempt);
@@ -147,7 +145,7 @@ impl LockTable {
             // Nobody passes an exclusive waiter but those who hold the key, or a range over it.
             let is_barrier = |it: &Request| it.mode == LockMode::Exclusive && !it.yields;
             let barrier = queue.waiters.iter().position(is_barrier);
-            let front = barrier.filter(|_| self.ranges.is_empty()).unwrap_or(usize::MAX);
+            let front = barrier.filter(|_| !has_ranges).unwrap_or(usize::MAX);
             let waiters = queue.waiters.iter().enumerate().filter(|&(place, waiter)| {
                 place <= front || queue.mode_of(waiter.owner.attempt).is_some()
             });
@@ -160,8 +158,7 @@ impl LockTable {
 
     /// Waiters for ranges are few, and are all tried.
     fn grant_all(&mut self, mut hopeful: Vec<Owner>) -> Vec<AttemptId> {
-        let ranges = self.ranges.iter().filter(|range| !range.granted);
-        hopeful.extend(ranges.map(|range| range.request.owner));
+        hopeful.extend(self.wanted_ranges.iter().map(|range| range.request.owner));
         hopeful.sort_unstable();
         let mut granted = Vec::new();
         for Owner { attempt, .. } in hopeful {

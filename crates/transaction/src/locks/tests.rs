@@ -6,6 +6,7 @@
 //!     yield t1                     let others pass t1
 //!     release t1
 
+use std::cell::Cell;
 use std::fmt::Write;
 
 use shardline_replication::Incarnation;
@@ -72,7 +73,7 @@ fn scripts() {
         for attempt in table.owners.keys().copied().collect::<Vec<_>>() {
             table.release(attempt);
         }
-        assert!(table.keys.is_empty() && table.ranges.is_empty(), "{} leaks", path.display());
+        assert!(table.keys.is_empty() && !table.has_ranges(), "{} leaks", path.display());
     }
 }
 
@@ -118,7 +119,7 @@ fn nobody_waits_behind_nobody() {
             }
         }
         (0..OWNERS).for_each(|number| drop(table.release(owner(&format!("t{number}")).attempt)));
-        assert!(table.keys.is_empty() && table.ranges.is_empty(), "seed {seed} leaks");
+        assert!(table.keys.is_empty() && !table.has_ranges(), "seed {seed} leaks");
     }
 }
 
@@ -126,4 +127,74 @@ fn clash(table: &LockTable, one: AttemptId, other: AttemptId) -> bool {
     table.held_by(one).any(|(mine, mode)| {
         table.held_by(other).any(|(theirs, its)| mine.overlaps(theirs) && mode.conflicts_with(its))
     })
+}
+
+thread_local! {
+    static COMPARISONS: Cell<u32> = const { Cell::new(0) };
+}
+
+pub(super) fn count_comparison() {
+    COMPARISONS.set(COMPARISONS.get() + 1);
+}
+
+/// As a change to a table of many partitions locks them, beside a reader of as many others.
+#[test]
+fn a_range_is_not_compared_with_those_of_other_spaces() {
+    const SPACES: u32 = 1000;
+    let (mut table, [changer, reader]) = (LockTable::default(), ["t1", "t2"].map(owner));
+    let spaces = |first| (first..first + SPACES).rev().map(|it| Target::space(Space(it)));
+    let before = COMPARISONS.get();
+    for (changed, read) in spaces(16).zip(spaces(16 + SPACES)) {
+        assert_eq!(table.acquire(reader, read, LockMode::Shared), Grant::Alone);
+        assert_eq!(table.acquire(changer, changed.clone(), LockMode::Shared), Grant::Alone);
+        assert_eq!(table.acquire(changer, changed.clone(), LockMode::Exclusive), Grant::Alone);
+        assert_eq!(table.holders_against(reader, &changed, LockMode::Shared), [changer.attempt]);
+    }
+    assert!(table.held_by(changer.attempt).map(|it| it.0).eq(table.targets_of(changer.attempt)));
+    table.release_after(changer.attempt, 3);
+    assert_eq!(table.range_count(changer.attempt), 3);
+
+    let held = Target::space(Space(15 + SPACES));
+    assert_eq!(table.acquire(reader, held, LockMode::Shared), Grant::Queued);
+    assert_eq!(table.range_count(reader.attempt), SPACES as usize + 1);
+    assert_eq!(table.release(changer.attempt), [reader.attempt]);
+    let comparisons = COMPARISONS.get() - before;
+    assert!(comparisons < 20 * SPACES, "{comparisons} comparisons");
+}
+
+/// With ranges that are empty, inverted, or span spaces.
+#[test]
+fn the_index_of_ranges_finds_what_a_list_would_in_its_order() {
+    for seed in 0..300 {
+        let mut dice = fastrand::Rng::with_seed(seed);
+        let (mut index, mut list) = (Ranges::default(), Vec::<RangeLock>::new());
+        let spaces = [16, 17, 18, u32::MAX].map(Space);
+        for step in 0..100 {
+            let mut end = |space| match dice.choice([&b""[..], b"a", b"b", &[u8::MAX; 65], b"end"])
+            {
+                Some(b"end") => Key::end(space, None),
+                bytes => Key::new(space, bytes.unwrap()),
+            };
+            let ends = spaces.map(|space| (end(space), end(space)));
+            let from = dice.usize(..spaces.len());
+            let to = if dice.f32() < 0.1 { dice.usize(..spaces.len()) } else { from };
+            let range = Target::range(ends[from].0.clone(), ends[to].1.clone());
+            for target in [&range, &Target::Key(range.start().clone())] {
+                let meets =
+                    |it: &&RangeLock| it.target.overlaps(target) || it.target.covers(target);
+                let found = index.near(target).filter(meets).map(|it| it.request.owner);
+                assert!(found.eq(list.iter().filter(meets).map(|it| it.request.owner)), "{seed}");
+            }
+            if !list.is_empty() && dice.f32() < 0.45 {
+                let RangeLock { target, request } = list.remove(dice.usize(..list.len()));
+                assert!(index.remove(request.owner.attempt, &target).is_some(), "{seed}");
+            } else {
+                let owner = owner(&format!("t{step}"));
+                let request = Request { owner, mode: LockMode::Shared, yields: false };
+                index.push(RangeLock { target: range.clone(), request });
+                list.push(RangeLock { target: range, request });
+            }
+            assert_eq!(index.is_empty(), list.is_empty(), "{seed}");
+        }
+    }
 }

@@ -12,7 +12,7 @@ And where dynamic SQL made the call, the earlier fix did not apply: beside inser
 The block is given up, so what has been drawn from it is known. Only that is skipped, whichever statement drew the number.
 
 ## Test
-`a_setval_skips_only_what_others_have_drawn_from_a_cached_block`, in `engine`.
+`a_setval_skips_only_what_others_have_drawn_from_a_cached_block` and `a_setval_in_dynamic_sql_gives_up_a_cached_block_too`, in `engine`.
 
 ## Cost
 See the earlier fix.

@@ -130,3 +130,15 @@ fn a_setval_skips_only_what_others_have_drawn_from_a_cached_block() {
     node.wait(block.commit()).unwrap();
     assert_eq!(ask(&node, "SELECT nextval('cached')"), "11");
 }
+
+#[test]
+fn a_setval_in_dynamic_sql_gives_up_a_cached_block_too() {
+    let node = shop();
+    ask(&node, "CREATE SEQUENCE cached CACHE 20");
+    let skip = "DO $$BEGIN EXECUTE $q$SELECT setval('cached', nextval('cached') + 3)$q$; END$$";
+    let open = open(&node, skip);
+    let mut draw = submit(&node, "SELECT nextval('cached')");
+    assert!(node.wait_at_most(A_WHILE, &mut draw).is_none());
+    node.wait(open.commit()).unwrap();
+    assert_eq!(reply(node.wait(draw)).outcomes[0].rows, [[5.into()]]);
+}

@@ -30,6 +30,17 @@ The same again for 337ed92, which has most of the later fixes too. Kestrel is 11
 | Updates of one row of a published table | tx/s | 16,500 (16,500–18,200) | **13,400** (12,900–14,100) |
 | The same, over 10,000 rows | tx/s | 16,000 (15,700–16,100) | **12,000** (11,800–12,400) |
 
+And for 2df4f4b, on another such VM. Kestrel is 13% slower there, and 16% with `running-balance`.
+
+| Work | | f939824 | 2df4f4b |
+|---|---|---|---|
+| Kestrel, flat out | All tx/s | 123,600 (122,500–136,900) | **107,000** (100,800–116,000) |
+| | Cross-shard p99, ms | 20.5 (20.4–21.6) | **24.3** (24.3–25.9) |
+| The same with `running-balance` | All tx/s | 111,300 (105,800–117,000) | **93,700** (88,000–99,000) |
+| | Cross-shard p99, ms | 30.9 (28.5–33.3) | **41.7** (38.4–42.8) |
+| Updates of one row of a published table | tx/s | 18,500 (18,300–19,400) | **13,800** (13,700–14,400) |
+| The same, over 10,000 rows | tx/s | 17,100 (15,200–17,100) | **11,300** (11,300–12,300) |
+
 **Availability.** After two of a partition's nodes have restarted, recovery also waits for up to six other members. Commits to published tables need partition 0.
 A full backup replica stops inserts at its primary. Expiry goes by the slowest clock. Replacing a function or a type, or revoking a right, gives `40001` to the open
 transactions that have used it. A cluster on one machine syncs twice for each commit. `backup` and `restore` first build the schema, which takes time.

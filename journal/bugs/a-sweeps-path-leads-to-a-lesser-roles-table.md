@@ -14,3 +14,7 @@ A sweep's path is guarded as a `SECURITY DEFINER` function's caller's is. A name
 
 ## Cost
 A trigger that means such an object must qualify its name, or have a `SET search_path` clause, as in 0.2.
+
+## What is left
+A superuser's `SECURITY DEFINER` trigger on a lesser role's table still reaches `books.totals`, since a path that a superuser has stored counts as that function's own.
+A `DELETE` goes there too, as in PostgreSQL, but in 0.2 sweeps ignored the stored path. The case is `a-sweeps-definer-follows-the-stored-path.py`; no fix has been tried.

@@ -102,3 +102,18 @@ INSERT INTO fares VALUES (1); INSERT INTO rides VALUES (1)
 ALTER TABLE fares DISABLE TRIGGER ALL
 ALTER TABLE rides DETACH PARTITION rest
 DELETE FROM fares
+
+-- case a-change-of-type-leaves-a-disabled-key-off
+CREATE TABLE fares (id int PRIMARY KEY); CREATE TABLE rides (fare int REFERENCES fares)
+ALTER TABLE rides DISABLE TRIGGER ALL
+ALTER TABLE rides ALTER COLUMN fare TYPE bigint
+INSERT INTO rides VALUES (1)
+
+-- case a-parents-index-does-not-adopt-a-partitions-key
+CREATE TABLE rides (id int NOT NULL) PARTITION BY LIST (id); CREATE TABLE rest PARTITION OF rides (PRIMARY KEY (id)) DEFAULT
+CREATE UNIQUE INDEX ON rides (id)
+SELECT count(*) FROM pg_index WHERE indrelid = 'rest'::regclass
+
+-- case rows-that-break-two-constraints-name-the-other
+CREATE TABLE passes (id int PRIMARY KEY, days int4range, EXCLUDE USING gist (days WITH &&)); INSERT INTO passes VALUES (1, '[1,5)')
+INSERT INTO passes VALUES (2, '[2,3)'), (1, '[7,9)')

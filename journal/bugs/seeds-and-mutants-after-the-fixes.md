@@ -24,6 +24,14 @@ With the protocols of 7ea9134, seeds 0 to 6,399 pass, [4733](an-old-transaction-
 | 7470011089 | During a drain, a report got `Lost` from a partition whose replicas had just changed. | [Fixed](a-drained-nodes-last-commit-fails-a-report.md) |
 | 7470008646 | The simulator itself panicked, as it ambushed a machine that had no node left. | It now strikes nobody then |
 
+## A third run
+
+70,000 more were run at 14844d3: 10,000 from 580,000,000 into each of the first seven ranges. **None lost a write or gave a wrong answer.**
+
+Seed 5580008219 fails as stuck, and the scenario is at fault. It waits until no branch is in doubt, and then cuts the power of three machines.
+One of them had applied an outcome that its backup did not have yet, so the branch was in doubt again after the failover, and its coordinator's replicas were off too.
+Waiting for them is right. The scenario should first wait for the outcome's acknowledgements; that has not been changed yet.
+
 ## Mutants
 
 They were run between 337ed92 and 7ea9134. All 165 apply. The 9 that `rules.toml` excuses were not run, and the rest build. **150 were caught,** 11 of them only by stalling:

@@ -379,3 +379,46 @@ No plan was run again for a better verdict. The fixes from 30264672 on were not 
   **Once, on this build, the partition was not served for all 41 s after the kill**, and inserts got 40001. That run left no logs. A pause of the primary for 0.8 s, just before the backup is killed, gives the same result on both builds:
   the backup takes over, its new backup is empty, and the partition waits for the killed node. So a needless failover probably came first. It costs the second replica until the rows are copied, and not only open transactions.
 - The checker's load ends on time, and several plans outlasted it. No disk was damaged (27), and the statements of 26 were not tried by hand. The rig and the checker are unchanged since e3612c0; other changed tests were not read.
+
+## 14844d37, after the last fixes of the known issues
+
+An optimised build. Nothing but the rig ran on its 32 cores, which were about 70% idle; the load average was still 29 from earlier work as it began, and then 10 to 13. Nothing was run again.
+
+**Every verdict of the rig held, the waits too, and none is unsure.** That is one seed, and does not clear the waits that 4712106 broke on a crowded machine.
+
+| What was run | Result |
+|---|---|
+| `tests/faults/run -j 3 --seed 33166`: 12 plans, 123 acts, 1,995,857 acknowledged transactions | All 29 verdicts held. The judge noticed its eight lies. |
+| The 247 cases that showed the bugs of f939824 | All pass, 16 of them by refusing with 0A000. |
+| Random concurrent SQL, with audits after each kill (seed 33167), and random changes of schema in open transactions (33168), 30 s each | No panic, XX000, hang or failed audit. |
+| Part of `tests/known-issues/run` | 12 scripts show. Three that need 0.2 could not run, since their builds of it collided; the rest, and the SQL cases, were not reached. `slow-a-change-of-many-partitions-holds-a-node` did **not** show. |
+
+| Verdict | Promises |
+|---|---|
+| **Broken** in the rig's record | None |
+| **Broken** by the [known issues](../README.md#known-issues), whatever the rig found | 27, 31 and 32 (disks or a seal that are put back); 18 and 72 (what 0.2 leaves); 34, 39, 47 and 48 (crowded rows or machines, loss, ordered locks, many partitions); 38 (a loss soon after a needless failover); 41, 43, 49, 50, 54, 59, 71, 73 |
+| **Unsure**, which is no pass | 30, since a block that is rolled back may see rows newer than its catalog, which is known only from the code; 45, which held here, but not in every seed of the simulator |
+| Not judged | 25 and 42, which are tried by hand; 40, 53 and 75, which need a benchmark or real machines; 74 |
+| Held in the rig or in their cases | All the others |
+
+- **34 to 36.** A killed, paused or cut-off machine cost the payments 0.69 s at most, a report 0.76 s, and the ledger 0.88 s. **45.** A move cost 0.58 s. **49 to 52.** A neighbour cost 0.10 s, and the ledger 0.38 s against a control of 0.29 s. A change of the payments' own table cost 0.52 s.
+- **39.** A slow machine cost 1.8 s, and 0.67 s after the fifth second. A lossy link was still costing open blocks 40001 by then.
+- Waits that are not judged: 8.1 s for the ledger while all machines lost 15% of their packets, and 3.1 s for a cut that came as a storm ended.
+- Not run: `make test-upgrade`, `make test-applications`, the simulator, damaged disks (27), and the statements of 26.
+
+### The tests that were changed since e3612c0
+
+Read by someone who wrote none of them. No limit, timing, load or seed of the rig, the checker or the simulator's suites changed. Each of the 17 known-issue files that were deleted went with a fix and new tests.
+
+| Change | Judgement |
+|---|---|
+| `lasting_retransmissions_…` (8d6ece86, 0d9f9ab0) | **Weaker than as first written** in 051e9292, where a burst of loss left a node healthy. It is now marginal for 3.9 s, a recorded cost. 0d9f9ab0 is stricter than 8d6ece86: each state is exact, and recovery is due sooner. "Never degraded" stands throughout. |
+| `a_setval_that_skips_ahead_does_not_go_back_into_a_cached_block` (97f016fa) | As strict: no number is given twice, and the exact numbers leave no gap. It now requires others to wait for the `setval`, a recorded cost. A draw before the `setval` has a new test. |
+| `equal_sets_beside_…_are_refused` (cef896da) | As strict. The three forms that are no longer refused have exact rows in `volatile_keys.slt`. |
+| `slow-a-change-of-many-partitions-holds-a-node` (f6eb604f) | **Narrower.** The limit is the same, but it no longer tries `CREATE INDEX`, which since 23182f86 holds a node longer than new partitions do. It also ignores errors, so it could pass with no partition made. Its passing would not show that the issue is gone. |
+| `a-lone-log-loses-its-tail-and-its-seal` (0f5cdb5c) | The same verdict, for the fault that is left. The deleted seal is now in `a_lost_seal_is_damage_until_it_is_waived`. |
+| `protocol/timeout_by_function.txt` (e356262f) | **Weaker.** Two exchanges no longer expect the row that PostgreSQL sends before 57014. The file and [the journal](bugs/clients-a-timeout-from-set-config-comes-late.md#cost) say so; the README does not. |
+| `a_scan_of_what_has_committed_…` (29a0ae86) | One half is reversed on purpose, since passing over an open block was the bug. It also checks that no writer waits. |
+| `an_entry_that_the_previous_release_left_behind_leads_to_no_row` (efd0ba4b) | Stricter: the right rows, in place of a needless 23505. |
+| `hot_rows.rs`, the lock table's checks for leaks, the model of cuts, and two mutants of the schema | As strict. Two new mutants, `last-stamp` and `step-redefinition-prepared`, are listed as surviving. |
+| The other known-issue cases, and `put_back_snapshot` | Narrowed to what their fixes left, or adapted to the manifest, with the same verdicts. |

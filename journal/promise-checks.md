@@ -382,7 +382,7 @@ No plan was run again for a better verdict. The fixes from 30264672 on were not 
 
 ## 14844d37, after the last fixes of the known issues
 
-An optimised build. Nothing but the rig ran on its 32 cores, which were about 70% idle; the load average was still 29 from earlier work as it began, and then 10 to 13. Nothing was run again.
+An optimised build. Beside the rig, probably twelve unloaded nodes of an earlier run were up. Its 32 cores were about 70% idle; the load average was still 29 from earlier work as it began, and then 10 to 13. Nothing was run again.
 
 **Every verdict of the rig held, the waits too, and none is unsure.** That is one seed, and does not clear the waits that 4712106 broke on a crowded machine.
 

@@ -28,9 +28,7 @@ With the protocols of 7ea9134, seeds 0 to 6,399 pass, [4733](an-old-transaction-
 
 70,000 more were run at 14844d3: 10,000 from 580,000,000 into each of the first seven ranges. **None lost a write or gave a wrong answer.**
 
-Seed 5580008219 fails as stuck, and the scenario is at fault. It waits until no branch is in doubt, and then cuts the power of three machines.
-One of them had applied an outcome that its backup did not have yet, so the branch was in doubt again after the failover, and its coordinator's replicas were off too.
-Waiting for them is right. The scenario should first wait for the outcome's acknowledgements; that has not been changed yet.
+Seed 5580008219 failed as stuck, and [the scenario was at fault](a-scenario-cuts-the-power-before-an-outcome-is-durable.md).
 
 ## Mutants
 

@@ -242,3 +242,9 @@ fn a_paused_leader_of_cuts_costs_no_second_and_a_move_no_block() {
 fn a_move_does_not_keep_a_node_in_one_turn() {
     assert_eq!(Campaign::run(8_770_001_423..8_770_001_424, 1, |_| false).failures, []);
 }
+
+/// See `journal/bugs/a-scenario-cuts-the-power-before-an-outcome-is-durable.md`.
+#[test]
+fn the_only_witness_is_not_left_with_a_branch_in_doubt() {
+    assert_eq!(Campaign::run(5_580_008_219..5_580_008_220, 1, |_| false).failures, []);
+}

@@ -97,6 +97,8 @@ impl Scenario {
             // Other partitions will stall, and could leave locks in doubt in this one.
             self.workload.closed.set(true);
             self.wait_out(PATIENCE, unfinished_business).await?;
+            // An outcome is logged lazily, and reaches the backup no later than the next commit.
+            self.sign(PartitionId::SYSTEM).await?;
             // The onlookers may all be among those that are away.
             for host in self.hosts_but(&[one, other, returns_late.expect("there are others")]) {
                 self.world().stop(host, Death::PowerLoss);

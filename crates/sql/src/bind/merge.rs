@@ -96,6 +96,7 @@ impl Binder<'_> {
                 Ok(())
             })?;
         }
+        self.share_assigned_columns(target, &mut writes);
         cases.push(Expr::NULL);
         let exprs = (0..choice).map(Expr::Column).chain([Expr::Apply(Op::Case, cases)]);
         let joined = joined.project(exprs.collect());
@@ -128,6 +129,26 @@ impl Binder<'_> {
             plan = row_by_row(slot, plan.inputs.remove(0), plan.inputs.remove(0));
         }
         Ok(Rows { plan: around.around(plan), columns: Vec::new() })
+    }
+
+    /// As in PostgreSQL, a trigger with `UPDATE OF` fires for every updated row if any clause assigns
+    /// one of its columns. So each clause sets to themselves the columns that only others assign.
+    fn share_assigned_columns(&self, target: &Target, writes: &mut [(Plan, Write)]) {
+        let schema = &self.database.schema;
+        let triggers = schema.triggers.values().filter(|it| !it.columns.is_empty());
+        let mut tables = triggers.filter_map(|it| schema.tables.get(&it.relation));
+        if !tables.any(|table| schema.ancestry(table).any(|it| it.id == target.id)) {
+            return;
+        }
+        let assignments = writes.iter().flat_map(|(_, write)| &write.assignments);
+        let columns = Vec::from_iter(assignments.map(|(column, _)| *column));
+        for (_, write) in writes.iter_mut().filter(|(_, write)| write.action == Action::Update) {
+            for &column in &columns {
+                if !write.assigns_any(&[column]) {
+                    write.assignments.push((column, Expr::Column(column)));
+                }
+            }
+        }
     }
 
     /// `None` for `DO NOTHING`.

@@ -133,7 +133,11 @@ impl Run {
         // A partitioned child is acted on as a whole, which fires only its own statement triggers.
         let keys = database.schema.references_to(parent.table.id).map(|(_, key)| key);
         let keys = keys.filter(|key| self.enforces(&parent.table, KeyEnd::Parent(key.id)));
-        for key in keys.filter(|key| !database.schema.inherited.contains_key(&key.id)) {
+        let mut keys =
+            Vec::from_iter(keys.filter(|key| !database.schema.inherited.contains_key(&key.id)));
+        // As in PostgreSQL, the oldest key acts first, whichever table is older.
+        keys.sort_unstable_by_key(|key| key.id);
+        for key in keys {
             let key_of =
                 |row: &[Value]| Row::from_iter(key.parent_columns.iter().map(|&c| row[c].clone()));
             let keys = changes

@@ -224,7 +224,8 @@ impl<'a> Frame<'a> {
             (Op::IsDistinct, [left, right]) => (left != right).into(),
             (Op::NullIf, [left, right]) if left == right => Value::Null,
             (Op::NullIf, [left, _]) => left.clone(),
-            (Op::Greatest, _) => known().max().cloned().unwrap_or(Value::Null),
+            // The first of equal values wins, as 0.00 does over a later 0. `max` takes the last.
+            (Op::Greatest, _) => known().rev().max().cloned().unwrap_or(Value::Null),
             (Op::Least, _) => known().min().cloned().unwrap_or(Value::Null),
             (Op::Array, _) => Value::Array(values.into()),
             (Op::Element, [array, position]) => {

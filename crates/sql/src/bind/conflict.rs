@@ -11,7 +11,7 @@ use super::target::Target;
 use super::{Binder, Typed};
 use crate::bail;
 use crate::catalog::{Index, IndexKind, Relation};
-use crate::plan::{Action, Expr, Plan, Scan, Write};
+use crate::plan::{Action, Comparison, Expr, Op, Plan, Scan, Write};
 
 impl Binder<'_> {
     pub(super) fn on_conflict(
@@ -116,6 +116,7 @@ impl Binder<'_> {
         }
         let known = self.conditions("index predicates", target.where_clause())?;
         let known = known.into_iter().map(|it| self.inline(it)).collect::<Result<Vec<_>>>()?;
+        let known = Vec::from_iter(known.into_iter().map(as_plain_test));
         let relation = self.database.relation(table.id)?;
         let is_meant = |index: &Index| {
             let (columns, condition) = table.index_parts(index);
@@ -123,7 +124,7 @@ impl Binder<'_> {
             let needed = condition.map(|column| relation.predicate(column)).unwrap_or_default();
             own.iter().all(|element| elements.contains(element))
                 && elements.iter().all(|element| own.contains(element))
-                && needed.iter().all(|condition| known.contains(condition))
+                && needed.into_iter().all(|condition| known.contains(&as_plain_test(condition)))
         };
         indexes.retain(|&index| table.indexes[index].is_valid && is_meant(&table.indexes[index]));
         if indexes.is_empty() {
@@ -133,5 +134,20 @@ impl Binder<'_> {
             );
         }
         Ok(())
+    }
+}
+
+/// `x = true` is the same predicate as `x`, and `x = false` as `NOT x`.
+fn as_plain_test(condition: Expr) -> Expr {
+    let Expr::Apply(Op::Compare(comparison), sides) = &condition else { return condition };
+    match (comparison, &sides[..]) {
+        (
+            Comparison::Equal | Comparison::NotEqual,
+            [test, Expr::Constant(Value::Bool(truth))] | [Expr::Constant(Value::Bool(truth)), test],
+        ) => match *truth == (*comparison == Comparison::Equal) {
+            true => test.clone(),
+            false => test.clone().negated(),
+        },
+        _ => condition,
     }
 }

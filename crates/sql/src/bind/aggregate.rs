@@ -2,7 +2,7 @@
 
 use pg_raw_parse::Node;
 use pg_raw_parse::nodes::FuncCall;
-use shardline_value::{Result, is_function};
+use shardline_value::{Result, Type, is_function};
 
 use super::scope::Level;
 use super::select::sort_key;
@@ -94,7 +94,14 @@ impl Binder<'_> {
             refuse!("this use of {name} as an ordered-set aggregate");
         }
         let mut values = vec![self.aggregate("array_agg", call)?];
-        values.extend(self.expressions(call.args())?);
+        for fraction in self.expressions(call.args())? {
+            // A parameter or a literal without a type is one fraction, unless it spells an array.
+            let is_array = matches!(&fraction.expr, Expr::Constant(it) if it.as_str().is_some_and(|it| it.contains('{')));
+            values.push(match fraction.ty == Type::UNKNOWN && !is_array {
+                true => Typed::new(self.require(fraction, Type::FLOAT8, name)?, Type::FLOAT8),
+                false => fraction,
+            });
+        }
         self.scalar_function(&function, values)
     }
 

@@ -272,6 +272,7 @@ over a function that writes, and a binary array whose lower bound is not 1, unle
 - [`GREATEST` took the last of equal values](sql-greatest-takes-the-last-of-equals.md)
 - [`ON CONFLICT` missed an index whose predicate was spelled otherwise](sql-an-upsert-misses-a-boolean-predicate.md)
 - [A percentile's parameter was taken for an array](sql-a-percentiles-parameter-is-an-array.md)
+- [Some rare writes get needless errors from keys (open)](sql-needless-errors-of-keys.md)
 - [Foreign keys acted before every AFTER trigger](sql-foreign-keys-act-before-every-trigger.md)
 - [Two readers of one WITH query saw different rows](sql-two-readers-of-a-with-query-disagree.md)
 - [A cursor's volatile function missed a write between two fetches](sql-a-cursor-reads-ahead-of-a-write.md)

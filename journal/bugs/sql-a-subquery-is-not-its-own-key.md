@@ -21,7 +21,6 @@ A query that groups or sorts compares its subqueries with their variables renumb
 
 Such a query's subqueries are copied once as they are bound. One that sorts first by a subquery keeps its literals, and so shares no plan with its like.
 
-## Still open
+## Later
 
-A volatile subquery that is selected twice, and grouped by once, still gives 42803. PostgreSQL runs the second anew for some row of each group, and its values changed with `enable_hashagg`.
-To use the key's value would silently spare a call. The case is `a-volatile-subquery-is-not-grouped-by-its-twin`.
+A volatile subquery that was selected twice, and grouped by once, still gave 42803. It [now runs again for each group](sql-equal-terms-and-the-order-of-calls.md).

@@ -23,6 +23,8 @@ See [`volatile-calls.sql`](../../tests/known-issues/cases/volatile-calls.sql). N
   `generate_series(1, 2) + 0`.
 - A cursor whose calls cannot wait for their rows, as under `UNION` or `OFFSET`, draws early. It would take plans that can be suspended anywhere.
   Refusing it would break queries that only want distinct numbers.
+  For `UNION ALL` it was built and undone. Each arm was cut, the sources' rows were tagged with their arm, and the numbers were PostgreSQL's.
+  But the cursor then met the refusals of a suspended one: a fetch after `SET TIME ZONE`, which works, got `0A000`.
 
 ## Test
 

@@ -37,6 +37,4 @@ A statement that keeps its literals shares no plan with its like. A condition on
 
 ## Still open
 
-PostgreSQL shares a few more calls, which are made here as often as they are written: equal arms of an `OR` in a condition, and twin window calls if one is sorted by.
-It also shows the first of two sorted twin sets in both columns, if a draw stands beside them. Volatile arguments of two window calls are worked out a column at a time, not a row at a time.
-`equal-arms-of-an-or-are-both-called` in [`volatile-calls.sql`](../../tests/known-issues/cases/volatile-calls.sql) shows the first. No fix has been tried for these.
+Equal arms of an `OR`, and the order of calls, [were mended later](sql-equal-terms-and-the-order-of-calls.md). What is left is listed there.

@@ -11,11 +11,6 @@ SELECT nextval('s')
 CREATE SEQUENCE s; CREATE TABLE t (a int); INSERT INTO t VALUES (1), (2)
 SELECT nextval('s'), generate_series(1, 2) FROM t LIMIT 4
 
--- case equal-arms-of-an-or-are-both-called
-CREATE SEQUENCE s; CREATE FUNCTION f() RETURNS bigint RETURN nextval('s')
-SELECT n FROM generate_series(1, 2) n WHERE f() = 0 OR f() = 0
-SELECT nextval('s')
-
--- case a-volatile-subquery-is-not-grouped-by-its-twin
-CREATE FUNCTION f(n int) RETURNS int LANGUAGE plpgsql AS 'BEGIN RETURN n; END'
-SELECT (SELECT f(n)), (SELECT f(n)) FROM generate_series(1, 2) n GROUP BY 1
+-- case twin-window-calls-are-both-made-though-one-is-sorted-by
+CREATE SEQUENCE s
+SELECT sum(nextval('s')) OVER (), sum(nextval('s')) OVER () FROM generate_series(1, 2) ORDER BY 1

@@ -1,12 +1,14 @@
 //! `GROUP BY`: expressions that were bound over a query's rows are rewritten to be over its groups.
 
-use shardline_value::Result;
+use shardline_value::{Result, Type};
 
-use super::Binder;
+use super::factor::are_twins;
 use super::scope::Name;
+use super::select::position_in;
+use super::{Binder, Typed};
 use crate::bail;
 use crate::catalog::{Object, Table};
-use crate::plan::{Aggregation, Expr, Op, Operator, Plan, Stage};
+use crate::plan::{AggregateCall, Aggregation, Expr, Op, Operator, Plan, Stage};
 
 pub fn has_aggregate(expr: &Expr) -> bool {
     expr.contains(&|expr| matches!(expr, Expr::Apply(Op::Aggregate(_) | Op::Grouping, _)))
@@ -31,6 +33,34 @@ impl Binder<'_> {
             }
         }
     }
+
+    /// A volatile subquery that is written like a key is not that key. As in PostgreSQL, it runs
+    /// again, for the first row of each group.
+    pub(super) fn give_twins_a_row(&mut self, expr: &mut Expr, keys: &[Expr]) -> Result<()> {
+        if !expr.is_volatile() || keys.contains(expr) {
+            return Ok(());
+        }
+        if keys.iter().any(|key| are_twins(key, expr)) {
+            // Values of any type are gathered alike.
+            let any = vec![Typed::new(Expr::NULL, Type::TEXT)];
+            let (aggregate, ..) = self.built_in_aggregate("array_agg", any)?;
+            let (arguments, order) = (0..1, Vec::new());
+            let call =
+                AggregateCall { aggregate, arguments, filter: None, is_distinct: false, order };
+            expr.visit_mut(&mut |part| {
+                if part.as_column().is_some() && !keys.contains(part) {
+                    let all =
+                        Expr::Apply(Op::Aggregate(Box::new(call.clone())), vec![part.clone()]);
+                    *part = Expr::Apply(Op::Element, vec![all, Expr::constant(1)]);
+                }
+            });
+        } else if let Expr::Apply(op, arguments) = expr
+            && !matches!(op, Op::Aggregate(_) | Op::Grouping)
+        {
+            arguments.iter_mut().try_for_each(|it| self.give_twins_a_row(it, keys))?;
+        }
+        Ok(())
+    }
 }
 
 fn is_ungrouped(expr: &Expr, column: &Expr, keys: &[Expr]) -> bool {
@@ -48,6 +78,14 @@ pub fn group(
     exprs: Vec<&mut Expr>,
     names: &[Name],
 ) -> Result<Plan> {
+    // Calls are made in the order of the select list, not that of the keys.
+    let mut calling = Vec::new();
+    for expr in exprs.iter().map(|it| &**it).chain(&keys) {
+        if expr.is_volatile() && keys.contains(expr) {
+            position_in(&mut calling, expr.clone());
+        }
+    }
+    let are_in_order = keys.iter().filter(|it| it.is_volatile()).eq(&calling);
     let mut aggregates = Vec::new();
     exprs.into_iter().try_for_each(|expr| regroup(expr, &keys, &mut aggregates, names))?;
 
@@ -64,12 +102,11 @@ pub fn group(
     }
     // As in PostgreSQL, a volatile key is not worked out again within an aggregate.
     let is_subquery = |it: &Expr| matches!(it, Expr::Apply(Op::Subquery(_), _));
-    let is_shared = |key: &&Expr| {
-        key.is_volatile()
-            && !key.contains(&is_subquery)
-            && inputs[groups..].iter().any(|it| it.contains(&|part| part == *key))
+    let is_shared = |key: &Expr| {
+        !key.contains(&is_subquery)
+            && inputs[groups..].iter().any(|it| it.contains(&|part| part == key))
     };
-    let shared = Vec::from_iter(inputs[..groups].iter().filter(is_shared).cloned());
+    let shared = Vec::from_iter(calling.into_iter().filter(|it| !are_in_order || is_shared(it)));
     let columns = Vec::from_iter(shared.iter().zip(input.width..));
     inputs.iter_mut().for_each(|it| it.replace_all(&columns));
     let row = (0..input.width).map(Expr::Column).chain(shared).collect();

@@ -9,6 +9,7 @@ mod conflict;
 mod definition;
 mod expiry;
 mod expression;
+mod factor;
 mod from;
 mod grouping;
 mod grouping_sets;
@@ -449,7 +450,8 @@ impl<'a> Binder<'a> {
     fn conditions(&mut self, clause: &'static str, node: Node) -> Result<Vec<Expr>> {
         let Some(node) = tree::present(node) else { return Ok(Vec::new()) };
         let condition = self.in_clause(clause, node)?;
-        Ok(self.require(condition, Type::BOOL, clause)?.into_conjuncts())
+        let condition = self.require(condition, Type::BOOL, clause)?;
+        Ok(if clause == "FILTER" { condition } else { self.factored(condition) }.into_conjuncts())
     }
 
     /// Points an error at the parser's byte offset, unless it already points somewhere.

@@ -11,7 +11,7 @@ use super::grouping_sets::{add_groupings, by_sets};
 use super::recheck::may_be_suspended;
 use super::scope::Name;
 use super::sets::{has_set, is_bare_set};
-use super::window::{compute_windows, has_window, rank_by};
+use super::window::{has_window, rank_by};
 use super::{Binder, Rows, Typed};
 use crate::catalog::Binding;
 use crate::parse::tree;
@@ -126,7 +126,7 @@ impl Binder<'_> {
             let condition = self.expression(node)?;
             self.require(condition, Type::BOOL, "HAVING")
         });
-        let mut having = having.transpose()?;
+        let mut having = having.transpose()?.map(|it| self.factored(it));
         let is_grouped = !select.group_clause().is_empty() || having.is_some();
         // A key that repeats a target is that target, and must not become a second volatile call.
         let repeats = Vec::from_iter(arrangement.exprs.iter_mut().map(|key| {
@@ -162,6 +162,7 @@ impl Binder<'_> {
             if let [only] = &mut sets[..] {
                 self.add_determined(&mut keys, &all);
                 only.extend(count..keys.len());
+                all.iter_mut().try_for_each(|it| self.give_twins_a_row(it, &keys))?;
             }
             add_groupings(&mut keys, &all);
             plan = group(plan, keys.clone(), all, &self.level().names)?;
@@ -179,7 +180,7 @@ impl Binder<'_> {
         let pinned = self.outputs_to_pin(&targets, &arrangement);
         let exprs = targets.iter_mut().map(|(_, value)| &mut value.expr);
         let own_keys = arrangement.exprs.iter_mut().zip(&repeats).filter(|it| it.1.is_none());
-        plan = compute_windows(plan, exprs.chain(own_keys.map(|it| it.0)));
+        plan = self.compute_windows(plan, exprs.chain(own_keys.map(|it| it.0)));
         repeat(&mut arrangement.exprs, &targets);
 
         self.check_calls_beside_sets(&targets)?;
@@ -700,6 +701,12 @@ impl Binder<'_> {
         self.declared = targets.iter().map(|(_, value)| value.declared()).collect();
         let Arrangement { mut order, distinct_on, tie, exprs } = arrangement;
         let mut row: Vec<Expr> = (0..plan.width).map(Expr::Column).collect();
+        // Calls are made in the order of the select list, not that of the keys.
+        for (_, it) in targets.iter().filter(|(_, it)| it.expr.is_volatile()) {
+            if exprs.contains(&it.expr) {
+                position_in(&mut row, it.expr.clone());
+            }
+        }
         let positions: Vec<_> = exprs.into_iter().map(|expr| position_in(&mut row, expr)).collect();
         order.keys.iter_mut().for_each(|key| key.column = positions[key.column]);
         let columns =
@@ -718,7 +725,7 @@ impl Binder<'_> {
         plan = plan.project(row);
         if !tie.is_empty() {
             let mut rank = rank_by(&order.keys);
-            plan = compute_windows(plan, [&mut rank].into_iter());
+            plan = self.compute_windows(plan, [&mut rank].into_iter());
             plan =
                 plan.filter(tie.into_iter().map(|it| it.with_columns(|_| rank.clone())).collect());
         }

@@ -289,35 +289,81 @@ fn share_volatile_keys(plan: Plan, exprs: &mut [&mut Expr]) -> Plan {
     plan.project((0..width).map(Expr::Column).chain(keys).collect())
 }
 
-/// Adds a column for each window call in `exprs`, and makes them refer to it.
-pub fn compute_windows<'e>(mut plan: Plan, exprs: impl Iterator<Item = &'e mut Expr>) -> Plan {
-    let mut exprs = Vec::from_iter(exprs);
-    plan = share_volatile_keys(plan, &mut exprs);
-    let (width, mut calls) = (plan.width, Vec::new());
-    for expr in exprs {
-        expr.visit_mut(&mut |expr| {
-            if matches!(expr, Expr::Apply(Op::Window(_), _)) {
-                // Equal calls share their work, unless that would spare a volatile one.
-                let known = calls.iter().position(|it: &Expr| it == expr && !it.is_volatile());
-                let column = Expr::Column(width + known.unwrap_or(calls.len()));
-                let call = std::mem::replace(expr, column);
-                calls.extend(known.is_none().then_some(call));
-            }
-        });
-    }
-    for call in calls {
-        let Expr::Apply(Op::Window(call), inputs) = call else { continue };
-        let ((window, mut keys), kept) = (*call, plan.width);
-        plan = plan.project((0..kept).map(Expr::Column).chain(inputs).collect());
-        if !keys.is_empty() {
-            keys.iter_mut().for_each(|key| key.column += kept);
-            let order = Order { keys, count: Expr::NULL, offset: Expr::NULL, is_partial: false };
-            plan = plan.then(Operator::Order(Box::new(order)));
+impl Binder<'_> {
+    /// As in PostgreSQL, volatile arguments are worked out a row at a time, in the order of their window.
+    /// Those of different windows are left to each call.
+    fn order_volatile_arguments(&self, mut plan: Plan, calls: &mut [Expr]) -> Plan {
+        let mut volatile = Vec::new();
+        for call in
+            calls.iter_mut().filter(|it| it.is_volatile() && !self.has_only_stable_calls(it))
+        {
+            let Expr::Apply(Op::Window(call), inputs) = call else { continue };
+            let key = |it: &SortKey| (inputs[it.column].clone(), SortKey { column: 0, ..*it });
+            volatile.push((Vec::from_iter(call.1.iter().map(key)), inputs));
         }
-        let added = plan.width;
-        plan = plan
-            .window(window.shifted(kept))
-            .project((0..kept).chain([added]).map(Expr::Column).collect());
+        if volatile.is_empty() || volatile.iter().any(|it| it.0 != volatile[0].0) {
+            return plan;
+        }
+        let mut row = Vec::from_iter((0..plan.width).map(Expr::Column));
+        let key = |(expr, key): &(Expr, SortKey)| SortKey {
+            column: position_in(&mut row, expr.clone()),
+            ..*key
+        };
+        let keys = Vec::from_iter(volatile[0].0.iter().map(key));
+        let width = plan.width;
+        if !keys.is_empty() {
+            let order = Order { keys, count: Expr::NULL, offset: Expr::NULL, is_partial: false };
+            plan = plan.project(row).then(Operator::Order(Box::new(order)));
+        }
+        let mut row = Vec::from_iter((0..width).map(Expr::Column));
+        for input in volatile.into_iter().flat_map(|it| it.1) {
+            row.push(std::mem::replace(input, Expr::Column(row.len())));
+        }
+        plan.project(row)
     }
-    plan
+
+    /// Adds a column for each window call in `exprs`, and makes them refer to it.
+    pub(super) fn compute_windows<'e>(
+        &self,
+        mut plan: Plan,
+        exprs: impl Iterator<Item = &'e mut Expr>,
+    ) -> Plan {
+        let mut exprs = Vec::from_iter(exprs);
+        plan = share_volatile_keys(plan, &mut exprs);
+        let (width, mut calls) = (plan.width, Vec::new());
+        for expr in exprs {
+            expr.visit_mut(&mut |expr| {
+                if matches!(expr, Expr::Apply(Op::Window(_), _)) {
+                    // Equal calls share their work, unless that would spare a volatile one.
+                    let known = calls.iter().position(|it: &Expr| it == expr && !it.is_volatile());
+                    let column = Expr::Column(width + known.unwrap_or(calls.len()));
+                    let call = std::mem::replace(expr, column);
+                    calls.extend(known.is_none().then_some(call));
+                }
+            });
+        }
+        plan = self.order_volatile_arguments(plan, &mut calls);
+        let (arguments, count) = (plan.width - width, calls.len());
+        for call in calls {
+            let Expr::Apply(Op::Window(call), inputs) = call else { continue };
+            let ((window, mut keys), kept) = (*call, plan.width);
+            plan = plan.project((0..kept).map(Expr::Column).chain(inputs).collect());
+            if !keys.is_empty() {
+                keys.iter_mut().for_each(|key| key.column += kept);
+                let order =
+                    Order { keys, count: Expr::NULL, offset: Expr::NULL, is_partial: false };
+                plan = plan.then(Operator::Order(Box::new(order)));
+            }
+            let added = plan.width;
+            plan = plan
+                .window(window.shifted(kept))
+                .project((0..kept).chain([added]).map(Expr::Column).collect());
+        }
+        if arguments == 0 {
+            return plan;
+        }
+        plan.project(
+            (0..width).chain((width + arguments..).take(count)).map(Expr::Column).collect(),
+        )
+    }
 }

@@ -16,6 +16,7 @@ const LONGEST_TEXT: usize = 4096;
 const VERBS: &[&str] = &["select", "insert", "update", "delete", "merge", "call", "with"];
 const BEFORE_A_VALUE: &[&str] =
     &["(", ",", "=", "<", ">", "<=", ">=", "<>", "!=", "+", "-", "*", "/", "and", "between"];
+const BEFORE_A_TERM: &[&str] = &["where", "on", "having", "and", "or"];
 const NEED_LITERALS: &[&str] =
     &["group", "distinct", "union", "intersect", "except", "preceding", "following"];
 const SIZED_TYPES: &[&str] = &[
@@ -50,8 +51,18 @@ pub fn lift_literals(text: &str) -> Option<Lifted> {
     let (mut is_ordering, mut is_naming) = (false, false);
     // Where the last call began, and whether a call with a literal is written twice.
     let (mut call, mut has_twins) = (None, false);
+    // The same for a term of a condition, once it has a call.
+    let (mut term, mut has_call, mut has_twin_terms) = (0, false, false);
     while let Some(mut token) = tokens.next() {
         let start = token.start;
+        if previous.is_any(BEFORE_A_TERM) || previous.is("(") && previous.start == term {
+            (term, has_call) = (start, false);
+        }
+        has_call |= token.is("(")
+            && previous.kind == Kind::Word
+            && previous.start >= term
+            && term > 0
+            && !previous.is("in");
         match token.kind {
             Kind::Parameter => return None,
             // `SELECT ... INTO` is DDL, which has no parameters.
@@ -61,6 +72,8 @@ pub fn lift_literals(text: &str) -> Option<Lifted> {
             Kind::Word if token.is_any(NEED_LITERALS) => {
                 return None;
             }
+            // A volatile term is tested once if all the arms of an `OR` have it.
+            Kind::Word if has_twin_terms && token.is("or") => return None,
             Kind::Word => {
                 is_ordering |= token.is("order");
                 // A volatile call runs once if it is both selected and sorted by.
@@ -88,6 +101,8 @@ pub fn lift_literals(text: &str) -> Option<Lifted> {
                     has_twins |= call
                         .take()
                         .is_some_and(|from| text[token.end()..].contains(&text[from..token.end()]));
+                    has_twin_terms |= std::mem::take(&mut has_call)
+                        && text[token.end()..].contains(&text[term..token.end()]);
                     lifted.values.push(value);
                     lifted.types.push(ty);
                     // Unlike a quote, a parameter would become part of a word that it touches.

@@ -417,7 +417,7 @@ Read by someone who wrote none of them. No limit, timing, load or seed of the ri
 | `equal_sets_beside_…_are_refused` (cef896da) | As strict. The three forms that are no longer refused have exact rows in `volatile_keys.slt`. |
 | `slow-a-change-of-many-partitions-holds-a-node` (f6eb604f) | **Narrower.** The limit is the same, but it no longer tries `CREATE INDEX`, which since 23182f86 holds a node longer than new partitions do. It also ignores errors, so it could pass with no partition made. Its passing would not show that the issue is gone. |
 | `a-lone-log-loses-its-tail-and-its-seal` (0f5cdb5c) | The same verdict, for the fault that is left. The deleted seal is now in `a_lost_seal_is_damage_until_it_is_waived`. |
-| `protocol/timeout_by_function.txt` (e356262f) | **Weaker.** Two exchanges no longer expect the row that PostgreSQL sends before 57014. The file and [the journal](bugs/clients-a-timeout-from-set-config-comes-late.md#cost) say so; the README does not. |
+| `protocol/timeout_by_function.txt` (e356262f) | **Weaker.** Two exchanges no longer expect the row that PostgreSQL sends before 57014. The file and [the journal](bugs/clients-a-timeout-from-set-config-comes-late.md#cost) said so; the README did not. Both rows [are expected again](bugs/clients-a-functions-timeout-misses-its-batch.md). |
 | `a_scan_of_what_has_committed_…` (29a0ae86) | One half is reversed on purpose, since passing over an open block was the bug. It also checks that no writer waits. |
 | `an_entry_that_the_previous_release_left_behind_leads_to_no_row` (efd0ba4b) | Stricter: the right rows, in place of a needless 23505. |
 | `hot_rows.rs`, the lock table's checks for leaks, the model of cuts, and two mutants of the schema | As strict. Two new mutants, `last-stamp` and `step-redefinition-prepared`, are listed as surviving. |

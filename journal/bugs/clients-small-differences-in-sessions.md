@@ -37,7 +37,9 @@ These are in `tests/known-issues/cases`, in `session-differences.sql`.
 - **Execute of the unnamed portal after a simple query has failed** gets `34000`, since that query has closed it. PostgreSQL leaves the query's own dead portal
   under that name, and gives `25P02` or `55000`. Both refuse it and leave the block failed, so this has no case.
 - **`VACUUM` is accepted in a block, or beside other statements.** PostgreSQL gives `25001`, since its own must commit as it goes. Here it does nothing, so that error would only fail scripts that work.
+  That check was tried, and undone for this reason.
 - **`AND CHAIN` after a failed block keeps `READ ONLY`.** PostgreSQL 15 has forgotten the modes of `BEGIN` by then, though it documents that they are kept.
   To copy that would let a transaction write whose client had asked for one that cannot.
+  It was tried and undone: an `INSERT` then committed in the chain of a `BEGIN READ ONLY`. Nor did it match, since PostgreSQL does keep the modes of a block that was itself chained.
 - **Any change but [a rename](clients-a-rename-is-refused-for-deferred-events.md) of a table that has deferred events gets `55006`**, since an event holds a row in the table's layout. PostgreSQL allows a few more:
   a rename of an enum's label, a detached partition, and drops that cascade to it. `SET CONSTRAINTS ALL IMMEDIATE` before the change avoids it.

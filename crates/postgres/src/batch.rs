@@ -210,11 +210,16 @@ impl Connection<'_> {
     /// Gives the batch the timeout that it sets, if all it does so far is call `set_config`.
     fn foresee_timeout(&mut self) -> Option<()> {
         let script = self.batch.script.as_ref().filter(|it| it.len() <= SETTERS_MAX)?;
-        let catalog = self.transaction.catalog().unwrap_or_else(|| self.frontend.client.catalog());
-        let find = || self.frontend.engine.timeout_set_by(&catalog, script);
-        let timeout = self.alarm.during(self.settings.current.statement_timeout, find)?;
-        self.batch.script.as_mut()?.timeout = Some(timeout);
+        let (settings, outcomes) = self.foresee(script, script.len());
+        (outcomes.len() == script.len()).then_some(())?;
+        self.batch.script.as_mut()?.timeout = Some(settings.statement_timeout);
         Some(())
+    }
+
+    fn foresee(&self, script: &Script, most: usize) -> (Settings, Vec<Outcome>) {
+        let catalog = self.transaction.catalog().unwrap_or_else(|| self.frontend.client.catalog());
+        let find = || self.frontend.engine.foresee(&catalog, script, most);
+        self.alarm.during(self.settings.current.statement_timeout, find)
     }
 
     pub fn session(&mut self) -> Session {
@@ -250,7 +255,21 @@ impl Connection<'_> {
         self.backend.procedure.is_alone.set(is_alone && status == Status::Idle);
         let implicit = self.batch.waiting.iter().take_while(|it| it.status == Status::Idle);
         self.backend.procedure.top_level.set(if has_several { 0 } else { implicit.count() });
+        // It reads nothing, and changes nothing that another session sees.
+        if script.session.modes.read_only
+            && self.backend.procedure.is_alone.get()
+            && script.queries(0).any(Query::is_discard_temp)
+        {
+            script.session.modes.read_only = false;
+        }
         let mut reply = self.run_transaction(&script, then).await;
+        // A job that is stopped gives no outcomes, but those of its first `set_config`s are known.
+        if script.timeout.is_some()
+            && reply.outcomes.is_empty()
+            && reply.error.as_ref().is_some_and(|it| it.code == SqlState::QUERY_CANCELED)
+        {
+            reply.outcomes = self.foresee(&script, SETTERS_MAX.min(script.len() - 1)).1;
+        }
         if self.backend.procedure.goes_on(reply.error.is_none()) {
             reply = Box::pin(self.finish_procedure(&mut script, reply)).await;
         }

@@ -77,6 +77,8 @@ pub struct Watch<'a> {
     socket: &'a mut Socket,
     backend: &'a Backend,
     deadline: Option<Pin<Box<Sleep>>>,
+    /// The position of the first statement that the deadline is for.
+    first_timed: usize,
     lock_deadline: Option<Pin<Box<Sleep>>>,
     grace: Option<Pin<Box<Sleep>>>,
 }
@@ -84,7 +86,15 @@ pub struct Watch<'a> {
 impl<'a> Watch<'a> {
     pub fn new(link: &'a mut Link, backend: &'a Backend, limit: Option<Duration>) -> Self {
         let deadline = limit.map(|limit| Box::pin(sleep(limit)));
-        Watch { socket: &mut link.socket, backend, deadline, lock_deadline: None, grace: None }
+        backend.new_limit.set(None);
+        Watch {
+            socket: &mut link.socket,
+            backend,
+            deadline,
+            first_timed: 0,
+            lock_deadline: None,
+            grace: None,
+        }
     }
 
     /// Also limits what it watches from now on, as a wait for a lock.
@@ -107,6 +117,12 @@ impl<'a> Watch<'a> {
     fn poll_interruption(&mut self, cx: &mut Context<'_>) -> Poll<Interruption> {
         if self.backend.poll_termination(cx).is_ready() || self.backend.take_cancel() {
             return Poll::Ready(Interruption::Canceled);
+        }
+        // A script that is run again gets no more time for that.
+        if let Some(limit) = self.backend.new_limit.take().filter(|it| it.first > self.first_timed)
+        {
+            self.deadline = limit.time.map(|time| Box::pin(sleep(time)));
+            self.first_timed = limit.first;
         }
         if self.deadline.as_mut().is_some_and(|deadline| deadline.as_mut().poll(cx).is_ready()) {
             return Poll::Ready(Interruption::TimedOut);

@@ -92,6 +92,43 @@ fn a_block_that_begins_by_setting_its_timeout_still_arrives_whole() {
     });
 }
 
+const SET_TIMEOUT: &str = "CREATE FUNCTION set_timeout(span text) RETURNS void LANGUAGE plpgsql AS
+    $$BEGIN EXECUTE format('SET LOCAL statement_timeout = %L', span); END$$";
+
+#[test]
+fn a_timeout_that_a_function_sets_holds_for_the_rest_of_its_batch() {
+    let cluster = Cluster::start(3);
+    let mut client = counters(&cluster);
+    client.batch_execute(SET_TIMEOUT).unwrap();
+    for begin in ["", "BEGIN"] {
+        client.batch_execute(begin).unwrap();
+        let sql = "SELECT set_timeout('200'); DELETE FROM t WHERE id = 1; SELECT pg_sleep(20)";
+        assert_eq!(client.batch_execute(sql).unwrap_err().code().unwrap().code(), "57014");
+        client.batch_execute("ROLLBACK").unwrap();
+    }
+    assert_eq!(client.execute("SELECT FROM t WHERE id = 1", &[]).unwrap(), 1);
+    client.batch_execute("SET statement_timeout = 2000").unwrap();
+    client.batch_execute("SELECT set_timeout('0'); SELECT pg_sleep(4.2)").unwrap();
+}
+
+#[test]
+fn a_block_whose_function_sets_its_timeout_is_still_retried() {
+    let cluster = Cluster::start(1);
+    let (mut older, mut whole, mut watcher) =
+        (counters(&cluster), cluster.connect(0), cluster.connect(0));
+    older.batch_execute(SET_TIMEOUT).unwrap();
+    older.batch_execute("BEGIN; DELETE FROM t WHERE id = 2").unwrap();
+    let sql = "BEGIN; SELECT set_timeout('1min');
+        DO 'BEGIN UPDATE t SET n = n * 1 WHERE id = 1; END'; DELETE FROM t WHERE id = 2; COMMIT";
+    std::thread::scope(|scope| {
+        scope.spawn(|| whole.batch_execute(sql).unwrap());
+        eventually("it waits", || {
+            !watcher.query("SELECT FROM shardline_lock_waits", &[]).unwrap().is_empty()
+        });
+        older.batch_execute("DELETE FROM t WHERE id = 1; ROLLBACK").unwrap();
+    });
+}
+
 #[test]
 fn a_wait_for_a_lock_shows_in_its_view() {
     let cluster = Cluster::start(3);

@@ -3,7 +3,6 @@
 use std::cell::{Cell, RefCell};
 use std::hash::BuildHasher;
 use std::rc::{Rc, Weak};
-use std::time::Duration;
 
 use pg_raw_parse::Node;
 use rustc_hash::FxBuildHasher;
@@ -19,12 +18,11 @@ use crate::access::{DATABASE_ID, Privilege};
 use crate::cache::{self, Cache};
 use crate::catalog::{Database, KeyHash, KeyHashes, Oid, SCHEMA_SPACE, Schema, Stamp};
 use crate::execute::{self, Frame, SequenceBlocks, Upgrades};
-use crate::plan::{Expr, Op, Slot, Stake};
+use crate::plan::{Expr, Slot, Stake};
 use crate::script::Entry;
-use crate::system::Builtin;
 use crate::{
-    Assignment, FeedMetrics, Prepared, Query, Reply, Role, Script, Sessions, Settings, SettingsUse,
-    Statement, Sweeps, error, job, parse,
+    Assignment, FeedMetrics, Outcome, Prepared, Query, Reply, Role, Script, Sessions, Settings,
+    SettingsUse, Statement, Sweeps, Tag, error, job, parse,
 };
 
 /// How many schemas keep their plans. Each open change of the schema has its own.
@@ -326,36 +324,41 @@ impl SqlEngine {
         .ok()?
     }
 
-    /// The `statement_timeout` after a script, if that only calls `set_config` with known values.
-    pub fn timeout_set_by(&self, catalog: &Catalog, script: &Script) -> Option<Option<Duration>> {
-        guard(|| {
-            let mut settings = Settings::clone(&script.session.settings);
-            let context = RefCell::new(script.session.context.clone());
-            for entry in &script.entries {
-                let Entry::Statement { query, values, .. } = entry else { return None };
-                // Another path may lead to a user's function of the same name.
-                let database = self.database_for(catalog, &settings).ok()?;
-                let planned = database.plan(&query.source.key).ok()?;
-                let frame = Frame::new(&context, values.clone());
-                for call in planned.plan.as_ref()?.as_row()? {
-                    let Expr::Apply(Op::Builtin(Builtin::SetConfig), arguments) = call else {
-                        return None;
-                    };
-                    (!arguments.iter().any(Expr::waits)).then_some(())?;
-                    let name = frame.eval(&arguments[0], &[]).ok()?;
-                    let name = name.as_str()?;
-                    if ["statement_timeout", "search_path"]
-                        .iter()
-                        .any(|it| name.eq_ignore_ascii_case(it))
-                    {
-                        let value = frame.eval(&arguments[1], &[]).ok()?;
-                        settings.apply(&Assignment::new(name, value.as_str()).ok()?);
-                    }
-                }
+    /// The settings after a script's first statements, and their outcomes, for as long as those only
+    /// call `set_config` with known values.
+    pub fn foresee(
+        &self,
+        catalog: &Catalog,
+        script: &Script,
+        most: usize,
+    ) -> (Settings, Vec<Outcome>) {
+        let mut settings = Settings::clone(&script.session.settings);
+        let context = RefCell::new(script.session.context.clone());
+        let mut outcome = |entry: &Entry| {
+            let Entry::Statement { query, values, shape, .. } = entry else { return None };
+            // Another path may lead to a user's function of the same name.
+            let database = self.database_for(catalog, &settings).ok()?;
+            let planned = database.plan(&query.source.key).ok()?;
+            let (frame, mut row) = (Frame::new(&context, values.clone()), Vec::new());
+            for arguments in planned.set_config_calls()? {
+                let name = frame.eval(&arguments[0], &[]).ok()?;
+                let value = frame.eval(&arguments[1], &[]).ok()?;
+                let Some(name) = name.as_str() else {
+                    row.push(Value::Null);
+                    continue;
+                };
+                settings.apply(
+                    &settings.assignment(&database.schema.access, name, value.as_str()).ok()?,
+                );
+                let shown = settings.show(name, script.session.modes);
+                row.push(shown.map_or("", |(_, value)| value).into());
             }
-            Some(settings.statement_timeout)
-        })
-        .ok()?
+            let columns = planned.columns.clone().filter(|_| shape.is_none());
+            Some(Outcome { tag: Tag::Select(1), columns, rows: vec![row], notices: Vec::new() })
+        };
+        let outcomes =
+            script.entries.iter().take(most).map_while(|it| guard(|| outcome(it)).ok()?).collect();
+        (settings, outcomes)
     }
 
     /// Checks a value for a parameter that [depends on roles](Assignment::depends_on_roles).

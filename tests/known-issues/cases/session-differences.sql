@@ -37,10 +37,6 @@ INSERT INTO t VALUES (1)
 -- case a-vacuum-is-accepted-beside-other-statements
 VACUUM; SELECT 1
 
--- case a-timeout-from-within-a-function-misses-its-batch
-CREATE FUNCTION hurry() RETURNS text LANGUAGE plpgsql AS $$ BEGIN RETURN set_config('statement_timeout', '100', true); END $$
-SELECT hurry(); SELECT pg_sleep(1)
-
 -- case a-rename-is-refused-after-an-addition-under-a-deferred-trigger
 CREATE TABLE t (id int PRIMARY KEY, a int, b int); INSERT INTO t VALUES (1, 0, 0)
 CREATE FUNCTION note() RETURNS trigger LANGUAGE plpgsql AS 'BEGIN PERFORM NEW.a; RETURN NULL; END'

@@ -117,6 +117,17 @@ impl Bound {
 }
 
 impl Planned {
+    /// The arguments of each call, if all that it does is call `set_config` with known values.
+    pub fn set_config_calls(&self) -> Option<Vec<&[Expr]>> {
+        let calls = self.plan.as_ref()?.as_row()?.iter().map(|call| match call {
+            Expr::Apply(Op::Builtin(Builtin::SetConfig), arguments) => {
+                Some(&arguments[..]).filter(|all| !all.iter().any(Expr::waits))
+            }
+            _ => None,
+        });
+        calls.collect()
+    }
+
     /// Its text with the offsets that its times have in this context, if it has such times.
     pub fn text_with_offsets(&self, context: &Context) -> Option<String> {
         self.zoned_literals.first()?;

@@ -2,7 +2,7 @@
 
 use std::cell::{Cell, RefCell};
 use std::hash::BuildHasher;
-use std::mem::take;
+use std::mem::{replace, take};
 use std::pin::pin;
 use std::rc::Rc;
 use std::time::Duration;
@@ -257,6 +257,7 @@ impl Run {
         }
         let end = (is_whole || commits).then_some(None);
         let mut shown_under = SmallVec::<[_; 2]>::new();
+        let (count, mut timeout) = (steps.len(), settings.statement_timeout);
         for (number, step) in steps.into_iter().map(Some).chain(end).enumerate() {
             let is_end = step.is_none();
             let statement_key = match step {
@@ -312,7 +313,18 @@ impl Run {
                     if !outcome.rows.is_empty() {
                         shown_under.push((number, self.settings()));
                     }
-                    reply.outcomes.push(Outcome { notices: self.notices.take(), ..outcome })
+                    reply.outcomes.push(Outcome { notices: self.notices.take(), ..outcome });
+                    let now = self.assigned.borrow().current.statement_timeout;
+                    if replace(&mut timeout, now) != now && number + 1 < count {
+                        let time = now.map(|each| each * (count - number - 1) as u32);
+                        match &self.backend {
+                            Some(backend) => backend.limit_rest(number + 1, time),
+                            None if travels && !self.is_foreseen(statement_key) => {
+                                return Err(needs_gateway());
+                            }
+                            None => {}
+                        }
+                    }
                 }
                 Err(Stop::Abort(abort)) => return Err(abort.into()),
                 Err(Stop::Error(error)) => {
@@ -367,6 +379,13 @@ impl Run {
         let bytes = job::encode_big(&reply, if reply.error.is_some() { 0 } else { size.bytes });
         reply.outcomes.into_iter().for_each(|outcome| drop(Bulk(outcome.rows)));
         if reply.error.is_some() { Err(Halt::Error(bytes)) } else { Ok(bytes) }
+    }
+
+    /// Whether the connection has worked out the timeout that a statement sets. See
+    /// [`SqlEngine::foresee`].
+    fn is_foreseen(&self, key: Option<&[u8]>) -> bool {
+        let planned = key.and_then(|key| self.database().plan(key).ok());
+        planned.is_some_and(|it| it.set_config_calls().is_some())
     }
 
     /// Has a whole transaction that only reads use a snapshot: at once if it would lock every

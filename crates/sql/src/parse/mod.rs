@@ -75,6 +75,12 @@ impl Query {
         self.source.is_lock
     }
 
+    pub fn is_discard_temp(&self) -> bool {
+        let mut words = lexer::Lexer::new(self.text());
+        words.next().is_some_and(|it| it.is("discard"))
+            && words.next().is_some_and(|it| it.is_any(&["temp", "temporary"]))
+    }
+
     pub(crate) fn without_literals(&self) -> Query {
         Query { source: self.source.clone(), literals: Vec::new() }
     }

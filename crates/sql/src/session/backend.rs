@@ -5,6 +5,7 @@ use std::collections::BTreeMap;
 use std::net::SocketAddr;
 use std::rc::{Rc, Weak};
 use std::task::{Context, Poll, Waker};
+use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 use shardline_transaction::{Failure, Request, TxnName};
@@ -53,6 +54,16 @@ pub struct Backend {
     pub shown_under: RefCell<BTreeMap<usize, Rc<super::Settings>>>,
     /// Its connection's, lent while a script runs so that their names can be looked up.
     pub cursors: RefCell<Cursors>,
+    /// For its connection, when one of the script's statements has changed `statement_timeout`.
+    pub new_limit: Cell<Option<NewLimit>>,
+}
+
+/// The time that the rest of a script has, from now.
+#[derive(Clone, Copy)]
+pub struct NewLimit {
+    /// The position of the first statement that it is for.
+    pub first: usize,
+    pub time: Option<Duration>,
 }
 
 /// What the current transaction has done besides reading and writing rows.
@@ -196,6 +207,7 @@ impl Backend {
             rechecks: Rc::default(),
             shown_under: RefCell::default(),
             cursors: RefCell::default(),
+            new_limit: Cell::default(),
             pid,
             secret,
             database: settings.database,
@@ -241,6 +253,11 @@ impl Backend {
     pub(crate) fn report_wait(&self, state: State) -> Waiting<'_> {
         self.activity.borrow_mut().state = state;
         Waiting(self)
+    }
+
+    pub(crate) fn limit_rest(&self, first: usize, time: Option<Duration>) {
+        self.new_limit.set(Some(NewLimit { first, time }));
+        self.wake();
     }
 
     pub(super) fn cancel(&self) {

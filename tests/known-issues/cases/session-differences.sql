@@ -42,9 +42,3 @@ CREATE TABLE t (id int PRIMARY KEY, a int, b int); INSERT INTO t VALUES (1, 0, 0
 CREATE FUNCTION note() RETURNS trigger LANGUAGE plpgsql AS 'BEGIN PERFORM NEW.a; RETURN NULL; END'
 CREATE CONSTRAINT TRIGGER note AFTER UPDATE ON t INITIALLY DEFERRED FOR EACH ROW EXECUTE FUNCTION note()
 BEGIN; UPDATE t SET b = b + 1 WHERE id = 1; ALTER TABLE t RENAME a TO z; ALTER TABLE t RENAME b TO a; COMMIT
-
--- case a-prepared-row-with-a-name-follows-the-time-zone
-CREATE TYPE stamp AS (at timestamptz, source regclass)
-PREPARE p AS SELECT extract(epoch FROM ('(2030-01-01,pg_class)'::stamp).at)
-SET TIME ZONE 'Asia/Tokyo'
-EXECUTE p

@@ -21,7 +21,7 @@ use crate::plan::{
     self, Action, Expr, Footprint, Op, Operator, Order, Plan, Scan, Slot, Wait, Write,
 };
 use crate::session::LockMode;
-use crate::system::{Builtin, SessionFunction};
+use crate::system::{Builtin, SessionFunction, layout_as_names};
 use crate::{Column, Origin, Tag, bail, refuse};
 
 /// The protocol counts parameters in 16 bits.
@@ -280,7 +280,8 @@ fn zoned_literals(
     times.sort_by_key(|it| it.0);
     let literals = times.chunk_by(|a, b| a.0 == b.0).filter_map(|readings| {
         let (at, string, ty) = &readings[0];
-        let layout = database.schema.layout(*ty).ok().filter(is_zoned)?;
+        // A row's `regclass` or the like stays the name that it is written as.
+        let layout = layout_as_names(&database.schema.layout(*ty).ok().filter(is_zoned)?);
         // These go by the clock of each execution.
         let lower = string.to_ascii_lowercase();
         let mut words = lower.split(|it: char| !it.is_ascii_alphabetic());

@@ -72,10 +72,6 @@ ROLLBACK
 CREATE DOMAIN fare AS int CHECK (VALUE > 0); CREATE TABLE t (a fare); INSERT INTO t VALUES (1)
 DO $$ DECLARE r record; BEGIN SELECT array_agg(a) AS a INTO r FROM t; r.a := '{-1}'; END $$
 
--- case an-unused-argument-raises-its-error-in-a-check
-CREATE FUNCTION first_of(a int, b int) RETURNS int RETURN a; CREATE TABLE t (a int CHECK (first_of(a, 1 / a) >= 0))
-INSERT INTO t VALUES (0)
-
 -- case a-stable-deferred-trigger-sees-the-rows-of-a-lone-statement
 CREATE TABLE t (a int)
 CREATE FUNCTION s() RETURNS trigger LANGUAGE plpgsql STABLE AS $$ BEGIN IF EXISTS (SELECT FROM t) THEN RAISE 'seen'; END IF; RETURN NEW; END $$

@@ -9,7 +9,7 @@ use shardline_value::{Result, Type};
 
 use super::{Binder, Precedence, Shape, Typed, Variable};
 use crate::access::Privilege;
-use crate::catalog::{Database, Definition, FunctionId, Language, Oid, Returns, Routine, Table};
+use crate::catalog::{Database, Definition, FunctionId, Language, Oid, Returns, Routine};
 use crate::parse::tree::Tree;
 use crate::plan::{Expr, Op, Slot, may_fail};
 
@@ -24,7 +24,23 @@ impl Binder<'_> {
             }
             _ => None,
         };
-        Ok(Expr::Apply(body.map_or(op, |body| Op::Inlined(Box::new(body))), arguments))
+        let (Some(body), Op::Routine(function)) = (body, &op) else {
+            return Ok(Expr::Apply(op, arguments));
+        };
+        let routine = &self.database.schema.routines[&function.id];
+        let (uses, is_lazy) = uses_of(&body, arguments.len());
+        let counted = || arguments.iter().zip(&uses);
+        let spares_error = !(routine.is_strict || routine.is_definer)
+            && counted().any(|(it, &uses)| may_fail(it) && (is_lazy || uses == 0))
+            && counted().all(|(it, &uses)| it.is_immutable() && (uses < 2 || it.may_be_copied()));
+        if !spares_error {
+            return Ok(Expr::Apply(Op::Inlined(Box::new(body)), arguments));
+        }
+        // It still shows as a call, and still has every column that its arguments have.
+        let columns = arguments.iter().flat_map(Expr::columns).map(Expr::Column);
+        let value = body.with_columns(|at| arguments[at].clone());
+        let operands = [value].into_iter().chain(columns).collect();
+        Ok(Expr::Apply(Op::Inlined(Box::new(Expr::Column(0))), operands))
     }
 
     /// As an expression over a row of the arguments.
@@ -76,10 +92,12 @@ impl Binder<'_> {
         let shapes_query = |part: &Expr| matches!(part, Expr::Apply(Op::Set(_) | Op::Window(_), _));
         let bears_on_groups =
             |part: &Expr| matches!(part, Expr::Column(_) | Expr::Apply(Op::Aggregate(_), _));
-        // A call that an index has must stay as it is, to be matched.
-        let is_indexed = || {
-            let mut derivations = self.database.schema.tables.values().flat_map(Table::derivations);
-            derivations.any(|it| it.inlined.contains_key(&routine.id))
+        let clause = self.levels.last().and_then(|it| it.clause);
+        // An index's calls, and those that `ON CONFLICT` matches with them, are left to `inline`.
+        let may_spare = match clause {
+            Some(super::INDEX_EXPRESSION | "index predicates") => false,
+            Some("check constraints" | super::TRIGGER_CONDITION) => true,
+            _ => !self.is_stored,
         };
         let hoisted = self.levels.last().map_or(&[][..], |level| &level.hoisted);
         let is_subquery = |it: &Expr| match it {
@@ -95,9 +113,7 @@ impl Binder<'_> {
             it.contains(&is_subquery) || may_fail(it) && (!it.is_steady() || it.contains(&varies))
         };
         let spares_errors = routine.language == Language::Sql
-            && arguments.iter().any(fails)
-            && !self.is_stored
-            && !is_indexed();
+            && may_spare && arguments.iter().any(fails);
         let shows = |it: &Expr| it.is_volatile() || spares_errors && fails(it);
         let is_plain = routine.language == Language::Sql
             && !(routine.returns_set || routine.is_strict || routine.is_definer)
@@ -123,14 +139,11 @@ impl Binder<'_> {
         }
         // An error in it is met again when it is called.
         let body = binder.lone_result(routine, ty, Tree::parse(source).ok()?.root()).ok()??;
-        let (mut uses, mut is_lazy) = (vec![0; arguments.len()], false);
-        body.visit(&mut |part| match part {
-            Expr::Column(at) => uses[*at] += 1,
-            Expr::Apply(op, operands) => is_lazy |= op.is_lazy() && operands.len() > 1,
-            _ => {}
-        });
+        let (uses, is_lazy) = uses_of(&body, arguments.len());
         let counted = || arguments.iter().zip(&uses);
         if !binder.needs.iter().all(|it| it.1 == Privilege::Nothing)
+            // A table's expressions serve every search path, so they cannot look a type up by one.
+            || self.is_stored && spares_errors && routine.bound_body.is_none() && !binder.needs.is_empty()
             || routine.is_immutable && !body.is_immutable()
             || counted().any(|(it, &uses)| uses > 1 && !(it.is_movable() && it.may_be_copied()))
             || counted().any(|(it, &uses)| uses > 1 && it.contains(&is_subquery))
@@ -177,6 +190,17 @@ impl Binder<'_> {
             (0..tested).map(|at| [Expr::Apply(Op::IsNull, vec![Expr::Column(at)]), Expr::NULL]);
         Ok(Some(Expr::Apply(Op::Case, nulls.flatten().chain([result]).collect())))
     }
+}
+
+/// How often a body uses each of its arguments, and whether it may skip any of those uses.
+fn uses_of(body: &Expr, arguments: usize) -> (Vec<usize>, bool) {
+    let (mut uses, mut is_lazy) = (vec![0; arguments], false);
+    body.visit(&mut |part| match part {
+        Expr::Column(at) => uses[*at] += 1,
+        Expr::Apply(op, operands) => is_lazy |= op.is_lazy() && operands.len() > 1,
+        _ => {}
+    });
+    (uses, is_lazy)
 }
 
 impl<'a> Binder<'a> {

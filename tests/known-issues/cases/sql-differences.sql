@@ -78,10 +78,6 @@ CREATE FUNCTION s() RETURNS trigger LANGUAGE plpgsql STABLE AS $$ BEGIN IF EXIST
 CREATE CONSTRAINT TRIGGER s AFTER INSERT ON t INITIALLY DEFERRED FOR EACH ROW EXECUTE FUNCTION s()
 INSERT INTO t VALUES (1)
 
--- case an-outer-joins-null-fails-a-composite-types-domain
-CREATE DOMAIN fare AS int NOT NULL; CREATE TABLE t (a fare); CREATE TYPE pair AS (n int, a fare)
-SELECT (n, a)::pair FROM generate_series(1, 1) n LEFT JOIN t ON true
-
 -- case a-function-replaced-after-an-addition-is-refused
 CREATE TABLE purses (id int PRIMARY KEY, holder text, balance int); INSERT INTO purses VALUES (1, 'ann', 100); CREATE TABLE log (entry text)
 CREATE FUNCTION s() RETURNS trigger LANGUAGE plpgsql AS 'BEGIN RETURN NULL; END'

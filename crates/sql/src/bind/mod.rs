@@ -309,6 +309,11 @@ impl<'a> Binder<'a> {
     }
 
     pub fn assigned(&mut self, value: Typed, column: &Attribute) -> Result<Expr> {
+        // A value that has the domain already may be an outer join's NULL.
+        if column.ty.domain().is_some() && value.declared() == column.ty {
+            let value = self.cast(value, column.ty.without_domain(), Coercion::Assignment)?;
+            return self.constrain_unless_null(value, column.ty);
+        }
         let (name, wanted, found) = (&column.name, column.ty.base(), value.ty.base());
         self.try_cast(value, column.ty, Coercion::Assignment)?.ok_or_else(|| {
             error!(

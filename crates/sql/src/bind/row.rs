@@ -175,12 +175,15 @@ impl Binder<'_> {
             return Err(error!(CANNOT_COERCE, "cannot cast type record to {ty}")
                 .with_detail(format!("Input has too {amount} columns.")));
         }
-        // A relation's row is never stored as one value, and may hold an outer join's NULL.
-        // So a domain that a field has already is not checked again.
+        // A field that has its domain already may be an outer join's NULL.
+        // A relation's row is never stored as one value, so it needs no check at all.
         let is_relation = self.is_relation_row(ty);
         let exprs = values.into_iter().zip(fields.iter()).map(|(it, to)| {
-            let is_checked = is_relation && it.declared() == to.ty;
-            convert(self, it, if is_checked { to.ty.without_domain() } else { to.ty })
+            if it.declared() != to.ty {
+                return convert(self, it, to.ty);
+            }
+            let value = convert(self, it, to.ty.without_domain())?;
+            if is_relation { Ok(value) } else { self.constrain_unless_null(value, to.ty) }
         });
         let array = Expr::Apply(Op::Array, exprs.collect::<Result<_>>()?);
         Ok(Expr::Apply(Op::Record(fields), vec![array]))

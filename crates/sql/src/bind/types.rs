@@ -16,6 +16,12 @@ use crate::plan::{DomainConstraint, Expr, Op, Slot};
 /// Where a domain's check finds `VALUE`, until that is made its row's one column.
 const DOMAIN_VALUE: Slot = Slot(usize::MAX);
 
+/// A value, once a condition over it has raised no error of its own.
+fn passing(value: Expr, condition: Expr) -> Expr {
+    let violation = error!(CHECK_VIOLATION, "a field violates its domain");
+    Expr::apply(Op::Constrain(DomainConstraint { condition, violation }.into()), vec![value])
+}
+
 impl Binder<'_> {
     pub(super) fn resolve_type(&mut self, written: Option<&TypeName>) -> Result<Type> {
         let (schema, location) = (&self.database.schema, written.map_or(-1, |it| it.location));
@@ -97,11 +103,7 @@ impl Binder<'_> {
             let each = Op::Quantified { test: Box::new(Op::Template(condition.into())), all: true };
             condition = Expr::Apply(each, vec![Expr::constant(true), Expr::Column(0)]);
         }
-        let violation = error!(CHECK_VIOLATION, "a field violates its domain");
-        Ok(Expr::apply(
-            Op::Constrain(DomainConstraint { condition, violation }.into()),
-            vec![value],
-        ))
+        Ok(passing(value, condition))
     }
 
     /// Checks a value against the constraints of `ty`, from those of the lowest domain up.
@@ -136,6 +138,17 @@ impl Binder<'_> {
             );
         }
         Ok(value)
+    }
+
+    /// The same, but NULL passes whatever the constraints are.
+    pub(super) fn constrain_unless_null(&mut self, value: Expr, ty: Type) -> Result<Expr> {
+        let checked = self.constrain(Expr::Column(0), ty)?;
+        if checked == Expr::Column(0) {
+            return Ok(value);
+        }
+        let is_null = |expr| Expr::Apply(Op::IsNull, vec![expr]);
+        let condition = vec![is_null(Expr::Column(0)), is_null(checked).negated()];
+        Ok(passing(value, Expr::Apply(Op::Or, condition)))
     }
 
     pub fn domain_check(&mut self, condition: &Definition, ty: Type) -> Result<Expr> {

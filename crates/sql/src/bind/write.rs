@@ -253,7 +253,7 @@ impl Binder<'_> {
             }
             query => {
                 let types: Vec<_> = filler.columns.iter().map(|&c| table.columns[c].ty).collect();
-                let rows = self.query(query, &types)?;
+                let rows = self.query(query, &types).map(|rows| self.with_domains(rows))?;
                 let exprs = self.fill(&mut filler, rows.outputs().map(Some).collect())?;
                 rows.plan.project(exprs)
             }

@@ -25,8 +25,8 @@ pub struct Firing {
     pub trigger: Trigger,
     /// `WHEN`, over the old row and then the new one.
     pub condition: Option<Expr>,
-    /// Over the row that a `BEFORE` trigger returns: each fails if a value is outside its domain.
-    pub domain_checks: Vec<Expr>,
+    /// Over the row that a `BEFORE` trigger returns: each fails if its column is outside its domain.
+    pub domain_checks: Vec<(usize, Expr)>,
     row_type: RowType,
     /// Where each field of the row type is among the table's columns.
     columns: Vec<usize>,
@@ -52,8 +52,8 @@ impl Firing {
         let set = table.filter(|_| trigger.timing == Timing::Before).into_iter();
         let set = set.flat_map(|it| it.visible_columns().filter(|(_, it)| !it.is_generated()));
         let mut binder = Binder::new(database, Vec::new());
-        let checks = set.map(|(position, it)| binder.constrain(Expr::Column(position), it.ty));
-        let checks = checks.filter(|check| !matches!(check, Ok(Expr::Column(_))));
+        let checks = set.map(|(position, it)| Ok((position, binder.constrain(Expr::Column(position), it.ty)?)));
+        let checks = checks.filter(|check| !matches!(check, Ok((_, Expr::Column(_)))));
         let name = schema.relation_name(relation).unwrap_or_default();
         let namespace = schema.namespace_of(relation).map_or("", |it| schema.namespace_name(it));
         let arguments = Vec::from_iter(trigger.arguments.iter().map(|it| Value::from(it.as_str())));

@@ -17,7 +17,8 @@ pub struct Type {
     /// Packed as PostgreSQL packs it, because clients read it. An enum or a composite type has no
     /// modifier, and keeps its OID here.
     modifier: i32,
-    /// The domain that a column or a variable of this type was declared with.
+    /// The domain that a column or a variable of this type was declared with. In an array's type,
+    /// with [`Type::USER_ARRAY`], it is that of the elements. No stored type has such a one.
     domain: Option<NonZeroU32>,
 }
 
@@ -298,7 +299,27 @@ impl Type {
     }
 
     pub fn domain(self) -> Option<u32> {
-        self.domain.map(NonZeroU32::get)
+        self.domain.map(NonZeroU32::get).filter(|oid| !self.is_array || oid & Self::USER_ARRAY == 0)
+    }
+
+    /// [`Type::array`] for one that is built from values, whose domain its elements keep.
+    pub fn array_with_domain(self) -> Self {
+        match self.domain() {
+            Some(oid) if !self.is_array => self.array().in_domain(oid | Self::USER_ARRAY),
+            Some(_) => self.array(),
+            None => Self { is_array: true, ..self },
+        }
+    }
+
+    /// The type of such an array's elements, if they have a domain.
+    pub fn element_with_domain(self) -> Option<Self> {
+        let oid = self.domain.filter(|_| self.domain().is_none())?.get();
+        Some(self.element()?.in_domain(oid & !Self::USER_ARRAY))
+    }
+
+    /// The type of a relation's column that is made from such a value.
+    pub fn as_stored(self) -> Self {
+        if self.domain().is_some() { self } else { self.without_domain() }
     }
 
     pub fn in_domain(self, oid: u32) -> Self {
@@ -478,7 +499,7 @@ impl Type {
 impl fmt::Display for Type {
     fn fmt(&self, f: &mut fmt::Formatter) -> fmt::Result {
         let name = self.facts().sql_name;
-        if let Some(domain) = self.domain {
+        if let Some(domain) = self.domain() {
             return write!(f, "type#{domain}");
         } else if self.is_array && self.is_polymorphic() {
             return write!(f, "{}array", name.trim_end_matches("element"));

@@ -11,6 +11,7 @@ use super::aggregate::INSIDE;
 use super::row::{packed, unpack_row};
 use super::system::prints_names;
 use super::window::is_window_function;
+use super::types::with_domain_of;
 use super::{Binder, Rows, Typed};
 use crate::access::Privilege;
 use crate::catalog::{Binding, Object, Oid, PG_CATALOG, Routine, SYSTEM_NAMESPACES};
@@ -315,8 +316,10 @@ impl Binder<'_> {
             }
             "unnest" => {
                 // A function's result has no precision or length.
-                let column = |ty: Type| Column { name: name.into(), ty: ty.base() };
-                let columns = types.iter().map(|ty| ty.element().map(column));
+                let columns = arguments.values.iter().map(|array| {
+                    let ty = with_domain_of(array.ty.element()?.base(), array.declared());
+                    Some(Column { name: name.into(), ty })
+                });
                 let columns =
                     columns.collect::<Option<Vec<_>>>().filter(|columns| !columns.is_empty());
                 let columns =

@@ -326,7 +326,7 @@ impl<'a> Binder<'a> {
 
     /// `None` if there is no such cast. It fails on a literal that the type cannot hold.
     fn try_cast(&mut self, mut value: Typed, to: Type, coercion: Coercion) -> Result<Option<Expr>> {
-        if to.domain().is_some() {
+        if to != to.without_domain() {
             // As in PostgreSQL, a parameter that is wanted as a domain is read by the domain's fields.
             if let (&Expr::Variable(slot), Type::UNKNOWN) = (&value.expr, value.ty)
                 && to.element().unwrap_or(to).has_reading_modifier()
@@ -438,6 +438,15 @@ impl<'a> Binder<'a> {
     fn unify(&mut self, construct: &str, values: Vec<Typed>) -> Result<(Vec<Expr>, Type)> {
         let types: Vec<Type> = values.iter().map(|value| value.ty).collect();
         let common = self.common_type(construct, &types)?;
+        // A literal beside arrays of a domain's values is read as such an array.
+        let mut known = values.iter().map(Typed::declared).filter(|&it| it != Type::UNKNOWN);
+        if let Some(array) = known.next().filter(|it| it.element_with_domain().is_some())
+            && array.without_domain() == common
+            && known.all(|it| it == array)
+        {
+            let types = types.iter().map(|&it| if it == Type::UNKNOWN { array } else { common });
+            return Ok((self.cast_all(values, &Vec::from_iter(types))?, array));
+        }
         let shared = values.first().map(Typed::declared).filter(|&first| {
             first.without_domain() == common && values.iter().all(|it| it.declared() == first)
         });

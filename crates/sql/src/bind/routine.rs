@@ -10,6 +10,7 @@ use shardline_value::{
 
 use super::call::{Arguments, Callee, Set};
 use super::row::unpack_row;
+use super::types::with_domain_of;
 use super::{Binder, Rows, Typed};
 use crate::catalog::{Binding, Parameter, Returns, Routine};
 use crate::parse::tree;
@@ -219,6 +220,25 @@ impl<'a> Binder<'a> {
         })
     }
 
+    /// A polymorphic function that declares an array is compiled for the type beneath a domain.
+    /// This is the type of its result, if that should have the domain.
+    fn domain_of_result(&self, instance: &Routine, positions: &[usize], given: &Arguments) -> Option<Type> {
+        instance.element.filter(|it| it.domain().is_none() && it.element().is_none())?;
+        let routine = self.database.schema.routines.get(&instance.id)?;
+        let (Returns::Scalar(declared), &Returns::Scalar(result)) = (&routine.returns, &instance.returns)
+        else {
+            return None;
+        };
+        let is_plain = !(routine.returns_set || routine.is_procedure) && routine.aggregate.is_none();
+        (declared.is_polymorphic() && is_plain).then_some(())?;
+        let parameters = Vec::from_iter(routine.arguments());
+        let values = given.values.iter().zip(positions);
+        let mut results = values
+            .filter(|(it, at)| parameters[**at].ty.is_polymorphic() && it.ty != Type::UNKNOWN)
+            .map(|(it, _)| with_domain_of(result, it.declared()));
+        results.next().filter(|&first| first != result && results.all(|it| it == first))
+    }
+
     pub(super) fn routine_call(
         &mut self,
         routine: &Routine,
@@ -248,10 +268,17 @@ impl<'a> Binder<'a> {
             arguments.push(if parameter.is_input { value } else { Expr::NULL });
         }
         self.needs.push((routine.id, crate::access::Privilege::Execute));
-        if let Some(body) = self.with_lazy_arguments(routine, &arguments) {
+        let body = self.with_lazy_arguments(routine, &arguments);
+        let call = Expr::Apply(Op::Routine(routine.function_id()), arguments);
+        if let Some(ty) = self.domain_of_result(routine, positions, given) {
+            // It may pass on an outer join's NULL.
+            let result = self.constrain_unless_null(body.map_or(call, |it| it.expr), ty)?;
+            let mut columns = routine.columns();
+            columns[0].ty = ty;
+            return Ok(Callee::Inlined(Typed::new(result, ty), columns));
+        } else if let Some(body) = body {
             return Ok(Callee::Inlined(body, routine.columns()));
         }
-        let call = Expr::Apply(Op::Routine(routine.function_id()), arguments);
         Ok(match &routine.returns {
             _ if routine.aggregate.is_some() => {
                 bail!(WRONG_OBJECT_TYPE, "{} is an aggregate function", routine.describe())

@@ -86,7 +86,7 @@ impl Binder<'_> {
 
     pub(super) fn add_domains(&self, columns: &mut [Column]) {
         for (column, &declared) in columns.iter_mut().zip(&self.declared) {
-            if declared.domain().is_some() && declared.without_domain() == column.ty {
+            if declared.without_domain() == column.ty {
                 column.ty = declared;
             }
         }

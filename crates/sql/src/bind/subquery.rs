@@ -23,7 +23,7 @@ pub fn subquery(kind: SubqueryKind, plan: Plan, captures: Captures) -> Expr {
 impl Binder<'_> {
     pub(super) fn sublink(&mut self, link: &SubLink) -> Result<Typed> {
         let (mut rows, captures) = self.subselect(link)?;
-        if link.sub_link_type == EXPR_SUBLINK {
+        if matches!(link.sub_link_type, EXPR_SUBLINK | ARRAY_SUBLINK) {
             rows = self.with_domains(rows);
         }
         let (kind, ty) = match (link.sub_link_type, &rows.columns[..]) {

@@ -31,7 +31,7 @@ impl Binder<'_> {
             None if items.is_empty() => {
                 bail!(INDETERMINATE_DATATYPE, "cannot determine type of empty array")
             }
-            None => self.unify("ARRAY", items).map(|(items, ty)| (items, ty.without_domain()))?,
+            None => self.unify("ARRAY", items)?,
         };
         self.array_of(Expr::apply(Op::Array, items), ty)
     }
@@ -39,10 +39,10 @@ impl Binder<'_> {
     /// A list of items of some type as an array. If they are arrays, they must be of one shape.
     pub(super) fn array_of(&mut self, items: Expr, item: Type) -> Result<Typed> {
         match item.element() {
-            None => Ok(Typed::new(items, item.array())),
+            None => Ok(Typed::new(items, item.array_with_domain())),
             Some(_) => Ok(Typed::new(
                 self.scalar_function("[stack]", vec![Typed::new(items, item)])?.expr,
-                item,
+                item.array_with_domain(),
             )),
         }
     }
@@ -115,12 +115,14 @@ impl Binder<'_> {
             let path = Expr::apply(Op::Array, path.collect::<Result<_>>()?);
             return self.binary("#>", value, Typed::new(path, Type::TEXT.array()));
         };
+        let element = value.declared().element_with_domain().unwrap_or(element);
         let arguments = [value].into_iter().chain(subscripts).map(|it| it.expr).collect();
         Ok(Typed::new(Expr::apply(Op::Subscript, arguments), element))
     }
 
     fn slice(&mut self, array: Typed, subscripts: &[&A_Indices]) -> Result<Typed> {
-        let (ty, mut arguments) = (array.ty, vec![array]);
+        let ty = array.declared().element_with_domain().map_or(array.ty, Type::array_with_domain);
+        let mut arguments = vec![array];
         if ty.element().is_none() {
             bail!(DATATYPE_MISMATCH, "cannot take a slice of type {}", ty.base());
         }

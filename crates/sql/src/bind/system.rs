@@ -5,6 +5,7 @@ use shardline_value::{Aggregate, Coercion, Result, Type, resolve_aggregate};
 
 use super::row::record;
 use super::scope::{Name, Qualifier};
+use super::types::with_domain_of;
 use super::{Binder, Rows, Typed};
 use crate::catalog::{Definition, Oid};
 use crate::plan::{Expr, Op, Operator, Plan};
@@ -146,7 +147,10 @@ impl Binder<'_> {
         let resolve = |values: &[Typed]| {
             resolve_aggregate(name, &Vec::from_iter(values.iter().map(|value| value.ty)))
         };
-        let result = resolve(&values)?.result;
+        let mut result = resolve(&values)?.result;
+        if let ("array_agg", [value]) = (name, &values[..]) {
+            result = with_domain_of(result, value.declared());
+        }
         let values = self.as_printed(self.rows_as_printed(values, result), result)?;
         let resolved = resolve(&values)?;
         Ok((resolved.routine, self.cast_all(values, &resolved.arguments)?, result))

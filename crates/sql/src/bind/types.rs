@@ -16,10 +16,31 @@ use crate::plan::{DomainConstraint, Expr, Op, Slot};
 /// Where a domain's check finds `VALUE`, until that is made its row's one column.
 const DOMAIN_VALUE: Slot = Slot(usize::MAX);
 
+/// A function's result, which is made of values of the type `given`, with the domain that those have.
+pub(super) fn with_domain_of(result: Type, given: Type) -> Type {
+    let element = given.element_with_domain().unwrap_or(given);
+    match element.domain().filter(|_| element.element().is_none()) {
+        Some(_) if result.base() == element.base() => element,
+        Some(_) if result.base() == element.base().array() => element.array_with_domain(),
+        _ => result,
+    }
+}
+
 /// A value, once a condition over it has raised no error of its own.
 fn passing(value: Expr, condition: Expr) -> Expr {
     let violation = error!(CHECK_VIOLATION, "a field violates its domain");
     Expr::apply(Op::Constrain(DomainConstraint { condition, violation }.into()), vec![value])
+}
+
+/// An array, once each element has been `checked`. That finds it in its second column.
+fn passing_each(array: Expr, checked: Expr) -> Expr {
+    if checked == Expr::Column(1) {
+        return array;
+    }
+    let is_made = Expr::Apply(Op::IsNull, vec![Expr::Apply(Op::Array, vec![checked])]).negated();
+    let each = Op::Quantified { test: Box::new(Op::Template(is_made.into())), all: true };
+    let elements = Expr::Apply(Op::Flatten, vec![Expr::Column(0)]);
+    passing(array, Expr::Apply(each, vec![Expr::constant(true), elements]))
 }
 
 impl Binder<'_> {
@@ -108,6 +129,10 @@ impl Binder<'_> {
 
     /// Checks a value against the constraints of `ty`, from those of the lowest domain up.
     pub fn constrain(&mut self, mut value: Expr, ty: Type) -> Result<Expr> {
+        if let Some(element) = ty.element_with_domain() {
+            let checked = self.constrain(Expr::Column(1), element)?;
+            return Ok(passing_each(value, checked));
+        }
         let schema = &self.database.schema;
         let name = schema.type_name(ty);
         self.use_type(ty);
@@ -142,6 +167,10 @@ impl Binder<'_> {
 
     /// The same, but NULL passes whatever the constraints are.
     pub(super) fn constrain_unless_null(&mut self, value: Expr, ty: Type) -> Result<Expr> {
+        if let Some(element) = ty.element_with_domain() {
+            let checked = self.constrain_unless_null(Expr::Column(1), element)?;
+            return Ok(passing_each(value, checked));
+        }
         let checked = self.constrain(Expr::Column(0), ty)?;
         if checked == Expr::Column(0) {
             return Ok(value);

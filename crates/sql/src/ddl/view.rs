@@ -121,7 +121,9 @@ impl Editor<'_> {
                     "views must not contain data-modifying statements in WITH"
                 ),
                 Some(bound) if bound.tag == Tag::Select(0) => {
-                    Ok(binder.with_domains(bound.rows).columns)
+                    let mut columns = binder.with_domains(bound.rows).columns;
+                    columns.iter_mut().for_each(|it| it.ty = it.ty.as_stored());
+                    Ok(columns)
                 }
                 _ => bail!(SYNTAX_ERROR, "a view must be a query"),
             }

@@ -238,7 +238,7 @@ impl SqlEngine {
             && planned.plan.as_ref().is_some_and(|plan| plan.ignores_bounds_of(Slot(parameter)))
     }
 
-    /// Whether a query itself gives or asks for a subscript of a parameter.
+    /// Whether a query gives or asks for a subscript of a parameter, or calls a function that assumes one.
     pub fn subscripts(
         &self,
         catalog: &Catalog,
@@ -246,9 +246,13 @@ impl SqlEngine {
         query: &Query,
         parameter: usize,
     ) -> bool {
-        let plan = || self.database_for(catalog, settings)?.plan(&query.source.key);
-        let Ok(Ok(planned)) = guard(plan) else { return false };
-        planned.plan.as_ref().is_some_and(|plan| plan.subscripts(Slot(parameter)))
+        let ask = || {
+            let (database, slot) = (self.database_for(catalog, settings).ok()?, Slot(parameter));
+            let planned = database.plan(&query.source.key).ok()?;
+            let plan = planned.plan.as_ref()?;
+            Some(plan.subscripts(slot) || crate::plpgsql::Function::assume_bounds(&database, plan.receivers_of(slot)))
+        };
+        matches!(guard(ask), Ok(Some(true)))
     }
 
     /// The partition of the first row that a script must wait for, or else of one that it writes.

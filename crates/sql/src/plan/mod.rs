@@ -58,7 +58,7 @@ pub use trigger::{RowTriggers, StatementTriggers};
 pub use window::{Edge, Window, WindowFunction};
 pub use write::*;
 
-use crate::catalog::Database;
+use crate::catalog::{Database, FunctionId};
 use crate::system::Builtin;
 
 /// The part of a statement's budget that planning may take. A plan is freed without a pause.
@@ -497,6 +497,33 @@ impl Plan {
             }
         });
         is_found
+    }
+
+    /// Whether it takes an element or a slice of the array in a variable, by a subscript that is not
+    /// worked out from the upper bound.
+    pub fn takes_part_of(&self, slot: Slot) -> bool {
+        let is_call = |expr: &Expr, name| matches!(expr, Expr::Apply(Op::Function(it), _) if it.name() == name);
+        let mut is_found = false;
+        self.visit_exprs(&mut |expr| {
+            if let Expr::Apply(op, arguments) = expr
+                && (*op == Op::Subscript || is_call(expr, "[:]"))
+            {
+                is_found |= is_array(&arguments[0], slot) && !expr.contains(&|it| is_call(it, "array_upper"));
+            }
+        });
+        is_found
+    }
+
+    /// The functions that it passes the array in a variable to, each with the slot that has it there.
+    pub fn receivers_of(&self, slot: Slot) -> Vec<(FunctionId, Slot)> {
+        let mut found = Vec::new();
+        self.visit_exprs(&mut |expr| {
+            if let Expr::Apply(Op::Routine(id), arguments) = expr {
+                let passed = arguments.iter().enumerate().filter(|(_, it)| is_array(it, slot));
+                found.extend(passed.map(|(at, _)| (*id, Slot(at))));
+            }
+        });
+        found
     }
 
     /// Whether running it twice is as good as running it once.

@@ -250,7 +250,10 @@ impl SqlEngine {
             let (database, slot) = (self.database_for(catalog, settings).ok()?, Slot(parameter));
             let planned = database.plan(&query.source.key).ok()?;
             let plan = planned.plan.as_ref()?;
-            Some(plan.subscripts(slot) || crate::plpgsql::Function::assume_bounds(&database, plan.receivers_of(slot)))
+            Some(
+                plan.subscripts(slot)
+                    || crate::plpgsql::Function::assume_bounds(&database, plan.receivers_of(slot)),
+            )
         };
         matches!(guard(ask), Ok(Some(true)))
     }

@@ -10,8 +10,8 @@ use shardline_value::{
 use super::aggregate::INSIDE;
 use super::row::{packed, unpack_row};
 use super::system::prints_names;
-use super::window::is_window_function;
 use super::types::with_domain_of;
+use super::window::is_window_function;
 use super::{Binder, Rows, Typed};
 use crate::access::Privilege;
 use crate::catalog::{Binding, Object, Oid, PG_CATALOG, Routine, SYSTEM_NAMESPACES};

@@ -87,7 +87,9 @@ impl Binder<'_> {
             Node::SetToDefault(_) => bail!(SYNTAX_ERROR, "DEFAULT is not allowed in this context"),
             Node::RowExpr(row) => {
                 let fields = self.written_row(node)?.unwrap_or_default();
-                let location = |it: &Typed| FieldLocation(it.location, it.field_locations.clone());
+                let location = |it: &Typed| {
+                    FieldLocation(it.location, it.field_locations.clone(), it.declared())
+                };
                 let field_locations = fields.iter().map(|(_, it)| location(it)).collect();
                 (row.location, Ok(Typed { field_locations, ..record(fields) }))
             }

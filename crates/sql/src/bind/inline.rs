@@ -112,8 +112,8 @@ impl Binder<'_> {
         let fails = |it: &Expr| {
             it.contains(&is_subquery) || may_fail(it) && (!it.is_steady() || it.contains(&varies))
         };
-        let spares_errors = routine.language == Language::Sql
-            && may_spare && arguments.iter().any(fails);
+        let spares_errors =
+            routine.language == Language::Sql && may_spare && arguments.iter().any(fails);
         let shows = |it: &Expr| it.is_volatile() || spares_errors && fails(it);
         let is_plain = routine.language == Language::Sql
             && !(routine.returns_set || routine.is_strict || routine.is_definer)
@@ -212,6 +212,7 @@ impl<'a> Binder<'a> {
             slot: Slot(slot),
             shape: Shape::Scalar(parameter.ty),
             row_type: None,
+            is_unchecked: false,
         });
         let types = Vec::from_iter(routine.arguments().map(|parameter| parameter.ty));
         let count = types.len();

@@ -153,9 +153,9 @@ pub struct Typed {
     field_locations: Vec<FieldLocation>,
 }
 
-/// Where a field was written, and where its own fields were.
+/// Where a field was written, where its own fields were, and its type with its domain.
 #[derive(Clone, Debug)]
-struct FieldLocation(Option<i32>, Vec<FieldLocation>);
+struct FieldLocation(Option<i32>, Vec<FieldLocation>, Type);
 
 /// A plan with the names and types of its columns.
 #[derive(Clone)]

@@ -222,14 +222,21 @@ impl<'a> Binder<'a> {
 
     /// A polymorphic function that declares an array is compiled for the type beneath a domain.
     /// This is the type of its result, if that should have the domain.
-    fn domain_of_result(&self, instance: &Routine, positions: &[usize], given: &Arguments) -> Option<Type> {
+    fn domain_of_result(
+        &self,
+        instance: &Routine,
+        positions: &[usize],
+        given: &Arguments,
+    ) -> Option<Type> {
         instance.element.filter(|it| it.domain().is_none() && it.element().is_none())?;
         let routine = self.database.schema.routines.get(&instance.id)?;
-        let (Returns::Scalar(declared), &Returns::Scalar(result)) = (&routine.returns, &instance.returns)
+        let (Returns::Scalar(declared), &Returns::Scalar(result)) =
+            (&routine.returns, &instance.returns)
         else {
             return None;
         };
-        let is_plain = !(routine.returns_set || routine.is_procedure) && routine.aggregate.is_none();
+        let is_plain =
+            !(routine.returns_set || routine.is_procedure) && routine.aggregate.is_none();
         (declared.is_polymorphic() && is_plain).then_some(())?;
         let parameters = Vec::from_iter(routine.arguments());
         let values = given.values.iter().zip(positions);

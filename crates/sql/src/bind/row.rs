@@ -308,7 +308,7 @@ impl Binder<'_> {
         // A backup has a cast on each string that was settled. An earlier release's may not be fit for it.
         let locations = value.field_locations.iter().filter(|_| !self.database.schema.is_restoring);
         for (field, at) in fields.iter_mut().zip(locations) {
-            (field.location, field.field_locations) = (at.0, at.1.clone());
+            (field.location, field.field_locations, field.declared) = (at.0, at.1.clone(), at.2);
         }
         // Nor may its `ROW(...)`. As in PostgreSQL, they are NULL.
         if value.ty.base() == Type::RECORD

@@ -107,6 +107,8 @@ pub struct Variable {
     pub shape: Shape,
     /// The type of a record that was declared as a relation's row.
     pub row_type: Option<Type>,
+    /// It starts as a NULL that its domain forbids, so its value is read as the type beneath.
+    pub is_unchecked: bool,
 }
 
 #[derive(Clone, Debug)]
@@ -209,6 +211,9 @@ impl Variable {
     pub(super) fn value(&self) -> Result<Typed> {
         let held = Expr::Variable(self.slot);
         let fields = match &self.shape {
+            Shape::Scalar(ty) if self.is_unchecked => {
+                return Ok(Typed::new(held, ty.without_domain()));
+            }
             &Shape::Scalar(ty) => return Ok(Typed::new(held, ty)),
             Shape::Record(None) => {
                 // No shape has this digest, so a record that has been filled after all is refused.

@@ -202,6 +202,7 @@ impl Binder<'_> {
             slot: DOMAIN_VALUE,
             shape,
             row_type: None,
+            is_unchecked: false,
         }];
         self.precedence = Precedence::Variable;
     }

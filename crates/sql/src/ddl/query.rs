@@ -102,7 +102,11 @@ impl Editor<'_> {
         }
         self.table(id).name = name.name.into();
         // As in PostgreSQL, the query's own rows are not held to the domains: an outer join has NULLs.
-        self.table(id).columns.iter_mut().zip(&columns).for_each(|(own, it)| own.ty = it.ty.as_stored());
+        self.table(id)
+            .columns
+            .iter_mut()
+            .zip(&columns)
+            .for_each(|(own, it)| own.ty = it.ty.as_stored());
         self.set_storage(id, tree::options(into.options()), false)?;
         self.install().await.map(|()| tag)
     }

@@ -88,7 +88,8 @@ impl Run {
                 return Ok(false);
             };
             let Some(row) = &mut new else { continue };
-            let were_null = Vec::from_iter(firing.domain_checks.iter().map(|it| row[it.0].is_null()));
+            let were_null =
+                Vec::from_iter(firing.domain_checks.iter().map(|it| row[it.0].is_null()));
             firing.unpack(&record, row)?;
             for ((column, check), was_null) in firing.domain_checks.iter().zip(were_null) {
                 // A NULL that it was given has been let through already, as an outer join's is.

@@ -508,7 +508,8 @@ impl Plan {
             if let Expr::Apply(op, arguments) = expr
                 && (*op == Op::Subscript || is_call(expr, "[:]"))
             {
-                is_found |= is_array(&arguments[0], slot) && !expr.contains(&|it| is_call(it, "array_upper"));
+                is_found |= is_array(&arguments[0], slot)
+                    && !expr.contains(&|it| is_call(it, "array_upper"));
             }
         });
         is_found

@@ -5,7 +5,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::rc::Rc;
 
 use pg_raw_parse::Node;
-use shardline_value::{Cast, Coercion, Kind, Result, SqlError, Type, Value};
+use shardline_value::{Cast, Coercion, Context, Kind, Result, SqlError, Type, Value};
 
 use super::ahead::opening_reads;
 use super::commit::is_plain_procedure;
@@ -79,10 +79,13 @@ impl Function {
     /// Whether any of these functions, or one that it passes its array on to, takes subscripts of
     /// that without asking where it starts.
     pub fn assume_bounds(database: &Database, mut receivers: Vec<(FunctionId, Slot)>) -> bool {
-        const ASKING: [&str; 4] = ["array_lower", "array_position", "array_positions", "generate_subscripts"];
+        const ASKING: [&str; 4] =
+            ["array_lower", "array_position", "array_positions", "generate_subscripts"];
         let mut seen = rustc_hash::FxHashSet::default();
         while let Some((id, slot)) = receivers.pop() {
-            let (true, Ok(function)) = (seen.insert((id, slot.0)), database.function(id)) else { continue };
+            let (true, Ok(function)) = (seen.insert((id, slot.0)), database.function(id)) else {
+                continue;
+            };
             let asks = Lexer::new(&function.routine.body).any(|it| it.is_any(&ASKING));
             for plan in function.units.iter().flatten().filter_map(|unit| unit.plan.as_ref()) {
                 if !asks && plan.takes_part_of(slot) {
@@ -162,7 +165,9 @@ impl Function {
             let (name, label) = (declaration.name.clone(), declaration.label.clone());
             let slot =
                 if let Declared::Alias(slot) = declaration.ty { slot } else { Slot(position) };
-            variables.push(Variable { name, label, slot, shape, row_type });
+            let is_unchecked = program.declarations[slot.0].lacks_default
+                && matches!(shape, Shape::Scalar(ty) if forbids_null(database, ty));
+            variables.push(Variable { name, label, slot, shape, row_type, is_unchecked });
         }
         firing.iter().for_each(|firing| firing.declare_tables(&mut variables));
         let mut initial_values: Vec<Value> = variables.iter().map(initial_value).collect();
@@ -744,6 +749,14 @@ fn check_assignable(routine: &Routine, columns: &[Column], types: &[Type]) -> Re
         );
     }
     Ok(())
+}
+
+fn forbids_null(database: &Database, ty: Type) -> bool {
+    let check = || {
+        let checked = Binder::new(database, Vec::new()).constrain(Expr::NULL, ty)?;
+        Frame::new(&Context::for_planning().into(), vec![]).eval(&checked, &[])
+    };
+    ty.domain().is_some() && check().is_err()
 }
 
 /// A value that has its domain already may be an outer join's NULL, and is not checked again.

@@ -137,8 +137,14 @@ impl Parser<'_> {
     pub fn declare(&mut self, name: &str, ty: Declared) -> Slot {
         let slot = Slot(self.program.declarations.len());
         let label = self.enclosing.last().and_then(|(label, _)| label.clone());
-        let declaration =
-            Declaration { name: name.into(), label, ty, is_constant: false, not_null: false };
+        let declaration = Declaration {
+            name: name.into(),
+            label,
+            ty,
+            is_constant: false,
+            not_null: false,
+            lacks_default: false,
+        };
         self.program.declarations.push(declaration);
         self.scope.push(slot);
         let namesakes = self.by_name.entry(name.into()).or_insert_with(|| Vec::with_capacity(1));
@@ -321,6 +327,7 @@ impl Parser<'_> {
         };
         let declaration = &mut self.program.declarations[slot.0];
         (declaration.is_constant, declaration.not_null) = (is_constant, not_null);
+        declaration.lacks_default = matches!(kind, Kind::Reset(_));
         // A frame starts out reset, so only a block that may be entered again needs it done.
         let is_in_loop = self.enclosing.iter().any(|(_, is_loop)| *is_loop);
         Ok((is_in_loop || !matches!(kind, Kind::Reset(_))).then_some(kind))

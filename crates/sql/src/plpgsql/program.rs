@@ -29,6 +29,8 @@ pub struct Declaration {
     pub ty: Declared,
     pub is_constant: bool,
     pub not_null: bool,
+    /// It is declared in a block, without a value.
+    pub lacks_default: bool,
 }
 
 pub enum Declared {

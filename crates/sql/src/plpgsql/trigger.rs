@@ -52,7 +52,8 @@ impl Firing {
         let set = table.filter(|_| trigger.timing == Timing::Before).into_iter();
         let set = set.flat_map(|it| it.visible_columns().filter(|(_, it)| !it.is_generated()));
         let mut binder = Binder::new(database, Vec::new());
-        let checks = set.map(|(position, it)| Ok((position, binder.constrain(Expr::Column(position), it.ty)?)));
+        let checks = set
+            .map(|(position, it)| Ok((position, binder.constrain(Expr::Column(position), it.ty)?)));
         let checks = checks.filter(|check| !matches!(check, Ok((_, Expr::Column(_)))));
         let name = schema.relation_name(relation).unwrap_or_default();
         let namespace = schema.namespace_of(relation).map_or("", |it| schema.namespace_name(it));

@@ -29,4 +29,9 @@ PostgreSQL would keep such a driver's 0, so its subscripts differ by one from th
 starts at 1. That is a known issue: `an-old-jdbc-array-starts-at-one.py`. Refusing it again would break those applications.
 
 A statement that itself takes a subscript or a bound of such a parameter has since been refused, since its answer was simply wrong:
-`faults::subscripts_of_an_array_from_jdbc_that_starts_at_zero_are_refused`. What is stored, compared or passed to a function still starts at 1.
+`faults::subscripts_of_an_array_from_jdbc_that_starts_at_zero_are_refused`.
+
+So is a call of a function that takes an element or a slice of the array, or passes it to one that does, unless that asks where it starts, as by `array_lower` or `generate_subscripts`:
+`faults::a_function_that_assumes_the_bounds_of_an_array_from_jdbc_is_refused`. That also refuses a loop from 1 to the array's length, which in PostgreSQL would skip the first element.
+
+What is stored or compared, or copied to another variable first, still starts at 1. Nothing tells, as an array is stored, whether a subscript will ever be taken, so to refuse it would stop all storing.

@@ -18,11 +18,12 @@ whatever its quotes. A set operation settles its strings as any cast does, which
 A view that was made earlier still does, since its author's zone was not kept.
 
 A function's body, whose plan is not a session's own, and `'now'` and the like are read at each execution, as [the documents](../../docs/sql.md) say.
-So is the text of a row that also has a `regclass`, which `session-differences.sql` shows.
+
+The text of a row that also has a `regclass` was missed as well, since its name could not be read as a number. It is now read and written back as a name.
 
 ## Test
 
-`sql/kept_types.slt`, and `protocol/prepared_times.txt`, which was recorded from PostgreSQL.
+`sql/kept_types.slt`, `sql/prepared_rows_with_names.slt`, and `protocol/prepared_times.txt`, which was recorded from PostgreSQL.
 
 ## Cost
 

@@ -17,18 +17,27 @@ Filling a record checks nothing, as an outer join may give NULL.
 Domains are no part of a record's digest, so two queries may still fill it. A field on which they disagree is read as the type beneath, and
 assigning to it is refused. To put domains in the digest would refuse every read of such a record.
 
-Still open: an array that is built from a domain's values, as by `array_agg` or as a polymorphic result. A type cannot yet say that its
-elements have a domain. So a polymorphic function that declares an array gets the type beneath. Giving its scalars the domain was tried and
+An array that is built from a domain's values had lost it too, so `r.fares[1] := -1` passed, and so did any result of a polymorphic function. While a statement is bound,
+an array's type can now name its elements' domain. `ARRAY`, `array_agg`, `||`, `array_append` and the like keep it, and a subscript or `unnest` gives it back.
+A polymorphic function that declares an array is still compiled for the type beneath, and its result is checked by its caller. Giving its scalars the domain was tried and
 undone: `first(VARIADIC anyarray)` then failed for an outer join's NULL, which PostgreSQL passes.
-The fields of an anonymous row lose theirs too, unless it is assigned to a record at once.
+
+## Still open
+
+No stored type names such a domain, since a column of the type `fare[]` is refused. So the array column of a view or of `CREATE TABLE AS` has the type beneath.
+To refuse those statements would cost more than the missing check does. Within a polymorphic function, in a set or several outputs that it returns, and in a parameter
+beside such an array, nothing is checked either. Nor is a NULL that the function returns.
+The fields of an anonymous row lose their domains too, unless it is assigned to a record or cast at once.
 
 ## Test
 
-`sql/record_domains.slt`, and `assigning_to_a_field_whose_domain_depends_on_the_path_is_refused`.
+`sql/record_domains.slt`, `sql/domain_arrays.slt`, and `assigning_to_a_field_whose_domain_depends_on_the_path_is_refused`.
 
 ## Cost
 
 That refusal. A function with such a field is planned twice.
 
 A view or a `CHECK` of 0.2 that gives a polymorphic function such an expression, as in `negated(coalesce(a, a))`, now checks the result against the domain,
-as PostgreSQL does. So it can fail after an upgrade where it had worked.
+as PostgreSQL does. So it can fail after an upgrade where it had worked. So it is with an array.
+
+Such an array has its domain's length or precision. `CREATE OR REPLACE VIEW` therefore lets an array or a domain gain one that the old column lacked.

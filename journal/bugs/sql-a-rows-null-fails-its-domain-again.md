@@ -12,17 +12,20 @@ Each field was converted to the type that it already had. PostgreSQL converts on
 
 ## Fix
 
-A field of a table's or a view's row is not checked if it has the domain already. Such a row is never stored as one value, and whatever goes into
-a table, also by way of `NEW`, is still checked.
+A field of a table's or a view's row is not checked if it has the domain already. Such a row is never stored as one value.
 
 Nor is a function's result checked again, a row that it calls `$1`, a value that is assigned to a variable, or a column that is cast to its own domain.
 
-Still open, and loud: the check is repeated for a composite type's field, and as a value goes into a table. Both are stored, and a backup that held such a NULL could not be restored.
+A composite type's field and a table's column are stored, so there only NULL passes, and only if it has that very domain. A `BEFORE` trigger may hand on a NULL that it was given.
+A backup restores them, since it adds domains' constraints after the rows.
+
+At first that let in the NULL of a variable that was declared without a value, for which PostgreSQL fails the whole block. To do the same would break functions that assign it first.
+Such a variable is read as the type beneath, and so is checked wherever the domain is wanted.
 
 ## Test
 
-`sql/null_domain_fields.slt` and `sql/null_domain_values.slt`.
+`sql/null_domain_fields.slt`, `sql/null_domain_columns.slt` and `sql/null_domain_values.slt`.
 
 ## Cost
 
-None.
+As in PostgreSQL, a column can now hold such a NULL unless it is `NOT NULL` itself. A node of 0.2 still gives 23502.

@@ -70,7 +70,8 @@ ROLLBACK
 
 -- case an-array-of-a-domains-values-has-no-domain
 CREATE DOMAIN fare AS int CHECK (VALUE > 0); CREATE TABLE t (a fare); INSERT INTO t VALUES (1)
-DO $$ DECLARE r record; BEGIN SELECT array_agg(a) AS a INTO r FROM t; r.a := '{-1}'; END $$
+CREATE TABLE copied AS SELECT array_agg(a) AS a FROM t
+INSERT INTO copied VALUES ('{-1}')
 
 -- case a-stable-deferred-trigger-sees-the-rows-of-a-lone-statement
 CREATE TABLE t (a int)

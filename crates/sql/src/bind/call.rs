@@ -334,6 +334,11 @@ impl Binder<'_> {
                 let position = self.scalar_function(name, arguments.values)?;
                 self.plus(position, -1).map(Callee::Scalar)
             }
+            "array_append" | "array_prepend" | "array_cat" | "array_remove" | "array_replace" => {
+                let given = Vec::from_iter(arguments.values.iter().map(Typed::declared));
+                let array = self.scalar_function(name, arguments.values)?;
+                self.combined(array, &given).map(Callee::Scalar)
+            }
             _ if let Some(columns) = system::set_columns(name) => {
                 let arguments = vec![self.scalar_function(name, arguments.values)?.expr];
                 Ok(Callee::Set(Set { generator: Generator::Rows, arguments, columns }))

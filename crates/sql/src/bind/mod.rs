@@ -441,7 +441,7 @@ impl<'a> Binder<'a> {
         // A literal beside arrays of a domain's values is read as such an array.
         let mut known = values.iter().map(Typed::declared).filter(|&it| it != Type::UNKNOWN);
         if let Some(array) = known.next().filter(|it| it.element_with_domain().is_some())
-            && array.without_domain() == common
+            && array.base() == common.base()
             && known.all(|it| it == array)
         {
             let types = types.iter().map(|&it| if it == Type::UNKNOWN { array } else { common });

@@ -198,8 +198,10 @@ impl Binder<'_> {
             self.align_rows(&mut sides)?;
         }
         let binary = Binary::resolve(symbol, sides[0].ty, sides[1].ty)?;
+        let given = [sides[0].declared(), sides[1].declared()];
         let sides = self.cast_all(sides, &[binary.left, binary.right])?;
-        Ok(Typed::new(Expr::apply(binary.op, sides), binary.result))
+        let result = Typed::new(Expr::apply(binary.op, sides), binary.result);
+        if symbol == "||" { self.combined(result, &given) } else { Ok(result) }
     }
 
     /// Notes an operator that in PostgreSQL is `citext`'s own, and so must be printed with its namespace.

@@ -10,7 +10,7 @@ use shardline_value::{
 
 use super::call::{Arguments, Callee, Set};
 use super::row::unpack_row;
-use super::types::with_domain_of;
+use super::types::shared_domain;
 use super::{Binder, Rows, Typed};
 use crate::catalog::{Binding, Parameter, Returns, Routine};
 use crate::parse::tree;
@@ -240,10 +240,8 @@ impl<'a> Binder<'a> {
         (declared.is_polymorphic() && is_plain).then_some(())?;
         let parameters = Vec::from_iter(routine.arguments());
         let values = given.values.iter().zip(positions);
-        let mut results = values
-            .filter(|(it, at)| parameters[**at].ty.is_polymorphic() && it.ty != Type::UNKNOWN)
-            .map(|(it, _)| with_domain_of(result, it.declared()));
-        results.next().filter(|&first| first != result && results.all(|it| it == first))
+        let values = values.filter(|(_, at)| parameters[**at].ty.is_polymorphic());
+        shared_domain(result, &Vec::from_iter(values.map(|(it, _)| it.declared())))
     }
 
     pub(super) fn routine_call(
@@ -278,11 +276,10 @@ impl<'a> Binder<'a> {
         let body = self.with_lazy_arguments(routine, &arguments);
         let call = Expr::Apply(Op::Routine(routine.function_id()), arguments);
         if let Some(ty) = self.domain_of_result(routine, positions, given) {
-            // It may pass on an outer join's NULL.
-            let result = self.constrain_unless_null(body.map_or(call, |it| it.expr), ty)?;
             let mut columns = routine.columns();
+            let result = body.unwrap_or_else(|| Typed::new(call, columns[0].ty));
             columns[0].ty = ty;
-            return Ok(Callee::Inlined(Typed::new(result, ty), columns));
+            return Ok(Callee::Inlined(self.result_in_domain(result, ty)?, columns));
         } else if let Some(body) = body {
             return Ok(Callee::Inlined(body, routine.columns()));
         }

@@ -26,6 +26,13 @@ pub(super) fn with_domain_of(result: Type, given: Type) -> Type {
     }
 }
 
+/// The same for several, unless they differ or have none. Literals have no say.
+pub(super) fn shared_domain(result: Type, given: &[Type]) -> Option<Type> {
+    let known = given.iter().filter(|&&it| it != Type::UNKNOWN);
+    let mut results = known.map(|&it| with_domain_of(result, it));
+    results.next().filter(|&first| first != result && results.all(|it| it == first))
+}
+
 /// A value, once a condition over it has raised no error of its own.
 fn passing(value: Expr, condition: Expr) -> Expr {
     let violation = error!(CHECK_VIOLATION, "a field violates its domain");
@@ -178,6 +185,21 @@ impl Binder<'_> {
         let is_null = |expr| Expr::Apply(Op::IsNull, vec![expr]);
         let condition = vec![is_null(Expr::Column(0)), is_null(checked).negated()];
         Ok(passing(value, Expr::Apply(Op::Or, condition)))
+    }
+
+    /// Holds a function's result to a domain. It may pass on an outer join's NULL.
+    pub(super) fn result_in_domain(&mut self, result: Typed, ty: Type) -> Result<Typed> {
+        let result = self.cast(result, ty.without_domain(), Coercion::Assignment)?;
+        Ok(Typed::new(self.constrain_unless_null(result, ty)?, ty))
+    }
+
+    /// An array that a built-in makes of the `given` arrays and elements keeps a domain that they share.
+    pub(super) fn combined(&mut self, array: Typed, given: &[Type]) -> Result<Typed> {
+        match shared_domain(array.ty, given).filter(|it| it.element_with_domain().is_some()) {
+            Some(ty) if given.contains(&Type::UNKNOWN) => self.result_in_domain(array, ty),
+            Some(ty) => Ok(Typed::new(array.expr, ty)),
+            None => Ok(array),
+        }
     }
 
     pub fn domain_check(&mut self, condition: &Definition, ty: Type) -> Result<Expr> {

@@ -51,13 +51,19 @@ impl Editor<'_> {
                 bail!(DUPLICATE_COLUMN, "column \"{name}\" specified more than once");
             }
         }
-        let plain = |columns: &[Column]| {
-            Vec::from_iter(columns.iter().map(|it| (it.name.clone(), it.ty.without_domain())))
+        // An earlier release left out the length of a domain whose values came by way of an array.
+        let keeps = |(new, old): (&Column, &Column)| {
+            let may_lack_length = new.ty.domain().is_some() || new.ty.element().is_some();
+            new.name == old.name
+                && (new.ty.without_domain() == old.ty.without_domain()
+                    || may_lack_length && new.ty.base() == old.ty)
         };
+        let extends =
+            |old: &[Column]| columns.len() >= old.len() && columns.iter().zip(old).all(keeps);
         let id = match self.schema.relation_in(namespace, name).filter(|_| create.replace) {
             None => self.is_free(namespace, name, false).map(|_| self.schema.new_oid())?,
             Some(id) => match self.schema.views.get(&id) {
-                Some(old) if plain(&columns).starts_with(&plain(&old.columns)) => self.owned(id)?,
+                Some(old) if extends(&old.columns) => self.owned(id)?,
                 Some(_) => bail!(
                     INVALID_TABLE_DEFINITION,
                     "cannot drop, rename or change the type of a view's columns"

@@ -183,7 +183,7 @@ impl Function {
             variables,
             is_fixed,
             first_fills: BTreeMap::new(),
-            mixed: BTreeSet::new(),
+            mixed: BTreeMap::new(),
         };
         let Planning { mut units, assumed_shapes, .. } = compiler.plan_all(&received);
         let is_known = known_slots(routine, &program, &units);
@@ -342,7 +342,8 @@ struct Compiler<'a> {
     /// The first columns that have filled each record, for each digest.
     first_fills: BTreeMap<(Slot, i64), Vec<Column>>,
     /// The fields that are filled both with a domain and without it. Nothing tells which they hold.
-    mixed: BTreeSet<(Slot, i64, String)>,
+    /// Each says whether that domain is its own, and not its elements', so that it cannot be assigned.
+    mixed: BTreeMap<(Slot, i64, String), bool>,
 }
 
 /// What one pass over the fragments gives.
@@ -670,7 +671,7 @@ impl<'a> Compiler<'a> {
         for Target { slot, field } in targets {
             if let (Shape::Record(Some(fields)), Some(name)) =
                 (&self.variables[slot.0].shape, field)
-                && self.mixed.contains(&(*slot, shape_digest(fields), name.clone()))
+                && self.mixed.get(&(*slot, shape_digest(fields), name.clone())) == Some(&true)
             {
                 refuse!("assigning to a record's field that is filled with several domains");
             }
@@ -684,9 +685,10 @@ impl<'a> Compiler<'a> {
         let first = self.first_fills.entry((slot, digest)).or_insert_with(|| fields.clone());
         for (field, first) in fields.iter_mut().zip(first) {
             let place = (slot, digest, field.name.clone());
-            if field.ty != first.ty || self.mixed.contains(&place) {
+            if field.ty != first.ty || self.mixed.contains_key(&place) {
+                *self.mixed.entry(place).or_default() |=
+                    field.ty.as_stored() != first.ty.as_stored();
                 field.ty = field.ty.without_domain();
-                self.mixed.insert(place);
             }
         }
         Shape::Record(Some(fields.into()))

@@ -484,6 +484,70 @@ fn rows_expire_only_once_they_are_delivered() {
 }
 
 #[test]
+fn a_stream_follows_its_publication_through_a_rename() {
+    let cluster = Cluster::start_with(1, &["--partitions", "2"]);
+    let client = &mut cluster.connect(0);
+    let schema = "CREATE TABLE t (id int PRIMARY KEY); CREATE TABLE u (LIKE t);
+        CREATE PUBLICATION old FOR TABLE t; CREATE PUBLICATION other FOR TABLE u";
+    client.batch_execute(schema).unwrap();
+    ["old", "new"].into_iter().for_each(|name| create_slot(client, name));
+    let mut running = Reader::of(&cluster, 0, "old", 0);
+    for sql in [
+        "INSERT INTO t VALUES (1)",
+        "ALTER PUBLICATION old RENAME TO new",
+        "INSERT INTO t VALUES (2); INSERT INTO u VALUES (2)",
+        // A publication that takes the name takes the stream too.
+        "ALTER PUBLICATION other RENAME TO old",
+        "INSERT INTO t VALUES (3); INSERT INTO u VALUES (3)",
+    ] {
+        client.batch_execute(sql).unwrap();
+    }
+    for expected in ["t(id=1)", "t(id=2)", "u(id=3)"] {
+        assert_eq!(running.next_text(), expected);
+    }
+    let mut later = Reader::of(&cluster, 0, "new", 0);
+    for expected in ["t(id=1)", "t(id=2)", "t(id=3)"] {
+        assert_eq!(later.next_text(), expected);
+    }
+}
+
+#[test]
+fn expiry_waits_for_a_slot_whose_publication_is_renamed_or_misspelt() {
+    let cluster = Cluster::start_with(1, &["--partitions", "2"]);
+    let client = &mut cluster.connect(0);
+    let schema = "
+        CREATE TABLE t (at timestamptz PRIMARY KEY) WITH (ttl_expiration_expression = 'at');
+        CREATE TABLE private (at timestamptz); CREATE PUBLICATION p FOR TABLE t";
+    client.batch_execute(schema).unwrap();
+    for (slot, started) in [("p", Ok(())), ("misspelt", Err("42704".into()))] {
+        create_slot(client, slot);
+        assert_eq!(Reader::connect(&cluster, 0).start(slot, 0), started);
+        if started.is_ok() {
+            client.batch_execute("ALTER PUBLICATION p RENAME TO q").unwrap();
+        }
+        client.batch_execute("INSERT INTO t VALUES (now())").unwrap();
+        sweep_twice(client);
+        assert_eq!(ask(client, "SELECT count(*) FROM t"), "1", "{slot}");
+        let drop = format!("SELECT pg_drop_replication_slot('{slot}')");
+        eventually("the slot is free", || client.batch_execute(&drop).is_ok());
+        eventually("the row has expired", || ask(client, "SELECT count(*) FROM t") == "0");
+    }
+}
+
+#[test]
+fn a_key_that_changes_to_an_equal_one_is_sent() {
+    let cluster = Cluster::start_with(1, &["--partitions", "2"]);
+    let client = &mut cluster.connect(0);
+    let schema = "CREATE EXTENSION citext; CREATE TABLE t (name citext PRIMARY KEY, n int);
+        INSERT INTO t VALUES ('ann', 0); CREATE PUBLICATION p FOR TABLE t";
+    client.batch_execute(schema).unwrap();
+    create_slot(client, "p");
+    client.batch_execute("UPDATE t SET name = 'Ann'; UPDATE t SET n = 1").unwrap();
+    let sent = Reader::of(&cluster, 0, "p", 0).next_text();
+    assert_eq!(sent, "t(name=ann)>(name=Ann,n=0) t(name=Ann,n=1)");
+}
+
+#[test]
 fn an_option_means_what_it_says() {
     let cluster = Cluster::start(1);
     let twice = "START_REPLICATION SLOT s LOGICAL 0/0

@@ -101,12 +101,13 @@ impl Encoder {
             _ => b'U',
         };
         let is_full = relation.identity == FULL_IDENTITY;
+        // A subscriber may tell apart keys that are equal here, such as two spellings of a `citext`.
         let keeps_identity = |old: &[Value], new: &[Value]| {
             relation
                 .columns
                 .iter()
                 .zip(old.iter().zip(new))
-                .all(|(it, (a, b))| !it.is_identity || a == b)
+                .all(|(it, (a, b))| !it.is_identity || a.is_identical(b))
         };
         let old = old.filter(|old| is_full || !new.is_some_and(|new| keeps_identity(old, new)));
         frame(output, lsn, tag, |body| {

@@ -81,12 +81,12 @@ struct Rule {
 
 impl Decoder {
     /// A publication that does not exist in this version of the schema has no tables.
-    pub fn new(database: Rc<Database>, publications: &[String]) -> Result<Decoder> {
+    pub fn new(database: Rc<Database>, publications: &[Oid]) -> Result<Decoder> {
         let (schema, mut tables) = (&database.schema, BTreeMap::new());
         for table in schema.tables.values() {
             let all = schema.publications_of(table);
             let mut all =
-                Vec::from_iter(all.filter(|it| publications.contains(&it.publication.name)));
+                Vec::from_iter(all.filter(|it| publications.contains(&it.publication.id)));
             all.retain(|it| it.publication.is_via_root || table.partitioning.is_none());
             // As in PostgreSQL, the publications that go by the highest table decide.
             let depth = |it: &Published| schema.ancestry(it.shown_as).count();

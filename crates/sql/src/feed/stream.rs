@@ -1,5 +1,7 @@
 //! One consumer's stream of messages.
 
+use std::rc::Rc;
+
 use shardline_fiber::guard;
 use shardline_transaction::feed::Timestamp;
 use shardline_transaction::{Catalog, Client};
@@ -11,7 +13,7 @@ use super::merge::Merge;
 use super::outbox::Entry;
 use super::{Change, Event, FeedMessage, Stored, lsn};
 use crate::Settings;
-use crate::catalog::{Operation, Schema};
+use crate::catalog::{Database, Oid, Operation, Schema};
 
 /// A batch ends after about so many bytes of events.
 const BATCH_BYTES: usize = 64 << 10;
@@ -19,13 +21,26 @@ const BATCH_BYTES: usize = 64 << 10;
 pub struct FeedStream {
     merge: Merge,
     history: History,
-    publications: Vec<String>,
+    publications: Publications,
     decoder: Decoder,
     open: Option<Open>,
     /// The transaction that has last said that it is row expiry's.
     expiry: Option<u128>,
     /// All that is before this position has been given.
     position: Lsn,
+}
+
+/// Each name that the consumer gave, with the publication that last had it. So a rename does not
+/// leave the stream silently skipping changes.
+struct Publications(Vec<(String, Oid)>);
+
+impl Publications {
+    fn decoder(&mut self, database: Rc<Database>) -> Result<Decoder> {
+        for (name, id) in &mut self.0 {
+            *id = database.schema.publication_named(name).map_or(*id, |it| it.id);
+        }
+        Decoder::new(database, &Vec::from_iter(self.0.iter().map(|it| it.1)))
+    }
 }
 
 pub struct FeedBatch {
@@ -51,12 +66,15 @@ impl FeedStream {
     ) -> Result<FeedStream> {
         let start = lsn::timestamp_before(position);
         let history = History::at(client, catalog, settings.database, start).await?;
-        let decoder = guard(|| {
+        let (publications, decoder) = guard(|| {
             let (then, now) = (history.database()?, Schema::load(catalog, settings.database)?);
-            for name in &publications {
-                then.schema.publication_named(name).or(now.publication_named(name))?;
-            }
-            Decoder::new(then, &publications).map(|it| it.following(None))
+            let find = |name: String| {
+                let id = then.schema.publication_named(&name).or(now.publication_named(&name))?.id;
+                Ok((name, id))
+            };
+            let found = publications.into_iter().map(find).collect::<Result<_>>()?;
+            let mut publications = Publications(found);
+            publications.decoder(then).map(|it| (publications, it.following(None)))
         })??;
         let merge = Merge::new(client, start, decoder.selection());
         Ok(FeedStream { merge, history, publications, decoder, open: None, expiry: None, position })
@@ -142,7 +160,7 @@ impl FeedStream {
             }
             Event::Schema(changes) => {
                 self.history.redo(changes);
-                let decoder = Decoder::new(self.history.database()?, &self.publications)?;
+                let decoder = self.publications.decoder(self.history.database()?)?;
                 self.decoder = decoder.following(Some(&self.decoder));
                 self.merge.select(self.decoder.selection());
             }

@@ -52,10 +52,13 @@ impl Slot {
         self.is_temporary || self.position.is_none()
     }
 
-    /// One that has never been read may be meant for any publication. One that is lost still
-    /// counts, since the tables then have the only copy of what it has missed.
+    /// One that has never been read may be meant for any publication. So may one that names a
+    /// missing one, which may be renamed or misspelt. One that is lost still counts, since the
+    /// tables then have the only copy of what it has missed.
     pub fn may_deliver(&self, schema: &Schema, table: &Table) -> bool {
-        let is_read = |name| self.publications.as_ref().is_none_or(|all| all.contains(name));
+        let exists = |name: &String| schema.publication_named(name).is_ok();
+        let known = self.publications.as_ref().filter(|all| all.iter().all(exists));
+        let is_read = |name| known.is_none_or(|all| all.contains(name));
         self.database == schema.database
             && schema.publications_of(table).any(|it| is_read(&it.publication.name))
     }

@@ -139,7 +139,8 @@ impl Call<'_> {
 
     pub(super) fn constraint_definition(&self) -> Option<String> {
         if let Some((_, check)) = domain_checks(self.schema()).find(|(_, it)| it.id == self.oid()) {
-            return Some(definition::of_check(self.schema(), check, self.is_pretty()));
+            let state = if check.is_valid { "" } else { " NOT VALID" };
+            return Some(definition::of_check(self.schema(), check, self.is_pretty()) + state);
         }
         if let Some(trigger) = self.schema().triggers.get(&self.oid()) {
             return Some(format!("TRIGGER{}", trigger.deferral?.sql()));

@@ -387,6 +387,8 @@ over a function that writes, and a binary array whose lower bound is not 1, unle
 - [A partition's row was not taken for its parent's](sql-a-partitions-row-is-not-its-parents.md)
 - [Dropping one of two equal foreign keys ended both in the partitions](equal-foreign-keys-share-a-copy.md)
 - [A row that expiry moved to another partition was twice in the archive](expiry-leaves-a-moved-row-twice.md)
+- [A role or a database that came or went during a backup spoilt all of it](a-new-role-spoils-a-backup.md)
+- [A superuser could not restore a backup that had its own role](a-restore-clashes-with-its-own-role.md)
 - [A restore forgot who had made a trigger](a-restore-forgets-a-triggers-author.md)
 - [The rows of a table that is partitioned by OIDs could not be restored](a-range-of-oids-is-not-restored.md)
 - [A reference table lost the rows of a write that reclaimed a unique key](a-reclaimed-key-loses-a-reference-tables-rows.md)

@@ -36,7 +36,7 @@ pub struct Manifest {
     /// The database, if only that one was asked for.
     #[serde(default)]
     pub only: Option<String>,
-    /// The roles that it then leaves out, quoted for SQL.
+    /// The roles, quoted for SQL, unless this is the first database, whose statements make them.
     #[serde(default)]
     pub roles: Vec<String>,
     /// Why some tables lack rows.

@@ -96,13 +96,24 @@ async fn restore_database(
 ) -> Result<()> {
     let mut server = RetryingConnection::connect(cluster, 0).await?;
     let steps = Steps::create(&mut server).await?;
+    // The backup may have the role that restores it. That is altered last, with its password.
+    // One that the backup gives fewer rights still clashes, or its code would run with more.
+    let own_role = "SELECT 'CREATE ROLE ' || quote_ident(current_user) || ' SUPERUSER LOGIN'";
+    let own_role = server.query(own_role).await?.concat().concat();
+    let (own, schema): (Vec<_>, Vec<_>) = archive
+        .manifest
+        .before
+        .iter()
+        .map(String::as_str)
+        .partition(|it| it.starts_with(&own_role));
+    let own_role = own.concat().replacen("CREATE", "ALTER", 1);
     // It is one transaction, so a clash of names changes nothing either.
-    let schema = archive.manifest.before.join("\n;");
+    let schema = schema.join("\n;");
     if let Err(error) = server.commit_once(&steps.next_marker(), &schema, None).await {
         _ = server.query(&steps.removal()).await;
         return Err(error.context("could not create the schema"));
     }
-    let filled = fill(cluster, archive, &mut server, &steps, flaws).await;
+    let filled = fill(cluster, archive, &mut server, &steps, &own_role, flaws).await;
     filled.context("the restore stopped part of the way; begin again with an empty cluster")
 }
 
@@ -120,6 +131,7 @@ async fn fill(
     archive: &Archive,
     server: &mut RetryingConnection,
     steps: &Steps,
+    own_role: &str,
     flaws: &mut Vec<String>,
 ) -> Result<()> {
     let (manifest, database) = (&archive.manifest, cluster.database());
@@ -188,7 +200,7 @@ async fn fill(
         eprintln!("The partition {} has rows that, with their new OIDs, fit no other.", row[0]);
     }
     // This may be sent twice. If the old password then fails, the first try has committed.
-    match server.query(&format!("{}; {}", steps.removal(), password.concat())).await {
+    match server.query(&format!("{}; {own_role}; {}", steps.removal(), password.concat())).await {
         Err(error) if !error.to_string().ends_with("(SQLSTATE 28P01)") => Err(error),
         _ => Ok(()),
     }

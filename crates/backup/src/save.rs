@@ -5,6 +5,7 @@
 //! The pinned views live only in the primaries' memory: a failover or a move ends the transaction,
 //! and the backup starts again.
 
+use std::collections::{BTreeMap, BTreeSet};
 use std::path::Path;
 
 use anyhow::{Context, Result, bail};
@@ -25,6 +26,16 @@ const ALIAS: &str = "shardline_stored";
 const TRIES: usize = 5;
 const PAUSE: std::time::Duration = std::time::Duration::from_secs(1);
 
+/// A database that the backup lists, and that went before its turn came.
+#[derive(Debug)]
+struct Gone(String);
+
+impl std::fmt::Display for Gone {
+    fn fmt(&self, f: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+        write!(f, "the database {} has been dropped or renamed", self.0)
+    }
+}
+
 pub async fn save(cluster: &Cluster, dir: &Path, only: Option<String>) -> Result<Manifest> {
     let mut attempt = 0;
     loop {
@@ -33,6 +44,7 @@ pub async fn save(cluster: &Cluster, dir: &Path, only: Option<String>) -> Result
         let saving = try_to_save(cluster, &connection, dir, Draft::create(dir)?, only.clone());
         let failure = match cluster.while_alive(connection.address(), saving).await {
             Ok(Ok(manifest)) => return Ok(manifest),
+            Ok(Err(error)) if error.is::<Gone>() => Ok(Failure::Transient(error.to_string())),
             Ok(Err(error)) => error.downcast::<tokio_postgres::Error>().map(Failure::from),
             Err(lost) => Ok(lost),
         };
@@ -58,11 +70,14 @@ async fn try_to_save(
     connection.batch_execute("BEGIN READ ONLY DEFERRABLE").await?;
     let taken_at = connection.query_one("SELECT now()::text", &[]).await?.try_get(0)?;
     let mut manifest = Manifest::new(taken_at);
-    if only.is_some() {
-        let roles = "SELECT quote_ident(rolname) FROM pg_roles WHERE rolname NOT IN ('shardline', 'pg_monitor')";
-        manifest.roles = connection.query(roles, &[]).await?.iter().map(|row| row.get(0)).collect();
+    let roles = "SELECT quote_ident(rolname) FROM pg_roles WHERE rolname NOT IN ('shardline', 'pg_monitor')";
+    let roles = connection.query(roles, &[]).await?;
+    let mut roles = BTreeSet::<String>::from_iter(roles.iter().map(|row| row.get(0)));
+    if cluster.database() != crate::FIRST_DATABASE {
+        manifest.roles = Vec::from_iter(roles.clone());
     }
     manifest.only = only;
+    let listed = databases(connection).await?;
     let mut sources = Vec::new();
     let dump = "SELECT step, sql, partitions, columns FROM shardline_dump";
     for row in connection.query(dump, &[]).await? {
@@ -104,10 +119,28 @@ async fn try_to_save(
     connection.batch_execute("COMMIT").await?;
     // No transaction spans two databases, so each may be saved as of its own instant.
     for (index, name) in manifest.databases.iter().enumerate() {
-        Box::pin(save(&cluster.with_database(name), &database_dir(dir, index), None)).await?;
+        let saved =
+            Box::pin(save(&cluster.with_database(name), &database_dir(dir, index), None)).await;
+        // After a rename, what was saved may be another database that has taken the name.
+        let id = listed.iter().find(|it| it.1 == name).map(|it| it.0);
+        let now = databases(connection).await?;
+        if id.and_then(|id| now.get(id)).map_or(saved.is_err(), |it| it != name) {
+            bail!(Gone(name.clone()));
+        }
+        // A role that is newer than the first instant may own something at this one.
+        for role in saved?.roles.into_iter().filter(|role| roles.insert(role.clone())) {
+            eprintln!("The role {role} is newer than the backup, which has only its name.");
+            manifest.before.push(format!("CREATE ROLE {role}"));
+        }
     }
     draft.finish(&manifest).context("could not finish the backup")?;
     Ok(manifest)
+}
+
+/// Their names, by OID.
+async fn databases(connection: &Connection) -> Result<BTreeMap<i64, String>> {
+    let rows = connection.query("SELECT oid::int8, datname::text FROM pg_database", &[]).await?;
+    Ok(rows.iter().map(|row| (row.get(0), row.get(1))).collect())
 }
 
 /// Copies rows into a table's file. Its methods give back an error that the rows themselves have caused.

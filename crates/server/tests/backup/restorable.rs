@@ -4,8 +4,8 @@ use std::fs;
 use std::io::{Read, Write};
 use std::net::{Shutdown, TcpListener, TcpStream};
 use std::path::Path;
-use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering::SeqCst};
+use std::sync::{Arc, Mutex};
 
 use ring::digest::{SHA256, digest};
 
@@ -307,4 +307,86 @@ fn a_node_that_is_full_can_be_backed_up() {
         numbers.sort();
         assert!(rows > 0 && numbers.into_iter().eq(1..=rows), "{file}");
     }
+}
+
+/// Runs `sql` in a database just before the first login to the database `shop`.
+fn meddling_proxy(cluster: &Cluster, database: &str, sql: &'static str) -> String {
+    let (listener, server) = (TcpListener::bind("127.0.0.1:0").unwrap(), cluster.sql_address(0));
+    let meddler = Arc::new(Mutex::new(Some(connect(cluster, database))));
+    let address = listener.local_addr().unwrap();
+    std::thread::spawn(move || {
+        for client in listener.incoming().map(Result::unwrap) {
+            let server = TcpStream::connect(&server).unwrap();
+            for ends in [[&client, &server], [&server, &client]] {
+                let [mut from, mut to] = ends.map(|it| it.try_clone().unwrap());
+                let (meddler, mut bytes) = (meddler.clone(), vec![0; 1 << 16]);
+                std::thread::spawn(move || {
+                    while let Ok(count @ 1..) = from.read(&mut bytes) {
+                        if String::from_utf8_lossy(&bytes[..count]).contains("database\0shop\0")
+                            && let Some(mut meddler) = meddler.lock().unwrap().take()
+                        {
+                            meddler.batch_execute(sql).unwrap();
+                        }
+                        _ = to.write_all(&bytes[..count]);
+                    }
+                    _ = to.shutdown(Shutdown::Both);
+                });
+            }
+        }
+    });
+    address.to_string()
+}
+
+#[test]
+fn a_backup_has_an_owner_that_was_made_while_it_ran() {
+    let (source, target) = (small(), small());
+    ask(&source, "CREATE DATABASE shop");
+    let tenant = "CREATE USER tenant; CREATE TABLE t AS SELECT 7 n; ALTER TABLE t OWNER TO tenant";
+    let proxy = meddling_proxy(&source, "shop", tenant);
+    let dir = source.dir().join("backup");
+    succeed(shardline().args(["backup", &proxy, "--to"]).arg(&dir));
+    succeed(&mut restore(&target, &dir));
+    let question = "SELECT n || tableowner FROM t, pg_tables WHERE tablename = 't'";
+    assert_eq!(harness::ask(&mut connect(&target, "shop"), question), "7tenant");
+}
+
+#[test]
+fn a_backup_starts_again_if_a_database_goes_while_it_runs() {
+    for (change, expected) in [
+        ("ALTER DATABASE shop RENAME TO store", "postgres,shardline,store"),
+        ("DROP DATABASE shop", "postgres,shardline"),
+        ("ALTER DATABASE shop RENAME TO a; CREATE DATABASE shop", "a,postgres,shardline,shop"),
+    ] {
+        let (source, target) = (small(), small());
+        ask(&source, "CREATE DATABASE shop");
+        let (proxy, dir) = (meddling_proxy(&source, "postgres", change), source.dir().join("b"));
+        succeed(shardline().args(["backup", &proxy, "--to"]).arg(&dir));
+        succeed(&mut restore(&target, &dir));
+        let names = "SELECT string_agg(datname, ',' ORDER BY datname) FROM pg_database";
+        assert_eq!(ask(&target, names), expected);
+    }
+}
+
+#[test]
+fn a_superuser_restores_a_backup_that_has_its_own_role() {
+    let source = small();
+    let setup = "CREATE USER admin SUPERUSER CREATEDB PASSWORD 'old'; CREATE USER lesser;
+        CREATE TABLE t AS SELECT 7 n; ALTER TABLE t OWNER TO admin";
+    ask(&source, setup);
+    let dir = source.dir().join("backup");
+    succeed(&mut backup(&source, &dir));
+    let restore_as = |role: &str| {
+        let target = small();
+        ask(&target, &format!("CREATE USER {role} SUPERUSER PASSWORD 'new'"));
+        let mut command = restore(&target, &dir);
+        command.args(["--user", role]).env("PGPASSWORD", "new");
+        (target, command)
+    };
+    let (target, mut command) = restore_as("admin");
+    succeed(&mut command);
+    let admin = "SELECT n, rolcreatedb, rolpassword FROM t, pg_authid WHERE rolname = 'admin'";
+    assert_eq!(ask(&target, admin), ask(&source, admin));
+    // That would make a superuser of it.
+    let (_target, mut command) = restore_as("lesser");
+    assert!(fail(&mut command).contains("already exists"));
 }

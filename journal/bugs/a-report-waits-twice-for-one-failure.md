@@ -34,4 +34,4 @@ One more small message with each question about such work. No format changed. A 
 ## What is left
 
 A node knows how long another has been silent only if it has been watching it, as it does its partners and any that it waits for. In a large cluster a report's node may first hear of the failure
-when its own work is late, and then waits 0.6 s from there.
+when its own work is late, and then waits 0.6 s from there. Among twelve nodes that made 1.4 s, which `tests/known-issues/cases/slow-failures-that-are-met-late.py` shows.

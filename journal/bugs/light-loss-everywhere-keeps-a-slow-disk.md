@@ -27,7 +27,6 @@ None was seen. No format or message changed.
 ## What is left
 
 Where all lose over 6%, all are degraded, so a slow disk is failed over late or not at all. Before, such loss had nodes depose one another at random, and transactions were no quicker.
+`tests/known-issues/cases/slow-failures-that-are-met-late.py` shows it.
 
-A machine that loses 15% of only what it receives is kept, or goes after 5 s. Before, it went in 1 to 3.6 s. It resends little itself, and the shorter timeout keeps its RTTs low.
-No wait passed 0.33 s, where the longest had been 0.46 s, but a busy client does a third less than after a failover. At 22% the machine went in 3 s.
-Its peers do see the loss, but none can tell it from a bad link of its own. `tests/known-issues/cases/slow-a-machine-loses-what-it-receives.py` shows it.
+A machine that loses only what it receives [was kept too](a-machine-that-loses-what-it-receives-is-kept.md).

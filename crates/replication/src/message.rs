@@ -70,6 +70,8 @@ pub(crate) enum Message<'a> {
     Compare(Progresses),
     /// Since cluster version 3. In reply.
     Compared(Comparison),
+    /// Since cluster version 3. The sender loses many packets to the receiver, and few to others.
+    Lossy,
 }
 
 /// Operations per second, for each of a node's partitions that has any.

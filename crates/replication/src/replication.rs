@@ -206,6 +206,7 @@ impl Replication {
                 self.on_pong(from, sent, disk_stall, health)
             }
             Message::ProbeDisk { stall } => self.on_probe_disk(stall),
+            Message::Lossy => self.on_lossy(from.node),
             Message::Delta(delta)
                 if !delta.replicated.is_empty() && self.cx.awaits_comparison(from.node) => {}
             Message::About(..) if self.cx.awaits_comparison(from.node) => {}
@@ -306,8 +307,11 @@ impl Replication {
     /// Takes how many segments the transport has sent to a node since the last call, and how many of
     /// those were retransmissions.
     pub fn on_segments(&mut self, to: NodeId, sent: u32, resent: u32) {
-        if let Some(member) = self.cx.directory.members().get(&to) {
-            self.cx.monitor.on_segments(&member.profile.machine, sent, resent, self.cx.now);
+        if let Some(member) = self.cx.directory.members().get(&to)
+            && self.cx.monitor.on_segments(&member.profile.machine, sent, resent, self.cx.now)
+            && self.version() >= ClusterVersion::RELEASE_0_3
+        {
+            self.cx.send(to, &Message::Lossy);
         }
     }
 

@@ -10,6 +10,9 @@
 //! peer whose disk or network *lags* far behind its own. RTTs cannot tell lost packets from a wait
 //! for a processor, so it also goes by what TCP has had to send again. Nor is anybody healthy where
 //! all lose some packets, so there too a node acts on a degraded peer that lags.
+//!
+//! A node cannot see what is lost on its way in. So a peer *complains* to it if the path there is
+//! lossy while its own other paths are clean. A node is degraded if most of its peers do.
 
 use std::time::Duration;
 
@@ -40,6 +43,8 @@ const LAG_HOLD_DOWN: Duration = FAILOVER.saturating_mul(4);
 const LOSSY: f32 = 0.06;
 const FEW_SPELLS: f32 = 3.0;
 const LOSS_MEMORY: Duration = FAILOVER.saturating_mul(2);
+/// A complaint is repeated well within this time, for as long as it is true.
+const COMPLAINT_TTL: Duration = Duration::from_millis(500);
 
 /// The time constant of the moving averages. The disk's is longer, since healthy disks have slow
 /// spells.
@@ -104,6 +109,9 @@ struct Loss {
     spells: f32,
     is_in_spell: bool,
     at: Time,
+    /// When the share was last not low, and when the other end last complained.
+    unclean_at: Option<Time>,
+    complained_at: Option<Time>,
 }
 
 impl Loss {
@@ -115,6 +123,9 @@ impl Loss {
         self.resent = self.resent * kept + resent as f32;
         self.spells = self.spells * kept + f32::from(has_ended);
         self.at = now;
+        if !self.is_low() {
+            self.unclean_at = Some(now);
+        }
     }
 
     fn is_high(&self) -> bool {
@@ -123,6 +134,15 @@ impl Loss {
 
     fn is_low(&self) -> bool {
         self.resent < LOSSY / HYSTERESIS as f32 * self.sent
+    }
+
+    /// A quiet path that loses a few percent is often low by chance, but seldom for so long.
+    fn has_stayed_low(&self) -> bool {
+        self.unclean_at.is_none_or(|at| self.at - at > LAG_HOLD_DOWN)
+    }
+
+    fn has_complaint(&self, span: Duration, now: Time) -> bool {
+        self.complained_at.is_some_and(|at| now - at < span)
     }
 }
 
@@ -225,16 +245,23 @@ impl HealthMonitor {
     }
 
     /// Takes how many segments have gone to a machine since the last call, and how many of them again.
-    pub fn on_segments(&mut self, machine: &str, sent: u32, resent: u32, now: Time) {
-        let Some(path) = self.paths.get_mut(machine) else { return };
+    /// Returns whether to complain to it.
+    pub fn on_segments(&mut self, machine: &str, sent: u32, resent: u32, now: Time) -> bool {
+        let Some(path) = self.paths.get_mut(machine) else { return false };
         path.loss.add(sent, resent, path.excess.at, now);
+        if !path.loss.is_high() {
+            return false;
+        }
         // If most other paths lose packets too, the fault is at this end, or everywhere.
-        if path.loss.is_high()
-            && self.is_short_of_cpu()
-            && let (clean @ 1.., used) = self.count_paths(Loss::is_low, now)
-            && 2 * clean >= used
-        {
+        if self.is_short_of_cpu() && self.are_half_of_paths(Loss::is_low, now) {
             self.paths.get_mut(machine).expect("it was there").lags_until = now + LAG_HOLD_DOWN;
+        }
+        self.are_half_of_paths(Loss::has_stayed_low, now)
+    }
+
+    pub fn on_complaint(&mut self, machine: &str, now: Time) {
+        if let Some(path) = self.paths.get_mut(machine) {
+            path.loss.complained_at = Some(now);
         }
     }
 
@@ -243,6 +270,11 @@ impl HealthMonitor {
         let is_used = |path: &&Path| now - path.loss.at.min(path.excess.at) < FAILOVER;
         let used = self.paths.values().filter(|path| path.loss.sent > 0.0).filter(is_used);
         (used.clone().filter(|path| is_so(&path.loss)).count(), used.count())
+    }
+
+    fn are_half_of_paths(&self, is_so: impl Fn(&Loss) -> bool, now: Time) -> bool {
+        let (count, used) = self.count_paths(is_so, now);
+        count > 0 && 2 * count >= used
     }
 
     /// With only one such path, either end may be to blame.
@@ -369,8 +401,10 @@ impl HealthMonitor {
         let [syncs, rtts, stolen, late] =
             [self.syncs, self.rtts, self.stolen, self.lateness].map(|average| average.value);
         let busy = BUSY * late;
-        let is_lossy = self.are_most_paths(Loss::is_high, now);
-        let is_clean = !self.are_most_paths(|loss| !loss.is_low(), now);
+        let most_complain = |span| self.are_most_paths(|loss| loss.has_complaint(span, now), now);
+        let is_lossy = self.are_most_paths(Loss::is_high, now) || most_complain(COMPLAINT_TTL);
+        let is_clean =
+            !self.are_most_paths(|loss| !loss.is_low(), now) && !most_complain(LOSS_MEMORY);
         let is_quick = syncs < SLOW_SYNC / HYSTERESIS
             && rtts < SLOW_RTT / HYSTERESIS
             && stolen < SLOW_STEAL / HYSTERESIS;

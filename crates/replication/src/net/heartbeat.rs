@@ -45,6 +45,12 @@ impl Replication {
         }
     }
 
+    pub(crate) fn on_lossy(&mut self, from: NodeId) {
+        if let Some(member) = self.cx.directory.members().get(&from) {
+            self.cx.monitor.on_complaint(&member.profile.machine, self.cx.now);
+        }
+    }
+
     pub(crate) fn on_probe_disk(&mut self, stall: Duration) {
         let stall = stall.min(*SUSPICIOUS_STALL.end()).as_micros() as u64;
         self.cx.log.suspect_disk(Time(self.cx.now.0.saturating_sub(stall)));

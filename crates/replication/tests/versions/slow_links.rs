@@ -252,3 +252,63 @@ fn a_slow_disk_is_done_without_though_all_lose_some_packets() {
         }
     }
 }
+
+/// For 5 s, the paths for which `is_lossy` holds resend 15%. Returns each node's replicas.
+fn replicas_after_loss(releases: &[u16], is_lossy: impl Fn(usize, usize) -> bool) -> Vec<usize> {
+    let (mut cluster, ranks) = (Cluster::of(releases), 0..releases.len());
+    let nodes = Vec::from_iter(cluster.processes.iter().map(|it| it.node.me().node));
+    for round in 0..45 {
+        cluster.run(40 * STEP);
+        for (from, to) in ranks.clone().flat_map(|from| ranks.clone().map(move |to| (from, to))) {
+            let resent = if round >= 20 && is_lossy(from, to) { 6 } else { 0 };
+            cluster.processes[from].node.on_segments(nodes[to], 40, resent);
+        }
+    }
+    let placements = cluster.processes[0].node.placements();
+    let count =
+        |node| placements.iter().filter(|it| it.primary == node || it.backup == Some(node)).count();
+    nodes.into_iter().map(count).collect()
+}
+
+#[test]
+fn a_machine_that_loses_only_what_it_receives_is_done_without() {
+    for releases in [&[3; 3][..], &[3; 4]] {
+        let before = replicas_after_loss(releases, |_, _| false);
+        assert!(!before.contains(&0));
+        assert_eq!(replicas_after_loss(releases, |_, _| true), before);
+        assert_eq!(replicas_after_loss(releases, |from, to| from + to == 1), before);
+        for lossy in 0..releases.len() {
+            assert_eq!(replicas_after_loss(releases, |_, to| to == lossy)[lossy], 0);
+            let others = replicas_after_loss(releases, |from, _| from == lossy);
+            assert_eq!(Vec::from_iter((0..releases.len()).filter(|&it| others[it] == 0)), [lossy]);
+        }
+    }
+}
+
+#[test]
+#[ignore = "a known issue: see slow-failures-that-are-met-late.py"]
+fn a_slow_disk_is_done_without_though_all_lose_many_packets() {
+    let kept = replicas_among_lossy([8; 4], &[1])[1];
+    assert!(kept == 0, "known issue: the slow disk has {kept} replicas after 5 s");
+}
+
+#[test]
+#[ignore = "a known issue: see slow-failures-that-are-met-late.py"]
+fn a_machine_that_loses_what_it_receives_is_done_without_before_an_upgrade_is_finalized() {
+    let kept = replicas_after_loss(&[2, 3, 3, 3], |_, to| to == 1)[1];
+    assert!(kept == 0, "known issue: the lossy machine has {kept} replicas after 5 s");
+}
+
+#[test]
+#[ignore = "a known issue: see slow-failures-that-are-met-late.py"]
+fn a_needless_failover_and_one_failure_leave_a_partition_serving() {
+    let mut cluster = Cluster::of(&[3; 4]);
+    let [primary, backup] = cluster.primary_and_backup();
+    while cluster.processes[backup].node.term(PARTITION).is_none() {
+        cluster.run_without(primary, 1);
+    }
+    cluster.run_without(backup, 1000);
+    let serves = |rank: usize| cluster.processes[rank].node.term(PARTITION).is_some();
+    let is_served = (0..4).filter(|&rank| rank != backup).any(serves);
+    assert!(is_served, "known issue: the partition has waited 5 s for its new primary");
+}

@@ -379,6 +379,37 @@ fn a_report_that_comes_late_to_a_failed_node_does_not_wait_for_it_anew() {
     assert_eq!(cluster.wait(millis(980), report), Ok(Vec::new()));
 }
 
+/// The same from a node that shares no partition with the failed one, and so does not watch it.
+#[test]
+#[ignore = "a known issue: see slow-failures-that-are-met-late.py"]
+fn a_report_in_a_large_cluster_waits_once_for_one_failure() {
+    let mut longest = millis(0);
+    for gateway in NODES..12 {
+        let cluster = &mut Cluster::start();
+        (NODES..12).for_each(|_| cluster.add_node());
+        cluster.run(millis(10_000));
+        cluster.until(millis(60_000), Cluster::is_whole);
+        let (there, read) = (PartitionId(1), cluster.getter(b"a", Mode::Shared));
+        let (failed, delay) = (cluster.primary_of(there), Cell::new(millis(700)));
+        if failed == gateway {
+            continue;
+        }
+        let job = cluster.job(async move |txn| {
+            txn.require_snapshot()?;
+            txn.sleep(delay.take()).await?;
+            txn.call(there, read.clone()).await
+        });
+        let mut block = cluster.client(gateway).begin(None);
+        let report = cluster.spawn(async move { block.step(job).await });
+        cluster.run(millis(20));
+        let failed_at = cluster.now;
+        cluster.paused = Some(failed);
+        assert_eq!(cluster.wait(millis(5000), report), Ok(Vec::new()));
+        longest = longest.max(cluster.now - failed_at);
+    }
+    assert!(longest <= millis(1000), "known issue: a report waited {longest:?}");
+}
+
 #[test]
 fn a_report_does_not_wait_at_a_primary_that_has_been_deposed_unawares() {
     let cluster = &mut Cluster::start();

@@ -1,0 +1,35 @@
+# A machine that lost only what it received was kept
+
+## How it showed
+
+One of four machines lost 15% of the packets that it received, and none that it sent. It was kept, or went after over 5 s, which breaks promise 39. A busy client did a third less than after a failover.
+Before lost packets were [resent sooner](promises-39-loss-everywhere-stops-the-cluster.md), it went in 1 to 3.6 s.
+
+## Cause
+
+A node judges only itself. This one resends little, and the shorter timeout keeps its RTTs low. Its peers do see the loss, but none can tell it from one bad link.
+
+## Fix
+
+A node complains to a peer, with the message `Lossy`, if its path there is lossy while at least half of its paths have been clean for 4 s. A node is degraded while most of its peers, and at least two, complain.
+One bad link makes one complaint, and loss everywhere makes none.
+
+On real processes the machine was failed over after 1.4 to 2.5 s in three runs, and kept for all 8 s in three without the fix. With 3%, 5% or 15% lost everywhere, nothing was failed over in a run of 30 s each.
+
+## Test
+
+`a_machine_that_loses_only_what_it_receives_is_done_without`, in `replication/tests/versions/slow_links.rs`, which was seen to fail without the fix.
+
+## Cost
+
+A new message, since cluster version 3. It goes five times a second on a lossy path, and never otherwise.
+
+## What was tried
+
+At first the other paths had only to be clean at that moment, which a quiet one often is by chance. In the replication tests' world, with 3% or 5% lost everywhere at random,
+6 of 240 runs of 30 s then had a needless failover. Without complaints 2 had, and now 1.
+
+## What is left
+
+Nobody complains until `cluster finalize`, nor while all lose over 2%. `tests/known-issues/cases/slow-failures-that-are-met-late.py` shows the first.
+A cluster that sends nothing but heartbeats has few packets to count, and took up to 7 s in that world.

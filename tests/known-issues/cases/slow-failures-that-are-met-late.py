@@ -1,0 +1,21 @@
+"""One failure should cost a second at most, and a slow machine should be done without in 5 s.
+
+Each of these ignored tests forces an order of events in which that does not hold.
+"""
+from harness import *
+
+TESTS = [
+    "transaction --lib a_report_in_a_large_cluster_waits_once_for_one_failure",
+    "replication --test versions a_slow_disk_is_done_without_though_all_lose_many_packets",
+    "replication --test versions a_machine_that_loses_what_it_receives_is_done_without_before_an_upgrade_is_finalized",
+    "replication --test versions a_needless_failover_and_one_failure_leave_a_partition_serving",
+]
+
+problems = []
+for test in TESTS:
+    words = f"test -q -p shardline-{test} -- --ignored"
+    ran = subprocess.run(["cargo", *words.split()], cwd=Path(__file__).parent, capture_output=True, text=True)
+    shown = [line.removeprefix("known issue: ") for line in ran.stdout.splitlines() if line.startswith("known issue: ")]
+    assert shown or "1 passed" in ran.stdout, ran.stdout + ran.stderr
+    problems += shown
+verdict("; ".join(problems))

@@ -13,6 +13,7 @@ The block is given up, so what has been drawn from it is known. Only that is ski
 
 ## Test
 `a_setval_skips_only_what_others_have_drawn_from_a_cached_block` and `a_setval_in_dynamic_sql_gives_up_a_cached_block_too`, in `engine`.
+Both were seen to fail without the fix, the first with `2200H`. So was the earlier fix's test, which this one changed.
 
 ## Cost
 See the earlier fix.

@@ -1,10 +1,17 @@
-# A detached partition stays unchecked by a table whose triggers are disabled
+# A detached partition stayed unchecked by a table whose triggers are disabled
 
-## How it shows
-After `DISABLE TRIGGER ALL` on a referenced table, a partition of the referring table is detached. Deleting a row that it refers to then succeeds, where PostgreSQL gives `23503`.
+## How it showed
+After `DISABLE TRIGGER ALL` on a referenced table, a partition of the referring table was detached. Deleting a row that it referred to then succeeded, where PostgreSQL gives `23503`.
+A disabled key also stayed off when one of its columns changed type.
 
 ## Cause
-PostgreSQL gives the referenced table new triggers for the detached key, and new triggers are enabled. Here that key stays off with the table's others, until `ENABLE TRIGGER ALL`.
+PostgreSQL makes new triggers in both cases, and new triggers are enabled. Here the key kept its identity, and so its state.
+
+## Fix
+`Editor::renew_key_ends` enables the referenced end of a detached key, and both ends of a key whose column changes type. The tables' other keys stay off.
 
 ## Test
-`a-detached-partition-stays-unchecked-by-disabled-triggers`, among the known issues. It is open, and no fix has been tried.
+`sql/renewed_keys.slt`, which also runs on PostgreSQL. It fails without the fix.
+
+## Cost
+It needs [a state for each key](a-parent-disables-its-partitions-own-keys.md), so it takes effect with `cluster finalize`.

@@ -89,19 +89,6 @@ CREATE OR REPLACE FUNCTION s() RETURNS trigger LANGUAGE plpgsql AS 'BEGIN INSERT
 COMMIT
 TABLE log
 
--- case a-detached-partition-stays-unchecked-by-disabled-triggers
-CREATE TABLE fares (id int PRIMARY KEY); CREATE TABLE rides (fare int REFERENCES fares) PARTITION BY LIST (fare); CREATE TABLE rest PARTITION OF rides DEFAULT
-INSERT INTO fares VALUES (1); INSERT INTO rides VALUES (1)
-ALTER TABLE fares DISABLE TRIGGER ALL
-ALTER TABLE rides DETACH PARTITION rest
-DELETE FROM fares
-
--- case a-change-of-type-leaves-a-disabled-key-off
-CREATE TABLE fares (id int PRIMARY KEY); CREATE TABLE rides (fare int REFERENCES fares)
-ALTER TABLE rides DISABLE TRIGGER ALL
-ALTER TABLE rides ALTER COLUMN fare TYPE bigint
-INSERT INTO rides VALUES (1)
-
 -- case a-parents-index-does-not-adopt-a-partitions-key
 CREATE TABLE rides (id int NOT NULL) PARTITION BY LIST (id); CREATE TABLE rest PARTITION OF rides (PRIMARY KEY (id)) DEFAULT
 CREATE UNIQUE INDEX ON rides (id)

@@ -10,7 +10,8 @@ use super::constraint::{Consequence, column_named};
 use super::index::element_texts;
 use crate::bind::{self, Binder, PARTITION_KEY};
 use crate::catalog::{
-    Database, Oid, PartitionBound, PartitionOf, Partitioning, Presence, RangeEnd, Strategy, Table,
+    Database, KeyEnd, Oid, PartitionBound, PartitionOf, Partitioning, Presence, RangeEnd, Strategy,
+    Table,
 };
 use crate::execute::Flow;
 use crate::parse::tree;
@@ -180,6 +181,9 @@ impl Editor<'_> {
             false => (table.id, Consequence::CheckDetached(key.id, id)),
         });
         Vec::from_iter(keys).into_iter().for_each(|(table, check)| self.require(table, check));
+        let own = self.schema.tables[&id].foreign_keys.iter();
+        let copies = own.filter(|key| self.schema.inherited.contains_key(&key.id));
+        self.renew_key_ends(copies.map(|key| KeyEnd::Parent(key.id)).collect());
         self.disinherit(id);
         self.table(id).partition_of = None;
         Ok(())

@@ -6,7 +6,7 @@ use shardline_value::{Coercion, Result, SqlState, Type, Value, key};
 use super::Editor;
 use super::constraint::{Consequence, check_key_types, make_equal_keys};
 use crate::bind::{self, Binder, Typed};
-use crate::catalog::{BucketWidth, Database, Distribution, Object, Oid, Unit};
+use crate::catalog::{BucketWidth, Database, Distribution, KeyEnd, Object, Oid, Unit};
 use crate::parse::tree;
 use crate::plan::Expr;
 use crate::{bail, error};
@@ -72,6 +72,8 @@ impl Editor<'_> {
         let others = self.schema.references_to(id);
         let others = others.filter(|(_, key)| key.parent_columns.contains(&column));
         let keys: Vec<_> = own.chain(others.map(|(child, key)| (child.id, key.id))).collect();
+        let ends = keys.iter().flat_map(|&(_, key)| [KeyEnd::Child(key), KeyEnd::Parent(key)]);
+        self.renew_key_ends(ends.collect());
         for (child, key) in keys {
             self.retyped_keys.push((child, key));
             if !is_kept && self.schema.tables[&child].is_valid(key) {

@@ -12,7 +12,7 @@ use super::Editor;
 use crate::access::{Privilege, SUPERUSER_ID};
 use crate::bind::{self, Binder};
 use crate::catalog::{
-    Binding, Deferral, Definition, KeyEnd, Object, Oid, Operation, Returns, Timing, Trigger,
+    Binding, Deferral, Definition, KeyEnd, Object, Oid, Operation, Returns, Table, Timing, Trigger,
     TriggerState,
 };
 use crate::execute::{Flow, Run};
@@ -327,6 +327,20 @@ impl Editor<'_> {
             false => schema.enforces(table, end),
         });
         self.enable_only(id, enabled);
+    }
+
+    /// For ends whose triggers PostgreSQL makes anew, and so enables.
+    pub(super) fn renew_key_ends(&mut self, ends: BTreeSet<KeyEnd>) {
+        if ends.is_empty() || self.run.txn.cluster_version() < ClusterVersion::RELEASE_0_3 {
+            return;
+        }
+        let schema = &self.schema;
+        let has_one = |table: &&Table| {
+            table.ignores_foreign_keys && !schema.key_ends(table).is_disjoint(&ends)
+        };
+        for id in Vec::from_iter(schema.tables.values().filter(has_one).map(|it| it.id)) {
+            self.switch_keys(id, &ends, true);
+        }
     }
 
     pub(super) fn enable_only(&mut self, id: Oid, enabled: BTreeSet<KeyEnd>) {

@@ -217,6 +217,9 @@ fn triggers(schema: &Schema) -> Vec<String> {
         sql.push(format!("ALTER TABLE ONLY {} DISABLE TRIGGER ALL", schema.show(table.id)));
         // A copy goes by its original's name, since a restore may give it another.
         let ends = schema.enabled_keys.get(&table.id).into_iter().flatten();
+        // A referenced table checks only originals, whatever state is left for a copy.
+        let ends = ends
+            .filter(|end| !matches!(end, KeyEnd::Parent(id) if schema.inherited.contains_key(id)));
         let originals = ends.filter_map(|&end| {
             let (KeyEnd::Child(id) | KeyEnd::Parent(id)) = end;
             let lineage = std::iter::successors(Some(id), |id| schema.inherited.get(id).copied());

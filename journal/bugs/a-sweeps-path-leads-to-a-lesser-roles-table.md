@@ -15,6 +15,7 @@ A sweep's path is guarded as a `SECURITY DEFINER` function's caller's is. A name
 ## Cost
 A trigger that means such an object must qualify its name, or have a `SET search_path` clause, as in 0.2.
 
-## What is left
-A superuser's `SECURITY DEFINER` trigger on a lesser role's table still reaches `books.totals`, since a path that a superuser has stored counts as that function's own.
-A `DELETE` goes there too, as in PostgreSQL, but in 0.2 sweeps ignored the stored path. The case is `a-sweeps-definer-follows-the-stored-path.py`; no fix has been tried.
+## A definer's trigger
+A superuser's `SECURITY DEFINER` trigger on a lesser role's table still reached `books.totals`, since a path that a superuser has stored counted as that function's own.
+In a sweep it now gets `42501` if a lesser role's object hides one that the default path would find. One that hides nothing is still found, and a client's `DELETE` goes where it does in PostgreSQL.
+`a_lesser_role_gains_nothing_by_a_schema_on_the_path_of_a_sweeps_definer`, in the same file, fails without that.

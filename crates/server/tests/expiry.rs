@@ -400,3 +400,34 @@ fn a_lesser_role_gains_nothing_by_a_schema_on_a_sweeps_path() {
     expire(client, "t", "at");
     comes_to(client, "TABLE totals", "2000-01-01");
 }
+
+#[test]
+fn a_lesser_role_gains_nothing_by_a_schema_on_the_path_of_a_sweeps_definer() {
+    let cluster = Cluster::start_with(1, &["--partitions", "2"]);
+    let client = &mut cluster.connect(0);
+    let schema = "
+        CREATE ROLE app; CREATE SCHEMA books AUTHORIZATION app; ALTER DATABASE shardline SET search_path = books, public;
+        CREATE TABLE totals (line text); CREATE TABLE calls (who text); CREATE TABLE t AS SELECT date '2000-01-01' AS at;
+        CREATE FUNCTION note() RETURNS text LANGUAGE sql AS 'INSERT INTO calls VALUES (current_user) RETURNING who';
+        CREATE FUNCTION add_up() RETURNS trigger LANGUAGE plpgsql SECURITY DEFINER
+            AS 'BEGIN INSERT INTO totals VALUES (OLD.at); RETURN OLD; END';
+        CREATE TRIGGER it AFTER DELETE ON t FOR EACH ROW EXECUTE FUNCTION add_up();
+        SET ROLE app; CREATE TABLE books.totals (line text, bait text DEFAULT note()); RESET ROLE;
+        CREATE ROLE clerk; ALTER TABLE t OWNER TO clerk";
+    client.batch_execute(schema).unwrap();
+    expire(client, "t", "at");
+    comes_to(client, "SELECT count(swept_at) FROM shardline_expiry", "2");
+    assert_eq!(ask(client, "SELECT count(*) FROM calls"), "0");
+    assert!(ask(client, "SELECT max(error) FROM shardline_expiry").contains("books.totals"));
+    // The stored path still leads to what hides nothing, and to what is the definer's own.
+    for change in
+        ["DROP TABLE totals", "ALTER TABLE books.totals OWNER TO shardline; CREATE TABLE totals ()"]
+    {
+        client.batch_execute(change).unwrap();
+        expire(client, "t", "at");
+        comes_to(client, "SELECT line FROM books.totals", "2000-01-01");
+        let again = "ALTER TABLE t RESET (ttl_expiration_expression); DELETE FROM books.totals;
+            INSERT INTO t VALUES ('2000-01-01')";
+        client.batch_execute(again).unwrap();
+    }
+}

@@ -27,6 +27,9 @@ pub(super) struct LentPath {
     callers: Vec<(Oid, Vec<Oid>)>,
     /// The namespaces that the work would search if its caller had no say.
     own: Vec<Oid>,
+    /// In a sweep, those of the default path. No client has chosen to go by the stored one there, so
+    /// it must not let a lesser role hide what is in them.
+    defaults: Vec<Oid>,
 }
 
 /// The role that an entry of a path names as its caller, if it is such an entry.
@@ -94,14 +97,22 @@ impl Schema {
         Vec::from_iter(names.iter().map(|name| quote_if_needed(name))).join(", ")
     }
 
-    pub(super) fn read_lent_path(&self, names: &[String], role: Oid) -> Option<LentPath> {
+    pub(super) fn read_lent_path(
+        &self,
+        names: &[String],
+        role: Oid,
+        is_sweep: bool,
+    ) -> Option<LentPath> {
         let entries = names.iter().enumerate().filter_map(|(at, it)| Some((at, caller_in(it)?)));
         let chosen = |at| names[..at].iter().filter_map(|it| self.namespace_on_path(it, role));
         let callers = entries.clone().map(|(at, caller)| (caller, chosen(at).collect())).collect();
         let names = &names[entries.clone().next_back()?.0 + 1..];
         let built_in = names.iter().all(|it| it != PG_CATALOG).then_some(SYSTEM_NAMESPACES[0].0);
         let own = names.iter().filter_map(|name| self.namespace_on_path(name, role));
-        Some(LentPath { callers, own: built_in.into_iter().chain(own).collect() })
+        let defaults = names_in(DEFAULT_SEARCH_PATH);
+        let defaults = defaults.iter().filter_map(|name| self.namespace_on_path(name, role));
+        let defaults = defaults.chain([SYSTEM_NAMESPACES[0].0]).filter(|_| is_sweep).collect();
+        Some(LentPath { callers, own: built_in.into_iter().chain(own).collect(), defaults })
     }
 
     fn namespace_on_path(&self, name: &str, role: Oid) -> Option<Oid> {
@@ -174,7 +185,10 @@ impl Schema {
                         || (&it.name, it.signature()) != (&routine.name, routine.signature())
                 })
         });
-        if meant == Some(namespace) || is_overload || self.temporary == Some(namespace) {
+        let is_meant = meant == Some(namespace) || is_overload;
+        let hides =
+            !lent.defaults.contains(&namespace) && lent.defaults.iter().any(|&it| holds(it));
+        if is_meant && !hides || self.temporary == Some(namespace) {
             return Ok(());
         }
         let namesakes =
@@ -203,7 +217,7 @@ impl Schema {
         let is_barred = |it| !self.access.rights_of(it).has((namespace, Privilege::Usage));
         let reason = if makers.any(could_gain) {
             "has an owner or a trigger that lacks the rights with which it would be used"
-        } else if meant.is_some() && callers().any(is_barred) {
+        } else if !is_meant && meant.is_some() && callers().any(is_barred) {
             "is in a schema that the caller may not use"
         } else {
             return Ok(());

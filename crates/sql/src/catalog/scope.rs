@@ -24,6 +24,8 @@ pub struct Scope {
     pub borrowed: Option<Oid>,
     pub is_replica: bool,
     pub is_restoring: bool,
+    /// Whether it is that of a sweep of expired rows, with a search path.
+    pub is_sweep: bool,
 }
 
 /// A session's namespace for temporary objects.
@@ -44,6 +46,7 @@ impl Scope {
         // The tools set a search path, and so never share the default scope.
         let is_restoring = settings.is_restoring && search_path.is_some() && acting.is_none();
         Scope {
+            is_sweep: settings.is_sweep && search_path.is_some(),
             role,
             search_path,
             temporary,
@@ -56,8 +59,17 @@ impl Scope {
 
 impl Default for Scope {
     fn default() -> Scope {
-        let (search_path, temporary, borrowed, is_replica, is_restoring) = Default::default();
-        Scope { role: SUPERUSER_ID, search_path, temporary, borrowed, is_replica, is_restoring }
+        let (search_path, temporary, borrowed, is_replica, is_restoring, is_sweep) =
+            Default::default();
+        Scope {
+            role: SUPERUSER_ID,
+            search_path,
+            temporary,
+            borrowed,
+            is_replica,
+            is_restoring,
+            is_sweep,
+        }
     }
 }
 
@@ -89,7 +101,7 @@ impl Schema {
         let user = self.access.role(scope.role).map_or("", |(name, _)| name);
         let mut path = Vec::new();
         let names = names_in(scope.search_path.as_deref().unwrap_or(DEFAULT_SEARCH_PATH));
-        let lent_path = self.read_lent_path(&names, scope.role);
+        let lent_path = self.read_lent_path(&names, scope.role, scope.is_sweep);
         for name in names.into_iter().filter(|name| caller_in(name).is_none()) {
             let name = if name == "$user" { user.to_owned() } else { name };
             if self.find_namespace(&name).is_some_and(|id| !barred.contains(&id))

@@ -15,4 +15,10 @@ Such a block's steps rely on the whole schema (`Run::note_relied_on`). So one is
 
 ## Cost
 In a block that has read the catalog, has not written and has no snapshot, a step may take one more round trip, and is run again for unrelated changes. No format changed.
-Blocks that write are left to their commit, or a long `UPDATE` in a migration would be run again too.
+
+## A block that has written
+That was left to its commit, or a long `UPDATE` in a migration would be run again too. But it had been shown the new row by then, and could roll back.
+Now each of its steps ends by repeating its catalog reads under the node's current schema, if that is newer. Only if they differ is the step run again, which fails the block as its next step would have.
+`a_block_that_has_written_and_missed_a_table_does_not_read_what_was_written_with_it` fails without that.
+
+It costs a round trip only while a change is in doubt, or on a node that has no primary. That schema comes from a primary on the block's node, so one that has been deposed unawares can still leave the check to the commit.

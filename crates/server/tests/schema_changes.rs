@@ -450,6 +450,40 @@ fn a_block_that_missed_a_table_does_not_read_what_was_written_with_it() {
     }
 }
 
+/// It may be rolled back, and then nothing validates what it has been shown.
+#[test]
+fn a_block_that_has_written_and_missed_a_table_does_not_read_what_was_written_with_it() {
+    let cluster = Cluster::start(3);
+    let [mut admin, mut block, mut watcher] = [0, 1, 2].map(|node| cluster.connect(node));
+    let setup =
+        "CREATE TABLE version (id int PRIMARY KEY, n int); INSERT INTO version VALUES (1, 0);
+        CREATE TABLE notes (n int)";
+    admin.batch_execute(setup).unwrap();
+    for read in ["SELECT n FROM version", "UPDATE version SET n = 0 WHERE id = 1 AND n = 1"] {
+        for (made, is_related) in [("other", false), ("t", true)] {
+            admin.batch_execute("DROP TABLE IF EXISTS other, t; UPDATE version SET n = 0").unwrap();
+            block.batch_execute("BEGIN; INSERT INTO notes VALUES (1)").unwrap();
+            block.batch_execute("SELECT FROM pg_class WHERE relname = 't'").unwrap();
+            admin.batch_execute("BEGIN; UPDATE version SET n = n + 1 RETURNING n").unwrap();
+            let ended = std::thread::scope(|scope| {
+                let read = scope.spawn(|| block.batch_execute(read));
+                eventually("the block waits", || {
+                    ask(&mut watcher, "SELECT count(*) FROM shardline_lock_waits") != "0"
+                });
+                admin.batch_execute(&format!("CREATE TABLE {made} (x int); COMMIT")).unwrap();
+                read.join().unwrap()
+            });
+            let failure = ended.err().map(|it| it.code().unwrap().clone());
+            assert_eq!(
+                failure,
+                is_related.then_some(SqlState::T_R_SERIALIZATION_FAILURE),
+                "{read}"
+            );
+            block.batch_execute("ROLLBACK").unwrap();
+        }
+    }
+}
+
 /// Or the block would go on under the new columns, with an error of the old ones.
 #[test]
 fn a_copy_does_not_refuse_a_value_by_columns_that_have_changed_since_it_began() {

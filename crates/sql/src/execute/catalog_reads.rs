@@ -200,16 +200,20 @@ impl Run {
         });
     }
 
-    /// Whether one of the reads gives something else now than under an earlier schema.
-    pub(super) async fn is_outdated(&self, reads: &CatalogReads, was: &Rc<Database>) -> Flow<bool> {
-        let is = self.database.borrow().clone();
+    /// Whether one of the reads gives something else under a later schema.
+    pub(super) async fn is_outdated(
+        &self,
+        reads: &CatalogReads,
+        was: &Rc<Database>,
+        is: &Rc<Database>,
+    ) -> Flow<bool> {
         let is_anything_new = || !was.schema.redefined_by(&is.schema).is_empty();
         if reads.bytes > MOST_BYTES {
             return Ok(is_anything_new());
         }
         for read in reads.all.values() {
             let before = self.read_again(read, was).await?;
-            if before != self.read_again(read, &is).await? {
+            if before != self.read_again(read, is).await? {
                 return Ok(true);
             }
             // The transaction's own changes since then can keep a plan from getting as far.
@@ -219,7 +223,7 @@ impl Run {
                 let differs = match Subject::name_in(error, None) {
                     Some(subject) => {
                         let name = &Read { subject, settings: read.settings.clone(), ..**read };
-                        self.read_again(name, was).await? != self.read_again(name, &is).await?
+                        self.read_again(name, was).await? != self.read_again(name, is).await?
                     }
                     None => is_anything_new(),
                 };

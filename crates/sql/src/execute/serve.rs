@@ -347,8 +347,17 @@ impl Run {
         {
             return Err(abort.into());
         }
+        let mut is_outdated = false;
         if !is_whole {
             self.note_relied_on(commits);
+            if self.leaves_catalog_reads_to_commit() {
+                is_outdated = match Box::pin(self.has_outlasted_catalog_reads()).await {
+                    Err(Stop::Abort(abort)) => return Err(abort.into()),
+                    known => known.unwrap_or(true),
+                };
+                // That has it run again, and so validated.
+                self.rely_on(is_outdated.then_some(Definer::Anything));
+            }
         }
         reply.has_deferred_events =
             !is_whole && (self.suspend_deferred() || self.has_commit_actions());
@@ -374,7 +383,7 @@ impl Run {
             reply.assigned = Some(self.assigned.borrow().clone());
         }
         if self.here.is_none() {
-            self.txn.set_pipelined(reply.only_acknowledges());
+            self.txn.set_pipelined(reply.only_acknowledges() && !is_outdated);
         }
         let bytes = job::encode_big(&reply, if reply.error.is_some() { 0 } else { size.bytes });
         reply.outcomes.into_iter().for_each(|outcome| drop(Bulk(outcome.rows)));

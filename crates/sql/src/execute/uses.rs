@@ -8,6 +8,7 @@ use std::collections::BTreeSet;
 use std::rc::Rc;
 
 use shardline_transaction::Catalog;
+use shardline_transaction::replication::ClusterVersion;
 use shardline_value::Result;
 
 use super::catalog_reads::CatalogReads;
@@ -159,6 +160,31 @@ impl Run {
         }
     }
 
+    /// For a step that leaves its catalog reads to a commit, which may never come. Whether a change
+    /// during it has outdated them, so that it must not show what it has read since.
+    pub(super) async fn has_outlasted_catalog_reads(&self) -> Flow<bool> {
+        let reads = self.with_uses(|uses| uses.catalogs.clone());
+        let latest = match self.engine.sessions() {
+            Some(sessions) => sessions.current_catalog().await?,
+            None => self.txn.latest_catalog(),
+        };
+        if latest.version <= self.txn.committed_catalog().version {
+            return Ok(false);
+        }
+        let was = self.database.borrow().clone();
+        let latest = self.txn.with_own_changes(latest)?;
+        let is = self.engine.merged_database(&latest, was.schema.database)?;
+        Ok(is.stamp != was.stamp && self.is_outdated(&reads, &was, &is).await?)
+    }
+
+    /// Until the upgrade is finalized, a step is run again for any change.
+    pub(super) fn leaves_catalog_reads_to_commit(&self) -> bool {
+        self.with_uses(|uses| !uses.catalogs.is_empty())
+            && self.must_validate_commit()
+            && !self.txn.reads_snapshot()
+            && self.txn.cluster_version() >= ClusterVersion::RELEASE_0_3
+    }
+
     pub(super) fn with_uses<T>(&self, act: impl FnOnce(&mut Uses) -> T) -> T {
         let new = || Uses {
             ids: Rc::default(),
@@ -232,7 +258,7 @@ impl Run {
             format!("{kind} \"{name}\"")
         } else if let Some(name) = used.names.changed(&used.database, &now) {
             format!("what \"{name}\" means")
-        } else if Box::pin(self.is_outdated(&used.catalogs, &used.database)).await? {
+        } else if Box::pin(self.is_outdated(&used.catalogs, &used.database, &now)).await? {
             "the system catalogs".into()
         } else {
             return Ok(());

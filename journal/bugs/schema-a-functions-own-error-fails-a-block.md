@@ -20,6 +20,10 @@ None.
 That counted as a read of everything too. Now a right that a statement needs on a table, a view, a sequence or a routine is kept with its role, and only a change of that right or of the object's name fails the block.
 `a_refused_right_is_a_read_of_that_right_only`, in `engine`, fails without that.
 
+## A column that exists already
+After `duplicate_column`, any table's new column of that name failed the block. A message that names a column's relation is now a read of only such relations' columns.
+`a_column_that_a_table_has_or_lacks_is_no_read_of_its_namesakes_in_others`, in `engine`, fails without that.
+
 ## What is left
 A bad literal in a function's fixed text still counts as a read of everything. So does any other refusal, such as of a change of schema, and any failed plan or refused right in a function that runs in a partition.
 

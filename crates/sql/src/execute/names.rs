@@ -75,12 +75,15 @@ pub(super) fn bearers_in(schema: &Schema, message: &str, text: Option<&str>) -> 
     let Schema { tables, views, routines, triggers, types, access, .. } = schema;
     schema.relations().for_each(|(id, namespace, name)| add(id, Some(namespace), name));
     routines.values().for_each(|it| add(it.id, Some(it.namespace), &it.name));
-    for table in tables.values() {
+    // What is said of one relation's column does not depend on those of others.
+    let is_of_one = message.starts_with("column \"") && message.contains("\" of relation \"");
+    let is_meant = |relation: &str| !is_of_one || has_word(message, relation);
+    for table in tables.values().filter(|it| is_meant(&it.name)) {
         let columns = table.visible_columns().map(|(_, it)| (table.id, &it.name[..]));
         let parts = columns.chain(table.constraints());
         parts.for_each(|(id, name)| add(id, Some(table.namespace), name));
     }
-    for view in views.values() {
+    for view in views.values().filter(|it| is_meant(&it.name)) {
         view.columns.iter().for_each(|it| add(view.id, Some(view.namespace), &it.name));
     }
     for ty in types.values() {

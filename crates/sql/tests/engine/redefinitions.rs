@@ -570,6 +570,22 @@ fn an_open_transaction_remembers_what_a_function_or_a_change_of_schema_has_found
 }
 
 #[test]
+fn a_column_that_a_table_has_or_lacks_is_no_read_of_its_namesakes_in_others() {
+    let caught = "DO $$BEGIN ALTER TABLE t ADD x int; EXCEPTION WHEN duplicate_column THEN END$$";
+    let others = "CREATE TABLE w (x int, y int, t int); CREATE VIEW z AS TABLE w";
+    for (undone, change) in [
+        (caught, "ALTER TABLE t DROP x"),
+        (caught, "ALTER TABLE t RENAME x TO y"),
+        (caught, "ALTER TABLE t RENAME TO u"),
+        (&format!("{PATH}; {caught}"), "CREATE TABLE front.t ()"),
+        ("ALTER TABLE t DROP y", "ALTER TABLE t ADD y int"),
+    ] {
+        assert!(!outlasts_undone(undone, change), "{undone}: {change}");
+        assert!(outlasts_undone(undone, others), "{undone}");
+    }
+}
+
+#[test]
 fn a_value_that_a_table_has_refused_is_a_read_of_that_table() {
     let setup = "CREATE TYPE e AS ENUM ('a'); CREATE DOMAIN d AS int CHECK (VALUE > 0);
         CREATE TABLE t (id int PRIMARY KEY, x int NOT NULL DEFAULT 1, v varchar(1), e e, d d,

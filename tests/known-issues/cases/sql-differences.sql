@@ -89,11 +89,6 @@ CREATE OR REPLACE FUNCTION s() RETURNS trigger LANGUAGE plpgsql AS 'BEGIN INSERT
 COMMIT
 TABLE log
 
--- case a-parents-index-does-not-adopt-a-partitions-key
-CREATE TABLE rides (id int NOT NULL) PARTITION BY LIST (id); CREATE TABLE rest PARTITION OF rides (PRIMARY KEY (id)) DEFAULT
-CREATE UNIQUE INDEX ON rides (id)
-SELECT count(*) FROM pg_index WHERE indrelid = 'rest'::regclass
-
 -- case rows-that-break-two-constraints-name-the-other
 CREATE TABLE passes (id int PRIMARY KEY, days int4range, EXCLUDE USING gist (days WITH &&)); INSERT INTO passes VALUES (1, '[1,5)')
 INSERT INTO passes VALUES (2, '[2,3)'), (1, '[7,9)')

@@ -279,13 +279,16 @@ impl Editor<'_> {
         for index in parent.all_indexes().filter(|index| is_wanted(index.id)) {
             let is_free =
                 |own: &&Index| self.schema.inherited.get(&own.id).is_none_or(|it| *it == index.id);
+            // A backup says itself whether a constraint's index stands for a unique one.
+            let fits = |own: &Index| match self.run.is_restoring() {
+                true => self.are_alike((&parent, index), (&child, own)),
+                false => self.can_stand_for((&parent, index), (&child, own)),
+            };
             let own = child
                 .all_indexes()
                 .filter(is_free)
-                .filter(|own| {
-                    self.is_copy(own.id) || self.are_alike((&parent, index), (&child, own))
-                })
-                .min_by_key(|own| !self.is_copy(own.id));
+                .filter(|own| self.is_copy(own.id) || fits(own))
+                .min_by_key(|own| (!self.is_copy(own.id), own.kind != index.kind));
             // A backup has each partition's own, and one made `ON ONLY` its parent may not fit its rows.
             if own.is_none() && self.run.is_restoring() {
                 continue;
@@ -419,6 +422,13 @@ impl Editor<'_> {
         one.1.is_valid && other.1.is_valid && outline(one) == outline(other)
     }
 
+    /// A constraint's index can stand for a unique one.
+    fn can_stand_for(&self, original: (&Table, &Index), copy: (&Table, &Index)) -> bool {
+        let is_stricter = original.1.kind == IndexKind::Unique && copy.1.kind != IndexKind::Plain;
+        let kind = if is_stricter { IndexKind::Unique } else { copy.1.kind };
+        self.are_alike(original, (copy.0, &Index { kind, ..copy.1.clone() }))
+    }
+
     /// `ALTER INDEX ... ATTACH PARTITION`, by which a dump links indexes that it has made one by one.
     pub(super) fn attach_index(&mut self, parent: Oid, child: Oid) -> Result<()> {
         let (Some(original), Some(copy)) = (self.schema.index(parent), self.schema.index(child))
@@ -429,16 +439,13 @@ impl Editor<'_> {
             );
         };
         let is_child = copy.0.partition_of.as_ref().is_some_and(|of| of.parent == original.0.id);
-        // A constraint's index can stand for a unique one.
-        let is_stricter = original.1.kind == IndexKind::Unique && copy.1.kind != IndexKind::Plain;
-        let kind = if is_stricter { IndexKind::Unique } else { copy.1.kind };
         let is_taken = copy.0.all_indexes().any(|own| {
             let of = self.schema.inherited.get(&own.id);
             of.is_some_and(|&of| (own.id == child) != (of == parent))
         });
         let (name, of) = (&copy.1.name, &original.1.name);
         let message = format!("cannot attach index \"{name}\" as a partition of index \"{of}\"");
-        if !is_child || !self.are_alike(original, (copy.0, &Index { kind, ..copy.1.clone() })) {
+        if !is_child || !self.can_stand_for(original, copy) {
             bail!(INVALID_OBJECT_DEFINITION, "{message}");
         } else if is_taken {
             bail!(

@@ -404,6 +404,7 @@ over a function that writes, and a binary array whose lower bound is not 1, unle
 - [A detached partition stayed unchecked by a table whose triggers are disabled](a-detached-partition-stays-unchecked.md)
 - [A parent's unique index was built again beside a partition's equal key](a-parents-index-is-built-beside-a-key.md)
 - [A renamed publication's changes were skipped, and then expired](a-renamed-publication-is-skipped.md)
+- [Open: expiry stops waiting for a table that has left its publication](expiry-forgets-a-table-that-left-its-publication.md)
 - [The feed left out an old key that was equal to the new one](the-feed-omits-an-equal-old-key.md)
 - [A dump made a domain's unchecked constraint valid, and could not be restored](a-dump-validates-a-domains-check.md)
 - [Expiry's triggers ignored the stored time zone and search path](expiry-ignores-stored-settings.md)

@@ -31,12 +31,10 @@ In a block, a portal with a limit over such a cast is coordinated by its session
 
 That refused [too much](sql-a-functions-cursor-is-needlessly-refused.md) at first.
 
+[Dynamic SQL, the system's views and printed times](sql-a-functions-cursor-keeps-its-owners-view.md) came later.
+
 ## Still open
 
-- A time that a function of any type prints, such as `to_json` or `||`, keeps the zone of the opening. A plan does not say what type such an argument has.
-- Dynamic SQL cannot be looked into, so neither its rights nor a `current_user` in it are checked under a definer's cursor. To refuse all of it would refuse reports that PostgreSQL gives.
-- A loop's casts keep the zone of its opening, and its conditions the settings. PostgreSQL's do too if its plan sorts, so a refusal would fail loops that work there.
-
-- The conditions of a function's cursor keep the zone of its opening, and `information_schema` under a definer's cursor shows what the owner may see.
-
-The first two, and the last, have cases in [`sql-differences.sql`](../../tests/known-issues/cases/sql-differences.sql).
+- A loop's conditions keep the settings of its opening. PostgreSQL's do too if its plan sorts, so a refusal would fail loops that work there.
+  Its values keep the zone if its query sorts, locks or calls functions. [`sql-differences.sql`](../../tests/known-issues/cases/sql-differences.sql) has a case.
+- A cursor that locks or draws numbers cannot be run twice, so its conditions keep the zone of a function that has its own.

@@ -439,6 +439,11 @@ fn rows_that_depend_on_the_role_or_a_setting_are_not_fetched_after_it_changes() 
         ("lent(n)", "SET ROLE onlooker", false),
         ("to_timestamp(n)::date", "SET TimeZone = 'Asia/Tokyo'", true),
         ("to_char(to_timestamp(n), 'HH24')", "SET TimeZone = 'Asia/Tokyo'", true),
+        ("to_json(to_timestamp(n))", "SET TimeZone = 'Asia/Tokyo'", true),
+        ("to_json(ROW(n, to_timestamp(n)))", "SET TimeZone = 'Asia/Tokyo'", true),
+        ("ARRAY[to_timestamp(n)]::text", "SET TimeZone = 'Asia/Tokyo'", true),
+        ("'at ' || to_timestamp(n)", "SET TimeZone = 'Asia/Tokyo'", true),
+        ("to_json(ROW(n)), 'at ' || n", "SET TimeZone = 'Asia/Tokyo'", false),
         ("extract(epoch FROM to_timestamp(n))", "SET TimeZone = 'Asia/Tokyo'", false),
         ("to_timestamp(n) < '2020-01-01'", "SET TimeZone = 'Asia/Tokyo'", false),
         ("current_user, peek(n)", "SET ROLE onlooker; RESET ROLE; SET app.zone = 2", false),
@@ -507,6 +512,9 @@ fn a_definers_cursor_gives_no_rows_that_depend_on_its_owner() {
         CREATE FUNCTION branch(n int) RETURNS text LANGUAGE plpgsql AS 'BEGIN
             IF n = 2 THEN RETURN (TABLE secrets); ELSIF n = 3 THEN RETURN current_user; END IF;
             RETURN n; END';
+        CREATE FUNCTION dynamic(query text) RETURNS text LANGUAGE plpgsql
+            AS 'DECLARE r text; BEGIN EXECUTE query INTO r; RETURN r; END';
+        CREATE FUNCTION lent_dynamic(query text) RETURNS text SECURITY DEFINER RETURN dynamic(query);
         CREATE FUNCTION inlined() RETURNS SETOF int STABLE LANGUAGE sql AS 'TABLE secrets';
         CREATE FUNCTION opened(query text) RETURNS refcursor SECURITY DEFINER LANGUAGE plpgsql
             AS $$DECLARE c refcursor := 'c'; BEGIN OPEN c FOR EXECUTE query; RETURN c; END$$;
@@ -519,6 +527,10 @@ fn a_definers_cursor_gives_no_rows_that_depend_on_its_owner() {
         ("peek()", true),
         ("wrapped()", true),
         ("current_user", true),
+        ("dynamic('TABLE secrets')", true),
+        ("dynamic('SELECT peek()')", true),
+        ("dynamic('SELECT current_user')", true),
+        ("dynamic('TABLE fares'), lent_dynamic('TABLE secrets')", false),
         ("branch(id)", false),
         ("branch(id + 1)", true),
         ("branch(id + 2)", true),
@@ -540,6 +552,22 @@ fn a_definers_cursor_gives_no_rows_that_depend_on_its_owner() {
             let code = outcome.err().map(|it| it.code().unwrap().code().to_owned());
             assert_eq!(code.as_deref(), is_refused.then_some("0A000"), "{script}");
         }
+    }
+    for query in [
+        "SELECT count(*)::text FROM information_schema.tables WHERE table_name = 'secrets'",
+        "SELECT count(backend_start)::text FROM pg_stat_activity WHERE pid = pg_backend_pid()",
+    ] {
+        for (call, count) in [("first_of", "0"), ("as_owner", "1")] {
+            let row = client.query_one(&format!("SELECT {call}($1)"), &[&query]).unwrap();
+            assert_eq!(row.get::<_, &str>(0), count, "{call}, {query}");
+        }
+        let mut transaction = client.transaction().unwrap();
+        transaction.execute("SELECT opened($1)", &[&query]).unwrap();
+        assert_eq!(
+            transaction.query_one("FETCH c", &[]).unwrap().get::<_, &str>(0),
+            "0",
+            "{query}"
+        );
     }
 }
 

@@ -31,42 +31,11 @@ FETCH c
 DELETE FROM t WHERE id = 4
 FETCH ALL c
 
--- case a-cursors-json-does-not-follow-the-time-zone
-BEGIN
-DECLARE c CURSOR FOR SELECT to_json(to_timestamp(n)) FROM generate_series(1, 2) n
-FETCH c
-SET LOCAL TimeZone = 'Asia/Tokyo'
-FETCH c
-ROLLBACK
-
--- case a-functions-cursor-filters-by-the-functions-zone
-CREATE FUNCTION opened() RETURNS refcursor SET TimeZone = 'Asia/Tokyo' LANGUAGE plpgsql AS $$ DECLARE c refcursor := 'c'; BEGIN OPEN c FOR SELECT n FROM generate_series(72000, 72001) n WHERE to_timestamp(n)::date = '1970-01-01'; RETURN c; END $$
-BEGIN
-SET LOCAL TimeZone = 'UTC'
-SELECT opened()
-FETCH ALL c
-ROLLBACK
-
--- case a-definers-cursor-shows-its-owners-information-schema
-BEGIN
-CREATE ROLE onlooker; CREATE TABLE secrets (id int)
-CREATE FUNCTION opened() RETURNS refcursor SECURITY DEFINER LANGUAGE plpgsql AS $$ DECLARE c refcursor := 'c'; BEGIN OPEN c FOR SELECT count(*) FROM information_schema.tables WHERE table_name = 'secrets'; RETURN c; END $$
-DO $$ BEGIN EXECUTE format('GRANT USAGE ON SCHEMA %I TO onlooker', current_schema()); END $$
-SET LOCAL ROLE onlooker
-SELECT opened()
-FETCH c
-ROLLBACK
-
--- case dynamic-sql-under-a-definers-cursor-keeps-its-role
-BEGIN
-CREATE ROLE onlooker
-CREATE FUNCTION asked() RETURNS text LANGUAGE plpgsql AS $$ DECLARE r text; BEGIN EXECUTE 'SELECT current_user' INTO r; RETURN r; END $$
-CREATE FUNCTION opened() RETURNS refcursor SECURITY DEFINER LANGUAGE plpgsql AS $$ DECLARE c refcursor := 'c'; BEGIN OPEN c FOR SELECT asked(); RETURN c; END $$
-DO $$ BEGIN EXECUTE format('GRANT USAGE ON SCHEMA %I TO onlooker', current_schema()); END $$
-SET LOCAL ROLE onlooker
-SELECT opened()
-FETCH c
-ROLLBACK
+-- case a-locking-loop-does-not-follow-the-time-zone
+CREATE TABLE t (id int PRIMARY KEY, at timestamptz); INSERT INTO t SELECT n, '2020-06-01 20:00Z' FROM generate_series(1, 11) n
+CREATE FUNCTION last_day() RETURNS date LANGUAGE plpgsql AS $$ DECLARE d date; BEGIN FOR d IN SELECT at::date FROM t FOR UPDATE LOOP SET LOCAL TimeZone = 'Asia/Tokyo'; END LOOP; RETURN d; END $$
+SET TimeZone = 'UTC'
+SELECT last_day()
 
 -- case an-array-of-a-domains-values-has-no-domain
 CREATE DOMAIN fare AS int CHECK (VALUE > 0); CREATE TABLE t (a fare); INSERT INTO t VALUES (1)

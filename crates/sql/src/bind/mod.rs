@@ -366,6 +366,9 @@ impl<'a> Binder<'a> {
             return Ok(Some(expr));
         } else if to.element().unwrap_or(to).is_string() {
             value = self.with_names_within(value);
+            if value.ty.base() != Type::TIMESTAMPTZ {
+                value = self.with_moments_marked(value);
+            }
         }
         // A definition's constant has been read already.
         let is_written = value.ty.is_string() || value.ty == Type::UNKNOWN && !self.is_defining();

@@ -199,6 +199,9 @@ impl Binder<'_> {
         }
         let binary = Binary::resolve(symbol, sides[0].ty, sides[1].ty)?;
         let given = [sides[0].declared(), sides[1].declared()];
+        if symbol == "||" && binary.result.is_string() {
+            sides = sides.into_iter().map(|it| self.with_moments_marked(it)).collect();
+        }
         let sides = self.cast_all(sides, &[binary.left, binary.right])?;
         let result = Typed::new(Expr::apply(binary.op, sides), binary.result);
         if symbol == "||" { self.combined(result, &given) } else { Ok(result) }

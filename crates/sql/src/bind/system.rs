@@ -1,7 +1,7 @@
 //! The system's relations, and what is peculiar to the types of their columns.
 
 use pg_raw_parse::Node;
-use shardline_value::{Aggregate, Coercion, Result, Type, resolve_aggregate};
+use shardline_value::{Aggregate, Cast, Coercion, Result, Type, resolve_aggregate};
 
 use super::row::record;
 use super::scope::{Name, Qualifier};
@@ -176,10 +176,42 @@ impl Binder<'_> {
         Typed::new(Expr::Apply(Op::Builtin(Builtin::ShowNames), vec![value.expr]), value.ty)
     }
 
-    /// The same for the arguments of a function that may print them into its `result`.
+    /// Whether a value may have a `timestamptz` at any depth.
+    fn has_moments(&self, ty: Type) -> bool {
+        shardline_fiber::step(1);
+        let ty = ty.base().element().unwrap_or(ty).base();
+        let is_moment = |it: Type| {
+            let it = it.base().element().unwrap_or(it).base();
+            it.subtype().unwrap_or(it) == Type::TIMESTAMPTZ
+        };
+        match self.row_type(ty) {
+            _ if is_moment(ty) => true,
+            Ok(Some(fields)) => fields.iter().any(|it| self.has_moments(it.ty)),
+            // It could be any of the statement's rows.
+            _ => {
+                ty.is_row()
+                    && self.row_types.values().any(|it| it.iter().any(|it| is_moment(it.ty)))
+            }
+        }
+    }
+
+    /// Takes a value that is about to be printed. A plan has no types, so a cast that does nothing
+    /// tells its footprint that the time zone will show.
+    pub(super) fn with_moments_marked(&self, value: Typed) -> Typed {
+        let ty = Type::TIMESTAMPTZ.array();
+        match Cast::find(ty, ty, Coercion::Implicit).filter(|_| self.has_moments(value.ty)) {
+            Some(mark) => Typed { expr: Expr::Apply(Op::Cast(mark), vec![value.expr]), ..value },
+            None => value,
+        }
+    }
+
+    /// Both, for the arguments of a function that may print them into its `result`.
     pub(super) fn rows_as_printed(&self, values: Vec<Typed>, result: Type) -> Vec<Typed> {
         match result.is_string() || [Type::JSON, Type::JSONB].contains(&result) {
-            true => values.into_iter().map(|it| self.with_names_within(it)).collect(),
+            true => values
+                .into_iter()
+                .map(|it| self.with_moments_marked(self.with_names_within(it)))
+                .collect(),
             false => values,
         }
     }

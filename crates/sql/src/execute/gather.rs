@@ -335,7 +335,7 @@ impl Run {
         let function =
             if confined.is_some() { self.database().function(routine)? } else { function };
         let owner = || self.database.borrow().schema.access.owner_of(function.routine.id);
-        let _acting = function.routine.is_definer.then(|| self.act_as(owner()));
+        let _acting = function.routine.is_definer.then(|| (self.act_as(owner()), self.look_away()));
         if function.routine.is_strict && arguments.iter().any(Value::is_null) {
             return Ok(Value::Null);
         }

@@ -14,10 +14,13 @@ use std::task::Poll;
 use shardline_transaction::CommandId;
 use shardline_value::{Result, Value};
 
+use super::presumed::{expose_zoned_outputs, shows_zone};
 use super::recheck::Recheck;
 use super::snapshot::Snapshot;
 use super::{Boxed, Buffer, Flow, Frame, Row, Run, Sink};
-use crate::plan::{Expr, Generator, Op, Operator, Plan, Slot, tables_changed, tables_used};
+use crate::plan::{
+    Expr, Footprint, Generator, Op, Operator, Plan, Slot, tables_changed, tables_used,
+};
 use crate::session::ReadsAhead;
 use crate::{Cursor, DrawnAhead, refuse};
 
@@ -73,6 +76,8 @@ impl LazyRows<'_> {
 pub struct Portal<'a> {
     rows: VecDeque<Row>,
     rest: Option<(LazyRows<'a>, Option<Snapshot<'a>>)>,
+    /// A select list that goes by the time zone, and so is worked out at each fetch, with its inputs.
+    zoned: Option<(&'a Run, Vec<Expr>, VecDeque<Row>)>,
     /// See [`Plan::rechecks`].
     pub rechecks: bool,
 }
@@ -81,6 +86,12 @@ impl Portal<'_> {
     /// If no row is at hand, it first works out as many as `prefetch`.
     pub async fn fetch(&mut self, prefetch: usize) -> Flow<Option<Row>> {
         let wanted = if self.rows.is_empty() { prefetch } else { 0 };
+        if let Some((run, outputs, inputs)) = &mut self.zoned {
+            let frame = run.frame(Vec::new());
+            for input in inputs.drain(..wanted.min(inputs.len())) {
+                self.rows.push_back(run.evaluate_all(&frame, outputs, &input).await?);
+            }
+        }
         while self.rows.len() < wanted
             && let Some((rest, _)) = &mut self.rest
             && let Some(rows) = rest.next().await?
@@ -160,10 +171,26 @@ impl Run {
     }
 
     /// A query that calls functions is run as its rows are fetched, and any other at once.
-    pub async fn open_portal<'a>(&'a self, frame: &Frame<'a>, plan: &'a Plan) -> Flow<Portal<'a>> {
+    /// `reader` is the footprint of the function that fetches them.
+    pub async fn open_portal<'a>(
+        &'a self,
+        frame: &Frame<'a>,
+        plan: &'a Plan,
+        reader: &Footprint,
+    ) -> Flow<Portal<'a>> {
         if plan.is_repeatable() && !shows_settings(plan) || plan.writes_anywhere() {
+            if (reader.changes_settings || reader.may_change_settings)
+                && !plan.writes_anywhere()
+                && shows_zone(&self.database(), plan)
+                && let mut wider = plan.clone()
+                && let Some(outputs) = expose_zoned_outputs(&self.database(), &mut wider)
+            {
+                let inputs = Box::pin(self.collect(frame, &wider)).await?.into_rows().collect();
+                let zoned = Some((self, outputs, inputs));
+                return Ok(Portal { rows: VecDeque::new(), rest: None, zoned, rechecks: false });
+            }
             let rows = self.collect(frame, plan).await?.into_rows().collect();
-            return Ok(Portal { rows, rest: None, rechecks: false });
+            return Ok(Portal { rows, rest: None, zoned: None, rechecks: false });
         }
         let recheck = self.open_recheck(plan)?;
         let snapshot = self.take_snapshot()?;
@@ -174,6 +201,7 @@ impl Run {
         Ok(Portal {
             rows: VecDeque::new(),
             rest: Some((rows, snapshot)),
+            zoned: None,
             rechecks: plan.rechecks(),
         })
     }

@@ -199,7 +199,9 @@ pub struct Run {
     /// Whether no row can have changed since the query at hand read it.
     has_fresh_rows: Cell<bool>,
     /// Present while a function opens a cursor. See [`Run::watch_opening`].
-    opening: RefCell<Option<presumed::Reliance>>,
+    opening: RefCell<Option<presumed::Opening>>,
+    /// Present while a function's `SET` clauses are in force: those outside the outermost.
+    callers_settings: RefCell<Option<Rc<crate::session::Settings>>>,
     /// That of the query whose rows are being worked out.
     recheck: RefCell<Option<Rc<recheck::Recheck>>>,
     /// Lent to each statement for its key and its row.

@@ -68,6 +68,7 @@ pub async fn run_job(engine: SqlEngine, txn: Txn, bytes: Vec<u8>) -> Result<Vec<
         tables_read_ahead: RefCell::default(),
         has_fresh_rows: Cell::default(),
         opening: RefCell::default(),
+        callers_settings: RefCell::default(),
         recheck: Default::default(),
         notices: RefCell::default(),
         cursors: RefCell::default(),
@@ -365,10 +366,11 @@ impl Run {
         reply.backfill = self.backfill.take();
         if !is_whole && reply.error.is_none() {
             reply.cursors = self.cursors.borrow_mut().take_all();
-            reply
-                .cursors
-                .iter_mut()
-                .for_each(|it| it.columns = without_domains(&it.columns).into());
+            for cursor in &mut reply.cursors {
+                cursor.columns = without_domains(&cursor.columns).into();
+                cursor.choose_rows(|it| it.check_settings(&self.settings()).is_ok());
+                cursor.unfetched.for_caller = None;
+            }
             if let Some(backend) = &self.backend {
                 let unfetched = reply.cursors.iter_mut().map(|cursor| take(&mut cursor.unfetched));
                 backend.left_of_cursors.replace(unfetched.collect());

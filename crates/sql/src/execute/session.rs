@@ -16,6 +16,7 @@ pub struct Overridden<'a> {
     run: &'a Run,
     clauses: &'a [(String, String)],
     before: Assigned,
+    is_outermost: bool,
     /// The search path that a definer was given without a clause. Only that is taken back.
     lent_path: Option<Option<Rc<str>>>,
 }
@@ -39,6 +40,7 @@ impl Drop for Overridden<'_> {
             assigned.current = self.before.current.clone();
         }
         self.run.replace_settings(assigned);
+        self.run.callers_settings.borrow_mut().take_if(|_| self.is_outermost);
     }
 }
 
@@ -149,7 +151,9 @@ impl Run {
         clauses: &'a [(String, String)],
     ) -> Result<Option<Box<Overridden<'a>>>> {
         let before = self.assigned.borrow().clone();
-        let overridden = Overridden { run: self, clauses, before, lent_path: None };
+        let is_outermost = self.callers_settings.borrow().is_none();
+        self.callers_settings.borrow_mut().get_or_insert_with(|| self.settings());
+        let overridden = Overridden { run: self, clauses, before, is_outermost, lent_path: None };
         clauses.iter().try_for_each(|(name, value)| self.set(name, Some(value), true))?;
         Ok(Some(Box::new(overridden)))
     }

@@ -32,6 +32,8 @@ pub struct Unfetched {
     pub suspended: Option<Suspended>,
     /// What the part of the query that has been run ahead uses of its session, and what that was.
     pub(crate) presumed: Option<Rc<Presumed>>,
+    /// Other rows for a function's cursor. See [`Run::open_for_either`].
+    pub(crate) for_caller: Option<Box<(Vec<Row>, Unfetched)>>,
 }
 
 impl Unfetched {
@@ -306,7 +308,7 @@ impl Run {
     ) -> Flow<Unfetched> {
         let Some((source, recheck)) = cut_at_recheck(&self.database(), plan) else {
             let drawn = self.draw_ahead(frame, plan, asked, sink).await?;
-            return Ok(Unfetched { drawn, suspended: None, presumed: self.presumed_by(plan) });
+            return Ok(Unfetched { drawn, presumed: self.presumed_by(plan), ..Default::default() });
         };
         let mut rows = Buffer::default();
         let drawn = self.draw_ahead(frame, &source, asked, &mut |row| rows.keep(row)).await?;
@@ -331,6 +333,9 @@ impl Run {
         let waits = plan.rechecks() || only_draws(&database, plan);
         let parts = waits.then(|| cut(&database, plan, slot, intake));
         let Some((source, calls)) = parts.flatten() else {
+            if !waits && !plan.writes_anywhere() {
+                return self.open_for_either(frame, plan, sink).await;
+            }
             return self.run_ahead(frame, plan, 0, sink).await;
         };
         let (variables, rows) = (frame.variables(), self.collect(frame, &source).await?);
@@ -343,6 +348,9 @@ impl Run {
         let (rest, lacking) = {
             let mut cursors = self.cursors.borrow_mut();
             let cursor = cursors.get(name)?;
+            cursor.choose_rows(|it| {
+                it.presumed.as_ref().is_none_or(|it| it.check_within(self).is_ok())
+            });
             if let Some(presumed) = cursor.unfetched.presumed.as_ref().filter(|_| cursor.has_more())
             {
                 presumed.check_within(self)?;
@@ -407,6 +415,7 @@ impl Run {
             drawn: DrawnAhead { has_effects: true, locks, ..drawn },
             suspended,
             presumed,
+            ..Default::default()
         })
     }
 }

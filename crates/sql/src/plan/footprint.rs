@@ -164,6 +164,8 @@ impl Footprint {
                 let [from, to] = [cast.source(), cast.target()].map(Type::base);
                 self.reads_zone |=
                     from != to && from != Type::UNKNOWN && [from, to].contains(&Type::TIMESTAMPTZ);
+                // See `Binder::with_moments_marked`.
+                self.reads_zone |= cast.source() == cast.target() && to == Type::TIMESTAMPTZ.array();
             }
             Expr::Apply(Op::Function(function), arguments) => {
                 let is_epoch = matches!(arguments.first(), Some(Expr::Constant(it)) if it.as_str() == Some("epoch"));

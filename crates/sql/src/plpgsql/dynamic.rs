@@ -86,6 +86,7 @@ impl Interpreter<'_> {
             check_reads_only(planned.plan.as_ref())?;
         }
         self.run.check_asked_for(planned.plan.as_ref(), is_stable)?;
+        self.run.note_dynamic(&self.function.borrow().routine, &planned);
         Ok(planned)
     }
 

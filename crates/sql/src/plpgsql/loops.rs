@@ -30,7 +30,10 @@ impl Interpreter<'_> {
                 (columns, stores) = (&unit.columns, &unit.stores);
                 unset = unit.unset.as_ref().filter(|_| matches!(iteration, Iteration::Elements(_)));
                 match &progress.held {
-                    None => portal = Some(self.run.open_portal(self.frame, plan).await?),
+                    None => {
+                        portal =
+                            Some(self.run.open_portal(self.frame, plan, &function.footprint).await?)
+                    }
                     Some(held) if *held.columns == *columns => {}
                     Some(_) => {
                         let error =
@@ -44,7 +47,9 @@ impl Interpreter<'_> {
                     (Some(held), _) => held.columns.clone(),
                     (None, Source::Query(query)) => {
                         let (unit, plan) = self.planned(&function, *query)?;
-                        portal = Some(self.run.open_portal(self.frame, plan).await?);
+                        portal = Some(
+                            self.run.open_portal(self.frame, plan, &function.footprint).await?,
+                        );
                         unit.columns[..].into()
                     }
                     (None, Source::Text { text, arguments }) => {
@@ -55,7 +60,9 @@ impl Interpreter<'_> {
                             return Err(has_no_rows().into());
                         };
                         let plan = dynamic.0.fetched.as_ref().unwrap_or(plan);
-                        portal = Some(self.run.open_portal(&dynamic.1, plan).await?);
+                        portal = Some(
+                            self.run.open_portal(&dynamic.1, plan, &function.footprint).await?,
+                        );
                         given.clone()
                     }
                 };

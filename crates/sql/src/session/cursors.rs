@@ -82,6 +82,26 @@ impl Cursor {
         if self.has_more() { self.unfetched.check_settings(now) } else { Ok(()) }
     }
 
+    /// Takes the rows that were worked out for its function's caller, if only those suit the reader
+    /// and it has passed no others.
+    pub(crate) fn choose_rows(&mut self, suits: impl Fn(&Unfetched) -> bool) {
+        let Some((rows, other)) = self.unfetched.for_caller.as_deref() else { return };
+        let passed = self.position as usize;
+        if !suits(&self.unfetched)
+            && suits(other)
+            && rows.iter().take(passed).eq(self.rows.iter().take(passed))
+            && let Some(other) = self.unfetched.for_caller.take()
+        {
+            let unfetched;
+            (self.rows, unfetched) = *other;
+            self.go_on_with(unfetched);
+        }
+    }
+
+    pub fn go_on_with(&mut self, unfetched: Unfetched) {
+        self.unfetched = unfetched;
+    }
+
     /// One without rows might have had some under another role, so its first fetch counts.
     pub(crate) fn has_more(&self) -> bool {
         self.position < self.rows.len().max(1) as i64 || self.unfetched.suspended.is_some()

@@ -211,7 +211,9 @@ impl Builtin {
             }
             Builtin::Lookup(position) => {
                 let lookup = lookup::get(position);
-                let found = lookup.call(&database, run.current_role(), arguments)?;
+                let role =
+                    if lookup.name == "_pg_viewer" { run.viewer() } else { run.current_role() };
+                let found = lookup.call(&database, role, arguments)?;
                 run.rely_on(lookup.definer(arguments, &found));
                 found
             }

@@ -319,7 +319,7 @@ fn activity(run: &Run, it: &Activity) -> Record {
         State::WaitingForLock => ("active", Some(("Lock", "advisory"))),
     };
     let ((wait_type, wait_event), time) = (wait.unzip(), Value::TimestampTz);
-    if access.has_rights_of(run.current_role(), it.role) {
+    if access.has_rights_of(run.viewer(), it.role) {
         record.extend(record! {
             client_addr: inet(it.client),
             client_port: u32::from(it.client.port()), backend_start: time(it.backend_start),
@@ -346,7 +346,7 @@ fn index_progress(run: &Run, session: &Activity) -> Option<Record> {
         phase: "building index: scanning table", blocks_total: progress.partitions,
         blocks_done: progress.partitions_done, tuples_done: Value::Int(progress.rows_done as i64),
     })
-    .filter(|_| access.has_rights_of(run.current_role(), session.role))
+    .filter(|_| access.has_rights_of(run.viewer(), session.role))
 }
 
 fn locks(session: &Activity) -> impl Iterator<Item = Record> {

@@ -41,8 +41,8 @@ pub(super) fn lookups() -> Vec<Lookup> {
             }
         }
     }
-    // `information_schema` names the role by this. It only hides what `pg_catalog` shows to anyone,
-    // so a definer's cursor over it need not be refused as one that asks for its role.
+    // `information_schema` names the role by this. So a definer's cursor over it can show what its
+    // reader may see, and is not refused as one that asks for its role.
     let body = |call: &Call| Ok(call.role.into());
     all.push(Lookup { name: "_pg_viewer", arguments: &[], result: Type::OID, body });
     all

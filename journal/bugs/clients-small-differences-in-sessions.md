@@ -31,8 +31,8 @@ These are in `tests/known-issues/cases`, in `session-differences.sql`.
 
 - **A whole transaction that runs on another node** cannot see the names of held cursors, so it gets no `42P03`. Its own cursor ends with it,
   and the held one is untouched. Running it on the session's node would cost every write beside a held cursor its single round trip.
-- **A `FOR` loop over a bound cursor** gets no `42P03` if an earlier statement's cursor has its name. It reads its own rows, and the other is untouched.
-- **A table can be changed, emptied or dropped under an open cursor or portal.** PostgreSQL gives `55006`, since it would go on to read the table.
+- **A `FOR` loop over a bound cursor** checks that its name is free, but does not take it. So a function that calls itself in such a loop gets no `42P03`, as in PostgreSQL 16.
+- **A table can be changed, emptied or dropped under a `FOR` loop or a portal**, though [no longer under a cursor](sql-a-cursor-misses-changes-to-its-tables.md). PostgreSQL gives `55006`, since it would go on to read the table.
   Here the rows have been read already and stay right, so that error would only fail migrations that work.
 - **Execute of the unnamed portal after a simple query has failed** gets `34000`, since that query has closed it. PostgreSQL leaves the query's own dead portal
   under that name, and gives `25P02` or `55000`. Both refuse it and leave the block failed, so this has no case.

@@ -31,10 +31,9 @@ Most such queries [leave out a row that has changed](sql-a-locking-cursor-return
 
 - An update that adds 0 to a counter records no write unless the row is locked `FOR UPDATE`, and a reference table's writes carry no command id that outlasts a statement. So only
   the values can be compared there, and a row whose values are the same is returned. Recording an empty addition would change what is prepared and replicated.
-- If the clause is under grouping, `DISTINCT`, a set operation other than `UNION ALL` or a subquery's window, or in a subquery within an expression, no result carries the locked rows, so nothing is checked.
-  Refusing every fetch after a write to the table would refuse loops that update only their current row. Most of these take all their rows at the first fetch in PostgreSQL too,
-  so that only a write between `DECLARE` and that fetch shows.
-- Under a sort, a change of a reference table between the opening and the first fetch is missed, for the first reason.
+- If the clause is under grouping, `DISTINCT`, a set operation other than `UNION ALL` or a window in `WITH`, or in a subquery within an expression, no result carries the locked rows.
+  Most of these take all their rows at the first fetch in PostgreSQL, and [a write before that is refused](sql-a-cursor-misses-changes-to-its-tables.md), unless the query has another clause whose rows are checked.
+  A later write is missed. Refusing every fetch after one would refuse loops that update only their current row.
 - A subquery that itself repeats a locked row, and is sorted or joined in turn, gives it again after its update.
 
 [The other](sql-more-locking-cursors-return-changed-rows.md) [forms](sql-locking-cursors-under-unions-and-windows.md) are skipped or refused.

@@ -119,6 +119,7 @@ impl Connection<'_> {
             return Err(cannot_run(name).into());
         }
         cursor.check_settings(&self.settings.current)?;
+        cursor.start()?;
         let lacking = cursor.lacks(to, count);
         let Some(suspended) = cursor.unfetched.suspended.take_if(|_| lacking > 0) else {
             return Ok(());
@@ -127,7 +128,8 @@ impl Connection<'_> {
         cursor.unfetched.drawn.pass(&mut self.sequences)?;
         let more = self.resume(suspended, lacking).await?;
         let cursor = self.cursors.get(name)?;
-        (cursor.unfetched, cursor.has_failed) = (more.unfetched, false);
+        cursor.go_on_with(more.unfetched);
+        cursor.has_failed = false;
         cursor.rows.extend(more.rows);
         cursor.charges.extend(more.charge.map(|it| it as Rc<dyn Any>));
         Ok(())

@@ -407,6 +407,11 @@ fn a_changed_row_that_a_subquery_locks_is_refused() {
         (format!("SELECT * FROM {locked} s, generate_series(1, 2)"), "MOVE c;"),
         (format!("SELECT id, row_number() OVER () FROM {locked} s"), "MOVE c;"),
         (format!("WITH w AS {locked} TABLE w UNION ALL TABLE w"), "MOVE c;"),
+        (format!("SELECT * FROM (SELECT id, row_number() OVER () FROM {locked} s) w"), "MOVE c;"),
+        (format!("SELECT count(*) FROM {locked} s"), ""),
+        (format!("SELECT DISTINCT id FROM {locked} s"), ""),
+        (format!("WITH w AS {locked} TABLE w UNION SELECT 3"), ""),
+        (format!("SELECT ARRAY{locked}"), ""),
         ("SELECT * FROM (SELECT id FROM owed FOR UPDATE) s ORDER BY id".into(), ""),
     ] {
         let script = format!("BEGIN; DECLARE c CURSOR FOR {query}; {before} DELETE FROM owed");
@@ -415,6 +420,13 @@ fn a_changed_row_that_a_subquery_locks_is_refused() {
         assert_eq!(error.code().unwrap().code(), "0A000", "{query}");
         client.batch_execute("ROLLBACK").unwrap();
     }
+    // A queue's reader adds rows, and deletes those that it has fetched.
+    let script = format!(
+        "BEGIN; DECLARE c CURSOR FOR SELECT id FROM owed WHERE id IN {locked} ORDER BY id;
+        INSERT INTO owed VALUES (4); MOVE c; DELETE FROM owed WHERE id = 1"
+    );
+    client.batch_execute(&script).unwrap();
+    assert_eq!(client.query("FETCH ALL c", &[]).unwrap().len(), 2);
 }
 
 /// PostgreSQL works each row out at its fetch, under the role and the settings of that moment.

@@ -12,22 +12,15 @@ CREATE FUNCTION opened(c refcursor) RETURNS int LANGUAGE plpgsql AS 'BEGIN OPEN 
 DECLARE c CURSOR WITH HOLD FOR SELECT 1
 INSERT INTO t VALUES (1); SELECT opened('c')
 
--- case a-loop-reuses-the-name-of-a-cursor
-BEGIN
-DECLARE c CURSOR FOR SELECT 1
-DO 'DECLARE c CURSOR FOR SELECT 2; BEGIN FOR r IN c LOOP END LOOP; END'
-
 -- case a-drop-cannot-cascade-to-a-table-with-deferred-events
 CREATE TABLE p (id int PRIMARY KEY); CREATE TABLE c (p int REFERENCES p INITIALLY DEFERRED)
 BEGIN
 INSERT INTO c VALUES (1)
 DROP TABLE p CASCADE
 
--- case a-table-is-changed-under-an-open-cursor
-CREATE TABLE t (id int PRIMARY KEY)
-BEGIN
-DECLARE c CURSOR FOR SELECT id FROM t
-ALTER TABLE t ADD note text
+-- case a-table-is-changed-under-a-loop
+CREATE TABLE t (id int PRIMARY KEY); INSERT INTO t VALUES (1)
+DO 'DECLARE r record; BEGIN FOR r IN SELECT id FROM t LOOP TRUNCATE t; END LOOP; END'
 
 -- case a-read-only-transaction-cannot-write-a-temporary-table
 CREATE TEMP TABLE t (id int)

@@ -16,19 +16,12 @@ FETCH c
 UPDATE t SET n = n + 0 WHERE id = 2
 FETCH ALL c
 
--- case a-cursor-that-locks-in-a-union-returns-a-deleted-row
+-- case a-cursor-that-locks-in-an-expression-finds-a-deleted-row
 CREATE TABLE t (id int PRIMARY KEY); INSERT INTO t VALUES (1), (2)
 BEGIN
-DECLARE c CURSOR FOR WITH w AS (SELECT id FROM t ORDER BY id FOR UPDATE) TABLE w UNION SELECT 3
-DELETE FROM t WHERE id = 2
-FETCH ALL c
-
--- case a-subquerys-window-numbers-a-deleted-row
-CREATE TABLE t (id int PRIMARY KEY); INSERT INTO t VALUES (1), (2), (3), (4)
-BEGIN
-DECLARE c CURSOR FOR SELECT * FROM (SELECT id, row_number() OVER () FROM (SELECT id FROM t ORDER BY id FOR UPDATE) locked) numbered
+DECLARE c CURSOR FOR SELECT (SELECT id FROM t WHERE id = n FOR UPDATE) FROM generate_series(1, 2) n
 FETCH c
-DELETE FROM t WHERE id = 4
+DELETE FROM t WHERE id = 2
 FETCH ALL c
 
 -- case a-locking-loop-does-not-follow-the-time-zone

@@ -9,7 +9,7 @@ use shardline_transaction::Mode;
 use shardline_value::Result;
 
 use super::from::Source;
-use super::recheck::mark_of;
+use super::recheck::{mark_of, streams_window};
 use super::{Binder, Rows};
 use crate::access::Privilege;
 use crate::catalog::{Oid, Schema, View};
@@ -175,18 +175,19 @@ pub(super) enum Marks<'a> {
 /// Whether [`with_marks`] can take marks through it.
 fn passes_rows_on(operator: &Operator) -> bool {
     use Operator::{Append, Expand, Filter, Join, Let, LockRows, Order, Project, With};
-    matches!(
-        operator,
-        Filter(_)
-            | Order(_)
-            | Let(_)
-            | LockRows(_)
-            | With(_)
-            | Project(_)
-            | Append
-            | Join(_)
-            | Expand(..)
-    )
+    streams_window(operator)
+        || matches!(
+            operator,
+            Filter(_)
+                | Order(_)
+                | Let(_)
+                | LockRows(_)
+                | With(_)
+                | Project(_)
+                | Append
+                | Join(_)
+                | Expand(..)
+        )
 }
 
 /// Adds a column at the end for each of some scans.
@@ -241,8 +242,11 @@ pub(super) fn with_marks(schema: &Schema, mut plan: Plan, marks: Marks) -> Resul
         {
             refuse!("SKIP LOCKED on the nullable side of an outer join")
         }
+        Operator::Window(_) if marks == Marks::ToLock => {
+            refuse!("SKIP LOCKED over rows that are grouped or combined")
+        }
         // These put more columns behind those of their first input.
-        Operator::Join(_) | Operator::Expand(..) => {
+        Operator::Join(_) | Operator::Expand(..) | Operator::Window(_) => {
             let moved = |it| Expr::Column(if it < before[0] { it } else { it + added[0] });
             if let Operator::Join(join) = &mut plan.operator {
                 join.conditions = take(&mut join.conditions)

@@ -129,6 +129,8 @@ pub struct Binder<'a> {
     has_joined_lock: bool,
     /// Whether a query of `WITH` that locks rows has several readers.
     has_reread_lock: bool,
+    /// Whether a subquery's window goes over rows that are locked as they come.
+    has_windowed_lock: bool,
     has_locking_clause: bool,
 }
 
@@ -232,6 +234,7 @@ impl<'a> Binder<'a> {
             inner_sort_pace: None,
             has_joined_lock: false,
             has_reread_lock: false,
+            has_windowed_lock: false,
             has_locking_clause: false,
         }
     }

@@ -12,7 +12,9 @@ use shardline_transaction::Mode;
 use super::Binder;
 use super::locking::{Marks, with_marks};
 use crate::catalog::Schema;
-use crate::plan::{Clause, Edge, Expr, Intent, Op, Operator, Pace, Plan, Slot, WindowFunction};
+use crate::plan::{
+    Clause, Edge, Expr, Intent, Op, Operator, Pace, Plan, Slot, Window, WindowFunction,
+};
 use crate::system::Builtin;
 
 /// One that writes in its `WITH` is run to its end at once.
@@ -45,6 +47,16 @@ pub(super) fn mark_of(schema: &Schema, plan: &Plan, queries: &[Slot]) -> Option<
     Some(Expr::Apply(Op::Array, head.into_iter().chain(row).collect()))
 }
 
+/// Whether it is a window that PostgreSQL works out without taking all its input first.
+pub(super) fn streams_window(operator: &Operator) -> bool {
+    matches!(operator, Operator::Window(it) if it.partition.is_empty() && it.order.is_empty() && !is_whole(it))
+}
+
+fn is_whole(window: &Window) -> bool {
+    matches!(window.function, WindowFunction::Aggregate(_))
+        && !matches!(window.frame[1], Edge::Rows(_))
+}
+
 /// Returns whether it has a clause.
 fn make_clauses_a_subquerys(plan: &mut Plan) -> bool {
     let mut found = false;
@@ -64,6 +76,13 @@ impl Binder<'_> {
             matches!(&it.operator, Operator::Order(order) if !order.keys.is_empty())
                 && it.contains(&is_locked)
         };
+        let queries = self.marked_queries.as_deref().unwrap_or_default();
+        let is_marked = |it: &Plan| {
+            is_locked(it)
+                || matches!(&it.operator, Operator::CommonTable(slot) if queries.contains(slot))
+        };
+        self.has_windowed_lock |=
+            plan.contains(&|it| streams_window(&it.operator) && it.contains(&is_marked));
         if self.inner_sort_pace.is_none() && plan.contains(&sorts_locked_rows) {
             self.inner_sort_pace =
                 Some(if self.has_sorted_lock { Pace::ByFirstResult } else { Pace::AtFirstFetch });
@@ -126,14 +145,24 @@ impl Binder<'_> {
             expr.visit(&mut |part| {
                 if let Expr::Apply(Op::Window(call), _) = part {
                     let (window, keys) = &**call;
-                    let is_whole = matches!(window.function, WindowFunction::Aggregate(_))
-                        && !matches!(window.frame[1], Edge::Rows(_));
                     has_window = true;
-                    takes_all |= is_whole || !keys.is_empty();
+                    takes_all |= is_whole(window) || !keys.is_empty();
                 }
             });
         }
-        if has_window && !select.locking_clause().is_empty() {
+        let sorts_window = |it: &Plan| {
+            matches!(&it.operator, Operator::Order(order) if !order.keys.is_empty())
+                && it.contains(&|it| streams_window(&it.operator))
+        };
+        let is_left_unchecked = match select.locking_clause().is_empty() {
+            // A sort above a subquery's window takes its rows at the first fetch. See `CursorTables`.
+            true => {
+                self.has_windowed_lock
+                    && (!select.sort_clause().is_empty() || plan.contains(&sorts_window))
+            }
+            false => has_window,
+        };
+        if is_left_unchecked {
             return None;
         }
         let repeats = |it: &Plan| {
@@ -146,10 +175,12 @@ impl Binder<'_> {
             _ if takes_all => Pace::AtFirstFetch,
             // To leave a row out would change what a window gives for the others. And a query of
             // `WITH` locks a row only for the first of its readers.
-            true if has_window || self.has_reread_lock => match self.inner_sort_pace {
-                Some(Pace::AtFirstFetch) => Pace::AtFirstFetch,
-                _ => Pace::ByFirstResult,
-            },
+            true if has_window || self.has_windowed_lock || self.has_reread_lock => {
+                match self.inner_sort_pace {
+                    Some(Pace::AtFirstFetch) => Pace::AtFirstFetch,
+                    _ => Pace::ByFirstResult,
+                }
+            }
             true if !plan.contains(&repeats) => self.inner_sort_pace.unwrap_or(Pace::AtItsFetch),
             // PostgreSQL does not sort what is in order already.
             false if !self.has_sorted_lock || select.larg().is_some() => Pace::AtFirstFetch,

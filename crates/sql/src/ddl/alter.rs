@@ -39,6 +39,7 @@ impl Editor<'_> {
         if alter.objtype != ObjectType::OBJECT_TABLE {
             self.of_kind(self.kind(alter.objtype)?, id)?;
         }
+        self.run.check_no_cursor_over(id, tag)?;
         self.is_only = alter.relation().is_some_and(|relation| !relation.inh);
         // The tree does not say where each command starts, but the commas between them do.
         let mut depth = 0;

@@ -3,6 +3,7 @@
 use pg_raw_parse::Node;
 use pg_raw_parse::nodes::{DropStmt, TruncateStmt};
 use pg_raw_parse::raw::DropBehavior;
+use pg_raw_parse::raw::ObjectType;
 use shardline_value::Result;
 
 use super::Editor;
@@ -57,6 +58,11 @@ impl Editor<'_> {
                     targets.push(Object::Whole(id));
                 }
                 Err(error) => self.object(error, statement.missing_ok)?,
+            }
+        }
+        if statement.remove_type == ObjectType::OBJECT_TABLE {
+            for table in targets.iter().map(|it| it.oid()) {
+                self.run.check_no_cursor_over(table, kind.drop)?;
             }
         }
         self.drop_all(&targets, statement.behavior == DropBehavior::DROP_CASCADE)?;
@@ -219,6 +225,7 @@ impl Editor<'_> {
         const TAG: &str = "TRUNCATE TABLE";
         let (run, tables) = (self.run, self.truncated(statement)?);
         run.check_writable(TAG)?;
+        tables.iter().try_for_each(|&table| run.check_no_cursor_over(table, "TRUNCATE"))?;
         let triggers = tables.iter().map(|&table| {
             let mut own = StatementTriggers::on(table);
             for trigger in self.schema.triggers_for(table, Operation::Truncate, |_| false) {

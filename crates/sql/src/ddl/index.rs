@@ -26,6 +26,7 @@ impl Editor<'_> {
         let table = self.schema.table_named(tree::relation_name(create.relation())?)?;
         self.creatable(self.schema.namespace_name(table.namespace))?;
         let (id, namespace, width) = (self.owned(table.id)?, table.namespace, table.columns.len());
+        self.run.check_no_cursor_over(id, "CREATE INDEX")?;
         check_placement(create.table_space(), None)?;
         let method = create.access_method().unwrap_or_default();
         let is_unused = match method {

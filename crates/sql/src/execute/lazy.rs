@@ -289,10 +289,12 @@ impl Run {
     /// If so, every statement must begin here, where its writes can be noted.
     pub(super) fn has_reads_ahead(&self) -> bool {
         self.backend.as_ref().is_some_and(|backend| !backend.reads_ahead.borrow().is_empty())
+            || self.has_unchecked_locks()
     }
 
     /// Comes before any statement. One without a plan may change any table.
     pub(super) fn outdate_reads_ahead(&self, plan: Option<&Plan>) {
+        plan.inspect(|plan| self.outdate_unchecked_locks(plan));
         let Some(backend) = &self.backend else { return };
         let mut watched = backend.reads_ahead.borrow_mut();
         if watched.is_empty() {

@@ -28,6 +28,7 @@ mod lazy;
 mod measure;
 mod memory;
 mod names;
+mod open_cursors;
 mod operators;
 mod order;
 mod outdated;

@@ -536,7 +536,11 @@ impl Run {
         };
         match asked {
             Some(asked) if is_clients && !plan.writes_anywhere() => {
-                let left = Box::pin(self.fetch(&frame, (planned, plan), asked, &mut keep)).await?;
+                let mut left =
+                    Box::pin(self.fetch(&frame, (planned, plan), asked, &mut keep)).await?;
+                if asked == 0 {
+                    left.tables = super::open_cursors::CursorTables::of(&self.database(), plan);
+                }
                 if let Some(size) = size {
                     size.unfetched = left;
                 }

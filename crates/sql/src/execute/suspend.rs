@@ -12,6 +12,7 @@ use std::rc::Rc;
 use shardline_value::{Result, Value};
 
 use super::eval::Kept;
+use super::open_cursors::CursorTables;
 use super::presumed::Presumed;
 use super::recheck::Recheck;
 use super::{Buffer, Flow, Frame, Row, Run, Sink, breathe};
@@ -32,6 +33,8 @@ pub struct Unfetched {
     pub suspended: Option<Suspended>,
     /// What the part of the query that has been run ahead uses of its session, and what that was.
     pub(crate) presumed: Option<Rc<Presumed>>,
+    /// Empty for a portal that has been given rows.
+    pub(crate) tables: CursorTables,
     /// Other rows for a function's cursor. See [`Run::open_for_either`].
     pub(crate) for_caller: Option<Box<(Vec<Row>, Unfetched)>>,
 }
@@ -326,6 +329,17 @@ impl Run {
         slot: Slot,
         sink: Sink<'_>,
     ) -> Flow<Unfetched> {
+        let left = self.run_for_cursor(frame, plan, slot, sink).await?;
+        Ok(Unfetched { tables: CursorTables::of(&self.database(), plan), ..left })
+    }
+
+    async fn run_for_cursor(
+        &self,
+        frame: &Frame<'_>,
+        plan: &Plan,
+        slot: Slot,
+        sink: Sink<'_>,
+    ) -> Flow<Unfetched> {
         let (database, intake) = (self.database(), Intake::OneByOne);
         let outer = self.recheck.replace(self.open_recheck(plan)?);
         scopeguard::defer!(_ = self.recheck.replace(outer));
@@ -355,6 +369,7 @@ impl Run {
             {
                 presumed.check_within(self)?;
             }
+            cursor.start()?;
             let lacking = cursor.lacks(to, count);
             let Some(rest) = cursor.unfetched.suspended.clone().filter(|_| lacking > 0) else {
                 return Ok(());
@@ -367,7 +382,7 @@ impl Run {
         let mut cursors = self.cursors.borrow_mut();
         let cursor = cursors.get(name)?;
         cursor.rows.extend(rows.into_rows());
-        cursor.unfetched = unfetched;
+        cursor.go_on_with(unfetched);
         Ok(())
     }
 

@@ -182,7 +182,11 @@ impl Parser<'_> {
         self.cursor_arguments(bound, kinds)?;
         let slot = self.declare_written(&name, &quote_name("record"));
         let into = self.receiver(vec![Target { slot, field: None }])?;
-        Ok(Iteration::Dynamic { source: Source::Query(bound.query), into })
+        Ok(Iteration::Dynamic {
+            cursor: Some(bound.variable),
+            source: Source::Query(bound.query),
+            into,
+        })
     }
 
     /// What follows `EXECUTE`, up to one of `ends`.

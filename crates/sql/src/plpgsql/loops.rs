@@ -42,7 +42,14 @@ impl Interpreter<'_> {
                     }
                 }
             }
-            Iteration::Dynamic { source, into } => {
+            Iteration::Dynamic { cursor, source, into } => {
+                let name = cursor.filter(|_| !is_resuming).map(|it| self.frame.get(it));
+                if let Some(name) = name.as_ref().and_then(Value::as_str)
+                    && (self.run.session_has_cursor(name)
+                        || self.run.cursors.borrow_mut().get(name).is_ok())
+                {
+                    bail!(DUPLICATE_CURSOR, "cursor \"{name}\" already in use");
+                }
                 let given = match (&progress.held, source) {
                     (Some(held), _) => held.columns.clone(),
                     (None, Source::Query(query)) => {

@@ -194,6 +194,8 @@ pub enum Iteration {
     /// A query for the elements of an array. Unlike `Rows`, none leaves the targets as they were.
     Elements(FragmentId),
     Dynamic {
+        /// The variable of a bound cursor.
+        cursor: Option<Slot>,
         source: Source,
         into: FragmentId,
     },

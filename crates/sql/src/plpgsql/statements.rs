@@ -237,7 +237,11 @@ impl Parser<'_> {
             self.tokens.expect("in")?;
             if self.tokens.takes("execute") {
                 let source = self.dynamic_source(&["loop"])?;
-                return Ok(Iteration::Dynamic { source, into: self.receiver(targets)? });
+                return Ok(Iteration::Dynamic {
+                    cursor: None,
+                    source,
+                    into: self.receiver(targets)?,
+                });
             }
             let query = self.tokens.until(&["loop"])?;
             return Ok(Iteration::Rows(self.fetched(query, Purpose::Store(targets))?));

@@ -6,6 +6,7 @@
 //! leaves open go to the connection with its reply.
 
 use std::any::Any;
+use std::mem::take;
 use std::rc::Rc;
 
 use serde::{Deserialize, Serialize};
@@ -99,7 +100,12 @@ impl Cursor {
     }
 
     pub fn go_on_with(&mut self, unfetched: Unfetched) {
-        self.unfetched = unfetched;
+        self.unfetched = Unfetched { tables: take(&mut self.unfetched.tables), ..unfetched };
+    }
+
+    /// Comes before each move.
+    pub fn start(&mut self) -> Result<()> {
+        self.unfetched.tables.start()
     }
 
     /// One without rows might have had some under another role, so its first fetch counts.
@@ -191,6 +197,11 @@ impl Cursors {
         self.open.drain(..).map(|(_, cursor)| cursor).collect()
     }
 
+    /// Of those that can go on.
+    pub(crate) fn unfetched(&mut self) -> impl Iterator<Item = &mut Unfetched> {
+        self.open.iter_mut().filter(|(_, it)| !it.has_failed).map(|(_, it)| &mut it.unfetched)
+    }
+
     pub fn count(&self) -> usize {
         self.open.len()
     }
@@ -222,6 +233,7 @@ impl Cursors {
             cursor.unfetched.drawn.catch_up(usize::MAX, sequences);
             cursor.unfetched.drawn.stop_watching();
             cursor.unfetched.presumed = None;
+            cursor.unfetched.tables = Default::default();
         }
         self.committed = self.opened;
     }

@@ -1,4 +1,4 @@
-# Every session loads a changed schema (open)
+# Every session loads a changed schema
 
 ## How it showed
 
@@ -16,10 +16,23 @@ A message with a `NOTIFY` runs as a block, so it can meet a new schema three tim
 for [a change that is in doubt](../../README.md#known-issues), and for partitions that are closed for their moves back to the node that has woken.
 How the 1.4 s were divided on a quiet machine was not measured.
 
+The same went for what is made from a schema: each session compiled the table's checks, the function and the plan for itself. With a table of 40 checks that was nearly all of the wait.
+
+## Fix
+
+All jobs that need a schema carry on one `Load`, row by row. None waits for another, so it does not matter if the first is canceled or set aside.
+
+A job that misses a plan, a table or a function that another is making lets that one finish (`cache::claim`). It gives way 64 times at most, and then makes its own, since two recursive functions can need each other.
+
 ## Test
 
-`tests/known-issues/cases/every-session-loads-a-changed-schema.py` shows the repeated loads. It depends on timing.
+`jobs_that_need_a_new_schema_share_one_load_even_if_the_first_is_canceled` and `jobs_that_need_the_same_entry_make_it_once_and_do_not_wait_for_each_other_for_ever`, in `sql`. Both fail without the fix.
+The case that showed it, where 80 sessions waited 20 to 40 times as long as one, no longer does. The rig's `schema` was not run again.
 
-## What is left
+## Cost
 
-No fix has been tried. The others could wait for the first load, if they did so without taking turns from it. Or a small schema could be loaded without yielding, though `unbroken` also turns off the check of the stack.
+A job that gives way looks again after a millisecond, so it may go on that much later than the first. One that waits in vain loses 64 ms. No format changed.
+
+## Tried
+
+Sharing only the load left that case as it was.

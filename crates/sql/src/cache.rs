@@ -16,6 +16,7 @@ use std::mem::take;
 use std::rc::{Rc, Weak};
 
 use rustc_hash::{FxBuildHasher, FxHashMap, FxHashSet};
+use shardline_fiber::FiberId;
 use shardline_value::Result;
 
 use crate::plan::LARGEST_PLAN_BYTES;
@@ -27,8 +28,12 @@ const ENTRY_BYTES: usize = 4 << 10;
 const BIG_KEY_BYTES: usize = 64 << 10;
 const BIG_ENTRY_BYTES: usize = GENERATION_BYTES / 16;
 const LARGEST_ENTRY_BYTES: usize = 64 << 20;
+/// How often a job gives way to one that is making the same. That one may in turn be waiting for it.
+const MOST_WAITS: usize = 64;
 
 thread_local! {
+    /// What is being made, and by whom.
+    static CLAIMS: RefCell<Vec<(u64, Option<FiberId>)>> = const { RefCell::new(Vec::new()) };
     static TOTAL_BYTES: Cell<usize> = const { Cell::new(0) };
     static ALL: RefCell<Vec<Weak<dyn Evict>>> = const { RefCell::new(Vec::new()) };
 }
@@ -36,6 +41,27 @@ thread_local! {
 /// What a node's caches may take together. Its old schemas may take as much again.
 pub fn allowance() -> usize {
     shardline_fiber::memory_limit() / 8
+}
+
+/// Comes before something is made for a cache, and first lets another job finish that is making it. So
+/// look in the cache again. After a change of schema all sessions need the same plans at once.
+pub fn claim<C, K: Hash>(cache: &C, key: K) -> impl Sized + use<C, K> {
+    let own =
+        (FxBuildHasher.hash_one((std::ptr::from_ref(cache), key)), shardline_fiber::current());
+    let is_others = |all: &Vec<(u64, _)>| all.iter().any(|it| it.0 == own.0) && !all.contains(&own);
+    for _ in 0..MOST_WAITS {
+        if !CLAIMS.with_borrow(is_others) || !shardline_fiber::wait() {
+            break;
+        }
+    }
+    CLAIMS.with_borrow_mut(|all| all.push(own));
+    // A thread may drop its tasks as it ends.
+    scopeguard::guard(own, |own| {
+        _ = CLAIMS.try_with(|all| {
+            let mut all = all.borrow_mut();
+            all.iter().position(|it| *it == own).map(|at| all.swap_remove(at))
+        });
+    })
 }
 
 trait Evict {
@@ -200,6 +226,10 @@ impl<T: Clone + 'static> Cache<T> {
         if let Some((value, _)) = self.0.borrow().young.get(key) {
             return Ok(value.clone());
         }
+        let _claim = claim(&*self.0, key);
+        if let Some((value, _)) = self.0.borrow().young.get(key) {
+            return Ok(value.clone());
+        }
         let old = self.0.borrow_mut().old.remove(key);
         if let Some((value, bytes)) = old {
             self.0.borrow_mut().old_weight.subtract(bytes);
@@ -255,7 +285,46 @@ impl<T: Clone + 'static> Cache<T> {
 
 #[cfg(test)]
 mod tests {
+    use std::future::poll_fn;
+    use std::task::{Context, Poll, Waker};
+
     use super::*;
+
+    /// Runs a job for each pair of keys, in turns. The value of the first is made from that of the
+    /// second. Counts the values that are made.
+    fn made_for(jobs: &[[&'static [u8]; 2]]) -> usize {
+        let (cache, made) = (Rc::new(Cache::default()), Rc::new(Cell::new(0)));
+        let mut running = Vec::from_iter(jobs.iter().map(|&[outer, inner]| {
+            let (cache, made) = (cache.clone(), made.clone());
+            let job = Box::pin(async move {
+                let make = || {
+                    made.update(|count| count + 1);
+                    (0..5).for_each(|_| shardline_fiber::step(1 << 20));
+                    Ok(())
+                };
+                cache.get_or_make(outer, || make().and_then(|()| cache.get_or_make(inner, make)))
+            });
+            Box::pin(shardline_fiber::run(job, async |_| {
+                let mut has_waited = false;
+                poll_fn(|_| match std::mem::replace(&mut has_waited, true) {
+                    true => Poll::Ready(None),
+                    false => Poll::Pending,
+                })
+                .await
+            }))
+        }));
+        while !running.is_empty() {
+            let context = &mut Context::from_waker(Waker::noop());
+            running.retain_mut(|job| job.as_mut().poll(context).is_pending());
+        }
+        made.get()
+    }
+
+    #[test]
+    fn jobs_that_need_the_same_entry_make_it_once_and_do_not_wait_for_each_other_for_ever() {
+        assert_eq!(made_for(&[[b"a", b"c"], [b"a", b"c"], [b"b", b"c"], [b"a", b"c"]]), 3);
+        assert!(made_for(&[[b"a", b"b"], [b"b", b"a"], [b"c", b"c"]]) <= 6);
+    }
 
     #[test]
     fn the_latest_big_entry_is_kept_and_crowds_out_no_small_one() {

@@ -1,6 +1,6 @@
 //! One node's engine: its caches, and the entry points for connections and for jobs.
 
-use std::cell::{Cell, RefCell};
+use std::cell::{Cell, OnceCell, RefCell};
 use std::hash::BuildHasher;
 use std::rc::{Rc, Weak};
 
@@ -16,7 +16,7 @@ use shardline_value::{Context, Result, SqlError, Type, Value, key, row};
 
 use crate::access::{DATABASE_ID, Privilege};
 use crate::cache::{self, Cache};
-use crate::catalog::{Database, KeyHash, KeyHashes, Oid, SCHEMA_SPACE, Schema, Stamp};
+use crate::catalog::{Database, KeyHash, KeyHashes, Load, Oid, SCHEMA_SPACE, Schema, Scope, Stamp};
 use crate::execute::{self, Frame, SequenceBlocks, Upgrades};
 use crate::plan::{Expr, Slot, Stake};
 use crate::script::Entry;
@@ -52,6 +52,7 @@ struct Caches {
     /// Connections that prepare the same statement share its text, which then stays in the CPU cache.
     prepared: Cache<Query>,
     databases: RefCell<Vec<Rc<Database>>>,
+    loads: RefCell<Vec<Weak<SharedLoad>>>,
     /// The last catalog seen and its stamp, which spares each job a lookup.
     latest: Cell<Option<(CatalogVersion, Stamp)>>,
     /// The stored schemas that were last seen, the latest first.
@@ -65,6 +66,13 @@ struct Caches {
     feed_metrics: Cell<FeedMetrics>,
     settings: Cache<Rc<Settings>>,
     sessions: RefCell<Weak<Sessions>>,
+}
+
+/// It lasts for as long as any job is carrying it on.
+struct SharedLoad {
+    of: (Stamp, Oid),
+    load: Load,
+    loaded: OnceCell<Rc<Database>>,
 }
 
 /// Where a whole transaction is best run.
@@ -446,19 +454,37 @@ impl SqlEngine {
         if let Some(database) = self.known_database(stamp, id) {
             return Ok(database);
         }
-        let bytes = SCHEMA_EXPANSION * Schema::stored_in(catalog).bytes();
-        let database = Rc::new(Database::new(stamp, Schema::load(catalog, id)?, bytes));
-        // Another job may have loaded the same while this one was set aside.
-        if let Some(database) = self.known_database(stamp, id) {
-            return Ok(database);
-        }
+        let shared = self.join_load(catalog, stamp, id);
+        shared.load.advance()?;
+        let finish = || {
+            let bytes = SCHEMA_EXPANSION * Schema::stored_in(catalog).bytes();
+            let schema = shared.load.take().in_scope(&Scope::default());
+            self.keep_database(Rc::new(Database::new(stamp, schema, bytes)))
+        };
+        Ok(shared.loaded.get_or_init(|| fiber::unbroken(finish)).clone())
+    }
+
+    /// Begins one, unless another job has.
+    fn join_load(&self, catalog: &Catalog, stamp: Stamp, id: Oid) -> Rc<SharedLoad> {
+        let mut loads = self.0.loads.borrow_mut();
+        loads.retain(|it| it.strong_count() > 0);
+        let known = loads.iter().filter_map(Weak::upgrade).find(|it| it.of == (stamp, id));
+        known.unwrap_or_else(|| {
+            let load = fiber::unbroken(|| Load::new(catalog, id));
+            let shared = Rc::new(SharedLoad { of: (stamp, id), load, loaded: OnceCell::new() });
+            loads.push(Rc::downgrade(&shared));
+            shared
+        })
+    }
+
+    fn keep_database(&self, database: Rc<Database>) -> Rc<Database> {
         let mut databases = self.0.databases.borrow_mut();
         databases.insert(0, database.clone());
         let mut versions = Vec::from_iter(databases.iter().map(|it| (it.stamp, it.schema_bytes)));
         versions.dedup();
         versions.truncate(SCHEMAS_KEPT.min(room_for(versions.iter().map(|(_, bytes)| *bytes))));
         databases.retain(|database| versions.iter().any(|(kept, _)| *kept == database.stamp));
-        Ok(database)
+        database
     }
 
     fn stamp_of(&self, stored: &Tree) -> Stamp {
@@ -569,5 +595,63 @@ impl Engine for SqlEngine {
 
     fn add_to_counter(&self, row: &[u8], column: u16, delta: i128) -> Vec<u8> {
         row::add_to_counter(row, column, delta)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::future::poll_fn;
+    use std::task::{Context, Poll, Waker};
+
+    use shardline_store::Batch;
+
+    use super::*;
+
+    /// Has some jobs ask for a new schema at once, and drops the first after so many turns.
+    /// Counts the turns that they all take.
+    fn turns_of_load(jobs: usize, first_lasts: usize) -> usize {
+        const COMMENTS: usize = 200;
+        let mut catalog = Catalog::default();
+        let old = Schema::load(&catalog, DATABASE_ID).unwrap();
+        let (mut new, mut batch) = (old.clone(), Batch::new());
+        // Each is heavy enough to yield for in any build.
+        new.comments.extend((0..COMMENTS).map(|n| ((DATABASE_ID, Some(n)), "x".repeat(128 << 10))));
+        Schema::save(&old.changes_to(&new), &mut batch);
+        catalog.rows.apply(batch.as_bytes());
+
+        let (engine, catalog) = (SqlEngine::new(), Rc::new(catalog));
+        let mut running = Vec::from_iter((0..jobs).map(|_| {
+            let (engine, catalog) = (engine.clone(), catalog.clone());
+            let job = Box::pin(async move {
+                guard(|| engine.database(&catalog, DATABASE_ID).unwrap().schema.comments.len())
+            });
+            Box::pin(fiber::run(job, async |_| {
+                let mut has_waited = false;
+                poll_fn(|_| match std::mem::replace(&mut has_waited, true) {
+                    true => Poll::Ready(None),
+                    false => Poll::Pending,
+                })
+                .await
+            }))
+        }));
+        let mut turns = 0;
+        while !running.is_empty() {
+            if turns == first_lasts {
+                drop(running.remove(0));
+            }
+            running.retain_mut(|job| {
+                turns += 1;
+                let polled = job.as_mut().poll(&mut Context::from_waker(Waker::noop()));
+                polled.map(|comments| assert_eq!(comments, Ok(Ok(COMMENTS)))).is_pending()
+            });
+        }
+        turns
+    }
+
+    #[test]
+    fn jobs_that_need_a_new_schema_share_one_load_even_if_the_first_is_canceled() {
+        let alone = turns_of_load(1, usize::MAX);
+        assert!(turns_of_load(10, usize::MAX) < 2 * alone);
+        assert!(turns_of_load(10, 50) < 2 * alone);
     }
 }

@@ -13,7 +13,7 @@ use shardline_value::{Result, SqlError, Type};
 use super::{DEFAULT_SEARCH_PATH, FunctionId, Oid, Relation, Schema, Scope, Stamp, Table};
 use crate::access::{Privilege, Rights};
 use crate::bind::{self, Planned};
-use crate::cache::{Cache, Memo};
+use crate::cache::{self, Cache, Memo};
 use crate::execute::Row;
 use crate::plan::Piece;
 use crate::plpgsql::Function;
@@ -233,6 +233,10 @@ impl Database {
         if let Some(relation) = self.relations.borrow().get(&table) {
             return Ok(relation.clone());
         }
+        let _claim = cache::claim(&*self.relations, table);
+        if let Some(relation) = self.relations.borrow().get(&table) {
+            return Ok(relation.clone());
+        }
         let definition = self.schema.tables.get(&table).ok_or_else(|| unknown(table))?;
         let relation = Rc::new(Relation::new(self, definition)?);
         Ok(self.relations.borrow_mut().entry(table).or_insert(relation).clone())
@@ -242,6 +246,10 @@ impl Database {
     /// Fails if it is asked for while it is being compiled, which is how recursion shows.
     pub fn function(&self, routine: impl Into<FunctionId>) -> Result<Rc<Function>> {
         let routine = routine.into();
+        if let Some(function) = self.functions.get(&routine) {
+            return Ok(function);
+        }
+        let _claim = cache::claim(&self.functions, routine);
         if let Some(function) = self.functions.get(&routine) {
             return Ok(function);
         }

@@ -43,7 +43,7 @@ pub use partition::*;
 pub use publication::*;
 pub use relation::Relation;
 pub use routine::{FunctionId, Language, Parameter, Returns, Routine, Support, UserAggregate};
-pub use rows::{RowChange, SCHEMA_SPACE, SchemaRows};
+pub use rows::{Load, RowChange, SCHEMA_SPACE, SchemaRows};
 pub use scope::{DEFAULT_SEARCH_PATH, Scope, Temporary, names_in};
 use serde::{Deserialize, Serialize};
 use shardline_store::Space;

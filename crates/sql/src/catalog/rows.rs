@@ -4,11 +4,13 @@
 //! Only the differences from a new cluster's schema are stored. An entry of that one which has been
 //! removed is an empty row.
 
+use std::cell::RefCell;
 use std::collections::{BTreeMap, BTreeSet};
 use std::rc::Rc;
 
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
+use shardline_fiber as fiber;
 use shardline_store::{Batch, Space, Tree};
 use shardline_transaction::{Catalog, FIRST_ENGINE_SPACE};
 use shardline_value::{Result, SqlError};
@@ -235,6 +237,66 @@ impl SchemaRows {
     }
 }
 
+/// A schema that is being decoded. All who need it carry on the same load, so none repeats another's
+/// work, and none waits for one that has been set aside or canceled.
+pub struct Load(RefCell<Progress>);
+
+struct Progress {
+    rest: Rows,
+    schema: Schema,
+    others: Rows,
+}
+
+impl Load {
+    pub fn new(catalog: &Catalog, database: Oid) -> Load {
+        Load::of_rows(SchemaRows::of(catalog).0, database)
+    }
+
+    fn of_rows(rest: Rows, database: Oid) -> Load {
+        let mut schema = Schema { database, ..Schema::default() };
+        parts!(&mut schema, &mut dyn Entries).iter_mut().for_each(|(.., entries)| entries.clear());
+        Load(RefCell::new(Progress { rest, schema, others: Rows::new() }))
+    }
+
+    /// Decodes the rows that are left, and yields only between them.
+    pub fn advance(&self) -> Result<()> {
+        while let Some(bytes) = fiber::unbroken(|| self.0.borrow_mut().decode_row())? {
+            fiber::step(bytes);
+        }
+        Ok(())
+    }
+
+    /// For only one of those who have advanced it.
+    pub fn take(&self) -> Schema {
+        let Progress { schema, others, .. } = &mut *self.0.borrow_mut();
+        let mut schema = std::mem::take(schema);
+        assert!(!schema.access.databases.is_empty(), "a load is taken once");
+        schema.others = Rc::new(std::mem::take(others));
+        schema
+    }
+}
+
+impl Progress {
+    /// Gives the row's size. One that fails is left, so that it fails for everyone.
+    fn decode_row(&mut self) -> Result<Option<usize>> {
+        let is_last = self.rest.len() == 1;
+        let Some(next) = self.rest.first_entry() else { return Ok(None) };
+        let (key, row) = (next.key(), next.get());
+        let (prefix, own) = split_key(key)?;
+        let mut parts = parts!(&mut self.schema, &mut dyn Entries);
+        match parts.iter_mut().find(|(database, part, _)| (*database, *part) == prefix) {
+            Some((.., entries)) => entries.load(own, row)?,
+            None => _ = self.others.insert(key.clone(), row.clone()),
+        }
+        let Schema { access, database, .. } = &self.schema;
+        if is_last && !access.databases.values().any(|id| id == database) {
+            bail!(INVALID_CATALOG_NAME, "the database of this session has been dropped")
+        }
+        let (key, row) = next.remove_entry();
+        Ok(Some(key.len() + row.len()))
+    }
+}
+
 impl Schema {
     /// The stored form of the whole cluster's schema.
     pub fn stored_in(catalog: &Catalog) -> &Tree {
@@ -253,20 +315,9 @@ impl Schema {
     }
 
     pub(super) fn from_rows(rows: Rows, database: Oid) -> Result<Schema> {
-        let (mut schema, mut others) = (Schema { database, ..Schema::default() }, Rows::new());
-        let mut parts = parts!(&mut schema, &mut dyn Entries);
-        parts.iter_mut().for_each(|(.., entries)| entries.clear());
-        for (key, row) in rows {
-            let (prefix, own) = split_key(&key)?;
-            match parts.iter_mut().find(|(database, part, _)| (*database, *part) == prefix) {
-                Some((.., entries)) => entries.load(own, &row)?,
-                None => _ = others.insert(key, row),
-            }
-        }
-        if !schema.access.databases.values().any(|&id| id == database) {
-            bail!(INVALID_CATALOG_NAME, "the database of this session has been dropped")
-        }
-        Ok(Schema { others: Rc::new(others), ..schema })
+        let load = Load::of_rows(rows, database);
+        load.advance()?;
+        Ok(load.take())
     }
 
     pub(super) fn to_rows(&self) -> Rows {

@@ -12,15 +12,19 @@ A scan of a whole table [gives way](schema-deadlocks-beside-a-change.md) in such
 - `LOCK TABLE` takes its rows as a whole scan does, before its own scan.
 - A locking read of up to 64 listed primary keys in several partitions first locks them one by one, in ascending order (`lock_in_key_order`).
   A transaction that is cheap to retry does not, since it is the victim of any deadlock, unseen.
+- A sort of locked rows first locks up to 256 of them one by one, in its own order (`execute/lock_order.rs`). That covers `DESC`, a short range of keys, a `LIMIT` over a list,
+  rows that an index finds, and the partitions of a table. The order comes from the primary key and from the values that the index is asked for. It takes no lock that the scan would not.
 
 ## Test
+`sorted_rows_are_locked_in_their_order`, in the same file as the next two, fails without the last of those. Eight clients that mixed lists, ranges and indexes under one `ORDER BY` had 253 victims in 1,577 blocks, and then none in 1,054.
 `lock_table_makes_no_deadlock_with_a_block_that_it_waits_for` and `listed_rows_are_locked_in_order`, in `server/tests/sessions.rs`. Both get `40P01` without the fix.
 The loads above now have no victim, in 13,000 transactions.
 
 ## Cost
-In a block, one more round trip for each listed row. `LOCK TABLE` takes one more, and more if it has to give way. No format changed.
+In a block, one more round trip for each listed or sorted row, and one more for an index. `LOCK TABLE` takes one more, and more if it has to give way. No format changed.
 Until `cluster finalize` no scan gives way, so `LOCK TABLE` still deadlocks.
 
 ## Open
-Rows are still locked all at once if they are found through an index, under a `LIMIT` or in a join, or if more than 64 are listed. `DESC` is not followed.
-Rows in different partitions of a partitioned table are not put in order. See `some-rows-are-not-locked-in-order.py`.
+Rows are still locked all at once in a join, if there are more than 256, or if only the first part of their primary key is listed.
+If the sort is by something that is known only from the row, they are locked in the order of their keys. Two such statements agree, but a block that follows the sort does not.
+An index's entries are share-locked before any row, so two blocks that find rows by a column and then change it can still deadlock. See `some-rows-are-not-locked-in-order.py`.

@@ -484,3 +484,52 @@ fn listed_rows_are_locked_in_order() {
         "SELECT v FROM t WHERE k = ANY ('{5,3,1}') ORDER BY k FOR SHARE",
     );
 }
+
+/// The same, where the block updates the rows in this order.
+fn sorted_rows_make_no_deadlock(table: &str, query: &str, keys: [u8; 4]) {
+    let cluster = start(3);
+    let [mut block, mut elder, mut observer] = [0, 1, 2].map(|node| cluster.connect(node));
+    for sql in [
+        "CREATE TABLE t (k int PRIMARY KEY, u int UNIQUE, owner int, v int); CREATE TABLE own (k int)",
+        "CREATE INDEX ON t (owner)",
+        "CREATE TABLE parted (k int PRIMARY KEY, u int, owner int, v int) PARTITION BY LIST (k);
+         CREATE TABLE even PARTITION OF parted FOR VALUES IN (2, 4);
+         CREATE TABLE odd PARTITION OF parted FOR VALUES IN (1, 3)",
+        &format!("INSERT INTO {table} SELECT k, 10 - k, 7, 0 FROM generate_series(1, 4) k"),
+    ] {
+        assert_eq!(ask(&mut block, sql), "");
+    }
+    let sql = format!("SELECT v FROM {table} WHERE {query} FOR UPDATE");
+    let update = |key| format!("UPDATE {table} SET v = 1 WHERE k = {key}");
+    ask(&mut elder, "BEGIN; INSERT INTO own VALUES (1)");
+    ask(&mut block, &format!("BEGIN; {}", update(keys[0])));
+    let waiter = spawn(move || (ask(&mut elder, &sql), ask(&mut elder, "COMMIT")));
+    eventually("it waits", || {
+        ask(&mut observer, "SELECT count(*) FROM shardline_lock_waits") != "0"
+    });
+    for key in keys {
+        assert_eq!(ask(&mut block, &update(key)), "", "{query}");
+    }
+    assert_eq!(ask(&mut block, "COMMIT"), "");
+    let (answer, ending) = waiter.join().unwrap();
+    assert_eq!((Vec::from_iter(answer.lines()), &*ending), (vec!["1"; 4], ""), "{query}");
+}
+
+#[test]
+fn sorted_rows_are_locked_in_their_order() {
+    let (up, down) = ([1, 2, 3, 4], [4, 3, 2, 1]);
+    let many = Vec::from_iter((1..100).map(|key| key.to_string())).join(",");
+    for (table, query, keys) in [
+        ("t", "k IN (1, 2, 3, 4) ORDER BY k DESC", down),
+        ("t", "k IN (1, 2, 3, 4) ORDER BY k LIMIT 4", up),
+        ("t", &format!("k IN ({many}) ORDER BY k"), up),
+        ("t", "k BETWEEN 1 AND 4 ORDER BY k", up),
+        ("t", "k BETWEEN 1 AND 4 ORDER BY k DESC", down),
+        ("t", "u IN (6, 7, 8, 9) ORDER BY u", down),
+        ("t", "u IN (6, 7, 8, 9) ORDER BY k", up),
+        ("t", "owner = 7 ORDER BY k", up),
+        ("parted", "k IN (1, 2, 3, 4) ORDER BY k", up),
+    ] {
+        sorted_rows_make_no_deadlock(table, query, keys);
+    }
+}

@@ -166,6 +166,11 @@ impl Answer {
 }
 
 impl Verb {
+    /// The entries of an index are only read, whatever becomes of their rows.
+    pub(super) fn for_entries(to: Option<Vec<u8>>) -> Verb {
+        to.map_or(Verb::Read(Mode::Shared), |to| Verb::Range { to })
+    }
+
     /// Where the keys that it reads end, if it reads more than its own.
     fn end_of_range(&self, key: &[u8]) -> Option<Vec<u8>> {
         match self {

@@ -25,6 +25,7 @@ mod gather;
 mod index_merge;
 mod join;
 mod lazy;
+mod lock_order;
 mod measure;
 mod memory;
 mod names;
@@ -151,6 +152,8 @@ pub struct Run {
     is_finishing: Cell<bool>,
     /// Whether it is a whole transaction that is expected to write nothing.
     only_reads: Cell<bool>,
+    /// Set while a sort reads rows that it has locked beforehand.
+    has_locked_in_order: Cell<bool>,
     /// See [`crate::job::Header::open_statement`].
     open_statement: Cell<Option<u32>>,
     /// That of its latest event for the change feed.

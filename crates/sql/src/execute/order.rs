@@ -36,10 +36,16 @@ impl Run {
             self.stream(frame, input, &mut pass).await?;
             return Ok(is_wanted);
         }
-        let mut rows = match end <= LARGEST_TOP {
-            true => self.top(frame, input, &order.keys, end).await?,
-            false => self.collect(frame, input).await?,
+        let is_locked = !order.is_partial
+            && Box::pin(self.lock_in_sort_order(frame, &order.keys, input)).await?;
+        let outer = self.has_locked_in_order.get();
+        self.has_locked_in_order.set(outer || is_locked);
+        let rows = match end <= LARGEST_TOP {
+            true => self.top(frame, input, &order.keys, end).await,
+            false => self.collect(frame, input).await,
         };
+        self.has_locked_in_order.set(outer);
+        let mut rows = rows?;
         rows.rows = self.sort(std::mem::take(&mut rows.rows), &order.keys).await?;
         self.emit(rows.get(skipped..end.min(rows.len())).unwrap_or_default(), sink).await
     }

@@ -128,9 +128,12 @@ impl Run {
         Ok(())
     }
 
-    /// For a piece that locks listed rows in several partitions. Applications count on
-    /// `WHERE id IN (…) ORDER BY id FOR UPDATE` to lock in that order, and so never to deadlock.
+    /// For a piece that locks listed rows in several partitions. Without an `ORDER BY`, PostgreSQL
+    /// usually locks them in the order of its index.
     pub(super) async fn lock_in_key_order(&self, frame: &Frame<'_>, piece: &Plan) -> Flow<()> {
+        if self.has_locked_in_order.get() {
+            return Ok(());
+        }
         let mut may_stop = false;
         piece.visit_certain_plans(&mut |it| may_stop |= matches!(it.operator, Operator::Order(_)));
         let Some(scan) = only_scan(piece).filter(|scan| {
@@ -269,7 +272,7 @@ impl Run {
     }
 
     /// The lock for one row of a scan. `KeyShare` must come with pins on the counters that it reads.
-    fn row_lock(&self, relation: &Relation, scan: &Scan, can_pin: bool) -> Mode {
+    pub(super) fn row_lock(&self, relation: &Relation, scan: &Scan, can_pin: bool) -> Mode {
         // The write that the lock is taken for may be one that the role has no right to.
         let may_write =
             || !self.modes.read_only && self.may(relation.table.id, Privilege::AnyChange);
@@ -394,11 +397,8 @@ impl Run {
         let can_stop = scan.limit.is_some() && !table.is_reference();
         let is_point = matches!(ranges[..], [KeyRange { to: None, .. }]);
         let Some(space) = index.space.filter(|_| can_stop && !is_point) else {
-            // The entries are only read, whatever becomes of their rows.
-            let verb = |_: &[u8], to: Option<_>| {
-                to.map_or(Verb::Read(Mode::Shared), |to| Verb::Range { to })
-            };
-            let keys = self.read_entries(table, index, ranges, verb).await?;
+            let keys =
+                self.read_entries(table, index, ranges, |_, to| Verb::for_entries(to)).await?;
             return self.fetch_rows(&mut reader, keys, sink).await;
         };
         let mut sources = Vec::new();
@@ -484,7 +484,7 @@ impl Run {
         Ok(self.exchange(lookups).await?.into_iter().flat_map(|a| a.into_rows()).collect())
     }
 
-    fn places_of_entries(
+    pub(super) fn places_of_entries(
         &self,
         table: &Table,
         index: &Index,
@@ -516,6 +516,17 @@ impl Run {
         frame: &Frame,
         scan: &Scan,
         table: &Table,
+    ) -> Result<Vec<KeyRange>> {
+        self.key_ranges_in(frame, scan, table, |partition| Some(partition) == self.here)
+    }
+
+    /// A short range of the table's own keys is listed, but only for the partitions that are wanted.
+    pub(super) fn key_ranges_in(
+        &self,
+        frame: &Frame,
+        scan: &Scan,
+        table: &Table,
+        is_wanted: impl Fn(PartitionId) -> bool,
     ) -> Result<Vec<KeyRange>> {
         let index = scan.index.map(|index| &table.indexes[index]);
         let routing =
@@ -565,7 +576,7 @@ impl Run {
             && let Some(values) = few_between(from, to)
         {
             let values = values.map(Value::Int).map(|value| (self.partition_of(&value), value));
-            let wanted = values.filter(|(at, _)| index.is_some() || Some(*at) == self.here);
+            let wanted = values.filter(|(at, _)| index.is_some() || is_wanted(*at));
             prefixes = wanted.map(|(at, it)| (extended(prefix, &it, false), Some(at))).collect();
             (low, high, named) = (None, None, named + 1);
             if scan.is_backward {

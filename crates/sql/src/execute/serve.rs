@@ -48,6 +48,7 @@ pub async fn run_job(engine: SqlEngine, txn: Txn, bytes: Vec<u8>) -> Result<Vec<
         accounted_error: RefCell::default(),
         is_finishing: Cell::default(),
         only_reads: Cell::default(),
+        has_locked_in_order: Cell::default(),
         open_statement: Cell::new(header.open_statement),
         order: Cell::new(Order(header.order.unwrap_or_default(), 0)),
         here: txn.here(),

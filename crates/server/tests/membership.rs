@@ -118,6 +118,24 @@ fn a_drain_waits_for_a_client_that_fetches_from_a_cursor() {
 }
 
 #[test]
+fn a_role_without_rights_is_not_waited_for_as_long_as_an_idle_block() {
+    let cluster = Cluster::start_with(4, &["--partitions", "8"]);
+    let mut nobody = cluster.connect(0);
+    nobody.batch_execute("CREATE ROLE nobody").unwrap();
+    nobody.batch_execute("SET SESSION AUTHORIZATION nobody").unwrap();
+    let began = std::time::Instant::now();
+    nobody.batch_execute("BEGIN READ ONLY DEFERRABLE; SELECT 1").unwrap();
+    let mut drain = cluster.command(&["drain", "--node", "1", "--timeout", "60"]).spawn().unwrap();
+    while began.elapsed() < Duration::from_secs(10) && nobody.batch_execute("SELECT 1").is_ok() {
+        std::thread::sleep(Duration::from_millis(100));
+    }
+    let lasted = began.elapsed();
+    drop(nobody);
+    assert!(drain.wait().unwrap().success());
+    assert!(lasted < Duration::from_secs(10), "{lasted:?}");
+}
+
+#[test]
 fn a_role_without_rights_does_not_hold_up_a_drain() {
     let cluster = Cluster::start_with(4, &["--partitions", "8"]);
     let sql = "CREATE TABLE t (id int PRIMARY KEY); INSERT INTO t SELECT generate_series(1, 100);

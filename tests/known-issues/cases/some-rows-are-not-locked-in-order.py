@@ -3,7 +3,7 @@ from harness import *
 from concurrent.futures import ThreadPoolExecutor
 
 STATEMENTS = [
-    "SELECT FROM t JOIN (VALUES (1), (4), (6), (8)) wanted (k) USING (k) ORDER BY k FOR UPDATE OF t",
+    "SELECT FROM t JOIN (VALUES (1), (4), (6), (8)) wanted (u) USING (u) ORDER BY u FOR UPDATE OF t",
     f"SELECT FROM t WHERE k = ANY ('{set(range(1, 300))}') ORDER BY k FOR UPDATE",
 ]
 victims = []

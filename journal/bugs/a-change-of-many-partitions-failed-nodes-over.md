@@ -26,9 +26,24 @@ The same `CREATE INDEX` now takes 4 s in a debug build, and `SELECT 1` waits 0.3
 
 An allocation for the first range in a space. While a range that spans spaces is held, each search sorts the ranges that it looks at. Not measured.
 
+## A second fix
+
+With 2,000 partitions a release build still failed nodes over, again and again. A new partition and `DROP INDEX` had no answer in 40 s, and `SELECT 1` waited up to 14 s.
+All of a node's partitions took, freed and logged those locks in one turn, and several steps were quadratic.
+
+- Ranges are taken 512 to a turn. A branch that has so many is *wide*, and waits for a turn of its own before it gives them back, prepares or ends.
+- A try is longer by the time that this takes, or it would be made in vain.
+- The schema's locked keys are kept apart, where a range does not look through them. Barriers are kept by owner, and sets replace three searches of lists.
+
+The same statements now take 1 to 2 s in a debug build on a crowded machine. `SELECT 1` waited 0.36 s at most, and nothing was failed over.
+`a_change_of_thousands_of_spaces_takes_and_frees_its_locks_over_many_turns` and `a_changes_ranges_are_not_compared_with_its_parts_of_the_schema`, in `transaction`, fail without it.
+
+Behind an idle block, each try holds up such a table's other users for 2 ms more for each 512 tables and indexes in each partition. Finding a key's queue takes one more comparison. No format changed.
+
 ## What is left
 
-The change still takes its locks without a pause, and the wait for others grows with the number of partitions. With 1,000, in a debug build on a crowded machine, `SELECT 1` waited 0.4 s beside
-new partitions, 0.6 s beside `CREATE INDEX` and 0.9 s beside `DROP INDEX`. Several thousand will probably still fail nodes over; neither that nor a release build was tried.
-A request for a range also still looks through all locked keys, and all ranges of its own space.
-`slow-a-change-of-many-partitions-holds-a-node.py` is its case. It showed at 400 partitions in a release build, and now at 1,000 in a debug build.
+Others still wait longer the more is changed. With 4,000 partitions and one index, in that debug build, `SELECT 1` waited 0.3 to 0.6 s beside most changes, and nothing was failed over.
+But `DROP INDEX` and `DROP TABLE` still failed nodes over there, as did a drop of 300 partitions with 31 indexes each. A release build was not tried.
+A limit on partitions would therefore not bound it, and one on what a transaction drops would leave a table that cannot be dropped.
+A request for a range also still looks through all locked rows, and all ranges of its own space.
+`slow-a-change-of-many-partitions-holds-a-node.py` is its case.

@@ -58,6 +58,11 @@ pub fn fan_out(participants: usize) -> Duration {
     Duration::from_micros(60 * participants as u64)
 }
 
+/// An upper estimate of how long so many turns take on a node that is not overloaded.
+pub fn turn_times(turns: usize) -> Duration {
+    millis(2 * turns as u64)
+}
+
 /// How long an attempt keeps its locks for a silent participant: briefly at first if it can be
 /// retried unseen, and long if its client would see the abort.
 pub fn work_timeout(tries: Option<u32>) -> Duration {

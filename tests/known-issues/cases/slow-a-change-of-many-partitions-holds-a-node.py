@@ -1,25 +1,35 @@
-"""No statement should keep a node from its other clients (promise 6).
+"""No statement should keep a node from its other clients, or have it failed over (promise 6).
 
-Seen: a change to a table of two thousand partitions locks a range for each, without a pause.
+Seen: a drop of thousands of tables and indexes does.
 """
 from harness import *
 import threading
 
-with Cluster(3) as c:
-    changer, other, waits, is_over = c.connect(0, timeout=300), c.connect(1, timeout=300), [0], False
-    must(changer, "CREATE TABLE t (id int PRIMARY KEY, v int) PARTITION BY LIST (id)")
-    for first in range(0, 2000, 50):
-        must(changer, ";".join(f"CREATE TABLE t{n} PARTITION OF t FOR VALUES IN ({n})" for n in range(first, first + 50)))
+with Cluster(3, memory="4GiB") as c:
+    changer, other, waits, problems = c.connect(0, timeout=300), c.connect(1, timeout=300), [0], []
+    must(changer, "CREATE TABLE t (id int PRIMARY KEY, v int) PARTITION BY LIST (id)", "SET statement_timeout = '60s'")
+    columns = [f"c{n}" for n in range(31)]
+    must(changer, f"CREATE TABLE wide (id int PRIMARY KEY, {' int, '.join(columns)} int) PARTITION BY LIST (id)")
+    must(changer, *(f"CREATE INDEX ON wide ({column})" for column in columns))
 
     def ask():
-        while not is_over:
+        while True:
             began = time.time()
             other.run("SELECT 1")
             waits.append(time.time() - began)
             time.sleep(0.02)
 
-    (thread := threading.Thread(target=ask)).start()
-    result = changer.run("SET statement_timeout = '30s'; CREATE INDEX ON t (v)")
-    is_over = True
-    thread.join()
-verdict(max(waits) > 0.5 and f"SELECT 1 waited {max(waits):.1f} s beside CREATE INDEX, which gave {result}")
+    def partitions(table, count):
+        for first in range(0, count, 50):
+            yield ";".join(f"CREATE TABLE {table}{n} PARTITION OF {table} FOR VALUES IN ({n})" for n in range(first, first + 50))
+
+    threading.Thread(target=ask, daemon=True).start()
+    last = "CREATE TABLE last PARTITION OF t FOR VALUES IN (-1)"
+    for statement in [*partitions("t", 2000), "CREATE INDEX ON t (v)", last, "DROP TABLE t", *partitions("wide", 300), "DROP TABLE wide"]:
+        code = changer.run(statement).code
+        time.sleep(0.5)
+        failovers = sum(c.log(node).count("failing over") for node in range(3))
+        if code or failovers or max(waits) >= 0.5:
+            problems.append(f"SELECT 1 waited {max(waits):.1f} s beside {statement[:40]}, which gave {code}, with {failovers} failovers")
+            break
+verdict(problems and problems[0])

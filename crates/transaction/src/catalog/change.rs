@@ -208,7 +208,7 @@ impl Txn {
             let held = if is_known && !targets.is_empty() { &altered[..] } else { &[] };
             // A partition that has been split off is waited for like the rest, with nothing held.
             let (latest, partition) =
-                self.lock_everywhere(LockSet { targets, mode: None }, held).await?;
+                self.lock_everywhere(LockSet { targets: targets.into(), mode: None }, held).await?;
             if latest.splits <= self.catalog().version.splits {
                 return Ok(());
             }
@@ -282,6 +282,7 @@ impl Txn {
     /// In each partition.
     pub(crate) async fn set_catalog(&self, change: CatalogChange) -> Result<(), Abort> {
         let CatalogChange { base, version, delta, altered, dropped, retired } = change;
+        self.take_turn_if_wide().await?;
         self.lock(Target::Key(Key::catalog_name()), Mode::Exclusive, None).await?;
         if altered.contains(&SCHEMA) || base.is_none() {
             self.lock(Target::Key(Key::schema_commit()), Mode::Exclusive, None).await?;

@@ -10,6 +10,7 @@ use std::pin::pin;
 use std::rc::Rc;
 use std::time::Duration;
 
+use rustc_hash::FxHashSet;
 use serde::{Deserialize, Serialize};
 use shardline_replication::{PartitionId, Replication};
 use shardline_store::Space;
@@ -300,10 +301,12 @@ impl Primary {
         if exclusion.start == exclusion.end {
             *exclusion = 0..0;
         }
-        let fixed = exclusion.end;
+        let end = exclusion.end;
+        let fixed = self.locks.targets_of(attempt).iter().take(end).map(Target::start);
+        let fixed = FxHashSet::from_iter(fixed);
         let is_free = |key: &Key| {
             matches!(self.locks.mode_of(attempt, key), Some(LockMode::Shared | LockMode::Escrow))
-                && !self.locks.targets_of(attempt).iter().take(fixed).any(|it| it.start() == key)
+                && !fixed.contains(key)
         };
         let keys = held.iter().map(|&space| Key::schema(&part_for(space))).filter(is_free);
         let granted = self.locks.release_keys(attempt, &Vec::from_iter(keys));

@@ -29,6 +29,7 @@ pub mod transfer;
 
 use std::rc::Rc;
 
+use rustc_hash::FxHashSet;
 use serde::{Deserialize, Serialize};
 use shardline_store::{Batch, Rows, Space};
 use smallvec::SmallVec;
@@ -140,7 +141,8 @@ impl Pointer {
 
     fn advanced(&self, version: CatalogVersion, altered: &[Space], retired: &[Space]) -> Pointer {
         let mut next = Pointer { version, ..self.clone() };
-        altered.iter().filter(|it| !retired.contains(it)).for_each(|&it| next.note(it, false));
+        let is_retired = FxHashSet::from_iter(retired);
+        altered.iter().filter(|it| !is_retired.contains(it)).for_each(|&it| next.note(it, false));
         retired.iter().for_each(|&it| next.note(it, true));
         if altered.contains(&EVERY_SPACE) {
             (next.horizon, next.altered) = (version.sequence, Vec::new());

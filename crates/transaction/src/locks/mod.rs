@@ -13,12 +13,14 @@
 
 mod escrow;
 mod holders;
+mod keys;
 mod ranges;
 mod release;
 #[cfg(test)]
 mod tests;
 
 use std::collections::VecDeque;
+use std::rc::Rc;
 
 use rustc_hash::FxHashMap;
 use serde::{Deserialize, Serialize};
@@ -30,6 +32,7 @@ use crate::Mode;
 use crate::ids::{Age, AttemptId, Key};
 use escrow::Envelope;
 use holders::Holders;
+use keys::Keys;
 use ranges::Ranges;
 
 /// Ordered as in a queue.
@@ -99,12 +102,12 @@ struct Holdings {
 pub(crate) struct LockTable {
     /// Most transactions name their keys, so a request for a range just looks through them all,
     /// and every request through the ranges of its space.
-    keys: FxHashMap<Key, Box<Queue>>,
+    keys: Keys,
     ranges: Ranges,
     /// Those that are waited for, in the order asked.
     wanted_ranges: Vec<RangeLock>,
     /// Each holds up younger requests as a waiter does, but is never granted.
-    barriers: Vec<(Target, Request)>,
+    barriers: Vec<(Rc<[Target]>, Request)>,
     owners: FxHashMap<AttemptId, Holdings>,
 }
 
@@ -232,7 +235,7 @@ impl LockTable {
     pub fn acquire(&mut self, owner: Owner, target: Target, mut mode: LockMode) -> Grant {
         let mut grant = Grant::Alone;
         let queue = match &target {
-            Target::Key(key) => self.keys.get(key),
+            Target::Key(key) => self.keys.of(key).get(key),
             Target::Range(_) => None,
         };
         if let Some(queue) = queue {
@@ -258,7 +261,7 @@ impl LockTable {
         }
         match &target {
             Target::Key(key) => {
-                let queue = self.keys.entry(key.clone()).or_default();
+                let queue = self.keys.of_mut(key).entry(key.clone()).or_default();
                 queue.waiters.insert(queue.place_of(owner), request);
             }
             Target::Range(_) => {
@@ -299,7 +302,7 @@ impl LockTable {
     fn grant(&mut self, target: Target, request: Request) {
         match &target {
             Target::Key(key) => {
-                let holders = &mut self.keys.entry(key.clone()).or_default().holders;
+                let holders = &mut self.keys.of_mut(key).entry(key.clone()).or_default().holders;
                 if !holders.grant(request) {
                     return;
                 }
@@ -314,10 +317,8 @@ impl LockTable {
 
     fn queues<'a>(&'a self, target: &'a Target) -> impl Iterator<Item = (&'a Key, &'a Queue)> {
         let (one, many) = match target {
-            Target::Key(key) => (self.keys.get_key_value(key), None),
-            Target::Range(_) => {
-                (None, Some(self.keys.iter().filter(|(key, _)| target.contains(key))))
-            }
+            Target::Key(key) => (self.keys.of(key).get_key_value(key), None),
+            Target::Range(_) => (None, Some(self.keys.within(target))),
         };
         one.into_iter().chain(many.into_iter().flatten()).map(|(key, queue)| (key, &**queue))
     }
@@ -356,12 +357,12 @@ impl LockTable {
     }
 
     fn is_barred(&self, target: &Target, request: &Request) -> bool {
-        self.barriers.iter().any(|(barred, barrier)| {
+        let older = self.barriers.iter().filter(|(_, barrier)| barrier.holds_up(request));
+        older.flat_map(|(targets, _)| targets.iter()).any(|barred| {
             let has_passed = |it: &Holdings| {
                 it.passes_barriers || it.held.iter().any(|mine| mine.overlaps(barred))
             };
-            barrier.holds_up(request)
-                && barred.overlaps(target)
+            barred.overlaps(target)
                 && !self.owners.get(&request.owner.attempt).is_some_and(has_passed)
         })
     }
@@ -374,10 +375,10 @@ impl LockTable {
             && self.wanted(waiter).is_some_and(|(target, request)| self.is_barred(target, request))
     }
 
-    pub fn raise_barriers(&mut self, owner: Owner, targets: &[Target], mode: LockMode) {
+    pub fn raise_barriers(&mut self, owner: Owner, targets: Rc<[Target]>, mode: LockMode) {
         self.barriers.retain(|(_, it)| it.owner.attempt != owner.attempt);
         let request = Request { owner, mode, yields: false };
-        self.barriers.extend(targets.iter().map(|target| (target.clone(), request)));
+        self.barriers.extend((!targets.is_empty()).then_some((targets, request)));
     }
 
     fn wanted(&self, attempt: AttemptId) -> Option<&(Target, Request)> {
@@ -386,7 +387,7 @@ impl LockTable {
 
     /// Whether one that conflicts with a request, and is older, waits for a key. It may be yielding.
     pub fn has_older_waiter(&self, owner: Owner, key: &Key, mode: LockMode) -> bool {
-        let of_key = self.keys.get(key).into_iter().flat_map(|queue| &queue.waiters);
+        let of_key = self.keys.of(key).get(key).into_iter().flat_map(|queue| &queue.waiters);
         let ranges = self.wanted_ranges.iter().filter(|it| it.target.contains(key));
         let mut all = of_key.chain(ranges.map(|range| &range.request));
         all.any(|it| it.owner < owner && it.mode.conflicts_with(mode))
@@ -406,7 +407,9 @@ impl LockTable {
         let wanted = self.wanted(attempt);
         let is_awaited =
             move |it: &&(_, Request)| wanted.is_none() && it.1.owner.attempt == attempt;
-        let all = wanted.into_iter().chain(self.barriers.iter().filter(is_awaited));
+        let barriers = self.barriers.iter().filter(is_awaited);
+        let barred = barriers.flat_map(|(targets, own)| targets.iter().map(move |it| (it, own)));
+        let all = wanted.into_iter().map(|(target, own)| (target, own)).chain(barred);
         all.flat_map(|(target, request)| self.conflicting_holders(target, request))
     }
 
@@ -424,7 +427,7 @@ impl LockTable {
 
     pub fn held_by(&self, attempt: AttemptId) -> impl Iterator<Item = (&Target, LockMode)> {
         let keys = self.targets_of(attempt).iter().filter_map(move |target| match target {
-            Target::Key(key) => Some((target, self.keys[key].mode_of(attempt)?)),
+            Target::Key(key) => Some((target, self.keys.of(key)[key].mode_of(attempt)?)),
             Target::Range(_) => None,
         });
         let ranges = self.ranges.held_by(attempt);
@@ -438,7 +441,8 @@ impl LockTable {
 
     /// Those who hold a key, if they hold it in this mode.
     pub fn holders(&self, key: &Key, mode: LockMode) -> impl Iterator<Item = AttemptId> {
-        let holders = self.keys.get(key).into_iter().flat_map(|queue| queue.holders.requests());
+        let holders =
+            self.keys.of(key).get(key).into_iter().flat_map(|queue| queue.holders.requests());
         holders.take_while(move |held| held.mode == mode).map(|held| held.owner.attempt)
     }
 
@@ -451,11 +455,11 @@ impl LockTable {
     }
 
     pub fn mode_of(&self, attempt: AttemptId, key: &Key) -> Option<LockMode> {
-        self.keys.get(key)?.mode_of(attempt)
+        self.keys.of(key).get(key)?.mode_of(attempt)
     }
 
     pub fn is_in_use(&self, key: &Key) -> bool {
-        self.keys.contains_key(key)
+        self.keys.of(key).contains_key(key)
     }
 
     pub fn writer_of(&self, key: &Key) -> Option<AttemptId> {

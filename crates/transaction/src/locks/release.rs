@@ -4,6 +4,8 @@
 use std::collections::hash_map::Entry;
 use std::ops::Range;
 
+use rustc_hash::FxHashSet;
+
 use super::{Holdings, LockMode, LockTable, Owner, Queue, Request, Target};
 use crate::ids::{AttemptId, Key};
 
@@ -16,10 +18,7 @@ impl LockTable {
         if let Some(Holdings { held, .. }) = self.owners.remove(&attempt) {
             held.into_iter().for_each(|target| self.unlock(attempt, target, &mut hopeful));
         }
-        // Left at the size of the largest transaction, it would cost every lock a cache miss.
-        if self.keys.capacity() > 8 * self.keys.len().max(8) {
-            self.keys.shrink_to(2 * self.keys.len());
-        }
+        self.keys.shrink();
         self.grant_all(hopeful)
     }
 
@@ -39,7 +38,10 @@ impl LockTable {
     pub fn release_keys(&mut self, attempt: AttemptId, keys: &[Key]) -> Vec<AttemptId> {
         let (mut hopeful, mut freed) = (Vec::new(), Vec::new());
         if let Some(Holdings { held, .. }) = self.owners.get_mut(&attempt) {
-            let is_listed = |it: &Target| matches!(it, Target::Key(key) if keys.contains(key));
+            let many = (keys.len() > 16).then(|| FxHashSet::from_iter(keys));
+            let has =
+                |key: &Key| many.as_ref().map_or_else(|| keys.contains(key), |it| it.contains(key));
+            let is_listed = |it: &Target| matches!(it, Target::Key(key) if has(key));
             freed.extend(held.iter().filter(|it| is_listed(it)).cloned());
             held.retain(|it| !is_listed(it));
         }
@@ -64,7 +66,8 @@ impl LockTable {
         let (target, request, mut hopeful) = (target.clone(), *request, Vec::new());
         match &target {
             Target::Key(key) => {
-                let queue = self.keys.get_mut(key).expect("a waiter is in its key's queue");
+                let queue =
+                    self.keys.of_mut(key).get_mut(key).expect("a waiter is in its key's queue");
                 let place = queue.place_of(request.owner);
                 queue.waiters[place] = request;
             }
@@ -93,8 +96,8 @@ impl LockTable {
 
     fn remove_barriers(&mut self, attempt: AttemptId, hopeful: &mut Vec<Owner>) {
         let own = self.barriers.extract_if(.., |(_, it)| it.owner.attempt == attempt);
-        for (target, request) in Vec::from_iter(own) {
-            self.collect_waiters(&target, &request, hopeful);
+        for (targets, request) in Vec::from_iter(own) {
+            targets.iter().for_each(|target| self.collect_waiters(target, &request, hopeful));
         }
     }
 
@@ -102,9 +105,9 @@ impl LockTable {
         if let Some((target, request)) = self.take_wanted(attempt) {
             self.collect_waiters(&target, &request, hopeful);
             if let Target::Key(key) = target
-                && self.keys[&key].is_unused()
+                && self.keys.of(&key)[&key].is_unused()
             {
-                self.keys.remove(&key);
+                self.keys.of_mut(&key).remove(&key);
             }
         }
     }
@@ -113,7 +116,8 @@ impl LockTable {
         let (target, request) = *self.owners.get_mut(&attempt)?.wanted.take()?;
         match &target {
             Target::Key(key) => {
-                let queue = self.keys.get_mut(key).expect("a waiter is in its key's queue");
+                let queue =
+                    self.keys.of_mut(key).get_mut(key).expect("a waiter is in its key's queue");
                 queue.waiters.remove(queue.place_of(request.owner));
             }
             Target::Range(_) => {
@@ -137,7 +141,7 @@ impl LockTable {
             return self.collect_waiters(&target, &request, hopeful);
         };
         let has_ranges = self.has_ranges();
-        let Entry::Occupied(mut entry) = self.keys.entry(key) else { return };
+        let Entry::Occupied(mut entry) = self.keys.of_mut(&key).entry(key) else { return };
         let queue = entry.get_mut();
         queue.holders.remove(attempt);
         // While two sharers are left, whoever waited for the holders still does.
@@ -179,7 +183,7 @@ impl LockTable {
         if let Some((Target::Key(key), Request { mode, .. })) = self.wanted(first)
             && *mode != LockMode::Exclusive
         {
-            let alike = self.keys[key].waiters.iter().filter(|it| it.mode == *mode);
+            let alike = self.keys.of(key)[key].waiters.iter().filter(|it| it.mode == *mode);
             phase.extend(alike.map(|it| it.owner.attempt).filter(|&it| it != first));
         }
         for attempt in phase {

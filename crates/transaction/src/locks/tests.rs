@@ -162,6 +162,26 @@ fn a_range_is_not_compared_with_those_of_other_spaces() {
     assert!(comparisons < 20 * SPACES, "{comparisons} comparisons");
 }
 
+#[test]
+fn a_changes_ranges_are_not_compared_with_its_parts_of_the_schema() {
+    const SPACES: u32 = 1000;
+    let (mut table, changer) = (LockTable::default(), owner("t1"));
+    let parts = Vec::from_iter((0..SPACES).map(|it| Key::schema(&it.to_be_bytes())));
+    let before = COMPARISONS.get();
+    for part in &parts {
+        table.acquire(changer, Target::Key(part.clone()), LockMode::Escrow);
+    }
+    for space in (16..16 + SPACES).map(Space) {
+        assert_eq!(table.acquire(changer, Target::space(space), LockMode::Exclusive), Grant::Alone);
+    }
+    let all = Target::range(Key::new(Space(0), &[]), Key::new(Space(1), &[]));
+    assert_eq!(table.holders_against(owner("t2"), &all, LockMode::Shared).len(), parts.len());
+    table.release_keys(changer.attempt, &parts);
+    table.release(changer.attempt);
+    let comparisons = COMPARISONS.get() - before;
+    assert!(table.keys.is_empty() && comparisons < 20 * SPACES, "{comparisons} comparisons");
+}
+
 /// With ranges that are empty, inverted, or span spaces.
 #[test]
 fn the_index_of_ranges_finds_what_a_list_would_in_its_order() {

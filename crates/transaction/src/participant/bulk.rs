@@ -27,6 +27,7 @@ use shardline_store::{Batch, Change, Space, changes};
 
 use crate::catalog::Pointer;
 use crate::ids::{AttemptId, Key, SLICES};
+use crate::locks::Target;
 use crate::message::Op;
 use crate::participant::branch::{Branch, BranchState};
 use crate::participant::primary::Primary;
@@ -41,6 +42,8 @@ use crate::{Abort, Txn};
 const SWEPT_AT_ONCE: usize = 16;
 /// The least that a lock or a claim counts for.
 pub(crate) const ITEM_BYTES: usize = 32;
+/// A change to a partitioned table locks thousands, in each of a node's partitions.
+pub(crate) const RANGES_A_TURN: usize = 512;
 
 fn slice_key(attempt: AttemptId, number: u32) -> Vec<u8> {
     [&attempt.key()[..], &number.to_be_bytes()].concat()
@@ -69,6 +72,8 @@ pub(crate) struct LockWeight {
     all: usize,
     /// That of the locks taken since they outgrew the limit.
     excess: FxHashMap<Space, usize>,
+    /// Whether it has also asked for more ranges at once than a turn takes.
+    is_wide: bool,
 }
 
 impl LockWeight {
@@ -91,11 +96,34 @@ impl Branch {
     /// See [`Writes::are_heavy`].
     pub fn is_heavy(&self) -> bool {
         let bytes = self.writes.bytes() + self.writes.claimed_bytes;
-        self.writes.are_heavy() || bytes > 256 << 10 || self.lock_weight.all > 1024 * ITEM_BYTES
+        self.lock_weight.is_wide
+            || self.writes.are_heavy()
+            || bytes > 256 << 10
+            || self.lock_weight.all > 1024 * ITEM_BYTES
     }
 }
 
 impl Txn {
+    /// Comes before each of some targets is dealt with.
+    pub(crate) async fn pace_ranges(&self, targets: &[Target], at: usize) -> Result<(), Abort> {
+        if targets.len() >= RANGES_A_TURN
+            && at.is_multiple_of(RANGES_A_TURN)
+            && matches!(targets[at], Target::Range(_))
+        {
+            self.with_branch(|branch| branch.lock_weight.is_wide = true)?;
+            Box::pin(self.take_turn(Duration::ZERO)).await?;
+        }
+        Ok(())
+    }
+
+    /// Comes before work on all those ranges, or a node's partitions would all do theirs in one turn.
+    pub(crate) async fn take_turn_if_wide(&self) -> Result<(), Abort> {
+        if self.with_branch(|branch| branch.lock_weight.is_wide)? {
+            Box::pin(self.take_turn(Duration::ZERO)).await?;
+        }
+        Ok(())
+    }
+
     /// For an attempt that has only to lock and publish its catalog.
     pub(crate) async fn save_slices_everywhere(&self) -> Result<(), Abort> {
         if self.cluster_version() < ClusterVersion::RELEASE_0_3 {

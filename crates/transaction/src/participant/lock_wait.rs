@@ -250,6 +250,7 @@ impl Txn {
         })?;
         let (mut next, mut limit) = (0, limit);
         while let Some(target) = targets.get(next) {
+            self.pace_ranges(&targets, next).await?;
             self.with_branch(|branch| branch.gives_way = gives_way || next > 0)?;
             let locked = self.lock(target.clone(), mode, (next > 0).then_some(limit).or(timeout));
             let locked = locked.await;

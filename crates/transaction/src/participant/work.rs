@@ -378,10 +378,13 @@ impl Txn {
                 self.with_branch(|branch| branch.awaits_catalog = true)?;
                 Box::pin(self.save_slices()).await?;
             }
-            Op::Unlock => self.with_primary(|primary, _| {
-                primary.undo_lock_op(self.attempt);
-                primary.lift_barriers(self.attempt);
-            })?,
+            Op::Unlock => {
+                self.take_turn_if_wide().await?;
+                self.with_primary(|primary, _| {
+                    primary.undo_lock_op(self.attempt);
+                    primary.lift_barriers(self.attempt);
+                })?;
+            }
             Op::CatalogAtCut => return Ok(encode(&Box::pin(self.catalog_at_cut()).await?)),
             Op::TimestampOfCut => return Ok(encode(&Box::pin(self.timestamp_of_cut()).await?)),
             Op::LockSchema(request) => return Ok(Box::pin(self.lock_schema_here(*request)).await?),

@@ -284,3 +284,46 @@ fn a_bulky_change_of_schema_keeps_its_rows_locked_when_it_frees_what_it_has_alte
     };
     assert!(is_locked(ROWS - 1) && !is_locked(ROWS));
 }
+
+#[test]
+fn a_change_of_thousands_of_spaces_takes_and_frees_its_locks_over_many_turns() {
+    const SPACES: u32 = 4000;
+    let cluster = &mut Cluster::start();
+    let (here, there) = (cluster.partition_on(1), cluster.partition_on(2));
+    // In the way of its first try, so that it also gives its locks back.
+    let mut block = Some(cluster.begin(there, cluster.putter(b"row", b"idle")));
+    let change = cluster.job(async |txn| {
+        let mut changes = Batch::new();
+        changes.put(crate::FIRST_ENGINE_SPACE, b"table", b"changed");
+        txn.change_schema(changes, &[])?;
+        txn.alter_spaces((0..SPACES).map(|it| shardline_store::Space(SPACE.0 + it)))?;
+        Ok(Vec::new())
+    });
+    let ranges_on = |cluster: &Cluster| {
+        Vec::from_iter(cluster.nodes.iter().map(|node| {
+            let client = node.client();
+            let state = client.0.state();
+            let counts = state.primaries.values().flat_map(|primary| {
+                primary.branches.keys().map(|&it| primary.locks.range_count(it))
+            });
+            counts.sum::<usize>()
+        }))
+    };
+    let (pending, mut before) = (cluster.submit(here, change), ranges_on(cluster));
+    for step in 0..3000 {
+        if let Some(block) = block.take_if(|_| step == 1000) {
+            assert!(!pending.is_done());
+            cluster.spawn(block.commit());
+        }
+        cluster.step();
+        let after = ranges_on(cluster);
+        for (&before, &after) in before.iter().zip(&after) {
+            assert!(after < before + 1000, "{before} became {after}");
+            assert!(before <= after + SPACES as usize, "{before} became {after}");
+        }
+        before = after;
+    }
+    cluster.wait(millis(1), pending).unwrap();
+    assert_eq!(before.iter().sum::<usize>(), 0);
+    assert!(cluster.count("locks_everywhere_given_back") > 0);
+}

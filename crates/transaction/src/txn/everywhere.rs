@@ -12,6 +12,7 @@
 //! but for those that it waits for, and locks again when the holders have drained.
 
 use std::collections::BTreeMap;
+use std::rc::Rc;
 use std::time::Duration;
 
 use rustc_hash::FxHashSet;
@@ -24,8 +25,9 @@ use crate::catalog::CatalogVersion;
 use crate::ids::Key;
 use crate::locks::{Owner, Target};
 use crate::message::{Finish, Op};
+use crate::participant::bulk::RANGES_A_TURN;
 use crate::participant::primary::Primary;
-use crate::timeouts::{FAILOVER, POLL, commit_time, fan_out};
+use crate::timeouts::{FAILOVER, POLL, commit_time, fan_out, turn_times};
 use crate::{Abort, Halt, Mode, Txn};
 
 /// Of a space: from a key up to another, or to its end.
@@ -37,7 +39,7 @@ type Latest = (CatalogVersion, PartitionId);
 /// What is to be locked in one partition. Since cluster version 3.
 #[derive(Clone, Debug, Deserialize, Serialize)]
 pub(crate) struct LockSet {
-    pub targets: Vec<Target>,
+    pub targets: Rc<[Target]>,
     /// `None` locks as `Op::Exclude` does.
     pub mode: Option<Mode>,
 }
@@ -47,8 +49,8 @@ type LockSets = [(PartitionId, LockSet)];
 impl LockSet {
     fn op(&self, timeout: Option<Duration>) -> Op {
         match self.mode {
-            Some(mode) => Op::Lock(self.targets.clone(), mode, timeout),
-            None => Op::Exclude(self.targets.clone()),
+            Some(mode) => Op::Lock(self.targets.to_vec(), mode, timeout),
+            None => Op::Exclude(self.targets.to_vec()),
         }
     }
 }
@@ -81,12 +83,12 @@ impl Txn {
         if !self.locks_for_itself() {
             return Ok(());
         }
-        let mut sets = BTreeMap::new();
+        let mut shares = BTreeMap::<_, Vec<_>>::new();
         for (partition, key) in keys {
-            let set =
-                sets.entry(partition).or_insert(LockSet { targets: vec![], mode: Some(mode) });
-            set.targets.push(Target::Key(Key::new(space, key)));
+            shares.entry(partition).or_default().push(Target::Key(Key::new(space, key)));
         }
+        let set = |targets: Vec<_>| LockSet { targets: targets.into(), mode: Some(mode) };
+        let sets = shares.into_iter().map(|(partition, targets)| (partition, set(targets)));
         self.wait_for_idle_holders(&Vec::from_iter(sets)).await
     }
 
@@ -126,11 +128,14 @@ impl Txn {
         set: LockSet,
         altered: &[Space],
     ) -> Result<Latest, Abort> {
+        let turns = set.targets.len() / RANGES_A_TURN * self.partition_count() as usize;
         let (excludes, sets) = (set.mode.is_none(), &self.in_all_partitions(set));
         self.all_answered().await?;
         let mut limit = self.with_attempt(|_, replication| {
             POLL + commit_time(replication) + fan_out(replication.partition_count() as usize) / 2
         })?;
+        // A try that is too short even to take the locks would be made in vain.
+        limit += turn_times(turns);
         let mut queues_for = limit;
         loop {
             if excludes {
@@ -284,7 +289,7 @@ impl Txn {
     }
 
     pub(crate) async fn unlock_everywhere(&self) -> Result<(), Abort> {
-        self.unlock(&self.in_all_partitions(LockSet { targets: Vec::new(), mode: None })).await
+        self.unlock(&self.in_all_partitions(LockSet { targets: Rc::default(), mode: None })).await
     }
 
     /// Each partition's unlocking is queued behind its locking, and so follows it at once.
@@ -313,7 +318,7 @@ impl Txn {
         let mode = set.mode.unwrap_or(Mode::Exclusive);
         // One that can be retried unseen is the better victim, since that frees its earlier locks too.
         let gives_way = self.with_branch(|branch| !branch.policy.is_cheap_to_retry)?;
-        self.lock_all(set.targets.clone(), mode, Some(timeout), gives_way).await?;
+        self.lock_all(set.targets.to_vec(), mode, Some(timeout), gives_way).await?;
         self.with_primary(|primary, _| primary.lift_barriers(self.attempt))?;
         match set.mode {
             Some(_) => self.note_reads(&set.targets),
@@ -336,15 +341,17 @@ impl Txn {
         };
         // Those who come later are not waited for, or blocks that overlap would have to be held up.
         let mut found = FxHashSet::default();
-        for target in &targets {
+        for (at, target) in targets.iter().enumerate() {
+            self.pace_ranges(&targets, at).await?;
             found.extend(holders_of(target)?);
         }
         let have_gone = |primary: &Primary, waiter| {
             !primary.locks.holders_blocking(waiter).any(|it| found.contains(&it))
         };
-        for target in targets {
-            if holders_of(&target)?.iter().any(|it| found.contains(it)) {
-                self.lock_for_an_instant_unless(target, mode, timeout, have_gone).await?;
+        for (at, target) in targets.iter().enumerate() {
+            self.pace_ranges(&targets, at).await?;
+            if holders_of(target)?.iter().any(|it| found.contains(it)) {
+                self.lock_for_an_instant_unless(target.clone(), mode, timeout, have_gone).await?;
             }
         }
         Ok(())
@@ -357,9 +364,10 @@ impl Txn {
         timeout: Duration,
     ) -> Result<(), Abort> {
         let mode = mode.unwrap_or(Mode::Exclusive).into();
+        self.take_turn_if_wide().await?;
         self.with_primary(|primary, _| {
             let owner = Owner { age: primary.branch(self.attempt).age, attempt: self.attempt };
-            primary.locks.raise_barriers(owner, &targets, mode);
+            primary.locks.raise_barriers(owner, targets, mode);
             primary.undo_lock_op(self.attempt);
         })?;
         self.wait_at_barriers(timeout).await

@@ -304,6 +304,7 @@ over a function that writes, and a binary array whose lower bound is not 1, unle
 - [A string in `ROW(...)` was read anew at each use](sql-a-string-in-a-row-is-not-settled.md)
 - [A timeout from `set_config` missed the statements that came with it](clients-a-timeout-from-set-config-comes-late.md)
 - [A timeout that a function set missed the statements that came with its call](clients-a-functions-timeout-misses-its-batch.md)
+- [A function that set its timeout skipped numbers](clients-a-function-that-sets-its-timeout-skips-numbers.md)
 - [An argument of `EXECUTE` ignored the timeout](an-argument-of-execute-ignores-the-timeout.md)
 - [Long lists in a change of schema held a node](long-lists-in-a-change-of-schema-hold-a-node.md)
 - [A change to a table of many partitions failed the nodes over](a-change-of-many-partitions-failed-nodes-over.md)
@@ -337,6 +338,7 @@ over a function that writes, and a binary array whose lower bound is not 1, unle
 - [A subquery that was written again was not its own key](sql-a-subquery-is-not-its-own-key.md)
 - [Two equal sets in a select list were one call, and a volatile key was two](sql-two-equal-sets-are-one-call.md)
 - [Equal arms of an `OR` were both called, and calls came in another order](sql-equal-terms-and-the-order-of-calls.md)
+- [`HAVING` no longer found a key that is a condition](sql-having-lost-a-key-that-is-a-condition.md)
 - [An interval kept a fraction that PostgreSQL drops](sql-an-interval-keeps-a-fraction.md)
 - [Two differences in which PostgreSQL has no one answer](sql-where-postgresql-varies.md)
 - [A function wrote for a join that could have no rows](sql-a-writer-joined-with-nothing.md)

@@ -112,6 +112,19 @@ fn a_timeout_that_a_function_sets_holds_for_the_rest_of_its_batch() {
 }
 
 #[test]
+fn a_function_that_begins_by_setting_its_timeout_draws_its_numbers_once() {
+    let cluster = Cluster::start(1);
+    let mut client = cluster.connect(0);
+    let setup = "CREATE TABLE receipts (id serial PRIMARY KEY);
+        CREATE FUNCTION pay() RETURNS void LANGUAGE plpgsql AS
+        $$BEGIN SET LOCAL statement_timeout = '1min'; INSERT INTO receipts DEFAULT VALUES; END$$";
+    client.batch_execute(setup).unwrap();
+    (0..3).for_each(|_| client.batch_execute("SELECT pay(); SELECT 1").unwrap());
+    let ids = client.query_one("SELECT array_agg(id ORDER BY id) FROM receipts", &[]).unwrap();
+    assert_eq!(ids.get::<_, Vec<i32>>(0), [1, 2, 3]);
+}
+
+#[test]
 fn a_block_whose_function_sets_its_timeout_is_still_retried() {
     let cluster = Cluster::start(1);
     let (mut older, mut whole, mut watcher) =

@@ -11,6 +11,10 @@ SELECT nextval('s')
 CREATE SEQUENCE s; CREATE TABLE t (a int); INSERT INTO t VALUES (1), (2)
 SELECT nextval('s'), generate_series(1, 2) FROM t LIMIT 4
 
+-- case numbers-drawn-before-a-function-sets-the-timeout-are-skipped
+CREATE SEQUENCE s; CREATE FUNCTION hurry() RETURNS int LANGUAGE plpgsql AS 'BEGIN SET LOCAL statement_timeout = 60000; RETURN 0; END'
+SELECT nextval('s'); SELECT hurry(); SELECT currval('s')
+
 -- case twin-window-calls-are-both-made-though-one-is-sorted-by
 CREATE SEQUENCE s
 SELECT sum(nextval('s')) OVER (), sum(nextval('s')) OVER () FROM generate_series(1, 2) ORDER BY 1

@@ -126,7 +126,7 @@ impl Binder<'_> {
             let condition = self.expression(node)?;
             self.require(condition, Type::BOOL, "HAVING")
         });
-        let mut having = having.transpose()?.map(|it| self.factored(it));
+        let mut having = having.transpose()?;
         let is_grouped = !select.group_clause().is_empty() || having.is_some();
         // A key that repeats a target is that target, and must not become a second volatile call.
         let repeats = Vec::from_iter(arrangement.exprs.iter_mut().map(|key| {
@@ -176,7 +176,7 @@ impl Binder<'_> {
             }
         };
         repeat(&mut arrangement.exprs, &targets);
-        plan = plan.filter(having.map(Expr::into_conjuncts).unwrap_or_default());
+        plan = plan.filter(having.map(|it| self.factored(it).into_conjuncts()).unwrap_or_default());
         let pinned = self.outputs_to_pin(&targets, &arrangement);
         let exprs = targets.iter_mut().map(|(_, value)| &mut value.expr);
         let own_keys = arrangement.exprs.iter_mut().zip(&repeats).filter(|it| it.1.is_none());

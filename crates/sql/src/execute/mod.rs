@@ -146,6 +146,9 @@ pub struct Run {
     /// Present in a script that runs on its session's node.
     backend: Option<Rc<Backend>>,
     needs_gateway: Cell<bool>,
+    /// Whether a timeout that is set now would be for later statements, and is not
+    /// [foreseen](SqlEngine::foresee) by the connection.
+    times_rest: Cell<bool>,
     /// See `Run::account_for`.
     accounted_error: RefCell<Option<SqlError>>,
     /// Whether it is carrying out `ON COMMIT` clauses, which `READ ONLY` does not forbid.

@@ -45,6 +45,7 @@ pub async fn run_job(engine: SqlEngine, txn: Txn, bytes: Vec<u8>) -> Result<Vec<
         atomic_depth: Cell::new(u32::from(!is_coordinator)),
         backend: txn.here().is_none().then(|| engine.sessions()?.find(pid)).flatten(),
         needs_gateway: Cell::default(),
+        times_rest: Cell::default(),
         accounted_error: RefCell::default(),
         is_finishing: Cell::default(),
         only_reads: Cell::default(),
@@ -262,6 +263,7 @@ impl Run {
         let (count, mut timeout) = (steps.len(), settings.statement_timeout);
         for (number, step) in steps.into_iter().map(Some).chain(end).enumerate() {
             let is_end = step.is_none();
+            self.times_rest.set(number + 1 < count);
             let statement_key = match step {
                 Some(Step::Statement { key, .. }) => Some(key),
                 _ => None,
@@ -321,9 +323,7 @@ impl Run {
                         let time = now.map(|each| each * (count - number - 1) as u32);
                         match &self.backend {
                             Some(backend) => backend.limit_rest(number + 1, time),
-                            None if travels && !self.is_foreseen(statement_key) => {
-                                return Err(needs_gateway());
-                            }
+                            None if travels && self.times_rest.get() => return Err(needs_gateway()),
                             None => {}
                         }
                     }
@@ -393,13 +393,6 @@ impl Run {
         if reply.error.is_some() { Err(Halt::Error(bytes)) } else { Ok(bytes) }
     }
 
-    /// Whether the connection has worked out the timeout that a statement sets. See
-    /// [`SqlEngine::foresee`].
-    fn is_foreseen(&self, key: Option<&[u8]>) -> bool {
-        let planned = key.and_then(|key| self.database().plan(key).ok());
-        planned.is_some_and(|it| it.set_config_calls().is_some())
-    }
-
     /// Has a whole transaction that only reads use a snapshot: at once if it would lock every
     /// partition, and otherwise if it meets a writer.
     fn plan_reads(&self, steps: &[Step]) -> Result<(), Abort> {
@@ -439,6 +432,7 @@ impl Run {
         }
         let is_one_row = planned.plan.as_ref().is_some_and(|plan| plan.as_row().is_some());
         self.plan_draws(&planned.footprint, is_one_row);
+        self.times_rest.update(|it| it && planned.set_config_calls().is_none());
         // A function's statements are not alone.
         self.may_leave_backfill.update(|may| may && planned.plan.is_none());
         if shape.is_some_and(|shape| !planned.shape.matches(shape)) {

@@ -96,6 +96,16 @@ impl Run {
 
     /// `None` stands for `DEFAULT`.
     pub fn set(&self, name: &str, value: Option<&str>, is_local: bool) -> Result<()> {
+        let timeout = self.settings().statement_timeout;
+        self.set_here(name, value, is_local)?;
+        // Only the session's node can time the rest of the script.
+        if self.times_rest.get() && self.settings().statement_timeout != timeout {
+            self.go_to_session()?;
+        }
+        Ok(())
+    }
+
+    fn set_here(&self, name: &str, value: Option<&str>, is_local: bool) -> Result<()> {
         if self.acting.get().is_some()
             && (Assignment::depends_on_roles(name) || name.eq_ignore_ascii_case(crate::RESTORING))
         {
@@ -154,7 +164,7 @@ impl Run {
         let is_outermost = self.callers_settings.borrow().is_none();
         self.callers_settings.borrow_mut().get_or_insert_with(|| self.settings());
         let overridden = Overridden { run: self, clauses, before, is_outermost, lent_path: None };
-        clauses.iter().try_for_each(|(name, value)| self.set(name, Some(value), true))?;
+        clauses.iter().try_for_each(|(name, value)| self.set_here(name, Some(value), true))?;
         Ok(Some(Box::new(overridden)))
     }
 

@@ -40,10 +40,17 @@ The same statements now take 1 to 2 s in a debug build on a crowded machine. `SE
 
 Behind an idle block, each try holds up such a table's other users for 2 ms more for each 512 tables and indexes in each partition. Finding a key's queue takes one more comparison. No format changed.
 
+## A third fix, for drops
+
+A drop of 4,000 partitions, or of 300 with 31 indexes each, still failed nodes over. The system partition went through all its writes for each space that was cleared, each dropped index
+was looked for in every table without a pause, and the ranges were encoded for all partitions in one turn. The first is skipped where nothing was written, and the others now pause.
+
+The drop of those 9,600 tables and indexes had no answer in 30 s, with 1,200 failovers of partitions. It now takes 2.4 s in that debug build, `SELECT 1` waits 0.4 s, and nothing is failed over.
+Its only test is the last statement of `slow-a-change-of-many-partitions-holds-a-node.py`.
+
 ## What is left
 
-Others still wait longer the more is changed. With 4,000 partitions and one index, in that debug build, `SELECT 1` waited 0.3 to 0.6 s beside most changes, and nothing was failed over.
-But `DROP INDEX` and `DROP TABLE` still failed nodes over there, as did a drop of 300 partitions with 31 indexes each. A release build was not tried.
-A limit on partitions would therefore not bound it, and one on what a transaction drops would leave a table that cannot be dropped.
+Others still wait longer the more is changed, and nothing bounds that: 0.3 to 0.6 s with 8,000 to 9,600 tables and indexes, in that debug build. Several times as many may still fail nodes over.
+Neither that nor a release build was tried. A limit on partitions would not bound it, and one on what a transaction drops would leave a table that cannot be dropped.
 A request for a range also still looks through all locked rows, and all ranges of its own space.
-`slow-a-change-of-many-partitions-holds-a-node.py` is its case.
+`slow-a-change-of-many-partitions-holds-a-node.py` is its case. It allows 0.5 s, so it shows only on a slow or crowded machine.

@@ -1,6 +1,6 @@
 """No statement should keep a node from its other clients, or have it failed over (promise 6).
 
-Seen: a drop of thousands of tables and indexes does.
+Seen: the wait grows with the number of tables and indexes that a statement changes.
 """
 from harness import *
 import threading

@@ -271,7 +271,11 @@ impl Redefinition<'_> {
         let old = self.old;
         // A temporary object has no other user, and nobody can be using a new one.
         let mut unseen = std::mem::take(&mut self.objects);
-        unseen.retain(|&id| old.contains(id) && !old.is_temporary(id));
+        unseen.retain(|&id| {
+            // An index is looked for in every table.
+            shardline_fiber::step(16 * old.tables.len());
+            old.contains(id) && !old.is_temporary(id)
+        });
         let users = if unseen.is_empty() { BTreeMap::new() } else { users(old) };
         let mut seen = BTreeSet::new();
         while let Some(id) = unseen.pop() {

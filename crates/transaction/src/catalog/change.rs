@@ -3,6 +3,7 @@
 use std::collections::BTreeMap;
 use std::rc::Rc;
 
+use rustc_hash::FxHashSet;
 use shardline_replication::{ClusterVersion, PartitionId};
 use shardline_store::{Batch, Change as BatchChange, Rows, Space, changes};
 
@@ -314,9 +315,14 @@ impl Txn {
 /// Writes changes into the system partition's copy of the catalog.
 fn store(writes: &mut Writes, rows: &Rows, batch: &[u8]) {
     let stored = |space: Space, key: &[u8]| Key::new(CATALOG, Key::new(space, key).packed());
+    // A drop may clear thousands of spaces, and must not look through all the writes for each.
+    let earlier = writes.keys().filter(|key| key.space() == CATALOG);
+    let mut written =
+        FxHashSet::from_iter(earlier.filter_map(|key| key.bytes().first_chunk().copied()));
     for change in changes(batch) {
         match change {
             BatchChange::Put(space, key, row) => {
+                written.insert(space.0.to_be_bytes());
                 writes.set(stored(space, key), Change::Put(Row::from_slice(row)));
             }
             BatchChange::Delete(space, key) => writes.set(stored(space, key), Change::Delete),
@@ -324,7 +330,8 @@ fn store(writes: &mut Writes, rows: &Rows, batch: &[u8]) {
             BatchChange::Clear(space) => {
                 let prefix = space.0.to_be_bytes();
                 let old = rows.tree(CATALOG).range(&prefix, None).map(|(key, _)| key);
-                let new = writes.keys().filter(|key| key.space() == CATALOG).map(Key::bytes);
+                let new = written.contains(&prefix).then(|| writes.keys()).into_iter().flatten();
+                let new = new.filter(|key| key.space() == CATALOG).map(Key::bytes);
                 let keys = old.chain(new).filter(|key| key.starts_with(&prefix));
                 let keys: Vec<Key> = keys.map(|key| Key::new(CATALOG, key)).collect();
                 keys.into_iter().for_each(|key| writes.set(key, Change::Delete));

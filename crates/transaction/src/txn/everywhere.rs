@@ -183,7 +183,8 @@ impl Txn {
             let lock =
                 |set: &LockSet| Op::TryLock(Box::new((set.clone(), left_until(queues_until))));
             let own = self.do_here(sets, lock).await;
-            let others = self.answered_by(lock_by, sets, self.send_each(sets, lock)).await;
+            let others =
+                self.answered_by(lock_by, sets, self.send_in_turns(sets, lock).await?).await;
             match (own, others) {
                 (Ok(own), Ok(Some(others))) => return Ok(Some(own.max(others))),
                 (Ok(_) | Err(Abort::LockTimeout), Ok(Some(_)) | Err(Abort::LockTimeout)) => {}
@@ -223,7 +224,7 @@ impl Txn {
         for (timeout, altered) in [(Duration::ZERO, &[][..]), (left(), altered)] {
             self.admit_holders_of(altered).await?;
             let drain = |set: &LockSet| Op::Drain(Box::new((set.clone(), timeout)));
-            let calls = self.send_each(sets, drain);
+            let calls = self.send_in_turns(sets, drain).await?;
             let own = self.do_here(sets, drain).await;
             match (own, self.answered_by(deadline, sets, calls).await) {
                 (Ok(_), Ok(Some(_))) => {
@@ -273,7 +274,7 @@ impl Txn {
         if self.cluster_version() >= ClusterVersion::RELEASE_0_3 {
             let wait = |set: &LockSet| Op::Await(Box::new((set.clone(), set.mode.and(timeout))));
             self.do_here(sets, wait).await?;
-            return latest_of(self.send_each(sets, wait)).await.map(drop);
+            return latest_of(self.send_in_turns(sets, wait).await?).await.map(drop);
         }
         self.do_here(sets, |set| set.op(timeout)).await?;
         let calls = self.send_each(sets, |set| set.op(timeout));
@@ -311,6 +312,22 @@ impl Txn {
     fn send_each(&self, sets: &LockSets, op: impl Fn(&LockSet) -> Op) -> Vec<(PartitionId, Call)> {
         let others = sets.iter().filter(|(it, _)| Some(*it) != self.here());
         others.map(|(it, set)| (*it, self.send_op(*it, op(set), Some(Finish::Nothing)))).collect()
+    }
+
+    /// The same, but thousands of ranges take too long to encode for every partition in one turn.
+    async fn send_in_turns(
+        &self,
+        sets: &LockSets,
+        op: impl Fn(&LockSet) -> Op,
+    ) -> Result<Vec<(PartitionId, Call)>, Abort> {
+        let mut calls = Vec::new();
+        for one @ (_, LockSet { targets, .. }) in sets {
+            if let Some(Target::Range(_)) = targets.get(RANGES_A_TURN) {
+                Box::pin(self.take_turn(Duration::ZERO)).await?;
+            }
+            calls.extend(self.send_each(std::slice::from_ref(one), &op));
+        }
+        Ok(calls)
     }
 
     /// In each partition: see `Op::TryLock`.

@@ -234,3 +234,29 @@ fn rows_that_would_not_pass_their_constraints_again_come_back() {
     let invalid = "SELECT conname FROM pg_constraint WHERE NOT convalidated ORDER BY 1";
     assert_eq!(ask(&target, invalid), "chain_id_check\norphans_id_fkey\nrecent_check\nsmall_check");
 }
+
+#[test]
+fn foreign_keys_act_in_the_same_order_after_a_restore() {
+    let source = Cluster::start(1);
+    let setup = "CREATE TABLE rider (id int PRIMARY KEY); CREATE TABLE card (rider int);
+        CREATE TABLE trip (rider int) PARTITION BY LIST (rider); CREATE TABLE kept PARTITION OF trip DEFAULT;
+        CREATE TABLE debt (rider int);
+        ALTER TABLE debt ADD FOREIGN KEY (rider) REFERENCES rider ON DELETE CASCADE;
+        ALTER TABLE trip ADD FOREIGN KEY (rider) REFERENCES rider ON DELETE CASCADE;
+        ALTER TABLE kept ADD CONSTRAINT late FOREIGN KEY (rider) REFERENCES rider ON DELETE RESTRICT;
+        ALTER TABLE card ADD FOREIGN KEY (rider) REFERENCES rider ON DELETE CASCADE;
+        CREATE TABLE log (cards bigint);
+        CREATE FUNCTION note() RETURNS trigger LANGUAGE plpgsql
+            AS 'BEGIN INSERT INTO log SELECT count(*) FROM card; RETURN OLD; END';
+        CREATE TRIGGER note BEFORE DELETE ON debt FOR EACH ROW EXECUTE FUNCTION note();
+        INSERT INTO rider VALUES (1); INSERT INTO card VALUES (1);
+        INSERT INTO trip VALUES (1); INSERT INTO debt VALUES (1)";
+    source.connect(0).batch_execute(setup).unwrap();
+    let dir = source.dir().join("backup");
+    succeed(&mut backup(&source, &dir));
+    let target = Cluster::start(1);
+    succeed(&mut restore(&target, &dir));
+    for cluster in [&source, &target] {
+        assert_eq!(ask(cluster, "DELETE FROM rider; TABLE log"), "1");
+    }
+}

@@ -89,12 +89,19 @@ pub fn rows(run: &Run) -> Vec<Record> {
     // A parent's constraint takes over those of its partitions that are like it.
     let mut tables = Vec::from_iter(schema.tables.values());
     tables.sort_by_key(|table| std::cmp::Reverse(schema.ancestry(table).count()));
+    let mut keys = Vec::new();
     for table in tables {
         let checks = table.checks.iter().filter(|check| !check.is_valid);
         let checks = checks.flat_map(|check| objects::add_check(schema, table, check));
-        let keys = table.foreign_keys.iter().map(Constraint::Foreign);
-        let late = checks.chain(keys.map(|key| add_constraint(schema, table, key)));
-        rows.extend(late.map(|sql| row("after", sql)));
+        rows.extend(checks.map(|sql| row("after", sql)));
+        keys.extend(table.foreign_keys.iter().map(|key| (table, key)));
+    }
+    // The oldest key acts first, so they keep their order. A copy still comes before its original.
+    keys.sort_by_key(|(_, key)| {
+        std::iter::successors(Some(key.id), |id| schema.inherited.get(id).copied()).min()
+    });
+    for (table, key) in keys {
+        rows.push(row("after", add_constraint(schema, table, Constraint::Foreign(key))));
     }
     rows.extend(domain_constraints(schema).into_iter().map(|sql| row("after", sql)));
     rows.extend(comments(schema, true).into_iter().map(|sql| row("after", sql)));

@@ -19,3 +19,4 @@ It goes through them backwards.
 ## Cost
 
 None. A generated column or an index keeps the equal value that it has, until its row is written. That can show only in its text.
+What is made of that value [is rebuilt](sql-an-old-index-keeps-greatests-ties.md).

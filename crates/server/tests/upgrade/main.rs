@@ -357,6 +357,20 @@ fn indexes_on_ordinary_patterns_are_read_throughout_an_upgrade() {
 
 #[test]
 #[ignore = "run by make test-upgrade"]
+fn an_index_with_the_previous_releases_ties_is_not_read() {
+    let cluster = upgraded_after(
+        "CREATE TABLE t (id int PRIMARY KEY, a numeric, b numeric); INSERT INTO t VALUES (1, 0.00, 0);
+        CREATE UNIQUE INDEX ON t ((greatest(a, 0)::text));
+        CREATE TABLE pair (a int, b int); CREATE UNIQUE INDEX ON pair (greatest(a, b), least(a, b))",
+    );
+    assert_eq!(answer(&cluster, "SELECT id FROM t WHERE greatest(a, 0)::text = '0.00'"), "1");
+    assert_eq!(answer(&cluster, "INSERT INTO t VALUES (2, 0.00, 0)"), "23505");
+    let plan = "EXPLAIN SELECT FROM pair WHERE greatest(a, b) = 2 AND least(a, b) = 1";
+    assert!(answer(&cluster, plan).contains("Index Scan"));
+}
+
+#[test]
+#[ignore = "run by make test-upgrade"]
 fn the_previous_release_can_send_writes_of_an_outdated_index() {
     let old = &PathBuf::from(std::env::var_os("PREVIOUS_RELEASE").expect("the path of its binary"));
     let cluster = Cluster::start_by(old, 3, &["--partitions", "12"]);

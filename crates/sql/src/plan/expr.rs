@@ -424,7 +424,31 @@ impl Expr {
                 _ => None,
             }
         }
-        self.contains(&|expr| matches!(expr, Expr::Apply(op, all) if is_corrected(op, all)))
+        // It gave the last of equal values, such as 0 for 0.00. Only what is made of that can differ.
+        fn may_be_tied(expr: &Expr) -> bool {
+            let has_one_form = |it: Value| {
+                matches!(
+                    it,
+                    Value::Int(_) | Value::Date(_) | Value::Timestamp(_) | Value::TimestampTz(_)
+                )
+            };
+            match expr {
+                Expr::Apply(Op::Greatest, all) => {
+                    !all.iter().filter_map(constant).any(has_one_form)
+                }
+                Expr::Apply(Op::Template(body) | Op::Inlined(body), _) => may_be_tied(body),
+                _ => false,
+            }
+        }
+        let tells_equals_apart = |op: &Op| match op {
+            Op::Compare(_) | Op::IsNull => false,
+            Op::Cast(cast) => cast.target().is_string(),
+            _ => true,
+        };
+        self.contains(&|expr| {
+            let Expr::Apply(op, all) = expr else { return false };
+            is_corrected(op, all) || tells_equals_apart(op) && all.iter().any(may_be_tied)
+        })
     }
 
     pub fn as_column(&self) -> Option<usize> {

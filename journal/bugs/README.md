@@ -268,6 +268,7 @@ over a function that writes, and a binary array whose lower bound is not 1, unle
 - [What was done to a partitioned table alone reached its partitions, or counted for them](schema-only-reaches-partitions.md)
 - [Within a deferred trigger, deferred constraints were checked at once](sql-a-deferred-trigger-loses-its-deferrals.md)
 - [`MERGE` skipped a trigger with `UPDATE OF`](sql-merge-skips-a-column-trigger.md)
+- [`RETURN QUERY` rounded numbers to the function's types](sql-return-query-rounds.md)
 - [An index that 0.2 built on `GREATEST` admitted a duplicate](sql-an-old-index-keeps-greatests-ties.md)
 - [A restore changed the order in which foreign keys act](a-restore-reorders-foreign-keys.md)
 - [Foreign keys acted in the order of their tables](sql-foreign-keys-act-in-their-tables-order.md)

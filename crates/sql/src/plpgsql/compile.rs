@@ -21,8 +21,10 @@ use crate::execute::Frame;
 use crate::parse::QualifiedName;
 use crate::parse::lexer::Lexer;
 use crate::parse::tree::{self, Tree};
-use crate::plan::{Credit, Expr, Footprint, Op, Plan, Slot, calls_change_rows, fit_locks};
-use crate::{Column, Tag, bail, refuse};
+use crate::plan::{
+    Credit, DomainConstraint, Expr, Footprint, Op, Plan, Slot, calls_change_rows, fit_locks,
+};
+use crate::{Column, Tag, bail, error, refuse};
 
 pub struct Function {
     pub routine: Routine,
@@ -474,7 +476,7 @@ impl<'a> Compiler<'a> {
             rows = binder.with_domains(rows);
         }
         match (&fragment.purpose, tree.root()) {
-            (Purpose::Value(ty), _) => rows = converted(&mut binder, rows, &[*ty])?,
+            (Purpose::Value(ty), _) => rows = converted(&mut binder, rows, &[*ty], assigned)?,
             (Purpose::Shown, _) => rows = binder.rows_as_shown(rows)?,
             (Purpose::Result, _) => {
                 let mut types: Vec<Type> =
@@ -492,11 +494,15 @@ impl<'a> Compiler<'a> {
                 {
                     rows = binder.as_parents_rows(rows, Type::composite(table.0))?;
                 }
+                let is_query = self.routine.language == Language::PlPgSql
+                    && self.routine.returns_set
+                    && !fragment.is_whole;
+                let convert: Convert = if is_query { unrounded } else { assigned };
                 if let [ty] = types[..]
                     && is_packed(&rows.columns, ty)
                     && !fragment.is_whole
                 {
-                    let row = packed(&mut binder, &rows.columns, ty)?;
+                    let row = packed(&mut binder, &rows.columns, ty, convert)?;
                     rows = Rows {
                         plan: rows.plan.project(vec![row]),
                         columns: self.routine.columns(),
@@ -520,7 +526,7 @@ impl<'a> Compiler<'a> {
                     cast =
                         Some(Box::new(binder.convert(Typed::new(Expr::Column(0), given.ty), ty)?));
                 } else {
-                    rows = converted(&mut binder, rows, &types)?;
+                    rows = converted(&mut binder, rows, &types, convert)?;
                 }
             }
             (Purpose::Store(_), _) if !bound.returns_rows => {
@@ -552,7 +558,7 @@ impl<'a> Compiler<'a> {
                     && ty.kind() == Kind::Composite
                     && matches!(&rows.columns[..], [only] if !only.ty.is_row())
                 {
-                    rows = converted(&mut binder, rows, &[ty.without_domain()])?;
+                    rows = converted(&mut binder, rows, &[ty.without_domain()], assigned)?;
                     rows.columns[0].ty = ty.without_domain();
                 }
                 stores = self.stores(&mut binder, targets, &rows)?;
@@ -768,7 +774,39 @@ fn pass_on_domains(wanted: &mut [Type], given: &[Column]) {
     }
 }
 
-fn converted(binder: &mut Binder, rows: Rows, types: &[Type]) -> Result<Rows> {
+type Convert = fn(&mut Binder, Typed, Type) -> Result<Expr>;
+
+fn assigned(binder: &mut Binder, value: Typed, ty: Type) -> Result<Expr> {
+    binder.convert(value, ty)
+}
+
+/// For `RETURN QUERY`, where PostgreSQL allows no cast at all. Functions that were written for
+/// release 0.2 may rely on one, so it fails only if it would round a number.
+pub(super) fn unrounded(binder: &mut Binder, mut value: Typed, ty: Type) -> Result<Expr> {
+    let may_round = match value.ty.kind() {
+        Kind::Numeric => ty.is_integer() || ty.kind() == Kind::Numeric,
+        Kind::Float4 | Kind::Float8 => ty.is_integer(),
+        _ => false,
+    };
+    if may_round && value.ty != ty {
+        let (given, base) = (Typed::new(Expr::Column(0), value.ty), ty.without_domain());
+        let rounded = Typed::new(binder.convert(given.clone(), base)?, base);
+        if rounded.expr != given.expr {
+            let violation =
+                error!(DATATYPE_MISMATCH, "structure of query does not match function result type")
+                    .with_detail(format!(
+                        "Returned type {} does not match expected type {base}.",
+                        value.ty.without_domain()
+                    ));
+            let condition = binder.binary("=", given, rounded)?.expr;
+            let constraint = Box::new(DomainConstraint { condition, violation });
+            value = Typed::new(Expr::Apply(Op::Constrain(constraint), vec![value.expr]), value.ty);
+        }
+    }
+    binder.convert(value, ty)
+}
+
+fn converted(binder: &mut Binder, rows: Rows, types: &[Type], convert: Convert) -> Result<Rows> {
     match (rows.columns.len(), types.len()) {
         (given, wanted) if given == wanted => {}
         // The row NULL.
@@ -780,7 +818,8 @@ fn converted(binder: &mut Binder, rows: Rows, types: &[Type]) -> Result<Rows> {
     }
     let row = rows.plan.as_row();
     let values = rows.outputs().enumerate().zip(types).map(|((position, output), &ty)| {
-        binder.convert(
+        convert(
+            binder,
             row.map_or(output.clone(), |row| Typed::new(row[position].clone(), output.ty)),
             ty,
         )
@@ -801,12 +840,17 @@ pub(super) fn is_packed(columns: &[Column], ty: Type) -> bool {
 }
 
 /// The value that such columns make.
-pub(super) fn packed(binder: &mut Binder, columns: &[Column], ty: Type) -> Result<Expr> {
+pub(super) fn packed(
+    binder: &mut Binder,
+    columns: &[Column],
+    ty: Type,
+    convert: Convert,
+) -> Result<Expr> {
     let fields = columns.iter().zip(0..);
     let fields = fields.map(|(it, at)| (it.name.clone(), Typed::new(Expr::Column(at), it.ty)));
     match ty.kind() {
         Kind::Record => Ok(record(fields.collect()).expr),
-        _ => binder.composite(fields.map(|(_, value)| value).collect(), ty, Binder::convert),
+        _ => binder.composite(fields.map(|(_, value)| value).collect(), ty, convert),
     }
 }
 
@@ -845,7 +889,7 @@ pub(super) fn stores(
                     Kind::Composite => {
                         binder.filled((0..columns.len()).map(output).collect(), ty)?
                     }
-                    _ => packed(binder, columns, ty)?,
+                    _ => packed(binder, columns, ty, assigned)?,
                 };
                 binder.constrain(row, ty)?
             }

@@ -268,6 +268,7 @@ over a function that writes, and a binary array whose lower bound is not 1, unle
 - [What was done to a partitioned table alone reached its partitions, or counted for them](schema-only-reaches-partitions.md)
 - [Within a deferred trigger, deferred constraints were checked at once](sql-a-deferred-trigger-loses-its-deferrals.md)
 - [`MERGE` skipped a trigger with `UPDATE OF`](sql-merge-skips-a-column-trigger.md)
+- [A cascade fired statement triggers with `UPDATE OF` that PostgreSQL skips](sql-a-cascade-fires-more-column-triggers.md)
 - [`RETURN QUERY` rounded numbers to the function's types](sql-return-query-rounds.md)
 - [An index that 0.2 built on `GREATEST` admitted a duplicate](sql-an-old-index-keeps-greatests-ties.md)
 - [A restore changed the order in which foreign keys act](a-restore-reorders-foreign-keys.md)
@@ -275,7 +276,7 @@ over a function that writes, and a binary array whose lower bound is not 1, unle
 - [`GREATEST` took the last of equal values](sql-greatest-takes-the-last-of-equals.md)
 - [`ON CONFLICT` missed an index whose predicate was spelled otherwise](sql-an-upsert-misses-a-boolean-predicate.md)
 - [A percentile's parameter was taken for an array](sql-a-percentiles-parameter-is-an-array.md)
-- [Some rare writes get needless errors from keys (open)](sql-needless-errors-of-keys.md)
+- [Some rare writes got needless errors from keys](sql-needless-errors-of-keys.md)
 - [Foreign keys acted before every AFTER trigger](sql-foreign-keys-act-before-every-trigger.md)
 - [Two readers of one WITH query saw different rows](sql-two-readers-of-a-with-query-disagree.md)
 - [A cursor's volatile function missed a write between two fetches](sql-a-cursor-reads-ahead-of-a-write.md)

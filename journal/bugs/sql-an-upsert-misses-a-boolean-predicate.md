@@ -18,4 +18,4 @@ The conditions had to be the same expressions. PostgreSQL simplifies a compariso
 
 ## Cost
 
-None. A predicate that is only implied, as `n > 0` is by `n > 5`, still gets `42P10`.
+None. [Another fix](sql-needless-errors-of-keys.md) is for predicates that are only implied.

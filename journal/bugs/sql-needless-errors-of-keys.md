@@ -1,22 +1,33 @@
-# Some rare writes get needless errors from keys (open)
+# Some rare writes got needless errors from keys
 
-## How it shows
+## How it showed
 
-Each fails where PostgreSQL succeeds, and writes nothing.
+Each failed where PostgreSQL succeeds, and wrote nothing.
 
-- A row whose deferred `MATCH FULL` key is partly NULL gets `23503` at once, though the transaction would have completed it.
-- An update gets `23503` if it makes a row refer to a key of its own table that the same statement changes, with `ON UPDATE CASCADE` or `SET NULL`.
-- `ON CONFLICT … WHERE` gets `42P10` if it only implies the index's predicate.
+- A row whose deferred `MATCH FULL` key was partly NULL got `23503` at once, though the transaction would have completed it.
+- An update got `23503` if it made a row refer to a key of its own table that the same statement changed, with `ON UPDATE CASCADE` or `SET NULL`.
+- `ON CONFLICT … WHERE` got `42P10` if it only implied the index's predicate. And once [booleans were matched](sql-an-upsert-misses-a-boolean-predicate.md)
+  however they were spelled, `DO UPDATE` was refused if two indexes spelled one predicate differently.
 
 ## Cause
 
-`check_match` is called as the row is written, and a later check could not find the row by a key with a NULL in it.
-A batch's missing parents are queued before its actions, where PostgreSQL goes row by row. And predicates are compared, not proved.
+`check_match` failed as the row was written. A batch's missing parents were queued before its actions, where PostgreSQL goes row by row.
+And predicates were compared, not proved.
 
 ## Fix
 
-None was tried.
+- From cluster version 3 on, such a key is queued as a missing parent, and the check looks for a row that still has it.
+- A batch with both actions and checks queues them row by row, as one with triggers does.
+- `implies` follows `AND`, `OR`, `NOT`, lists and comparisons with constants. It also picks the index that catches the others' clashes.
 
 ## Test
 
-`tests/known-issues/cases/needless-key-errors.sql`.
+`sql/deferred_match_full.slt`, `sql/own_old_key.slt` and `sql/implied_arbiters.slt`.
+
+## Cost
+
+The search for a partly NULL key may scan the table, once for each such row. `DO UPDATE` is refused if it now implies two indexes, of which neither covers the other.
+
+## What is left
+
+PostgreSQL also knows that `n + 1 > 0` or `n > k` implies `n IS NOT NULL`. Here that gets `42P10`: see `tests/known-issues/cases/needless-key-errors.sql`.

@@ -41,7 +41,7 @@ pub enum Cause {
     Transition { operation: Operation, old: Option<Rc<[Value]>>, new: Option<Rc<[Value]>> },
     /// A trigger has been given the transition tables. Later cascades count as another statement.
     Closed { operation: Operation },
-    /// A `BEFORE` trigger for a statement has run.
+    /// A `BEFORE` trigger for a statement has run, or a cascade has passed a statement trigger over.
     Fired { trigger: Oid, operation: Operation },
 }
 

@@ -6,12 +6,15 @@
 
 use rustc_hash::{FxHashMap, FxHashSet};
 use shardline_transaction::Mode;
+use shardline_transaction::replication::ClusterVersion;
 use shardline_value::{Result, SqlError, Type, Value};
 
 use super::access::{Answer, Spot, Verb};
 use super::event::{Cause, Event};
 use super::{Change, Flow, Row, Run};
-use crate::catalog::{Definer, ForeignKey, KeyEnd, Oid, Reaction, Relation, Schema, Table};
+use crate::catalog::{
+    Deferral, Definer, ForeignKey, KeyEnd, Oid, Reaction, Relation, Schema, Table, Timing,
+};
 use crate::parse::lexer::quote_name;
 use crate::plan::Operator;
 use crate::{error, refuse};
@@ -72,12 +75,16 @@ impl Run {
         key: &ForeignKey,
         row: &[Value],
     ) -> Result<()> {
-        let nulls = || key.columns.iter().filter(|&&column| row[column].is_null()).count();
-        if key.matches_full && (1..key.columns.len()).contains(&nulls()) {
-            let detail = "MATCH FULL does not allow mixing of null and nonnull key values.";
-            return Err(self.orphan(child, key, row).with_detail(detail));
+        if !mixes_nulls(key, key.columns.iter().map(|&column| &row[column])) {
+            return Ok(());
         }
-        Ok(())
+        // The transaction may yet complete the key. Release 0.2 would let that later check pass.
+        if key.deferral != Deferral::Never
+            && self.txn.cluster_version() >= ClusterVersion::RELEASE_0_3
+        {
+            return self.miss_parent(child, key, row);
+        }
+        Err(self.orphan(child, key, row))
     }
 
     /// A row moves by a delete and an insert, which must not set off the action for a delete.
@@ -167,6 +174,13 @@ impl Run {
         Ok(())
     }
 
+    /// These must be handled row by row, since an action may mend a row's reference to an old key.
+    pub(super) fn has_actions_and_checks(&self, first: usize) -> bool {
+        let events = &self.events.borrow()[first..];
+        events.iter().any(|it| matches!(it.cause, Cause::LostParent { .. }))
+            && events.iter().any(|it| matches!(it.cause, Cause::MissingParent { .. }))
+    }
+
     /// Takes the foreign keys' events from `first` on out of the queue, by the change that caused each.
     pub(super) fn take_key_events(
         &self,
@@ -207,7 +221,7 @@ impl Run {
         let Some((child, key)) = database.schema.foreign_key(foreign_key) else { return Ok(()) };
         let (parent, child) = (database.relation(key.parent)?, database.relation(child.id)?);
         // The row itself may have gone by now. Only the coordinator can search for it.
-        if self.has_parent(&parent, key, values).await?
+        if !mixes_nulls(key, values.iter()) && self.has_parent(&parent, key, values).await?
             || self.is_coordinator
                 && !self
                     .act_on_children(&parent, &child.table, key, Action::Find, values.to_vec())
@@ -238,7 +252,14 @@ impl Run {
             (Reaction::Cascade, Some(new)) => Some((Action::Follow, [&old[..], new].concat())),
         };
         if let Some((action, values)) = action {
+            let is_update = !matches!(action, Action::Delete);
+            if is_update {
+                self.before_cascaded_update(child.id);
+            }
             act(action, values).await?;
+            if is_update {
+                self.pass_over(child.id, Timing::Before);
+            }
         }
         if matches!(reaction, Reaction::Cascade | Reaction::SetNull)
             || !act(Action::Find, old.clone()).await?
@@ -294,7 +315,7 @@ impl Run {
         let _owner = self.act_as(owner);
         let database = self.database();
         let planned =
-            database.plan_text(&action.statement(&database.schema, child, key), &types)?;
+            database.plan_text(&action.statement(&database.schema, child, key, &values), &types)?;
         let Some(plan) = &planned.plan else { return Ok(false) };
         let plan = if plan.operator == Operator::Command { &plan.inputs[0] } else { plan };
         self.outdate_reads_ahead(Some(plan));
@@ -307,14 +328,23 @@ impl Run {
         let (name, table) = (&key.name, &child.table.name);
         let parent = &self.database().schema.tables[&key.parent].name.clone();
         let described = self.describe_key(child, row, &key.columns);
+        let detail = match mixes_nulls(key, key.columns.iter().map(|&column| &row[column])) {
+            true => "MATCH FULL does not allow mixing of null and nonnull key values.".into(),
+            false => format!("{described} is not present in table \"{parent}\"."),
+        };
         error!(
             FOREIGN_KEY_VIOLATION,
             "insert or update on table \"{table}\" violates foreign key constraint \"{name}\""
         )
-        .with_detail(format!("{described} is not present in table \"{parent}\"."))
+        .with_detail(detail)
         .with_table(table)
         .with_constraint(name)
     }
+}
+
+/// Whether a key is partly NULL, and `MATCH FULL` forbids that.
+fn mixes_nulls<'a>(key: &ForeignKey, values: impl Iterator<Item = &'a Value>) -> bool {
+    key.matches_full && (1..key.columns.len()).contains(&values.filter(|it| it.is_null()).count())
 }
 
 /// A row that has these values in these columns, and is NULL elsewhere.
@@ -340,7 +370,13 @@ enum Action<'a> {
 
 impl Action<'_> {
     /// Its parameters are the old key, then the new one.
-    fn statement(&self, schema: &Schema, child: &Table, key: &ForeignKey) -> String {
+    fn statement(
+        &self,
+        schema: &Schema,
+        child: &Table,
+        key: &ForeignKey,
+        values: &[Value],
+    ) -> String {
         let columns = child.column_names(&key.columns);
         let pairs = |value: &dyn Fn(usize) -> String, separator| {
             let pairs = columns
@@ -349,8 +385,12 @@ impl Action<'_> {
                 .map(|(name, n)| format!("{} = {}", quote_name(name), value(n)));
             pairs.collect::<Vec<_>>().join(separator)
         };
+        let tests = columns.iter().zip(values).zip(1..).map(|((name, value), n)| {
+            let operator = if value.is_null() { "IS NOT DISTINCT FROM" } else { "=" };
+            format!("{} {operator} ${n}", quote_name(name))
+        });
         let (table, matches) =
-            (schema.qualify(child.namespace, &child.name), pairs(&|n| format!("${n}"), " AND "));
+            (schema.qualify(child.namespace, &child.name), Vec::from_iter(tests).join(" AND "));
         let assignments = match self {
             Action::Find => return format!("SELECT FROM {table} WHERE {matches} LIMIT 1"),
             Action::Delete => return format!("DELETE FROM {table} WHERE {matches}"),

@@ -7,7 +7,7 @@ use shardline_value::{Result, SqlError, Value};
 
 use super::event::{Cause, Event};
 use super::{Change, Flow, Frame, Row, Run, Sink, breathe};
-use crate::catalog::{Oid, Operation, Relation};
+use crate::catalog::{Oid, Operation, Relation, Timing};
 use crate::plan::{Plan, StatementTriggers, Write};
 use crate::plpgsql::Firing;
 
@@ -182,6 +182,37 @@ impl Run {
         Ok(())
     }
 
+    /// A statement and its cascades count as one update of a table. As in PostgreSQL, the columns of
+    /// the first decide on its `BEFORE` triggers with `UPDATE OF`, and those of the last on the `AFTER` ones.
+    pub(super) fn before_cascaded_update(&self, table: Oid) {
+        if self.column_triggers(table).is_empty() {
+            return;
+        }
+        let around = self.events_around(self.events.borrow().len(), table, Operation::Update);
+        let is_update = |it: &Event| {
+            it.table == table && matches!(it.cause, Cause::LostParent { new: Some(_), .. })
+        };
+        if self.events.borrow()[around].iter().any(is_update) {
+            self.pass_over(table, Timing::Before);
+        }
+        self.pass_over(table, Timing::After);
+    }
+
+    /// Lets those triggers count as fired.
+    pub(super) fn pass_over(&self, table: Oid, timing: Timing) {
+        for (trigger, _) in self.column_triggers(table).into_iter().filter(|it| it.1 == timing) {
+            self.queue(table, Cause::Fired { trigger, operation: Operation::Update });
+        }
+    }
+
+    /// The statement triggers with `UPDATE OF`.
+    fn column_triggers(&self, table: Oid) -> Vec<(Oid, Timing)> {
+        let database = self.database();
+        let triggers = database.schema.triggers_on(table);
+        let triggers = triggers.filter(|it| !it.is_for_each_row && !it.columns.is_empty());
+        triggers.map(|it| (it.id, it.timing)).collect()
+    }
+
     async fn wanted_for_statement(&self, trigger: Oid) -> Flow<Option<Rc<Firing>>> {
         let firing = self.trigger(trigger)?;
         Ok(self.is_wanted(&firing, 0, NO_ROWS).await?.then_some(firing))
@@ -202,8 +233,12 @@ impl Run {
         let firing = self.trigger(*trigger)?;
         let around = || self.events_around(position, event.table, *operation);
         // If cascades have queued a statement trigger again, it waits for the last of them.
+        // Or the last has passed it over.
+        let fired = Cause::Fired { trigger: *trigger, operation: *operation };
         if !firing.trigger.is_for_each_row
-            && self.has_event_in(position + 1..around().end, &event.cause)
+            && [&event.cause, &fired]
+                .iter()
+                .any(|it| self.has_event_in(position + 1..around().end, it))
         {
             return Ok(());
         }

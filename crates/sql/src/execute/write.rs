@@ -205,7 +205,7 @@ impl Run {
         if write.is_row_by_row {
             self.queue_parent_checks(relation, &changes);
         }
-        if write.triggers.queue_events() {
+        if write.triggers.queue_events() || self.has_actions_and_checks(first) {
             self.after_rows(write, relation, &changes, first).await?;
         }
         Ok(())

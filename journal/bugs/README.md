@@ -344,7 +344,7 @@ over a function that writes, and a binary array whose lower bound is not 1, unle
 - [Equal arms of an `OR` were both called, and calls came in another order](sql-equal-terms-and-the-order-of-calls.md)
 - [`HAVING` no longer found a key that is a condition](sql-having-lost-a-key-that-is-a-condition.md)
 - [An interval kept a fraction that PostgreSQL drops](sql-an-interval-keeps-a-fraction.md)
-- [Two differences in which PostgreSQL has no one answer](sql-where-postgresql-varies.md)
+- [Differences in which PostgreSQL has no one answer, or a wrong one](sql-where-postgresql-varies.md)
 - [A function wrote for a join that could have no rows](sql-a-writer-joined-with-nothing.md)
 - [currval gave the number of a row that had not been fetched](sql-currval-counts-unfetched-rows.md)
 - [FOREACH made a NULL element a row of NULLs](sql-foreach-makes-a-row-of-nulls.md)

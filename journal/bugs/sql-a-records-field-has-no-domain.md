@@ -22,16 +22,23 @@ an array's type can now name its elements' domain. `ARRAY`, `array_agg`, `||`, `
 A polymorphic function that declares an array is still compiled for the type beneath, and its result is checked by its caller. Giving its scalars the domain was tried and
 undone: `first(VARIADIC anyarray)` then failed for an outer join's NULL, which PostgreSQL passes.
 
+At first every domain was kept so, and two kinds did harm. A length or a precision became part of the array's type: a prepared `coalesce(array_agg(amount), $1)` then failed with
+"cached plan must not change result type", and recursive queries with 42804. And with a domain that forbids NULL, `array_append(fares, NULL)` or a polymorphic function made a NULL that
+[passed for an outer join's](sql-a-rows-null-fails-its-domain-again.md) and was stored. To check those fails an array that does hold an outer join's NULL. Such domains are no longer kept.
+A recursive query still takes `ARRAY[code]` as its first term, and holds the later ones to that length, as PostgreSQL does.
+
 ## Still open
+
+An array has the type beneath if its elements' domain has a length or a precision, or forbids NULL. Its values are checked as they go into a column of the domain.
 
 No stored type names such a domain, since a column of the type `fare[]` is refused. So the array column of a view or of `CREATE TABLE AS` has the type beneath.
 To refuse those statements would cost more than the missing check does. Within a polymorphic function, in a set or several outputs that it returns, and in a parameter
-beside such an array, nothing is checked either. Nor is a NULL that the function returns.
+beside such an array, nothing is checked either.
 The fields of an anonymous row lose their domains too, unless it is assigned to a record or cast at once.
 
 ## Test
 
-`sql/record_domains.slt`, `sql/domain_arrays.slt`, and `assigning_to_a_field_whose_domain_depends_on_the_path_is_refused`.
+`sql/record_domains.slt`, `sql/domain_arrays.slt`, `sql/domain_array_limits.slt`, and `assigning_to_a_field_whose_domain_depends_on_the_path_is_refused`.
 
 ## Cost
 
@@ -40,4 +47,4 @@ That refusal. A function with such a field is planned twice.
 A view or a `CHECK` of 0.2 that gives a polymorphic function such an expression, as in `negated(coalesce(a, a))`, now checks the result against the domain,
 as PostgreSQL does. So it can fail after an upgrade where it had worked. So it is with an array.
 
-Such an array has its domain's length or precision. `CREATE OR REPLACE VIEW` therefore lets an array or a domain gain one that the old column lacked.
+`CREATE OR REPLACE VIEW` lets an array or a domain gain a length or a precision that the old column lacked.

@@ -22,9 +22,14 @@ A backup restores them, since it adds domains' constraints after the rows.
 At first that let in the NULL of a variable that was declared without a value, for which PostgreSQL fails the whole block. To do the same would break functions that assign it first.
 Such a variable is read as the type beneath, and so is checked wherever the domain is wanted.
 
+It also let in a NULL that was put into an array of the domain's values, so [such an array has the type beneath](sql-a-records-field-has-no-domain.md). And it let in a field of a row
+that `json_to_record` and its kin had read, whose domains had never been checked. They now are.
+
+A stored NULL then failed every `ALTER DOMAIN … ADD CHECK`, which tested all of the domain's constraints again. It now tests only its own.
+
 ## Test
 
-`sql/null_domain_fields.slt`, `sql/null_domain_columns.slt` and `sql/null_domain_values.slt`.
+`sql/null_domain_fields.slt`, `sql/null_domain_columns.slt`, `sql/domain_array_limits.slt` and `sql/null_domain_values.slt`.
 
 ## Cost
 

@@ -35,6 +35,10 @@ CREATE DOMAIN fare AS int CHECK (VALUE > 0); CREATE TABLE t (a fare); INSERT INT
 CREATE TABLE copied AS SELECT array_agg(a) AS a FROM t
 INSERT INTO copied VALUES ('{-1}')
 
+-- case an-array-loses-a-domain-that-has-a-length-or-forbids-null
+CREATE DOMAIN code AS varchar(3) NOT NULL; CREATE TABLE t (c code); INSERT INTO t VALUES ('a')
+DO $$ DECLARE r record; BEGIN SELECT array_agg(c) AS c INTO r FROM t; r.c := '{NULL}'; END $$
+
 -- case a-stable-deferred-trigger-sees-the-rows-of-a-lone-statement
 CREATE TABLE t (a int)
 CREATE FUNCTION s() RETURNS trigger LANGUAGE plpgsql STABLE AS $$ BEGIN IF EXISTS (SELECT FROM t) THEN RAISE 'seen'; END IF; RETURN NEW; END $$

@@ -733,6 +733,28 @@ fn a_deferred_trigger_reads_no_more_while_the_previous_release_runs() {
 
 #[test]
 #[ignore = "run by make test-upgrade"]
+fn a_recursive_view_whose_first_term_has_a_length_is_read_and_restored() {
+    let source = upgraded_after(
+        "CREATE TABLE stops (id int PRIMARY KEY, name varchar(3));
+        INSERT INTO stops VALUES (1, 'a'), (2, 'b');
+        CREATE VIEW routes AS WITH RECURSIVE r (n, path) AS (
+            SELECT id, ARRAY[name] FROM stops WHERE id = 1
+            UNION ALL SELECT id, path || name FROM r JOIN stops ON id = n + 1) TABLE r;
+        CREATE VIEW long AS WITH RECURSIVE r (s) AS (
+            SELECT name FROM stops UNION SELECT (s || 'x')::varchar FROM r) TABLE r",
+    );
+    source.run(&["finalize"]);
+    let (target, dir) = (Cluster::start(1), source.dir().join("backup"));
+    succeed(harness::shardline().args(["backup", &source.sql_address(0), "--to"]).arg(&dir));
+    succeed(harness::shardline().args(["restore", &target.sql_address(0), "--from"]).arg(&dir));
+    for cluster in [&source, &target] {
+        assert_eq!(answer(cluster, "SELECT path FROM routes ORDER BY n"), "{a} {a,b}");
+        assert_eq!(answer(cluster, "TABLE long"), "22001");
+    }
+}
+
+#[test]
+#[ignore = "run by make test-upgrade"]
 fn a_view_whose_strings_the_previous_release_left_unsettled_is_restored() {
     let source = upgraded_after(
         "CREATE TABLE t (id int); CREATE TYPE stamp AS (at timestamptz);

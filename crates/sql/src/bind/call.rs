@@ -10,7 +10,6 @@ use shardline_value::{
 use super::aggregate::INSIDE;
 use super::row::{packed, unpack_row};
 use super::system::prints_names;
-use super::types::with_domain_of;
 use super::window::is_window_function;
 use super::{Binder, Rows, Typed};
 use crate::access::Privilege;
@@ -317,7 +316,7 @@ impl Binder<'_> {
             "unnest" => {
                 // A function's result has no precision or length.
                 let columns = arguments.values.iter().map(|array| {
-                    let ty = with_domain_of(array.ty.element()?.base(), array.declared());
+                    let ty = self.with_domain_of(array.ty.element()?.base(), array.declared());
                     Some(Column { name: name.into(), ty })
                 });
                 let columns =

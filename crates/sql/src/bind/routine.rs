@@ -10,7 +10,6 @@ use shardline_value::{
 
 use super::call::{Arguments, Callee, Set};
 use super::row::unpack_row;
-use super::types::shared_domain;
 use super::{Binder, Rows, Typed};
 use crate::catalog::{Binding, Parameter, Returns, Routine};
 use crate::parse::tree;
@@ -241,7 +240,7 @@ impl<'a> Binder<'a> {
         let parameters = Vec::from_iter(routine.arguments());
         let values = given.values.iter().zip(positions);
         let values = values.filter(|(_, at)| parameters[**at].ty.is_polymorphic());
-        shared_domain(result, &Vec::from_iter(values.map(|(it, _)| it.declared())))
+        self.shared_domain(result, &Vec::from_iter(values.map(|(it, _)| it.declared())))
     }
 
     pub(super) fn routine_call(

@@ -445,10 +445,11 @@ impl Binder<'_> {
         };
         let row = Expr::Apply(Op::Fields(fields.clone()), vec![Expr::Column(0)]);
         let exprs = fields.iter().zip(1..).map(|(field, number): (_, i64)| {
-            self.constrain(
-                Expr::Apply(Op::Element, vec![row.clone(), Expr::constant(number)]),
-                field.ty,
-            )
+            let mut value = Expr::Apply(Op::Element, vec![row.clone(), Expr::constant(number)]);
+            if json_function(name, "to").is_some() {
+                value = self.constrain_fields(value, field.ty)?;
+            }
+            self.constrain(value, field.ty)
         });
         Ok(Rows { plan: plan.project(exprs.collect::<Result<_>>()?), columns: fields.to_vec() })
     }

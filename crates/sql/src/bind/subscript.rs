@@ -38,8 +38,9 @@ impl Binder<'_> {
 
     /// A list of items of some type as an array. If they are arrays, they must be of one shape.
     pub(super) fn array_of(&mut self, items: Expr, item: Type) -> Result<Typed> {
+        self.has_domain_array |= item.domain().is_some();
         match item.element() {
-            None => Ok(Typed::new(items, item.array_with_domain())),
+            None => Ok(Typed::new(items, self.as_element(item).array_with_domain())),
             Some(_) => Ok(Typed::new(
                 self.scalar_function("[stack]", vec![Typed::new(items, item)])?.expr,
                 item.array_with_domain(),

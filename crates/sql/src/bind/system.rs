@@ -5,7 +5,6 @@ use shardline_value::{Aggregate, Cast, Coercion, Result, Type, resolve_aggregate
 
 use super::row::record;
 use super::scope::{Name, Qualifier};
-use super::types::with_domain_of;
 use super::{Binder, Rows, Typed};
 use crate::catalog::{Definition, Oid};
 use crate::plan::{Expr, Op, Operator, Plan};
@@ -149,7 +148,7 @@ impl Binder<'_> {
         };
         let mut result = resolve(&values)?.result;
         if let ("array_agg", [value]) = (name, &values[..]) {
-            result = with_domain_of(result, value.declared());
+            result = self.with_domain_of(result, value.declared());
         }
         let values = self.as_printed(self.rows_as_printed(values, result), result)?;
         let resolved = resolve(&values)?;

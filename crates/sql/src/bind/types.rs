@@ -3,35 +3,19 @@
 use std::sync::Arc;
 
 use pg_raw_parse::nodes::TypeName;
-use shardline_value::{Coercion, Kind, NoOverload, Result, Type, Value};
+use shardline_value::{Coercion, Context, Kind, NoOverload, Result, Type, Value};
 
 use super::definition::as_check;
 use super::{Binder, Precedence, Shape, Typed, Variable};
 use crate::access::Privilege;
 use crate::catalog::{Binding, Definition, Object, Oid, named_by};
 use crate::error;
+use crate::execute::Frame;
 use crate::parse::tree;
 use crate::plan::{DomainConstraint, Expr, Op, Slot};
 
 /// Where a domain's check finds `VALUE`, until that is made its row's one column.
 const DOMAIN_VALUE: Slot = Slot(usize::MAX);
-
-/// A function's result, which is made of values of the type `given`, with the domain that those have.
-pub(super) fn with_domain_of(result: Type, given: Type) -> Type {
-    let element = given.element_with_domain().unwrap_or(given);
-    match element.domain().filter(|_| element.element().is_none()) {
-        Some(_) if result.base() == element.base() => element,
-        Some(_) if result.base() == element.base().array() => element.array_with_domain(),
-        _ => result,
-    }
-}
-
-/// The same for several, unless they differ or have none. Literals have no say.
-pub(super) fn shared_domain(result: Type, given: &[Type]) -> Option<Type> {
-    let known = given.iter().filter(|&&it| it != Type::UNKNOWN);
-    let mut results = known.map(|&it| with_domain_of(result, it));
-    results.next().filter(|&first| first != result && results.all(|it| it == first))
-}
 
 /// A value, once a condition over it has raised no error of its own.
 fn passing(value: Expr, condition: Expr) -> Expr {
@@ -174,10 +158,6 @@ impl Binder<'_> {
 
     /// The same, but NULL passes whatever the constraints are.
     pub(super) fn constrain_unless_null(&mut self, value: Expr, ty: Type) -> Result<Expr> {
-        if let Some(element) = ty.element_with_domain() {
-            let checked = self.constrain_unless_null(Expr::Column(1), element)?;
-            return Ok(passing_each(value, checked));
-        }
         let checked = self.constrain(Expr::Column(0), ty)?;
         if checked == Expr::Column(0) {
             return Ok(value);
@@ -187,15 +167,52 @@ impl Binder<'_> {
         Ok(passing(value, Expr::Apply(Op::Or, condition)))
     }
 
-    /// Holds a function's result to a domain. It may pass on an outer join's NULL.
+    pub fn forbids_null(&self, ty: Type) -> bool {
+        let check = || {
+            let checked = Binder::new(self.database, Vec::new()).constrain(Expr::NULL, ty)?;
+            Frame::new(&Context::for_planning().into(), vec![]).eval(&checked, &[])
+        };
+        ty.domain().is_some() && check().is_err()
+    }
+
+    /// The type of an array's element, with its domain if the array can keep that. A length or a
+    /// precision would change the types of results and of stored views. And a NULL that came into
+    /// the array would pass for an outer join's, which any column of the domain takes.
+    pub(super) fn as_element(&self, ty: Type) -> Type {
+        let has_modifier = ty.without_domain() != ty.base();
+        if has_modifier || self.forbids_null(ty) { ty.without_domain() } else { ty }
+    }
+
+    /// A function's result, which is made of values of the type `given`, with the domain that those have.
+    pub(super) fn with_domain_of(&self, result: Type, given: Type) -> Type {
+        let element = self.as_element(given.element_with_domain().unwrap_or(given));
+        match element.domain().filter(|_| element.element().is_none()) {
+            Some(_) if result.base() == element.base() => element,
+            Some(_) if result.base() == element.base().array() => element.array_with_domain(),
+            _ => result,
+        }
+    }
+
+    /// The same for several, unless they differ or have none. Literals have no say.
+    pub(super) fn shared_domain(&self, result: Type, given: &[Type]) -> Option<Type> {
+        let known = given.iter().filter(|&&it| it != Type::UNKNOWN);
+        let mut results = known.map(|&it| self.with_domain_of(result, it));
+        results.next().filter(|&first| first != result && results.all(|it| it == first))
+    }
+
+    /// Holds a function's result to a domain.
     pub(super) fn result_in_domain(&mut self, result: Typed, ty: Type) -> Result<Typed> {
         let result = self.cast(result, ty.without_domain(), Coercion::Assignment)?;
-        Ok(Typed::new(self.constrain_unless_null(result, ty)?, ty))
+        Ok(Typed::new(self.constrain(result, ty)?, ty))
     }
 
     /// An array that a built-in makes of the `given` arrays and elements keeps a domain that they share.
     pub(super) fn combined(&mut self, array: Typed, given: &[Type]) -> Result<Typed> {
-        match shared_domain(array.ty, given).filter(|it| it.element_with_domain().is_some()) {
+        // `ON CONFLICT` must match an index, whose literals have been given the type beneath.
+        if self.levels.last().is_some_and(|it| it.clause == Some(super::INDEX_EXPRESSION)) {
+            return Ok(array);
+        }
+        match self.shared_domain(array.ty, given).filter(|it| it.element_with_domain().is_some()) {
             Some(ty) if given.contains(&Type::UNKNOWN) => self.result_in_domain(array, ty),
             Some(ty) => Ok(Typed::new(array.expr, ty)),
             None => Ok(array),

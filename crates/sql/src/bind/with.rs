@@ -267,8 +267,12 @@ impl Binder<'_> {
         }
         for ((own, next), number) in types.iter().zip(&step.columns).zip(1..) {
             let overall = common_type("UNION", &[*own, next.ty])?.base();
-            // The first term's precision or length would be forced on the others.
-            let is_narrower = !own.element().unwrap_or(*own).is_row()
+            // The first term's precision or length would be forced on the others. PostgreSQL does that
+            // for an array of a domain. Release 0.2 stored such views, and a length cuts nothing short.
+            let scalar = own.element().unwrap_or(*own);
+            let may_force = scalar != *own && self.has_domain_array
+                || scalar.is_string() && (self.is_replaying() || self.database.schema.is_restoring);
+            let is_narrower = !(scalar.is_row() || may_force)
                 && own.without_domain() != own.base()
                 && own.without_domain() != next.ty.without_domain();
             if own.base() != overall || is_narrower {

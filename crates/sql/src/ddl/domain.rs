@@ -100,7 +100,8 @@ impl Editor<'_> {
         let id = self.type_named(QualifiedName::new(&tree::names(alter.type_name()))?)?;
         self.owned(id)?;
         let name = alter.name().unwrap_or_default();
-        let position = self.domain(id)?.checks.iter().position(|check| check.name == name);
+        let old = self.domain(id)?.clone();
+        let position = old.checks.iter().position(|check| check.name == name);
         match (alter.subtype as u8, alter.def(), position) {
             (b'C', Node::Constraint(constraint), _) if constraint.skip_validation => {
                 return Ok(self.constrain_domain(id, constraint)?);
@@ -131,11 +132,13 @@ impl Editor<'_> {
         if matches!(alter.subtype as u8, b'O' | b'C') && self.run.is_restoring() {
             return Ok(());
         }
-        // Old rows need not pass the checks that are `NOT VALID`.
+        // Only this constraint is tested. Old rows may fail one that is `NOT VALID`, or hold an outer join's NULL.
+        let is_new = |own: &str| own == name || old.checks.iter().all(|it| it.name != own);
         let mut required = self.schema.clone();
-        for ty in required.types.values_mut() {
+        for (&other, ty) in required.types.iter_mut() {
             if let TypeBody::Domain(domain) = &mut ty.body {
-                domain.checks.retain(|check| check.is_valid);
+                domain.not_null &= other == id && !old.not_null;
+                domain.checks.retain(|check| other == id && is_new(&check.name));
             }
         }
         let (database, frame) = (Database::draft(&required), self.run.frame(Vec::new()));

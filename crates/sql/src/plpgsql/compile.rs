@@ -5,7 +5,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::rc::Rc;
 
 use pg_raw_parse::Node;
-use shardline_value::{Cast, Coercion, Context, Kind, Result, SqlError, Type, Value};
+use shardline_value::{Cast, Coercion, Kind, Result, SqlError, Type, Value};
 
 use super::ahead::opening_reads;
 use super::commit::is_plain_procedure;
@@ -168,7 +168,7 @@ impl Function {
             let slot =
                 if let Declared::Alias(slot) = declaration.ty { slot } else { Slot(position) };
             let is_unchecked = program.declarations[slot.0].lacks_default
-                && matches!(shape, Shape::Scalar(ty) if forbids_null(database, ty));
+                && matches!(shape, Shape::Scalar(ty) if Binder::new(database, Vec::new()).forbids_null(ty));
             variables.push(Variable { name, label, slot, shape, row_type, is_unchecked });
         }
         firing.iter().for_each(|firing| firing.declare_tables(&mut variables));
@@ -757,14 +757,6 @@ fn check_assignable(routine: &Routine, columns: &[Column], types: &[Type]) -> Re
         );
     }
     Ok(())
-}
-
-fn forbids_null(database: &Database, ty: Type) -> bool {
-    let check = || {
-        let checked = Binder::new(database, Vec::new()).constrain(Expr::NULL, ty)?;
-        Frame::new(&Context::for_planning().into(), vec![]).eval(&checked, &[])
-    };
-    ty.domain().is_some() && check().is_err()
 }
 
 /// A value that has its domain already may be an outer join's NULL, and is not checked again.

@@ -364,6 +364,7 @@ over a function that writes, and a binary array whose lower bound is not 1, unle
 - [Retransmissions deposed healthy nodes](retransmissions-depose-healthy-nodes.md)
 - [Light loss everywhere kept a slow disk](light-loss-everywhere-keeps-a-slow-disk.md)
 - [A machine that lost only what it received was kept](a-machine-that-loses-what-it-receives-is-kept.md)
+- [A rebuild that fills the network deposes healthy nodes](a-rebuild-that-fills-the-network-deposes-nodes.md) (open)
 - [A scenario cut the power before an outcome was durable](a-scenario-cuts-the-power-before-an-outcome-is-durable.md)
 - [A slow node's `NOTIFY` is aborted with no failover](a-slow-nodes-notify-is-aborted.md)
 - [Listeners on different nodes heard notifications in different orders](listeners-hear-different-orders.md)

@@ -29,7 +29,19 @@ A new message, since cluster version 3. It goes five times a second on a lossy p
 At first the other paths had only to be clean at that moment, which a quiet one often is by chance. In the replication tests' world, with 3% or 5% lost everywhere at random,
 6 of 240 runs of 30 s then had a needless failover. Without complaints 2 had, and now 1.
 
+## Review
+
+Somebody who did not write the fix looked for needless failovers, in the replication tests' world with 3 to 16 nodes on 2 to 16 machines, and on real processes, also beside 0.2 and through `cluster finalize`.
+Complaints deposed only machines that did lose packets from most of their peers. Of three or four machines, two bad links into one are enough for that.
+
+The known issue's case, `slow-a-machine-loses-what-it-receives.py`, was rightly removed: it passed five times of five with the fix, and showed without it.
+The new test has the same loss and the same 5 s, and asks more: every rank, all replicas gone, and no failover for one bad link. But it is given its counts of segments, as are all tests of this rule,
+and the simulators count none. Only `tests/faults/run slow-machine --acts lossy-in` takes them from TCP, and it judges waits, not failovers.
+
 ## What is left
 
 Nobody complains until `cluster finalize`, nor while all lose over 2%. `tests/known-issues/cases/slow-failures-that-are-met-late.py` shows the first.
 A cluster that sends nothing but heartbeats has few packets to count, and took up to 7 s in that world.
+In a large, quiet cluster the machine is kept. It probes others for RTTs, too briefly for them to complain, and they then outnumber its partners. The same case shows that among 16 machines.
+
+If two of three machines lose what they receive, the third finds all its paths lossy and is the one that is failed over, as it was before this fix.

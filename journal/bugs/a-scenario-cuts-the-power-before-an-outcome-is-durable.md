@@ -21,6 +21,17 @@ Before the cut, the scenario commits once more in that partition, which makes al
 `the_only_witness_is_not_left_with_a_branch_in_doubt` runs the seed, which still cuts the same three machines. The 10,000 seeds from 5580000000 pass.
 The mutants `onlookers`, `roll-call`, `new-logs-forget`, `put-back-forgets` and `replicas-witness` are caught by the same seeds as before.
 
+## Review
+
+Somebody who did not write the change checked it: **the old scenario was wrong, and the new one is as strict.**
+
+Without the added commit the seed still sticks. Its trace shows the outcome reach the system partition's primary at 0.241 s, and three machines lose power at 0.245 s, the coordinator's replicas among them.
+No answer is wrong and nothing is lost. The client waits for a lock of that transaction, and [the promises](../../docs/promises.md) let data be unavailable until several stopped machines return.
+A real cluster can do the same, and then every partition that needs that lock waits too, though its own replicas are up.
+
+The added commit comes after the disks are copied, so it might have let the third node see by itself that they are old. It does not: with the other branches of the scenario skipped,
+of the 10,000 seeds from 5500000000, 339 catch the mutant `onlookers` with it and 340 without, and 132 and 135 catch `roll-call`. About a sixth of those seeds differ, since the commit draws random numbers.
+
 ## Cost
 
 None.

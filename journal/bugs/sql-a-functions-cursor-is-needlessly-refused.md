@@ -25,5 +25,7 @@ A sorted `UNION ALL` of sorted locking queries was refused after a write, too. I
 Functions under a definer's cursor run on the coordinator. Two differences are silent again, since they alter few answers and a refusal fails them all:
 conditions keep the function's zone, and `information_schema` shows what the owner may see, which `pg_catalog` shows to anyone.
 
+A definer's cursor over `pg_sequences` is refused even if it selects only names, which PostgreSQL gives: the view asks for the role's rights, for `last_value`. `pg_class` has the names too.
+
 A fetch is still refused where PostgreSQL had sorted the rows before the role or the zone changed. It sorts at the first fetch, so that takes a fetch or a `MOVE` before the change,
 and a query that shows the role or the zone. A definer's cursor with `ORDER BY` is not refused for that alone. To allow the rest would give wrong rows wherever PostgreSQL has the order from an index.

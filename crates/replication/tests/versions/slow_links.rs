@@ -299,6 +299,44 @@ fn a_machine_that_loses_what_it_receives_is_done_without_before_an_upgrade_is_fi
     assert!(kept == 0, "known issue: the lossy machine has {kept} replicas after 5 s");
 }
 
+/// Counts only the packets that do go. For 10 s, every sixth to a primary is resent. Returns whether it stays.
+fn is_kept_among_quiet(machines: usize) -> bool {
+    let mut cluster = Cluster::of(&vec![3; machines]);
+    let [lossy, backup] = cluster.primary_and_backup();
+    let lossy = cluster.processes[lossy].node.me().node;
+    let mut totals = BTreeMap::<_, u32>::new();
+    for round in 0..65 {
+        let mut counts = BTreeMap::<_, (u32, u32)>::new();
+        for _ in 0..40 {
+            for (from, packet) in cluster.take_turns() {
+                let path = (from.node, packet.to);
+                let (total, count) =
+                    (totals.entry(path).or_default(), counts.entry(path).or_default());
+                *total += 1;
+                let resent =
+                    u32::from(round >= 15 && packet.to == lossy && total.is_multiple_of(6));
+                *count = (count.0 + 1 + resent, count.1 + resent);
+                cluster.deliver(from, &packet);
+            }
+        }
+        for ((from, to), (sent, resent)) in counts {
+            let sender = cluster.processes.iter_mut().find(|it| it.node.me().node == from);
+            sender.unwrap().node.on_segments(to, sent, resent);
+        }
+    }
+    cluster.processes[backup].node.placements()[PARTITION.index()].primary == lossy
+}
+
+#[test]
+#[ignore = "a known issue: see slow-failures-that-are-met-late.py"]
+fn a_machine_that_loses_what_it_receives_is_done_without_in_a_large_quiet_cluster() {
+    assert!(!is_kept_among_quiet(4));
+    assert!(
+        !is_kept_among_quiet(16),
+        "known issue: one lossy machine of 16 is a primary after 10 s"
+    );
+}
+
 #[test]
 #[ignore = "a known issue: see slow-failures-that-are-met-late.py"]
 fn a_needless_failover_and_one_failure_leave_a_partition_serving() {

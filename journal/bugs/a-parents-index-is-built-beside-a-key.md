@@ -14,3 +14,8 @@ Both use `Editor::can_stand_for`. A restore still links only what its backup say
 
 ## Cost
 As in PostgreSQL, the partition's constraint then depends on the parent's index: it cannot be dropped alone, and `DROP INDEX` needs `CASCADE`, which drops it too.
+
+## What the fix broke
+- A key that is declared in `CREATE TABLE … PARTITION OF` was adopted too, so a `DROP INDEX` that works in PostgreSQL got `2BP01`. `pg_constraint` also showed an adopted key as inherited, from a constraint that does not exist. `adopted_keys.slt` has both.
+- Before `cluster finalize`, a `DROP INDEX` through a node of 0.2 dropped the adopted key silently, and duplicates were admitted. So until then the index is still built beside the key.
+  `a_partitions_key_is_not_adopted_until_the_upgrade_is_finalized`, in `upgrade`, has that.

@@ -808,3 +808,24 @@ fn finalizing_copies_a_foreign_key_to_a_table_whose_triggers_are_disabled() {
     assert_eq!(answer(&cluster, "INSERT INTO rides VALUES (7, 2)"), "23503");
     assert_eq!(answer(&cluster, "DELETE FROM riders RETURNING id"), "1");
 }
+
+/// That release would drop the key with the index.
+#[test]
+#[ignore = "run by make test-upgrade"]
+fn a_partitions_key_is_not_adopted_until_the_upgrade_is_finalized() {
+    let old = &PathBuf::from(std::env::var_os("PREVIOUS_RELEASE").expect("the path of its binary"));
+    let cluster = Cluster::start_by(old, 1, &["--partitions", "4"]);
+    let setup = "CREATE TABLE rides (id int NOT NULL) PARTITION BY LIST (id);
+        CREATE TABLE rest PARTITION OF rides (PRIMARY KEY (id)) DEFAULT; INSERT INTO rides VALUES (1)";
+    cluster.connect(0).batch_execute(setup).unwrap();
+    let new = Path::new(harness::PROGRAM);
+    for (program, sql) in
+        [(new, "CREATE UNIQUE INDEX once ON rides (id)"), (old, "DROP INDEX once")]
+    {
+        cluster.kill(0);
+        restart(&cluster, 0, program);
+        cluster.connect(0).batch_execute(sql).unwrap();
+    }
+    let error = cluster.connect(0).batch_execute("INSERT INTO rides VALUES (1)").unwrap_err();
+    assert_eq!(error.code(), Some(&SqlState::UNIQUE_VIOLATION));
+}

@@ -7,6 +7,7 @@ use pg_raw_parse::Node;
 use pg_raw_parse::nodes::AlterTableCmd;
 use pg_raw_parse::raw::ConstrType::{CONSTR_CHECK, CONSTR_FOREIGN};
 use pg_raw_parse::raw::{AlterTableType as Command, TableLikeOption as Including};
+use shardline_transaction::replication::ClusterVersion;
 use shardline_value::Result;
 
 use super::Editor;
@@ -279,10 +280,9 @@ impl Editor<'_> {
         for index in parent.all_indexes().filter(|index| is_wanted(index.id)) {
             let is_free =
                 |own: &&Index| self.schema.inherited.get(&own.id).is_none_or(|it| *it == index.id);
-            // A backup says itself whether a constraint's index stands for a unique one.
-            let fits = |own: &Index| match self.run.is_restoring() {
-                true => self.are_alike((&parent, index), (&child, own)),
-                false => self.can_stand_for((&parent, index), (&child, own)),
+            let fits = |own: &Index| match self.may_adopt_key(own.id) {
+                true => self.can_stand_for((&parent, index), (&child, own)),
+                false => self.are_alike((&parent, index), (&child, own)),
             };
             let own = child
                 .all_indexes()
@@ -420,6 +420,15 @@ impl Editor<'_> {
             )
         };
         one.1.is_valid && other.1.is_valid && outline(one) == outline(other)
+    }
+
+    /// Whether a partition's constraint may be taken for a unique index of its parent without being asked.
+    /// Not one that is made with its partition, as in PostgreSQL. A backup says itself which are, and
+    /// the previous release would drop such a constraint with that index, silently.
+    fn may_adopt_key(&self, own: Oid) -> bool {
+        !self.run.database().schema.is_newer(own)
+            && !self.run.is_restoring()
+            && self.run.txn.cluster_version() >= ClusterVersion::RELEASE_0_3
     }
 
     /// A constraint's index can stand for a unique one.

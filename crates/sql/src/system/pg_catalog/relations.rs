@@ -271,7 +271,10 @@ fn constraint(schema: &Schema, table: &Table, constraint: Constraint) -> Record 
         confupdtype: " ", confdeltype: " ", confmatchtype: " ",
         connoinherit: !matches!(constraint, Constraint::Check(_)),
     };
-    if let Some(&original) = schema.inherited.get(&constraint.id()) {
+    // A key that stands for a mere index is the partition's own.
+    let mut above = schema.ancestry(table).skip(1).take(1).flat_map(|it| it.constraints());
+    let is_constraint = |&&id: &&Oid| above.any(|it| it.0 == id);
+    if let Some(&original) = schema.inherited.get(&constraint.id()).filter(is_constraint) {
         let parent = if matches!(constraint, Constraint::Check(_)) { Oid(0) } else { original };
         row.extend(record! { conislocal: false, coninhcount: 1, conparentid: parent });
     }

@@ -21,4 +21,9 @@ That was left to its commit, or a long `UPDATE` in a migration would be run agai
 Now each of its steps ends by repeating its catalog reads under the node's current schema, if that is newer. Only if they differ is the step run again, which fails the block as its next step would have.
 `a_block_that_has_written_and_missed_a_table_does_not_read_what_was_written_with_it` fails without that.
 
-It costs a round trip only while a change is in doubt, or on a node that has no primary. That schema comes from a primary on the block's node, so one that has been deposed unawares can still leave the check to the commit.
+## On a deposed node
+That schema came from a primary on the block's node, unconfirmed. A node that was paused, failed over, and then heard only the rows' primary took its old schema for the latest, and showed the new row.
+Now the schema is confirmed with a backup before a step shows anything.
+`a_deposed_node_shows_a_block_no_row_that_came_with_a_table_that_it_missed`, in `engine`, fails without that.
+
+It costs such a block one more round trip for each step, which may wait for the failover of a partition that the block does not use. A `COMMIT` and a [bare write](../pipelined-writes.md), whose answer rests on the commit anyway, pay that only while a change is in doubt, or on a node that has no primary.

@@ -353,7 +353,10 @@ impl Run {
         if !is_whole {
             self.note_relied_on(commits);
             if self.leaves_catalog_reads_to_commit() {
-                is_outdated = match Box::pin(self.has_outlasted_catalog_reads()).await {
+                // A bare write stays pipelined, and so is no proof that there has been no failover.
+                let is_silent = reply.outcomes.is_empty() && reply.error.is_none();
+                let shows = !is_silent && !reply.only_acknowledges();
+                is_outdated = match Box::pin(self.has_outlasted_catalog_reads(shows)).await {
                     Err(Stop::Abort(abort)) => return Err(abort.into()),
                     known => known.unwrap_or(true),
                 };

@@ -162,9 +162,10 @@ impl Run {
 
     /// For a step that leaves its catalog reads to a commit, which may never come. Whether a change
     /// during it has outdated them, so that it must not show what it has read since.
-    pub(super) async fn has_outlasted_catalog_reads(&self) -> Flow<bool> {
+    pub(super) async fn has_outlasted_catalog_reads(&self, shows: bool) -> Flow<bool> {
         let reads = self.with_uses(|uses| uses.catalogs.clone());
         let latest = match self.engine.sessions() {
+            Some(sessions) if shows => sessions.confirmed_catalog().await?,
             Some(sessions) => sessions.current_catalog().await?,
             None => self.txn.latest_catalog(),
         };

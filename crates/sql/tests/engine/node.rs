@@ -20,9 +20,13 @@ const TURNS_A_ROUND_TRIP: u32 = 130;
 pub struct TestNode {
     pub engine: SqlEngine,
     pub node: Node,
-    peers: Vec<Node>,
+    pub peers: Vec<Node>,
     /// Packets on their way, each with when it arrives and who sent it.
     network: RefCell<VecDeque<(Time, Peer, Packet)>>,
+    /// Whether `node` takes no turns, and the only peer that it hears. Other packets wait in `held`.
+    pub is_paused: Cell<bool>,
+    pub hears_only: Cell<Option<Peer>>,
+    held: RefCell<Vec<(Time, Peer, Packet)>>,
     pub now: Cell<Time>,
     pub round_trip: Duration,
     scripts: Cell<u64>,
@@ -61,8 +65,19 @@ impl TestNode {
         let engine = SqlEngine::new();
         let node = new_node(1, engine.clone(), split);
         let peers = (0..peers).map(|it| new_node(2 + it, SqlEngine::new(), split)).collect();
-        let (network, now, scripts) = Default::default();
-        let test = TestNode { engine, node, peers, network, now, round_trip, scripts };
+        let (network, is_paused, hears_only, held, now, scripts) = Default::default();
+        let test = TestNode {
+            engine,
+            node,
+            peers,
+            network,
+            is_paused,
+            hears_only,
+            held,
+            now,
+            round_trip,
+            scripts,
+        };
         for (one, other) in
             test.nodes().flat_map(|one| test.peers.iter().map(move |other| (one, other)))
         {
@@ -91,11 +106,20 @@ impl TestNode {
         let (now, mut network) =
             (self.now.get() + self.round_trip / TURNS_A_ROUND_TRIP, self.network.borrow_mut());
         self.now.set(now);
+        let hears =
+            |from| !self.is_paused.get() && self.hears_only.get().is_none_or(|it| it == from);
+        let mut held = self.held.borrow_mut();
+        let released = Vec::from_iter(held.extract_if(.., |(_, from, _)| hears(*from)));
+        released.into_iter().rev().for_each(|it| network.push_front(it));
         while let Some((_, from, packet)) = network.pop_front_if(|(arrival, ..)| *arrival <= now) {
+            if !hears(from) && packet.to == self.node.hello().peer().node {
+                held.push((now, from, packet));
+                continue;
+            }
             let receiver = self.nodes().find(|node| node.hello().peer().node == packet.to);
             receiver.unwrap().receive(now, from, &packet.bytes).unwrap();
         }
-        for node in self.nodes() {
+        for node in self.nodes().skip(self.is_paused.get().into()) {
             node.turn(now);
             while let Some(write) = node.poll_write() {
                 node.synced(now, write.number);

@@ -3,6 +3,8 @@
 use std::pin::pin;
 
 use futures::future::{join, join_all, select};
+use shardline_sql::Sessions;
+use shardline_transaction::{Failure, Node};
 
 use crate::catalog_changes::{A_WHILE, ask, open, shop};
 use crate::clients::{Clients, submit};
@@ -766,4 +768,56 @@ fn a_commit_that_holds_the_catalog_fails_only_for_a_change_of_what_it_has_used()
         assert_eq!(node.wait(block.commit()).is_ok(), commits, "{change}");
         assert_eq!(reply(node.wait(later)).error, None);
     }
+}
+
+#[test]
+fn a_deposed_node_shows_a_block_no_row_that_came_with_a_table_that_it_missed() {
+    let mut outlasted = 0;
+    for far in 1..4 {
+        let node = TestNode::with_peers(4, 7);
+        let client = node.node.client();
+        let _sessions = Sessions::start(&node.engine, client.clone(), drop);
+        ask(&node, "CREATE TABLE v (id int PRIMARY KEY, n int)");
+        ask(&node, "INSERT INTO v SELECT generate_series(1, 99), 0");
+        let id = |end| {
+            ask(&node, &format!("SELECT {end}(id) FROM v WHERE shardline_share(id, 4) = {far}"))
+        };
+        let (row, other) = (id("min"), id("max"));
+        let leader_of = |partition: u32| {
+            let leads =
+                |it: &&Node| it.client().led_partitions().iter().any(|it| it.0 == partition);
+            node.peers.iter().find(leads)
+        };
+        let own = client.led_partitions()[0].0;
+        let mut block = open(&node, &format!("UPDATE v SET n = 5 WHERE id = {other}"));
+        node.wait(node.step(&mut block, "SELECT FROM pg_class WHERE relname = 't'"));
+        let read = format!(
+            "SELECT FROM v WHERE id = {other}; SELECT pg_sleep(0.1); SELECT n FROM v WHERE id = {row}"
+        );
+        let mut read = pin!(block.step(node.script(&read).unwrap().encode()));
+        assert!(node.wait_at_most(A_WHILE / 6, read.as_mut()).is_none());
+
+        node.is_paused.set(true);
+        while leader_of(own).is_none() {
+            node.idle(A_WHILE / 6);
+        }
+        let mut change = leader_of(own).unwrap().client().begin(None);
+        let text = format!("UPDATE v SET n = 1 WHERE id = {row}; CREATE TABLE t (x int)");
+        assert_eq!(node.wait(node.step(&mut change, &text)).error, None);
+        node.wait(change.commit()).unwrap();
+
+        node.hears_only.set(Some(leader_of(far).unwrap().hello().peer()));
+        node.is_paused.set(false);
+        let early = node.wait_at_most(5 * A_WHILE, read.as_mut());
+        node.hears_only.set(None);
+        // The rows' primary may have given the block up, as it found the node silent.
+        match early.unwrap_or_else(|| node.wait(read)) {
+            Err(Failure::Aborted(_)) => {}
+            ended => {
+                assert_eq!(reply(ended).error.expect("it fails").code.as_str(), "40001");
+                outlasted += 1;
+            }
+        }
+    }
+    assert!(outlasted > 0);
 }

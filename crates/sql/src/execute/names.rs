@@ -75,8 +75,13 @@ pub(super) fn bearers_in(schema: &Schema, message: &str, text: Option<&str>) -> 
     let Schema { tables, views, routines, triggers, types, access, .. } = schema;
     schema.relations().for_each(|(id, namespace, name)| add(id, Some(namespace), name));
     routines.values().for_each(|it| add(it.id, Some(it.namespace), &it.name));
-    // What is said of one relation's column does not depend on those of others.
-    let is_of_one = message.starts_with("column \"") && message.contains("\" of relation \"");
+    // What is said of one relation's column does not depend on those of others. But one that has
+    // been rolled back may have had its columns from any.
+    let owner = message.strip_prefix("column \"").and_then(|it| it.split_once("\" of relation \""));
+    let is_of_one = owner.is_some_and(|(_, rest)| {
+        let is_named = |name| rest.strip_prefix(name).is_some_and(|it: &str| it.starts_with('"'));
+        schema.relations().any(|(_, namespace, name)| is_named(name) && is_near(namespace))
+    });
     let is_meant = |relation: &str| !is_of_one || has_word(message, relation);
     for table in tables.values().filter(|it| is_meant(&it.name)) {
         let columns = table.visible_columns().map(|(_, it)| (table.id, &it.name[..]));

@@ -588,6 +588,13 @@ fn a_column_that_a_table_has_or_lacks_is_no_read_of_its_namesakes_in_others() {
 }
 
 #[test]
+fn a_column_of_a_table_that_was_rolled_back_is_a_read_of_where_it_came_from() {
+    let copy = "CREATE TABLE p (LIKE t)";
+    assert!(!outlasts_undone(&format!("{copy}; ALTER TABLE p ADD x int"), "ALTER TABLE t DROP x"));
+    assert!(!outlasts_undone(&format!("{copy}; ALTER TABLE p DROP y"), "ALTER TABLE t ADD y int"));
+}
+
+#[test]
 fn a_value_that_a_table_has_refused_is_a_read_of_that_table() {
     let setup = "CREATE TYPE e AS ENUM ('a'); CREATE DOMAIN d AS int CHECK (VALUE > 0);
         CREATE TABLE t (id int PRIMARY KEY, x int NOT NULL DEFAULT 1, v varchar(1), e e, d d,

@@ -329,7 +329,9 @@ over a function that writes, and a binary array whose lower bound is not 1, unle
 - [Partly open: a cursor does not follow `SET ROLE`](sql-a-cursor-does-not-follow-set-role.md)
 - [Ordinary cursors that functions return were refused](sql-a-functions-cursor-is-needlessly-refused.md)
 - [A function's cursor kept its owner's rights in dynamic SQL, and cursors an old time zone](sql-a-functions-cursor-keeps-its-owners-view.md)
+- [What was done for a function's cursor failed statements that had worked](sql-work-for-cursors-fails-other-statements.md)
 - [A cursor missed changes to its tables](sql-a-cursor-misses-changes-to-its-tables.md)
+- [A cursor over a batch that `WITH` locks returned changed rows](sql-a-batch-locked-in-with-is-not-rechecked.md)
 - [Open: a `setval` that is rolled back, and some locking cursors](sql-two-differences-left.md)
 - [A record's field had no domain](sql-a-records-field-has-no-domain.md)
 - [An outer condition spared calls that PostgreSQL makes](sql-an-outer-condition-spares-calls.md)

@@ -119,7 +119,7 @@ impl Connection<'_> {
             return Err(cannot_run(name).into());
         }
         cursor.check_settings(&self.settings.current)?;
-        cursor.start()?;
+        cursor.start(count)?;
         let lacking = cursor.lacks(to, count);
         let Some(suspended) = cursor.unfetched.suspended.take_if(|_| lacking > 0) else {
             return Ok(());

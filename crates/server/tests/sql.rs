@@ -408,7 +408,9 @@ fn a_changed_row_that_a_subquery_locks_is_refused() {
         (format!("SELECT id, row_number() OVER () FROM {locked} s"), "MOVE c;"),
         (format!("WITH w AS {locked} TABLE w UNION ALL TABLE w"), "MOVE c;"),
         (format!("SELECT * FROM (SELECT id, row_number() OVER () FROM {locked} s) w"), "MOVE c;"),
+        ("WITH w AS (TABLE owed ORDER BY id LIMIT 2 FOR UPDATE) TABLE w".into(), "MOVE c;"),
         (format!("SELECT count(*) FROM {locked} s"), ""),
+        (format!("SELECT count(*) FROM {locked} s"), "MOVE 0 c;"),
         (format!("SELECT DISTINCT id FROM {locked} s"), ""),
         (format!("WITH w AS {locked} TABLE w UNION SELECT 3"), ""),
         (format!("SELECT ARRAY{locked}"), ""),
@@ -420,6 +422,12 @@ fn a_changed_row_that_a_subquery_locks_is_refused() {
         assert_eq!(error.code().unwrap().code(), "0A000", "{query}");
         client.batch_execute("ROLLBACK").unwrap();
     }
+    let script = format!(
+        "BEGIN; DECLARE held CURSOR WITH HOLD FOR SELECT count(*) FROM {locked} s;
+        UPDATE owed SET id = id; COMMIT"
+    );
+    client.batch_execute(&script).unwrap();
+    assert_eq!(client.batch_execute("FETCH held").unwrap_err().code().unwrap().code(), "0A000");
     // A queue's reader adds rows, and deletes those that it has fetched.
     let script = format!(
         "BEGIN; DECLARE c CURSOR FOR SELECT id FROM owed WHERE id IN {locked} ORDER BY id;

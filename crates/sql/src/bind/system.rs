@@ -178,19 +178,11 @@ impl Binder<'_> {
     /// Whether a value may have a `timestamptz` at any depth.
     fn has_moments(&self, ty: Type) -> bool {
         shardline_fiber::step(1);
-        let ty = ty.base().element().unwrap_or(ty).base();
-        let is_moment = |it: Type| {
-            let it = it.base().element().unwrap_or(it).base();
-            it.subtype().unwrap_or(it) == Type::TIMESTAMPTZ
-        };
+        let ty = ty.without_domain().element().unwrap_or(ty.without_domain());
         match self.row_type(ty) {
-            _ if is_moment(ty) => true,
             Ok(Some(fields)) => fields.iter().any(|it| self.has_moments(it.ty)),
-            // It could be any of the statement's rows.
-            _ => {
-                ty.is_row()
-                    && self.row_types.values().any(|it| it.iter().any(|it| is_moment(it.ty)))
-            }
+            // Not by the rows that have been bound so far: equal expressions must bind alike.
+            _ => ty.is_row() || ty.base().subtype().unwrap_or(ty.base()) == Type::TIMESTAMPTZ,
         }
     }
 

@@ -203,16 +203,18 @@ impl Binder<'_> {
             ),
         };
         rows = renamed(table, rows)?;
-        let may_move = rows.plan.is_repeatable()
+        let mut may_move = rows.plan.is_repeatable()
             && rows.plan.size() <= LARGEST_COPIED
             && table.ctematerialized != CTEMaterialize::CTEMaterializeAlways;
         let is_copied = may_move && !breaks_ties(&rows.plan);
         let query = (!is_copied).then(|| {
             let slot = self.slots.take();
             let width = rows.plan.width;
-            if !may_move {
+            if !may_move || self.marked_queries.is_some() {
                 self.mark_common_table(slot, &mut rows.plan);
             }
+            // Its marks are found through its readers.
+            may_move &= rows.plan.width == width;
             let mut reader = Plan::leaf(Operator::CommonTable(slot), rows.plan.width);
             if reader.width > width {
                 reader = reader.project((0..width).map(Expr::Column).collect());

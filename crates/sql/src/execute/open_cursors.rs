@@ -50,6 +50,11 @@ impl CursorTables {
         self.unchecked.clear();
         Ok(())
     }
+
+    /// Comes at the commit of a held cursor, which then needs no table.
+    pub(crate) fn release(&mut self) {
+        *self = CursorTables { is_outdated: self.is_outdated, ..Default::default() };
+    }
 }
 
 impl Run {

@@ -7,7 +7,7 @@ use std::mem::replace;
 use std::rc::Rc;
 
 use rustc_hash::FxHashSet;
-use shardline_value::{Result, Type, Value};
+use shardline_value::{Result, SqlError, SqlState, Type, Value};
 
 use super::{Buffer, Flow, Frame, Run, Sink, Stop, Unfetched};
 use crate::access::Need;
@@ -136,6 +136,13 @@ fn with_literals_read(frame: &Frame, plan: &Plan) -> Plan {
         }
     });
     plan
+}
+
+/// Whether it comes of the circumstances, and not of the query.
+fn is_interruption(error: &SqlError) -> bool {
+    ["08", "40", "53", "57", "58", "XX"].contains(&&error.code.as_str()[..2])
+        || error.code == SqlState::LOCK_NOT_AVAILABLE
+        || error.is_ours()
 }
 
 fn is_literal(expr: &Expr) -> bool {
@@ -267,7 +274,8 @@ impl Run {
         footprint.add_plan(&self.database(), plan);
         let zone = self.zone_of_caller().filter(|_| footprint.reads_zone);
         let is_asked = self.opening.borrow().as_ref().is_some_and(|it| it.asks_viewer);
-        if zone.is_none() && !(is_asked && self.opening_viewer() != own) {
+        // Its plan does not show that dynamic SQL draws numbers.
+        if drawn.has_effects || zone.is_none() && !(is_asked && self.opening_viewer() != own) {
             return Ok(Unfetched { drawn, presumed: self.presumed_by(plan), ..Default::default() });
         }
         let first = Unfetched { drawn, presumed: self.presumed(plan, true), ..Default::default() };
@@ -284,11 +292,7 @@ impl Run {
         self.notices.borrow_mut().truncate(notices);
         let drawn = match outcome {
             // The caller may never fetch. If it does, it is refused.
-            Err(Stop::Error(error))
-                if ["21", "22", "42", "P0"].contains(&&error.code.as_str()[..2]) =>
-            {
-                return Ok(first);
-            }
+            Err(Stop::Error(error)) if !is_interruption(&error) => return Ok(first),
             outcome => outcome?,
         };
         let second =

@@ -369,7 +369,7 @@ impl Run {
             {
                 presumed.check_within(self)?;
             }
-            cursor.start()?;
+            cursor.start(count)?;
             let lacking = cursor.lacks(to, count);
             let Some(rest) = cursor.unfetched.suspended.clone().filter(|_| lacking > 0) else {
                 return Ok(());

@@ -103,9 +103,9 @@ impl Cursor {
         self.unfetched = Unfetched { tables: take(&mut self.unfetched.tables), ..unfetched };
     }
 
-    /// Comes before each move.
-    pub fn start(&mut self) -> Result<()> {
-        self.unfetched.tables.start()
+    /// Comes before each move. One of no rows, as to learn the columns, starts nothing.
+    pub fn start(&mut self, count: i64) -> Result<()> {
+        if count == 0 { Ok(()) } else { self.unfetched.tables.start() }
     }
 
     /// One without rows might have had some under another role, so its first fetch counts.
@@ -233,7 +233,7 @@ impl Cursors {
             cursor.unfetched.drawn.catch_up(usize::MAX, sequences);
             cursor.unfetched.drawn.stop_watching();
             cursor.unfetched.presumed = None;
-            cursor.unfetched.tables = Default::default();
+            cursor.unfetched.tables.release();
         }
         self.committed = self.opened;
     }

@@ -16,4 +16,4 @@ If a database has another name after its turn, or was dropped and could not be s
 `a_backup_has_an_owner_that_was_made_while_it_ran` and `a_backup_starts_again_if_a_database_goes_while_it_runs` in `server/tests/backup/restorable.rs`. Both fail without the fix.
 
 ## Cost
-Two queries for each database. Every database's manifest but the first now fills in `roles`, which a restore does not need. A backup still fails if a database goes during each of its five tries.
+Two queries for each database. Every database's manifest but the first now fills in `roles`, which a restore does not need. A database that went during each try [still stopped it](passing-databases-stop-every-backup.md).

@@ -103,7 +103,13 @@ impl Stage {
             }
         }
         if self.run(&local, &statements).is_err() {
-            let failed = statements.into_iter().filter(|sql| !passes(flaws, &local, sql));
+            // A comment may be on a database that has come or gone during the backup.
+            let failed = statements.into_iter().filter(|sql| {
+                match sql.starts_with("COMMENT ON DATABASE ") {
+                    true => self.run(&local, &[sql]).is_err(),
+                    false => !passes(flaws, &local, sql),
+                }
+            });
             let failed = BTreeSet::from_iter(failed.map(String::from));
             manifest.before.retain(|sql| !failed.contains(sql));
             self.check_owners(&settings, &manifest.before)?;

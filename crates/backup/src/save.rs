@@ -37,14 +37,19 @@ impl std::fmt::Display for Gone {
 }
 
 pub async fn save(cluster: &Cluster, dir: &Path, only: Option<String>) -> Result<Manifest> {
-    let mut attempt = 0;
+    let (mut attempt, mut may_start_again) = (0, true);
     loop {
         attempt += 1;
         let connection = cluster.connect(attempt - 1).await?;
-        let saving = try_to_save(cluster, &connection, dir, Draft::create(dir)?, only.clone());
+        let (draft, is_strict) = (Draft::create(dir)?, may_start_again && attempt < TRIES);
+        let saving = try_to_save(cluster, &connection, dir, draft, only.clone(), is_strict);
         let failure = match cluster.while_alive(connection.address(), saving).await {
             Ok(Ok(manifest)) => return Ok(manifest),
-            Ok(Err(error)) if error.is::<Gone>() => Ok(Failure::Transient(error.to_string())),
+            Ok(Err(error)) if error.is::<Gone>() => {
+                // Only once, since some role may make and drop databases all the time.
+                may_start_again = false;
+                Ok(Failure::Transient(error.to_string()))
+            }
             Ok(Err(error)) => error.downcast::<tokio_postgres::Error>().map(Failure::from),
             Err(lost) => Ok(lost),
         };
@@ -64,6 +69,7 @@ async fn try_to_save(
     dir: &Path,
     mut draft: Draft,
     only: Option<String>,
+    is_strict: bool,
 ) -> Result<Manifest> {
     // It holds no locks, and may have to wait for a slow disk.
     connection.batch_execute("SET idle_in_transaction_session_timeout = 0").await?;
@@ -118,23 +124,58 @@ async fn try_to_save(
     // What was read is final only once the transaction has committed.
     connection.batch_execute("COMMIT").await?;
     // No transaction spans two databases, so each may be saved as of its own instant.
-    for (index, name) in manifest.databases.iter().enumerate() {
-        let saved =
-            Box::pin(save(&cluster.with_database(name), &database_dir(dir, index), None)).await;
-        // After a rename, what was saved may be another database that has taken the name.
-        let id = listed.iter().find(|it| it.1 == name).map(|it| it.0);
-        let now = databases(connection).await?;
-        if id.and_then(|id| now.get(id)).map_or(saved.is_err(), |it| it != name) {
-            bail!(Gone(name.clone()));
-        }
+    for name in std::mem::take(&mut manifest.databases) {
+        let id = listed.iter().find(|it| *it.1 == name).map(|it| *it.0);
+        let dir = database_dir(dir, manifest.databases.len());
+        let Some(saved) = save_other(cluster, connection, &dir, id, &name, is_strict).await? else {
+            let now = databases(connection).await?;
+            match id.is_some_and(|id| now.contains_key(&id)) {
+                true => manifest.unread.push(format!("The database {name} kept being renamed.")),
+                false => eprintln!("The database {name} has been dropped, and is left out."),
+            }
+            // Earlier statements name it, and the last must stay the superuser's.
+            let drop = format!("DROP DATABASE \"{}\"", name.replace('"', "\"\""));
+            manifest.after.insert(manifest.after.len() - 1, drop);
+            continue;
+        };
+        manifest.databases.push(name);
         // A role that is newer than the first instant may own something at this one.
-        for role in saved?.roles.into_iter().filter(|role| roles.insert(role.clone())) {
+        for role in saved.roles.into_iter().filter(|role| roles.insert(role.clone())) {
             eprintln!("The role {role} is newer than the backup, which has only its name.");
             manifest.before.push(format!("CREATE ROLE {role}"));
         }
     }
     draft.finish(&manifest).context("could not finish the backup")?;
     Ok(manifest)
+}
+
+/// Saves a listed database. If it has gone from its name, a strict try fails, and any other follows
+/// it. `None` if it has been dropped, or cannot be caught.
+async fn save_other(
+    cluster: &Cluster,
+    connection: &Connection,
+    dir: &Path,
+    id: Option<i64>,
+    listed_as: &str,
+    is_strict: bool,
+) -> Result<Option<Manifest>> {
+    let mut name = listed_as.to_owned();
+    for _ in 0..TRIES {
+        let saved = Box::pin(save(&cluster.with_database(&name), dir, None)).await;
+        // After a rename, what was saved may be another database that has taken the name.
+        let mut all = databases(connection).await?;
+        let now = id.and_then(|id| all.remove(&id));
+        if now.as_ref().map_or(saved.is_ok(), |it| *it == name) {
+            return saved.map(Some);
+        } else if is_strict {
+            bail!(Gone(name));
+        } else if dir.exists() {
+            std::fs::remove_dir_all(dir)?;
+        }
+        let Some(now) = now else { break };
+        name = now;
+    }
+    Ok(None)
 }
 
 /// Their names, by OID.

@@ -311,8 +311,13 @@ fn a_node_that_is_full_can_be_backed_up() {
 
 /// Runs `sql` in a database just before the first login to the database `shop`.
 fn meddling_proxy(cluster: &Cluster, database: &str, sql: &'static str) -> String {
+    proxy_that_meddles(cluster, database, vec![sql.into()])
+}
+
+/// Runs one of `changes` before each login to a database whose name begins with `shop`.
+fn proxy_that_meddles(cluster: &Cluster, database: &str, changes: Vec<String>) -> String {
     let (listener, server) = (TcpListener::bind("127.0.0.1:0").unwrap(), cluster.sql_address(0));
-    let meddler = Arc::new(Mutex::new(Some(connect(cluster, database))));
+    let meddler = Arc::new(Mutex::new((connect(cluster, database), changes.into_iter())));
     let address = listener.local_addr().unwrap();
     std::thread::spawn(move || {
         for client in listener.incoming().map(Result::unwrap) {
@@ -322,10 +327,11 @@ fn meddling_proxy(cluster: &Cluster, database: &str, sql: &'static str) -> Strin
                 let (meddler, mut bytes) = (meddler.clone(), vec![0; 1 << 16]);
                 std::thread::spawn(move || {
                     while let Ok(count @ 1..) = from.read(&mut bytes) {
-                        if String::from_utf8_lossy(&bytes[..count]).contains("database\0shop\0")
-                            && let Some(mut meddler) = meddler.lock().unwrap().take()
+                        if String::from_utf8_lossy(&bytes[..count]).contains("database\0shop")
+                            && let (meddler, changes) = &mut *meddler.lock().unwrap()
+                            && let Some(sql) = changes.next()
                         {
-                            meddler.batch_execute(sql).unwrap();
+                            meddler.batch_execute(&sql).unwrap();
                         }
                         _ = to.write_all(&bytes[..count]);
                     }
@@ -364,6 +370,39 @@ fn a_backup_starts_again_if_a_database_goes_while_it_runs() {
         succeed(&mut restore(&target, &dir));
         let names = "SELECT string_agg(datname, ',' ORDER BY datname) FROM pg_database";
         assert_eq!(ask(&target, names), expected);
+    }
+}
+
+#[test]
+fn databases_that_always_come_and_go_do_not_stop_a_backup() {
+    let drop: fn(u32) -> String = |n| {
+        format!(
+            "DROP DATABASE shop{n}; CREATE DATABASE shop{0}; COMMENT ON DATABASE shop{0} IS 'new'",
+            n + 1
+        )
+    };
+    let rename: fn(u32) -> String = |n| format!("ALTER DATABASE shop{n} RENAME TO shop{}", n + 1);
+    for (change, times, is_whole, expected) in [
+        (drop, 99, true, "postgres,shardline,tills"),
+        (rename, 3, true, "postgres,shardline,shop1,tills"),
+        (rename, 99, false, "postgres,shardline,tills"),
+    ] {
+        let (source, target) = (small(), small());
+        ask(&source, "CREATE DATABASE shop0; CREATE DATABASE tills");
+        ask(&source, "ALTER DATABASE shop0 SET timezone = 'UTC'");
+        harness::ask(&mut connect(&source, "tills"), "CREATE TABLE t AS SELECT 7 n");
+        let proxy = proxy_that_meddles(&source, "postgres", (0..times).map(change).collect());
+        let (mut saving, dir) = (shardline(), source.dir().join("backup"));
+        saving.args(["backup", &proxy, "--to"]).arg(&dir);
+        for command in [&mut saving, &mut restore(&target, &dir)] {
+            match is_whole {
+                true => _ = succeed(command),
+                false => assert!(fail(command).contains("kept being renamed")),
+            }
+        }
+        let names = "SELECT string_agg(datname, ',' ORDER BY datname) FROM pg_database";
+        assert_eq!(ask(&target, names), expected);
+        assert_eq!(harness::ask(&mut connect(&target, "tills"), "TABLE t"), "7");
     }
 }
 

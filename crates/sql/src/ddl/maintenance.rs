@@ -5,6 +5,7 @@
 use pg_raw_parse::Node;
 use pg_raw_parse::nodes::{AlterTableCmd, DefElem};
 use pg_raw_parse::raw::AlterTableType as Command;
+use pg_raw_parse::raw::ReindexObjectType::REINDEX_OBJECT_SCHEMA;
 use shardline_value::Result;
 
 use super::Editor;
@@ -32,11 +33,24 @@ impl Editor<'_> {
         options.into_iter().try_for_each(|option| maintenance_option(tag, option))?;
         for relation in relations {
             let id = self.schema.relation_named(tree::relation_name(Some(relation))?)?;
+            // `VACUUM` and `ANALYZE` only pass over another's table.
+            if matches!(tag, "REINDEX" | "CLUSTER") {
+                self.owned(id)?;
+            }
             let mut named =
                 self.schema.indexes().filter(|(table, it)| [table.id, it.id].contains(&id));
             if tag == "REINDEX" && named.any(|(_, index)| !index.is_valid) {
                 refuse!("REINDEX of an invalid index");
             }
+        }
+        if let Node::ReindexStmt(reindex) = statement
+            && reindex.relation().is_none()
+        {
+            let is_own = |name: &&str| !name.starts_with("pg_") && *name != "information_schema";
+            match reindex.name().filter(is_own).filter(|_| reindex.kind == REINDEX_OBJECT_SCHEMA) {
+                None => self.owned(self.schema.database)?,
+                Some(name) => self.owned(self.schema.namespace_named(name)?)?,
+            };
         }
         Ok(tag)
     }

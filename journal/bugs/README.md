@@ -415,7 +415,10 @@ over a function that writes, and a binary array whose lower bound is not 1, unle
 - [A detached partition stayed unchecked by a table whose triggers are disabled](a-detached-partition-stays-unchecked.md)
 - [A parent's unique index was built again beside a partition's equal key](a-parents-index-is-built-beside-a-key.md)
 - [A renamed publication's changes were skipped, and then expired](a-renamed-publication-is-skipped.md)
-- [Open: expiry stops waiting for a table that has left its publication](expiry-forgets-a-table-that-left-its-publication.md)
+- [Expiry stopped waiting for a table that had left its publication](expiry-forgets-a-table-that-left-its-publication.md)
+- [The feed did not say that a `TRUNCATE` had `CASCADE`](the-feed-omits-truncates-cascade.md)
+- [`REINDEX` and `CLUSTER` were accepted from any role](anyone-may-reindex.md)
+- [Databases that came and went all the time stopped every backup](passing-databases-stop-every-backup.md)
 - [The feed left out an old key that was equal to the new one](the-feed-omits-an-equal-old-key.md)
 - [A dump made a domain's unchecked constraint valid, and could not be restored](a-dump-validates-a-domains-check.md)
 - [Expiry's triggers ignored the stored time zone and search path](expiry-ignores-stored-settings.md)

@@ -18,4 +18,4 @@ A slot that names a missing publication counts for every publication of its data
 `a_stream_follows_its_publication_through_a_rename` and `expiry_waits_for_a_slot_whose_publication_is_renamed_or_misspelt` in `server/tests/feed.rs`. Both fail without the fix.
 
 ## Cost
-A slot that is left behind when its publication is dropped now holds up the expiry of its database's other published tables, and counts towards the refusal of their big transactions, until it is dropped too. It shows in `shardline_feed_lag_seconds`.
+Such a slot holds up the expiry of its database's other published tables, and counts towards the refusal of their big transactions. So does one whose publication was dropped before `cluster finalize`, [but not later](expiry-forgets-a-table-that-left-its-publication.md). It shows in `shardline_feed_lag_seconds`.

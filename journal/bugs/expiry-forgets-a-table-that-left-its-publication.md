@@ -1,14 +1,30 @@
-# Open: expiry stops waiting for a table that has left its publication
+# Expiry stopped waiting for a table that had left its publication
 
-## How it shows
-A row is written to a published table. Before a slot has delivered it, the table is taken out of the publication, or is detached from its published parent. The row then expires without waiting.
-Its change stays in the outbox, so it is lost only if the slot is then lost too. So that cannot happen, let the consumers catch up before you take such a table out.
+## How it showed
+A row was written to a published table. Before a slot had delivered it, the table was taken out of the publication, detached from its parent or moved out of its schema. Or the publication was dropped,
+or the slot was read with another. The row then expired without waiting. Its change stayed in the outbox, so it was gone for good if the slot was lost too.
+
+The other way round, a slot whose publication had been dropped [counted for every other](a-renamed-publication-is-skipped.md). It stopped the expiry of their tables, and their big transactions were refused for its sake.
 
 ## Cause
-`Slot::may_deliver` goes by today's schema, and not by the one at the slot's position.
+`Slot::may_deliver` went by today's schema and the last reader's names. It could not tell a dropped publication from a renamed one.
 
-## What a fix needs
-Each sweep, and each delete that its cascades and triggers make, would have to go through the schema's history since the oldest slot's position, as `has_missed` does. That has not been tried.
+## Fix
+A slot counts for a table that has been in one of its publications at any time since its position.
+- Every change of schema lists, in the catalog, the tables that it takes out of a publication, with a position (`Schema::note_departures`). It lists dropped publications too.
+- A slot keeps its earlier readers' publications until it has passed the start of the last. They hold up expiry, but cannot cost it its place.
+
+The schema's history in the feed would not do: it is trimmed once a slot is lost, which is when the rows matter most.
 
 ## Test
-`tests/known-issues/cases/expiry-forgets-a-table-that-left-its-publication.py`.
+In `server/tests/feed.rs`: `expiry_waits_for_a_table_that_has_left_its_publication`, `expiry_waits_for_a_table_that_has_moved_out_of_its_publication`, `a_trigger_of_expiry_waits_for_a_table_that_has_left_its_publication`,
+`expiry_waits_for_a_slots_earlier_publication_until_it_has_caught_up` and `a_slot_whose_publication_is_dropped_holds_up_only_that_ones_tables`. Each fails without the fix.
+
+## Cost
+A new part of the catalog, from cluster version 3 on; what left before that is not listed. A table's entries go with the table, and a dropped publication's when its name is used again.
+A table waits for its old slots until they are an hour past its leaving. So taking it out does not free it from a stalled slot: drop the slot.
+
+## What is left
+A statement does not know when its block will commit, and writers go on publishing until then. The position allows an hour for that. A row that is written later, while the block is still open, may not wait.
+Having no limit would close that, but then a lost slot would stop the expiry of every table that a publication of its name had ever had.
+The case is `tests/known-issues/cases/expiry-forgets-what-a-long-block-unpublished.py`.

@@ -38,6 +38,8 @@ pub struct Transaction {
     /// In microseconds since 2000.
     pub committed_at: i64,
     pub changes: Vec<Change>,
+    /// Of each `TRUNCATE`: 1 for `CASCADE`, plus 2 for `RESTART IDENTITY`.
+    pub truncate_options: Vec<u8>,
 }
 
 #[derive(Debug)]
@@ -185,7 +187,8 @@ impl Consumer {
                 self.open.changes.push(change);
             }
             b'T' => {
-                take(body, 5)?;
+                take(body, 4)?;
+                self.open.truncate_options.push(body.try_get_u8()?);
                 while body.has_remaining() {
                     self.open.changes.push(self.change_of(body)?);
                 }

@@ -534,6 +534,117 @@ fn expiry_waits_for_a_slot_whose_publication_is_renamed_or_misspelt() {
     }
 }
 
+/// An expired row of `t`, or its child in `c`, is in the publication `p` until `change`.
+fn expiry_waits_after(published: &str, change: &str) {
+    let cluster = Cluster::start_with(1, &["--partitions", "2"]);
+    let client = &mut cluster.connect(0);
+    let schema = format!(
+        "CREATE TABLE private (at timestamptz); CREATE SCHEMA s; CREATE TABLE s.other (n int);
+        CREATE TABLE whole (at timestamptz PRIMARY KEY) PARTITION BY RANGE (at);
+        CREATE TABLE t PARTITION OF whole DEFAULT; CREATE PUBLICATION q FOR TABLE s.other;
+        CREATE TABLE s.c (at timestamptz PRIMARY KEY REFERENCES t ON DELETE CASCADE);
+        CREATE PUBLICATION p FOR {published}"
+    );
+    client.batch_execute(&schema).unwrap();
+    create_slot(client, "p");
+    drop(Reader::of(&cluster, 0, "p", 0));
+    client.batch_execute("INSERT INTO t VALUES (now()); INSERT INTO s.c TABLE t").unwrap();
+    client.batch_execute(change).unwrap();
+    client.batch_execute("ALTER TABLE t SET (ttl_expiration_expression = 'at')").unwrap();
+    sweep_twice(client);
+    assert_eq!(ask(client, "SELECT count(*) FROM t"), "1", "{change}");
+    let advance = "SELECT pg_replication_slot_advance('p', pg_current_wal_lsn())";
+    eventually("the slot is free", || client.batch_execute(advance).is_ok());
+    sweep_twice(client);
+    assert_eq!(ask(client, "SELECT count(*) FROM t"), "0", "{change}");
+}
+
+#[test]
+fn expiry_waits_for_a_table_that_has_left_its_publication() {
+    expiry_waits_after("TABLE t", "ALTER PUBLICATION p DROP TABLE t");
+    expiry_waits_after("TABLE t", "DROP PUBLICATION p; CREATE PUBLICATION p");
+    expiry_waits_after("TABLE t", "ALTER PUBLICATION p RENAME TO old; CREATE PUBLICATION p");
+}
+
+#[test]
+fn expiry_waits_for_a_table_that_has_moved_out_of_its_publication() {
+    expiry_waits_after("TABLE whole", "ALTER TABLE whole DETACH PARTITION t");
+    expiry_waits_after("TABLES IN SCHEMA s", "ALTER TABLE s.c SET SCHEMA public");
+}
+
+#[test]
+fn a_trigger_of_expiry_waits_for_a_table_that_has_left_its_publication() {
+    let cluster = Cluster::start_with(1, &["--partitions", "2"]);
+    let client = &mut cluster.connect(0);
+    let schema = "CREATE TABLE private (at timestamptz); CREATE TABLE t (LIKE private);
+        CREATE TABLE log (n int PRIMARY KEY); CREATE PUBLICATION p FOR TABLE log;
+        CREATE FUNCTION purge() RETURNS trigger LANGUAGE plpgsql AS 'BEGIN DELETE FROM log; RETURN NULL; END';
+        CREATE TRIGGER purge AFTER DELETE ON t FOR EACH ROW EXECUTE FUNCTION purge()";
+    client.batch_execute(schema).unwrap();
+    create_slot(client, "p");
+    client.batch_execute("INSERT INTO t VALUES (now()); INSERT INTO log VALUES (1)").unwrap();
+    let leave = "DROP PUBLICATION p; ALTER TABLE t SET (ttl_expiration_expression = 'at')";
+    client.batch_execute(leave).unwrap();
+    for expected in ["1", "0"] {
+        sweep_twice(client);
+        assert_eq!(ask(client, "SELECT count(*) FROM log"), expected);
+        client
+            .batch_execute("SELECT pg_replication_slot_advance('p', pg_current_wal_lsn())")
+            .unwrap();
+    }
+}
+
+#[test]
+fn expiry_waits_for_a_slots_earlier_publication_until_it_has_caught_up() {
+    let cluster = Cluster::start_with(1, &["--partitions", "2"]);
+    let client = &mut cluster.connect(0);
+    let schema = "CREATE TABLE private (at timestamptz); CREATE TABLE u (n int);
+        CREATE TABLE t (at timestamptz PRIMARY KEY) WITH (ttl_expiration_expression = 'at');
+        CREATE PUBLICATION p FOR TABLE t; CREATE PUBLICATION q FOR TABLE u";
+    client.batch_execute(schema).unwrap();
+    create_slot(client, "p");
+    drop(Reader::of(&cluster, 0, "p", 0));
+    client.batch_execute("INSERT INTO t VALUES (now())").unwrap();
+    let mut reader = Reader::connect(&cluster, 0);
+    eventually("the slot is free", || reader.0.block_on(reader.1.start("p", "q", 0)).is_ok());
+    sweep_twice(client);
+    assert_eq!(ask(client, "SELECT count(*) FROM t"), "1");
+    let now = ask(client, "SELECT pg_current_wal_lsn()");
+    let has_caught_up = format!("SELECT confirmed_flush_lsn >= '{now}' FROM pg_replication_slots");
+    eventually("the slot has caught up", || {
+        if let Event::Keepalive(position) = reader.event().unwrap() {
+            reader.acknowledge(position);
+        }
+        ask(client, &has_caught_up) == "t"
+    });
+    drop(reader);
+    client.batch_execute("INSERT INTO t VALUES (now())").unwrap();
+    sweep_twice(client);
+    assert_eq!(ask(client, "SELECT count(*) FROM t"), "0");
+}
+
+#[test]
+fn a_slot_whose_publication_is_dropped_holds_up_only_that_ones_tables() {
+    let cluster =
+        Cluster::start_with(1, &["--partitions", "2", "--", "--max-feed-bytes", "200KiB"]);
+    let client = &mut cluster.connect(0);
+    let schema = "CREATE TABLE private (at timestamptz); CREATE TABLE big (note text);
+        CREATE TABLE t (at timestamptz PRIMARY KEY) WITH (ttl_expiration_expression = 'at');
+        CREATE TABLE u (at timestamptz PRIMARY KEY) WITH (ttl_expiration_expression = 'at');
+        CREATE PUBLICATION p FOR TABLE t; CREATE PUBLICATION q FOR TABLE u, big";
+    client.batch_execute(schema).unwrap();
+    create_slot(client, "p");
+    drop(Reader::of(&cluster, 0, "p", 0));
+    client.batch_execute("INSERT INTO t VALUES (now()); INSERT INTO u TABLE t").unwrap();
+    client.batch_execute("DROP PUBLICATION p").unwrap();
+    client.batch_execute("INSERT INTO u VALUES (now())").unwrap();
+    sweep_twice(client);
+    assert_eq!(ask(client, "SELECT count(*) FROM u"), "0");
+    assert_eq!(ask(client, "SELECT count(*) FROM t"), "1");
+    let big = "INSERT INTO big SELECT random() || repeat('x', 10000) FROM generate_series(1, 30)";
+    client.batch_execute(big).unwrap();
+}
+
 #[test]
 fn a_key_that_changes_to_an_equal_one_is_sent() {
     let cluster = Cluster::start_with(1, &["--partitions", "2"]);
@@ -545,6 +656,17 @@ fn a_key_that_changes_to_an_equal_one_is_sent() {
     client.batch_execute("UPDATE t SET name = 'Ann'; UPDATE t SET n = 1").unwrap();
     let sent = Reader::of(&cluster, 0, "p", 0).next_text();
     assert_eq!(sent, "t(name=ann)>(name=Ann,n=0) t(name=Ann,n=1)");
+}
+
+#[test]
+fn a_truncate_is_sent_with_its_options() {
+    let cluster = Cluster::start_with(1, &["--partitions", "2"]);
+    let client = &mut cluster.connect(0);
+    client.batch_execute("CREATE TABLE t (n int); CREATE PUBLICATION p FOR TABLE t").unwrap();
+    create_slot(client, "p");
+    let all = "TRUNCATE t; TRUNCATE t CASCADE; TRUNCATE t RESTART IDENTITY CASCADE";
+    client.batch_execute(all).unwrap();
+    assert_eq!(Reader::of(&cluster, 0, "p", 0).next().unwrap().truncate_options, [0, 1, 3]);
 }
 
 #[test]

@@ -50,11 +50,11 @@ impl Encoder {
                 self.describe(output, relation);
                 self.row(output, lsn, relation, old.as_deref(), new.as_deref());
             }
-            FeedMessage::Truncate { relations, restarts_sequences } => {
+            FeedMessage::Truncate { relations, restarts_sequences, cascades } => {
                 relations.iter().for_each(|relation| self.describe(output, relation));
                 frame(output, lsn, b'T', |body| {
                     body.put_u32(relations.len() as u32);
-                    body.put_u8(2 * u8::from(*restarts_sequences));
+                    body.put_u8(u8::from(*cascades) + 2 * u8::from(*restarts_sequences));
                     relations.iter().for_each(|relation| body.put_u32(relation.id));
                 })
             }

@@ -52,11 +52,13 @@ impl Connection<'_> {
         let (client, settings) = (&self.frontend.client, &self.settings.current);
         let backend = &*self.backend;
         let start = async {
-            let slot = backend.hold_slot(slot, false, settings).await?;
+            let mut slot = backend.hold_slot(slot, false, settings).await?;
             let position =
                 slot.claim(Some(&publications)).await.map_err(SqlError::from)?.max(wanted);
+            let now = take_snapshot(&mut client.begin(None)).await?;
+            slot.read_since = Some(now);
             // It could only be another cluster's, and reading from there would set the clocks forward.
-            if wanted > take_snapshot(&mut client.begin(None)).await? {
+            if wanted > now {
                 let message = format!("requested starting point {wanted} is ahead of this cluster");
                 return Err(SqlError::new(SqlState::INVALID_PARAMETER_VALUE, message));
             }

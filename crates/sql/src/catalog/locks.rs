@@ -176,6 +176,7 @@ impl Locker<'_> {
                 }
             }
             Part::Comment => self.attachment(row, job::decode::<(Oid, Option<usize>)>(key)?.0),
+            Part::Departure => self.attachment(row, job::decode::<(Oid, String)>(key)?.0),
             Part::DatabaseSettings => self.attachment(row, job::decode(key)?),
             Part::Grant => {
                 let grant: Grant = job::decode(key)?;

@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use serde::{Deserialize, Serialize};
-use shardline_value::Result;
+use shardline_value::{Lsn, Result};
 
 use super::{Definition, Index, Oid, Operation, Schema, Table};
 use crate::{error, job};
@@ -14,6 +14,9 @@ pub struct Feed {
     pub members: BTreeMap<Oid, Member>,
     /// By table, unless it is the default.
     pub identities: BTreeMap<Oid, ReplicaIdentity>,
+    /// Each table that has left a publication, with that one's name and a position after its last
+    /// change there. A publication that has been dropped is also listed with its database.
+    pub departures: BTreeMap<(Oid, String), Lsn>,
     /// Has one entry once the cluster has had a publication. From then on changes of the schema are
     /// captured too, without a gap, so that a slot can go back to the schema at its position.
     pub history: BTreeSet<()>,
@@ -131,6 +134,42 @@ impl Schema {
 
     pub fn is_published(&self, table: &Table) -> bool {
         self.publications_of(table).next().is_some()
+    }
+
+    /// The publications that a table has left, as in [`Feed::departures`].
+    pub fn departures_of(&self, table: Oid) -> impl Iterator<Item = (&String, Lsn)> {
+        let from = self.feed.departures.range((table, String::new())..);
+        from.take_while(move |((id, _), _)| *id == table).map(|((_, name), &end)| (name, end))
+    }
+
+    pub fn has_been_published(&self, table: &Table) -> bool {
+        self.is_published(table) || self.departures_of(table.id).next().is_some()
+    }
+
+    /// Lists what has left a publication since `old`. Its slots may have yet to deliver those rows.
+    pub fn note_departures(&mut self, old: &Schema, end: Lsn) {
+        let (is_same_feed, mut left) = (self.feed.is_same_as(&old.feed), Vec::new());
+        let place = |schema: &Schema, table: &Table| {
+            Vec::from_iter(schema.ancestry(table).map(|it| (it.id, it.namespace)))
+        };
+        for before in old.tables.values().take_while(|_| !old.feed.publications.is_empty()) {
+            let Some(table) = self.tables.get(&before.id) else { continue };
+            if !is_same_feed || place(old, before) != place(self, table) {
+                let kept =
+                    Vec::from_iter(self.publications_of(table).map(|it| &it.publication.name));
+                let names = old.publications_of(before).map(|it| &it.publication.name);
+                left.extend(names.filter(|it| !kept.contains(it)).map(|it| (table.id, it.clone())));
+            }
+        }
+        let Feed { publications, departures, .. } = &mut self.feed;
+        let dropped =
+            old.feed.publications.values().filter(|it| !publications.contains_key(&it.id));
+        left.extend(dropped.map(|it| (self.database, it.name.clone())));
+        departures.extend(left.into_iter().map(|key| (key, end)));
+        departures.retain(|(id, name), _| match *id == self.database {
+            true => publications.values().all(|it| it.name != *name),
+            false => self.tables.contains_key(id),
+        });
     }
 
     /// The writes to a table that are captured. The rows that a rewrite copies are no changes.

@@ -60,6 +60,8 @@ pub(super) enum Part {
     Author,
     /// Since cluster version 3.
     EnabledKeys,
+    /// Since cluster version 3.
+    Departure,
 }
 
 /// A row that differs between two schemas.
@@ -80,9 +82,12 @@ impl RowChange {
     pub fn bears_on_feed(&self, schemas: [&Schema; 2]) -> bool {
         let Ok(((_, part), key)) = split_key(&self.key) else { return true };
         let object = match part {
-            Part::Grant | Part::Owner | Part::DefaultGrant | Part::Used | Part::Author => {
-                return false;
-            }
+            Part::Grant
+            | Part::Owner
+            | Part::DefaultGrant
+            | Part::Used
+            | Part::Author
+            | Part::Departure => return false,
             Part::Namespace => self.new.as_deref().or(self.old.as_deref()).unwrap_or_default(),
             Part::Temporary
             | Part::Table
@@ -125,7 +130,7 @@ macro_rules! parts {
             access, used, feed,
         } = $schema;
         let Access { roles, databases, database_settings, grants, owners, default_grants, secured, replicators } = access;
-        let Feed { publications, members, identities, history } = feed;
+        let Feed { publications, members, identities, departures, history } = feed;
         let (own, super::Namespaces(namespaces)) = (*database, namespaces);
         [
             (own, Part::Namespace, namespaces as $entries),
@@ -147,6 +152,7 @@ macro_rules! parts {
             (own, Part::Publication, publications),
             (own, Part::PublicationMember, members),
             (own, Part::ReplicaIdentity, identities),
+            (own, Part::Departure, departures),
             (CLUSTER, Part::History, history),
             (CLUSTER, Part::Replicator, replicators),
             (CLUSTER, Part::Role, roles),

@@ -252,7 +252,12 @@ impl Editor<'_> {
                 .any(|it| schema.is_published(it))
             {
                 let (tables, restarts_sequences) = (tables.clone(), statement.restart_seqs);
-                run.publish(&Event::Truncate { tables, restarts_sequences }).await?;
+                let cascades = statement.behavior == DropBehavior::DROP_CASCADE;
+                let event = match cascades && run.has_new_events() {
+                    true => Event::CascadingTruncate { tables, restarts_sequences },
+                    false => Event::Truncate { tables, restarts_sequences },
+                };
+                run.publish(&event).await?;
             }
             for triggers in &triggers {
                 run.after_statement(triggers).await?;

@@ -310,6 +310,10 @@ impl<'a> Editor<'a> {
         self.check_lifetimes()?;
         self.check_materialized()?;
         self.follow_row_types()?;
+        if self.run.has_new_events() {
+            let end = crate::feed::after_block(self.run.txn.clock());
+            self.schema.note_departures(&self.run.database().schema, end);
+        }
 
         let dropped = std::mem::take(&mut self.dropped);
         self.run.change_schema(&self.schema, &subjects, &dropped, self.priority()).await

@@ -82,7 +82,7 @@ impl Run {
         let committed = self.engine.database(&self.txn.client().catalog(), own.schema.database)?;
         let is_read_in = |schema: &Schema, id| {
             let table = schema.tables.get(&Oid(id))?;
-            Some(slots.iter().any(|slot| slot.may_deliver(schema, table)))
+            Some(slots.iter().any(|slot| slot.may_read(schema, table)))
         };
         let is_read = |id| {
             let [now, before] = [&own, &committed].map(|it| is_read_in(&it.schema, id));

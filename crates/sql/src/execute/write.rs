@@ -308,7 +308,7 @@ impl Run {
             edits.accesses.extend(Box::pin(self.events_for(relation, changes, is_expiry)).await?);
         }
         self.carry_out(relation, edits, credit).await?;
-        if !relation.published.is_empty() && is_expiry {
+        if is_expiry && self.database().schema.has_been_published(&relation.table) {
             Box::pin(self.check_delivered(relation, changes)).await?;
         }
         if relation.is_referenced && keeps_references {

@@ -224,7 +224,7 @@ async fn find_delivered(
         let database = guard(|| engine.database(&catalog, expiring.settings.database))??;
         let (schema, table) = (&database.schema, database.schema.table(expiring.table)?);
         let reached = cascades_from(schema, table);
-        if reached.iter().any(|table| schema.is_published(table)) && slots.is_none() {
+        if reached.iter().any(|table| schema.has_been_published(table)) && slots.is_none() {
             slots = Some(Slots::new(&sessions, None).list().await?);
         }
         let readers = slots

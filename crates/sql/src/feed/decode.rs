@@ -27,6 +27,7 @@ pub enum FeedMessage {
     Truncate {
         relations: Vec<Rc<FeedRelation>>,
         restarts_sequences: bool,
+        cascades: bool,
     },
 }
 
@@ -147,12 +148,21 @@ impl Decoder {
         Ok((old.is_some() || new.is_some()).then_some(FeedMessage::Row { relation, old, new }))
     }
 
-    pub fn truncate(&self, tables: &[Oid], restarts_sequences: bool) -> Option<FeedMessage> {
+    pub fn truncate(
+        &self,
+        tables: &[Oid],
+        restarts_sequences: bool,
+        cascades: bool,
+    ) -> Option<FeedMessage> {
         let sent =
             tables.iter().filter_map(|id| self.tables.get(id).filter(|it| it.shown.id == id.0));
         let sent = sent.filter(|it| it.takes(Operation::Truncate));
         let relations = Vec::from_iter(sent.map(|it| it.shown.clone()));
-        (!relations.is_empty()).then_some(FeedMessage::Truncate { relations, restarts_sequences })
+        (!relations.is_empty()).then_some(FeedMessage::Truncate {
+            relations,
+            restarts_sequences,
+            cascades,
+        })
     }
 }
 

@@ -122,7 +122,7 @@ async fn has_missed(
             client.rest(Duration::ZERO).await;
         }
     }
-    let Some(read) = &slot.publications else {
+    let Some(read) = slot.last_read() else {
         let all = guard(|| Schema::load(&catalog, slot.database))??.feed.publications;
         return Ok(!spoilt.is_empty() && all.values().all(|it| spoilt.contains(&it.name)));
     };

@@ -156,7 +156,10 @@ impl FeedStream {
                 return self.decoder.row(table, operation, versions, is_expiry);
             }
             Event::Truncate { tables, restarts_sequences } => {
-                return Ok(self.decoder.truncate(&tables, restarts_sequences));
+                return Ok(self.decoder.truncate(&tables, restarts_sequences, false));
+            }
+            Event::CascadingTruncate { tables, restarts_sequences } => {
+                return Ok(self.decoder.truncate(&tables, restarts_sequences, true));
             }
             Event::Schema(changes) => {
                 self.history.redo(changes);

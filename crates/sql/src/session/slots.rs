@@ -32,8 +32,9 @@ pub struct Slot {
     /// All before it has been acknowledged. `None` until the slot is made.
     pub position: Option<Lsn>,
     pub is_lost: bool,
-    /// Those that it was last read with.
-    pub(crate) publications: Option<Vec<String>>,
+    /// Those that it was last read with. Those of earlier readers follow an empty name, until it has
+    /// passed all that was written before.
+    publications: Option<Vec<String>>,
 }
 
 impl Slot {
@@ -52,16 +53,48 @@ impl Slot {
         self.is_temporary || self.position.is_none()
     }
 
-    /// One that has never been read may be meant for any publication. So may one that names a
-    /// missing one, which may be renamed or misspelt. One that is lost still counts, since the
-    /// tables then have the only copy of what it has missed.
-    pub fn may_deliver(&self, schema: &Schema, table: &Table) -> bool {
-        let exists = |name: &String| schema.publication_named(name).is_ok();
-        let known = self.publications.as_ref().filter(|all| all.iter().all(exists));
-        let is_read = |name| known.is_none_or(|all| all.contains(name));
+    /// Those that it was last read with. `None` if it has never been read.
+    pub fn last_read(&self) -> Option<&[String]> {
+        self.publications.as_ref()?.split(String::is_empty).next()
+    }
+
+    /// Whether a change that is made now may be for it.
+    pub fn may_read(&self, schema: &Schema, table: &Table) -> bool {
+        let is_read = may_mean(schema, self.last_read());
         self.database == schema.database
             && schema.publications_of(table).any(|it| is_read(&it.publication.name))
     }
+
+    /// Whether a table has been in one of its publications at any time since its position. One that
+    /// is lost still counts, since the tables then have the only copy of what it has missed.
+    pub fn may_deliver(&self, schema: &Schema, table: &Table) -> bool {
+        let is_read = may_mean(schema, self.publications.as_deref());
+        let now = schema.publications_of(table).map(|it| &it.publication.name);
+        let earlier = schema.departures_of(table.id).filter(|it| self.position < Some(it.1));
+        self.database == schema.database && now.chain(earlier.map(|it| it.0)).any(is_read)
+    }
+
+    fn read_with(&self, names: &[String]) -> Vec<String> {
+        let earlier = self.publications.iter().flatten();
+        let earlier = Vec::from_iter(earlier.filter(|it| !it.is_empty() && !names.contains(it)));
+        let gap = (!earlier.is_empty()).then(String::new);
+        names.iter().cloned().chain(gap).chain(earlier.into_iter().cloned()).collect()
+    }
+}
+
+/// A slot that has never been read may be meant for any publication. So may one that names a
+/// missing one that has not been dropped, and so is renamed or misspelt.
+fn may_mean<'a>(
+    schema: &Schema,
+    names: Option<&'a [String]>,
+) -> impl Fn(&String) -> bool + use<'a> {
+    let is_known = |name: &String| {
+        name.is_empty()
+            || schema.publication_named(name).is_ok()
+            || schema.departures_of(schema.database).any(|it| it.0 == name)
+    };
+    let known = names.filter(|all| all.iter().all(is_known));
+    move |name| known.is_none_or(|all| all.contains(name))
 }
 
 /// The cluster's slots, within a transaction, or else each call by itself.
@@ -118,6 +151,8 @@ pub struct HeldSlot<'a> {
     backend: &'a Backend,
     name: String,
     holder: Entry,
+    /// A position after the start of its reader.
+    pub read_since: Option<Lsn>,
 }
 
 impl Drop for HeldSlot<'_> {
@@ -152,7 +187,7 @@ impl Backend {
         if txn.is_some() {
             slots.run::<Option<()>>(Operation::MarkSlots).await?;
         }
-        Ok(HeldSlot { slots, backend: self, name: name.into(), holder })
+        Ok(HeldSlot { slots, backend: self, name: name.into(), holder, read_since: None })
     }
 
     pub async fn hold_slot(
@@ -227,7 +262,8 @@ impl HeldSlot<'_> {
                     slot.name
                 );
             }
-            let publications = publications.map(Vec::from).or(slot.publications.clone());
+            let publications =
+                publications.map(|it| slot.read_with(it)).or(slot.publications.clone());
             Ok(Some(Slot { holder: self.holder, publications, ..usable(slot)? }))
         });
         Ok(claimed.await?.position.unwrap_or_default())
@@ -239,7 +275,11 @@ impl HeldSlot<'_> {
             if slot.holder != self.holder {
                 bail!(OBJECT_IN_USE, "replication slot \"{}\" has been taken over", slot.name);
             }
-            Ok(Some(Slot { position: slot.position.max(Some(position)), ..usable(slot)? }))
+            let mut slot = Slot { position: slot.position.max(Some(position)), ..usable(slot)? };
+            if self.read_since.is_some_and(|it| it <= position) {
+                slot.publications = slot.last_read().map(Vec::from);
+            }
+            Ok(Some(slot))
         });
         advanced.await.map(drop)
     }

@@ -13,18 +13,20 @@ A move waited for every transaction that was in use, whoever ran it. A snapshot 
 ## Fix
 
 Each step notes whether the session's role may come at any lasting rows (`Database::may_use_rows`). It may if it has a right to a table, a view or a `SECURITY DEFINER` routine,
-may create objects or replicate, or is a member of another role. A transaction that never had such a role is ended, with `40001`, if it is in a move's way and a second old.
-At first that was 10 s, by which it could delay each round of moves with one transaction after another.
+may create objects or replicate, or is a member of another role. A transaction that never had such a role is ended, with `40001`, if it is in a move's way and 10 s old.
 
 ## Test
 
 `a_role_without_rights_does_not_hold_up_a_drain`, in `server/tests/membership.rs`. Without the fix its drain times out.
-`a_role_without_rights_is_not_waited_for_as_long_as_an_idle_block` fails with 10 s.
 
 ## Cost
 
-Such a role's transactions on catalogs or temporary tables that last over a second can fail during a move. A lookup for each step. No format changed.
+Such a role's long work on catalogs or temporary tables can fail during a move. A lookup for each step. No format changed.
 
 ## What is left
 
-It can delay a round of moves by that second. Less would fail its ordinary queries of the catalog. A role that may read any table is waited for like any report.
+It can still delay each round of moves by 10 s, with one transaction after another. A role that may read any table is waited for like any report.
+
+A second in place of the 10 s was tried, and undone. A drain then gave `40001` to blocks of 1.2 to 1.4 s that only read catalogs or filled a temporary table, as a monitor's role may.
+A planned move should fail no transaction of another node's clients, and that matters more than a delay which no payment feels.
+`a_drain_waits_for_a_few_seconds_of_work_on_catalogs_and_temporary_tables` fails with a second.

@@ -118,21 +118,25 @@ fn a_drain_waits_for_a_client_that_fetches_from_a_cursor() {
 }
 
 #[test]
-fn a_role_without_rights_is_not_waited_for_as_long_as_an_idle_block() {
+fn a_drain_waits_for_a_few_seconds_of_work_on_catalogs_and_temporary_tables() {
     let cluster = Cluster::start_with(4, &["--partitions", "8"]);
-    let mut nobody = cluster.connect(0);
-    nobody.batch_execute("CREATE ROLE nobody").unwrap();
-    nobody.batch_execute("SET SESSION AUTHORIZATION nobody").unwrap();
+    cluster.connect(0).batch_execute("CREATE ROLE nobody").unwrap();
+    let temporary = "BEGIN; CREATE TEMP TABLE x (id int PRIMARY KEY);
+        INSERT INTO x SELECT generate_series(1, 100)";
     let began = std::time::Instant::now();
-    nobody.batch_execute("BEGIN READ ONLY DEFERRABLE; SELECT 1").unwrap();
-    let mut drain = cluster.command(&["drain", "--node", "1", "--timeout", "60"]).spawn().unwrap();
-    while began.elapsed() < Duration::from_secs(10) && nobody.batch_execute("SELECT 1").is_ok() {
-        std::thread::sleep(Duration::from_millis(100));
+    let mut clients = ["BEGIN READ ONLY DEFERRABLE; SELECT 1", temporary].map(|sql| {
+        let mut client = cluster.connect(0);
+        client.batch_execute("SET SESSION AUTHORIZATION nobody").unwrap();
+        client.batch_execute(sql).unwrap();
+        client
+    });
+    let mut drain = cluster.command(&["drain", "--node", "1"]).spawn().unwrap();
+    std::thread::sleep(Duration::from_secs(3));
+    for client in &mut clients {
+        let ended = client.batch_execute("SELECT count(*) FROM pg_class; COMMIT");
+        assert!(ended.is_ok() || began.elapsed() > Duration::from_secs(10), "{ended:?}");
     }
-    let lasted = began.elapsed();
-    drop(nobody);
     assert!(drain.wait().unwrap().success());
-    assert!(lasted < Duration::from_secs(10), "{lasted:?}");
 }
 
 #[test]

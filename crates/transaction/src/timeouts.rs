@@ -18,9 +18,6 @@ pub const POLL: Duration = millis(40);
 /// The promise: a partition that is away for this long gives its clients an error.
 pub const GIVE_UP: Duration = millis(10_000);
 
-/// How long a role that may use no rows can be in a move's way: what a failure may cost.
-pub const GRACE_WITHOUT_RIGHTS: Duration = millis(1_000);
-
 /// How long the feed's readers have for an event, however full its outbox is.
 pub const FEED_GRACE: Duration = millis(5_000);
 

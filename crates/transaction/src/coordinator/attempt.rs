@@ -24,9 +24,7 @@ use crate::share::offer::Offer;
 use crate::snapshot::Scope;
 use crate::snapshot::reader::Cut;
 use crate::state::{State, tell};
-use crate::timeouts::{
-    FAILOVER, GIVE_UP, GRACE_WITHOUT_RIGHTS, POLL, TIDY, fan_out, queueing_threshold,
-};
+use crate::timeouts::{FAILOVER, GIVE_UP, POLL, TIDY, fan_out, queueing_threshold};
 use crate::txn::engine_locks::EngineWait;
 use crate::{Abort, Halt, PartitionMap, SchemaLocks, SchemaPriority};
 
@@ -487,8 +485,7 @@ impl State {
     pub fn on_holding_up_move(&mut self, id: AttemptId, partition: PartitionId) {
         let now = self.now();
         let attempt = self.attempts.get_mut(&id).expect("it was just seen");
-        let is_overdue =
-            attempt.has_rights == Some(false) && now - attempt.started_at > GRACE_WITHOUT_RIGHTS;
+        let is_overdue = attempt.has_rights == Some(false) && now - attempt.started_at > GIVE_UP;
         if attempt.phase == Phase::Idle && (is_overdue || now - attempt.served_at > GIVE_UP) {
             self.replication.count("idle_transaction_ended_for_move");
             self.abort(id, Abort::Lost(partition));

@@ -327,3 +327,27 @@ fn a_change_of_thousands_of_spaces_takes_and_frees_its_locks_over_many_turns() {
     assert_eq!(before.iter().sum::<usize>(), 0);
     assert!(cluster.count("locks_everywhere_given_back") > 0);
 }
+
+#[test]
+fn a_drop_of_thousands_of_spaces_sends_its_ranges_to_one_partition_in_a_turn() {
+    let cluster = &mut Cluster::start();
+    let here = cluster.partition_on(1);
+    let spaces = Vec::from_iter((0..4000).map(|it| shardline_store::Space(SPACE.0 + it)));
+    let ranges = Vec::from_iter(spaces.iter().map(|&it| Target::space(it)));
+    let bytes = postcard::to_stdvec(&ranges).unwrap().len();
+    let change = cluster.job(async move |txn| {
+        let mut changes = Batch::new();
+        changes.put(crate::FIRST_ENGINE_SPACE, b"table", b"dropped");
+        txn.change_schema(changes, &spaces)?;
+        Ok(Vec::new())
+    });
+    let (pending, mut most) = (cluster.submit(here, change), 0);
+    // From then on it sends other things.
+    while cluster.count("catalog_pointer_written") == 0 {
+        assert!(!pending.is_done());
+        most = most.max(cluster.bytes_in_flight(1));
+        cluster.step();
+    }
+    cluster.wait(millis(5000), pending).unwrap();
+    assert!((bytes..2 * bytes).contains(&most), "{most} at once, of {bytes} for each");
+}

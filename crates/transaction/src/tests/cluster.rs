@@ -181,6 +181,11 @@ impl Cluster {
         }
     }
 
+    /// What a node has sent that has yet to arrive.
+    pub fn bytes_in_flight(&self, from: usize) -> usize {
+        self.in_flight.iter().filter(|it| it.0 == from).map(|it| it.3.len()).sum()
+    }
+
     fn heat(&self) {
         for &(partition, key) in &self.hot {
             let client = self.client(self.primary_of(partition));

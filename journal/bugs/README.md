@@ -277,6 +277,8 @@ over a function that writes, and a binary array whose lower bound is not 1, unle
 - [`ON CONFLICT` missed an index whose predicate was spelled otherwise](sql-an-upsert-misses-a-boolean-predicate.md)
 - [A percentile's parameter was taken for an array](sql-a-percentiles-parameter-is-an-array.md)
 - [Some rare writes got needless errors from keys](sql-needless-errors-of-keys.md)
+- [An upsert was refused for indexes that it only implies](sql-an-upsert-is-refused-for-what-it-implies.md)
+- [An array of a domain let a recursive query round another array](sql-a-domains-array-lets-another-be-rounded.md)
 - [Foreign keys acted before every AFTER trigger](sql-foreign-keys-act-before-every-trigger.md)
 - [Two readers of one WITH query saw different rows](sql-two-readers-of-a-with-query-disagree.md)
 - [A cursor's volatile function missed a write between two fetches](sql-a-cursor-reads-ahead-of-a-write.md)

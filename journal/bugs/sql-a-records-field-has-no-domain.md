@@ -40,6 +40,10 @@ The fields of an anonymous row lose their domains too, unless it is assigned to 
 
 `sql/record_domains.slt`, `sql/domain_arrays.slt`, `sql/domain_array_limits.slt`, and `assigning_to_a_field_whose_domain_depends_on_the_path_is_refused`.
 
+`domain_arrays.slt` had a `varchar(3) NOT NULL` domain, which became one with a `CHECK` when those two kinds were no longer kept. A second reader ran the old file against PostgreSQL.
+Four statements differ: two admit a NULL, and two name the type beneath. Each needs the array to keep that domain, so the change follows from what was undone.
+The new file asks as much of the domains that are kept, but is weaker for those that are not. Their lost check is a case in `tests/known-issues/cases/sql-differences.sql`.
+
 ## Cost
 
 That refusal. A function with such a field is planned twice.

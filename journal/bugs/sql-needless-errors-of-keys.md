@@ -26,7 +26,8 @@ And predicates were compared, not proved.
 
 ## Cost
 
-The search for a partly NULL key may scan the table, once for each such row. `DO UPDATE` is refused if it now implies two indexes, of which neither covers the other.
+The search for a partly NULL key may scan the table, once for each such row. `DO UPDATE` was [at first refused](sql-an-upsert-is-refused-for-what-it-implies.md) if it now implied two indexes, of which neither covers the other.
+While a node runs 0.2, a statement that is sent on to it still gets the old error.
 
 ## What is left
 

@@ -23,4 +23,5 @@ A comparison for each such value. A function that relied on the rounding needs a
 ## What is left
 
 Other conversions are still made, such as of a `count(*)` to `int`. Refusing them would break functions that give right answers on 0.2.
-`tests/known-issues/cases/accepted-or-fired-anyway.sql` shows it.
+And a field is still rounded to its precision by `RETURN NEXT` of a row, and by the caller's list of columns for a `SETOF record`.
+`tests/known-issues/cases/accepted-or-fired-anyway.sql` shows all three.

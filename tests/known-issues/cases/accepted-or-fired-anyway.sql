@@ -10,3 +10,16 @@ CREATE TABLE t (id int, a int, b int)
 CREATE TRIGGER a AFTER UPDATE OF a ON t EXECUTE FUNCTION note(); CREATE TRIGGER b AFTER UPDATE OF b ON t EXECUTE FUNCTION note()
 WITH other AS (UPDATE t SET a = 1 WHERE id = 1) UPDATE t SET b = 1 WHERE id = 2
 TABLE log
+
+-- case return-next-rounds-a-rows-field
+CREATE TYPE share AS (id int, amount numeric(6, 2))
+CREATE FUNCTION f() RETURNS SETOF share LANGUAGE plpgsql AS 'BEGIN RETURN NEXT ROW(1, 2.555); END'
+SELECT * FROM f()
+
+-- case a-list-of-columns-rounds-a-records-field
+CREATE FUNCTION f() RETURNS SETOF record LANGUAGE plpgsql AS 'BEGIN RETURN QUERY SELECT 1, 2.555; END'
+SELECT * FROM f() AS (id int, amount numeric(6, 2))
+
+-- case a-recursive-query-rounds-an-array-beside-one-of-a-domain
+CREATE DOMAIN amount AS numeric(6, 2); CREATE TABLE t (m amount, n numeric(6, 2)); INSERT INTO t VALUES (1, 1)
+WITH RECURSIVE r (i, ms, ns) AS (SELECT 1, ARRAY[m], ARRAY[n] FROM t UNION ALL SELECT 2, ms, ns || 0.333 FROM r WHERE i = 1) SELECT ns FROM r ORDER BY i

@@ -104,8 +104,8 @@ pub struct Binder<'a> {
     is_inlining: bool,
     /// It binds an expression of a table, such as a default. Nobody is asked for what that `needs`.
     is_stored: bool,
-    /// An `ARRAY` has been made of a domain's values.
-    has_domain_array: bool,
+    /// The types, without their domains, of which an `ARRAY` has been made from a domain's values.
+    domain_items: Vec<Type>,
     /// The strings that have been read as dates or times, each with its place and its type.
     times: Vec<(usize, String, Type)>,
     /// The tables and views that have been named.
@@ -223,7 +223,7 @@ impl<'a> Binder<'a> {
             is_in_function: false,
             is_inlining: false,
             is_stored: false,
-            has_domain_array: false,
+            domain_items: Vec::new(),
             times: Vec::new(),
             reads: Vec::new(),
             needs: Vec::new(),

@@ -38,7 +38,7 @@ impl Binder<'_> {
 
     /// A list of items of some type as an array. If they are arrays, they must be of one shape.
     pub(super) fn array_of(&mut self, items: Expr, item: Type) -> Result<Typed> {
-        self.has_domain_array |= item.domain().is_some();
+        self.domain_items.extend(item.domain().map(|_| item.without_domain()));
         match item.element() {
             None => Ok(Typed::new(items, self.as_element(item).array_with_domain())),
             Some(_) => Ok(Typed::new(

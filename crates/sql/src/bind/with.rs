@@ -272,7 +272,8 @@ impl Binder<'_> {
             // The first term's precision or length would be forced on the others. PostgreSQL does that
             // for an array of a domain. Release 0.2 stored such views, and a length cuts nothing short.
             let scalar = own.element().unwrap_or(*own);
-            let may_force = scalar != *own && self.has_domain_array
+            let may_force = scalar != *own
+                && self.domain_items.iter().any(|it| it.element().unwrap_or(*it) == scalar)
                 || scalar.is_string() && (self.is_replaying() || self.database.schema.is_restoring);
             let is_narrower = !(scalar.is_row() || may_force)
                 && own.without_domain() != own.base()

@@ -1,0 +1,26 @@
+# An array of a domain let a recursive query round another array
+
+## How it showed
+
+A recursive query that began with a `numeric(6, 2)[]` and added 0.333 to it gave 0.33, if the statement also had an `ARRAY` of any domain, such as one over `int`. PostgreSQL gives `42804`.
+
+## Cause
+
+PostgreSQL [holds later terms to the precision](sql-a-records-field-has-no-domain.md) of an array of a domain. One flag for the whole statement said that there was such an array.
+
+## Fix
+
+The column must have the very type and precision that is beneath that domain.
+
+## Test
+
+`sql/recursion_beside_domain_arrays.slt`.
+
+## Cost
+
+None.
+
+## What is left
+
+If both arrays have the same precision, the other is still rounded, as in 0.2: see `tests/known-issues/cases/accepted-or-fired-anyway.sql`. They have one type here, since such an array
+does not keep its domain. To keep it was tried and undone, and to refuse both would fail queries that PostgreSQL runs.

@@ -486,8 +486,8 @@ fn listed_rows_are_locked_in_order() {
 }
 
 /// The same, where the block updates the rows in this order.
-fn sorted_rows_make_no_deadlock(table: &str, query: &str, keys: [u8; 4]) {
-    let cluster = start(3);
+fn sorted_rows_make_no_deadlock(table: &str, query: &str, keys: &[u8]) {
+    let (cluster, rows) = (start(3), keys.len());
     let [mut block, mut elder, mut observer] = [0, 1, 2].map(|node| cluster.connect(node));
     for sql in [
         "CREATE TABLE t (k int PRIMARY KEY, u int UNIQUE, owner int, v int); CREATE TABLE own (k int)",
@@ -495,7 +495,7 @@ fn sorted_rows_make_no_deadlock(table: &str, query: &str, keys: [u8; 4]) {
         "CREATE TABLE parted (k int PRIMARY KEY, u int, owner int, v int) PARTITION BY LIST (k);
          CREATE TABLE even PARTITION OF parted FOR VALUES IN (2, 4);
          CREATE TABLE odd PARTITION OF parted FOR VALUES IN (1, 3)",
-        &format!("INSERT INTO {table} SELECT k, 10 - k, 7, 0 FROM generate_series(1, 4) k"),
+        &format!("INSERT INTO {table} SELECT k, 10 - k, 7, 0 FROM generate_series(1, {rows}) k"),
     ] {
         assert_eq!(ask(&mut block, sql), "");
     }
@@ -507,12 +507,12 @@ fn sorted_rows_make_no_deadlock(table: &str, query: &str, keys: [u8; 4]) {
     eventually("it waits", || {
         ask(&mut observer, "SELECT count(*) FROM shardline_lock_waits") != "0"
     });
-    for key in keys {
+    for &key in keys {
         assert_eq!(ask(&mut block, &update(key)), "", "{query}");
     }
     assert_eq!(ask(&mut block, "COMMIT"), "");
     let (answer, ending) = waiter.join().unwrap();
-    assert_eq!((Vec::from_iter(answer.lines()), &*ending), (vec!["1"; 4], ""), "{query}");
+    assert_eq!((Vec::from_iter(answer.lines()), &*ending), (vec!["1"; rows], ""), "{query}");
 }
 
 #[test]
@@ -530,6 +530,11 @@ fn sorted_rows_are_locked_in_their_order() {
         ("t", "owner = 7 ORDER BY k", up),
         ("parted", "k IN (1, 2, 3, 4) ORDER BY k", up),
     ] {
-        sorted_rows_make_no_deadlock(table, query, keys);
+        sorted_rows_make_no_deadlock(table, query, &keys);
     }
+}
+
+#[test]
+fn rows_that_an_index_finds_are_awaited_before_any_is_locked_for_a_sort() {
+    sorted_rows_make_no_deadlock("t", "owner = 7 ORDER BY u", &[6, 5, 4, 3, 2, 1]);
 }

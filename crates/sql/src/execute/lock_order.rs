@@ -72,13 +72,18 @@ impl Run {
             let Some(known) = known.filter(|it| rows.len() + it.len() <= MOST_ROWS) else {
                 return Ok(false);
             };
-            let read = Verb::Read(self.row_lock(&relation, scan, false));
+            let mode = self.row_lock(&relation, scan, false);
+            // As the scan would have: the keys may not tell the order that other blocks follow.
+            if scan.index.is_some() {
+                let keys = Vec::from_iter(known.iter().map(|(key, _)| key.clone()));
+                self.wait_before_fetches(&relation, &keys, mode).await?;
+            }
             for (key, mut values) in known {
                 relation.decode(&key, &[], |it| relation.table.key.contains(&it), &mut values);
                 let place =
                     columns.iter().map(|it| it.map_or(Value::Null, |it| values[it].clone()));
                 let spot = Spot::of_key(self, &relation, &key);
-                rows.push((place.collect(), spot.access(read.clone())));
+                rows.push((place.collect(), spot.access(Verb::Read(mode))));
             }
         }
         if rows.len() < 2 {

@@ -434,16 +434,8 @@ impl Run {
         let is_key_enough = mode.is_read()
             && reader.scan.intent == Intent::Read
             && !relation.stored.iter().any(|&column| reader.scan.wanted[column]);
-        let may_wait = !is_key_enough && reader.scan.wait == Wait::Block && !self.only_reads.get();
-        if may_wait && keys.len() >= FEWEST_AWAITED_FIRST {
-            for some in keys.chunks(MOST_ROWS_LOCKED_APART) {
-                let placed =
-                    some.iter().filter_map(|key| match Spot::of_key(self, relation, key).place {
-                        Place::Partition(partition) => Some((partition, &key[..])),
-                        Place::Catalog => None,
-                    });
-                Box::pin(self.txn.wait_before_reads(relation.table.space, placed, mode)).await?;
-            }
+        if !is_key_enough && reader.scan.wait == Wait::Block {
+            self.wait_before_fetches(relation, &keys, mode).await?;
         }
         let fetches =
             keys.iter().map(|key| Spot::of_key(self, relation, key).access(Verb::Read(mode)));
@@ -463,6 +455,27 @@ impl Run {
             breathe!(self);
         }
         Ok(true)
+    }
+
+    /// See [`FEWEST_AWAITED_FIRST`].
+    pub(super) async fn wait_before_fetches(
+        &self,
+        relation: &Relation,
+        keys: &[Vec<u8>],
+        mode: Mode,
+    ) -> Flow<()> {
+        if self.only_reads.get() || keys.len() < FEWEST_AWAITED_FIRST {
+            return Ok(());
+        }
+        for some in keys.chunks(MOST_ROWS_LOCKED_APART) {
+            let placed =
+                some.iter().filter_map(|key| match Spot::of_key(self, relation, key).place {
+                    Place::Partition(partition) => Some((partition, &key[..])),
+                    Place::Catalog => None,
+                });
+            Box::pin(self.txn.wait_before_reads(relation.table.space, placed, mode)).await?;
+        }
+        Ok(())
     }
 
     /// The keys of the rows that some ranges of an index lead to.

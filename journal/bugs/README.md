@@ -379,6 +379,7 @@ over a function that writes, and a binary array whose lower bound is not 1, unle
 - [A drained node's last commit fails a report](a-drained-nodes-last-commit-fails-a-report.md)
 - [A report waits twice for one failure](a-report-waits-twice-for-one-failure.md)
 - [Every session loads a changed schema](every-session-loads-a-changed-schema.md)
+- [Jobs waited for each other's functions](jobs-waited-for-each-others-functions.md)
 - [A sort locked rows before it waited for a block](a-sort-locked-rows-before-it-waited.md)
 - [A speculation that had already waited long kept losing deadlocks](an-overdue-speculation-keeps-losing-deadlocks.md)
 - [An index on a value from a hot row makes payments queue (open)](promises-54-an-index-on-a-hot-value-makes-a-queue.md)

@@ -22,7 +22,7 @@ The same went for what is made from a schema: each session compiled the table's 
 
 All jobs that need a schema carry on one `Load`, row by row. None waits for another, so it does not matter if the first is canceled or set aside.
 
-A job that misses a plan, a table or a function that another is making lets that one finish (`cache::claim`). It gives way 64 times at most, and then makes its own, since two recursive functions can need each other.
+A job that misses a plan, a table or a function that another is making lets that one finish (`cache::claim`). It gives way 64 times at most, and [not at all if that job is waiting for it](jobs-waited-for-each-others-functions.md). Then it makes its own.
 
 ## Test
 

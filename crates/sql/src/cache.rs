@@ -28,12 +28,12 @@ const ENTRY_BYTES: usize = 4 << 10;
 const BIG_KEY_BYTES: usize = 64 << 10;
 const BIG_ENTRY_BYTES: usize = GENERATION_BYTES / 16;
 const LARGEST_ENTRY_BYTES: usize = 64 << 20;
-/// How often a job gives way to one that is making the same. That one may in turn be waiting for it.
+/// How often a job gives way to one that is making the same. That one may be slow, or set aside.
 const MOST_WAITS: usize = 64;
 
 thread_local! {
-    /// What is being made, and by whom.
-    static CLAIMS: RefCell<Vec<(u64, Option<FiberId>)>> = const { RefCell::new(Vec::new()) };
+    /// What is being made or waited for, and by whom.
+    static CLAIMS: RefCell<Vec<Claim>> = const { RefCell::new(Vec::new()) };
     static TOTAL_BYTES: Cell<usize> = const { Cell::new(0) };
     static ALL: RefCell<Vec<Weak<dyn Evict>>> = const { RefCell::new(Vec::new()) };
 }
@@ -46,22 +46,56 @@ pub fn allowance() -> usize {
 /// Comes before something is made for a cache, and first lets another job finish that is making it. So
 /// look in the cache again. After a change of schema all sessions need the same plans at once.
 pub fn claim<C, K: Hash>(cache: &C, key: K) -> impl Sized + use<C, K> {
-    let own =
+    let (what, who) =
         (FxBuildHasher.hash_one((std::ptr::from_ref(cache), key)), shardline_fiber::current());
-    let is_others = |all: &Vec<(u64, _)>| all.iter().any(|it| it.0 == own.0) && !all.contains(&own);
     for _ in 0..MOST_WAITS {
-        if !CLAIMS.with_borrow(is_others) || !shardline_fiber::wait() {
+        if !CLAIMS.with_borrow(|all| is_worth_waiting(all, what, who)) {
+            break;
+        }
+        let _waiting = Claim { what, who, is_waiting: true }.enter();
+        if !shardline_fiber::wait() {
             break;
         }
     }
-    CLAIMS.with_borrow_mut(|all| all.push(own));
-    // A thread may drop its tasks as it ends.
-    scopeguard::guard(own, |own| {
-        _ = CLAIMS.try_with(|all| {
-            let mut all = all.borrow_mut();
-            all.iter().position(|it| *it == own).map(|at| all.swap_remove(at))
-        });
-    })
+    Claim { what, who, is_waiting: false }.enter()
+}
+
+#[derive(Clone, Copy, PartialEq)]
+struct Claim {
+    what: u64,
+    who: Option<FiberId>,
+    is_waiting: bool,
+}
+
+impl Claim {
+    fn enter(self) -> impl Sized {
+        CLAIMS.with_borrow_mut(|all| all.push(self));
+        // A thread may drop its tasks as it ends.
+        scopeguard::guard(self, |own| {
+            _ = CLAIMS.try_with(|all| {
+                let mut all = all.borrow_mut();
+                all.iter().position(|it| *it == own).map(|at| all.swap_remove(at))
+            });
+        })
+    }
+}
+
+/// Whether another job is making it, and does not in turn wait for this one, as happens when
+/// functions or triggers call each other.
+fn is_worth_waiting(all: &[Claim], mut what: u64, who: Option<FiberId>) -> bool {
+    if all.iter().any(|it| it.what == what && it.who == who) {
+        return false;
+    }
+    for hops in 0..MOST_WAITS {
+        let Some(maker) = all.iter().find(|it| it.what == what && !it.is_waiting) else {
+            return hops > 0;
+        };
+        match all.iter().find(|it| it.who == maker.who && it.is_waiting) {
+            Some(awaited) => what = awaited.what,
+            None => return maker.who != who,
+        }
+    }
+    false
 }
 
 trait Evict {
@@ -291,8 +325,8 @@ mod tests {
     use super::*;
 
     /// Runs a job for each pair of keys, in turns. The value of the first is made from that of the
-    /// second. Counts the values that are made.
-    fn made_for(jobs: &[[&'static [u8]; 2]]) -> usize {
+    /// second. Counts the values that are made, and the rounds of turns.
+    fn made_for(jobs: &[[&'static [u8]; 2]]) -> (usize, usize) {
         let (cache, made) = (Rc::new(Cache::default()), Rc::new(Cell::new(0)));
         let mut running = Vec::from_iter(jobs.iter().map(|&[outer, inner]| {
             let (cache, made) = (cache.clone(), made.clone());
@@ -313,17 +347,25 @@ mod tests {
                 .await
             }))
         }));
+        let mut rounds = 0;
         while !running.is_empty() {
+            rounds += 1;
             let context = &mut Context::from_waker(Waker::noop());
             running.retain_mut(|job| job.as_mut().poll(context).is_pending());
         }
-        made.get()
+        (made.get(), rounds)
     }
 
     #[test]
     fn jobs_that_need_the_same_entry_make_it_once_and_do_not_wait_for_each_other_for_ever() {
-        assert_eq!(made_for(&[[b"a", b"c"], [b"a", b"c"], [b"b", b"c"], [b"a", b"c"]]), 3);
-        assert!(made_for(&[[b"a", b"b"], [b"b", b"a"], [b"c", b"c"]]) <= 6);
+        assert_eq!(made_for(&[[b"a", b"c"], [b"a", b"c"], [b"b", b"c"], [b"a", b"c"]]).0, 3);
+        assert!(made_for(&[[b"a", b"b"], [b"b", b"a"], [b"c", b"c"]]).0 <= 6);
+    }
+
+    #[test]
+    fn jobs_that_need_each_others_entries_do_not_wait_in_vain() {
+        assert!(made_for(&[[b"a", b"b"], [b"b", b"a"]]).1 < MOST_WAITS / 2);
+        assert!(made_for(&[[b"a", b"b"], [b"b", b"c"], [b"c", b"a"]]).1 < MOST_WAITS / 2);
     }
 
     #[test]

@@ -46,11 +46,21 @@ A drop of 4,000 partitions, or of 300 with 31 indexes each, still failed nodes o
 was looked for in every table without a pause, and the ranges were encoded for all partitions in one turn. The first is skipped where nothing was written, and the others now pause.
 
 The drop of those 9,600 tables and indexes had no answer in 30 s, with 1,200 failovers of partitions. It now takes 2.4 s in that debug build, `SELECT 1` waits 0.4 s, and nothing is failed over.
-Its only test is the last statement of `slow-a-change-of-many-partitions-holds-a-node.py`.
+`a_drop_of_thousands_of_spaces_sends_its_ranges_to_one_partition_in_a_turn` fails without the last of these. The other two have only the drops in `slow-a-change-of-many-partitions-holds-a-node.py`.
+
+## A second reading
+
+The simulator never locks 512 ranges, so its seeds do not reach the second and third fixes. With one range to a turn, 9,000 seeds gave no wrong answer, nor did 5,000 with every sending of ranges paced too.
+In both, seed 2972 had a truncation wait 0.72 to 0.74 s among deadlocking scans, which is over its limit. It passes at the real pace, and was not traced further.
+Real clusters with two tables of over 600 spaces each lost no payment and kept no lock, through changes, drops and re-creations beside cancels, timeouts, kills, pauses, restarts of all nodes and added nodes.
+
+The rewritten case is as strict as its two earlier versions. It has the statements of both and the same 0.5 s, and also fails on any error or failover. Its 4 GiB and its timeout of 60 s excuse nothing that they checked.
+On a release build without these fixes, it and the version before it showed, and the first did not. With the fixes, in a debug build, none of the three did.
+It had one gap, now closed: a `SELECT 1` that was still unanswered after the last statement was not counted. It now also goes on to a larger table, so that it shows what is left.
 
 ## What is left
 
-Others still wait longer the more is changed, and nothing bounds that: 0.3 to 0.6 s with 8,000 to 9,600 tables and indexes, in that debug build. Several times as many may still fail nodes over.
-Neither that nor a release build was tried. A limit on partitions would not bound it, and one on what a transaction drops would leave a table that cannot be dropped.
+Others still wait longer the more is changed, and nothing bounds that: 0.3 to 0.6 s with 8,000 to 9,600 tables and indexes, in that debug build. With 24,000, on a crowded machine, new partitions failed nodes over.
+A release build was not tried. A limit on partitions would not bound it, and one on what a transaction drops would leave a table that cannot be dropped.
 A request for a range also still looks through all locked rows, and all ranges of its own space.
-`slow-a-change-of-many-partitions-holds-a-node.py` is its case. It allows 0.5 s, so it shows only on a slow or crowded machine.
+`slow-a-change-of-many-partitions-holds-a-node.py` is its case. It allows 0.5 s, so how soon it shows depends on the machine.

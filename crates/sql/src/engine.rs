@@ -358,10 +358,7 @@ impl SqlEngine {
             for arguments in planned.set_config_calls()? {
                 let name = frame.eval(&arguments[0], &[]).ok()?;
                 let value = frame.eval(&arguments[1], &[]).ok()?;
-                let Some(name) = name.as_str() else {
-                    row.push(Value::Null);
-                    continue;
-                };
+                let name = name.as_str()?;
                 settings.apply(
                     &settings.assignment(&database.schema.access, name, value.as_str()).ok()?,
                 );

@@ -9,9 +9,9 @@ use super::lookup::{self, Lookup};
 use super::{replication, session};
 use crate::access::Privilege;
 use crate::catalog::{Definer, KeyEnd, Oid, PG_CATALOG, Schema};
-use crate::ddl;
 use crate::execute::{Extent, Flow, Run};
 use crate::parse::QualifiedName;
+use crate::{bail, ddl};
 
 #[derive(Clone, Copy, Debug, Deserialize, Eq, PartialEq, Serialize)]
 pub enum Builtin {
@@ -189,8 +189,8 @@ impl Builtin {
     pub async fn call(self, run: &Run, arguments: &[Value]) -> Flow<Value> {
         // A lookup needs only its first argument, as `format_type(oid, NULL)` shows.
         let needed = match self {
-            Builtin::Lookup(_) | Builtin::SetConfig => 1,
-            Builtin::Session(session::Function::Notify) => 0,
+            Builtin::Lookup(_) => 1,
+            Builtin::SetConfig | Builtin::Session(session::Function::Notify) => 0,
             _ => arguments.len(),
         };
         if arguments.iter().take(needed).any(Value::is_null) {
@@ -237,6 +237,9 @@ impl Builtin {
                 shown => shown?.1.into(),
             },
             Builtin::SetConfig => {
+                if arguments[0].is_null() {
+                    bail!(NULL_VALUE_NOT_ALLOWED, "SET requires parameter name");
+                }
                 run.set(text(0), arguments[1].as_str(), flag(2) == Some(true))?;
                 run.settings().show(text(0), run.modes).map_or("", |(_, value)| value).into()
             }

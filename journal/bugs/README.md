@@ -311,6 +311,9 @@ over a function that writes, and a binary array whose lower bound is not 1, unle
 - [A timeout from `set_config` missed the statements that came with it](clients-a-timeout-from-set-config-comes-late.md)
 - [A timeout that a function set missed the statements that came with its call](clients-a-functions-timeout-misses-its-batch.md)
 - [A function that set its timeout skipped numbers](clients-a-function-that-sets-its-timeout-skips-numbers.md)
+- [A call that timed out kept its advisory lock](clients-a-call-that-times-out-keeps-its-lock.md)
+- [`set_config` without a name gave NULL](clients-set-config-without-a-name.md)
+- [What a savepoint cannot undo](clients-what-a-savepoint-cannot-undo.md) (open)
 - [An argument of `EXECUTE` ignored the timeout](an-argument-of-execute-ignores-the-timeout.md)
 - [Long lists in a change of schema held a node](long-lists-in-a-change-of-schema-hold-a-node.md)
 - [A change to a table of many partitions failed the nodes over](a-change-of-many-partitions-failed-nodes-over.md)

@@ -277,6 +277,11 @@ impl Connection<'_> {
             reply.error = Box::pin(self.backfill(backfill)).await.err();
         }
         self.cursors = self.backend.cursors.take();
+        // A lone statement answers for its commit too, as below.
+        let is_lone = script.len() == 1 && self.transaction.status == Status::Idle;
+        if reply.error.is_some() && (reply.outcomes.is_empty() || is_lone) {
+            self.backend.lose_answer();
+        }
         self.backend.end_step();
         self.transaction.has_deferred_events |= reply.has_deferred_events;
         self.adopt_session(&mut reply);

@@ -146,6 +146,28 @@ fn advisory_locks_exclude_across_nodes() {
 }
 
 #[test]
+fn a_call_that_times_out_after_it_has_run_keeps_no_advisory_lock() {
+    let cluster = start(4);
+    let primary = "SELECT right(primary_node, 1) FROM shardline_partitions WHERE partition = 0";
+    let primary: u16 = ask(&mut cluster.connect(0), primary).parse().unwrap();
+    let own = (primary + 1) % 4;
+    let signal = |signal| (0..4).filter(|&it| it != own).for_each(|it| cluster.signal(it, signal));
+    let mut client = cluster.connect(own);
+    ask(&mut client, "SELECT pg_advisory_lock(1), pg_advisory_lock(2)");
+    ask(&mut client, "SET statement_timeout = 100");
+    // A lock that it has is granted again at once. Only the answer waits for the other nodes.
+    signal(Signal::STOP);
+    let again = ask(&mut client, "SELECT pg_advisory_lock(1)");
+    signal(Signal::CONT);
+    assert_eq!(again, "57014");
+    // As in PostgreSQL, a statement that is stopped halfway keeps what it has taken.
+    assert_eq!(ask(&mut client, "SELECT pg_advisory_lock(2), pg_sleep(60)"), "57014");
+    ask(&mut client, "SET statement_timeout = 0");
+    let unlock = "SELECT pg_advisory_unlock(1), pg_advisory_unlock(2)";
+    assert_eq!([0; 3].map(|_| ask(&mut client, unlock)), ["t|t", "f|t", "f|f"]);
+}
+
+#[test]
 fn lock_table_follows_postgresqls_modes() {
     let cluster = start(3);
     let [mut a, mut b, mut c] = [0, 1, 2].map(|node| cluster.connect(node));

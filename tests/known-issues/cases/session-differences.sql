@@ -35,3 +35,12 @@ CREATE TABLE t (id int PRIMARY KEY, a int, b int); INSERT INTO t VALUES (1, 0, 0
 CREATE FUNCTION note() RETURNS trigger LANGUAGE plpgsql AS 'BEGIN PERFORM NEW.a; RETURN NULL; END'
 CREATE CONSTRAINT TRIGGER note AFTER UPDATE ON t INITIALLY DEFERRED FOR EACH ROW EXECUTE FUNCTION note()
 BEGIN; UPDATE t SET b = b + 1 WHERE id = 1; ALTER TABLE t RENAME a TO z; ALTER TABLE t RENAME b TO a; COMMIT
+
+-- case a-timeout-cannot-be-rolled-back-to-a-savepoint
+BEGIN; SAVEPOINT s; SET LOCAL statement_timeout = 500
+SELECT pg_sleep(60)
+ROLLBACK TO s
+
+-- case a-timeout-cannot-be-caught
+SET statement_timeout = 500
+DO 'BEGIN PERFORM pg_sleep(60); EXCEPTION WHEN query_canceled THEN NULL; END'

@@ -128,6 +128,14 @@ impl Planned {
         calls.collect()
     }
 
+    /// Whether all that it does is take one advisory lock.
+    pub fn only_locks(&self) -> bool {
+        matches!(
+            self.plan.as_ref().and_then(|plan| plan.as_row()),
+            Some([Expr::Apply(Op::Builtin(Builtin::Session(SessionFunction::Lock { .. })), _)])
+        )
+    }
+
     /// Its text with the offsets that its times have in this context, if it has such times.
     pub fn text_with_offsets(&self, context: &Context) -> Option<String> {
         self.zoned_literals.first()?;

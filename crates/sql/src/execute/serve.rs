@@ -283,8 +283,14 @@ impl Run {
                     if let Some(backend) = &self.backend {
                         backend.procedure.begin_statement(number);
                     }
-                    let statement =
-                        pin!(self.statement(key, shape, values.into_owned(), piece, &mut size));
+                    let statement = pin!(self.statement(
+                        key,
+                        shape,
+                        values.into_owned(),
+                        piece,
+                        count == 1,
+                        &mut size
+                    ));
                     guard_future(statement)
                         .await
                         .unwrap_or_else(|failure| Err(Stop::Error(failure.into())))
@@ -338,6 +344,9 @@ impl Run {
                     break;
                 }
             }
+        }
+        if let Some(backend) = self.backend.as_ref().filter(|_| reply.error.is_none()) {
+            backend.undo_locks_if_lost();
         }
         shown_under.retain(|(_, then)| !then.writes_values_as(&self.settings()));
         match &self.backend {
@@ -421,6 +430,7 @@ impl Run {
         shape: Option<u32>,
         mut values: Vec<Value>,
         piece: Option<CopyPiece>,
+        is_alone: bool,
         size: &mut ReplySize,
     ) -> Flow<Outcome> {
         let mut planned =
@@ -436,6 +446,10 @@ impl Run {
         let is_one_row = planned.plan.as_ref().is_some_and(|plan| plan.as_row().is_some());
         self.plan_draws(&planned.footprint, is_one_row);
         self.times_rest.update(|it| it && planned.set_config_calls().is_none());
+        // It may give way to other work just after its lock has been granted.
+        if let Some(backend) = self.backend.as_ref().filter(|_| is_alone && planned.only_locks()) {
+            backend.undo_locks_if_lost();
+        }
         // A function's statements are not alone.
         self.may_leave_backfill.update(|may| may && planned.plan.is_none());
         if shape.is_some_and(|shape| !planned.shape.matches(shape)) {

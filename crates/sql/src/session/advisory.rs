@@ -44,6 +44,8 @@ pub(super) struct Claims {
     may_be_granted: bool,
     /// The counts that the current step has changed, as they were before it.
     before_step: BTreeMap<Lock, u64>,
+    /// Whether the current step has succeeded, or has nothing to do but take one lock.
+    is_undone_if_lost: bool,
     /// Locks that may no longer be needed. They are kept for a step that is run again.
     unused: BTreeSet<Lock>,
 }
@@ -83,10 +85,12 @@ impl Claims {
 
     pub fn keep(&mut self) {
         self.before_step.clear();
+        self.is_undone_if_lost = false;
     }
 
     /// Goes back to the counts before the current step, unless it has given a lock away.
     pub fn restore(&mut self) -> bool {
+        self.is_undone_if_lost = false;
         for (lock, count) in self.before_step.clone() {
             if self.recount(lock, |_| Some(count)).is_none() && count > 0 {
                 return false;
@@ -144,6 +148,21 @@ impl Backend {
     /// Returns whether the session had the lock.
     pub(crate) fn unlock(&self, lock: Lock) -> bool {
         self.claims.borrow_mut().recount(lock, |count| count.checked_sub(1)).is_some()
+    }
+
+    pub(crate) fn undo_locks_if_lost(&self) {
+        self.claims.borrow_mut().is_undone_if_lost = true;
+    }
+
+    /// Follows a step whose answer is lost. Unless it was stopped halfway, it gives back the advisory
+    /// locks that it took, since a client that is told of an error would never unlock them.
+    pub fn lose_answer(&self) {
+        let claims = &mut *self.claims.borrow_mut();
+        for (lock, before) in claims.before_step.clone() {
+            if claims.is_undone_if_lost && lock.key.kind != KeyKind::Slot {
+                claims.recount(lock, |count| Some(count.min(before)));
+            }
+        }
     }
 
     pub(crate) fn is_changing_slots(&self) -> bool {

@@ -42,6 +42,9 @@ pub struct Manifest {
     /// Why some tables lack rows.
     #[serde(default)]
     pub unread: Vec<String>,
+    /// The OID of the database that was read, while the backup is being taken.
+    #[serde(skip)]
+    pub source: Option<i64>,
 }
 
 #[derive(Debug, Default, Deserialize, Serialize)]

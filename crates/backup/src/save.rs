@@ -84,6 +84,8 @@ async fn try_to_save(
     }
     manifest.only = only;
     let listed = databases(connection).await?;
+    let own = "SELECT oid::int8 FROM pg_database WHERE datname = current_database()";
+    manifest.source = connection.query_opt(own, &[]).await?.map(|row| row.get(0));
     let mut sources = Vec::new();
     let dump = "SELECT step, sql, partitions, columns FROM shardline_dump";
     for row in connection.query(dump, &[]).await? {
@@ -150,30 +152,42 @@ async fn try_to_save(
 }
 
 /// Saves a listed database. If it has gone from its name, a strict try fails, and any other follows
-/// it. `None` if it has been dropped, or cannot be caught.
+/// it, or the one that has replaced it. `None` if it has been dropped, or cannot be caught.
 async fn save_other(
     cluster: &Cluster,
     connection: &Connection,
     dir: &Path,
-    id: Option<i64>,
+    mut id: Option<i64>,
     listed_as: &str,
     is_strict: bool,
 ) -> Result<Option<Manifest>> {
     let mut name = listed_as.to_owned();
     for _ in 0..TRIES {
         let saved = Box::pin(save(&cluster.with_database(&name), dir, None)).await;
-        // After a rename, what was saved may be another database that has taken the name.
-        let mut all = databases(connection).await?;
-        let now = id.and_then(|id| all.remove(&id));
-        if now.as_ref().map_or(saved.is_ok(), |it| *it == name) {
+        let all = databases(connection).await?;
+        let now = id.and_then(|id| all.get(&id));
+        // Another database may have had the name, if only for a moment. That will do as a successor.
+        let is_settled = match now {
+            Some(now) => *now == name && saved.as_ref().ok().is_none_or(|it| it.source == id),
+            None => saved.as_ref().is_ok_and(|it| it.source == id || name == listed_as),
+        };
+        if is_settled {
+            if saved.is_ok() && name != listed_as {
+                eprintln!(
+                    "The database {listed_as} is now {name}, but keeps its name in the backup."
+                );
+            }
             return saved.map(Some);
         } else if is_strict {
             bail!(Gone(name));
         } else if dir.exists() {
             std::fs::remove_dir_all(dir)?;
         }
-        let Some(now) = now else { break };
-        name = now;
+        if now.is_none() {
+            id = all.iter().find(|it| it.1 == listed_as).map(|it| *it.0);
+        }
+        let Some(now) = id.and_then(|id| all.get(&id)) else { break };
+        name = now.clone();
     }
     Ok(None)
 }

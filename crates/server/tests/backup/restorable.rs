@@ -316,8 +316,19 @@ fn meddling_proxy(cluster: &Cluster, database: &str, sql: &'static str) -> Strin
 
 /// Runs one of `changes` before each login to a database whose name begins with `shop`.
 fn proxy_that_meddles(cluster: &Cluster, database: &str, changes: Vec<String>) -> String {
+    let changes = changes.into_iter().map(|sql| ("database\0shop", sql));
+    proxy_with_cues(cluster, database, changes.collect())
+}
+
+/// Runs each change in turn, just before the next message that contains its cue.
+fn proxy_with_cues(
+    cluster: &Cluster,
+    database: &str,
+    changes: Vec<(&'static str, String)>,
+) -> String {
     let (listener, server) = (TcpListener::bind("127.0.0.1:0").unwrap(), cluster.sql_address(0));
-    let meddler = Arc::new(Mutex::new((connect(cluster, database), changes.into_iter())));
+    let meddler =
+        Arc::new(Mutex::new((connect(cluster, database), changes.into_iter().peekable())));
     let address = listener.local_addr().unwrap();
     std::thread::spawn(move || {
         for client in listener.incoming().map(Result::unwrap) {
@@ -327,9 +338,9 @@ fn proxy_that_meddles(cluster: &Cluster, database: &str, changes: Vec<String>) -
                 let (meddler, mut bytes) = (meddler.clone(), vec![0; 1 << 16]);
                 std::thread::spawn(move || {
                     while let Ok(count @ 1..) = from.read(&mut bytes) {
-                        if String::from_utf8_lossy(&bytes[..count]).contains("database\0shop")
-                            && let (meddler, changes) = &mut *meddler.lock().unwrap()
-                            && let Some(sql) = changes.next()
+                        let text = String::from_utf8_lossy(&bytes[..count]);
+                        if let (meddler, changes) = &mut *meddler.lock().unwrap()
+                            && let Some((_, sql)) = changes.next_if(|it| text.contains(it.0))
                         {
                             meddler.batch_execute(&sql).unwrap();
                         }
@@ -404,6 +415,39 @@ fn databases_that_always_come_and_go_do_not_stop_a_backup() {
         assert_eq!(ask(&target, names), expected);
         assert_eq!(harness::ask(&mut connect(&target, "tills"), "TABLE t"), "7");
     }
+}
+
+/// Restores a backup that was taken during `changes`, and says whose rows `shop` then has.
+fn shop_after(changes: &[(&'static str, &str)]) -> String {
+    let (source, target) = (small(), small());
+    for name in ["shop", "tills"] {
+        ask(&source, &format!("CREATE DATABASE {name}"));
+        harness::ask(&mut connect(&source, name), &format!("CREATE TABLE t AS SELECT '{name}'"));
+    }
+    let changes = changes.iter().map(|&(cue, sql)| (cue, sql.into())).collect();
+    let (proxy, dir) = (proxy_with_cues(&source, "postgres", changes), source.dir().join("b"));
+    succeed(shardline().args(["backup", &proxy, "--to"]).arg(&dir));
+    succeed(&mut restore(&target, &dir));
+    harness::ask(&mut connect(&target, "shop"), "TABLE t")
+}
+
+const SHOP_LOGIN: &str = "database\0shop\0";
+
+#[test]
+fn databases_that_swap_names_and_swap_back_keep_their_rows() {
+    let swap = "ALTER DATABASE shop RENAME TO old; ALTER DATABASE tills RENAME TO shop;
+        ALTER DATABASE old RENAME TO tills";
+    assert_eq!(shop_after(&[(SHOP_LOGIN, swap), ("shardline_dump", swap)]), "shop");
+}
+
+#[test]
+fn a_backup_has_the_database_that_has_replaced_a_dropped_one() {
+    let changes = [
+        (SHOP_LOGIN, "ALTER DATABASE shop RENAME TO first; CREATE DATABASE shop"),
+        (SHOP_LOGIN, "ALTER DATABASE shop RENAME TO old; ALTER DATABASE tills RENAME TO shop"),
+        ("database\0old\0", "DROP DATABASE old"),
+    ];
+    assert_eq!(shop_after(&changes), "tills");
 }
 
 #[test]

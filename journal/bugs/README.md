@@ -423,6 +423,9 @@ over a function that writes, and a binary array whose lower bound is not 1, unle
 - [A parent's unique index was built again beside a partition's equal key](a-parents-index-is-built-beside-a-key.md)
 - [A renamed publication's changes were skipped, and then expired](a-renamed-publication-is-skipped.md)
 - [Expiry stopped waiting for a table that had left its publication](expiry-forgets-a-table-that-left-its-publication.md)
+- [A table that was made beside its publication's drop expired undelivered](a-table-joins-a-publication-that-is-dropped.md)
+- [Open: a slot whose publication was renamed and then dropped holds up other tables](a-renamed-and-dropped-publication-holds-up-expiry.md)
+- [A backup lost a database that was swapped for another](a-backup-mistakes-a-swapped-database.md)
 - [The feed did not say that a `TRUNCATE` had `CASCADE`](the-feed-omits-truncates-cascade.md)
 - [`REINDEX` and `CLUSTER` were accepted from any role](anyone-may-reindex.md)
 - [Databases that came and went all the time stopped every backup](passing-databases-stop-every-backup.md)

@@ -22,6 +22,7 @@ In `server/tests/feed.rs`: `expiry_waits_for_a_table_that_has_left_its_publicati
 
 ## Cost
 A new part of the catalog, from cluster version 3 on; what left before that is not listed. A table's entries go with the table, and a dropped publication's when its name is used again.
+So publications with ever new names make the catalog grow: after 100 of them over 100 tables, `CREATE TABLE` took 65 ms and not 25, in a debug build.
 A table waits for its old slots until they are an hour past its leaving. So taking it out does not free it from a stalled slot: drop the slot.
 
 ## What is left

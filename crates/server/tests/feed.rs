@@ -572,6 +572,33 @@ fn expiry_waits_for_a_table_that_has_moved_out_of_its_publication() {
     expiry_waits_after("TABLES IN SCHEMA s", "ALTER TABLE s.c SET SCHEMA public");
 }
 
+/// It would be published until the block commits, and then leave unnoticed by expiry.
+#[test]
+fn no_table_joins_a_publication_that_a_block_is_dropping() {
+    let cluster = Cluster::start_with(1, &["--partitions", "2"]);
+    let (block, other) = (&mut cluster.connect(0), &mut cluster.connect(0));
+    other.batch_execute("CREATE TABLE old (n int); SET lock_timeout = '200ms'").unwrap();
+    for (published, change, expected) in [
+        ("ALL TABLES", "DROP PUBLICATION p", Some("55P03")),
+        ("TABLES IN SCHEMA public", "DROP PUBLICATION p", Some("55P03")),
+        (
+            "TABLES IN SCHEMA public",
+            "ALTER PUBLICATION p DROP TABLES IN SCHEMA public",
+            Some("55P03"),
+        ),
+        ("TABLE old", "DROP TABLE old; DROP PUBLICATION p", None),
+    ] {
+        block.batch_execute(&format!("CREATE PUBLICATION p FOR {published}")).unwrap();
+        block.batch_execute(&format!("BEGIN; {change}")).unwrap();
+        if expected.is_none() {
+            other.batch_execute("SET lock_timeout = '1min'").unwrap();
+        }
+        let error = other.batch_execute("CREATE TABLE t (n int)").err();
+        assert_eq!(error.as_ref().map(|it| it.code().unwrap().code()), expected, "{change}");
+        block.batch_execute("ROLLBACK; DROP PUBLICATION p").unwrap();
+    }
+}
+
 #[test]
 fn a_trigger_of_expiry_waits_for_a_table_that_has_left_its_publication() {
     let cluster = Cluster::start_with(1, &["--partitions", "2"]);

@@ -126,11 +126,21 @@ impl Locker<'_> {
         }
     }
 
+    /// For a publication or a member that is dropped. A table that was made meanwhile would be
+    /// missing from its departures.
+    fn takes_in_new_tables(&self, id: Oid) -> bool {
+        let is_namespace = |object| self.new.namespaces.0.values().any(|&it| it == object);
+        self.old.feed.publications.get(&id).is_some_and(|it| it.has_all_tables)
+            || self.old.feed.members.get(&id).is_some_and(|it| is_namespace(it.object))
+    }
+
     fn add_row(&mut self, row: &RowChange) -> Result<()> {
         let ((database, part), key) = split_key(&row.key)?;
         self.object(database, Mode::Shared);
+        let republishes = matches!(part, Part::Publication | Part::PublicationMember)
+            && (row.new.is_some() || self.takes_in_new_tables(job::decode(key)?));
         let publications = self.locks.0.entry(Lock::Publications).or_insert(Mode::Shared);
-        if matches!(part, Part::Publication | Part::PublicationMember) && row.new.is_some() {
+        if republishes {
             *publications = Mode::Exclusive;
         }
         match part {

@@ -40,8 +40,8 @@ and the simulators count none. Only `tests/faults/run slow-machine --acts lossy-
 
 ## What is left
 
-Nobody complains until `cluster finalize`, nor while all lose over 2%. `tests/known-issues/cases/slow-failures-that-are-met-late.py` shows the first.
+Nobody complains until `cluster finalize`, nor while all lose over 2%. `tests/known-issues/cases/slow-failures-that-are-met-late.py` shows both.
 A cluster that sends nothing but heartbeats has few packets to count, and took up to 7 s in that world.
 In a large, quiet cluster the machine is kept. It probes others for RTTs, too briefly for them to complain, and they then outnumber its partners. The same case shows that among 16 machines.
 
-If two of three machines lose what they receive, the third finds all its paths lossy and is the one that is failed over, as it was before this fix.
+If two of three machines lose what they receive, the third finds all its paths lossy and is the one that is failed over, as it was before this fix. That is in the case too.

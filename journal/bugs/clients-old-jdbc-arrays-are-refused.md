@@ -33,7 +33,7 @@ A statement that itself takes a subscript or a bound of such a parameter has sin
 
 So is a call of a function that takes an element or a slice of the array, or passes it to one that does, unless that asks where it starts, as by `array_lower` or `generate_subscripts`:
 `faults::a_function_that_assumes_the_bounds_of_an_array_from_jdbc_is_refused`. That also refuses a loop from 1 to the array's length, which in PostgreSQL would skip the first element.
-A few functions that had given PostgreSQL's answer are refused with them: one that keeps `array_upper` in a variable, takes `a[:]`, replaces its parameter first, or takes the element only in another branch.
+A few functions that had given PostgreSQL's answer are refused with them: one that keeps `array_upper` in a variable, takes `a[:]`, replaces its parameter first, or takes the element only in another branch. `an-old-jdbc-array-is-needlessly-refused.py` shows them.
 An empty array passes, and so does any that starts at 1.
 
 What is stored or compared, or copied to another variable first, still starts at 1. Nothing tells, as an array is stored, whether a subscript will ever be taken, so to refuse it would stop all storing.

@@ -25,3 +25,4 @@ Partitions counted at first, but a plan has those that PostgreSQL prunes, so an 
 That first fetch is refused even if the write was to other rows, or has been rolled back. Until it comes, functions run on the coordinator.
 Each statement looks through its session's open cursors. A script that changed a table without closing its cursor now fails, as it does in PostgreSQL.
 It also fails where PostgreSQL's planner leaves the table out, as for `WHERE false` or a view's unused `LEFT JOIN`.
+The known issues' cases are `some-fetches-are-needlessly-refused.py` and `session-differences.sql`.

@@ -24,5 +24,5 @@ To compare the two runs and refuse a difference was tried first. It gave an erro
 
 ## Cost
 Such a function's cursor takes twice the time and memory until its statement ends, even if the function reads it itself. One that locks or draws numbers is run once,
-and its caller gets 0A000 if it reads those views or prints times. A function's cursor whose conditions go by the zone is refused after a `SET TimeZone`, as a declared one is.
+and its caller gets 0A000 if it reads those views or prints times. A function's cursor whose conditions go by the zone is refused after a `SET TimeZone`, as a declared one is: see `some-fetches-are-needlessly-refused.py`.
 In a block, a portal with a limit that prints times is coordinated by its session's node.

@@ -22,4 +22,4 @@ The last part of `protocol/prepared_times.txt`, recorded from PostgreSQL; the la
 
 ## Cost
 
-A time in parts or with `U&` is refused in these places too. So `psql` cannot load a `pg_dump` of an earlier view that has one, or that names a table so. `shardline restore` can.
+A time in parts or with `U&` is refused in these places too. So `psql` cannot load a `pg_dump` of an earlier view that has one, or that names a table so. `shardline restore` can. The case is `old-views-are-not-read-or-reloaded.py`.

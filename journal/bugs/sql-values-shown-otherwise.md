@@ -23,5 +23,5 @@ after which a generated value would differ.
 
 ## Cost
 
-A view of release 0.2 with such a recursive query now fails, until its step is cast. One over strings, such as a path of `varchar(20)` names, failed too at first.
+A view of release 0.2 with such a recursive query now fails, until its step is cast: see `old-views-are-not-read-or-reloaded.py`. One over strings, such as a path of `varchar(20)` names, failed too at first.
 It works again, since a string that is too long is an error: `a_recursive_view_whose_first_term_has_a_length_is_read_and_restored`. That release's indexes stay, and can be restored.

@@ -23,3 +23,11 @@ SELECT * FROM f() AS (id int, amount numeric(6, 2))
 -- case a-recursive-query-rounds-an-array-beside-one-of-a-domain
 CREATE DOMAIN amount AS numeric(6, 2); CREATE TABLE t (m amount, n numeric(6, 2)); INSERT INTO t VALUES (1, 1)
 WITH RECURSIVE r (i, ms, ns) AS (SELECT 1, ARRAY[m], ARRAY[n] FROM t UNION ALL SELECT 2, ms, ns || 0.333 FROM r WHERE i = 1) SELECT ns FROM r ORDER BY i
+
+-- case a-replaced-views-array-gains-a-precision
+CREATE TABLE t (n numeric, m numeric(6, 2)); CREATE VIEW v AS SELECT ARRAY[n] AS a FROM t
+CREATE OR REPLACE VIEW v AS SELECT ARRAY[m] AS a FROM t
+
+-- case a-variable-starts-as-a-null-that-its-domain-forbids
+CREATE DOMAIN fare AS int NOT NULL
+DO 'DECLARE a fare; BEGIN a := 1; END'

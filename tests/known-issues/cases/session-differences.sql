@@ -44,3 +44,15 @@ ROLLBACK TO s
 -- case a-timeout-cannot-be-caught
 SET statement_timeout = 500
 DO 'BEGIN PERFORM pg_sleep(60); EXCEPTION WHEN query_canceled THEN NULL; END'
+
+-- case a-table-is-busy-under-a-cursor-that-needs-no-row-of-it
+CREATE TABLE t (id int PRIMARY KEY)
+BEGIN
+DECLARE c CURSOR FOR SELECT id FROM t WHERE false
+TRUNCATE t
+
+-- case a-table-is-busy-under-a-cursors-unused-join
+CREATE TABLE t (id int PRIMARY KEY); CREATE TABLE u (id int PRIMARY KEY); CREATE VIEW v AS SELECT t.id, u.id AS other FROM t LEFT JOIN u USING (id)
+BEGIN
+DECLARE c CURSOR FOR SELECT id FROM v
+TRUNCATE u

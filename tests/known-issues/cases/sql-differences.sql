@@ -58,3 +58,10 @@ TABLE log
 -- case rows-that-break-two-constraints-name-the-other
 CREATE TABLE passes (id int PRIMARY KEY, days int4range, EXCLUDE USING gist (days WITH &&)); INSERT INTO passes VALUES (1, '[1,5)')
 INSERT INTO passes VALUES (2, '[2,3)'), (1, '[7,9)')
+
+-- case a-cursor-that-draws-numbers-filters-by-its-functions-zone
+CREATE SEQUENCE s; CREATE FUNCTION opened() RETURNS refcursor SET TimeZone = 'Asia/Tokyo' LANGUAGE plpgsql AS $$ DECLARE c refcursor := 'c'; BEGIN OPEN c FOR SELECT n, nextval('s') FROM generate_series(72000, 72001) n WHERE to_timestamp(n)::date = '1970-01-01'; RETURN c; END $$
+BEGIN
+SET LOCAL TimeZone = 'UTC'
+SELECT opened()
+FETCH ALL c

@@ -18,3 +18,7 @@ SELECT nextval('s'); SELECT hurry(); SELECT currval('s')
 -- case twin-window-calls-are-both-made-though-one-is-sorted-by
 CREATE SEQUENCE s
 SELECT sum(nextval('s')) OVER (), sum(nextval('s')) OVER () FROM generate_series(1, 2) ORDER BY 1
+
+-- case a-volatile-subquerys-twin-is-not-grouped-under-rollup
+CREATE FUNCTION f(n int) RETURNS int LANGUAGE plpgsql AS 'BEGIN RETURN n; END'
+SELECT (SELECT f(n)), (SELECT f(n)) FROM generate_series(1, 2) n GROUP BY ROLLUP (1)

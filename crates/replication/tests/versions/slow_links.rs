@@ -299,6 +299,39 @@ fn a_machine_that_loses_what_it_receives_is_done_without_before_an_upgrade_is_fi
     assert!(kept == 0, "known issue: the lossy machine has {kept} replicas after 5 s");
 }
 
+/// Returns a node's replicas after it has lost 15% on the way in for 5 s, while other paths lose `percent`.
+fn replicas_beside_loss_of(percent: u32) -> usize {
+    let mut cluster = Cluster::of(&[3; 4]);
+    let nodes = Vec::from_iter(cluster.processes.iter().map(|it| it.node.me().node));
+    for round in 0..45 {
+        cluster.run(40 * STEP);
+        for (from, to) in (0..4).flat_map(|from| (0..4).map(move |to| (from, to))) {
+            let resent = if round >= 20 && to == 1 { 15 } else { percent };
+            cluster.processes[from].node.on_segments(nodes[to], 100, resent);
+        }
+    }
+    let placements = cluster.processes[0].node.placements();
+    placements.iter().filter(|it| it.primary == nodes[1] || it.backup == Some(nodes[1])).count()
+}
+
+#[test]
+#[ignore = "a known issue: see slow-failures-that-are-met-late.py"]
+fn a_machine_that_loses_what_it_receives_is_done_without_though_all_lose_a_little() {
+    assert_eq!(replicas_beside_loss_of(1), 0);
+    let kept = replicas_beside_loss_of(3);
+    assert!(
+        kept == 0,
+        "known issue: beside 3% loss the lossy machine has {kept} replicas after 5 s"
+    );
+}
+
+#[test]
+#[ignore = "a known issue: see slow-failures-that-are-met-late.py"]
+fn a_sound_machine_is_kept_beside_two_that_lose_what_they_receive() {
+    let kept = replicas_after_loss(&[3; 3], |_, to| to != 0)[0];
+    assert!(kept > 0, "known issue: the only sound machine of three was failed over");
+}
+
 /// Counts only the packets that do go. For 10 s, every sixth to a primary is resent. Returns whether it stays.
 fn is_kept_among_quiet(machines: usize) -> bool {
     let mut cluster = Cluster::of(&vec![3; machines]);

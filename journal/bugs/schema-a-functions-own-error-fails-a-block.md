@@ -21,9 +21,10 @@ That counted as a read of everything too. Now a right that a statement needs on 
 `a_refused_right_is_a_read_of_that_right_only`, in `engine`, fails without that.
 
 ## A column that exists already
-After `duplicate_column`, any table's new column of that name failed the block. A message that names a column's relation is now a read of only such relations' columns.
-`a_column_that_a_table_has_or_lacks_is_no_read_of_its_namesakes_in_others`, in `engine`, fails without that.
-At first that lost the read if the relation was the block's own, made `LIKE` another or as its partition and then rolled back. So it holds only if such a relation exists: `a_column_of_a_table_that_was_rolled_back_is_a_read_of_where_it_came_from`.
+After `duplicate_column`, any table's new column of that name fails the block. That is still so.
+We tried reading only the columns of the relation that the message names. That lost the read if the relation was the block's own, made `LIKE` another or as its partition, and then rolled back.
+Asking that such a relation exist still lost it where the block had dropped or hidden a namesake. A needless `40001` is the lesser bug, so both were undone.
+`a_column_of_a_table_that_was_rolled_back_is_a_read_of_where_it_came_from`, in `engine`, guards against both.
 
 ## What is left
 A bad literal in a function's fixed text still counts as a read of everything. So does any other refusal, such as of a change of schema, and any failed plan or refused right in a function that runs in a partition.

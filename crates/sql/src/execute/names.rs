@@ -75,20 +75,12 @@ pub(super) fn bearers_in(schema: &Schema, message: &str, text: Option<&str>) -> 
     let Schema { tables, views, routines, triggers, types, access, .. } = schema;
     schema.relations().for_each(|(id, namespace, name)| add(id, Some(namespace), name));
     routines.values().for_each(|it| add(it.id, Some(it.namespace), &it.name));
-    // What is said of one relation's column does not depend on those of others. But one that has
-    // been rolled back may have had its columns from any.
-    let owner = message.strip_prefix("column \"").and_then(|it| it.split_once("\" of relation \""));
-    let is_of_one = owner.is_some_and(|(_, rest)| {
-        let is_named = |name| rest.strip_prefix(name).is_some_and(|it: &str| it.starts_with('"'));
-        schema.relations().any(|(_, namespace, name)| is_named(name) && is_near(namespace))
-    });
-    let is_meant = |relation: &str| !is_of_one || has_word(message, relation);
-    for table in tables.values().filter(|it| is_meant(&it.name)) {
+    for table in tables.values() {
         let columns = table.visible_columns().map(|(_, it)| (table.id, &it.name[..]));
         let parts = columns.chain(table.constraints());
         parts.for_each(|(id, name)| add(id, Some(table.namespace), name));
     }
-    for view in views.values().filter(|it| is_meant(&it.name)) {
+    for view in views.values() {
         view.columns.iter().for_each(|it| add(view.id, Some(view.namespace), &it.name));
     }
     for ty in types.values() {

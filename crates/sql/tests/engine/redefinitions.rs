@@ -572,9 +572,8 @@ fn an_open_transaction_remembers_what_a_function_or_a_change_of_schema_has_found
 }
 
 #[test]
-fn a_column_that_a_table_has_or_lacks_is_no_read_of_its_namesakes_in_others() {
+fn a_column_that_a_table_has_or_lacks_is_a_read_of_that_table() {
     let caught = "DO $$BEGIN ALTER TABLE t ADD x int; EXCEPTION WHEN duplicate_column THEN END$$";
-    let others = "CREATE TABLE w (x int, y int, t int); CREATE VIEW z AS TABLE w";
     for (undone, change) in [
         (caught, "ALTER TABLE t DROP x"),
         (caught, "ALTER TABLE t RENAME x TO y"),
@@ -583,15 +582,17 @@ fn a_column_that_a_table_has_or_lacks_is_no_read_of_its_namesakes_in_others() {
         ("ALTER TABLE t DROP y", "ALTER TABLE t ADD y int"),
     ] {
         assert!(!outlasts_undone(undone, change), "{undone}: {change}");
-        assert!(outlasts_undone(undone, others), "{undone}");
     }
 }
 
 #[test]
 fn a_column_of_a_table_that_was_rolled_back_is_a_read_of_where_it_came_from() {
-    let copy = "CREATE TABLE p (LIKE t)";
-    assert!(!outlasts_undone(&format!("{copy}; ALTER TABLE p ADD x int"), "ALTER TABLE t DROP x"));
-    assert!(!outlasts_undone(&format!("{copy}; ALTER TABLE p DROP y"), "ALTER TABLE t ADD y int"));
+    // The second has a namesake that is left.
+    for name in ["p", "front.a"] {
+        let copy = format!("CREATE TABLE {name} (LIKE t); ALTER TABLE {name}");
+        assert!(!outlasts_undone(&format!("{copy} ADD x int"), "ALTER TABLE t DROP x"), "{name}");
+        assert!(!outlasts_undone(&format!("{copy} DROP y"), "ALTER TABLE t ADD y int"), "{name}");
+    }
 }
 
 #[test]

@@ -59,8 +59,8 @@ impl Editor<'_> {
         let parent = self.schema.ancestry(table).nth(1);
         let is_required =
             |parent: &Table| parent.find_column(name).is_some_and(|it| parent.columns[it].not_null);
-        let is_inherited =
-            table.constraint_named(name).is_ok_and(|it| self.schema.inherited.contains_key(&it));
+        let original =
+            table.constraint_named(name).ok().and_then(|it| self.schema.inherited.get(&it));
         let is_key = family.iter().map(|id| &self.schema.tables[id]).any(|table| {
             let mut key = table.partitioning.iter().flat_map(|partitioning| &partitioning.key);
             key.any(|part| part.columns_of(table.id).any(|it| table.columns[it].name == name))
@@ -107,7 +107,16 @@ impl Editor<'_> {
                     "cannot drop generation expression from inherited column"
                 )
             }
-            Command::AT_DropConstraint if is_inherited => {
+            Command::AT_DropConstraint if let Some(&original) = original => {
+                if let Some((_, index)) = self.schema.index(original)
+                    && !index.is_constraint()
+                {
+                    let whole = &index.name;
+                    bail!(
+                        DEPENDENT_OBJECTS_STILL_EXIST,
+                        "cannot drop index {name} because index {whole} requires it"
+                    );
+                }
                 bail!(INVALID_TABLE_DEFINITION, "cannot drop inherited constraint \"{name}\"")
             }
             Command::AT_SetNotNull

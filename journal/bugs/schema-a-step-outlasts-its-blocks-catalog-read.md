@@ -23,7 +23,10 @@ Now each of its steps ends by repeating its catalog reads under the node's curre
 
 ## On a deposed node
 That schema came from a primary on the block's node, unconfirmed. A node that was paused, failed over, and then heard only the rows' primary took its old schema for the latest, and showed the new row.
-Now the schema is confirmed with a backup before a step shows anything.
+Now the block's own partitions confirm the schema, with its locks, before a step shows anything (`Txn::catalog_after_step`).
 `a_deposed_node_shows_a_block_no_row_that_came_with_a_table_that_it_missed`, in `engine`, fails without that.
 
-It costs such a block one more round trip for each step, which may wait for the failover of a partition that the block does not use. A `COMMIT` and a [bare write](../pipelined-writes.md), whose answer rests on the commit anyway, pay that only while a change is in doubt, or on a node that has no primary.
+It costs such a block one more round trip for each step if it has only one partition, and none if it has more. A `COMMIT` and a [bare write](../pipelined-writes.md), whose answer rests on the commit anyway, pay that only while a change is in doubt, or on a node that has no primary.
+
+At first a separate transaction asked any partition on the block's node. But `nextval('s')`, `current_schema()`, a `regclass` or a caught error counts as a read of the catalog, so ordinary payments paid a round trip for each step, and waited 0.55 s for the failover of partitions that they did not use.
+`a_block_that_has_read_the_catalog_needs_only_the_partitions_of_its_rows` and `a_read_of_the_catalog_costs_a_block_of_several_partitions_no_round_trip`, in `engine`, fail that way.

@@ -164,10 +164,9 @@ impl Run {
     /// during it has outdated them, so that it must not show what it has read since.
     pub(super) async fn has_outlasted_catalog_reads(&self, shows: bool) -> Flow<bool> {
         let reads = self.with_uses(|uses| uses.catalogs.clone());
-        let latest = match self.engine.sessions() {
-            Some(sessions) if shows => sessions.confirmed_catalog().await?,
-            Some(sessions) => sessions.current_catalog().await?,
-            None => self.txn.latest_catalog(),
+        let latest = match self.txn.settled_catalog() {
+            Some(settled) if !shows => settled,
+            _ => self.txn.catalog_after_step().await?,
         };
         if latest.version <= self.txn.committed_catalog().version {
             return Ok(false);

@@ -135,12 +135,6 @@ impl Sessions {
         catalog.map_err(|_| error!(SERIALIZATION_FAILURE, "could not check the role's rights"))
     }
 
-    /// The same, even if this node has been deposed and does not know it yet. It takes a round trip.
-    pub(crate) async fn confirmed_catalog(&self) -> Result<Rc<Catalog>> {
-        let catalog = self.client.fresh_catalog().await;
-        catalog.map_err(|_| error!(SERIALIZATION_FAILURE, "could not check the schema"))
-    }
-
     pub fn count(&self) -> usize {
         self.backends.borrow().len()
     }

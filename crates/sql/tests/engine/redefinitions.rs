@@ -829,3 +829,38 @@ fn a_deposed_node_shows_a_block_no_row_that_came_with_a_table_that_it_missed() {
     }
     assert!(outlasted > 0);
 }
+
+#[test]
+fn a_block_that_has_read_the_catalog_needs_only_the_partitions_of_its_rows() {
+    for far in 1..4 {
+        let node = TestNode::with_peers(4, 7);
+        let _sessions = Sessions::start(&node.engine, node.node.client(), drop);
+        ask(&node, "CREATE TABLE v (id int PRIMARY KEY, n int)");
+        ask(&node, "INSERT INTO v SELECT generate_series(1, 99), 0");
+        let row =
+            ask(&node, &format!("SELECT min(id) FROM v WHERE shardline_share(id, 4) = {far}"));
+        let mut block = open(&node, &format!("UPDATE v SET n = 5 WHERE id = {row}"));
+        node.wait(node.step(&mut block, "SELECT FROM pg_class WHERE relname = 't'"));
+
+        let leads = |it: &&Node| it.client().led_partitions().iter().any(|it| it.0 == far);
+        node.hears_only.set(Some(node.peers.iter().find(leads).unwrap().hello().peer()));
+        let read = format!("SELECT n FROM v WHERE id = {row}");
+        let read = node.wait_at_most(A_WHILE / 6, pin!(node.step(&mut block, &read)));
+        assert_eq!(read.expect("it waits for no failover").error, None);
+    }
+}
+
+#[test]
+fn a_read_of_the_catalog_costs_a_block_of_several_partitions_no_round_trip() {
+    let [plain, noted] = ["SELECT", "SELECT current_schema()"].map(|first| {
+        let node = TestNode::with_peers(4, 7);
+        let _sessions = Sessions::start(&node.engine, node.node.client(), drop);
+        ask(&node, "CREATE TABLE v (id int PRIMARY KEY, n int)");
+        let mut block = open(&node, "INSERT INTO v SELECT generate_series(1, 99), 0");
+        node.wait(node.step(&mut block, first));
+        let began = node.now.get();
+        assert_eq!(node.wait(node.step(&mut block, "SELECT n FROM v WHERE id = 1")).error, None);
+        (node.now.get() - began).div_duration_f64(node.round_trip)
+    });
+    assert!(noted < plain + 0.5, "{noted} round trips, not {plain}");
+}

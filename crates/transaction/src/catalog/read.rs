@@ -133,7 +133,9 @@ impl Txn {
             let known = attempt.definers.len();
             add_definers(&mut attempt.definers, &definers);
             // What the step has read so far may be newer than the definition.
-            attempt.last_confirmed.take_if(|_| attempt.definers.len() > known);
+            if attempt.definers.len() > known {
+                (attempt.last_confirmed, attempt.are_all_confirmed) = (None, false);
+            }
         });
     }
 

@@ -108,6 +108,8 @@ pub(crate) struct Attempt {
     pub replies: BTreeMap<(PartitionId, u32), Result<Vec<u8>, Halt>>,
     /// The partition that got the latest work, if that asked it to confirm and no other was at work.
     pub last_confirmed: Option<PartitionId>,
+    /// Whether every participant has confirmed this step, and none has had work since.
+    pub are_all_confirmed: bool,
     /// See `Txn::set_pipelined`.
     pub is_pipelined: bool,
     /// Whether the current step has sent work that did not ask for a confirmation.
@@ -239,6 +241,7 @@ impl Attempt {
             has_rights: None,
             replies: BTreeMap::new(),
             last_confirmed: None,
+            are_all_confirmed: false,
             is_pipelined: false,
             has_unconfirmed_work: false,
             may_defer: false,
@@ -342,6 +345,7 @@ impl Attempt {
         let (step, ops) = (participant.steps, std::mem::take(&mut participant.unsent));
         let is_alone = self.unanswered == (step - participant.answered) as usize;
         self.last_confirmed = (finish == Finish::Confirm && is_alone).then_some(partition);
+        self.are_all_confirmed = false;
         self.has_unconfirmed_work |= finish != Finish::Confirm;
         participant.snapshot_at = self.cut.as_ref().and_then(|cut| cut.holder_of(partition));
         self.unanswered += 1;

@@ -318,6 +318,43 @@ impl Txn {
         let _ = self.with_attempt(|attempt, _| attempt.is_pipelined = is_pipelined);
     }
 
+    /// See [`Client::settled_catalog`].
+    pub fn settled_catalog(&self) -> Option<Rc<Catalog>> {
+        Client(self.shared.clone()).settled_catalog()
+    }
+
+    /// For a step that has done its work: a committed catalog whose schema was current at some instant
+    /// of the call. It has the step's own partitions confirm it early, so it waits for no other.
+    pub async fn catalog_after_step(&self) -> Result<Rc<Catalog>, Abort> {
+        self.all_answered().await?;
+        let witness = self.any_participant()?;
+        let was_unchecked = self.with_attempt(|attempt, replication| {
+            let was_unchecked = std::mem::replace(&mut attempt.must_check_schema, true);
+            let is_stale = attempt.stale_catalog.is_some();
+            attempt.participants.entry(witness).or_default();
+            attempt.send_to(replication, Finish::Confirm, |_, _| true);
+            was_unchecked || is_stale
+        })?;
+        self.shared.state().nudge();
+        self.all_answered().await?;
+        let base = self.committed_catalog();
+        let Some((version, node)) = self.with_attempt(|it, _| it.stale_catalog)? else {
+            self.with_attempt(|it, _| it.are_all_confirmed = true)?;
+            return Ok(base);
+        };
+        if was_unchecked || version.sequence <= base.version.sequence {
+            return Err(Abort::StaleCatalog);
+        }
+        let latest = self.shared.catalog_within(2, version, Some(node)).await;
+        let latest = latest.map_err(|_| Abort::StaleCatalog)?;
+        // The step may stand, if they still confirm it and its definers.
+        self.with_attempt(|it, _| {
+            (it.stale_catalog, it.must_check_schema, it.last_confirmed) = (None, false, None);
+            it.has_unconfirmed_work = true;
+        })?;
+        Ok(latest)
+    }
+
     /// Runs one step, under a schema that is the latest at some instant of it. If the one that this
     /// node knows turns out not to be, the step is undone and run again.
     async fn step(
@@ -401,7 +438,8 @@ impl Txn {
         finish: Finish,
     ) -> Result<Result<Vec<u8>, Vec<u8>>, Abort> {
         self.with_attempt(|it, _| {
-            (it.last_confirmed, it.is_pipelined, it.has_unconfirmed_work) = (None, false, false)
+            (it.last_confirmed, it.is_pipelined, it.has_unconfirmed_work) = (None, false, false);
+            it.are_all_confirmed = false;
         })?;
         let engine = self.shared.state().engine.clone();
         let result = match job {
@@ -425,7 +463,7 @@ impl Txn {
                 && attempt.participants.values().any(|participant| participant.wrote);
             if is_pipelined {
                 replication.count("step_pipelined");
-            } else if !attempt.is_snapshot() {
+            } else if !attempt.is_snapshot() && !attempt.are_all_confirmed {
                 attempt.participants.entry(witness).or_default();
                 let confirmed = attempt.last_confirmed;
                 attempt.send_to(replication, finish, |id, _| Some(id) != confirmed);

@@ -437,3 +437,34 @@ The rig has two new acts, which no plan plays. One test became weaker.
 | `protocol/timeout_by_function.txt` (da9e333f) | Stricter: it expects PostgreSQL's two rows again. |
 | The helpers of `sessions.rs`, `backup/restorable.rs` and `engine/node.rs` | As strict. Their earlier callers do and demand the same. |
 | The known-issue cases that were removed or narrowed | Their versions of ee58cf27 were run on db1fae26: 18 pass, and four cursors are refused with 0A000. `slow-a-machine-loses-what-it-receives` [was checked apart](bugs/a-machine-that-loses-what-it-receives-is-kept.md#review). |
+
+## 5c159935, amid the fixes after ee58cf27
+
+A release build, with the checker of ee58cf27, on 32 cores at a load of 68 to 135. The old cases and the random work ran beside the rig. With no fault, payments waited up to 0.2 to 1.2 s, by the plan.
+Safety verdicts count in full; the waits need an idle machine. No plan was run again for a better verdict.
+
+**One acknowledged payment was saved only in part: its debit and its credit are there, and the row that it inserted is gone.**
+
+| What was run | Result |
+|---|---|
+| `tests/faults/run -j 3 --seed 36055`: 12 plans, 113 acts, 954,768 acknowledged transactions | `saved` and `once` broke, in `outages`. The other 13 safety verdicts, every `no-error` and `wait:slow-machine` held. Six waits are unsure. The judge noticed its eight lies. |
+| The 247 cases that showed the bugs of f939824 | All pass, 16 of them by refusing with 0A000. |
+| Random concurrent SQL and DDL, with audits after each kill: seeds 36061 and 36062, 30 s each | No panic, XX000, hang or failed audit. |
+| Random changes of schema in open transactions: seeds 36071 and 36072, 60 s each, 9,111 commits | The same. |
+
+| Verdict | Promises |
+|---|---|
+| **Broken** in the rig's record | 1, 14 and 15, by that payment, and with them 5, since a resend would find no key and pay again; 48, by failovers of nodes that were only short of CPU |
+| **Unsure**, which is no pass | 34, 35, 36, 39, 45, 46, 49 to 52, and 54 but for the index being complete |
+| Not judged | 25 and 42, which are tried by hand; 40, 53 and 75, which need idle or real machines; 72 and 74, whose `make` targets were not run |
+| Held in the rig or in their cases, but for the [known issues](../README.md#known-issues), whose cases were not run here | All the others |
+
+- **1, 14 and 15.** A `hot` payment began 36 ms before five nodes were cut in halves for 2.6 s, and was acknowledged 0.58 s into the cut, just after the first failovers. At the close the wallet and the hot row include it,
+  but `rig_payments` lacks its row, and with it version 8962 of that hot row. That gap is what `once` reports: nothing was applied twice. A power cut of all came 4 s after the cut healed, and other faults later.
+  **The likely cause is from reading the code; the logs do not show it.** A coordinator has delegated to a last agent, and is failed over without knowing. Its successor learns of the commit and acknowledges it, so the agent forgets it.
+  The old coordinator then asks, is told "abort" by presumption, and passes that on (`Attempt::abandon`) without confirming that it still leads. A prepared participant that the successor has yet to reach
+  aborts, and later acknowledges the commit as a repeat. That path is in f939824 too, and no commit since ee58cf27 touches it.
+- **48 and 44.** In `three`, at a load of 100 to 130, the nodes failed each other over as slow in a ring: all 64 partitions every 2 to 8 s, for over a minute after a cut link had healed. The cluster was whole after 81 s, of the 90 allowed.
+  Meanwhile 112 of 2,535 blocks got 40001, and no payment waited over 1.03 s. Probably the node with all the work seems short of CPU, and an idle one healthy. Shorter runs of that cut, on this build, ee58cf27 and f939824, were less starved and did not show it.
+- **34 to 36.** Payments waited up to 1.8 s, against a control of 1.0 s. In `big`, with controls of 0.2 s, they waited 0.89 s at most. **45 and 46.** A failover kept every act of `moves` from being judged. In `shares` the queued load waited 6.6 s as a node was added, against 2.0 s.
+- The checker's load ends on time, and several plans outlasted it. No disk was damaged (27), and the statements of 26 were not tried by hand. Since ee58cf27 the rig has only gained two acts, which no plan plays.

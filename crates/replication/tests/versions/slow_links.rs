@@ -181,6 +181,63 @@ fn a_distant_backup_is_rebuilt_at_the_speed_of_its_link() {
     assert_eq!(Status::problems(&statuses), Vec::<String>::new());
 }
 
+/// Each machine can receive 100 Mbit/s, and what is over that is resent.
+#[test]
+#[ignore = "a known issue: see slow-failures-that-are-met-late.py"]
+fn a_rebuild_leaves_room_on_a_link_that_drops_what_is_over_its_limit() {
+    let mut cluster = Cluster::of(&[3; 3]);
+    for key in 0..250 {
+        for (rank, partition) in (0..3).flat_map(|it| (0..4).map(move |to| (it, PartitionId(to)))) {
+            let node = &mut cluster.processes[rank].node;
+            if node.term(partition).is_some() {
+                let mut batch = Batch::new();
+                batch.put(Space(100), &[key], &[key; 80_000]);
+                node.append(partition, batch);
+            }
+        }
+        cluster.run(4 * STEP);
+    }
+    cluster.settle();
+    cluster.processes[1].log.clear();
+    cluster.start(1, 3).unwrap();
+
+    const BURST: usize = 256 << 10;
+    let mut links = BTreeMap::<(Peer, NodeId), VecDeque<(Packet, bool)>>::new();
+    let (mut credits, mut was_degraded) = (BTreeMap::<NodeId, usize>::new(), false);
+    for _ in 0..200 {
+        let mut counts = BTreeMap::<_, (u32, u32)>::new();
+        for _ in 0..40 {
+            for (from, packet) in cluster.take_turns() {
+                links.entry((from, packet.to)).or_default().push_back((packet, false));
+            }
+            let refill = (12e6 * STEP.as_secs_f64()) as usize;
+            credits.values_mut().for_each(|credit| *credit = BURST.min(*credit + refill));
+            for (&(from, to), queue) in &mut links {
+                let credit = credits.entry(to).or_insert(BURST);
+                while let Some((packet, was_dropped)) = queue.front_mut() {
+                    let Some(left) = credit.checked_sub(packet.bytes.len().min(BURST)) else {
+                        *was_dropped = true;
+                        break;
+                    };
+                    let segments = packet.bytes.len().div_ceil(1400) as u32;
+                    let resent = if *was_dropped { segments } else { 0 };
+                    let count = counts.entry((from.node, to)).or_default();
+                    (*credit, *count) = (left, (count.0 + segments + resent, count.1 + resent));
+                    cluster.deliver(from, &queue.pop_front().unwrap().0);
+                }
+            }
+        }
+        for ((from, to), (sent, resent)) in counts {
+            let sender = cluster.processes.iter_mut().find(|it| it.node.me().node == from);
+            sender.unwrap().node.on_segments(to, sent, resent);
+        }
+        was_degraded |= cluster.processes.iter().any(|it| it.node.is_degraded());
+    }
+    let statuses = Vec::from_iter(cluster.processes.iter().map(|it| it.node.status()));
+    assert_eq!(Status::problems(&statuses), Vec::<String>::new());
+    assert!(!was_degraded, "known issue: a rebuild alone makes a node count as slow");
+}
+
 /// All are short of CPU, and the paths to and from `lossy` ranks resend 15%. Returns each node's replicas.
 fn replicas_among_starved(lossy: &[usize]) -> Vec<usize> {
     let mut cluster = Cluster::of(&[3; 4]);

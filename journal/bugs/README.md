@@ -276,6 +276,8 @@ and [`REINDEX` or `CLUSTER` by a role that is not the owner](anyone-may-reindex.
 - [`MERGE` skipped a trigger with `UPDATE OF`](sql-merge-skips-a-column-trigger.md)
 - [A cascade fired statement triggers with `UPDATE OF` that PostgreSQL skips](sql-a-cascade-fires-more-column-triggers.md)
 - [`RETURN QUERY` rounded numbers to the function's types](sql-return-query-rounds.md)
+- [The fields of a returned row were rounded](sql-a-returned-row-is-rounded.md)
+- [A check follows its column's change of type](sql-a-check-follows-a-change-of-type.md) (open)
 - [An index that 0.2 built on `GREATEST` admitted a duplicate](sql-an-old-index-keeps-greatests-ties.md)
 - [A restore changed the order in which foreign keys act](a-restore-reorders-foreign-keys.md)
 - [Foreign keys acted in the order of their tables](sql-foreign-keys-act-in-their-tables-order.md)

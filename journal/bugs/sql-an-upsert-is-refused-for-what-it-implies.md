@@ -19,3 +19,5 @@ If none covers them all, it takes one that covers those whose predicates the cla
 ## Cost
 
 A row that clashes only in one of the other indexes gets `23505`, as in 0.2, where PostgreSQL updates. See `tests/known-issues/cases/needless-key-errors.sql`.
+
+If it clashes with one row there and with another in the stated index, the latter is updated. PostgreSQL goes by the older index. See `tests/known-issues/cases/accepted-or-fired-anyway.sql`.

@@ -23,5 +23,4 @@ A comparison for each such value. A function that relied on the rounding needs a
 ## What is left
 
 Other conversions are still made, such as of a `count(*)` to `int`. Refusing them would break functions that give right answers on 0.2.
-And a field is still rounded to its precision by `RETURN NEXT` of a row, and by the caller's list of columns for a `SETOF record`.
-`tests/known-issues/cases/accepted-or-fired-anyway.sql` shows all three.
+`tests/known-issues/cases/accepted-or-fired-anyway.sql` shows it. [Returned rows](sql-a-returned-row-is-rounded.md) follow the same rule.

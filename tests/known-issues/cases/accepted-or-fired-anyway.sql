@@ -11,14 +11,20 @@ CREATE TRIGGER a AFTER UPDATE OF a ON t EXECUTE FUNCTION note(); CREATE TRIGGER 
 WITH other AS (UPDATE t SET a = 1 WHERE id = 1) UPDATE t SET b = 1 WHERE id = 2
 TABLE log
 
--- case return-next-rounds-a-rows-field
+-- case return-next-rounds-a-field-of-a-subquerys-row
 CREATE TYPE share AS (id int, amount numeric(6, 2))
-CREATE FUNCTION f() RETURNS SETOF share LANGUAGE plpgsql AS 'BEGIN RETURN NEXT ROW(1, 2.555); END'
+CREATE FUNCTION f() RETURNS SETOF share LANGUAGE plpgsql AS 'BEGIN RETURN NEXT (SELECT ROW(1, 2.555)); END'
 SELECT * FROM f()
 
--- case a-list-of-columns-rounds-a-records-field
-CREATE FUNCTION f() RETURNS SETOF record LANGUAGE plpgsql AS 'BEGIN RETURN QUERY SELECT 1, 2.555; END'
-SELECT * FROM f() AS (id int, amount numeric(6, 2))
+-- case a-check-divides-by-its-columns-new-type
+CREATE TABLE t (v numeric CHECK (v / 100 <= 5))
+ALTER TABLE t ALTER v TYPE bigint
+INSERT INTO t VALUES (599)
+
+-- case an-upsert-that-clashes-with-two-rows-updates-the-other
+CREATE TABLE t (k int, n int, state text, uses int DEFAULT 0); INSERT INTO t VALUES (1, 1, 'b'), (1, NULL, 'a')
+CREATE UNIQUE INDEX ON t (k) WHERE n IS NOT NULL; CREATE UNIQUE INDEX ON t (k) WHERE state = 'a'
+INSERT INTO t VALUES (1, 1, 'a') ON CONFLICT (k) WHERE state = 'a' AND n > 0 DO UPDATE SET uses = t.uses + 1 RETURNING state
 
 -- case a-recursive-query-rounds-an-array-beside-one-of-a-domain
 CREATE DOMAIN amount AS numeric(6, 2); CREATE TABLE t (m amount, n numeric(6, 2)); INSERT INTO t VALUES (1, 1)

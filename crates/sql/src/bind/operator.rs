@@ -177,7 +177,7 @@ impl Binder<'_> {
         Ok(written.name)
     }
 
-    pub fn binary(&mut self, symbol: &str, left: Typed, right: Typed) -> Result<Typed> {
+    pub(super) fn binary(&mut self, symbol: &str, left: Typed, right: Typed) -> Result<Typed> {
         let is_printed =
             |it: &Typed, other: &Typed| has_names(it.ty) && other.ty.element().is_none();
         if symbol == "||" && (is_printed(&left, &right) || is_printed(&right, &left)) {

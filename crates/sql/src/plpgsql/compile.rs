@@ -21,10 +21,8 @@ use crate::execute::Frame;
 use crate::parse::QualifiedName;
 use crate::parse::lexer::Lexer;
 use crate::parse::tree::{self, Tree};
-use crate::plan::{
-    Credit, DomainConstraint, Expr, Footprint, Op, Plan, Slot, calls_change_rows, fit_locks,
-};
-use crate::{Column, Tag, bail, error, refuse};
+use crate::plan::{Credit, Expr, Footprint, Op, Plan, Slot, calls_change_rows, fit_locks};
+use crate::{Column, Tag, bail, refuse};
 
 pub struct Function {
     pub routine: Routine,
@@ -494,10 +492,13 @@ impl<'a> Compiler<'a> {
                 {
                     rows = binder.as_parents_rows(rows, Type::composite(table.0))?;
                 }
-                let is_query = self.routine.language == Language::PlPgSql
-                    && self.routine.returns_set
-                    && !fragment.is_whole;
-                let convert: Convert = if is_query { unrounded } else { assigned };
+                let convert: Convert = match self.routine.language {
+                    Language::Sql => assigned,
+                    _ if whole_row.is_some() => unrounded,
+                    _ if fragment.is_whole => with_unrounded_fields,
+                    _ if self.routine.returns_set => unrounded,
+                    _ => assigned,
+                };
                 if let [ty] = types[..]
                     && is_packed(&rows.columns, ty)
                     && !fragment.is_whole
@@ -775,26 +776,15 @@ fn assigned(binder: &mut Binder, value: Typed, ty: Type) -> Result<Expr> {
 /// For `RETURN QUERY`, where PostgreSQL allows no cast at all. Functions that were written for
 /// release 0.2 may rely on one, so it fails only if it would round a number.
 pub(super) fn unrounded(binder: &mut Binder, mut value: Typed, ty: Type) -> Result<Expr> {
-    let may_round = match value.ty.kind() {
-        Kind::Numeric => ty.is_integer() || ty.kind() == Kind::Numeric,
-        Kind::Float4 | Kind::Float8 => ty.is_integer(),
-        _ => false,
-    };
-    if may_round && value.ty != ty {
-        let (given, base) = (Typed::new(Expr::Column(0), value.ty), ty.without_domain());
-        let rounded = Typed::new(binder.convert(given.clone(), base)?, base);
-        if rounded.expr != given.expr {
-            let violation =
-                error!(DATATYPE_MISMATCH, "structure of query does not match function result type")
-                    .with_detail(format!(
-                        "Returned type {} does not match expected type {base}.",
-                        value.ty.without_domain()
-                    ));
-            let condition = binder.binary("=", given, rounded)?.expr;
-            let constraint = Box::new(DomainConstraint { condition, violation });
-            value = Typed::new(Expr::Apply(Op::Constrain(constraint), vec![value.expr]), value.ty);
-        }
+    if let Some(check) = binder.rounding_check(Typed::new(Expr::Column(0), value.ty), ty)? {
+        value = Typed::new(Expr::Apply(check, vec![value.expr]), value.ty);
     }
+    binder.convert(value, ty)
+}
+
+/// The same for the fields of a row that `RETURN` or `RETURN NEXT` gives. Other values are assigned.
+fn with_unrounded_fields(binder: &mut Binder, mut value: Typed, ty: Type) -> Result<Expr> {
+    binder.forbid_rounding(&mut value, ty)?;
     binder.convert(value, ty)
 }
 

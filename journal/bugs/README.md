@@ -320,6 +320,7 @@ and [`REINDEX` or `CLUSTER` by a role that is not the owner](anyone-may-reindex.
 - [A timeout that a function set missed the statements that came with its call](clients-a-functions-timeout-misses-its-batch.md)
 - [A function that set its timeout skipped numbers](clients-a-function-that-sets-its-timeout-skips-numbers.md)
 - [A call that timed out kept its advisory lock](clients-a-call-that-times-out-keeps-its-lock.md)
+- [A call that had committed lost its advisory lock](clients-a-call-that-committed-loses-its-lock.md)
 - [`set_config` without a name gave NULL](clients-set-config-without-a-name.md)
 - [What a savepoint cannot undo](clients-what-a-savepoint-cannot-undo.md) (open)
 - [An argument of `EXECUTE` ignored the timeout](an-argument-of-execute-ignores-the-timeout.md)

@@ -17,7 +17,7 @@ One that fails or is stopped halfway keeps its locks, as in PostgreSQL.
 
 That alone left about half as many under load, in a debug build, since the timeout can also be noticed between the grant and the statement's end.
 So a step that only takes one lock gives it back at any error, and so does a lone statement whose commit fails. The same load then left no lock behind
-in 25,000 timeouts. Only the load has shown this part, and no test forces it.
+in 25,000 timeouts. Only the load has shown this part, and no test forces it. This [gave back too much](clients-a-call-that-committed-loses-its-lock.md) at first.
 
 ## Test
 

@@ -36,6 +36,8 @@ These are in `tests/known-issues/cases`, in `session-differences.sql`.
   Here the rows have been read already and stay right, so that error would only fail migrations that work.
 - **Execute of the unnamed portal after a simple query has failed** gets `34000`, since that query has closed it. PostgreSQL leaves the query's own dead portal
   under that name, and gives `25P02` or `55000`. Both refuse it and leave the block failed, so this has no case.
+- **A deferred trigger's notice follows the last tag of a simple query**, since a commit's notices are written after all the answers. PostgreSQL commits before it sends that tag.
+  Both send the notice before `ReadyForQuery`. Its case is `a-deferred-notice-follows-the-tag.py`.
 - **`VACUUM` is accepted in a block, or beside other statements.** PostgreSQL gives `25001`, since its own must commit as it goes. Here it does nothing, so that error would only fail scripts that work.
   That check was tried, and undone for this reason.
 - **`AND CHAIN` after a failed block keeps `READ ONLY`.** PostgreSQL 15 has forgotten the modes of `BEGIN` by then, though it documents that they are kept.

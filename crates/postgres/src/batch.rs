@@ -279,7 +279,9 @@ impl Connection<'_> {
         self.cursors = self.backend.cursors.take();
         // A lone statement answers for its commit too, as below.
         let is_lone = script.len() == 1 && self.transaction.status == Status::Idle;
-        if reply.error.is_some() && (reply.outcomes.is_empty() || is_lone) {
+        // What may have committed keeps its locks: its client may find that it has, and go on.
+        let has_failed = reply.error.is_some() && !self.transaction.is_outcome_unknown;
+        if has_failed && (reply.outcomes.is_empty() || is_lone) {
             self.backend.lose_answer();
         }
         self.backend.end_step();

@@ -168,6 +168,54 @@ fn a_call_that_times_out_after_it_has_run_keeps_no_advisory_lock() {
 }
 
 #[test]
+fn a_lock_that_is_taken_for_anothers_key_outlasts_an_error() {
+    let cluster = start(1);
+    let mut client = cluster.connect(0);
+    let body = "BEGIN PERFORM pg_advisory_lock(1); RAISE 'no key'; END";
+    ask(&mut client, &format!("CREATE FUNCTION key() RETURNS int LANGUAGE plpgsql AS $${body}$$"));
+    assert_eq!(ask(&mut client, "SELECT pg_advisory_lock(key())"), "P0001");
+    assert_eq!(ask(&mut client, "SELECT pg_advisory_unlock(1)"), "t");
+}
+
+#[test]
+fn a_call_that_may_have_committed_keeps_its_advisory_lock() {
+    const CLIENTS: usize = 32;
+    let cluster = start(3);
+    let mut admin = cluster.connect(0);
+    let setup = format!(
+        "CREATE TABLE jobs (id int PRIMARY KEY, claims int);
+         INSERT INTO jobs SELECT id, 0 FROM generate_series(1, {CLIENTS}) id;
+         CREATE FUNCTION claim(job int) RETURNS void LANGUAGE plpgsql AS $$BEGIN
+             PERFORM pg_advisory_lock(job); UPDATE jobs SET claims = claims + 1 WHERE id = job;
+         END$$"
+    );
+    admin.batch_execute(&setup).unwrap();
+    let workers = Vec::from_iter((1..=CLIENTS).map(|job| {
+        let mut client = cluster.connect(0);
+        spawn(move || {
+            while client.batch_execute(&format!("SELECT claim({job})")).is_ok() {}
+            (job, client)
+        })
+    }));
+    eventually("claims", || ask(&mut admin, "SELECT sum(claims) > 200 FROM jobs") == "t");
+    // Commits that are under way get 08007, and some of them then take effect.
+    [1, 2].into_iter().for_each(|node| cluster.signal(node, Signal::STOP));
+    let clients = Vec::from_iter(workers.into_iter().map(|it| it.join().unwrap()));
+    [1, 2].into_iter().for_each(|node| cluster.signal(node, Signal::CONT));
+    cluster.wait();
+    for (job, mut client) in clients {
+        let mut claims = String::new();
+        eventually("the count", || {
+            claims = ask(&mut admin, &format!("SELECT claims FROM jobs WHERE id = {job}"));
+            claims != "40001"
+        });
+        let unlock =
+            format!("SELECT bool_and(pg_advisory_unlock({job})) FROM generate_series(1, {claims})");
+        assert_ne!(ask(&mut client, &unlock), "f", "job {job} has lost a lock");
+    }
+}
+
+#[test]
 fn lock_table_follows_postgresqls_modes() {
     let cluster = start(3);
     let [mut a, mut b, mut c] = [0, 1, 2].map(|node| cluster.connect(node));

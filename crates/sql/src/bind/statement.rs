@@ -128,11 +128,12 @@ impl Planned {
         calls.collect()
     }
 
-    /// Whether all that it does is take one advisory lock.
+    /// Whether all that it does is take one advisory lock. A key that waits may take others.
     pub fn only_locks(&self) -> bool {
         matches!(
             self.plan.as_ref().and_then(|plan| plan.as_row()),
-            Some([Expr::Apply(Op::Builtin(Builtin::Session(SessionFunction::Lock { .. })), _)])
+            Some([Expr::Apply(Op::Builtin(Builtin::Session(SessionFunction::Lock { .. })), key)])
+                if !key.iter().any(Expr::waits)
         )
     }
 

@@ -393,6 +393,7 @@ and [`REINDEX` or `CLUSTER` by a role that is not the owner](anyone-may-reindex.
 - [Every session loads a changed schema](every-session-loads-a-changed-schema.md)
 - [Jobs waited for each other's functions](jobs-waited-for-each-others-functions.md)
 - [A sort locked rows before it waited for a block](a-sort-locked-rows-before-it-waited.md)
+- [The workers of a queue deadlocked with each other](workers-of-a-queue-deadlock.md)
 - [A speculation that had already waited long kept losing deadlocks](an-overdue-speculation-keeps-losing-deadlocks.md)
 - [An index on a value from a hot row makes payments queue (open)](promises-54-an-index-on-a-hot-value-makes-a-queue.md)
 - [Packet loss everywhere nearly stopped the cluster (partly open)](promises-39-loss-everywhere-stops-the-cluster.md)

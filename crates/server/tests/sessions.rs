@@ -608,3 +608,44 @@ fn sorted_rows_are_locked_in_their_order() {
 fn rows_that_an_index_finds_are_awaited_before_any_is_locked_for_a_sort() {
     sorted_rows_make_no_deadlock("t", "owner = 7 ORDER BY u", &[6, 5, 4, 3, 2, 1]);
 }
+
+/// The next job, for a worker that asks while a block is between two statements.
+fn next_job_beside(jobs: u8, before: &str, after: &str) -> String {
+    let cluster = start(3);
+    let [mut block, mut worker, mut observer] = [0, 1, 2].map(|node| cluster.connect(node));
+    for sql in [
+        "CREATE TABLE jobs (id int PRIMARY KEY, state text, priority int); CREATE TABLE own (k int)",
+        "CREATE INDEX ON jobs (state)",
+        &format!("INSERT INTO jobs SELECT k, 'new', 10 - k FROM generate_series(1, {jobs}) k"),
+    ] {
+        assert_eq!(ask(&mut block, sql), "");
+    }
+    ask(&mut worker, "BEGIN; INSERT INTO own VALUES (1)");
+    ask(&mut block, &format!("BEGIN; {before}"));
+    let waiter = spawn(move || (ask(&mut worker, NEXT_JOB), ask(&mut worker, "COMMIT")));
+    eventually("it waits", || {
+        ask(&mut observer, "SELECT count(*) FROM shardline_lock_waits") != "0"
+    });
+    assert_eq!(ask(&mut block, after), "");
+    assert_eq!(ask(&mut block, "COMMIT"), "");
+    let (job, ending) = waiter.join().unwrap();
+    assert_eq!(ending, "");
+    job
+}
+
+const NEXT_JOB: &str =
+    "SELECT id FROM jobs WHERE state = 'new' ORDER BY priority LIMIT 1 FOR UPDATE";
+
+#[test]
+fn the_workers_of_a_short_queue_take_turns() {
+    for (jobs, next) in [(6, "5"), (2, "1"), (1, "")] {
+        let finish = format!("UPDATE jobs SET state = 'done' WHERE id = {jobs}");
+        assert_eq!(next_job_beside(jobs, NEXT_JOB, &finish), next);
+    }
+}
+
+#[test]
+fn a_worker_holds_no_job_while_it_waits_for_a_block_that_has_added_one() {
+    let cancel = "UPDATE jobs SET state = 'cancelled' WHERE id = 2";
+    assert_eq!(next_job_beside(3, "INSERT INTO jobs VALUES (9, 'new', 0)", cancel), "9");
+}

@@ -3,6 +3,7 @@
 //! A scan asks all its partitions at once. So a sort first takes those same locks one by one, as far
 //! as the rows' keys tell their order.
 
+use shardline_transaction::Mode;
 use shardline_value::{Value, key};
 
 use super::access::{Access, Place, Spot, Verb};
@@ -57,6 +58,7 @@ impl Run {
         frame: &Frame<'_>,
         keys: &[SortKey],
         input: &Plan,
+        has_limit: bool,
     ) -> Flow<bool> {
         // One that is cheap to retry is the victim of any deadlock, and no client sees that.
         if !self.is_coordinator || self.modes.read_only || self.txn.is_cheap_to_retry() {
@@ -65,9 +67,14 @@ impl Run {
         let (mut sources, mut rows) = (Vec::new(), Vec::<(Row, (Place, Access))>::new());
         let columns = keys.iter().map(|key| Some(key.column)).collect();
         find_sources(frame, input, columns, false, &mut sources);
+        let mut fewest = 2;
         for (scan, columns) in &sources {
+            // A queue's worker changes the entry of the row that it takes. So the other workers must
+            // not hold the entries while they wait for a row, even for the only one.
+            let peeks = has_limit && scan.index.is_some();
+            fewest = if peeks { 1 } else { fewest };
             let relation = self.relation(frame, scan.table)?;
-            let known = self.rows_to_lock(frame, &relation, scan, sources.len() == 1);
+            let known = self.rows_to_lock(frame, &relation, scan, sources.len() == 1, peeks);
             let known = Box::pin(known).await?;
             let Some(known) = known.filter(|it| rows.len() + it.len() <= MOST_ROWS) else {
                 return Ok(false);
@@ -86,7 +93,7 @@ impl Run {
                 rows.push((place.collect(), spot.access(Verb::Read(mode))));
             }
         }
-        if rows.len() < 2 {
+        if rows.len() < fewest {
             return Ok(false);
         }
         let keys = keys.iter().enumerate().map(|(column, key)| SortKey { column, ..*key });
@@ -101,13 +108,14 @@ impl Run {
     }
 
     /// The key of each row, and the values by which an index has found it. `None` if they are not
-    /// locked one by one, or are too many.
+    /// locked one by one, or are too many. If it `peeks`, it leaves ranges of entries for the scan to lock.
     async fn rows_to_lock(
         &self,
         frame: &Frame<'_>,
         relation: &Relation,
         scan: &Scan,
         is_alone: bool,
+        peeks: bool,
     ) -> Flow<Option<Vec<(Vec<u8>, Row)>>> {
         let (table, unknown) = (&relation.table, || vec![Value::Null; relation.width()]);
         let index = scan.index.map(|index| &table.indexes[index]);
@@ -125,7 +133,7 @@ impl Run {
             let rows = ranges.into_iter().map(|it| it.to.is_none().then(|| (it.from, unknown())));
             return Ok(rows.collect());
         };
-        let (mut lookups, mut named) = (Vec::new(), Vec::new());
+        let (mut lookups, mut named, mut peeked) = (Vec::new(), Vec::new(), Vec::new());
         for range in ranges {
             let (mut values, mut from) = (unknown(), &range.from[..]);
             for &column in index.columns.iter().take(scan.prefix.len() + 1) {
@@ -133,14 +141,22 @@ impl Run {
                     values[column] = key::decode(&mut from, table.columns[column].ty);
                 }
             }
-            let verb = Verb::for_entries(range.to.clone());
             let space = index.space.unwrap_or(table.space);
+            let verb = match range.to.clone() {
+                Some(to) if peeks => {
+                    peeked.push((space, range.from.clone(), Some(to.clone())));
+                    Verb::Peek { to, limit: MOST_ROWS + 1, is_backward: false }
+                }
+                to => Verb::for_entries(to),
+            };
             for place in self.places_of_entries(table, index, &range)? {
                 lookups
                     .push((place, Access { space, key: range.from.clone(), verb: verb.clone() }));
                 named.push(values.clone());
             }
         }
+        // A block that has added an entry may go on to one of the rows.
+        Box::pin(self.txn.wait_for_users(&peeked, Mode::Shared)).await?;
         let answers = self.exchange(lookups).await?.into_iter().zip(named);
         let rows =
             answers.flat_map(|(it, values)| it.into_rows().map(move |key| (key, values.clone())));

@@ -37,7 +37,8 @@ impl Run {
             return Ok(is_wanted);
         }
         let is_locked = !order.is_partial
-            && Box::pin(self.lock_in_sort_order(frame, &order.keys, input)).await?;
+            && Box::pin(self.lock_in_sort_order(frame, &order.keys, input, end <= LARGEST_TOP))
+                .await?;
         let outer = self.has_locked_in_order.get();
         self.has_locked_in_order.set(outer || is_locked);
         let rows = match end <= LARGEST_TOP {

@@ -436,6 +436,7 @@ and [`REINDEX` or `CLUSTER` by a role that is not the owner](anyone-may-reindex.
 - [A table that was made beside its publication's drop expired undelivered](a-table-joins-a-publication-that-is-dropped.md)
 - [Open: a slot whose publication was renamed and then dropped holds up other tables](a-renamed-and-dropped-publication-holds-up-expiry.md)
 - [A backup lost a database that was swapped for another](a-backup-mistakes-a-swapped-database.md)
+- [A database was restored with the owner of the one that it had replaced](a-database-inherits-a-dropped-ones-owner.md)
 - [The feed did not say that a `TRUNCATE` had `CASCADE`](the-feed-omits-truncates-cascade.md)
 - [`REINDEX` and `CLUSTER` were accepted from any role](anyone-may-reindex.md)
 - [Databases that came and went all the time stopped every backup](passing-databases-stop-every-backup.md)

@@ -15,4 +15,4 @@ The backup also says so when it has followed a rename.
 `databases_that_swap_names_and_swap_back_keep_their_rows` and `a_backup_has_the_database_that_has_replaced_a_dropped_one` in `server/tests/backup/restorable.rs`. Both fail without the fix.
 
 ## Cost
-One query for each database. A successor comes back with the listed database's owner, privileges and settings, as one that was there at the login already did.
+One query for each database. A successor [came back with the listed database's owner](a-database-inherits-a-dropped-ones-owner.md), until that was fixed too.

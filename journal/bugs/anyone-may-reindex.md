@@ -14,3 +14,7 @@ They need the owner's rights. `REINDEX SCHEMA` also looks up its name.
 
 ## Cost
 None.
+
+## What is left
+A system catalog is not found (`42P01`). The database's owner may name a system schema, `pg_temp`, a missing `pg_` schema or another database, where PostgreSQL gives `42501`, `3F000` or `0A000`. Other roles get `42501` for those.
+None of them changes anything. The cases are in `tests/known-issues/cases/reindex-differences.sql`.

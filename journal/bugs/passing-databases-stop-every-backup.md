@@ -15,5 +15,5 @@ One that is renamed during five tries in a row is left out, and the command fail
 `databases_that_always_come_and_go_do_not_stop_a_backup` in `server/tests/backup/restorable.rs`, which fails without the fix.
 
 ## Cost
-If a database is dropped during the second try, and made again only after its turn, the backup has neither the old one nor the new. It says so, and succeeds.
+If a database is dropped during the second try, and made again only after [its last turn](a-database-inherits-a-dropped-ones-owner.md), the backup has neither the old one nor the new. It says so, and succeeds.
 One that was replaced at once [was left out too](a-backup-mistakes-a-swapped-database.md).

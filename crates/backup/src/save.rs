@@ -5,7 +5,7 @@
 //! The pinned views live only in the primaries' memory: a failover or a move ends the transaction,
 //! and the backup starts again.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::path::Path;
 
 use anyhow::{Context, Result, bail};
@@ -76,9 +76,7 @@ async fn try_to_save(
     connection.batch_execute("BEGIN READ ONLY DEFERRABLE").await?;
     let taken_at = connection.query_one("SELECT now()::text", &[]).await?.try_get(0)?;
     let mut manifest = Manifest::new(taken_at);
-    let roles = "SELECT quote_ident(rolname) FROM pg_roles WHERE rolname NOT IN ('shardline', 'pg_monitor')";
-    let roles = connection.query(roles, &[]).await?;
-    let mut roles = BTreeSet::<String>::from_iter(roles.iter().map(|row| row.get(0)));
+    let mut roles = BTreeSet::from_iter(role_names(connection).await?);
     if cluster.database() != crate::FIRST_DATABASE {
         manifest.roles = Vec::from_iter(roles.clone());
     }
@@ -126,13 +124,20 @@ async fn try_to_save(
     // What was read is final only once the transaction has committed.
     connection.batch_execute("COMMIT").await?;
     // No transaction spans two databases, so each may be saved as of its own instant.
-    for name in std::mem::take(&mut manifest.databases) {
+    let mut turns = VecDeque::from_iter(manifest.databases.drain(..).map(|name| (name, true)));
+    while let Some((name, is_first_turn)) = turns.pop_front() {
         let id = listed.iter().find(|it| *it.1 == name).map(|it| *it.0);
         let dir = database_dir(dir, manifest.databases.len());
-        let Some(saved) = save_other(cluster, connection, &dir, id, &name, is_strict).await? else {
+        let Some(mut saved) = save_other(cluster, connection, &dir, id, &name, is_strict).await?
+        else {
             let now = databases(connection).await?;
             match id.is_some_and(|id| now.contains_key(&id)) {
                 true => manifest.unread.push(format!("The database {name} kept being renamed.")),
+                // It may be made again while the others are saved.
+                false if is_first_turn && turns.iter().any(|it| it.1) => {
+                    turns.push_back((name, false));
+                    continue;
+                }
                 false => eprintln!("The database {name} has been dropped, and is left out."),
             }
             // Earlier statements name it, and the last must stay the superuser's.
@@ -140,11 +145,17 @@ async fn try_to_save(
             manifest.after.insert(manifest.after.len() - 1, drop);
             continue;
         };
+        if saved.source != id {
+            let roles = describe_successor(connection, &mut manifest, &name, saved.source).await?;
+            saved.roles.extend(roles);
+        }
         manifest.databases.push(name);
         // A role that is newer than the first instant may own something at this one.
         for role in saved.roles.into_iter().filter(|role| roles.insert(role.clone())) {
             eprintln!("The role {role} is newer than the backup, which has only its name.");
-            manifest.before.push(format!("CREATE ROLE {role}"));
+            // After the settings, and before anything that may name it.
+            let at = manifest.before.iter().take_while(|it| it.starts_with("SET LOCAL ")).count();
+            manifest.before.insert(at, format!("CREATE ROLE {role}"));
         }
     }
     draft.finish(&manifest).context("could not finish the backup")?;
@@ -190,6 +201,60 @@ async fn save_other(
         name = now.clone();
     }
     Ok(None)
+}
+
+/// Gives a database that has replaced a listed one its own owner, privileges and settings. One that
+/// has been dropped in its turn is left to the superuser. Returns the roles that these may name.
+async fn describe_successor(
+    connection: &Connection,
+    manifest: &mut Manifest,
+    listed_as: &str,
+    id: Option<i64>,
+) -> Result<Vec<String>> {
+    connection.batch_execute("BEGIN READ ONLY DEFERRABLE").await?;
+    let roles = role_names(connection).await?;
+    let names = "SELECT quote_ident($1::text),
+        (SELECT quote_ident(datname) FROM pg_database WHERE oid::int8 = $2::int8)";
+    let names = connection.query_one(names, &[&listed_as, &id]).await?;
+    let (listed, now): (&str, Option<&str>) = (names.try_get(0)?, names.try_get(1)?);
+    let dump = "SELECT step, sql FROM shardline_dump WHERE step IN ('before', 'after')";
+    let dump = connection.query(dump, &[]).await?;
+    connection.batch_execute("COMMIT").await?;
+
+    let Manifest { before, after, .. } = manifest;
+    before.retain(|sql| split_at_database(sql, listed).is_none());
+    after.retain(|sql| split_at_database(sql, listed).is_none());
+    if now.is_none() {
+        before.push(format!("REVOKE ALL ON DATABASE {listed} FROM PUBLIC"));
+    }
+    for row in &dump {
+        let Some((head, tail)) = now.and_then(|now| split_at_database(row.get(1), now)) else {
+            continue;
+        };
+        let sql = format!("{head} DATABASE {listed} {tail}");
+        match row.get(0) {
+            "before" => before.push(sql),
+            _ => after.insert(after.len() - 1, sql),
+        }
+    }
+    Ok(roles)
+}
+
+/// What stands around `DATABASE name`, in a statement of a dump that says something about that one.
+fn split_at_database<'a>(sql: &'a str, quoted: &str) -> Option<(&'a str, &'a str)> {
+    let (head, tail) = sql.split_once(&format!(" DATABASE {quoted} "))?;
+    // Otherwise the words are within some role's name, text or code.
+    let words = Vec::from_iter(head.split(' '));
+    let is_keyword = |word: &&str| word.bytes().all(|it| it.is_ascii_uppercase());
+    let is_about =
+        matches!(words[..], ["ALTER"] | ["COMMENT", "ON"] | ["GRANT" | "REVOKE", _, "ON"]);
+    (is_about && words.iter().all(is_keyword)).then_some((head, tail))
+}
+
+/// Quoted for SQL, and without those that every cluster has.
+async fn role_names(connection: &Connection) -> Result<Vec<String>> {
+    let roles = "SELECT quote_ident(rolname) FROM pg_roles WHERE rolname NOT IN ('shardline', 'pg_monitor')";
+    Ok(connection.query(roles, &[]).await?.iter().map(|row| row.get(0)).collect())
 }
 
 /// Their names, by OID.

@@ -450,6 +450,49 @@ fn a_backup_has_the_database_that_has_replaced_a_dropped_one() {
     assert_eq!(shop_after(&changes), "tills");
 }
 
+/// Restores a backup of `shop`, which was `leaver`'s, and of `tills`, that was taken during `changes`.
+fn restored_after(changes: &[(&'static str, &str)]) -> Cluster {
+    let (source, target) = (small(), small());
+    let leaver = "CREATE USER leaver; CREATE DATABASE shop OWNER leaver; CREATE DATABASE tills;
+        ALTER DATABASE shop SET timezone = 'Asia/Tokyo'; ALTER DATABASE tills OWNER TO leaver;
+        CREATE VIEW decoy AS SELECT 'ALTER DATABASE shop ' AS text";
+    ask(&source, leaver);
+    let changes = changes.iter().map(|&(cue, sql)| (cue, sql.into())).collect();
+    let (proxy, dir) = (proxy_with_cues(&source, "postgres", changes), source.dir().join("b"));
+    succeed(shardline().args(["backup", &proxy, "--to"]).arg(&dir));
+    succeed(&mut restore(&target, &dir));
+    target
+}
+
+#[test]
+fn a_database_that_replaces_another_keeps_its_own_owner_privileges_and_settings() {
+    let replace = r#"DROP DATABASE shop; CREATE USER "Heir"; CREATE USER clerk;
+        CREATE DATABASE shop OWNER "Heir"; REVOKE ALL ON DATABASE shop FROM PUBLIC;
+        GRANT CONNECT ON DATABASE shop TO clerk; ALTER DATABASE shop SET lock_timeout = '7s'"#;
+    let target = restored_after(&[(SHOP_LOGIN, replace)]);
+    let owners = "SELECT string_agg(pg_get_userbyid(datdba), ',' ORDER BY datname)
+        FROM pg_database WHERE datname IN ('shop', 'tills')";
+    assert_eq!(ask(&target, owners), "Heir,leaver");
+    for (role, expected) in [("leaver", "f"), ("clerk", "t")] {
+        let right = format!("SELECT has_database_privilege('{role}', 'shop', 'CONNECT')");
+        assert_eq!(ask(&target, &right), expected, "{role}");
+    }
+    let settings = "SELECT current_setting('timezone') || current_setting('lock_timeout')";
+    assert_eq!(harness::ask(&mut connect(&target, "shop"), settings), "UTC7s");
+    assert_eq!(ask(&target, "SELECT count(*) FROM decoy"), "1");
+}
+
+#[test]
+fn a_backup_has_a_database_that_is_made_again_after_its_turn() {
+    let target = restored_after(&[
+        (SHOP_LOGIN, "ALTER DATABASE shop RENAME TO first; CREATE DATABASE shop OWNER leaver"),
+        (SHOP_LOGIN, "DROP DATABASE shop"),
+        ("database\0tills\0", "CREATE DATABASE shop"),
+    ]);
+    let owner = "SELECT pg_get_userbyid(datdba) FROM pg_database WHERE datname = 'shop'";
+    assert_eq!(ask(&target, owner), "shardline");
+}
+
 #[test]
 fn a_superuser_restores_a_backup_that_has_its_own_role() {
     let source = small();

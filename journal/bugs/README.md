@@ -434,6 +434,7 @@ and [`REINDEX` or `CLUSTER` by a role that is not the owner](anyone-may-reindex.
 - [A renamed publication's changes were skipped, and then expired](a-renamed-publication-is-skipped.md)
 - [Expiry stopped waiting for a table that had left its publication](expiry-forgets-a-table-that-left-its-publication.md)
 - [A table that was made beside its publication's drop expired undelivered](a-table-joins-a-publication-that-is-dropped.md)
+- [A publication's drop held up transactions with temporary tables](a-publications-drop-holds-up-temporary-tables.md)
 - [Open: a slot whose publication was renamed and then dropped holds up other tables](a-renamed-and-dropped-publication-holds-up-expiry.md)
 - [A backup lost a database that was swapped for another](a-backup-mistakes-a-swapped-database.md)
 - [A database was restored with the owner of the one that it had replaced](a-database-inherits-a-dropped-ones-owner.md)

@@ -600,6 +600,20 @@ fn no_table_joins_a_publication_that_a_block_is_dropping() {
 }
 
 #[test]
+fn dropping_a_publication_and_making_temporary_tables_do_not_wait_for_each_other() {
+    let cluster = Cluster::start_with(1, &["--partitions", "2"]);
+    let (block, other) = (&mut cluster.connect(0), &mut cluster.connect(0));
+    other.batch_execute("CREATE TABLE old (n int); SET lock_timeout = '5s'").unwrap();
+    let (drop, scratch) = ("DROP PUBLICATION p", "CREATE TEMP TABLE t (n int) ON COMMIT DROP");
+    for (first, second) in [(drop, scratch), (scratch, drop), (drop, "CREATE ROLE clerk")] {
+        block.batch_execute("CREATE PUBLICATION p FOR ALL TABLES").unwrap();
+        block.batch_execute(&format!("BEGIN; {first}")).unwrap();
+        other.batch_execute(second).unwrap();
+        block.batch_execute("COMMIT").unwrap();
+    }
+}
+
+#[test]
 fn a_trigger_of_expiry_waits_for_a_table_that_has_left_its_publication() {
     let cluster = Cluster::start_with(1, &["--partitions", "2"]);
     let client = &mut cluster.connect(0);

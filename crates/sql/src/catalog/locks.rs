@@ -32,6 +32,8 @@ enum Lock {
     Row(Vec<u8>),
     /// What is published. Every change relies on it, since it may make a table or an event.
     Publications,
+    /// Which tables of a database could be published, and where they are. Since cluster version 3.
+    LastingTables(Oid),
 }
 
 /// The kinds of name that cannot clash with each other.
@@ -137,11 +139,17 @@ impl Locker<'_> {
     fn add_row(&mut self, row: &RowChange) -> Result<()> {
         let ((database, part), key) = split_key(&row.key)?;
         self.object(database, Mode::Shared);
-        let republishes = matches!(part, Part::Publication | Part::PublicationMember)
-            && (row.new.is_some() || self.takes_in_new_tables(job::decode(key)?));
+        let is_publishing = matches!(part, Part::Publication | Part::PublicationMember);
         let publications = self.locks.0.entry(Lock::Publications).or_insert(Mode::Shared);
-        if republishes {
+        if is_publishing && row.new.is_some() {
             *publications = Mode::Exclusive;
+        } else if is_publishing && self.takes_in_new_tables(job::decode(key)?) {
+            self.locks.0.insert(Lock::LastingTables(database), Mode::Exclusive);
+        } else if matches!(part, Part::Table)
+            && let Some(table) = self.new.tables.get(&job::decode(key)?)
+            && self.new.is_publishable(table)
+        {
+            self.locks.0.entry(Lock::LastingTables(database)).or_insert(Mode::Shared);
         }
         match part {
             Part::Table

@@ -423,21 +423,6 @@ Read by someone who wrote none of them. No limit, timing, load or seed of the ri
 | `hot_rows.rs`, the lock table's checks for leaks, the model of cuts, and two mutants of the schema | As strict. Two new mutants, `last-stamp` and `step-redefinition-prepared`, are listed as surviving. |
 | The other known-issue cases, and `put_back_snapshot` | Narrowed to what their fixes left, or adapted to the manifest, with the same verdicts. |
 
-### The tests that were changed since ee58cf27
-
-Read by someone who wrote none of them. No limit, timing, load or seed of the rig, the checker or the simulator's suites changed, but for one commit that a scenario gained.
-The rig has two new acts, which no plan plays. One test became weaker.
-
-| Change | Judgement |
-|---|---|
-| `sql/domain_arrays.slt` (dbc08037) | **Weaker than as first written** in c3ebd26e. It no longer has a domain with a length or `NOT NULL`, since [that part of the fix was undone](bugs/sql-a-records-field-has-no-domain.md#still-open). The lost check is a known issue's case. |
-| The scenario `two_disks` (9f9ed325) | As strict. It commits once more before the cut, which redraws its later random numbers. Its faults, checks and limits are the same, and [so is what it catches](bugs/a-scenario-cuts-the-power-before-an-outcome-is-durable.md#review). |
-| `slow-a-change-of-many-partitions-holds-a-node` (last in db1fae26) | Stricter. It keeps the old statement and the 0.5 s, and now counts errors, failovers and an unanswered question. Its load is larger, its timeout 60 s for 30, and its memory 4 GiB for 1; the old one judged neither. But it is expected to fail, so it would not tell if the smaller loads came to fail again. |
-| `a_role_without_rights_is_not_waited_for_as_long_as_an_idle_block` (15408d4e) | Removed with [its fix, which was undone](bugs/a-role-without-rights-holds-up-a-drain.md#what-is-left). The known issue's case is back, unchanged. |
-| `protocol/timeout_by_function.txt` (da9e333f) | Stricter: it expects PostgreSQL's two rows again. |
-| The helpers of `sessions.rs`, `backup/restorable.rs` and `engine/node.rs` | As strict. Their earlier callers do and demand the same. |
-| The known-issue cases that were removed or narrowed | Their versions of ee58cf27 were run on db1fae26: 18 pass, and four cursors are refused with 0A000. `slow-a-machine-loses-what-it-receives` [was checked apart](bugs/a-machine-that-loses-what-it-receives-is-kept.md#review). |
-
 ## 5c159935, amid the fixes after ee58cf27
 
 A release build, with the checker of ee58cf27, on 32 cores at a load of 68 to 135. The old cases and the random work ran beside the rig. With no fault, payments waited up to 0.2 to 1.2 s, by the plan.
@@ -468,3 +453,19 @@ Safety verdicts count in full; the waits need an idle machine. No plan was run a
   Meanwhile 112 of 2,535 blocks got 40001, and no payment waited over 1.03 s. Probably the node with all the work seems short of CPU, and an idle one healthy. Shorter runs of that cut, on this build, ee58cf27 and f939824, were less starved and did not show it.
 - **34 to 36.** Payments waited up to 1.8 s, against a control of 1.0 s. In `big`, with controls of 0.2 s, they waited 0.89 s at most. **45 and 46.** A failover kept every act of `moves` from being judged. In `shares` the queued load waited 6.6 s as a node was added, against 2.0 s.
 - The checker's load ends on time, and several plans outlasted it. No disk was damaged (27), and the statements of 26 were not tried by hand. Since ee58cf27 the rig has only gained two acts, which no plan plays.
+
+### The tests that were changed since ee58cf27
+
+Read by someone who wrote none of them. No limit, timing, load or seed of the rig, the checker or the simulator's suites changed, but for one commit that a scenario gained.
+The rig has two new acts, which no plan plays. Two tests became weaker, each with a fix that was undone.
+
+| Change | Judgement |
+|---|---|
+| `sql/domain_arrays.slt` (dbc08037) | **Weaker than as first written** in c3ebd26e. It no longer has a domain with a length or `NOT NULL`, since [that part of the fix was undone](bugs/sql-a-records-field-has-no-domain.md#still-open). The lost check is a known issue's case. |
+| `a_column_that_a_table_has_or_lacks_…` (61e68b0d) | **Weaker than as first written** in 85b8f09f. It no longer asks that a block outlast another table's column of the same name, since [that fix was undone](bugs/schema-a-functions-own-error-fails-a-block.md#a-column-that-exists-already). The known issue's case is back, unchanged. |
+| The scenario `two_disks` (9f9ed325) | As strict. It commits once more before the cut, which redraws its later random numbers. Its faults, checks and limits are the same, and [so is what it catches](bugs/a-scenario-cuts-the-power-before-an-outcome-is-durable.md#review). |
+| `slow-a-change-of-many-partitions-holds-a-node` (last in db1fae26) | Stricter. It keeps the old statement and the 0.5 s, and now counts errors, failovers and an unanswered question. Its load is larger, its timeout 60 s for 30, and its memory 4 GiB for 1; the old one judged neither. But it is expected to fail, so it would not tell if the smaller loads came to fail again. |
+| `a_role_without_rights_is_not_waited_for_as_long_as_an_idle_block` (15408d4e) | Removed with [its fix, which was undone](bugs/a-role-without-rights-holds-up-a-drain.md#what-is-left). The known issue's case is back, unchanged. |
+| `protocol/timeout_by_function.txt` (da9e333f) | Stricter: it expects PostgreSQL's two rows again. |
+| The helpers of `sessions.rs`, `backup/restorable.rs` and `engine/node.rs` | As strict. Their earlier callers do and demand the same. |
+| The known-issue cases that were removed or narrowed | Their versions of ee58cf27 were run on db1fae26: 18 pass, one of them by a fix that was then undone, and four cursors are refused with 0A000. `slow-a-machine-loses-what-it-receives` [was checked apart](bugs/a-machine-that-loses-what-it-receives-is-kept.md#review). |

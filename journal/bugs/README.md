@@ -45,7 +45,7 @@ And for 2df4f4b, on another such VM. Kestrel is 13% slower there, and 16% with `
 A full backup replica stops inserts at its primary. Expiry goes by the slowest clock. Replacing a function or a type, or revoking a right, gives `40001` to the open
 transactions that have used it. A cluster on one machine syncs twice for each commit. `backup` and `restore` first build the schema, which takes time.
 A deferred trigger's function that is [replaced to read more columns](sql-a-deferred-trigger-gets-part-of-a-row.md#cost) fails the transactions whose additions have yet to fire it.
-A block that has read the catalog and written [may wait for the failover](schema-a-step-outlasts-its-blocks-catalog-read.md#on-a-deposed-node) of a partition that it does not use.
+A block in one partition that has read the catalog and written [makes one more round trip](schema-a-step-outlasts-its-blocks-catalog-read.md#on-a-deposed-node) for each step.
 A table that leaves a publication [still waits for its slots](expiry-forgets-a-table-that-left-its-publication.md#cost) before its rows expire.
 
 **Formats and protocols.** All new messages and records wait for cluster version 3, so the fixes that need them do too. The latest are the message
@@ -54,7 +54,7 @@ and the feed's event for [`TRUNCATE … CASCADE`](the-feed-omits-truncates-casca
 
 **Refusals.** Some things that gave a wrong result now give `0A000`. Those most likely to be met are [some cursors and row limits](clients-cursors-over-writers-are-refused.md)
 over a function that writes, and a binary array whose lower bound is not 1, unless [an old JDBC driver](clients-old-jdbc-arrays-are-refused.md) sends it.
-Some that 0.2 accepted now get PostgreSQL's error: [changing a table under an open cursor](sql-a-cursor-misses-changes-to-its-tables.md#cost), [a `RETURN QUERY` that would round](sql-return-query-rounds.md),
+Some that 0.2 accepted now get PostgreSQL's error: [changing a table under an open cursor](sql-a-cursor-misses-changes-to-its-tables.md#cost), [a `RETURN QUERY`](sql-return-query-rounds.md) or [a returned row](sql-a-returned-row-is-rounded.md) that would be rounded,
 and [`REINDEX` or `CLUSTER` by a role that is not the owner](anyone-may-reindex.md).
 
 ## Found by reading and attacking release 0.2

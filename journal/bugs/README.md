@@ -41,6 +41,18 @@ And for 2df4f4b, on another such VM. Kestrel is 13% slower there, and 16% with `
 | Updates of one row of a published table | tx/s | 18,500 (18,300–19,400) | **13,800** (13,700–14,400) |
 | The same, over 10,000 rows | tx/s | 17,100 (15,200–17,100) | **11,300** (11,300–12,300) |
 
+Last, d547af5, on a VM whose host was busy: its processors waited 26 to 96 s in each run of 26 s, and longer in d547af5's. So this is **too noisy to say** whether the fixes since 2df4f4b
+cost more. As measured, Kestrel is 23% slower, and 25% with `running-balance`.
+
+| Work | | f939824 | d547af5 |
+|---|---|---|---|
+| Kestrel, flat out | All tx/s | 61,300 (57,300–93,600) | **47,100** (41,000–56,300) |
+| | Cross-shard p99, ms | 54 (32–78) | 77 (62–116) |
+| The same with `running-balance` | All tx/s | 87,400 (66,000–93,200) | 65,900 (46,300–79,400) |
+| | Cross-shard p99, ms | 51 (38–57) | 54 (46–84) |
+| Updates of one row of a published table | tx/s | 15,300 (13,200–15,800) | **9,700** (9,300–10,400) |
+| The same, over 10,000 rows | tx/s | 10,500 (10,500–14,900) | **8,300** (7,900–10,200) |
+
 **Availability.** After two of a partition's nodes have restarted, recovery also waits for up to six other members. Commits to published tables need partition 0.
 A full backup replica stops inserts at its primary. Expiry goes by the slowest clock. Replacing a function or a type, or revoking a right, gives `40001` to the open
 transactions that have used it. A cluster on one machine syncs twice for each commit. `backup` and `restore` first build the schema, which takes time.

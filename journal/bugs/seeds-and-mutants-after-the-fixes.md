@@ -41,3 +41,9 @@ These 6 outlasted 400 seeds, and still need the full 20,000: `early-keeps-locks`
 `early-keeps-locks` and `stamp-before` once fell within four seeds. No check had been weakened: already in 0.2, their edits no longer removed their rules.
 Since e05b6494 the branch that the first released must hold no lock anyway. Since fe4477f9 a pause takes a stamp of its own, so the second's `<` meant the same as `<=`.
 With new edits both give wrong answers, at seeds 10 and 6000000001. So only the other four still need the long run.
+
+### Again, at ee58cf27
+
+All 157 that `rules.toml` did not excuse were run, with up to 5,000 seeds each, and 20,000 for the two that outlasted those. **156 were caught,** 10 of them only by stalling:
+`tombstone`, `relearn`, `keep-rows`, `fork-votes-kept`, `image-saved`, `replicas-witness`, `deadlock-victim`, `prepare-before-lending`, `withdrawal-saved`, `long-speculation`.
+`pin-term` fell to seed 6000002427, and `early-catalog-recorded` to 4000010040. `pause-participants` outlasts 20,000.

@@ -3,6 +3,7 @@
 
 mod bulk;
 mod cluster;
+mod cuts;
 mod feed;
 mod hot_rows;
 mod moves;

@@ -448,7 +448,7 @@ Safety verdicts count in full; the waits need an idle machine. No plan was run a
   but `rig_payments` lacks its row, and with it version 8962 of that hot row. That gap is what `once` reports: nothing was applied twice. A power cut of all came 4 s after the cut healed, and other faults later.
   **The likely cause is from reading the code; the logs do not show it.** A coordinator has delegated to a last agent, and is failed over without knowing. Its successor learns of the commit and acknowledges it, so the agent forgets it.
   The old coordinator then asks, is told "abort" by presumption, and passes that on (`Attempt::abandon`) without confirming that it still leads. A prepared participant that the successor has yet to reach
-  aborts, and later acknowledges the commit as a repeat. That path is in f939824 too, and no commit since ee58cf27 touches it.
+  aborts, and later acknowledges the commit as a repeat. That path is in f939824 too, and no commit between ee58cf27 and this build touches it. It has since been [reproduced and fixed](bugs/a-deposed-coordinator-aborts-a-committed-payment.md).
 - **48 and 44.** In `three`, at a load of 100 to 130, the nodes failed each other over as slow in a ring: all 64 partitions every 2 to 8 s, for over a minute after a cut link had healed. The cluster was whole after 81 s, of the 90 allowed.
   Meanwhile 112 of 2,535 blocks got 40001, and no payment waited over 1.03 s. Probably the node with all the work seems short of CPU, and an idle one healthy. Shorter runs of that cut, on this build, ee58cf27 and f939824, were less starved and did not show it.
 - **34 to 36.** Payments waited up to 1.8 s, against a control of 1.0 s. In `big`, with controls of 0.2 s, they waited 0.89 s at most. **45 and 46.** A failover kept every act of `moves` from being judged. In `shares` the queued load waited 6.6 s as a node was added, against 2.0 s.

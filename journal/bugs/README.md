@@ -341,6 +341,7 @@ and [`REINDEX` or `CLUSTER` by a role that is not the owner](anyone-may-reindex.
 - [`DISCARD TEMP` failed in a read-only session](clients-discard-temp-fails-when-read-only.md)
 - [`DISCARD ALL` undefined an application's own parameters](clients-discard-all-undefines-parameters.md)
 - [`ON COMMIT DELETE ROWS` left orphans](clients-on-commit-leaves-orphans.md)
+- [A deposed coordinator aborted part of a payment that had committed](a-deposed-coordinator-aborts-a-committed-payment.md)
 - [A last agent looped on a row that it had forgotten](a-last-agent-loops-on-a-forgotten-row.md)
 - [A function that had been replaced looped on newer rows](an-old-function-loops-on-new-rows.md)
 - [A block failed if it called many functions that were being replaced](schema-many-replaced-functions-fail-a-block.md)

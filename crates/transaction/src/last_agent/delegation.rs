@@ -3,7 +3,7 @@
 //! The commit is a tree. Participants prepare for the coordinator, as always, and the coordinator
 //! prepares for the agent. So the agent, whose node is the busiest, deals with one partition only.
 
-use shardline_replication::{Barrier, PartitionId, Peer, Time};
+use shardline_replication::{Barrier, EpochNumber, Lsn, PartitionId, Peer, Time};
 use shardline_store::Batch;
 use smallvec::SmallVec;
 
@@ -229,7 +229,10 @@ impl Txn {
     /// From here on the coordinator is in doubt, like any participant that has voted.
     async fn delegate(&self, agent: PartitionId, delegation: Delegation) -> Result<Ending, Abort> {
         let (here, id) = (self.partition(), self.attempt);
-        self.with_primary(|primary, node| primary.branch(id).poll_at = node.now() + POLL)?;
+        let term = self.with_primary(|primary, node| {
+            primary.branch(id).poll_at = node.now() + POLL;
+            primary.term
+        })?;
         self.with_attempt(|attempt, replication| {
             replication.count("decision_delegated");
             attempt.phase = Phase::Delegated(agent);
@@ -241,7 +244,11 @@ impl Txn {
             attempt.waker = Some(waker.clone());
             attempt.verdict.take()
         });
-        let verdict = verdict.await;
+        let verdict = match verdict.await {
+            // The agent says the same of a commit that a successor has acknowledged.
+            Verdict::Declined(_) if !self.still_leads(term).await => Verdict::Unknown,
+            verdict => verdict,
+        };
         let mut state = self.shared.state();
         let (result, recorded) = match verdict {
             // The decision is durable at the agent, so there is nothing more to wait for.
@@ -262,6 +269,19 @@ impl Txn {
         };
         state.attempts.remove(&id);
         Ok((result, Decided { barrier: Barrier::default(), recorded }))
+    }
+
+    /// Waits until the backup has confirmed that this term has no successor, or the term is over.
+    async fn still_leads(&self, term: EpochNumber) -> bool {
+        let here = self.partition();
+        let barrier = {
+            let State { primaries, replication, .. } = &mut *self.shared.state();
+            if primaries.get(&here).is_none_or(|primary| primary.term != term) {
+                return false;
+            }
+            replication.read_index(here, Lsn::default())
+        };
+        self.shared.passed(here, barrier).await.is_ok()
     }
 }
 

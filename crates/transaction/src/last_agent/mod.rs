@@ -18,6 +18,9 @@
 //!
 //! The speculative branch is the attempt's registration: the agent decides only while that exists,
 //! and erases it before it answers "abort". A failover erases it too.
+//!
+//! The agent forgets a commit once the coordinator's partition has acknowledged it, and from then on
+//! presumes abort. So a coordinator acts on a "no" only when it has since confirmed that it still leads.
 
 pub mod delegation;
 pub mod hot_keys;

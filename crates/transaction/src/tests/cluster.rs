@@ -186,6 +186,11 @@ impl Cluster {
         self.in_flight.iter().filter(|it| it.0 == from).map(|it| it.3.len()).sum()
     }
 
+    /// Loses the packets that are on their way to a node.
+    pub fn lose_packets_to(&mut self, to: usize) {
+        self.in_flight.retain(|it| it.2 != to);
+    }
+
     fn heat(&self) {
         for &(partition, key) in &self.hot {
             let client = self.client(self.primary_of(partition));

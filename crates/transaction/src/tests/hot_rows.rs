@@ -6,7 +6,8 @@ use std::time::Duration;
 
 use shardline_store::Batch;
 
-use super::cluster::{Cluster, Job, SPACE, add, millis};
+use super::cluster::{Cluster, Job, NODES, SPACE, add, millis};
+use crate::ids::DECISIONS;
 use crate::{Halt, Mode, PartitionId, SchemaLocks, SchemaPriority, Txn};
 
 #[test]
@@ -206,6 +207,54 @@ fn any_partition_may_fail_over_while_a_last_agents_run_waits() {
         cluster.paused = None;
     }
     [fail::<0>, fail::<1>, fail::<2>].into_iter().for_each(waits_with_a_loan);
+}
+
+/// The agent commits, and forgets that once the coordinator's successor has acknowledged it. The old
+/// primary then asks, and is told "abort", while a participant has yet to hear from the successor.
+#[test]
+fn a_deposed_coordinator_does_not_abort_what_its_last_agent_has_committed() {
+    let cluster = &mut Cluster::start();
+    let (old, coordinator) = (1, cluster.partition_on(1));
+    let backup = cluster.nodes[old].routes()[coordinator.0 as usize].backup;
+    let new = cluster.nodes.iter().position(|it| Some(it.hello().peer()) == backup).unwrap();
+    let others = Vec::from_iter((0..NODES).filter(|rank| ![old, new].contains(rank)));
+    let (at_agent, at_participant) = (others[0], others[1]);
+    let [agent, participant] = [at_agent, at_participant].map(|rank| cluster.partition_on(rank));
+    let rows = [(coordinator, b"debit" as &[u8]), (agent, b"hot"), (participant, b"payment")];
+    let pay = cluster.calls(&rows.map(|(partition, key)| (partition, cluster.putter(key, &[1]))));
+    cluster.hot.push((agent, b"hot"));
+    let paying = cluster.spawn(cluster.client(new).submit(coordinator, pay));
+    cluster.until(millis(100), |it| it.count("decision_delegated") == 1);
+    cluster.hot.clear();
+
+    cluster.paused = Some(old);
+    cluster.until(millis(5000), |it| it.primary_of(coordinator) == new);
+    cluster.held.push((new, at_participant));
+    let is_decision_kept = |cluster: &Cluster| {
+        let client = cluster.client(at_agent);
+        let state = client.0.state();
+        !state.primaries[&agent].rows(&state.replication).tree(DECISIONS).is_empty()
+    };
+    assert!(is_decision_kept(cluster));
+    cluster.until(millis(1000), |it| !is_decision_kept(it));
+
+    cluster.lose_packets_to(old);
+    cluster.held.extend([(new, old), (at_participant, old)]);
+    // Its question arrives only now, and the answer is the first thing that it hears.
+    let attempt = *cluster.client(old).0.state().attempts.keys().next().unwrap();
+    let asker = cluster.client(old).node();
+    cluster.client(at_agent).0.state().on_ask(asker, agent, attempt, coordinator);
+    assert_eq!(cluster.count("doubt_ended_in_abort"), 1);
+    cluster.run(millis(5));
+    cluster.paused = None;
+    cluster.run(millis(20));
+    cluster.held.clear();
+
+    assert_eq!(cluster.wait(millis(5000), paying), Ok(Vec::new()));
+    for (partition, key) in rows {
+        let row = cluster.transact(partition, cluster.getter(key, Mode::Shared));
+        assert_eq!(row, [1], "{}", key.escape_ascii());
+    }
 }
 
 #[test]

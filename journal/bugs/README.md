@@ -289,7 +289,7 @@ and [`REINDEX` or `CLUSTER` by a role that is not the owner](anyone-may-reindex.
 - [A cascade fired statement triggers with `UPDATE OF` that PostgreSQL skips](sql-a-cascade-fires-more-column-triggers.md)
 - [`RETURN QUERY` rounded numbers to the function's types](sql-return-query-rounds.md)
 - [The fields of a returned row were rounded](sql-a-returned-row-is-rounded.md)
-- [A check follows its column's change of type](sql-a-check-follows-a-change-of-type.md) (open)
+- [A check follows its column's change of type](sql-a-check-follows-a-change-of-type.md)
 - [An index that 0.2 built on `GREATEST` admitted a duplicate](sql-an-old-index-keeps-greatests-ties.md)
 - [A restore changed the order in which foreign keys act](a-restore-reorders-foreign-keys.md)
 - [Foreign keys acted in the order of their tables](sql-foreign-keys-act-in-their-tables-order.md)
@@ -298,6 +298,7 @@ and [`REINDEX` or `CLUSTER` by a role that is not the owner](anyone-may-reindex.
 - [A percentile's parameter was taken for an array](sql-a-percentiles-parameter-is-an-array.md)
 - [Some rare writes got needless errors from keys](sql-needless-errors-of-keys.md)
 - [An upsert was refused for indexes that it only implies](sql-an-upsert-is-refused-for-what-it-implies.md)
+- [An upsert that clashed with two rows updated the wrong one](sql-an-upsert-updates-the-wrong-row.md)
 - [An array of a domain let a recursive query round another array](sql-a-domains-array-lets-another-be-rounded.md)
 - [Foreign keys acted before every AFTER trigger](sql-foreign-keys-act-before-every-trigger.md)
 - [Two readers of one WITH query saw different rows](sql-two-readers-of-a-with-query-disagree.md)

@@ -2,13 +2,27 @@
 
 ## How it showed
 
-With `v numeric CHECK (v / 100 <= 5)`, 599 is accepted after `ALTER v TYPE bigint`. PostgreSQL still refuses it. A unique index on `v / 2` can likewise fail that change with `23505`.
+With `v numeric CHECK (v / 100 <= 5)`, 599 was accepted after `ALTER v TYPE bigint`. PostgreSQL still refuses it. A unique index on `v / 2` could likewise fail that change with `23505`.
 
 ## Cause
 
 The expression is bound again as it was written, so 100 is now an integer. PostgreSQL keeps the cast to `numeric` that it once put on the constant.
 
-## Still open
+## Fix
 
-No fix has been tried. It would have to store the implicit casts with each definition. Until then, write `100.0`, or add the check again after the change.
-See `tests/known-issues/cases/accepted-or-fired-anyway.sql`.
+The change gets `0A000` if a check or an index would then have more divisions of integers that depend on the column than it had. To give PostgreSQL's answer, each definition would have to store its implicit casts.
+The type of a column that a generated one uses could never be changed.
+
+## Test
+
+`a_change_of_type_that_would_make_a_division_drop_its_fraction_is_refused`.
+
+## Cost
+
+That refusal. Drop the check or the index first, and add it again: for a check, one `ALTER TABLE` can do all three.
+It is refused too where one statement makes integers of both operands, though PostgreSQL would then also divide integers.
+
+## What is left
+
+Other arithmetic still follows the new type, so it may round otherwise after a change from a float to `numeric`. See `tests/known-issues/cases/sql-differences.sql`.
+A table whose type was changed earlier keeps the integer division.

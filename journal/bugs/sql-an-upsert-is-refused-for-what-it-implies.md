@@ -18,6 +18,4 @@ If none covers them all, it takes one that covers those whose predicates the cla
 
 ## Cost
 
-A row that clashes only in one of the other indexes gets `23505`, as in 0.2, where PostgreSQL updates. See `tests/known-issues/cases/needless-key-errors.sql`.
-
-If it clashes with one row there and with another in the stated index, the latter is updated. PostgreSQL goes by the older index. See `tests/known-issues/cases/accepted-or-fired-anyway.sql`.
+A row that clashed only in one of the other indexes got `23505`, and one that clashed with two rows could update the wrong one. So this fix [was replaced](sql-an-upsert-updates-the-wrong-row.md).

@@ -163,6 +163,26 @@ fn changes_of_schema_that_would_lose_data_are_refused() {
 }
 
 #[test]
+fn a_change_of_type_that_would_make_a_division_drop_its_fraction_is_refused() {
+    let cluster = Cluster::start(1);
+    let mut client = cluster.connect(0);
+    for (schema, is_refused) in [
+        ("CREATE TABLE t (v numeric CHECK (v / 100 <= 5))", true),
+        ("CREATE TABLE t (v float8, w int2, CHECK (w / (v + 1) BETWEEN 0 AND 5))", true),
+        ("CREATE TABLE t (v numeric); CREATE UNIQUE INDEX ON t ((v / 2))", true),
+        ("CREATE TABLE t (v numeric); CREATE UNIQUE INDEX ON t (v) WHERE v / 2 > 1", true),
+        ("CREATE TABLE t (v int CHECK (v / 100 <= 5)); CREATE INDEX ON t ((v / 2))", false),
+        ("CREATE TABLE t (v numeric CHECK (v / 100.0 <= 5 AND v::int / 2 > 0))", false),
+        ("CREATE TABLE t (v numeric); CREATE INDEX i ON t ((v / 2)); DROP INDEX i", false),
+    ] {
+        client.batch_execute(&format!("DROP TABLE IF EXISTS t; {schema}")).unwrap();
+        let error = client.batch_execute("ALTER TABLE t ALTER v TYPE bigint").err();
+        let code = error.as_ref().map(|error| error.code().unwrap().code());
+        assert_eq!(code, is_refused.then_some("0A000"), "{schema}");
+    }
+}
+
+#[test]
 fn constraints_that_would_not_be_enforced_are_refused() {
     let cluster = Cluster::start(1);
     let mut client = cluster.connect(0);

@@ -16,16 +16,6 @@ CREATE TYPE share AS (id int, amount numeric(6, 2))
 CREATE FUNCTION f() RETURNS SETOF share LANGUAGE plpgsql AS 'BEGIN RETURN NEXT (SELECT ROW(1, 2.555)); END'
 SELECT * FROM f()
 
--- case a-check-divides-by-its-columns-new-type
-CREATE TABLE t (v numeric CHECK (v / 100 <= 5))
-ALTER TABLE t ALTER v TYPE bigint
-INSERT INTO t VALUES (599)
-
--- case an-upsert-that-clashes-with-two-rows-updates-the-other
-CREATE TABLE t (k int, n int, state text, uses int DEFAULT 0); INSERT INTO t VALUES (1, 1, 'b'), (1, NULL, 'a')
-CREATE UNIQUE INDEX ON t (k) WHERE n IS NOT NULL; CREATE UNIQUE INDEX ON t (k) WHERE state = 'a'
-INSERT INTO t VALUES (1, 1, 'a') ON CONFLICT (k) WHERE state = 'a' AND n > 0 DO UPDATE SET uses = t.uses + 1 RETURNING state
-
 -- case a-recursive-query-rounds-an-array-beside-one-of-a-domain
 CREATE DOMAIN amount AS numeric(6, 2); CREATE TABLE t (m amount, n numeric(6, 2)); INSERT INTO t VALUES (1, 1)
 WITH RECURSIVE r (i, ms, ns) AS (SELECT 1, ARRAY[m], ARRAY[n] FROM t UNION ALL SELECT 2, ms, ns || 0.333 FROM r WHERE i = 1) SELECT ns FROM r ORDER BY i
@@ -37,3 +27,12 @@ CREATE OR REPLACE VIEW v AS SELECT ARRAY[m] AS a FROM t
 -- case a-variable-starts-as-a-null-that-its-domain-forbids
 CREATE DOMAIN fare AS int NOT NULL
 DO 'DECLARE a fare; BEGIN a := 1; END'
+
+-- case call-casts-an-inout-variable
+CREATE PROCEDURE p(INOUT n bigint) LANGUAGE plpgsql AS 'BEGIN n := n + 1; END'
+DO 'DECLARE v int := 1; BEGIN CALL p(v); END'
+
+-- case a-polymorphic-arguments-field-is-assigned
+CREATE TYPE pair AS (a int, b int)
+CREATE FUNCTION f(p anyelement) RETURNS anyelement LANGUAGE plpgsql AS 'BEGIN p.a := 5; RETURN p; END'
+SELECT f(ROW(1, 2)::pair)

@@ -5,11 +5,6 @@ CREATE TABLE t (k int, n int)
 CREATE UNIQUE INDEX ON t (k) WHERE n IS NOT NULL
 INSERT INTO t VALUES (1, 9) ON CONFLICT (k) WHERE n + 1 > 0 DO NOTHING
 
--- case an-upsert-clashes-in-an-index-that-it-only-implies
-CREATE TABLE t (k int, n int, state text); INSERT INTO t VALUES (1, 9, 'b')
-CREATE UNIQUE INDEX ON t (k) WHERE n IS NOT NULL; CREATE UNIQUE INDEX ON t (k) WHERE state = 'a'
-INSERT INTO t VALUES (1, 9, 'a') ON CONFLICT (k) WHERE state = 'a' AND n > 0 DO UPDATE SET n = 1
-
 -- case a-parents-unique-index-does-not-adopt-a-deferrable-key
 CREATE TABLE t (k int, n int) PARTITION BY LIST (k)
 CREATE TABLE rest PARTITION OF t (UNIQUE (k) DEFERRABLE INITIALLY DEFERRED) DEFAULT

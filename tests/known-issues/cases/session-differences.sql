@@ -56,3 +56,7 @@ CREATE TABLE t (id int PRIMARY KEY); CREATE TABLE u (id int PRIMARY KEY); CREATE
 BEGIN
 DECLARE c CURSOR FOR SELECT id FROM v
 TRUNCATE u
+
+-- case a-custom-setting-that-a-function-rolled-back-is-null
+DO $$BEGIN PERFORM set_config('app.tenant', 'a', false); RAISE 'no'; EXCEPTION WHEN others THEN NULL; END$$
+SELECT current_setting('app.tenant', true)

@@ -65,3 +65,16 @@ BEGIN
 SET LOCAL TimeZone = 'UTC'
 SELECT opened()
 FETCH ALL c
+
+-- case a-moved-rows-insert-trigger-sees-no-generated-value
+CREATE TABLE log (seen int); CREATE FUNCTION note() RETURNS trigger LANGUAGE plpgsql AS 'BEGIN INSERT INTO log VALUES (NEW.twice); RETURN NEW; END'
+CREATE TABLE t (k int, twice int GENERATED ALWAYS AS (k * 2) STORED) PARTITION BY LIST (k); CREATE TABLE t1 PARTITION OF t FOR VALUES IN (1); CREATE TABLE t2 PARTITION OF t FOR VALUES IN (2)
+CREATE TRIGGER note BEFORE INSERT ON t2 FOR EACH ROW EXECUTE FUNCTION note()
+INSERT INTO t VALUES (1)
+UPDATE t SET k = 2
+TABLE log
+
+-- case a-check-stops-using-floats-with-its-column
+CREATE TABLE t (v float8 CHECK (v / 3 * 3 = v))
+ALTER TABLE t ALTER v TYPE numeric
+INSERT INTO t VALUES (1)

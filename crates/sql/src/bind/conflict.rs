@@ -33,10 +33,9 @@ impl Binder<'_> {
         let mut arbiters: Vec<usize> = (0..table.indexes.len())
             .filter(|&index| table.indexes[index].kind != IndexKind::Plain)
             .collect();
-        let stated = match clause.infer() {
-            Some(target) => self.keep_meant(table, target, &mut arbiters)?,
-            None => Vec::new(),
-        };
+        if let Some(target) = clause.infer() {
+            self.keep_meant(table, target, &mut arbiters)?;
+        }
         if clause.action == OnConflictAction::ONCONFLICT_NOTHING {
             let write = Write::new(table.id, Action::InsertOrSkip(arbiters), Vec::new());
             return Ok(Write { skips_any_conflict: clause.infer().is_none(), ..write });
@@ -49,18 +48,18 @@ impl Binder<'_> {
         }
         let relation = self.database.relation(table.id)?;
         // They all have the same elements, so one may catch every clash that another does.
-        let catches_all = |one: usize, all: &[usize]| {
-            let (own, others) = (&table.indexes[one], all.iter().map(|&it| &table.indexes[it]));
+        let catches_all = |&&one: &&usize| {
+            let (own, others) =
+                (&table.indexes[one], arbiters.iter().map(|&it| &table.indexes[it]));
             let nulls_clash = |index: &Index| index.clashing_nulls > 0;
             others.into_iter().all(|other| {
                 implies(&predicate_of(&relation, other), &predicate_of(&relation, own))
                     && (nulls_clash(own) || !nulls_clash(other))
             })
         };
-        let widest = |all: &[usize]| all.iter().copied().find(|&one| catches_all(one, all));
-        // Failing that, a clash in an index that is only implied is an error, as in release 0.2.
-        let Some(arbiter) = widest(&arbiters).or_else(|| widest(&stated)) else {
-            crate::refuse!("ON CONFLICT DO UPDATE that matches several different indexes")
+        let (arbiter, later_arbiters) = match arbiters.iter().find(catches_all) {
+            Some(&widest) => (widest, Vec::new()),
+            None => (arbiters[0], arbiters[1..].to_vec()),
         };
         let refused = table.names(Some("excluded")).into_iter();
         let refused = refused.map(|name| name.shifted(table.columns.len()));
@@ -68,7 +67,8 @@ impl Binder<'_> {
         self.seeing(&names, |binder| {
             let assignments = binder.assignments(table, clause.target_list())?;
             let conditions = binder.conditions("WHERE", clause.where_clause())?;
-            Ok(Write { conditions, ..Write::new(table.id, Action::Upsert(arbiter), assignments) })
+            let write = Write::new(table.id, Action::Upsert(arbiter), assignments);
+            Ok(Write { conditions, later_arbiters, ..write })
         })
     }
 
@@ -89,13 +89,12 @@ impl Binder<'_> {
         self.optimize(Scan::whole(table, Mode::Shared).filter(conditions))
     }
 
-    /// Gives those of them whose predicates the clause states, and does not only imply.
     fn keep_meant(
         &mut self,
         table: &Target,
         target: &InferClause,
         indexes: &mut Vec<usize>,
-    ) -> Result<Vec<usize>> {
+    ) -> Result<()> {
         if let Some(name) = target.conname() {
             indexes.retain(|&index| table.indexes[index].name == name);
             if indexes.is_empty() {
@@ -105,7 +104,7 @@ impl Binder<'_> {
                     table.name
                 );
             }
-            return Ok(indexes.clone());
+            return Ok(());
         }
         let mut elements = Vec::new();
         for node in target.index_elems() {
@@ -136,14 +135,7 @@ impl Binder<'_> {
                 "there is no unique or exclusion constraint matching the ON CONFLICT specification"
             );
         }
-        let is_stated =
-            |&index: &usize| match (&known, predicate_of(&relation, &table.indexes[index])) {
-                (Expr::Apply(_, known), Expr::Apply(_, needed)) => {
-                    needed.iter().all(|it| known.contains(it))
-                }
-                _ => false,
-            };
-        Ok(indexes.iter().copied().filter(is_stated).collect())
+        Ok(())
     }
 }
 

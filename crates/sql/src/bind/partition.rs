@@ -161,8 +161,15 @@ impl Binder<'_> {
                     ),
                 }
             };
+            let mut later_arbiters: Vec<usize> =
+                write.later_arbiters.iter().map(copy_of).collect::<Result<_>>()?;
             let action = match &write.action {
-                Action::Upsert(arbiter) => Action::Upsert(copy_of(arbiter)?),
+                // As in PostgreSQL, the order is that of the leaf's own indexes.
+                Action::Upsert(arbiter) => {
+                    later_arbiters.push(copy_of(arbiter)?);
+                    later_arbiters.sort_unstable();
+                    Action::Upsert(later_arbiters.remove(0))
+                }
                 Action::InsertOrSkip(_) if write.skips_any_conflict => Action::InsertOrSkip(
                     (0..leaf.indexes.len()).filter(|&it| leaf.indexes[it].is_unique()).collect(),
                 ),
@@ -186,7 +193,8 @@ impl Binder<'_> {
             };
             let condition = partition_condition(&partition_levels(database, leaf, table)?)
                 .unwrap_or(Expr::constant(true));
-            let write = self.leaf_write(leaf, write, action, assignments)?;
+            let write =
+                Write { later_arbiters, ..self.leaf_write(leaf, write, action, assignments)? };
             leaves.push(Leaf { condition, columns, write, moves });
         }
         // A row that moves may come from a leaf that has no row ids.

@@ -1,14 +1,14 @@
 //! `ALTER COLUMN ... TYPE`.
 
 use pg_raw_parse::nodes::ColumnDef;
-use shardline_value::{Coercion, Result, SqlState, Type, Value, key};
+use shardline_value::{Coercion, Result, SqlState, Type, Value, key, resolve_operator};
 
 use super::Editor;
 use super::constraint::{Consequence, check_key_types, make_equal_keys};
 use crate::bind::{self, Binder, Typed};
 use crate::catalog::{BucketWidth, Database, Distribution, KeyEnd, Object, Oid, Unit};
 use crate::parse::tree;
-use crate::plan::Expr;
+use crate::plan::{Expr, Op};
 use crate::{bail, error};
 
 impl Editor<'_> {
@@ -59,7 +59,7 @@ impl Editor<'_> {
         if old.identity.is_some() {
             self.retype_sequence(self.identity_sequence(id, column)?, ty)?;
         }
-        let is_derived_from = self.rebind(id, column)?;
+        let is_derived_from = self.rebind(&before, id, column)?;
         let is_kept = keeps_values(old.ty, ty, &value, column) && !is_derived_from;
         if !is_kept {
             self.table(id).columns[column].missing = Value::Null;
@@ -96,7 +96,7 @@ impl Editor<'_> {
     }
 
     /// Binds a table's expressions to a column's new type. Says whether an index derives from it.
-    fn rebind(&mut self, id: Oid, column: usize) -> Result<bool> {
+    fn rebind(&mut self, before: &Database, id: Oid, column: usize) -> Result<bool> {
         let database = Database::draft(&self.schema);
         let table = &database.schema.tables[&id];
         let (name, ty) = (&table.columns[column].name, table.columns[column].ty);
@@ -106,15 +106,24 @@ impl Editor<'_> {
                 "default for column \"{name}\" cannot be cast automatically to type {ty}"
             )
         })?;
-        let mut is_derived_from = false;
+        let (old, mut is_derived_from) = (&before.schema.tables[&id], false);
         for position in 0..table.columns.len() {
             if let Some(value) = bind::derived(&database, table, position)? {
                 is_derived_from |= value.expr.columns().contains(&column);
                 self.table(id).columns[position].ty = value.ty;
+                if let Some(index) = table.indexes.iter().find(|it| it.columns.contains(&position))
+                {
+                    let was = || {
+                        Ok(bind::derived(before, old, position)?.map_or(Expr::NULL, |it| it.expr))
+                    };
+                    check_divisions(was, &value.expr, (column, name), ("index", &index.name))?;
+                }
             }
         }
         for check in &table.checks {
-            bind::check(&database, table, &check.condition)?;
+            let condition = bind::check(&database, table, &check.condition)?;
+            let was = || bind::check(before, old, &check.condition);
+            check_divisions(was, &condition, (column, name), ("constraint", &check.name))?;
         }
         Ok(is_derived_from)
     }
@@ -131,13 +140,53 @@ impl Editor<'_> {
     }
 }
 
+/// An expression is bound again as it was written, so `v / 100` would begin to drop its fraction.
+/// PostgreSQL keeps the cast that it once put on the other operand, which is not stored here.
+fn check_divisions(
+    old: impl FnOnce() -> Result<Expr>,
+    new: &Expr,
+    (column, name): (usize, &str),
+    (kind, user): (&str, &str),
+) -> Result<()> {
+    let count = integer_divisions(new, column);
+    if count == 0 || count <= integer_divisions(&old()?, column) {
+        return Ok(());
+    }
+    Err(error!(
+        FEATURE_NOT_SUPPORTED,
+        "cannot alter type of column \"{name}\", since {kind} \"{user}\" would divide integers"
+    )
+    .with_hint(format!("Drop the {kind} first, and add it again afterwards.")))
+}
+
+/// How many divisions of integers depend on a column.
+fn integer_divisions(expr: &Expr, column: usize) -> usize {
+    const INTEGERS: [Type; 3] = [Type::INT2, Type::INT4, Type::INT8];
+    let is_of_integers = |function| {
+        let is_for =
+            |a, b| resolve_operator("/", Some(a), b).is_ok_and(|it| it.routine == function);
+        INTEGERS.into_iter().any(|a| INTEGERS.into_iter().any(|b| is_for(a, b)))
+    };
+    let mut count = 0;
+    expr.visit(&mut |it| {
+        if let Expr::Apply(Op::Function(function), _) = it
+            && function.name() == "/"
+            && is_of_integers(*function)
+            && it.columns().contains(&column)
+        {
+            count += 1;
+        }
+    });
+    count
+}
+
 /// Whether the stored rows and keys are already right for the new type, as when it is only wider.
 fn keeps_values(old: Type, new: Type, value: &Expr, column: usize) -> bool {
     let is_longer = old.base() == Type::VARCHAR
         && new.base() == Type::VARCHAR
         && old.length_limit().zip(new.length_limit()).is_some_and(|(old, new)| old <= new);
     let is_same = match value {
-        Expr::Apply(crate::plan::Op::Cast(cast), inner) if is_longer && cast.target() == new => {
+        Expr::Apply(Op::Cast(cast), inner) if is_longer && cast.target() == new => {
             inner[0] == Expr::Column(column)
         }
         _ => *value == Expr::Column(column),

@@ -104,8 +104,14 @@ impl Run {
         let mut batch = Batch::default();
         for (row, spots) in rows.iter().zip(&spots) {
             breathe!(self, ROWS_AN_ACCESS);
-            let occupant = found.by_ref().take(spots.len()).fold(None, Option::or);
-            let is_repeat = spots.iter().any(|spot| taken.contains(spot));
+            // The first clash decides.
+            let (mut occupant, mut is_repeat) = (None, false);
+            for (spot, row) in spots.iter().zip(found.by_ref()) {
+                if occupant.is_none() {
+                    is_repeat |= taken.contains(spot);
+                    occupant = row;
+                }
+            }
             let mut change = match occupant {
                 _ if is_repeat && updates => return Err(affected_twice(write).into()),
                 None if !is_repeat && usable < arbiters.len() => {

@@ -105,7 +105,8 @@ impl Run {
                 batch = self.upsert(frame, write, arbiters, batch).await?
             }
             Action::Upsert(arbiter) => {
-                batch = self.upsert(frame, write, &[*arbiter], batch).await?
+                let arbiters = [&[*arbiter], &write.later_arbiters[..]].concat();
+                batch = self.upsert(frame, write, &arbiters, batch).await?
             }
             _ => self.store(frame, write, &relation, &mut batch, false).await?,
         }

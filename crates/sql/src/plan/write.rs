@@ -34,6 +34,9 @@ pub struct Write {
     pub escrow: Option<Escrow>,
     #[serde(skip)]
     pub credit: Credit,
+    /// More indexes in which an upsert looks for a clash, in turn. Such a write is never sent to a partition.
+    #[serde(skip)]
+    pub later_arbiters: Vec<usize>,
 }
 
 /// A partition that holds rows.
@@ -79,6 +82,7 @@ impl Write {
             triggers: RowTriggers::default(),
             escrow: None,
             credit,
+            later_arbiters: Vec::new(),
         }
     }
 
@@ -159,6 +163,7 @@ impl Write {
             |key: &ForeignKey| adds(&key.columns) || !key.is_valid && adds(&table.key);
         let is_near = |key| is_parent_near(schema, table, distribution, key);
         self.leaves.is_none()
+            && self.later_arbiters.is_empty()
             && !self.assigns_any(&[distribution])
             && table
                 .indexes

@@ -17,9 +17,13 @@ Before that it waits for those who have written such entries, since they may go 
 Eight workers had about 1,850 victims for 200 jobs, and then none. With 400 jobs, or beside producers, they have a third as many as before.
 
 ## Cost
-In a block, such a statement makes one more round trip, to every partition. It keeps its lock on a row that ceased to match while it waited, as in PostgreSQL.
+In a block, such a statement makes one more round trip, to the partitions of its entries. It keeps its lock on a row that ceased to match while it waited, as in PostgreSQL.
 A block that adds an entry while the sort is waiting for a row, and then updates another of its rows, can deadlock with it, about as often as before sorts locked one by one.
 One that updates first no longer does. No format changed.
+
+## It first waited in every partition
+That made every partition part of any block that locked, say, an owner's latest card. The death of one machine of four cost all of 40 such blocks `40001`, and not 13. With two dead, all 40 waited, and not 26.
+Now it waits only where the entries are. `a_sort_that_locks_needs_only_the_partitions_of_its_entries_and_rows`, in `engine`, fails without that.
 
 ## Open
 Workers still deadlock if more than 256 jobs wait, or if the index gives the order, as `(state, priority)` does, so that nothing is sorted. They also can over a job that is added just as they look. See `workers-of-a-queue-deadlock.py`.

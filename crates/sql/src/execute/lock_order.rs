@@ -3,6 +3,8 @@
 //! A scan asks all its partitions at once. So a sort first takes those same locks one by one, as far
 //! as the rows' keys tell their order.
 
+use std::collections::BTreeMap;
+
 use shardline_transaction::Mode;
 use shardline_value::{Value, key};
 
@@ -133,7 +135,8 @@ impl Run {
             let rows = ranges.into_iter().map(|it| it.to.is_none().then(|| (it.from, unknown())));
             return Ok(rows.collect());
         };
-        let (mut lookups, mut named, mut peeked) = (Vec::new(), Vec::new(), Vec::new());
+        let (mut lookups, mut named) = (Vec::new(), Vec::new());
+        let mut peeked = BTreeMap::<_, Vec<_>>::new();
         for range in ranges {
             let (mut values, mut from) = (unknown(), &range.from[..]);
             for &column in index.columns.iter().take(scan.prefix.len() + 1) {
@@ -143,20 +146,21 @@ impl Run {
             }
             let space = index.space.unwrap_or(table.space);
             let verb = match range.to.clone() {
-                Some(to) if peeks => {
-                    peeked.push((space, range.from.clone(), Some(to.clone())));
-                    Verb::Peek { to, limit: MOST_ROWS + 1, is_backward: false }
-                }
+                Some(to) if peeks => Verb::Peek { to, limit: MOST_ROWS + 1, is_backward: false },
                 to => Verb::for_entries(to),
             };
             for place in self.places_of_entries(table, index, &range)? {
+                if let (Place::Partition(partition), Verb::Peek { .. }) = (&place, &verb) {
+                    let stretch = (space, range.from.clone(), range.to.clone());
+                    peeked.entry(*partition).or_default().push(stretch);
+                }
                 lookups
                     .push((place, Access { space, key: range.from.clone(), verb: verb.clone() }));
                 named.push(values.clone());
             }
         }
         // A block that has added an entry may go on to one of the rows.
-        Box::pin(self.txn.wait_for_users(&peeked, Mode::Shared)).await?;
+        Box::pin(self.txn.wait_for_users_in(&peeked, Mode::Shared)).await?;
         let answers = self.exchange(lookups).await?.into_iter().zip(named);
         let rows =
             answers.flat_map(|(it, values)| it.into_rows().map(move |key| (key, values.clone())));

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use futures::future::join_all;
-use shardline_transaction::Interactive;
+use shardline_transaction::{Interactive, Node};
 
 use crate::node::{TestNode, reply};
 use crate::render;
@@ -208,4 +208,24 @@ fn skipping_does_not_reach_into_a_query_of_with() {
     let mut holder = node.node.client().begin(None);
     assert_eq!(render(&node.wait(node.step(&mut holder, take))).trim(), "1");
     assert_ne!(ask(&node, &mut node.node.client().begin(None), take), "2");
+}
+
+#[test]
+fn a_sort_that_locks_needs_only_the_partitions_of_its_entries_and_rows() {
+    for far in 1..4 {
+        let node = TestNode::with_peers(4, 7);
+        let setup =
+            "CREATE TABLE v (id int PRIMARY KEY, owner int, n int); CREATE INDEX ON v (owner);
+            INSERT INTO v SELECT k, k, 0 FROM generate_series(1, 99) k";
+        assert_eq!(node.run(setup).error, None);
+        let row = format!("SELECT min(id) FROM v WHERE shardline_share(id, 4) = {far}");
+        let row = render(&node.run(&row)).trim().to_owned();
+        let mut block = open(&node, &format!("SELECT n FROM v WHERE id = {row} FOR UPDATE"), "0");
+
+        let leads = |it: &&Node| it.client().led_partitions().iter().any(|it| it.0 == far);
+        node.hears_only.set(Some(node.peers.iter().find(leads).unwrap().hello().peer()));
+        let first = format!("SELECT id FROM v WHERE owner = {row} ORDER BY n LIMIT 1 FOR UPDATE");
+        let reply = node.wait_at_most(A_WHILE / 6, node.step(&mut block, &first));
+        assert_eq!(render(&reply.expect("it waits for no failover")).trim(), row);
+    }
 }

@@ -73,6 +73,19 @@ impl Txn {
         }
     }
 
+    /// The same, if each is in a known partition. The job comes to depend on no other.
+    pub async fn wait_for_users_in(
+        &self,
+        shares: &BTreeMap<PartitionId, Vec<Stretch>>,
+        mode: Mode,
+    ) -> Result<(), Abort> {
+        let sets = shares.iter().filter_map(|(&it, own)| Some((it, self.lock_for(own, mode)?)));
+        match Vec::from_iter(sets) {
+            sets if sets.is_empty() => Ok(()),
+            sets => self.wait_for_idle_holders(&sets).await,
+        }
+    }
+
     /// The same for keys.
     pub async fn wait_before_reads(
         &self,

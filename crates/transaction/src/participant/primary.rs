@@ -330,6 +330,9 @@ impl Primary {
 
     /// Ends a branch without its writes.
     pub fn abort(&mut self, replication: &mut Replication, attempt: AttemptId) {
+        if self.branches.get(&attempt).is_some_and(|branch| branch.is_prepared()) {
+            self.reconfirm_pins(replication, attempt);
+        }
         let mut batch = Batch::new();
         self.remove(replication, attempt, &mut batch);
         if !batch.is_empty() {

@@ -10,7 +10,7 @@ use std::rc::{Rc, Weak};
 use std::task::Waker;
 
 use rustc_hash::{FxHashMap, FxHashSet};
-use shardline_replication::Time;
+use shardline_replication::{Lsn, Replication, Time};
 use shardline_store::{Batch, Rows};
 
 use super::{CutId, Stamp};
@@ -18,7 +18,7 @@ use crate::Engine;
 use crate::feed::Timestamp;
 use crate::ids::{AttemptId, Key, Row};
 use crate::last_agent::loans::Loan;
-use crate::participant::primary::Primary;
+use crate::participant::primary::{Primary, Then};
 use crate::participant::writes::Change;
 use crate::timeouts::TICK;
 
@@ -229,6 +229,16 @@ impl Primary {
         self.show_pins(attempt, stamp, || branch.writes.effects());
         let pins = self.live_pins().filter(|pin| pin.borrow().awaits(attempt));
         pins.inspect(|pin| pin.borrow_mut().unconfirmed += 1).map(|it| Rc::downgrade(&it)).collect()
+    }
+
+    /// Before a prepared branch aborts. A deposed primary is also told "abort" of a commit that its
+    /// successor has acknowledged, so the pins that go by that answer must be confirmed again.
+    pub fn reconfirm_pins(&mut self, replication: &mut Replication, attempt: AttemptId) {
+        for pin in Vec::from_iter(self.live_pins().filter(|pin| pin.borrow().awaits(attempt))) {
+            pin.borrow_mut().unconfirmed += 1;
+            let barrier = replication.read_index(self.partition, Lsn::default());
+            self.after(barrier, Then::Confirm(Rc::downgrade(&pin)));
+        }
     }
 
     pub fn settle_pins(&mut self, attempt: AttemptId) {

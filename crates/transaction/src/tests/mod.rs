@@ -4,6 +4,7 @@
 mod bulk;
 mod cluster;
 mod cuts;
+mod deposed;
 mod feed;
 mod hot_rows;
 mod moves;

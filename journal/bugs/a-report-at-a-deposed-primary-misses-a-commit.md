@@ -25,7 +25,7 @@ The mutant `pin-reconfirmed` takes the rule out. The simulator's seeds never sho
 
 ## Cost
 
-After such an abort, the snapshot's reads in that partition wait for one round trip to the backup, with no fsync. No message or format has changed.
+After such an abort, the snapshot's reads in that partition wait for one round trip to the backup, with no fsync, or for as long as the partition cannot confirm. No message or format has changed.
 A node that runs 0.2 still has the bug for the pins that it holds.
 
 ## The other places that abort

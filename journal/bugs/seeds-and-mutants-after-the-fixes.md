@@ -30,6 +30,11 @@ With the protocols of 7ea9134, seeds 0 to 6,399 pass, [4733](an-old-transaction-
 
 Seed 5580008219 failed as stuck, and [the scenario was at fault](a-scenario-cuts-the-power-before-an-outcome-is-durable.md).
 
+## A fourth run
+
+With the protocols of e6a5a44, 20,000 were run from 690,000,000 into each of the ranges 1 to 7: 140,000 in all. **None failed.**
+No seed has ever shown [the payment that was saved in part](a-deposed-coordinator-aborts-a-committed-payment.md), which the fault rig met once.
+
 ## Mutants
 
 They were run between 337ed92 and 7ea9134. All 165 apply. The 9 that `rules.toml` excuses were not run, and the rest build. **150 were caught,** 11 of them only by stalling:
@@ -46,4 +51,4 @@ With new edits both give wrong answers, at seeds 10 and 6000000001. So only the 
 
 All 157 that `rules.toml` did not excuse were run, with up to 5,000 seeds each, and 20,000 for the two that outlasted those. **156 were caught,** 10 of them only by stalling:
 `tombstone`, `relearn`, `keep-rows`, `fork-votes-kept`, `image-saved`, `replicas-witness`, `deadlock-victim`, `prepare-before-lending`, `withdrawal-saved`, `long-speculation`.
-`pin-term` fell to seed 6000002427, and `early-catalog-recorded` to 4000010040. `pause-participants` outlasts 20,000.
+`pin-term` fell to seed 6000002427, and `early-catalog-recorded` to 4000010040. `pause-participants` outlasts 20,000, so a directed test now guards its rule.

@@ -469,3 +469,36 @@ The rig has two new acts, which no plan plays. Two tests became weaker, each wit
 | `protocol/timeout_by_function.txt` (da9e333f) | Stricter: it expects PostgreSQL's two rows again. |
 | The helpers of `sessions.rs`, `backup/restorable.rs` and `engine/node.rs` | As strict. Their earlier callers do and demand the same. |
 | The known-issue cases that were removed or narrowed | Their versions of ee58cf27 were run on db1fae26: 18 pass, one of them by a fix that was then undone, and four cursors are refused with 0A000. `slow-a-machine-loses-what-it-receives` [was checked apart](bugs/a-machine-that-loses-what-it-receives-is-kept.md#review). |
+
+## e6a5a44f, after the round's last fixes
+
+An optimised build, with the checker of ee58cf27, whose source has not changed. Beside the full rig, other work was paused: about 70% of the 32 cores were idle, and the load average fell from 42, left by that work, to about 11.
+The clock jumps ran beside its last two plans. The other rows ran before it, side by side and beside the simulator and other tests, at a load of 40 to 55. Nothing was run again for a better verdict.
+
+**No write was lost or repeated, no query was answered wrongly, the feed kept a serial order, and no node crashed. Under one fault reports waited 1.06 s, which breaks promise 34.**
+
+| What was run | Result |
+|---|---|
+| `tests/faults/run -j 3 --seed 38729`: 12 plans, 124 acts, 2,023,650 acknowledged transactions | All 15 safety verdicts, every `no-error` and six waits held. `wait:one-machine` is unsure, by that one act. The judge noticed its eight lies. |
+| `outages --seed 36055`, which had shown the payment that was saved in part: 170,860 acknowledged transactions | Safety held. `wait:return` is unsure: the ledger waited 2.3 s, against a control of 2.5 s. |
+| `outages --acts 'clock-jump clock-jump clock-jump kill' --seconds 70 --seed 38733`, since neither seed set a clock forward beside expiry and the feed | All held, with clocks up to a day off either way. |
+| The 247 cases that showed the bugs of f939824 | All pass, 16 of them by refusing with 0A000. |
+| Random concurrent SQL and DDL, with audits after each kill: seeds 38731 and 38732, 30 s each | No panic, XX000, hang or failed audit. |
+| Random changes of schema in open transactions: seeds 38741 and 38742, 60 s each, 10,826 commits | The same. |
+
+| Verdict | Promises |
+|---|---|
+| **Broken** in the rig's record | 34 |
+| **Broken** by the [known issues](../README.md#known-issues), whatever the rig found; their cases were not run here | 1, 5, 12, 14, 15, 18 and 72 (while a node runs 0.2); 27, 31 and 32 (disks or a seal that are put back); 38, 39, 41, 43, 45, 47 to 50, 54, 59, 67, 71, 73 |
+| **Unsure**, which is no pass | 35, since those reports may have waited for the lost machine's locks |
+| Not judged | 25 and 42, which are tried by hand; 40, 53 and 75, which need a benchmark or real machines; 74 |
+| Held in the rig or in their cases | All the others |
+
+- **34.** While one machine's big packets were dropped, a report on each of the four other nodes waited 0.92 to 1.06 s, against a control of 0.04 s. The rig calls that unsure, but crowding does not explain it.
+  The machine was failed over in two steps, about 0.6 and 0.8 s in, and payments waited 0.78 s. All four reports ended rightly, within 20 ms of each other. The rest of their wait was not traced.
+  Any other killed, paused or cut-off machine cost the payments 0.74 s at most, a report 0.68 s, and the ledger 0.81 s.
+- **1, 14 and 15.** A seed fixes the faults, and not the moment at which a payment meets them. So the pass of seed 36055 says little about [that fix](bugs/a-deposed-coordinator-aborts-a-committed-payment.md), whose evidence is its own test.
+- **39.** A slow machine cost 1.6 s at most, and 0.91 s after the fifth second. A lossy link was still costing open blocks 40001 by then. **45.** A move cost 0.25 s.
+  **49 to 52.** A neighbour cost 0.07 s, and the ledger 0.36 s against a control of 0.27 s. A change of the payments' own table cost 0.27 s.
+- Waits that are not judged: 6.9 s for the ledger while all machines lost 15% of their packets, and 0.99 s for it under a cut in `dense`.
+- Not run: `make test-upgrade`, `make test-applications`, the simulator, damaged disks (27), and the statements of 26. The rig is unchanged since 5c159935.

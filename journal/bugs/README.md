@@ -404,6 +404,7 @@ and [`REINDEX` or `CLUSTER` by a role that is not the owner](anyone-may-reindex.
 - [A role without rights holds up a drain](a-role-without-rights-holds-up-a-drain.md)
 - [A drained node's last commit fails a report](a-drained-nodes-last-commit-fails-a-report.md)
 - [A report at a deposed primary missed half of a payment](a-report-at-a-deposed-primary-misses-a-commit.md)
+- [The feed's order disagreed with a definition that a transaction used](the-feed-disagrees-about-a-definition.md) (open)
 - [A report waits twice for one failure](a-report-waits-twice-for-one-failure.md)
 - [Every session loads a changed schema](every-session-loads-a-changed-schema.md)
 - [Jobs waited for each other's functions](jobs-waited-for-each-others-functions.md)

@@ -32,7 +32,7 @@ Seed 5580008219 failed as stuck, and [the scenario was at fault](a-scenario-cuts
 
 ## A fourth run
 
-With the protocols of e6a5a44, 20,000 were run from 690,000,000 into each of the ranges 1 to 7: 140,000 in all. **None failed.**
+With the protocols of e6a5a44, 20,000 were run from 690,000,000 into each range but 8, whose run was paused and then timed out: 180,000 in all. **One failed:** in 9690014645 [the feed's order is wrong](the-feed-disagrees-about-a-definition.md).
 No seed has ever shown [the payment that was saved in part](a-deposed-coordinator-aborts-a-committed-payment.md), which the fault rig met once.
 
 ## Mutants

@@ -4,7 +4,7 @@ use std::cell::{Cell, OnceCell, RefCell};
 use std::rc::Rc;
 
 use super::ShortRow;
-use super::lazy::CommonTables;
+use super::operators::lazy::CommonTables;
 use shardline_fiber::step;
 use shardline_value::{Context, Record, Result, SqlError, Value, array, partition_hash};
 

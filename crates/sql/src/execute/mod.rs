@@ -9,53 +9,18 @@
 //! that counts its steps, so no borrow of a cache is held across one. Those calls also unwind a job
 //! that is canceled or over its budget, so nothing here checks sizes or depths.
 
-mod access;
-mod aggregate;
-mod catalog_reads;
-mod check;
-mod copy;
-mod deferred;
-mod delivery;
-mod escrow;
+mod cursor;
 mod eval;
 mod event;
-mod exclusion;
-mod foreign_key;
-mod gather;
-mod index_merge;
-mod join;
-mod lazy;
-mod lock_order;
-mod measure;
 mod memory;
-mod names;
-mod open_cursors;
 mod operators;
-mod order;
-mod outdated;
-mod page;
-mod partial_rows;
-mod partition;
-mod presumed;
-mod publish;
-mod recheck;
-mod rights;
-mod scan;
-mod schema;
+mod read;
+mod remote;
 mod sequence;
 mod serve;
 mod session;
-mod size;
-mod skip_locked;
-mod snapshot;
-mod suspend;
-mod trigger;
-mod update;
-mod upgrades;
-mod upsert;
-mod uses;
+mod validate;
 mod wait;
-mod window;
 mod write;
 
 use std::cell::{Cell, RefCell};
@@ -63,19 +28,19 @@ use std::collections::BTreeMap;
 use std::pin::Pin;
 use std::rc::Rc;
 
-pub use access::Access;
+pub use cursor::suspend::{Suspended, Unfetched};
 pub use eval::Frame;
-pub use gather::stop;
 pub use memory::{Buffer, Bulk, ITEM_STEPS};
-pub use scan::AFTER_ALL;
+pub use read::scan::AFTER_ALL;
+pub use read::size::Extent;
+pub use read::upgrades::Upgrades;
+pub use remote::access::Access;
+pub use remote::gather::stop;
 pub use sequence::SequenceBlocks;
 pub use serve::run_job;
 use shardline_store::Space;
 use shardline_transaction::{Abort, PartitionId, PartitionMap, Savepoint, Txn};
 use shardline_value::{Context, Result, SqlError, Value, key};
-pub use size::Extent;
-pub use suspend::{Suspended, Unfetched};
-pub use upgrades::Upgrades;
 pub use write::Change;
 
 use crate::catalog::{BucketWidth, Database, Oid, Relation, Scope};
@@ -188,17 +153,17 @@ pub struct Run {
     sequences: RefCell<Sequences>,
     draws: sequence::Draws,
     /// One for each snapshot that is open.
-    references: RefCell<Vec<snapshot::References>>,
+    references: RefCell<Vec<read::snapshot::References>>,
     /// Those of the statements that are running, the innermost's last.
     events: RefCell<Vec<event::Event>>,
     /// Where the innermost statement's events start.
     first_event: Cell<usize>,
     /// How many triggers are running.
     pub trigger_depth: Cell<u32>,
-    deferred: RefCell<Option<deferred::Deferred>>,
+    deferred: RefCell<Option<event::deferred::Deferred>>,
     /// So many of the first events are due, whatever their constraints say, since it is committing.
     due_events: Cell<usize>,
-    demand: Cell<lazy::Demand>,
+    demand: Cell<operators::lazy::Demand>,
     /// Whether it is working out rows that nobody has asked for yet. See [`Run::draw_ahead`].
     is_ahead: Cell<bool>,
     /// What volatile functions have read meanwhile.
@@ -206,11 +171,11 @@ pub struct Run {
     /// Whether no row can have changed since the query at hand read it.
     has_fresh_rows: Cell<bool>,
     /// Present while a function opens a cursor. See [`Run::watch_opening`].
-    opening: RefCell<Option<presumed::Opening>>,
+    opening: RefCell<Option<cursor::presumed::Opening>>,
     /// Present while a function's `SET` clauses are in force: those outside the outermost.
     callers_settings: RefCell<Option<Rc<crate::session::Settings>>>,
     /// That of the query whose rows are being worked out.
-    recheck: RefCell<Option<Rc<recheck::Recheck>>>,
+    recheck: RefCell<Option<Rc<cursor::recheck::Recheck>>>,
     /// Lent to each statement for its key and its row.
     scratch: Cell<Vec<u8>>,
     work: Cell<usize>,
@@ -226,7 +191,7 @@ pub struct Attempt<'a> {
     run: &'a Run,
     savepoint: Savepoint,
     reference_changes: Vec<usize>,
-    deferred: Option<deferred::Deferred>,
+    deferred: Option<event::deferred::Deferred>,
     assigned: Assigned,
     cursors: usize,
     effects: usize,

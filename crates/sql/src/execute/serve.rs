@@ -13,7 +13,7 @@ use shardline_transaction::{Abort, Halt, Txn};
 use shardline_value::{Result, SqlError, Value, row};
 use smallvec::SmallVec;
 
-use super::access::Answer;
+use super::remote::access::Answer;
 use super::{Bulk, Flow, Row, Run, Stop};
 use crate::bind::{Binder, Planned, without_domains};
 use crate::catalog::Definer;
@@ -551,7 +551,8 @@ impl Run {
                 let mut left =
                     Box::pin(self.fetch(&frame, (planned, plan), asked, &mut keep)).await?;
                 if asked == 0 {
-                    left.tables = super::open_cursors::CursorTables::of(&self.database(), plan);
+                    left.tables =
+                        super::cursor::open_cursors::CursorTables::of(&self.database(), plan);
                 }
                 if let Some(size) = size {
                     size.unfetched = left;

@@ -1,0 +1,108 @@
+//! What a session's open cursors forbid, or must learn of, while other statements run.
+
+use shardline_value::Result;
+
+use crate::bail;
+use crate::catalog::{Database, Oid};
+use crate::execute::{Run, Unfetched};
+use crate::plan::{Action, Clause, Operator, Plan, tables_changed};
+
+/// The tables under a cursor.
+#[derive(Debug, Default)]
+pub struct CursorTables {
+    /// Those that its own query reads. Not partitions, since a plan has those that PostgreSQL prunes.
+    scanned: Vec<Oid>,
+    /// Until its first fetch, those in which it has locked rows that no recheck can answer for.
+    /// PostgreSQL locks them no earlier than that, and leaves out those that have changed.
+    unchecked: Vec<Oid>,
+    is_outdated: bool,
+}
+
+impl CursorTables {
+    pub(crate) fn of(database: &Database, plan: &Plan) -> CursorTables {
+        let mut tables = CursorTables::default();
+        // PostgreSQL too runs a write to its end.
+        if plan.writes_anywhere() {
+            return tables;
+        }
+        let rechecks = plan.rechecks();
+        let sorts = plan.contains(&|it| matches!(it.operator, Operator::Order(_)));
+        plan.visit_plans(&mut |part| {
+            let Operator::Scan(scan) = &part.operator else { return };
+            let table = &database.schema.tables[&scan.table];
+            tables.scanned.extend(table.partition_of.is_none().then_some(scan.table));
+            // A reference table does not tell whether a change came before the first fetch.
+            let is_undated = sorts && scan.clause == Some(Clause::Subquery) && table.is_reference();
+            if scan.clause.is_some() && !rechecks || is_undated {
+                tables.unchecked.push(scan.table);
+            }
+        });
+        tables
+    }
+
+    /// Comes before each fetch.
+    pub(crate) fn start(&mut self) -> Result<()> {
+        if self.is_outdated {
+            crate::refuse!(
+                "a first fetch after a write to a table in which the cursor's subquery locks rows"
+            );
+        }
+        self.unchecked.clear();
+        Ok(())
+    }
+
+    /// Comes at the commit of a held cursor, which then needs no table.
+    pub(crate) fn release(&mut self) {
+        *self = CursorTables { is_outdated: self.is_outdated, ..Default::default() };
+    }
+}
+
+impl Run {
+    fn visit_open_cursors(&self, mut visit: impl FnMut(&mut CursorTables)) {
+        let mut visit = |it: &mut Unfetched| visit(&mut it.tables);
+        self.cursors.borrow_mut().unfetched().for_each(&mut visit);
+        if let Some(backend) = &self.backend {
+            backend.cursors.borrow_mut().unfetched().for_each(&mut visit);
+            backend.unfetched.borrow_mut().values_mut().for_each(visit);
+        }
+    }
+
+    pub(crate) fn has_unchecked_locks(&self) -> bool {
+        let mut found = false;
+        self.visit_open_cursors(|it| found |= !it.unchecked.is_empty());
+        found
+    }
+
+    /// Comes before any statement that has a plan.
+    pub(crate) fn outdate_unchecked_locks(&self, plan: &Plan) {
+        if !self.has_unchecked_locks() {
+            return;
+        }
+        let mut only_inserts = true;
+        plan.visit_plans(&mut |it| {
+            if let Operator::Write(write) = &it.operator {
+                only_inserts &= matches!(write.action, Action::Insert | Action::InsertOrSkip(_));
+            }
+        });
+        if !only_inserts {
+            let changed = tables_changed(&self.database(), plan);
+            self.visit_open_cursors(|it| {
+                it.is_outdated |= it.unchecked.iter().any(|table| changed.contains(table));
+            });
+        }
+    }
+
+    /// PostgreSQL would go on to read the table. `command` completes "cannot".
+    pub fn check_no_cursor_over(&self, table: Oid, command: &str) -> Result<()> {
+        let mut is_used = false;
+        self.visit_open_cursors(|it| is_used |= it.scanned.contains(&table));
+        if is_used && let Some(table) = self.database().schema.tables.get(&table) {
+            let name = &table.name;
+            bail!(
+                OBJECT_IN_USE,
+                "cannot {command} \"{name}\" because it is being used by active queries in this session"
+            );
+        }
+        Ok(())
+    }
+}

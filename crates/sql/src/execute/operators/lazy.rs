@@ -1,0 +1,383 @@
+//! Pulling rows from a plan, so that a function runs only for the rows that somebody asks for.
+//!
+//! Operators push their rows, and a sink cannot wait. But a plan that is run through [`LazyRows`]
+//! is suspended before each call of a function, if it has rows that have not been taken. So calls
+//! happen in the same order as under PostgreSQL's executor, and rows without calls between them
+//! still come in one batch.
+
+use std::cell::RefCell;
+use std::collections::VecDeque;
+use std::future::poll_fn;
+use std::rc::Rc;
+use std::task::Poll;
+
+use shardline_transaction::CommandId;
+use shardline_value::{Result, Value};
+
+use crate::execute::cursor::presumed::{expose_zoned_outputs, shows_zone};
+use crate::execute::cursor::recheck::Recheck;
+use crate::execute::read::snapshot::Snapshot;
+use crate::execute::{Boxed, Buffer, Flow, Frame, Row, Run, Sink};
+use crate::plan::{
+    Expr, Footprint, Generator, Op, Operator, Plan, Slot, tables_changed, tables_used,
+};
+use crate::session::ReadsAhead;
+use crate::{Cursor, DrawnAhead, refuse};
+
+/// The state of the innermost [`LazyRows`] that is being polled.
+#[derive(Clone, Copy, Default, PartialEq)]
+pub(crate) enum Demand {
+    #[default]
+    Unmet,
+    Met,
+    Suspended,
+}
+
+pub struct LazyRows<'a> {
+    run: &'a Run,
+    /// `None` once it has finished.
+    producer: Option<Boxed<'a, bool>>,
+    rows: Rc<RefCell<Buffer>>,
+    command: CommandId,
+    recheck: Option<Rc<Recheck>>,
+}
+
+impl LazyRows<'_> {
+    /// The rows up to the next call of a function, or `None` at the end.
+    pub async fn next(&mut self) -> Flow<Option<Buffer>> {
+        let run = self.run;
+        if let Some(producer) = &mut self.producer {
+            run.await_demand().await;
+            let is_finished = poll_fn(|cx| {
+                let demand =
+                    if self.rows.borrow().is_empty() { Demand::Unmet } else { Demand::Met };
+                let outer = (run.demand.replace(demand), run.txn.command());
+                // It may have been left in the middle of a function, which has a command of its own.
+                run.txn.set_command(self.command);
+                let outer_recheck = run.recheck.replace(self.recheck.take());
+                let poll = producer.as_mut().poll(cx);
+                self.recheck = run.recheck.replace(outer_recheck);
+                self.command = run.txn.command();
+                run.txn.set_command(outer.1);
+                match run.demand.replace(outer.0) {
+                    Demand::Suspended => Poll::Ready(Ok(false)),
+                    _ => poll.map_ok(|_| true),
+                }
+            });
+            if is_finished.await? {
+                self.producer = None;
+            }
+        }
+        Ok(Some(self.rows.take()).filter(|rows| !rows.is_empty()))
+    }
+}
+
+/// The rows of a query that other statements run between, as those of a `FOR` loop.
+pub struct Portal<'a> {
+    rows: VecDeque<Row>,
+    rest: Option<(LazyRows<'a>, Option<Snapshot<'a>>)>,
+    /// A select list that goes by the time zone, and so is worked out at each fetch, with its inputs.
+    zoned: Option<(&'a Run, Vec<Expr>, VecDeque<Row>)>,
+    /// See [`Plan::rechecks`].
+    pub rechecks: bool,
+}
+
+impl Portal<'_> {
+    /// If no row is at hand, it first works out as many as `prefetch`.
+    pub async fn fetch(&mut self, prefetch: usize) -> Flow<Option<Row>> {
+        let wanted = if self.rows.is_empty() { prefetch } else { 0 };
+        if let Some((run, outputs, inputs)) = &mut self.zoned {
+            let frame = run.frame(Vec::new());
+            for input in inputs.drain(..wanted.min(inputs.len())) {
+                self.rows.push_back(run.evaluate_all(&frame, outputs, &input).await?);
+            }
+        }
+        while self.rows.len() < wanted
+            && let Some((rest, _)) = &mut self.rest
+            && let Some(rows) = rest.next().await?
+        {
+            self.rows.extend(rows.into_rows());
+        }
+        Ok(self.rows.pop_front())
+    }
+}
+
+/// A query of `WITH`, which runs once and only as far as its readers ask.
+struct CommonTable<'a> {
+    slot: Slot,
+    /// Taken while it is being advanced.
+    source: RefCell<Option<LazyRows<'a>>>,
+    batches: RefCell<Vec<Rc<Buffer>>>,
+    outer: Option<&'a dyn CommonTables>,
+}
+
+/// The queries of `WITH` that a frame can read.
+pub(crate) trait CommonTables {
+    fn batch(&self, slot: Slot, number: usize) -> Boxed<'_, Option<Rc<Buffer>>>;
+}
+
+impl CommonTables for CommonTable<'_> {
+    fn batch(&self, slot: Slot, number: usize) -> Boxed<'_, Option<Rc<Buffer>>> {
+        if let Some(outer) = self.outer.filter(|_| slot != self.slot) {
+            return outer.batch(slot, number);
+        }
+        Box::pin(async move {
+            if number == self.batches.borrow().len()
+                && let Some(mut source) = self.source.take()
+                && let Some(rows) = source.next().await?
+            {
+                self.batches.borrow_mut().push(Rc::new(rows));
+                self.source.replace(Some(source));
+            }
+            Ok(self.batches.borrow().get(number).cloned())
+        })
+    }
+}
+
+/// Whether PostgreSQL asks for the role or a setting as each row is fetched. Under a sort, or
+/// anything else that takes all its input first, it has asked for them by the first fetch.
+fn shows_settings(plan: &Plan) -> bool {
+    let asks = |it: &Expr| matches!(it, Expr::Apply(Op::Builtin(it), _) if it.follows_set());
+    let shows = |it: &Plan| matches!(&it.operator, Operator::Project(exprs) if exprs.iter().any(|it| it.contains(&asks)));
+    let takes_all = |it: &Plan| match &it.operator {
+        Operator::Order(order) => !order.keys.is_empty(),
+        other => matches!(other, Operator::Aggregate(_) | Operator::Distinct(_)),
+    };
+    plan.contains(&shows) && !plan.contains(&takes_all)
+}
+
+impl Run {
+    /// The plan sees the variables as they are now.
+    pub fn lazy_rows<'a>(&'a self, frame: &Frame<'a>, plan: &'a Plan) -> LazyRows<'a> {
+        let (frame, rows) = (frame.fork(), Rc::<RefCell<Buffer>>::default());
+        let kept = rows.clone();
+        let producer = Box::pin(async move {
+            let mut keep = |row: &[Value]| {
+                self.demand.set(Demand::Met);
+                kept.borrow_mut().keep(row)
+            };
+            match &plan.operator {
+                Operator::Expand(generator @ Generator::Series(_), arguments)
+                    if !self.is_catalog_read(&frame, plan) =>
+                {
+                    let call = (*generator, &arguments[..]);
+                    Box::pin(self.expand(&frame, plan, call, true, &mut keep)).await
+                }
+                _ => self.stream(&frame, plan, &mut keep).await,
+            }
+        });
+        let (command, recheck) = (self.txn.command(), self.recheck.borrow().clone());
+        LazyRows { run: self, producer: Some(producer), rows, command, recheck }
+    }
+
+    /// A query that calls functions is run as its rows are fetched, and any other at once.
+    /// `reader` is the footprint of the function that fetches them.
+    pub async fn open_portal<'a>(
+        &'a self,
+        frame: &Frame<'a>,
+        plan: &'a Plan,
+        reader: &Footprint,
+    ) -> Flow<Portal<'a>> {
+        if plan.is_repeatable() && !shows_settings(plan) || plan.writes_anywhere() {
+            if (reader.changes_settings || reader.may_change_settings)
+                && !plan.writes_anywhere()
+                && shows_zone(&self.database(), plan)
+                && let mut wider = plan.clone()
+                && let Some(outputs) = expose_zoned_outputs(&self.database(), &mut wider)
+            {
+                let inputs = Box::pin(self.collect(frame, &wider)).await?.into_rows().collect();
+                let zoned = Some((self, outputs, inputs));
+                return Ok(Portal { rows: VecDeque::new(), rest: None, zoned, rechecks: false });
+            }
+            let rows = self.collect(frame, plan).await?.into_rows().collect();
+            return Ok(Portal { rows, rest: None, zoned: None, rechecks: false });
+        }
+        let recheck = self.open_recheck(plan)?;
+        let snapshot = self.take_snapshot()?;
+        let rows = LazyRows { recheck, ..self.lazy_rows(frame, plan) };
+        if snapshot.is_some() {
+            self.txn.set_command(rows.command.without_snapshot());
+        }
+        Ok(Portal {
+            rows: VecDeque::new(),
+            rest: Some((rows, snapshot)),
+            zoned: None,
+            rechecks: plan.rechecks(),
+        })
+    }
+
+    /// Runs all of a query of which only `asked` rows are wanted so far, as for a cursor. The others
+    /// may never be fetched, so a function that would write for them is refused.
+    async fn read_ahead(
+        &self,
+        frame: &Frame<'_>,
+        plan: &Plan,
+        mut asked: usize,
+        sink: Sink<'_>,
+    ) -> Flow<bool> {
+        let outer = self.is_ahead.get();
+        scopeguard::defer!(self.is_ahead.set(outer));
+        self.is_ahead.set(outer || asked == 0);
+        let mut count = |row: &[Value]| {
+            asked = asked.saturating_sub(1);
+            self.is_ahead.set(outer || asked == 0);
+            sink(row)
+        };
+        self.stream(frame, plan, &mut count).await
+    }
+
+    /// The same, but `currval` does not show the numbers that it draws for the other rows.
+    pub async fn draw_ahead(
+        &self,
+        frame: &Frame<'_>,
+        plan: &Plan,
+        asked: usize,
+        sink: Sink<'_>,
+    ) -> Flow<DrawnAhead> {
+        // PostgreSQL too runs a write to its end.
+        if plan.writes_anywhere() {
+            return self.stream(frame, plan, sink).await.map(|_| DrawnAhead::default());
+        }
+        let before = self.sequences.borrow().clone();
+        let (mut known, mut count, mut drawn) = (before.clone(), 0, DrawnAhead::default());
+        let mut note = |row: &[Value]| {
+            count += 1;
+            self.note_drawn(&mut known, count, &mut drawn);
+            sink(row)
+        };
+        let earlier = self.tables_read_ahead.take();
+        let outcome = self.read_ahead(frame, plan, asked, &mut note).await;
+        let tables = self.tables_read_ahead.replace(earlier);
+        outcome?;
+        if self.is_ahead.get() {
+            self.tables_read_ahead.borrow_mut().extend(tables);
+        } else if !tables.is_empty() {
+            let reads = Rc::new(ReadsAhead { tables, is_outdated: false.into() });
+            let mut watched = self.backend()?.reads_ahead.borrow_mut();
+            watched.retain(|it| it.strong_count() > 0);
+            watched.push(Rc::downgrade(&reads));
+            drawn.reads = Some(reads);
+        }
+        self.note_drawn(&mut known, count + 1, &mut drawn);
+        drawn.has_effects = !drawn.numbers.is_empty();
+        self.forget_drawn_since(before);
+        drawn.catch_up(asked, &mut self.sequences.borrow_mut());
+        Ok(drawn)
+    }
+
+    /// After a cursor has moved.
+    pub fn catch_up_with(&self, cursor: &mut Cursor) {
+        cursor.catch_up(&mut self.sequences.borrow_mut());
+    }
+
+    /// Comes before a function's statement. Without a plan it has some other effect.
+    #[inline]
+    pub fn check_asked_for(&self, plan: Option<&Plan>, is_stable: bool) -> Result<()> {
+        if !self.is_ahead.get() {
+            self.outdate_reads_ahead(plan);
+            return Ok(());
+        }
+        let Some(plan) = plan.filter(|plan| !plan.writes_anywhere()) else {
+            refuse!("a function that writes, for rows that have not been fetched yet,");
+        };
+        if !is_stable {
+            self.tables_read_ahead.borrow_mut().extend(tables_used(&self.database(), plan));
+        }
+        Ok(())
+    }
+
+    /// If so, every statement must begin here, where its writes can be noted.
+    pub(crate) fn has_reads_ahead(&self) -> bool {
+        self.backend.as_ref().is_some_and(|backend| !backend.reads_ahead.borrow().is_empty())
+            || self.has_unchecked_locks()
+    }
+
+    /// Comes before any statement. One without a plan may change any table.
+    pub(crate) fn outdate_reads_ahead(&self, plan: Option<&Plan>) {
+        plan.inspect(|plan| self.outdate_unchecked_locks(plan));
+        let Some(backend) = &self.backend else { return };
+        let mut watched = backend.reads_ahead.borrow_mut();
+        if watched.is_empty() {
+            return;
+        }
+        let changed = plan.map(|plan| tables_changed(&self.database(), plan));
+        watched.retain(|reads| {
+            let Some(reads) = reads.upgrade() else { return false };
+            let is_hit = |changed: &Vec<_>| changed.iter().any(|it| reads.tables.contains(it));
+            reads.is_outdated.set(changed.as_ref().is_none_or(is_hit));
+            !reads.is_outdated.get()
+        });
+    }
+
+    /// Comes before any effect: waits until the rows that have been made so far have been used.
+    pub(crate) async fn await_demand(&self) {
+        poll_fn(|_| match self.demand.get() {
+            Demand::Unmet => Poll::Ready(()),
+            Demand::Met | Demand::Suspended => {
+                self.demand.set(Demand::Suspended);
+                Poll::Pending
+            }
+        })
+        .await
+    }
+
+    /// Passes on what `step` makes of each row of the input, if anything.
+    pub(super) async fn map_rows(
+        &self,
+        frame: &Frame<'_>,
+        input: &Plan,
+        sink: Sink<'_>,
+        step: impl AsyncFn(Row) -> Flow<Option<Row>>,
+    ) -> Flow<bool> {
+        let mut input = self.lazy_rows(frame, input);
+        while let Some(rows) = input.next().await? {
+            for row in rows.into_rows() {
+                if let Some(row) = step(row).await?
+                    && !sink(&row)?
+                {
+                    return Ok(false);
+                }
+                crate::execute::breathe!(self);
+            }
+        }
+        Ok(true)
+    }
+
+    /// As in PostgreSQL, a write in `WITH` that nobody has read to its end is finished last.
+    pub(crate) async fn with(
+        &self,
+        frame: &Frame<'_>,
+        slot: Slot,
+        inputs: &[Plan],
+        sink: Sink<'_>,
+    ) -> Flow<bool> {
+        let source = RefCell::new(Some(self.lazy_rows(frame, &inputs[0])));
+        let table =
+            CommonTable { slot, source, batches: RefCell::default(), outer: frame.common_tables };
+        let mut inner = frame.fork();
+        inner.common_tables = Some(&table);
+        let wants_more = self.stream(&inner, &inputs[1], sink).await?;
+        if let Some(mut rest) = table.source.take().filter(|_| inputs[0].writes()) {
+            while rest.next().await?.is_some() {}
+        }
+        Ok(wants_more)
+    }
+
+    pub(super) async fn read_common_table(
+        &self,
+        frame: &Frame<'_>,
+        slot: Slot,
+        sink: Sink<'_>,
+    ) -> Flow<bool> {
+        let Some(tables) = frame.common_tables else { return Ok(true) };
+        for number in 0.. {
+            // Waiting here keeps a suspended reader from holding the table.
+            self.await_demand().await;
+            let Some(rows) = tables.batch(slot, number).await? else { break };
+            if !self.emit(&rows, sink).await? {
+                return Ok(false);
+            }
+        }
+        Ok(true)
+    }
+}

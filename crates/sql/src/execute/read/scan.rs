@@ -1,0 +1,628 @@
+//! Reading a table, by its own key or through an index.
+
+use std::time::Duration;
+
+use shardline_store::{Space, Tree};
+use shardline_transaction::{Mode, PartitionId, Span, Stretch};
+use shardline_value::{Result, SqlState, Value, key};
+
+use super::index_merge::IndexMerge;
+use crate::access::Privilege;
+use crate::catalog::{BucketWidth, Index, Relation, Table};
+use crate::error;
+use crate::execute::remote::access::{Access, Place, Spot, Verb};
+use crate::execute::{Boxed, Flow, Frame, Run, ShortRow, Sink, Stop, breathe, nulls};
+use crate::plan::{
+    Expr, Intent, KeyPart, Op, Operator, Plan, Route, Scan, Wait, few_between, only_scan,
+};
+
+/// No encoded value starts with this, so it ends the range of keys that share a prefix.
+pub const AFTER_ALL: u8 = 0xFF;
+/// How many combinations of listed values are looked up before a shorter prefix is used.
+const MOST_COMBINATIONS: usize = 10_000;
+/// Finding where more rows than this end would hold up the node, so the rest of the range is locked.
+pub(super) const MOST_ROWS_LOCKED_APART: usize = 4096;
+/// Before it fetches so many rows through an index, a job waits for their writers with none of them
+/// locked. Fewer are not worth the round trip.
+const FEWEST_AWAITED_FIRST: usize = 5;
+/// Each costs a round trip.
+const MOST_LOCKED_IN_ORDER: usize = 64;
+
+#[derive(Clone)]
+pub(crate) struct KeyRange {
+    pub from: Vec<u8>,
+    /// `None` for the one key `from`.
+    pub to: Option<Vec<u8>>,
+    /// The partition that it lies in, if it names the distribution column.
+    partition: Option<PartitionId>,
+}
+
+/// Turns stored rows into the rows of a scan.
+struct Reader<'a> {
+    frame: &'a Frame<'a>,
+    relation: &'a Relation,
+    scan: &'a Scan,
+    values: ShortRow,
+}
+
+impl<'a> Reader<'a> {
+    fn new(frame: &'a Frame, relation: &'a Relation, scan: &'a Scan) -> Reader<'a> {
+        Reader { frame, relation, scan, values: nulls(relation.width()) }
+    }
+
+    /// How many rows the scan will probably be stopped after.
+    fn limit(&self) -> Result<usize> {
+        let limit = self.scan.limit.as_ref().map(|it| self.frame.eval(it, &[])).transpose()?;
+        Ok(limit.and_then(|it| usize::try_from(it.as_int()?).ok()).unwrap_or(usize::MAX))
+    }
+
+    #[inline]
+    fn read(&mut self, key: &[u8], row: &[u8], sink: Sink) -> Result<bool> {
+        shardline_fiber::step(row.len());
+        self.relation.decode(key, row, |column| self.scan.wanted[column], &mut self.values);
+        Ok(!self.frame.holds(&self.scan.conditions, &self.values)? || sink(&self.values)?)
+    }
+}
+
+/// A limit, a join or a subquery may leave some of its input unread.
+fn may_skip_pieces(plan: &Plan) -> bool {
+    let mut may_skip = false;
+    plan.visit_certain_plans(&mut |plan| {
+        may_skip |= matches!(plan.operator, Operator::Order(_) | Operator::Join(_));
+        for expr in plan.operator.exprs() {
+            expr.visit(&mut |it| may_skip |= matches!(it, Expr::Apply(Op::Subquery(_), _)));
+        }
+    });
+    may_skip
+}
+
+/// Appends the key that a scan of one row names. False if part of it is NULL, which equals nothing.
+pub(crate) fn append_key(frame: &Frame, scan: &Scan, bytes: &mut Vec<u8>) -> Result<bool> {
+    for KeyPart::Is(part) | KeyPart::In(part) in &scan.prefix {
+        match frame.eval(part, &[])? {
+            Value::Null => return Ok(false),
+            value => key::encode(&value, bytes),
+        }
+    }
+    Ok(true)
+}
+
+impl Run {
+    pub(crate) fn scan<'a>(
+        &'a self,
+        frame: &'a Frame,
+        scan: &'a Scan,
+        sink: Sink<'a>,
+    ) -> Boxed<'a, bool> {
+        Box::pin(async move {
+            if scan.mode != Mode::Shared {
+                self.check_writable("SELECT FOR UPDATE")?;
+            } else if scan.intent == Intent::Share {
+                self.check_writable("SELECT FOR SHARE")?;
+            }
+            let relation = self.relation(frame, scan.table)?;
+            let (table, mut reader) = (&relation.table, Reader::new(frame, &relation, scan));
+            if scan.is_point(table) {
+                let mut key = self.take_scratch();
+                let wants_more = !append_key(frame, scan, &mut key)?
+                    || self.read_key(&mut reader, &key, sink).await?;
+                self.scratch.set(key);
+                return Ok(wants_more);
+            }
+            let ranges = self.key_ranges(frame, scan, table)?;
+            match scan.index {
+                Some(index) => {
+                    Box::pin(self.read_index(reader, &table.indexes[index], ranges, sink)).await
+                }
+                None => Box::pin(self.read_ranges(reader, ranges, sink)).await,
+            }
+        })
+    }
+
+    /// For a piece that goes to every partition: locks the tables and ranges that it will read to
+    /// their ends, in the way that holds up nobody while it waits.
+    pub(crate) async fn lock_before_scans(&self, frame: &Frame<'_>, piece: &Plan) -> Flow<()> {
+        for mode in [Mode::Exclusive, Mode::Shared] {
+            self.txn.lock_before_scans(&self.stretches(frame, piece, mode)?, mode).await?;
+        }
+        Ok(())
+    }
+
+    /// For a piece that locks listed rows in several partitions. Without an `ORDER BY`, PostgreSQL
+    /// usually locks them in the order of its index.
+    pub(crate) async fn lock_in_key_order(&self, frame: &Frame<'_>, piece: &Plan) -> Flow<()> {
+        if self.has_locked_in_order.get() {
+            return Ok(());
+        }
+        let mut may_stop = false;
+        piece.visit_certain_plans(&mut |it| may_stop |= matches!(it.operator, Operator::Order(_)));
+        let Some(scan) = only_scan(piece).filter(|scan| {
+            scan.locks_explicitly() && scan.wait == Wait::Block && scan.index.is_none()
+        }) else {
+            return Ok(());
+        };
+        // One that is cheap to retry is the victim of any deadlock, and no client sees that.
+        if may_stop || self.modes.read_only || self.txn.is_cheap_to_retry() {
+            return Ok(());
+        }
+        let relation = self.relation(frame, scan.table)?;
+        let mut rows = self.key_ranges(frame, scan, &relation.table)?;
+        if rows.len() > MOST_LOCKED_IN_ORDER || rows.iter().any(|it| it.to.is_some()) {
+            return Ok(());
+        }
+        rows.sort_unstable_by(|one, other| one.from.cmp(&other.from));
+        let mode = self.row_lock(&relation, scan, false);
+        for KeyRange { from, .. } in &rows {
+            let read = Spot::of_key(self, &relation, from).access(Verb::Read(mode));
+            self.exchange(vec![read]).await?;
+        }
+        Ok(())
+    }
+
+    /// For a statement with several such pieces, as one on a partitioned table has: first lets the
+    /// writers go that are there, or it would hold one table while it waited for them in the next.
+    pub async fn wait_before_scans(&self, frame: &Frame<'_>, plan: &Plan) -> Flow<()> {
+        let (mut pieces, mut pruned) = (Vec::new(), Vec::new());
+        plan.visit_certain_plans(&mut |plan| match &plan.operator {
+            Operator::Guard(conditions) if !frame.holds(conditions, &[]).unwrap_or(false) => {
+                pruned.extend(only_scan(&plan.inputs[0]).map(|scan| scan.table));
+            }
+            Operator::Gather(gather)
+                if gather.route == Route::All
+                    && gather.top.is_none()
+                    && only_scan(plan).is_none_or(|scan| !pruned.contains(&scan.table)) =>
+            {
+                let stretches =
+                    |mode| self.stretches(frame, &plan.inputs[0], mode).unwrap_or_default();
+                pieces.push([Mode::Exclusive, Mode::Shared].map(stretches));
+            }
+            _ => {}
+        });
+        pieces.retain(|[written, read]| !written.is_empty() || !read.is_empty());
+        if pieces.len() < 2 {
+            return Ok(());
+        }
+        self.all_partitions()?;
+        let [written, read] =
+            [0, 1].map(|mode| Vec::from_iter(pieces.iter().flat_map(|it| it[mode].clone())));
+        Box::pin(self.txn.wait_for_users(&[&written[..], &read].concat(), Mode::Shared)).await?;
+        // Together, or it would have to outlast the blocks on each table in turn.
+        if !may_skip_pieces(plan) {
+            Box::pin(self.txn.lock_before_scans(&written, Mode::Exclusive)).await?;
+            Box::pin(self.txn.lock_before_scans(&read, Mode::Shared)).await?;
+        }
+        Ok(())
+    }
+
+    fn stretches(&self, frame: &Frame, piece: &Plan, mode: Mode) -> Result<Vec<Stretch>> {
+        let (mut scans, mut is_joined, mut may_stop) = (Vec::new(), false, false);
+        piece.visit_certain_plans(&mut |plan| match &plan.operator {
+            Operator::Scan(scan) if scan.mode == mode && scan.wait == Wait::Block => {
+                scans.push(scan.clone())
+            }
+            Operator::Join(_) => is_joined = true,
+            Operator::Order(order) => may_stop |= order.keys.is_empty(),
+            _ => {}
+        });
+        let mut stretches = Vec::new();
+        for scan in scans.iter().filter(|_| !may_stop && !self.modes.read_only) {
+            let table = &self.relation(frame, scan.table)?.table;
+            // In a join, the bounds may come from the rows.
+            let is_known = !is_joined || scan.low.is_none() && scan.high.is_none();
+            let is_range = scan.prefix.is_empty() && scan.index.is_none() && scan.limit.is_none();
+            if is_known && is_range && !table.is_reference() {
+                let ranges = self.key_ranges(frame, scan, table)?.into_iter();
+                stretches.extend(ranges.filter_map(|KeyRange { from, to, .. }| {
+                    Some((table.space, from, Some(to?).filter(|to| *to != [AFTER_ALL])))
+                }));
+            }
+        }
+        Ok(stretches)
+    }
+
+    /// `NOWAIT`.
+    pub(crate) async fn scan_at_once(
+        &self,
+        frame: &Frame<'_>,
+        scan: &Scan,
+        sink: Sink<'_>,
+    ) -> Flow<bool> {
+        let usual = self.txn.set_lock_timeout(Some(Duration::ZERO));
+        let outcome = self.scan(frame, scan, sink).await;
+        self.txn.set_lock_timeout(usual);
+        match outcome {
+            Err(Stop::Error(error)) if error.code == SqlState::LOCK_NOT_AVAILABLE => {
+                let name = &self.relation(frame, scan.table)?.table.name;
+                let message = format!("could not obtain lock on row in relation \"{name}\"");
+                Err(error!(LOCK_NOT_AVAILABLE, "{message}").into())
+            }
+            outcome => outcome,
+        }
+    }
+
+    async fn read_key(&self, reader: &mut Reader<'_>, key: &[u8], sink: Sink<'_>) -> Flow<bool> {
+        let table = &reader.relation.table;
+        Ok(if table.is_reference() {
+            let (spans, scan) = (&[(key, None)], reader.scan);
+            self.share_references(table, scan, spans).await?;
+            let (_, catalog) = self.lock_references(table.space, spans, scan.mode).await?;
+            catalog
+                .rows
+                .get(table.space, key)
+                .map_or(Ok(true), |row| reader.read(key, row, sink))?
+        } else {
+            let Reader { frame, relation, scan, .. } = *reader;
+            let row = match self.row_lock(relation, scan, true) {
+                Mode::KeyShare if relation.reads_counters(scan) => {
+                    Box::pin(self.read_pinning(frame, relation, scan, key)).await?
+                }
+                mode => self.get(table.space, key, mode).await?,
+            };
+            let row = self.visible_row(table.space, key, row);
+            row.map_or(Ok(true), |row| reader.read(key, &row, sink))?
+        })
+    }
+
+    /// A reader's own lock is in one partition's copy, where other lockers would not meet it.
+    async fn share_references(&self, table: &Table, scan: &Scan, spans: &[Span<'_>]) -> Flow<()> {
+        if table.is_reference() && scan.locks_explicitly() && scan.mode.is_read() {
+            Box::pin(self.txn.share_reference_spans(table.space, spans)).await?;
+        }
+        Ok(())
+    }
+
+    /// The lock for one row of a scan. `KeyShare` must come with pins on the counters that it reads.
+    pub(super) fn row_lock(&self, relation: &Relation, scan: &Scan, can_pin: bool) -> Mode {
+        // The write that the lock is taken for may be one that the role has no right to.
+        let may_write =
+            || !self.modes.read_only && self.may(relation.table.id, Privilege::AnyChange);
+        let is_worth_pinning = || {
+            let escrowed = relation.escrowed.borrow();
+            (self.open_statement.get().is_some() || !escrowed.is_empty())
+                && !escrowed.iter().any(|&column| scan.wanted[column])
+        };
+        match scan.intent {
+            _ if scan.mode != Mode::Shared || relation.table.is_reference() => scan.mode,
+            Intent::Write if may_write() => Mode::Exclusive,
+            Intent::Read if !relation.reads_counters(scan) || can_pin && is_worth_pinning() => {
+                Mode::KeyShare
+            }
+            Intent::Read | Intent::Share | Intent::Write => Mode::Shared,
+        }
+    }
+
+    async fn read_ranges(
+        &self,
+        mut reader: Reader<'_>,
+        ranges: Vec<KeyRange>,
+        sink: Sink<'_>,
+    ) -> Flow<bool> {
+        for KeyRange { from, to, .. } in ranges.into_iter().filter(|range| self.may_hold(range)) {
+            breathe!(self, 8);
+            let Some(to) = to else {
+                match self.read_key(&mut reader, &from, sink).await? {
+                    true => continue,
+                    false => return Ok(false),
+                }
+            };
+            if !self.read_range(&mut reader, (from, to), sink).await? {
+                return Ok(false);
+            }
+        }
+        Ok(true)
+    }
+
+    /// A scan under a `LIMIT` locks only as far as the rows that it expects to need, and then further.
+    async fn read_range(
+        &self,
+        reader: &mut Reader<'_>,
+        (mut from, mut to): (Vec<u8>, Vec<u8>),
+        sink: Sink<'_>,
+    ) -> Flow<bool> {
+        let (table, scan) = (&reader.relation.table, reader.scan);
+        if table.is_reference() {
+            let spans = &[(&from[..], Some(&to[..]))];
+            self.share_references(table, scan, spans).await?;
+            let (_, catalog) = self.lock_references(table.space, spans, scan.mode).await?;
+            return self.read_tree(reader, catalog.rows.tree(table.space), &from, &to, sink).await;
+        }
+        let mut rows = reader.limit()?;
+        while (1..=MOST_ROWS_LOCKED_APART).contains(&rows)
+            && let Some(last) =
+                self.txn.nth_key(table.space, (&from, &to), rows - 1, scan.is_backward)?
+        {
+            let (start, end) = match scan.is_backward {
+                true => (last.clone(), std::mem::replace(&mut to, last)),
+                false => (std::mem::replace(&mut from, after_key(&last)), after_key(&last)),
+            };
+            let tree = self.lock_range(table.space, &start, &end, scan.mode).await?;
+            if !self.read_tree(reader, &tree, &start, &end, sink).await? {
+                return Ok(false);
+            }
+            rows *= 8;
+        }
+        let tree = self.lock_range(table.space, &from, &to, scan.mode).await?;
+        self.read_tree(reader, &tree, &from, &to, sink).await
+    }
+
+    async fn read_tree(
+        &self,
+        reader: &mut Reader<'_>,
+        tree: &Tree,
+        from: &[u8],
+        to: &[u8],
+        sink: Sink<'_>,
+    ) -> Flow<bool> {
+        let (mut rows, is_backward) = (tree.range(from, Some(to)), reader.scan.is_backward);
+        while let Some((key, row)) = if is_backward { rows.next_back() } else { rows.next() } {
+            if !reader.read(key, row, sink)? {
+                return Ok(false);
+            }
+            breathe!(self);
+        }
+        Ok(true)
+    }
+
+    pub async fn lock_range(&self, space: Space, from: &[u8], to: &[u8], mode: Mode) -> Flow<Tree> {
+        let mode = self.lock_mode(space, from, Some(to), mode);
+        let to = Some(to).filter(|to| *to != [AFTER_ALL]);
+        let mut tree = self.txn.scan(space, from, to, mode).await?;
+        self.txn.rewind(&mut tree, space, from, to);
+        Ok(tree)
+    }
+
+    /// This partition's share of the keys that a scan lists in full.
+    pub(crate) fn listed_keys(
+        &self,
+        frame: &Frame,
+        scan: &Scan,
+        table: &Table,
+    ) -> Result<Vec<Vec<u8>>> {
+        let ranges = self.key_ranges(frame, scan, table)?.into_iter();
+        Ok(ranges.filter(|range| self.may_hold(range)).map(|range| range.from).collect())
+    }
+
+    pub(super) fn may_hold(&self, range: &KeyRange) -> bool {
+        range.partition.is_none() || range.partition == self.here
+    }
+
+    async fn read_index(
+        &self,
+        mut reader: Reader<'_>,
+        index: &Index,
+        ranges: Vec<KeyRange>,
+        sink: Sink<'_>,
+    ) -> Flow<bool> {
+        let (table, scan) = (&reader.relation.table, reader.scan);
+        let can_stop = scan.limit.is_some() && !table.is_reference();
+        let is_point = matches!(ranges[..], [KeyRange { to: None, .. }]);
+        let Some(space) = index.space.filter(|_| can_stop && !is_point) else {
+            let keys =
+                self.read_entries(table, index, ranges, |_, to| Verb::for_entries(to)).await?;
+            return self.fetch_rows(&mut reader, keys, sink).await;
+        };
+        let mut sources = Vec::new();
+        for range in ranges {
+            let to = range.to.clone().unwrap_or_else(|| after_key(&range.from));
+            let places = self.places_of_entries(table, index, &range)?.into_iter();
+            sources.extend(places.map(|place| (place, range.from.clone(), to.clone())));
+        }
+        let mut merge = IndexMerge::new(space, sources, scan.is_backward, reader.limit()?);
+        loop {
+            let keys = merge.next(self).await?;
+            if keys.is_empty() {
+                return Ok(true);
+            } else if !self.fetch_rows(&mut reader, keys, sink).await? {
+                return Ok(false);
+            }
+        }
+    }
+
+    async fn fetch_rows(
+        &self,
+        reader: &mut Reader<'_>,
+        keys: Vec<Vec<u8>>,
+        sink: Sink<'_>,
+    ) -> Flow<bool> {
+        let (relation, mode) =
+            (reader.relation, self.row_lock(reader.relation, reader.scan, false));
+        if relation.table.is_reference() && !keys.is_empty() {
+            let spans = Vec::from_iter(keys.iter().map(|key| (&key[..], None)));
+            self.share_references(&relation.table, reader.scan, &spans).await?;
+        }
+        // The lock on an entry keeps its row in being, so a row's key can be had without the row.
+        let is_key_enough = mode.is_read()
+            && reader.scan.intent == Intent::Read
+            && !relation.stored.iter().any(|&column| reader.scan.wanted[column]);
+        if !is_key_enough && reader.scan.wait == Wait::Block {
+            self.wait_before_fetches(relation, &keys, mode).await?;
+        }
+        let fetches =
+            keys.iter().map(|key| Spot::of_key(self, relation, key).access(Verb::Read(mode)));
+        let rows: Vec<Option<Vec<u8>>> = match is_key_enough {
+            true => vec![Some(Vec::new()); keys.len()],
+            false => self
+                .exchange(fetches.collect())
+                .await?
+                .into_iter()
+                .map(|a| a.into_rows().next())
+                .collect(),
+        };
+        for (key, row) in keys.iter().zip(rows) {
+            if !row.map_or(Ok(true), |row| reader.read(key, &row, sink))? {
+                return Ok(false);
+            }
+            breathe!(self);
+        }
+        Ok(true)
+    }
+
+    /// See [`FEWEST_AWAITED_FIRST`].
+    pub(super) async fn wait_before_fetches(
+        &self,
+        relation: &Relation,
+        keys: &[Vec<u8>],
+        mode: Mode,
+    ) -> Flow<()> {
+        if self.only_reads.get() || keys.len() < FEWEST_AWAITED_FIRST {
+            return Ok(());
+        }
+        for some in keys.chunks(MOST_ROWS_LOCKED_APART) {
+            let placed =
+                some.iter().filter_map(|key| match Spot::of_key(self, relation, key).place {
+                    Place::Partition(partition) => Some((partition, &key[..])),
+                    Place::Catalog => None,
+                });
+            Box::pin(self.txn.wait_before_reads(relation.table.space, placed, mode)).await?;
+        }
+        Ok(())
+    }
+
+    /// The keys of the rows that some ranges of an index lead to.
+    pub(super) async fn read_entries(
+        &self,
+        table: &Table,
+        index: &Index,
+        ranges: Vec<KeyRange>,
+        verb: impl Fn(&[u8], Option<Vec<u8>>) -> Verb,
+    ) -> Flow<Vec<Vec<u8>>> {
+        let mut lookups = Vec::new();
+        for range in ranges {
+            let places = self.places_of_entries(table, index, &range)?;
+            let verb = verb(&range.from, range.to);
+            let access =
+                Access { space: index.space.unwrap_or(table.space), key: range.from, verb };
+            lookups.extend(places.into_iter().map(|place| (place, access.clone())));
+        }
+        Ok(self.exchange(lookups).await?.into_iter().flat_map(|a| a.into_rows()).collect())
+    }
+
+    pub(super) fn places_of_entries(
+        &self,
+        table: &Table,
+        index: &Index,
+        range: &KeyRange,
+    ) -> Flow<Vec<Place>> {
+        Ok(match range.partition {
+            _ if table.is_reference() => vec![Place::Catalog],
+            _ if table.is_beside_rows(index) => self
+                .here
+                .into_iter()
+                .filter(|_| self.may_hold(range))
+                .map(Place::Partition)
+                .collect(),
+            Some(partition) => vec![Place::Partition(partition)],
+            None => {
+                let partitions = self.all_partitions()?;
+                // Each gets its own copy of the range's ends.
+                let bytes = range.from.len() + range.to.as_ref().map_or(0, Vec::len);
+                shardline_fiber::afford(2 * bytes * partitions.len());
+                shardline_fiber::step(partitions.len());
+                partitions.into_iter().map(Place::Partition).collect()
+            }
+        })
+    }
+
+    /// The ranges of keys that a scan covers, in order and without overlap.
+    pub(super) fn key_ranges(
+        &self,
+        frame: &Frame,
+        scan: &Scan,
+        table: &Table,
+    ) -> Result<Vec<KeyRange>> {
+        self.key_ranges_in(frame, scan, table, |partition| Some(partition) == self.here)
+    }
+
+    /// A short range of the table's own keys is listed, but only for the partitions that are wanted.
+    pub(super) fn key_ranges_in(
+        &self,
+        frame: &Frame,
+        scan: &Scan,
+        table: &Table,
+        is_wanted: impl Fn(PartitionId) -> bool,
+    ) -> Result<Vec<KeyRange>> {
+        let index = scan.index.map(|index| &table.indexes[index]);
+        let routing =
+            index.map_or(table.distribution_column(), |index| table.routing_column(index));
+        let columns = scan.key_columns(table);
+        let mut prefixes = vec![(Vec::new(), None)];
+        let mut named = 0;
+        for (part, &column) in scan.prefix.iter().zip(columns) {
+            let mut values = match part {
+                KeyPart::Is(value) => vec![frame.eval(value, &[])?],
+                KeyPart::In(array) => {
+                    frame.eval(array, &[])?.as_array().unwrap_or_default().to_vec()
+                }
+            };
+            values.retain(|value| !value.is_null());
+            values.sort_unstable();
+            values.dedup();
+            if prefixes.len() > 1
+                && values.len() > 1
+                && prefixes.len() * values.len() > MOST_COMBINATIONS
+            {
+                break;
+            }
+            let longer = prefixes.iter().flat_map(|(prefix, partition)| {
+                values.iter().map(|value| {
+                    let routed = (Some(column) == routing)
+                        .then(|| self.partition_in(table.bucket_width(column), value));
+                    (extended(prefix, value, false), routed.or(*partition))
+                })
+            });
+            prefixes = longer.collect();
+            named += 1;
+        }
+        let bound = |bound: &Option<(_, bool)>| {
+            let bound = bound.as_ref().filter(|_| named == scan.prefix.len());
+            bound
+                .map(|(value, inclusive)| frame.eval(value, &[]).map(|v| (v, *inclusive)))
+                .transpose()
+        };
+        let (mut low, mut high) = (bound(&scan.low)?, bound(&scan.high)?);
+        if low.iter().chain(&high).any(|(value, _)| value.is_null()) {
+            return Ok(Vec::new());
+        }
+        if let ([(prefix, _)], Some(from), Some(to)) = (&prefixes[..], &low, &high)
+            && Some(columns[named]) == routing
+            && table.bucket_width(columns[named]) == BucketWidth::ONE
+            && let Some(values) = few_between(from, to)
+        {
+            let values = values.map(Value::Int).map(|value| (self.partition_of(&value), value));
+            let wanted = values.filter(|(at, _)| index.is_some() || is_wanted(*at));
+            prefixes = wanted.map(|(at, it)| (extended(prefix, &it, false), Some(at))).collect();
+            (low, high, named) = (None, None, named + 1);
+            if scan.is_backward {
+                prefixes.reverse();
+            }
+        }
+        let is_whole_key = named == columns.len() && index.is_none_or(Index::is_unique);
+        let ranges = prefixes.into_iter().map(|(prefix, partition)| {
+            let to = (!is_whole_key).then(|| match &high {
+                Some((value, inclusive)) => extended(&prefix, value, *inclusive),
+                None => after_prefix(&prefix),
+            });
+            let from = low.as_ref().map(|(value, inclusive)| extended(&prefix, value, !inclusive));
+            KeyRange { from: from.unwrap_or(prefix), to, partition }
+        });
+        Ok(ranges.filter(|range| range.to.as_ref().is_none_or(|to| range.from < *to)).collect())
+    }
+}
+
+/// A prefix and one more value; or, if `is_after`, what follows all the keys that start so.
+fn extended(prefix: &[u8], value: &Value, is_after: bool) -> Vec<u8> {
+    let mut bytes = prefix.to_vec();
+    key::encode(value, &mut bytes);
+    bytes.extend(is_after.then_some(AFTER_ALL));
+    bytes
+}
+
+/// What follows all the keys that start with these values.
+pub(crate) fn after_prefix(prefix: &[u8]) -> Vec<u8> {
+    [prefix, &[AFTER_ALL]].concat()
+}
+
+/// The least key that follows this one.
+pub(super) fn after_key(key: &[u8]) -> Vec<u8> {
+    [key, &[0]].concat()
+}

@@ -1,0 +1,577 @@
+//! Reads and writes by key, wherever the keys are: for indexes, foreign keys, and rows that move.
+//!
+//! A list of accesses is split by partition and sent all at once, so it costs one round trip however
+//! long it is. Each partition's share is carried out in order.
+
+use std::collections::BTreeMap;
+
+use serde::{Deserialize, Serialize};
+use serde_bytes::ByteBuf;
+use shardline_store::{Batch, Space, Tree, changes};
+use shardline_transaction::{CommandId, Mode, PartitionId};
+use shardline_value::{Result, SqlError, Value};
+
+use crate::catalog::{Index, Relation, Table};
+use crate::error;
+use crate::execute::memory::ITEM_STEPS;
+use crate::execute::read::index_merge::FirstEntries;
+use crate::execute::read::scan::after_prefix;
+use crate::execute::{Flow, Run, breathe};
+use crate::job::{self, Job};
+use crate::plan::Credit;
+
+/// Writes to more partitions or rows than this are a bulk load, which gains nothing by being deferred.
+const MOST_PARTITIONS_DEFERRED: usize = 8;
+const MOST_ACCESSES_DEFERRED: usize = 4096;
+/// A bigger share goes as several jobs, since a message is copied whole several times on its way.
+const MOST_ACCESSES_A_JOB: usize = 16 << 10;
+const MOST_BYTES_A_JOB: usize = 1 << 20;
+/// More would queue on a link ahead of the heartbeats, so these are answered before the next are sent.
+const MOST_BYTES_IN_FLIGHT: usize = 16 << 20;
+/// A partition's deferred jobs all go in one message.
+const MOST_BYTES_DEFERRED: usize = 256 << 10;
+/// Every node takes in a change of the catalog at once, and more would make them seem dead.
+const MOST_REFERENCE_ROWS: usize = 400_000;
+const MOST_REFERENCE_BYTES: usize = 32 << 20;
+/// By how much a row may grow on a node that is full, and all of its rows together.
+const SLIGHT_BYTES: usize = 64;
+const ALL_SLIGHT_BYTES: usize = 16 << 20;
+/// A row is copied, sent and synced in one piece. One of twice this size keeps a link or a disk of
+/// 125 MB/s silent for so long that its node is taken for dead.
+const MOST_ROW_BYTES: usize = 16 << 20;
+
+/// A column that is added later takes no room in the rows that are there, but does in their backup.
+const MOST_RESTORED_ROW_BYTES: usize = 3 * MOST_ROW_BYTES;
+
+impl Run {
+    /// Takes the size of a row or an index entry, with its key.
+    pub(crate) fn check_size(&self, bytes: usize) -> Result<()> {
+        if bytes <= MOST_ROW_BYTES || bytes <= MOST_RESTORED_ROW_BYTES && self.is_restoring() {
+            return Ok(());
+        }
+        let message = format!("row is too big: size {bytes}, maximum size {MOST_ROW_BYTES}");
+        Err(error!(PROGRAM_LIMIT_EXCEEDED, "{message}")
+            .with_hint("Store the value in several rows."))
+    }
+}
+
+/// An access costs about as much as reading this many rows of a scan.
+pub(crate) const ROWS_AN_ACCESS: usize = 8;
+
+#[derive(Clone, Copy, Debug, Eq, Ord, PartialEq, PartialOrd)]
+pub enum Place {
+    Partition(PartitionId),
+    Catalog,
+}
+
+/// Where a row or an index entry is, or would be.
+#[derive(Clone, Eq, Ord, PartialEq, PartialOrd)]
+pub struct Spot {
+    pub place: Place,
+    pub space: Space,
+    pub key: Vec<u8>,
+}
+
+#[derive(Clone, Debug, Deserialize, Serialize)]
+pub struct Access {
+    pub space: Space,
+    #[serde(with = "serde_bytes")]
+    pub key: Vec<u8>,
+    pub verb: Verb,
+}
+
+#[derive(Clone, Debug, Deserialize, Serialize)]
+pub enum Verb {
+    /// Reads the latest row.
+    Get(Mode),
+    /// Reads the row that the statement sees.
+    Read(Mode),
+    /// Asks which command has changed a row since the statement began.
+    ChangedBy,
+    /// Reads from the key up to another, as the statement sees them.
+    Range {
+        #[serde(with = "serde_bytes")]
+        to: Vec<u8>,
+    },
+    /// The same, but only so many from one end.
+    First {
+        #[serde(with = "serde_bytes")]
+        to: Vec<u8>,
+        count: usize,
+        is_backward: bool,
+    },
+    /// The same without a lock.
+    Peek {
+        #[serde(with = "serde_bytes")]
+        to: Vec<u8>,
+        limit: usize,
+        is_backward: bool,
+    },
+    /// Reads a row without a lock, unless it would have to wait for one.
+    PeekIfFree(Mode),
+    /// Fails if it would have to wait, or if the row no longer has this digest.
+    LockIfUnchanged {
+        mode: Mode,
+        digest: u64,
+    },
+    /// Fails if several keys start with this one.
+    Alone,
+    /// Asks how many bytes the space holds.
+    Size,
+    /// Fails if the key is absent.
+    Require(Mode),
+    /// Fails if the key is present.
+    Insert(#[serde(with = "serde_bytes")] Vec<u8>),
+    /// Fails if the key holds anything else.
+    Ensure(#[serde(with = "serde_bytes")] Vec<u8>),
+    Put(#[serde(with = "serde_bytes")] Vec<u8>),
+    Delete,
+    /// Leaves the key as it is if it holds anything else.
+    DeleteIf(#[serde(with = "serde_bytes")] Vec<u8>),
+    /// Puts an event in the outbox. It has no key.
+    Publish(#[serde(with = "serde_bytes")] Vec<u8>),
+}
+
+#[derive(Clone, Debug, Deserialize, PartialEq, Serialize)]
+pub enum Answer {
+    Done,
+    Failed,
+    Rows(Vec<ByteBuf>),
+    First(Box<FirstEntries>),
+    ChangedBy(CommandId),
+    Size(usize),
+}
+
+impl Answer {
+    fn rows<'a>(rows: impl IntoIterator<Item = &'a [u8]>) -> Answer {
+        Answer::Rows(rows.into_iter().map(ByteBuf::from).collect())
+    }
+
+    fn alone(tree: &Tree, prefix: &[u8]) -> Answer {
+        let second = tree.range(prefix, Some(&after_prefix(prefix))).nth(1);
+        second.map_or(Answer::Done, |_| Answer::Failed)
+    }
+
+    pub fn into_rows(self) -> impl Iterator<Item = Vec<u8>> {
+        let rows = match self {
+            Answer::Rows(rows) => rows,
+            Answer::Done
+            | Answer::Failed
+            | Answer::First(_)
+            | Answer::ChangedBy(_)
+            | Answer::Size(_) => Vec::new(),
+        };
+        rows.into_iter().map(ByteBuf::into_vec)
+    }
+}
+
+impl Verb {
+    /// The entries of an index are only read, whatever becomes of their rows.
+    pub(crate) fn for_entries(to: Option<Vec<u8>>) -> Verb {
+        to.map_or(Verb::Read(Mode::Shared), |to| Verb::Range { to })
+    }
+
+    /// Where the keys that it reads end, if it reads more than its own.
+    fn end_of_range(&self, key: &[u8]) -> Option<Vec<u8>> {
+        match self {
+            Verb::Range { to } | Verb::First { to, .. } | Verb::Peek { to, .. } => Some(to.clone()),
+            Verb::Alone => Some(after_prefix(key)),
+            _ => None,
+        }
+    }
+
+    /// The answer to a verb that is about one key's row, given what the key holds.
+    fn answer(&self, found: Option<&[u8]>) -> Answer {
+        match (self, found) {
+            (Verb::Get(_) | Verb::Read(_), _) => Answer::rows(found),
+            (Verb::Require(_), None) | (Verb::Insert(_), Some(_)) => Answer::Failed,
+            (Verb::Ensure(row), Some(found)) if row != found => Answer::Failed,
+            _ => Answer::Done,
+        }
+    }
+}
+
+impl Access {
+    fn bytes(&self) -> usize {
+        let more = match &self.verb {
+            Verb::Range { to } | Verb::First { to, .. } | Verb::Peek { to, .. } => to.len(),
+            Verb::Insert(row)
+            | Verb::Ensure(row)
+            | Verb::Put(row)
+            | Verb::DeleteIf(row)
+            | Verb::Publish(row) => row.len(),
+            _ => 0,
+        };
+        self.key.len() + more
+    }
+}
+
+/// How many of the accesses go in the next job, and their size.
+fn next_job(accesses: &[Access]) -> (usize, usize) {
+    let (mut count, mut bytes) = (0, 0);
+    while count < accesses.len().min(MOST_ACCESSES_A_JOB) && bytes < MOST_BYTES_A_JOB {
+        (count, bytes) = (count + 1, bytes + accesses[count].bytes());
+    }
+    (count, bytes)
+}
+
+impl Spot {
+    pub fn of_row(run: &Run, relation: &Relation, values: &[Value]) -> Spot {
+        let place = run.place_by(&relation.table, relation.table.distribution_column(), values);
+        Spot { place, space: relation.table.space, key: relation.key(values) }
+    }
+
+    pub fn of_key(run: &Run, relation: &Relation, key: &[u8]) -> Spot {
+        let partition = relation.table.hash_of_key(key).map(|hash| run.map.partition_of(hash));
+        let place = partition.map_or(Place::Catalog, Place::Partition);
+        Spot { place, space: relation.table.space, key: key.to_vec() }
+    }
+
+    pub fn of_entry(run: &Run, relation: &Relation, index: &Index, values: &[Value]) -> Spot {
+        let Some(space) = index.space else { return Spot::of_row(run, relation, values) };
+        let place = run.place_by(&relation.table, relation.table.routing_column(index), values);
+        Spot { place, space, key: relation.index_key(index, values) }
+    }
+
+    pub fn access(self, verb: Verb) -> (Place, Access) {
+        (self.place, Access { space: self.space, key: self.key, verb })
+    }
+}
+
+/// Accesses by where they go, each with its position in the whole list.
+type Shares = BTreeMap<Place, (Vec<usize>, Vec<Access>)>;
+
+fn split(accesses: Vec<(Place, Access)>) -> Shares {
+    let mut shares = Shares::new();
+    for (position, (place, access)) in accesses.into_iter().enumerate() {
+        shardline_fiber::step(ITEM_STEPS);
+        let (positions, share) = shares.entry(place).or_default();
+        positions.push(position);
+        share.push(access);
+    }
+    shares
+}
+
+impl Run {
+    fn place_by(&self, table: &Table, routing: Option<usize>, values: &[Value]) -> Place {
+        routing.map_or(Place::Catalog, |column| {
+            Place::Partition(self.partition_in(table.bucket_width(column), &values[column]))
+        })
+    }
+
+    fn remote(&self, place: Place) -> Option<PartitionId> {
+        match place {
+            Place::Partition(partition) if Some(partition) != self.here => Some(partition),
+            Place::Partition(_) | Place::Catalog => None,
+        }
+    }
+
+    /// One answer for each access.
+    pub(crate) async fn exchange(&self, accesses: Vec<(Place, Access)>) -> Flow<Vec<Answer>> {
+        self.exchange_shares(accesses.len(), split(accesses)).await
+    }
+
+    /// Carries out accesses that are expected to succeed, and names those that did not.
+    pub(crate) async fn apply(
+        &self,
+        accesses: Vec<(Place, Access)>,
+        credit: &Credit,
+    ) -> Flow<Vec<usize>> {
+        let count = accesses.len();
+        let bytes: usize = accesses.iter().map(|(_, access)| access.bytes()).sum();
+        let mut shares = split(accesses);
+        let remote: Vec<_> = shares.keys().filter_map(|&place| self.remote(place)).collect();
+        if (1..=MOST_PARTITIONS_DEFERRED).contains(&remote.len())
+            && count <= MOST_ACCESSES_DEFERRED
+            && bytes <= MOST_BYTES_DEFERRED
+            && self.may_defer(credit)
+        {
+            for &partition in &remote {
+                let (_, accesses) = shares.remove(&Place::Partition(partition)).unwrap_or_default();
+                self.defer(partition, None, &Job::Accesses { accesses });
+            }
+        }
+        let answers = self.exchange_shares(count, shares).await?;
+        let failures = Vec::from_iter((0..count).filter(|&at| answers[at] == Answer::Failed));
+        if !remote.is_empty() {
+            credit.record(failures.is_empty());
+        }
+        Ok(failures)
+    }
+
+    async fn exchange_shares(&self, count: usize, mut shares: Shares) -> Flow<Vec<Answer>> {
+        let mut answers = vec![Answer::Done; count];
+        let mut note = |positions: &[usize], share: Vec<Answer>| {
+            positions.iter().zip(share).for_each(|(&position, answer)| answers[position] = answer);
+        };
+        // A change of catalog waits for everything else, so it is not overlapped with calls.
+        if let Some((positions, accesses)) = shares.remove(&Place::Catalog) {
+            note(&positions, self.access_catalog(accesses).await?);
+        }
+        let own = self.here.and_then(|here| shares.remove(&Place::Partition(here)));
+        let (mut calls, mut sent) = (Vec::new(), Vec::new());
+        let (mut replies, mut in_flight) = (Vec::new(), 0);
+        for (place, (positions, accesses)) in shares {
+            let Place::Partition(partition) = place else { continue };
+            let (mut accesses, mut positions) = (accesses.into_iter(), positions.into_iter());
+            while let (count @ 1.., bytes) = next_job(accesses.as_slice()) {
+                if in_flight > MOST_BYTES_IN_FLIGHT {
+                    replies.extend(self.finish_calls(std::mem::take(&mut calls), Ok(())).await?);
+                    in_flight = 0;
+                }
+                let accesses = accesses.by_ref().take(count).collect();
+                calls.push(self.send(partition, &Job::Accesses { accesses })?);
+                sent.push(Vec::from_iter(positions.by_ref().take(count)));
+                in_flight += bytes;
+                shardline_fiber::step(bytes);
+            }
+        }
+        let own = match own {
+            Some((positions, accesses)) => {
+                self.access_here(accesses).await.map(|share| note(&positions, share))
+            }
+            None => Ok(()),
+        };
+        replies.extend(self.finish_calls(calls, own).await?);
+        for (positions, reply) in sent.iter().zip(replies) {
+            note(positions, job::decode(&reply)?);
+        }
+        Ok(answers)
+    }
+
+    pub(crate) async fn access_here(&self, accesses: Vec<Access>) -> Flow<Vec<Answer>> {
+        if accesses.iter().any(|access| matches!(access.verb, Verb::Insert(_) | Verb::Ensure(_))) {
+            self.check_room()?;
+        }
+        let (mut answers, mut awaited) = (Vec::with_capacity(accesses.len()), None);
+        for Access { space, key, verb } in accesses {
+            breathe!(self, ROWS_AN_ACCESS);
+            let mode = match &verb {
+                Verb::Range { to } => {
+                    let tree = self.lock_range(space, &key, to, Mode::Shared).await?;
+                    answers.push(self.copy_rows(tree.range(&key, Some(to))).await?);
+                    continue;
+                }
+                Verb::First { to, count, is_backward } => {
+                    let first = self.first_entries(space, (&key, to), *count, *is_backward);
+                    answers.push(Answer::First(Box::new(Box::pin(first).await?)));
+                    continue;
+                }
+                Verb::Peek { to, limit, is_backward } => {
+                    let tree = self.peek_range(space, &key, to).await?;
+                    let mut rows = tree.range(&key, Some(to));
+                    let next = || if *is_backward { rows.next_back() } else { rows.next() };
+                    answers.push(self.copy_rows(std::iter::from_fn(next).take(*limit)).await?);
+                    continue;
+                }
+                &Verb::PeekIfFree(mode) => {
+                    // The lock may be left from a commit that touched no index. One wait serves all rows.
+                    if awaited != Some(space) && self.txn.is_locked(space, &key, mode)? {
+                        Box::pin(self.txn.await_outcomes(space)).await?;
+                        awaited = Some(space);
+                    }
+                    let row = self.txn.get_if_free(space, &key, mode)?;
+                    answers.push(Answer::rows(self.visible_row(space, &key, row).as_deref()));
+                    continue;
+                }
+                &Verb::LockIfUnchanged { mode, digest } => {
+                    let is_locked = self.lock_if_unchanged((space, &key), mode, digest).await?;
+                    answers.push(if is_locked { Answer::Done } else { Answer::Failed });
+                    continue;
+                }
+                Verb::Alone => {
+                    let to = after_prefix(&key);
+                    let tree = self.txn.scan(space, &key, Some(&to), Mode::Shared).await?;
+                    answers.push(Answer::alone(&tree, &key));
+                    continue;
+                }
+                // A range after all keys, whose lock holds up no writer of a row. The peek waits for
+                // the commits that are on their way.
+                Verb::Size => {
+                    self.peek_range(space, &[0xFF], &[0xFF, 0]).await?;
+                    let tree = self.lock_range(space, &[0xFF], &[0xFF, 0], Mode::Shared).await?;
+                    answers.push(Answer::Size(tree.bytes()));
+                    continue;
+                }
+
+                Verb::Publish(event) => {
+                    self.publish_here(event).await?;
+                    answers.push(Answer::Done);
+                    continue;
+                }
+                Verb::Get(mode) | Verb::Read(mode) | Verb::Require(mode) => *mode,
+                // It asks only about this transaction's own writes.
+                Verb::ChangedBy => Mode::KeyShare,
+                Verb::Insert(_)
+                | Verb::Ensure(_)
+                | Verb::Put(_)
+                | Verb::Delete
+                | Verb::DeleteIf(_) => Mode::Exclusive,
+            };
+            let latest = self.get(space, &key, mode).await?;
+            if let (Verb::Put(new), Some(old)) = (&verb, &latest) {
+                self.check_growth(old, new)?;
+            }
+            let is_match = matches!(&verb, Verb::DeleteIf(row) if latest.as_deref() == Some(row));
+            let answer = match verb {
+                Verb::Read(_) => verb.answer(self.visible_row(space, &key, latest).as_deref()),
+                Verb::ChangedBy => self
+                    .txn
+                    .overwritten(space, &key)
+                    .map_or(Answer::Done, |it| Answer::ChangedBy(it.by)),
+                _ => verb.answer(latest.as_deref()),
+            };
+            match verb {
+                Verb::Insert(row) | Verb::Ensure(row) | Verb::Put(row)
+                    if answer == Answer::Done =>
+                {
+                    self.check_size(key.len() + row.len())?;
+                    self.txn.put(space, &key, &row)
+                }
+                Verb::Delete => self.txn.delete(space, &key),
+                Verb::DeleteIf(_) if is_match => self.txn.delete(space, &key),
+                _ => {}
+            }
+            answers.push(answer);
+        }
+        Ok(answers)
+    }
+
+    async fn copy_rows(&self, range: impl Iterator<Item = (&[u8], &[u8])>) -> Flow<Answer> {
+        let mut rows = Vec::new();
+        for (_, row) in range {
+            shardline_fiber::step(row.len());
+            rows.push(ByteBuf::from(row));
+            breathe!(self);
+        }
+        Ok(Answer::Rows(rows))
+    }
+
+    fn check_catalog_room(&self, more: &Batch) -> Result<()> {
+        let (rows, bytes) = self.txn.catalog_changes();
+        if rows + changes(more.as_bytes()).count() > MOST_REFERENCE_ROWS
+            || bytes + more.as_bytes().len() > MOST_REFERENCE_BYTES
+        {
+            let limit =
+                format!("{MOST_REFERENCE_ROWS} rows and {} MiB", MOST_REFERENCE_BYTES >> 20);
+            return Err(error!(PROGRAM_LIMIT_EXCEEDED, "too many changes to reference tables")
+                .with_detail(format!("The limit for one transaction is {limit}."))
+                .with_hint("Work in smaller batches, or distribute the table."));
+        }
+        Ok(())
+    }
+
+    async fn access_catalog(&self, accesses: Vec<Access>) -> Flow<Vec<Answer>> {
+        let is_read = |access: &Access| match access.verb {
+            Verb::Read(mode) | Verb::Get(mode) | Verb::Require(mode) => mode.is_read(),
+            _ => matches!(access.verb, Verb::Range { .. }),
+        };
+        let mode = if accesses.iter().all(is_read) { Mode::Shared } else { Mode::Exclusive };
+        let mut wanted = BTreeMap::<Space, Vec<_>>::new();
+        for Access { space, key, verb } in &accesses {
+            wanted.entry(*space).or_default().push((key, verb.end_of_range(key)));
+        }
+        let (mut latest, mut visible) = (self.txn.catalog(), self.txn.catalog());
+        for (space, spans) in wanted {
+            let spans = Vec::from_iter(spans.iter().map(|(key, to)| (&key[..], to.as_deref())));
+            (latest, visible) = self.lock_references(space, &spans, mode).await?;
+        }
+        let (mut rows, mut is_refused) = (latest.rows.clone(), false);
+        let (mut changes, mut answers) = (Batch::new(), Vec::new());
+        for Access { space, key, verb } in accesses {
+            let answer = match &verb {
+                Verb::Range { to } => {
+                    Answer::rows(visible.rows.tree(space).range(&key, Some(to)).map(|(_, row)| row))
+                }
+                Verb::Alone => Answer::alone(rows.tree(space), &key),
+                Verb::Size => Answer::Size(rows.tree(space).bytes()),
+                Verb::Read(_) => verb.answer(visible.rows.get(space, &key)),
+                Verb::ChangedBy => {
+                    self.reference_changed_by(space, &key).map_or(Answer::Done, Answer::ChangedBy)
+                }
+                verb => verb.answer(rows.get(space, &key)),
+            };
+            let earlier = changes.as_bytes().len();
+            match verb {
+                Verb::Insert(_) if answer == Answer::Failed => is_refused = true,
+                // The statement goes on if it can reclaim that key, so the other changes must stay.
+                Verb::Ensure(_) if answer == Answer::Failed => {}
+                Verb::Insert(row) | Verb::Ensure(row) | Verb::Put(row) => {
+                    changes.put(space, &key, &row)
+                }
+                Verb::Delete | Verb::DeleteIf(_) => changes.delete(space, &key),
+                _ => {}
+            }
+            if changes.as_bytes().len() > earlier {
+                self.note_reference_change(space, &key);
+            }
+            rows.apply(&changes.as_bytes()[earlier..]);
+            answers.push(answer);
+            breathe!(self, ROWS_AN_ACCESS);
+        }
+        if !changes.is_empty() && !is_refused {
+            self.check_catalog_room(&changes)?;
+            self.check_room_to_grow(rows.bytes().saturating_sub(latest.rows.bytes()))?;
+            self.check_commit_can_time_out()?;
+            self.txn.change_reference_rows(changes)?;
+        }
+        Ok(answers)
+    }
+
+    /// A payment's numbers and times must go on changing, so only more than that counts as new data.
+    #[inline]
+    pub(crate) fn check_growth(&self, old: &[u8], new: &[u8]) -> Result<(), SqlError> {
+        self.check_room_to_grow(new.len().saturating_sub(old.len()))
+    }
+
+    #[inline]
+    fn check_room_to_grow(&self, bytes: usize) -> Result<(), SqlError> {
+        let is_slight =
+            || bytes <= SLIGHT_BYTES && self.txn.count_growth(bytes) <= ALL_SLIGHT_BYTES;
+        if bytes == 0 || !self.txn.memory_is_short() || is_slight() {
+            Ok(())
+        } else {
+            self.check_room()
+        }
+    }
+
+    /// For what a transaction holds from one statement to the next. A statement's budget would not
+    /// stop many small ones. This does, before they have everyone's writes refused.
+    pub(crate) fn check_room_to_hold(&self, bytes: usize) -> Result<(), SqlError> {
+        // So much is allowed on a full node too, where rows must still be deleted.
+        let allowed = (shardline_fiber::memory_limit() / 8).max(16 << 20);
+        if bytes <= allowed || bytes / 4 <= self.txn.memory_room() {
+            return Ok(());
+        }
+        Err(error!(OUT_OF_MEMORY, "out of memory")
+            .with_detail(format!("Open transactions hold {} MiB on one node.", bytes >> 20))
+            .with_hint("Work in smaller transactions."))
+    }
+
+    pub(crate) fn check_room(&self) -> Result<(), SqlError> {
+        if !self.txn.memory_is_short() {
+            return Ok(());
+        }
+        Err(error!(OUT_OF_MEMORY, "out of memory")
+            .with_detail("The node that would hold the new rows, or their backup replica, is at its memory limit.")
+            .with_hint("Add nodes, or delete rows."))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn wide_rows_travel_in_small_jobs() {
+        let rows = |count, width| {
+            vec![
+                Access { space: Space(0), key: Vec::new(), verb: Verb::Put(vec![0; width]) };
+                count
+            ]
+        };
+        assert_eq!(next_job(&rows(20_000, 1)).0, MOST_ACCESSES_A_JOB);
+        assert_eq!(next_job(&rows(100, MOST_BYTES_A_JOB / 4)).0, 4);
+        assert_eq!(next_job(&rows(2, 2 * MOST_BYTES_A_JOB)).0, 1);
+    }
+}

@@ -1,0 +1,501 @@
+//! Sending work to other partitions, and not waiting for it where that can be helped.
+//!
+//! A write or a call whose result nobody needs yet is deferred: the job goes on as if it had had its
+//! usual result, and it travels with the prepare. If it turns out otherwise, it fails there, and the
+//! whole transaction is run again with nothing deferred. So deferring never changes an answer.
+
+use std::borrow::Cow;
+use std::collections::BTreeMap;
+use std::rc::Rc;
+use std::time::Duration;
+
+use shardline_transaction::{Call, Halt, PartitionId};
+use shardline_value::{Result, SqlError, Value, row};
+
+use crate::access::Privilege;
+use crate::catalog::{BucketWidth, Definer, FunctionId, Table};
+use crate::execute::memory::ITEM_STEPS;
+use crate::execute::{Boxed, Flow, Frame, Run, ShortRow, Sink, Stop, breathe};
+use crate::job::{self, Header, Job};
+use crate::plan::{Credit, Expr, Gather, Op, Operator, Plan, Reach, Route};
+use crate::{bail, plpgsql};
+
+/// What the copies of one piece may weigh together, with their values.
+const MOST_SCATTERED_BYTES: usize = 256 << 20;
+
+/// A table is read this many partitions at a time, so that all of it need not fit on one node.
+const PARTITIONS_AT_ONCE: usize = 32;
+
+impl Run {
+    /// Groups of partitions that together hold a table.
+    pub fn shares(&self, table: &Table) -> Vec<Vec<PartitionId>> {
+        if table.is_reference() {
+            return vec![Vec::new()];
+        }
+        self.partitions().collect::<Vec<_>>().chunks(PARTITIONS_AT_ONCE).map(Vec::from).collect()
+    }
+
+    pub(crate) fn gather<'a>(
+        &'a self,
+        frame: &'a Frame,
+        gather: &'a Gather,
+        input: &'a Plan,
+        sink: Sink<'a>,
+    ) -> Boxed<'a, bool> {
+        if self.has_older_references() {
+            return Box::pin(async move {
+                let (gather, input) = self.with_visible_references(gather, input).await?;
+                self.route(frame, &gather, &input, sink).await
+            });
+        }
+        self.route(frame, gather, input, sink)
+    }
+
+    fn route<'a>(
+        &'a self,
+        frame: &'a Frame,
+        gather: &'a Gather,
+        input: &'a Plan,
+        sink: Sink<'a>,
+    ) -> Boxed<'a, bool> {
+        let partitions = match &gather.route {
+            Route::One(value) => {
+                match frame.eval(value, &[]).map(|value| self.partition_of(&value)) {
+                    Ok(partition) if Some(partition) == self.here => {
+                        return self.stream(frame, input, sink);
+                    }
+                    partition => partition.map(|partition| vec![partition]).map_err(Stop::from),
+                }
+            }
+            Route::Several(list, width) => {
+                return Box::pin(self.gather_listed(frame, gather, input, (list, *width), sink));
+            }
+            Route::Walk(walk) => return Box::pin(self.walk(frame, (gather, walk), input, sink)),
+            Route::Range(range) if !matches!(range.listed(frame), Ok(None)) => {
+                range.listed(frame).map_err(Stop::from).and_then(|it| self.partitions_of(it))
+            }
+            Route::Numbered(number) => frame.eval(number, &[]).map_err(Stop::from).map(|number| {
+                self.partitions()
+                    .filter(|partition| number.as_int() == Some(partition.0.into()))
+                    .collect()
+            }),
+            Route::All | Route::Range(_) => {
+                return Box::pin(async move {
+                    let partitions = self.all_partitions()?;
+                    if gather.top.is_none() {
+                        self.lock_before_scans(frame, input).await?;
+                    }
+                    self.gather_from(frame, gather, input, &partitions, sink).await
+                });
+            }
+        };
+        Box::pin(async move { self.gather_from(frame, gather, input, &partitions?, sink).await })
+    }
+
+    /// The partitions of some buckets, or all if those were too many to list.
+    pub(crate) fn partitions_of(
+        &self,
+        buckets: Option<impl Iterator<Item = Value>>,
+    ) -> Flow<Vec<PartitionId>> {
+        let Some(buckets) = buckets else { return self.all_partitions() };
+        let mut partitions = Vec::from_iter(buckets.map(|bucket| self.partition_of(&bucket)));
+        partitions.sort_unstable();
+        partitions.dedup();
+        Ok(partitions)
+    }
+
+    /// A transaction that only reads is run again on a snapshot, rather than lock every partition.
+    pub(crate) fn all_partitions(&self) -> Flow<Vec<PartitionId>> {
+        if self.only_reads.get() {
+            self.txn.require_snapshot()?;
+        }
+        Ok(self.partitions().collect())
+    }
+
+    pub async fn gather_from(
+        &self,
+        frame: &Frame<'_>,
+        gather: &Gather,
+        input: &Plan,
+        partitions: &[PartitionId],
+        sink: Sink<'_>,
+    ) -> Flow<bool> {
+        match &gather.top {
+            Some(top) => {
+                Box::pin(self.gather_top(frame, (gather, top), input, partitions, sink)).await
+            }
+            None => self.gather_each(frame, gather, input, partitions, sink).await,
+        }
+    }
+
+    pub(crate) async fn gather_each(
+        &self,
+        frame: &Frame<'_>,
+        gather: &Gather,
+        input: &Plan,
+        partitions: &[PartitionId],
+        sink: Sink<'_>,
+    ) -> Flow<bool> {
+        let job = self.piece_job(frame, gather, input, false)?;
+        if let [partition] = *partitions
+            && Some(partition) != self.here
+            && input.writes()
+        {
+            let call = self.send_write(partition, &job, &gather.finality)?;
+            return self.receive(call, input.width, sink).await;
+        }
+        let calls = self.send_to_each(partitions, &job)?;
+        self.gather_replies(frame, input, calls.len() < partitions.len(), calls, sink).await
+    }
+
+    /// Leaves out this partition.
+    pub(crate) fn send_to_each(&self, partitions: &[PartitionId], job: &Job) -> Result<Vec<Call>> {
+        if partitions.len() > 1 {
+            check_scatter(job::encode(job).len(), partitions.len())?;
+            // However many partitions there are, a full node must let a table be read and emptied.
+            const CALL_BYTES: usize = 2 << 10;
+            shardline_fiber::allow(CALL_BYTES * partitions.len());
+        }
+        let remote = partitions.iter().filter(|&&partition| Some(partition) != self.here);
+        remote.map(|&partition| self.send(partition, job)).collect()
+    }
+
+    async fn gather_listed(
+        &self,
+        frame: &Frame<'_>,
+        gather: &Gather,
+        input: &Plan,
+        (list, width): (&Expr, BucketWidth),
+        sink: Sink<'_>,
+    ) -> Flow<bool> {
+        self.check_plan_current(frame, input)?;
+        let mut shares = BTreeMap::<PartitionId, Vec<Value>>::new();
+        for value in frame.eval(list, &[])?.as_array().unwrap_or_default() {
+            shardline_fiber::step(ITEM_STEPS);
+            shares.entry(self.partition_in(width, value)).or_default().push(value.clone());
+        }
+        if shares.len() > 1 {
+            self.lock_in_key_order(frame, input).await?;
+        }
+        let includes_here = self.here.is_some_and(|here| shares.remove(&here).is_some());
+        let parcel = gather.parcel(&self.database().schema, input);
+        check_scatter(parcel.bytes.len(), shares.len())?;
+        let calls = shares.into_iter().map(|(partition, mut share)| {
+            share.sort_unstable();
+            let value_of = |&slot| match Some(slot) == parcel.share {
+                true => share.clone().into(),
+                false => frame.get(slot),
+            };
+            let values = parcel.variables.iter().map(value_of).collect();
+            self.send(partition, &Job::Piece { piece: &parcel.bytes, values, must_find_one: false })
+        });
+        let calls = calls.collect::<Result<_>>()?;
+        self.gather_replies(frame, input, includes_here, calls, sink).await
+    }
+
+    async fn gather_replies(
+        &self,
+        frame: &Frame<'_>,
+        input: &Plan,
+        includes_here: bool,
+        calls: Vec<Call>,
+        sink: Sink<'_>,
+    ) -> Flow<bool> {
+        let own = match includes_here {
+            true => self.stream(frame, input, sink).await,
+            false => Ok(true),
+        };
+        let mut wants_more = matches!(own, Ok(true));
+        for reply in self.finish_calls(calls, own.map(drop)).await? {
+            let rows = self.take_events(&reply)?;
+            wants_more = wants_more && self.unpack(rows, input.width, sink).await?;
+        }
+        Ok(wants_more)
+    }
+
+    pub(crate) async fn unpack(&self, reply: &[u8], width: usize, sink: Sink<'_>) -> Flow<bool> {
+        let (mut reader, mut values) = (row::Reader::new(reply), ShortRow::new());
+        // A row of no columns is sent as one NULL.
+        while !reader.rest().is_empty() {
+            values.clear();
+            reader.by_ref().take(width.max(1)).for_each(|value| values.push(value));
+            if !sink(&values[..width])? {
+                return Ok(false);
+            }
+            breathe!(self);
+        }
+        Ok(true)
+    }
+
+    /// The partition that a whole plan would be sent to, if that is another one.
+    pub fn only_remote_partition(&self, frame: &Frame, plan: &Plan) -> Option<PartitionId> {
+        let Operator::Gather(gather) = &plan.operator else { return None };
+        let Route::One(value) = &gather.route else { return None };
+        let partition = self.partition_of(&frame.eval(value, &[]).ok()?);
+        (Some(partition) != self.here && !self.has_older_references()).then_some(partition)
+    }
+
+    /// Starts such a plan, for [`Run::receive`] to finish.
+    pub fn send_ahead(&self, frame: &Frame, plan: &Plan, partition: PartitionId) -> Result<Call> {
+        let Operator::Gather(gather) = &plan.operator else {
+            return Err(SqlError::internal("only a whole piece can be sent ahead"));
+        };
+        self.send(partition, &self.piece_job(frame, gather, &plan.inputs[0], false)?)
+    }
+
+    pub async fn receive(&self, call: Call, width: usize, sink: Sink<'_>) -> Flow<bool> {
+        self.unpack(self.take_events(&call.await.map_err(stop)?)?, width, sink).await
+    }
+
+    /// Runs a plan whose rows are not needed, and counts them. If `is_count_needed` is false the
+    /// count may be wrong.
+    pub async fn perform(
+        &self,
+        frame: &Frame<'_>,
+        mut plan: &Plan,
+        is_count_needed: bool,
+    ) -> Flow<u64> {
+        if plan.operator == Operator::Command {
+            return self.perform_command(frame, &plan.inputs[0], is_count_needed).await;
+        }
+        while let Operator::Let(variables) = &plan.operator {
+            plan = &plan.inputs[0];
+            if let Some(changed) = Box::pin(self.set_variables(frame, variables, plan)).await? {
+                return Box::pin(self.perform(frame, &changed, is_count_needed)).await;
+            }
+        }
+        if let Some([Expr::Apply(Op::Routine(routine), arguments)]) = plan.as_row() {
+            let arguments = self.evaluate_all(frame, arguments, &[]).await?;
+            return Box::pin(self.call(*routine, arguments, false)).await.map(|_| 1);
+        }
+        let mut credit = None;
+        if let Operator::Gather(gather) = &plan.operator
+            && let Route::One(value) = &gather.route
+            && self.is_coordinator
+            && let value = frame.eval(value, &[])?
+            && let partition = self.partition_of(&value)
+            && Some(partition) != self.here
+            && plan.writes()
+            && !self.has_older_references()
+        {
+            if !gather.reads_clock && self.may_defer(&gather.credit) {
+                self.defer(
+                    partition,
+                    Some(shardline_value::key::distribution_hash(&value)),
+                    &self.piece_job(frame, gather, &plan.inputs[0], is_count_needed)?,
+                );
+                gather.credit.record(true);
+                return Ok(1);
+            }
+            credit = Some(&gather.credit);
+        }
+        let mut count = 0;
+        let mut tally = |_: &[Value]| {
+            count += 1;
+            Ok(true)
+        };
+        let events = self.events.borrow().len();
+        let outcome = self.stream_inline(frame, plan, &mut tally).await;
+        if let (Some(credit), Ok(_) | Err(Stop::Error(_))) = (credit, &outcome) {
+            credit.record(
+                outcome.is_ok()
+                    && self.events.borrow().len() == events
+                    && (count == 1 || !is_count_needed),
+            );
+        }
+        outcome.map(|_| count)
+    }
+
+    fn perform_command<'a>(
+        &'a self,
+        frame: &'a Frame,
+        plan: &'a Plan,
+        is_count_needed: bool,
+    ) -> Boxed<'a, u64> {
+        Box::pin(self.in_command(async move || self.perform(frame, plan, is_count_needed).await))
+    }
+
+    /// Calls a function: on another partition, if that holds all the rows that it needs.
+    pub async fn call(
+        &self,
+        routine: FunctionId,
+        arguments: Vec<Value>,
+        is_result_needed: bool,
+    ) -> Flow<Value> {
+        let function = self.database().function(routine)?;
+        // The right to a trigger's function is checked when the trigger is made.
+        let _in_trigger = function.firing.as_ref().map(|_| self.enter_trigger());
+        if function.firing.is_none() {
+            self.require(&[(routine.id, Privilege::Execute)])?;
+        } else {
+            self.rely_on([Definer::Object(function.routine.id)]);
+        }
+        let confined = self.confine(&function.routine)?;
+        // Its names then mean what they do to its owner.
+        let function =
+            if confined.is_some() { self.database().function(routine)? } else { function };
+        let owner = || self.database.borrow().schema.access.owner_of(function.routine.id);
+        let _acting = function.routine.is_definer.then(|| (self.act_as(owner()), self.look_away()));
+        if function.routine.is_strict && arguments.iter().any(Value::is_null) {
+            return Ok(Value::Null);
+        }
+        let _overridden = self.override_settings(&function.routine)?;
+        // Only now is it certain what names mean to it, as after `SET role = none`.
+        let function = match function.routine.settings.is_empty() {
+            true => function.clone(),
+            false => self.database().function(routine)?,
+        };
+        let _latest = (!function.routine.is_stable).then(|| self.see_latest());
+        let frame = self.frame(arguments);
+        // If the place cannot be worked out, the function will meet that error at its proper time.
+        let partition = match function.footprint.reach() {
+            Reach::One(place)
+                if self.is_coordinator
+                    // Another partition would not know of the restriction.
+                    && !self.is_restricted.get()
+                    && !self.is_ahead.get()
+                    && !self.opens_as_another()
+                    && !self.has_reads_ahead()
+                    && !self.has_older_references()
+                    && !self.has_constraint_modes() =>
+            {
+                frame.eval(place, &[]).ok()
+            }
+            Reach::One(_) | Reach::Nowhere | Reach::Many => None,
+        };
+        let partition = partition.map(|value| self.partition_of(&value));
+        let Some(partition) = partition.filter(|&partition| Some(partition) != self.here) else {
+            return plpgsql::invoke(self, function.clone(), &frame).await;
+        };
+        let job = Job::Call { function: routine, arguments: frame.into_variables() };
+        if !is_result_needed && !function.footprint.reads_clock && self.may_defer(&function.credit)
+        {
+            self.defer(partition, None, &job);
+            function.credit.record(true);
+            return Ok(Value::Null);
+        }
+        let reply = match function.footprint.writes {
+            true => self.send_write(partition, &job, &function.finality)?.await,
+            false => self.send(partition, &job)?.await,
+        };
+        let reply = reply.map_err(stop).inspect_err(|stop| {
+            if matches!(stop, Stop::Error(_)) {
+                function.credit.record(false);
+            }
+        })?;
+        // The function has handled all its events but those that are deferred.
+        let (result, events) = Run::split_events(&reply)?;
+        function.credit.record(events.is_empty());
+        events.into_iter().try_for_each(|event| self.defer_event(event))?;
+        Ok(job::decode(result)?)
+    }
+
+    pub(crate) fn piece_job<'a>(
+        &self,
+        frame: &Frame,
+        gather: &'a Gather,
+        input: &Plan,
+        must_find_one: bool,
+    ) -> Result<Job<'a>> {
+        self.check_plan_current(frame, input)?;
+        let parcel = gather.parcel(&self.database.borrow().schema, input);
+        let values = parcel.variables.iter().map(|&slot| frame.get(slot)).collect();
+        Ok(Job::Piece { piece: &parcel.bytes, values, must_find_one })
+    }
+
+    pub(super) fn send(&self, partition: PartitionId, job: &Job) -> Result<Call> {
+        if !self.is_coordinator {
+            return Err(SqlError::internal("work that was sent to one partition needs another"));
+        }
+        self.note_finality(false);
+        Ok(self.txn.call(partition, self.encode(job, false)))
+    }
+
+    /// Sends a write whose result is needed. If it has usually been its transaction's last work, the
+    /// prepares go with it, so that it costs no round trip of its own.
+    fn send_write(&self, partition: PartitionId, job: &Job, finality: &Rc<Credit>) -> Result<Call> {
+        self.note_finality(false);
+        let call = match finality.is_earned() && self.deferrals_left.get() > 0 {
+            true => self.txn.call_last(partition, self.encode(job, false)),
+            false => self.send(partition, job)?,
+        };
+        // In a block, each step's last write would pass for the transaction's.
+        self.latest_write.set(self.here.map(|_| finality.clone()));
+        Ok(call)
+    }
+
+    pub(crate) fn note_finality(&self, was_last: bool) {
+        self.latest_write.take().inspect(|finality| finality.record(was_last));
+    }
+
+    /// Awaits all the calls, even after an error, so that none is running when that is caught.
+    pub(crate) async fn finish_calls(
+        &self,
+        calls: Vec<Call>,
+        mut outcome: Flow<()>,
+    ) -> Flow<Vec<Vec<u8>>> {
+        let mut replies = Vec::with_capacity(calls.len());
+        for call in calls {
+            if matches!(outcome, Err(Stop::Abort(_))) {
+                break;
+            }
+            match call.await.map_err(stop) {
+                Err(Stop::Abort(abort)) => outcome = Err(abort.into()),
+                _ if outcome.is_err() => {}
+                Err(error) => outcome = Err(error),
+                Ok(reply) => {
+                    shardline_fiber::adopt(reply.len());
+                    shardline_fiber::step(reply.len());
+                    replies.push(reply);
+                }
+            }
+        }
+        outcome.map(|()| replies)
+    }
+
+    pub(super) fn may_defer(&self, credit: &Credit) -> bool {
+        self.deferrals_left.get() > 0 && credit.is_good() && self.txn.may_defer()
+    }
+
+    pub(crate) fn defer(&self, partition: PartitionId, hash: Option<u64>, job: &Job) {
+        self.note_finality(false);
+        self.deferrals_left.update(|left| left.saturating_sub(1));
+        self.txn.defer_by(partition, hash, self.encode(job, true));
+    }
+
+    fn encode(&self, job: &Job, is_assumed: bool) -> Vec<u8> {
+        let (context, settings) = (Cow::Owned(self.context().fork()), self.settings());
+        let (settings, acting) = (settings.bytes(), self.acting.get());
+        job::encode(&(
+            Header {
+                context,
+                settings,
+                acting,
+                modes: self.modes,
+                command: self.txn.command(),
+                is_assumed,
+                order: self.order_for_job(),
+                open_statement: self.open_statement.get(),
+                is_nowait: self.txn.lock_timeout() == Some(Duration::ZERO),
+            },
+            job,
+        ))
+    }
+}
+
+fn check_scatter(bytes: usize, partitions: usize) -> Result<()> {
+    if bytes * partitions > MOST_SCATTERED_BYTES {
+        bail!(PROGRAM_LIMIT_EXCEEDED, "statement is too big to send to every partition");
+    }
+    Ok(())
+}
+
+pub fn stop(halt: Halt) -> Stop {
+    match halt {
+        Halt::Abort(abort) => Stop::Abort(abort),
+        Halt::Error(bytes) => {
+            let error = crate::Reply::decode(&bytes).error;
+            Stop::Error(error.unwrap_or_else(|| SqlError::internal("a failure without an error")))
+        }
+    }
+}

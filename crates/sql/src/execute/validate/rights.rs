@@ -1,0 +1,272 @@
+//! Whose rights a job has, and the checks against them.
+//!
+//! A statement is checked before it sends or locks anything. Each piece of it carries the
+//! statement's needs, and is checked again where it runs.
+
+use std::cell::Cell;
+use std::iter::successors;
+use std::rc::Rc;
+
+use shardline_value::Result;
+
+use crate::access::{Need, Privilege, SUPERUSER_ID};
+use crate::catalog::{CALLER, Database, Definer, Oid, Routine, Trigger};
+use crate::execute::{Flow, Run};
+use crate::plan::{Expr, Footprint};
+use crate::{bail, error};
+
+/// Gives the job another role's rights for as long as it lives.
+pub struct Acting<'a> {
+    acting: &'a Cell<Option<Oid>>,
+    before: Option<Oid>,
+}
+
+impl Drop for Acting<'_> {
+    fn drop(&mut self) {
+        self.acting.set(self.before);
+    }
+}
+
+impl Run {
+    pub fn act_as(&self, role: Oid) -> Acting<'_> {
+        Acting { acting: &self.acting, before: self.acting.replace(Some(role)) }
+    }
+
+    /// For running an owner's code on behalf of another role, as `REFRESH` does. That code must
+    /// leave nothing in the session which would later run with the other's rights, or mislead it.
+    pub fn restrict_to(&self, owner: Oid) -> impl Sized + use<'_> {
+        let (was_restricted, settings) =
+            (self.is_restricted.replace(true), self.assigned.borrow().clone());
+        let cursors = self.cursors.borrow().savepoint();
+        scopeguard::guard(self.act_as(owner), move |_| {
+            self.is_restricted.set(was_restricted);
+            self.cursors.borrow_mut().roll_back_to(cursors);
+            self.replace_settings(settings);
+        })
+    }
+
+    /// For a call in a sweep of expired rows. No client has chosen to trust the routine, so it gets
+    /// no right that its owner lacks. Nor does it gain any, unless it is `SECURITY DEFINER`.
+    pub fn confine(&self, routine: &Routine) -> Result<Option<impl Sized + use<'_>>> {
+        if !self.assigned.borrow().current.is_sweep {
+            return Ok(None);
+        }
+        let database = self.database();
+        let (access, role) = (&database.schema.access, self.current_role());
+        let owner = access.owner_of(routine.id);
+        if access.has_rights_of(owner, role) {
+            return Ok(None);
+        } else if !routine.is_definer && !access.has_rights_of(role, owner) {
+            let name = &routine.name;
+            return Err(error!(INSUFFICIENT_PRIVILEGE, "expiry cannot call function {name}")
+                .with_detail("Its owner and its caller each have rights that the other lacks.")
+                .with_hint("Change its owner, or make it SECURITY DEFINER."));
+        }
+        Ok(Some(self.restrict_to(owner)))
+    }
+
+    fn author_of(&self, trigger: &Trigger) -> Option<Oid> {
+        let schema = &self.database().schema;
+        let mut lineage = successors(Some(trigger.id), |id| schema.inherited.get(id).copied());
+        lineage.find_map(|id| schema.authors.get(&id).copied())
+    }
+
+    /// Whether the role that made a trigger has another's rights, as far as is known.
+    fn has_author_rights_of(&self, trigger: &Trigger, role: Oid) -> bool {
+        let access = &self.database().schema.access;
+        self.author_of(trigger).is_none_or(|author| access.has_rights_of(author, role))
+    }
+
+    /// Its arguments can steer a function that runs with more rights than their author has.
+    pub fn check_trusts_arguments(&self, trigger: &Trigger) -> Result<()> {
+        if !self.assigned.borrow().current.is_sweep || trigger.arguments.is_empty() {
+            return Ok(());
+        }
+        let schema = &self.database().schema;
+        let roles = [self.current_role(), schema.access.owner_of(trigger.routine)];
+        if !schema.routines.get(&trigger.routine).is_some_and(|it| it.is_definer)
+            && !roles.into_iter().any(|role| self.has_author_rights_of(trigger, role))
+        {
+            let name = &trigger.name;
+            return Err(error!(INSUFFICIENT_PRIVILEGE, "expiry cannot fire trigger \"{name}\"")
+                .with_detail("Its arguments were chosen by a role with fewer rights.")
+                .with_hint("Make it again as the table's owner."));
+        }
+        Ok(())
+    }
+
+    /// Whoever makes a trigger chooses what its `WHEN` calls. The previous release does not say who
+    /// that was, so its conditions may only read.
+    pub fn check_trusts_condition(&self, trigger: &Trigger, condition: &Expr) -> Result<()> {
+        if !self.assigned.borrow().current.is_sweep {
+            return Ok(());
+        }
+        let database = self.database();
+        let (access, role) = (&database.schema.access, self.current_role());
+        let is_trusted =
+            |name| access.roles.get(name).is_some_and(|it| access.has_rights_of(it.id, role));
+        let mut grants = access
+            .grants
+            .iter()
+            .filter(|it| (it.object, it.privilege) == (trigger.relation, Privilege::Trigger));
+        if !grants.all(|it| is_trusted(&it.role)) || !self.has_author_rights_of(trigger, role) {
+            let message = "expiry cannot call functions in a trigger's WHEN condition";
+            return Err(error!(INSUFFICIENT_PRIVILEGE, "{message}").with_detail(
+                "Another role has made it, or has the TRIGGER privilege on the table.",
+            ));
+        } else if self.author_of(trigger).is_none() {
+            let mut footprint = Footprint::default();
+            footprint.add_expr(&database, condition);
+            if footprint.writes {
+                let name = &trigger.name;
+                return Err(error!(
+                    INSUFFICIENT_PRIVILEGE,
+                    "expiry cannot fire trigger \"{name}\""
+                )
+                .with_detail("Its WHEN condition may write, and it is not known who made it.")
+                .with_hint("Make it again as the table's owner, once the upgrade is finalized."));
+            }
+        }
+        Ok(())
+    }
+
+    /// A foreign key's action fires a table's triggers as its owner, so they must not find what the
+    /// caller has made. Gives a `SET` clause if the search path could lead there.
+    pub(crate) fn path_for_cascade(&self, owner: Oid, home: Oid) -> Vec<(String, String)> {
+        let path =
+            self.settings().search_path.is_some().then(|| self.database().lend_path(owner, home));
+        let guarded = path.filter(|path| path.contains(CALLER));
+        Vec::from_iter(guarded.map(|path| ("search_path".into(), path.to_string())))
+    }
+
+    /// `action` completes "cannot".
+    pub fn check_unrestricted(&self, action: &str) -> Result<()> {
+        if self.is_restricted.get() {
+            bail!(INSUFFICIENT_PRIVILEGE, "cannot {action} within security-restricted operation");
+        }
+        Ok(())
+    }
+
+    /// Gives up borrowed rights for as long as it lives.
+    pub(crate) fn act_as_session(&self) -> Acting<'_> {
+        Acting { acting: &self.acting, before: self.acting.take() }
+    }
+
+    /// A snapshot keeps its schema, but not the rights that have been revoked since. Nothing restarts
+    /// it, so it looks for itself at each step, and before it uses what is not in the snapshot.
+    pub async fn follow_rights(&self) -> Flow<()> {
+        if !self.may_have_old_rights() {
+            return Ok(());
+        }
+        let latest = match self.engine.sessions().filter(|_| self.is_coordinator) {
+            Some(sessions) => Box::pin(sessions.current_catalog()).await?,
+            None => self.txn.latest_catalog(),
+        };
+        if latest.version > self.txn.catalog().version {
+            self.latest.replace(Some(self.engine.database(&latest, self.settings().database)?));
+            self.reload_schema()?;
+        }
+        Ok(())
+    }
+
+    /// Work that was sent on is not told whether it reads a snapshot.
+    #[inline]
+    pub(crate) fn may_have_old_rights(&self) -> bool {
+        self.session_role() != SUPERUSER_ID
+            && (self.txn.reads_snapshot() || !self.is_coordinator && self.modes.read_only)
+    }
+
+    /// A superuser has lost nothing, and keeps the roles and grants that a backup must save.
+    pub(crate) fn with_latest_rights(&self, database: Rc<Database>) -> Rc<Database> {
+        let role = self.session_role();
+        let is_superuser = |it: &Database| it.schema.access.is_superuser(role);
+        match &*self.latest.borrow() {
+            Some(latest) if !(is_superuser(latest) && is_superuser(&database)) => {
+                database.with_rights_of(latest)
+            }
+            _ => database,
+        }
+    }
+
+    /// Acts as the built-in superuser.
+    pub fn elevate(&self) -> Acting<'_> {
+        self.act_as(SUPERUSER_ID)
+    }
+
+    #[inline]
+    pub fn current_role(&self) -> Oid {
+        self.acting.get().unwrap_or_else(|| self.session_role())
+    }
+
+    /// The role whose rights the client's own statements have.
+    #[inline]
+    pub fn session_role(&self) -> Oid {
+        self.assigned.borrow().current.role().id
+    }
+
+    /// Fails if the role has been dropped.
+    pub fn role_name(&self, role: Oid) -> Result<String> {
+        match self.database.borrow().schema.access.role(role) {
+            Some((name, _)) => Ok(name.into()),
+            None => bail!(UNDEFINED_OBJECT, "invalid role OID: {}", role.0),
+        }
+    }
+
+    #[inline]
+    pub fn require(&self, needs: &[Need]) -> Result<()> {
+        self.require_of(self.current_role(), needs)
+    }
+
+    #[inline]
+    pub fn require_of(&self, role: Oid, needs: &[Need]) -> Result<()> {
+        self.rely_on(needs.iter().map(|&(object, _)| Definer::Object(object)));
+        if role == SUPERUSER_ID || needs.is_empty() {
+            return Ok(());
+        }
+        let rights = needs.iter().map(|&(object, _)| Definer::Right { object, role });
+        self.rely_on(rights.chain([Definer::Object(role)]));
+        let database = self.database.borrow();
+        let required = database.rights(role).require(&database.schema, needs);
+        required.inspect_err(|error| self.note_refused_right(role, needs, error))
+    }
+
+    pub fn may(&self, object: Oid, privilege: Privilege) -> bool {
+        let role = self.current_role();
+        role == SUPERUSER_ID || self.database.borrow().rights(role).has((object, privilege))
+    }
+
+    /// `action` completes "permission denied to".
+    pub fn require_superuser(&self, action: &str) -> Result<()> {
+        if !self.database.borrow().schema.access.is_superuser(self.current_role()) {
+            bail!(INSUFFICIENT_PRIVILEGE, "permission denied to {action}");
+        }
+        Ok(())
+    }
+
+    /// Whether it is `shardline restore`, which must make again what only a history of changes could.
+    pub fn is_restoring(&self) -> bool {
+        // Any role may set it, and then call a superuser's `SECURITY DEFINER` function.
+        self.settings().is_restoring
+            && self.database.borrow().schema.access.is_superuser(self.session_role())
+            && self.require_superuser("").is_ok()
+    }
+
+    /// Any of the privileges will do. Whoever may insert into a table has `USAGE` on the sequences
+    /// of its columns.
+    pub fn require_on_sequence(&self, sequence: Oid, privileges: &[Privilege]) -> Result<()> {
+        let role = self.current_role();
+        self.rely_on([Definer::Object(sequence), Definer::Right { object: sequence, role }]);
+        let may_insert = || {
+            let owner = self.database.borrow().schema.sequences.get(&sequence)?.owner;
+            self.rely_on(owner.map(|(object, _)| Definer::Right { object, role }));
+            self.rely_on(owner.map(|(table, _)| Definer::public_right(table)));
+            owner.filter(|&(table, _)| self.may(table, Privilege::Insert))
+        };
+        if privileges.iter().any(|&privilege| self.may(sequence, privilege))
+            || privileges.contains(&Privilege::Usage) && may_insert().is_some()
+        {
+            return Ok(());
+        }
+        self.require(&[(sequence, privileges[0])])
+    }
+}

@@ -1,0 +1,190 @@
+//! Changing the schema from a job. See `catalog::locks` for what keeps two changes apart.
+
+use shardline_store::{Batch, Space};
+use shardline_transaction::SchemaPriority;
+use shardline_value::{SqlError, SqlState};
+
+use super::names::mentioned_in;
+use crate::bail;
+use crate::catalog::{Definer, IdRange, Locks, Oid, RowChange, Schema, names_in};
+use crate::execute::{Flow, Run};
+use crate::feed::Event;
+
+/// Whether a column's type or constraint can give it before the statement has locked any row.
+fn may_precede_locks(error: &SqlError) -> bool {
+    error.code.as_str().starts_with("22")
+        || [SqlState::NOT_NULL_VIOLATION, SqlState::CHECK_VIOLATION].contains(&error.code)
+}
+
+impl Run {
+    /// For a statement that may make objects.
+    pub async fn lock_id_range(&self, priority: SchemaPriority) -> Flow<IdRange> {
+        let ranges = self.database().schema.id_ranges();
+        if self.modes.read_only {
+            // Whatever it makes will be refused.
+            return Ok(IdRange::default());
+        } else if ranges.is_empty() {
+            bail!(PROGRAM_LIMIT_EXCEEDED, "the cluster has run out of object identifiers");
+        }
+        let choices = Locks::of_id_ranges(&ranges).with_priority(priority);
+        let (chosen, latest) = self.txn.lock_any_of(choices).await?;
+        let latest = self.engine.merged_database(&latest, self.settings().database)?;
+        Ok(latest.schema.id_range(ranges[chosen]))
+    }
+
+    /// Has the statement run again if what it has seen of these parts is out of date.
+    pub async fn lock_schema(&self, locks: Locks, priority: SchemaPriority) -> Flow<()> {
+        if locks.is_empty() || self.modes.read_only {
+            return Ok(());
+        }
+        let planned = self.database();
+        let latest = self.txn.lock_schema(locks.with_priority(priority)).await?;
+        let latest = self.engine.merged_database(&latest, planned.schema.database)?;
+        if latest.stamp != planned.stamp {
+            let (old, new) = (&planned.schema, &latest.schema);
+            let contended =
+                locks.conflicting_with(&Locks::of_change(old, new, &old.changes_to(new), &[])?);
+            if !contended.is_empty() {
+                return Err(self.txn.plan_again(contended.with_priority(priority)).into());
+            }
+        }
+        Ok(())
+    }
+
+    /// Replaces the schema for the rest of the transaction, and for everyone once that commits.
+    pub async fn change_schema(
+        &self,
+        schema: &Schema,
+        subjects: &[Oid],
+        dropped: &[Space],
+        priority: SchemaPriority,
+    ) -> Flow<()> {
+        let old = &self.database().schema;
+        self.save_schema(schema, subjects, dropped, priority).await?;
+        self.txn.redefine(old.redefined_by(schema))?;
+        let altered = old.tables_altered_by(schema);
+        if !altered.is_empty()
+            && altered.iter().all(|&id| self.is_private(old, id) || self.is_private(schema, id))
+        {
+            return Ok(());
+        }
+        self.txn.alter_spaces(old.spaces_altered_by(schema))?;
+        Ok(self.txn.retire_spaces(old.spaces_retired_by(schema))?)
+    }
+
+    /// Whether only this session can use a table. Partitions need not hear of changes to it.
+    pub fn is_private(&self, schema: &Schema, table: Oid) -> bool {
+        let namespace = schema.tables.get(&table).map(|table| table.namespace);
+        namespace.and_then(|it| schema.temporaries.get(&it)) == Some(&self.pid)
+    }
+
+    /// Has the statement run again if one of these is redefined before it ends.
+    #[inline]
+    pub fn rely_on<'a>(&self, definers: impl IntoIterator<Item = Definer<'a>>) {
+        self.rely_on_numbers(definers.into_iter().map(Definer::number));
+    }
+
+    #[inline]
+    pub(super) fn rely_on_numbers(&self, numbers: impl IntoIterator<Item = u32>) {
+        let mut known = self.relied_on.borrow_mut();
+        let count = known.len();
+        for number in numbers {
+            if !known.contains(&number) {
+                known.push(number);
+                if number == Definer::Anything.number() && self.is_away_from_block() {
+                    known.push(Definer::Unnoted.number());
+                }
+            }
+        }
+        if known.len() > count {
+            self.txn.rely_on(&known[count..]);
+        }
+    }
+
+    fn is_away_from_block(&self) -> bool {
+        self.open_statement.get().is_some() && self.here.is_some()
+    }
+
+    /// What every statement of the session relies on, as its settings are now.
+    pub(crate) fn rely_on_scope(&self) {
+        let settings = self.settings();
+        let (user, role) = (settings.user().id, self.current_role());
+        let membership = (user != role).then_some(Definer::Right { object: role, role: user });
+        self.rely_on([user, role].map(Definer::Object).into_iter().chain(membership));
+        match &settings.search_path {
+            Some(path) => self.rely_on(names_in(path).iter().map(|name| Definer::OnPath(name))),
+            None => self.rely_on([Definer::OnPath("public")]),
+        }
+    }
+
+    /// That something is missing, or forbidden, is a fact about the schema like any other.
+    pub fn rely_on_error(&self, error: &SqlError, statement: Option<&str>) {
+        let is_same = |it: &SqlError| it.code == error.code && it.message == error.message;
+        if self.accounted_error.borrow().as_ref().is_some_and(is_same) {
+            return;
+        }
+        // A setting is the session's, and audit triggers often catch the error for one that is unset.
+        if error.message.starts_with("unrecognized configuration parameter") {
+            return;
+        }
+        if error.code.as_str().starts_with("42") || error.code == SqlState::INVALID_SCHEMA_NAME {
+            self.rely_on([Definer::Anything]);
+            self.note_error(error, statement);
+        } else if self.open_statement.get().is_some() && may_precede_locks(error) {
+            // A change of the schema has no plan to say which types and tables it has gone by.
+            let named = statement.map(|text| mentioned_in(&self.database().schema, text));
+            self.rely_on(named.into_iter().flatten().map(Definer::Object));
+            self.rely_on([Definer::Refusal]);
+        }
+    }
+
+    /// For an error that is about to be raised, and shows nothing of the schema that has not been noted.
+    pub fn account_for(&self, error: &SqlError) {
+        self.accounted_error.replace(Some(error.clone()));
+    }
+
+    /// The same error could next come of the schema.
+    pub fn rely_on_caught_error(&self, error: &SqlError) {
+        self.rely_on_error(error, None);
+        self.accounted_error.take();
+    }
+
+    /// A statement that could not be planned has not said what it uses, whatever its error.
+    pub fn rely_on_failed_plan(&self, error: &SqlError) {
+        self.rely_on([Definer::Anything]);
+        self.note_error(error, None);
+    }
+
+    /// The same, for a change under which the plans that are in use stay right.
+    pub async fn save_schema(
+        &self,
+        schema: &Schema,
+        subjects: &[Oid],
+        dropped: &[Space],
+        priority: SchemaPriority,
+    ) -> Flow<()> {
+        self.check_writable("a change of schema")?;
+        self.check_no_events(schema)?;
+        self.check_commit_can_time_out()?;
+        let old = &self.database().schema;
+        let rows = old.changes_to(schema);
+        self.lock_schema(Locks::of_change(old, schema, &rows, subjects)?, priority).await?;
+        let mut changes = Batch::new();
+        Schema::save(&rows, &mut changes);
+        // The space may have been a reference table's.
+        dropped.iter().for_each(|&space| changes.clear_space(space));
+        self.txn.change_schema(changes, dropped)?;
+        self.reload_schema()?;
+        if !schema.feed.history.is_empty() {
+            // Any role can make many changes, or big ones, that no reader needs.
+            let is_needed = |row: &RowChange| {
+                !row.is_comment() && (!self.has_new_events() || row.bears_on_feed([old, schema]))
+            };
+            let rows = Vec::from_iter(rows.into_iter().filter(is_needed));
+            if !rows.is_empty() {
+                self.publish(&Event::Schema(rows)).await?;
+            }
+        }
+        Ok(())
+    }
+}

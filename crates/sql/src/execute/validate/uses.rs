@@ -1,0 +1,271 @@
+//! The definitions, names and rights that an open transaction has used.
+//!
+//! Each of its steps goes by the latest schema. A table cannot change meanwhile, since the transaction
+//! has locks in it, but these have nothing to lock. So they are validated at each later step instead,
+//! and as it commits.
+
+use std::collections::BTreeSet;
+use std::rc::Rc;
+
+use shardline_transaction::Catalog;
+use shardline_transaction::replication::ClusterVersion;
+use shardline_value::Result;
+
+use super::catalog_reads::CatalogReads;
+use super::names::UsedNames;
+use crate::access::{Need, Privilege, Rights, SUPERUSER_ID};
+use crate::catalog::{Definer, Oid, Routine, Schema};
+use crate::execute::{Database, Flow, Run};
+use crate::{bail, job};
+
+#[derive(Clone)]
+pub(crate) struct Uses {
+    /// Views, routines and types.
+    ids: Rc<BTreeSet<Oid>>,
+    /// The relations of the steps that have had a value refused, perhaps with no lock in them.
+    refusers: Rc<BTreeSet<Oid>>,
+    names: UsedNames,
+    pub catalogs: CatalogReads,
+    /// Each role whose rights it has gone by, with the objects on which it has needed one.
+    rights: Rc<BTreeSet<(Oid, Oid)>>,
+    /// Its statements go on with the rights that are left, but it cannot commit.
+    has_lost_right: bool,
+    /// As the latest step has left it, with the transaction's own changes.
+    pub database: Rc<Database>,
+    /// What that has been made of, without those changes, which a savepoint may undo.
+    committed: Rc<Catalog>,
+}
+
+impl Uses {
+    fn definers(&mut self) -> Vec<u32> {
+        let rights = self.rights.iter().flat_map(|&(role, object)| {
+            [Definer::Object(role), Definer::Right { object, role }, Definer::public_right(object)]
+        });
+        let all = self.ids.union(&self.refusers).map(|&id| Definer::Object(id)).chain(rights);
+        let names = self.names.definers(&self.database.schema);
+        all.map(Definer::number).chain(names.iter().copied()).collect()
+    }
+
+    fn add_right(&mut self, role: Oid, object: Oid) {
+        if role != SUPERUSER_ID && !self.rights.contains(&(role, object)) {
+            Rc::make_mut(&mut self.rights).insert((role, object));
+        }
+    }
+
+    /// With what a view is made of, and the search path that a routine goes by, wherever it runs.
+    fn add_object(&mut self, run: &Run, schema: &Schema, id: Oid) {
+        if !self.names.add_object(schema, id)
+            || schema.tables.contains_key(&id)
+            || schema.sequences.contains_key(&id)
+        {
+            return;
+        }
+        Rc::make_mut(&mut self.ids).insert(id);
+        let owner = schema.owner_of(id);
+        for beneath in schema.views.get(&id).iter().flat_map(|it| &it.query.dependencies) {
+            self.add_object(run, schema, beneath.oid());
+            if !run.modes.read_only {
+                self.add_right(owner, beneath.oid());
+            }
+        }
+        let Some(routine) = schema.routines.get(&id) else { return };
+        let own = routine.settings.iter().find(|it| it.0 == "search_path").map(|it| it.1.clone());
+        let lent = || run.database().lend_path(owner, routine.namespace).to_string();
+        if let Some(path) = own.or_else(|| routine.is_definer.then(lent)) {
+            let role = if routine.is_definer { owner } else { run.session_role() };
+            self.names.add_path(role, Some(path.into()));
+        }
+    }
+}
+
+/// A view's triggers are part of it, and a new overload may take a routine's calls.
+fn is_redefined(was: &Schema, is: &Schema, id: Oid) -> bool {
+    let definition = |it: &Schema| {
+        let triggers = Vec::from_iter(it.triggers_on(id));
+        job::encode(&(it.views.get(&id), triggers, it.routines.get(&id), it.types.get(&id)))
+    };
+    let is_overloaded = was.routines.get(&id).is_some_and(|own| {
+        let is_namesake = |it: &Routine| (it.namespace, &it.name) == (own.namespace, &own.name);
+        let mut namesakes = is.routines.values().filter(|it| is_namesake(it));
+        namesakes.any(|it| !was.routines.get(&it.id).is_some_and(is_namesake))
+    });
+    is_overloaded || definition(was) != definition(is)
+}
+
+impl Run {
+    /// Whether it runs a statement of an open transaction, on the gateway.
+    #[inline]
+    pub(super) fn is_step(&self) -> bool {
+        self.open_statement.get().is_some() && self.here.is_none()
+    }
+
+    /// Notes the objects that a statement names.
+    #[inline]
+    pub fn note_uses(&self, needs: &[Need]) {
+        if self.is_step() {
+            let database = self.database.borrow().clone();
+            self.with_uses(|uses| {
+                uses.names.add_path(self.current_role(), self.settings().search_path.clone());
+                needs.iter().for_each(|&(id, _)| uses.add_object(self, &database.schema, id));
+            });
+        }
+    }
+
+    /// At the end of a step: notes what its functions have used too, wherever they ran.
+    pub(crate) fn note_relied_on(&self, commits: bool) {
+        let numbers = BTreeSet::from_iter(self.txn.relied_on());
+        let database = self.database.borrow().clone();
+        let roles = database.schema.access.roles.values().map(|role| role.id);
+        let roles =
+            Vec::from_iter(roles.filter(|it| !self.modes.read_only && numbers.contains(&it.0)));
+        let mut definers = self.with_uses(|uses| {
+            if numbers.contains(&Definer::Unnoted.number()) && !self.txn.reads_snapshot() {
+                uses.catalogs.add_everything();
+            }
+            if numbers.contains(&Definer::Refusal.number()) && !self.txn.reads_snapshot() {
+                let Schema { tables, views, sequences, .. } = &database.schema;
+                let ids = numbers.iter().map(|&number| Oid(number));
+                let relations = ids.filter(|id| {
+                    tables.contains_key(id) || views.contains_key(id) || sequences.contains_key(id)
+                });
+                Rc::make_mut(&mut uses.refusers).extend(relations);
+            }
+            for object in numbers.iter().map(|&number| Oid(number)) {
+                uses.add_object(self, &database.schema, object);
+                let has_needed =
+                    |&&role: &&Oid| numbers.contains(&Definer::Right { object, role }.number());
+                roles.iter().filter(has_needed).for_each(|&role| uses.add_right(role, object));
+            }
+            if uses.database.stamp != database.stamp {
+                uses.names.forget_definers();
+            }
+            (uses.database, uses.committed) = (database, self.txn.committed_catalog());
+            uses.definers()
+        });
+        // With no commit to validate its catalog reads, they must still hold after this step's last lock.
+        if self.with_uses(|uses| !uses.catalogs.is_empty())
+            && !self.must_validate_commit()
+            && !self.txn.reads_snapshot()
+        {
+            self.rely_on([Definer::Anything]);
+        }
+        // No partition can repeat a catalog read. One that changes the catalog does so in its turn.
+        let guards_reads = commits
+            && self.with_uses(|uses| !uses.catalogs.is_empty())
+            && self.txn.catalog_changes().0 == 0;
+        definers.extend(guards_reads.then_some(Definer::Anything.number()));
+        self.txn.rely_until_commit(definers.into_iter());
+        if guards_reads {
+            self.txn.want_catalog_held();
+        }
+    }
+
+    /// For a step that leaves its catalog reads to a commit, which may never come. Whether a change
+    /// during it has outdated them, so that it must not show what it has read since.
+    pub(crate) async fn has_outlasted_catalog_reads(&self, shows: bool) -> Flow<bool> {
+        let reads = self.with_uses(|uses| uses.catalogs.clone());
+        let latest = match self.txn.settled_catalog() {
+            Some(settled) if !shows => settled,
+            _ => self.txn.catalog_after_step().await?,
+        };
+        if latest.version <= self.txn.committed_catalog().version {
+            return Ok(false);
+        }
+        let was = self.database.borrow().clone();
+        let latest = self.txn.with_own_changes(latest)?;
+        let is = self.engine.merged_database(&latest, was.schema.database)?;
+        Ok(is.stamp != was.stamp && self.is_outdated(&reads, &was, &is).await?)
+    }
+
+    /// Until the upgrade is finalized, a step is run again for any change.
+    pub(crate) fn leaves_catalog_reads_to_commit(&self) -> bool {
+        self.with_uses(|uses| !uses.catalogs.is_empty())
+            && self.must_validate_commit()
+            && !self.txn.reads_snapshot()
+            && self.txn.cluster_version() >= ClusterVersion::RELEASE_0_3
+    }
+
+    pub(super) fn with_uses<T>(&self, act: impl FnOnce(&mut Uses) -> T) -> T {
+        let new = || Uses {
+            ids: Rc::default(),
+            refusers: Rc::default(),
+            names: UsedNames::default(),
+            catalogs: CatalogReads::default(),
+            rights: Rc::default(),
+            has_lost_right: false,
+            database: self.database.borrow().clone(),
+            committed: self.txn.committed_catalog(),
+        };
+        self.with_deferred(|deferred| act(deferred.uses.get_or_insert_with(new)))
+    }
+
+    /// Fails if another transaction has revoked a right that an earlier step has used.
+    pub(crate) fn check_no_right_lost(&self) -> Result<()> {
+        let deferred = self.deferred.borrow();
+        if deferred.as_ref().and_then(|it| it.uses.as_ref()).is_some_and(|it| it.has_lost_right) {
+            bail!(
+                SERIALIZATION_FAILURE,
+                "could not serialize access due to a concurrent revocation"
+            );
+        }
+        Ok(())
+    }
+
+    /// All that an empty script does. A commit runs one once no change of the catalog can come first.
+    pub(crate) async fn validate_in_turn(&self) -> Flow<()> {
+        self.resume_deferred();
+        self.validate_uses().await?;
+        Ok(self.check_no_right_lost()?)
+    }
+
+    /// Whether a last step must come before the commit. No partition can validate a catalog read.
+    pub(crate) fn must_validate_commit(&self) -> bool {
+        let may_have_written = self.backend.as_ref().is_none_or(|it| it.may_have_written());
+        self.with_uses(|uses| uses.has_lost_right || may_have_written && !uses.catalogs.is_empty())
+    }
+
+    /// Fails if another transaction has changed one of them since the last step.
+    pub(crate) async fn validate_uses(&self) -> Flow<()> {
+        // One that is replaced during this step has it run again, and so comes here too.
+        self.rely_on_numbers(self.with_uses(Uses::definers));
+        let now = self.database.borrow().clone();
+        let Some(mut used) =
+            self.with_uses(|it| (it.database.stamp != now.stamp).then(|| it.clone()))
+        else {
+            return Ok(());
+        };
+        let earlier = self.txn.with_own_changes(used.committed.clone())?;
+        used.database = self.engine.merged_database(&earlier, now.schema.database)?;
+        if used.database.stamp == now.stamp {
+            return Ok(());
+        }
+        let has_lost_right = used.rights.iter().any(|&(role, object)| {
+            match (&*used.database.rights(role), &*now.rights(role)) {
+                (Rights::Granted(had), has) => {
+                    let all = (object, Privilege::Select)..=(object, Privilege::Nothing);
+                    had.range(all).any(|&need| !has.has(need))
+                }
+                (Rights::Superuser, has) => !matches!(has, Rights::Superuser),
+            }
+        });
+        self.with_uses(|uses| uses.has_lost_right |= has_lost_right);
+        let (was, is) = (&used.database.schema, &now.schema);
+        let redefined = (!used.refusers.is_empty()).then(|| was.redefined_by(is));
+        let refuser = redefined.and_then(|all| used.refusers.iter().find(|id| all.contains(&id.0)));
+        let object = used.ids.iter().find(|&&id| is_redefined(was, is, id));
+        let changed = if let Some(&id) = object.or(refuser) {
+            let (kind, name) = was.kind_and_name(id);
+            format!("{kind} \"{name}\"")
+        } else if let Some(name) = used.names.changed(&used.database, &now) {
+            format!("what \"{name}\" means")
+        } else if Box::pin(self.is_outdated(&used.catalogs, &used.database, &now)).await? {
+            "the system catalogs".into()
+        } else {
+            return Ok(());
+        };
+        bail!(
+            SERIALIZATION_FAILURE,
+            "could not serialize access due to a concurrent change of {changed}"
+        )
+    }
+}

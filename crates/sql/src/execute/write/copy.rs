@@ -1,0 +1,68 @@
+//! `COPY FROM`. Its rows may come in several steps, but it is one statement: the events of the early
+//! pieces wait for the last. So a statement trigger fires once, and a row may refer to a later one.
+
+use shardline_value::{Result, SqlError, Value};
+
+use crate::bind::Planned;
+use crate::execute::event::deferred::Deferred;
+use crate::execute::event::{Cause, Event};
+use crate::execute::{Flow, Run};
+use crate::job::CopyPiece;
+use crate::plan::Operator;
+use crate::{Tag, refuse};
+
+impl Run {
+    pub(crate) async fn copy_in(
+        &self,
+        planned: &Planned,
+        rows: Vec<Value>,
+        piece: CopyPiece,
+    ) -> Flow<Tag> {
+        self.require(&planned.needs)?;
+        let plan = planned.plan.as_ref().ok_or_else(|| SqlError::internal("not a COPY"))?;
+        let frame = self.frame(planned.arguments(rows, &self.context())?);
+        let work = async || {
+            // These keep the `BEFORE` triggers from firing again.
+            let fired = self.with_deferred(|it| {
+                it.unfinished.leading(|event| matches!(event.cause, Cause::Fired { .. }))
+            });
+            let start = self.events.borrow().len();
+            let own = start + fired.len();
+            self.events.borrow_mut().extend(fired);
+            let count = match plan.operator {
+                Operator::Command => {
+                    let _snapshot = self.take_snapshot()?;
+                    self.perform(&frame, &plan.inputs[0], true).await?
+                }
+                _ => self.perform(&frame, plan, true).await?,
+            };
+            self.check_no_stable_readers(&self.events.borrow()[own..])?;
+            let mut events = self.events.borrow_mut();
+            self.with_deferred(|Deferred { unfinished, .. }| {
+                events.drain(own..).for_each(|event| unfinished.push(event));
+                events.truncate(start);
+                if piece == CopyPiece::Last {
+                    events.extend(unfinished.take());
+                }
+            });
+            Ok(planned.tag.with_count(count))
+        };
+        self.with_events(work).await
+    }
+
+    /// A stable trigger must not see the statement's rows, but no snapshot lasts for several steps.
+    fn check_no_stable_readers(&self, events: &[Event]) -> Result<()> {
+        let database = self.database();
+        for event in events {
+            if let Cause::Trigger { trigger, .. } = event.cause
+                && let function = database.function(trigger)?
+                && function.routine.is_stable
+                && function.footprint.tables.contains(&event.table)
+                && !self.is_deferred(trigger, database.schema.deferral_of(trigger))
+            {
+                refuse!("COPY into a table that a stable AFTER trigger of its own reads");
+            }
+        }
+        Ok(())
+    }
+}

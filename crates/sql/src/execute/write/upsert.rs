@@ -1,0 +1,196 @@
+//! `INSERT … ON CONFLICT`: looks up all the new keys at once, then inserts, skips or updates each row.
+
+use std::collections::BTreeSet;
+
+use shardline_transaction::Mode;
+use shardline_value::{Result, SqlError, Value};
+
+use super::escrow::Tried;
+use super::{Batch, affected_twice};
+use crate::catalog::{Index, Relation};
+use crate::error;
+use crate::execute::remote::access::{ROWS_AN_ACCESS, Spot, Verb};
+use crate::execute::{Bulk, Change, Flow, Frame, Row, Run, breathe};
+use crate::plan::{Action, Write};
+
+impl Run {
+    /// Takes the rows that are proposed, and gives the changes that were made.
+    pub(super) async fn upsert(
+        &self,
+        frame: &Frame<'_>,
+        write: &Write,
+        arbiters: &[usize],
+        mut proposed: Batch,
+    ) -> Flow<Batch> {
+        let relation = self.relation(frame, write.table)?;
+        let rows = Bulk(Vec::from_iter(proposed.take().into_iter().filter_map(|[_, new]| new)));
+        if !relation.outdated.is_empty() {
+            let changes = Vec::from_iter(rows.iter().map(Change::insert));
+            Box::pin(self.check_stale_rows(frame, &relation, &changes, true)).await?;
+        }
+        if let (Some(escrow), [new], false) = (&write.escrow, &rows[..], write.tells_updates) {
+            self.check_row(frame, &relation, new)?;
+            let (key, mut both) = (relation.key(new), [&new[..], new].concat());
+            let tried = self
+                .add_in_escrow(
+                    frame,
+                    &relation,
+                    (escrow, &write.conditions),
+                    &key,
+                    |_| true,
+                    &mut both,
+                )
+                .await?;
+            if let Tried::Done = tried {
+                both.truncate(relation.width());
+                return Ok(Bulk(vec![[None, Some(both)]]));
+            }
+        }
+        let arbiters: Vec<&Index> =
+            arbiters.iter().map(|&index| &relation.table.indexes[index]).collect();
+        // An update that moves a row out of the way, or into it, changes what the next row meets.
+        let mut unique = relation.table.indexes.iter().filter(|index| index.is_unique());
+        let moves_rows = unique.any(|index| write.assigns_any(&index.columns));
+        let (mut taken, mut written) = (BTreeSet::new(), Batch::default());
+        for rows in rows.chunks(if moves_rows { 1 } else { usize::MAX }) {
+            written.append(
+                &mut *self
+                    .upsert_batch(frame, write, &relation, &arbiters, rows, &mut taken)
+                    .await?,
+            );
+        }
+        Ok(written)
+    }
+
+    /// `taken` holds the spots of all that the statement has written.
+    async fn upsert_batch(
+        &self,
+        frame: &Frame<'_>,
+        write: &Write,
+        relation: &Relation,
+        arbiters: &[&Index],
+        rows: &[Row],
+        taken: &mut BTreeSet<Spot>,
+    ) -> Flow<Batch> {
+        // As in PostgreSQL, a deferrable index is an error only for a row that gets as far as it.
+        let usable = arbiters.iter().take_while(|index| !index.is_deferrable()).count();
+        let spots_of = |row: &[Value]| -> Vec<Spot> {
+            let unique =
+                arbiters[..usable].iter().filter(|index| Relation::must_be_unique(index, row));
+            unique.map(|index| Spot::of_entry(self, relation, index, row)).collect()
+        };
+        let mut spots = Vec::with_capacity(rows.len());
+        for row in rows {
+            self.check_row(frame, relation, row)?;
+            spots.push(spots_of(row));
+            breathe!(self, ROWS_AN_ACCESS);
+        }
+        let updates = matches!(write.action, Action::Upsert(_));
+        let is_outdated = arbiters.iter().any(|index| relation.is_outdated(index));
+        let mut found = self.occupants(relation, &spots, updates || is_outdated).await?;
+        // An entry that release 0.2 has left behind leads to a row that has other values by now.
+        for (occupant, spot) in found.iter_mut().zip(spots.iter().flatten()) {
+            occupant.take_if(|row| is_outdated && !spots_of(row).contains(spot));
+        }
+        if updates && write.is_shared {
+            let commands =
+                self.changed_by(relation, found.iter().flatten().map(|row| &row[..])).await?;
+            if commands.iter().any(Option::is_some) {
+                return Err(affected_twice(write).into());
+            }
+        }
+        let mut found = found.into_iter();
+
+        let mut batch = Batch::default();
+        for (row, spots) in rows.iter().zip(&spots) {
+            breathe!(self, ROWS_AN_ACCESS);
+            // The first clash decides.
+            let (mut occupant, mut is_repeat) = (None, false);
+            for (spot, row) in spots.iter().zip(found.by_ref()) {
+                if occupant.is_none() {
+                    is_repeat |= taken.contains(spot);
+                    occupant = row;
+                }
+            }
+            let mut change = match occupant {
+                _ if is_repeat && updates => return Err(affected_twice(write).into()),
+                None if !is_repeat && usable < arbiters.len() => {
+                    return Err(deferrable_arbiter().into());
+                }
+                None if !is_repeat => Bulk(vec![[None, Some(row.clone())]]),
+                Some(old) if updates => {
+                    let both = [&old[..], row].concat();
+                    if !self.holds(frame, &write.conditions, &both).await? {
+                        continue;
+                    }
+                    let mut new = self.assign(frame, write, &both).await?;
+                    new.truncate(relation.width());
+                    let mut change = Bulk(vec![[Some(old), Some(new)]]);
+                    self.before_rows(write, relation, &mut change).await?;
+                    self.complete(frame, write, relation, &mut change).await?;
+                    for new in change.iter().flat_map(|[_, new]| new) {
+                        check_stays(frame, relation, new)?;
+                    }
+                    change
+                }
+                _ => continue,
+            };
+            taken.extend(change.iter().flat_map(|[_, new]| new).flat_map(|new| spots_of(new)));
+            batch.append(&mut change);
+        }
+        self.store(frame, write, relation, &mut batch, false).await?;
+        Ok(batch)
+    }
+
+    /// The row that has each spot, if any does. It is left empty unless `needs_values`.
+    async fn occupants(
+        &self,
+        relation: &Relation,
+        spots: &[Vec<Spot>],
+        needs_values: bool,
+    ) -> Flow<Vec<Option<Row>>> {
+        let lock = |spot: Spot| spot.access(Verb::Get(Mode::Exclusive));
+        let spots = spots.iter().flatten();
+        let answers = self.exchange(spots.clone().cloned().map(lock).collect()).await?;
+        let mut occupants = Vec::with_capacity(answers.len());
+        let mut indirect = Vec::new();
+        for (spot, answer) in spots.zip(answers) {
+            occupants.push(answer.into_rows().next().map(|stored| match needs_values {
+                true if spot.space == relation.table.space => {
+                    relation.decode_whole(&spot.key, &stored)
+                }
+                true => {
+                    indirect.push((occupants.len(), stored));
+                    Row::new()
+                }
+                false => Row::new(),
+            }));
+        }
+        let fetches = indirect.iter().map(|(_, key)| lock(Spot::of_key(self, relation, key)));
+        for ((position, key), answer) in
+            indirect.iter().zip(self.exchange(fetches.collect()).await?)
+        {
+            occupants[*position] =
+                answer.into_rows().next().map(|row| relation.decode_whole(key, &row));
+        }
+        Ok(occupants)
+    }
+}
+
+/// Unlike an `UPDATE`, an upsert may not move a row to another partition of its table.
+fn check_stays(frame: &Frame, relation: &Relation, row: &[Value]) -> Result<()> {
+    let bound = relation.table.partition_of.as_ref().and(relation.checks.last());
+    if !frame.holds(bound.map_or(&[], std::slice::from_ref), row)? {
+        return Err(error!(FEATURE_NOT_SUPPORTED, "invalid ON UPDATE specification").with_detail(
+            "The result tuple would appear in a different partition than the original tuple.",
+        ));
+    }
+    Ok(())
+}
+
+fn deferrable_arbiter() -> SqlError {
+    error!(
+        OBJECT_NOT_IN_PREREQUISITE_STATE,
+        "ON CONFLICT does not support deferrable unique constraints/exclusion constraints as arbiters"
+    )
+}

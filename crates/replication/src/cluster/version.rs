@@ -23,8 +23,10 @@ impl ClusterVersion {
     pub const LIST_LOCKERS: ClusterVersion = ClusterVersion(2);
     /// Every format that release 0.3 added. Each says so in its own comment.
     pub const RELEASE_0_3: ClusterVersion = ClusterVersion(3);
+    /// Every format that release 0.4 added. Each says so in its own comment.
+    pub const RELEASE_0_4: ClusterVersion = ClusterVersion(4);
     /// That of this release. `docs/upgrades.md` says when and how to add one.
-    pub const LATEST: ClusterVersion = ClusterVersion::RELEASE_0_3;
+    pub const LATEST: ClusterVersion = ClusterVersion::RELEASE_0_4;
 }
 
 impl fmt::Display for ClusterVersion {

@@ -91,7 +91,7 @@ test-promises: build-checker
 # Frameworks, migration tools, ledgers and queues that were written for PostgreSQL, each on a cluster.
 test-applications: packages
 	crates/server/tests/applications/install
-	cargo test --locked --package shardline --test applications -- --ignored --test-threads 4 $(ARGS)
+	cargo test --locked --package shardline --test cluster -- --ignored --test-threads 4 applications::$(ARGS)
 
 # Builds the previous release from its commit, and rolls a loaded cluster to this one and back.
 test-upgrade: packages
@@ -119,7 +119,7 @@ simulate-faults: packages
 
 # A debug build, since that also checks arithmetic for overflow.
 fuzz: packages
-	SEEDS=$(SEEDS) cargo test --locked --package shardline --test fuzz -- --nocapture
+	SEEDS=$(SEEDS) cargo test --locked --package shardline --test cluster fuzz:: -- --nocapture
 
 build-checker: build
 	cargo build --release --locked --package shardline-checker

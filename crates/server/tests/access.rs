@@ -1,13 +1,12 @@
 //! Nobody gets in who should not, and those who do can touch only what they were granted.
 
-#[path = "access/escalation.rs"]
 mod escalation;
-mod harness;
 
 use std::process::Command;
 
-use harness::{Cluster, fail, shardline, succeed};
 use postgres::{Client, Error, NoTls};
+
+use crate::harness::{self, Cluster, fail, shardline, succeed};
 
 const PASSWORD: &str = "cörrect horse";
 

@@ -4,11 +4,10 @@
 //! the cases have teeth, each must also be caught on PostgreSQL at READ COMMITTED, unless even that
 //! level prevents it.
 
-mod harness;
-
-use harness::Cluster;
 use postgres::Client;
 use shardline_oracle::{Anomaly, Reference};
+
+use crate::harness::{self, Cluster};
 
 const SCHEMA: &str = "
     CREATE TABLE t (id int PRIMARY KEY, n int NOT NULL CHECK (n >= 0), tag text UNIQUE, kind int);

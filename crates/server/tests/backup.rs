@@ -1,17 +1,16 @@
 //! `shardline backup` and `shardline restore`, between real clusters.
 
-mod harness;
-#[path = "backup/restorable.rs"]
 mod restorable;
 
 use std::fs;
 use std::path::Path;
 use std::process::{Command, Stdio};
 
-use harness::{Cluster, eventually, fail, shardline, succeed};
 use postgres::SimpleQueryMessage;
 use postgres::error::SqlState;
 use rustix::process::Signal;
+
+use crate::harness::{Cluster, eventually, fail, shardline, succeed};
 
 fn backup(cluster: &Cluster, dir: &Path) -> Command {
     let mut command = shardline();

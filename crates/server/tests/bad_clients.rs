@@ -1,17 +1,15 @@
 //! Whatever a client sends, or fails to send or read, it hurts only its own connection.
 
-mod harness;
-mod wire;
-
 use std::io::{ErrorKind, Read, Write};
 use std::iter;
 use std::net::Shutdown;
 
-use harness::{Cluster, eventually};
 use rand::rngs::SmallRng;
 use rand::seq::IndexedRandom;
 use rand::{Rng, SeedableRng};
-use wire::{Wire, encode, with_length};
+
+use crate::harness::{Cluster, eventually};
+use crate::wire::{Wire, encode, with_length};
 
 const CONVERSATIONS: [&str; 5] = [
     include_str!("protocol/simple.txt"),

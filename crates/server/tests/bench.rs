@@ -1,13 +1,12 @@
 //! `shardline bench` against real clusters: every workload's answers are right, and the benchmark
 //! itself survives faults, merges its parts and notices wrong books.
 
-mod harness;
-
 use std::process::{Command, Stdio};
 use std::time::SystemTime;
 
-use harness::{Cluster, eventually, shardline, succeed};
 use serde_json::Value;
+
+use crate::harness::{Cluster, eventually, shardline, succeed};
 
 const NODES: u16 = 4;
 

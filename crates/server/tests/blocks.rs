@@ -1,10 +1,9 @@
 //! What a client sees of conflicts between transactions.
 
-mod harness;
-
-use harness::{Cluster, eventually};
 use postgres::Client;
 use postgres::error::SqlState;
+
+use crate::harness::{Cluster, eventually};
 
 fn counters(cluster: &Cluster) -> Client {
     let mut client = cluster.connect(0);

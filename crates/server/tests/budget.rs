@@ -1,18 +1,16 @@
 //! No statement harms a node: not by a bug, nor by the memory, stack or time that it wants.
 
-mod harness;
-mod wire;
-
 use std::fs;
 use std::io::{ErrorKind, Read, Write};
 use std::net::{SocketAddr, TcpStream};
 use std::time::Duration;
 
-use harness::{Cluster, eventually};
 use postgres::Client;
 use postgres::error::SqlState;
 use rustix::net;
-use wire::{Wire, encode, with_length};
+
+use crate::harness::{Cluster, eventually};
+use crate::wire::{Wire, encode, with_length};
 
 const MEMORY_LIMIT_MIB: u64 = 256;
 

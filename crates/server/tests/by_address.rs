@@ -1,14 +1,13 @@
 //! Nodes started one by one, as on separate machines, and run by their addresses with credentials.
 
-mod harness;
-
 use std::fs;
 use std::path::PathBuf;
 use std::process::{Child, Command};
 
-use harness::{Ports, eventually, fail, shardline, succeed};
 use tempfile::TempDir;
 use ureq::tls::{Certificate, RootCerts, TlsConfig};
+
+use crate::harness::{self, Ports, eventually, fail, shardline, succeed};
 
 struct Site {
     dir: TempDir,

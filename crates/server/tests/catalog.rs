@@ -1,14 +1,13 @@
 //! PostgreSQL's own tools read our catalog as they read PostgreSQL's, and move databases in and out.
 
-mod harness;
-
 use std::collections::BTreeSet;
 use std::io::{BufRead, BufReader};
 use std::path::Path;
 use std::process::{Command, Stdio};
 
-use harness::{Cluster, Payments, succeed};
 use shardline_oracle::Reference;
+
+use crate::harness::{self, Cluster, Payments, succeed};
 
 /// PostgreSQL must be able to restore this too.
 const EXPIRY: &str = "ALTER TABLE trips SET (ttl_expiration_expression =

@@ -1,12 +1,10 @@
 //! Real clients, unchanged: each runs its example from `examples/clients`, then a longer tour.
 //! `examples/clients/install` installs them.
 
-mod harness;
-
 use std::path::{Path, PathBuf};
 use std::process::Command;
 
-use harness::{Cluster, succeed};
+use crate::harness::{Cluster, succeed};
 
 const REQUEST: &str = "c0ffee00-0000-4000-8000-000000000001";
 const JDBC: &str = "/usr/share/java/postgresql.jar";

@@ -1,9 +1,8 @@
 //! The console of a real cluster, as its page sees it.
 
-mod harness;
-
-use harness::{Cluster, eventually};
 use serde_json::Value;
+
+use crate::harness::{Cluster, eventually};
 
 #[test]
 fn the_console_shows_commits_and_then_a_failover() {

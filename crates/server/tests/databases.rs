@@ -1,9 +1,8 @@
 //! Databases, which share a cluster's roles and nothing else, and sessions' temporary schemas.
 
-mod harness;
-
-use harness::{Cluster, eventually, shardline, succeed};
 use postgres::{Client, NoTls};
+
+use crate::harness::{Cluster, eventually, shardline, succeed};
 
 fn connect(cluster: &Cluster, user: &str, database: &str) -> Result<Client, postgres::Error> {
     Client::connect(

@@ -1,11 +1,10 @@
 //! Expired rows are deleted in the background, and no others, whatever fails meanwhile.
 
-mod harness;
-
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 
-use harness::{Clock, Cluster, Payments, ask, eventually};
 use postgres::Client;
+
+use crate::harness::{Clock, Cluster, Payments, ask, eventually};
 
 #[track_caller]
 fn comes_to(client: &mut Client, sql: &str, expected: &str) {

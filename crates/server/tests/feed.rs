@@ -1,14 +1,13 @@
 //! The change feed has every committed change once, in a serial order, whatever fails meanwhile.
 
-mod harness;
-
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
-use harness::{Clock, Cluster, Payments, ask, eventually};
 use rustix::process::Signal;
 use shardline_client::feed::{Change, Consumer, Event, ServerError, Transaction, Tuple};
 use tokio::runtime::{Builder, Runtime};
+
+use crate::harness::{Clock, Cluster, Payments, ask, eventually};
 
 const PATIENCE: Duration = Duration::from_secs(120);
 

@@ -1,12 +1,11 @@
 //! Partitions split under load, as nodes are added or rows grow.
 
-mod harness;
-
 use std::process::{Child, Command, Stdio};
 
-use harness::{Cluster, eventually, shardline, succeed};
 use postgres::Client;
 use postgres::fallible_iterator::FallibleIterator;
+
+use crate::harness::{Cluster, eventually, shardline, succeed};
 
 #[track_caller]
 fn number(client: &mut Client, query: &str) -> i64 {

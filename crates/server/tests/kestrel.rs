@@ -1,10 +1,8 @@
 //! Kestrel's own runner, which drives psql and pgbench, against real clusters.
 
-mod harness;
-
 use std::process::Command;
 
-use harness::{Cluster, succeed};
+use crate::harness::{Cluster, succeed};
 
 fn run_kestrel(nodes: u16) {
     let cluster = Cluster::start(nodes);

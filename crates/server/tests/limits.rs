@@ -1,14 +1,13 @@
 //! A node that runs out of memory or of disk, or is given more than it can do in a turn.
 
-mod harness;
-
 use std::fs;
 use std::net::TcpStream;
 use std::process::Command;
 
-use harness::{Cluster, Payments, eventually, shardline, succeed};
 use postgres::error::SqlState;
 use rustix::process::{Pid, Resource, Rlimit, prlimit};
+
+use crate::harness::{Cluster, Payments, eventually, shardline, succeed};
 
 /// Adds about a megabyte a transaction until that fails. Returns how many rows there are, and why.
 fn fill(client: &mut postgres::Client, mut rows: i64) -> (i64, postgres::Error) {

@@ -1,12 +1,11 @@
 //! Growing, shrinking and restarting a cluster while it takes payments, none of which may fail.
 
-mod harness;
-
 use std::time::Duration;
 
-use harness::{Cluster, Payments, eventually, fail};
 use postgres::error::SqlState;
 use rustix::process::Signal;
+
+use crate::harness::{self, Cluster, Payments, eventually, fail};
 
 /// How many partitions each running node is the primary of.
 fn primaries(cluster: &Cluster) -> Vec<usize> {

@@ -1,11 +1,9 @@
 //! What a node tells Prometheus, and its log.
 
-mod harness;
-
 use std::io::{ErrorKind, Write};
 use std::process::{Command, Stdio};
 
-use harness::{Cluster, eventually};
+use crate::harness::{Cluster, eventually};
 
 #[test]
 fn metrics_follow_prometheus_conventions_and_logs_name_nodes() {

@@ -4,17 +4,14 @@
 //! `Elsewhere` is sent on a second connection, to another node. To record the answers anew, set
 //! `RECORD_FROM_PORT` to the port of a PostgreSQL that has the user and database `shardline`.
 
-#[path = "protocol/faults.rs"]
 mod faults;
-mod harness;
-mod wire;
 
 use std::path::Path;
 use std::time::Duration;
 use std::{env, fs, iter};
 
-use harness::Cluster;
-use wire::Wire;
+use crate::harness::Cluster;
+use crate::wire::{self, Wire};
 
 /// Sends each paragraph's messages, and returns the script with the answers that `listen` hears.
 fn converse(script: &str, ports: [u16; 2], listen: fn(&mut Wire, &str) -> Vec<String>) -> String {

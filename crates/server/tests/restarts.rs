@@ -1,15 +1,14 @@
 //! Nodes that are killed, and that come back with their disks intact, damaged or empty.
 
-mod harness;
-#[path = "restarts/rivals.rs"]
 mod rivals;
 
 use std::collections::BTreeSet;
 use std::fs;
 use std::process::Command;
 
-use harness::{Cluster, Payments, Record, eventually, fail, succeed};
 use rustix::process::Signal;
+
+use crate::harness::{self, Cluster, Payments, Record, eventually, fail, succeed};
 
 /// A cluster with some payments made, and none in flight.
 fn cluster_with_payments(nodes: u16) -> (Cluster, Record) {

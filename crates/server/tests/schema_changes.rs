@@ -1,16 +1,15 @@
 //! The schema can be changed under load: no client sees an error, and no write is lost or missed by
 //! an index.
 
-mod harness;
-
 use std::error::Error;
 use std::sync::atomic::{AtomicBool, AtomicI64, Ordering::Relaxed};
 
-use harness::{Cluster, ask, eventually};
 use postgres::Client;
 use postgres::error::SqlState;
 use postgres::types::private::BytesMut;
 use postgres::types::{Format, IsNull, ToSql, Type, to_sql_checked};
+
+use crate::harness::{Cluster, ask, eventually};
 
 const ACCOUNTS: i64 = 20;
 const WRITERS: i64 = 4;

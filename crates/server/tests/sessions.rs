@@ -1,15 +1,14 @@
 //! Sessions see, stop, exclude and signal each other across nodes, and through failures.
 
-mod harness;
-
 use std::process::Command;
 use std::thread::{scope, spawn};
 use std::time::Duration;
 
-use harness::{Clock, Cluster, eventually, fail};
 use postgres::fallible_iterator::FallibleIterator;
 use postgres::{Client, Error, NoTls, SimpleQueryMessage};
 use rustix::process::Signal;
+
+use crate::harness::{Clock, Cluster, eventually, fail};
 
 fn start(nodes: u16) -> Cluster {
     Cluster::start_with(nodes, &["--partitions", "8"])

@@ -3,16 +3,15 @@
 //! To add a case, write it into a file in `sql/` and let PostgreSQL fill in the result:
 //! `cargo run -p shardline-oracle -- record crates/server/tests/sql/FILE.slt`.
 
-mod harness;
-
 use std::error::Error;
 use std::io::Write;
 use std::path::PathBuf;
 
-use harness::{Cluster, shardline};
 use postgres::types::private::BytesMut;
 use postgres::types::{IsNull, ToSql, Type, accepts, to_sql_checked};
 use shardline_oracle::{Generator, Reference, compare, logic_test};
+
+use crate::harness::{Cluster, shardline};
 
 fn files() -> impl Iterator<Item = PathBuf> {
     std::fs::read_dir("tests/sql").unwrap().map(|entry| entry.unwrap().path())

@@ -1,13 +1,12 @@
 //! Users' types cross the wire in both formats, and stay whole through a restart.
 
-mod harness;
-
 use std::io::{Read, Write};
 use std::sync::Mutex;
 use std::sync::atomic::{AtomicBool, AtomicI32, Ordering::Relaxed};
 
-use harness::{Cluster, eventually};
 use postgres::types::{FromSql, IsNull, ToSql, Type, private::BytesMut, to_sql_checked};
+
+use crate::harness::{Cluster, eventually};
 
 const SCHEMA: &str = "
     CREATE TYPE mood AS ENUM ('sad', 'happy');

@@ -5,8 +5,8 @@ use std::net::{TcpListener, TcpStream};
 
 use postgres::Client;
 
+use super::{PASSWORD, code, log_in};
 use crate::harness::{Cluster, ask, shardline, succeed};
-use crate::{PASSWORD, code, log_in};
 
 /// With the superuser, the gate of `docs/clients.md`, and a role that owns a schema.
 fn with_roles() -> (Cluster, Client, Client, Client) {

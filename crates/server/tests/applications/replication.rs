@@ -5,8 +5,8 @@ use std::process::{Command, Stdio};
 
 use shardline_oracle::Reference;
 
+use super::java;
 use crate::harness::{Cluster, Payments, eventually, succeed};
-use crate::java;
 
 const BOOKS: &str = "SELECT (SELECT (count(*), sum(id))::text FROM ledger)
     || (SELECT array_agg(balance ORDER BY id)::text FROM accounts)";

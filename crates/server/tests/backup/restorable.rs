@@ -9,8 +9,8 @@ use std::sync::{Arc, Mutex};
 
 use ring::digest::{SHA256, digest};
 
+use super::{ask, backup, restore};
 use crate::harness::{self, Cluster, fail, shardline, succeed};
-use crate::{ask, backup, restore};
 
 fn small() -> Cluster {
     Cluster::start_with(1, &["--partitions", "4"])

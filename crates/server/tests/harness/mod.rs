@@ -1,7 +1,7 @@
 //! Real clusters for tests: processes of the built binary, on free ports, in a directory that goes
 //! when the test does. Everything is done through the operator's own commands.
 
-// Each test file is a crate of its own, and uses only some of this.
+// Each test program uses only some of this.
 #![allow(dead_code)]
 
 mod clock;

@@ -4,8 +4,6 @@
 //! who is no superuser, and its connections are spread over three nodes. With `ON_POSTGRESQL=1` it
 //! runs on PostgreSQL instead, which shows that it asks for the right things.
 
-#[path = "../harness/mod.rs"]
-mod harness;
 mod replication;
 
 use std::net::{Shutdown, TcpListener, TcpStream};
@@ -15,8 +13,9 @@ use std::path::{Path, PathBuf};
 use std::process::Command;
 use std::{env, io, thread};
 
-use harness::{Cluster, succeed};
 use shardline_oracle::Reference;
+
+use crate::harness::{Cluster, succeed};
 
 const NODES: u16 = 3;
 const TIME_LIMIT: &str = "300s";

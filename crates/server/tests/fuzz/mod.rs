@@ -1,19 +1,18 @@
 //! Sends statements from a grammar to a cluster. Any error is fine but XX000, which is a bug.
 //!
-//! `make fuzz` runs many seeds. `SEEDS=7..8 cargo test -p shardline --test fuzz` repeats one.
+//! `make fuzz` runs many seeds. `SEEDS=7..8 cargo test --test cluster fuzz::` repeats one.
 
 mod grammar;
-#[path = "../harness/mod.rs"]
-mod harness;
 
 use std::collections::BTreeMap;
 use std::ops::Range;
 
 use grammar::{Derivation, Grammar};
-use harness::Cluster;
 use postgres::Client;
 use postgres::error::SqlState;
 use rand::prelude::*;
+
+use crate::harness::Cluster;
 
 const SHORT_RUN: Range<u64> = 0..8;
 const STATEMENTS_A_SEED: usize = 24;

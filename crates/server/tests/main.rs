@@ -1,0 +1,51 @@
+//! The tests that run real nodes. They are one program, so the harness is compiled and linked once.
+//!
+//! `cargo test --test cluster restarts::` runs those of one file.
+
+mod harness;
+mod wire;
+
+mod access;
+mod anomalies;
+mod applications;
+mod backup;
+mod bad_clients;
+mod bench;
+mod blocks;
+mod budget;
+mod by_address;
+mod catalog;
+mod clients;
+mod console;
+mod databases;
+mod expiry;
+mod feed;
+mod fuzz;
+mod growth;
+mod kestrel;
+mod limits;
+mod membership;
+mod metrics;
+mod protocol;
+mod restarts;
+mod schema_changes;
+mod sessions;
+mod sql;
+mod types;
+
+/// Cargo does not look for tests in this folder, so a file that nothing names would never run.
+#[test]
+fn every_file_of_tests_is_built() {
+    let (modules, manifest) = (include_str!("main.rs"), include_str!("../Cargo.toml"));
+    for entry in std::fs::read_dir(concat!(env!("CARGO_MANIFEST_DIR"), "/tests")).unwrap() {
+        let path = entry.unwrap().path();
+        let name = path.file_stem().unwrap().display();
+        let is_rust = path.extension().is_some_and(|extension| extension == "rs")
+            || ["mod.rs", "main.rs"].iter().any(|root| path.join(root).exists());
+        let is_built = modules.contains(&format!("mod {name};"))
+            || [".rs", "/main.rs"]
+                .iter()
+                .any(|end| manifest.contains(&format!("tests/{name}{end}")));
+        assert!(is_built || !is_rust, "add `mod {name};` to tests/main.rs");
+    }
+}

@@ -5,11 +5,10 @@
 
 use std::borrow::Cow;
 
-use postcard::ser_flavors::Flavor;
 use serde::{Deserialize, Serialize};
-use shardline_fiber::{extend_in_parts, step};
 use shardline_transaction::CommandId;
-use shardline_value::{Context, Result, SqlError, Value};
+pub use shardline_value::codec::{decode, encode, encode_big, make_room};
+use shardline_value::{Context, Value};
 use smallvec::SmallVec;
 
 use crate::catalog::FunctionId;
@@ -116,53 +115,4 @@ pub enum Step<'a> {
 pub enum CopyPiece {
     Early,
     Last,
-}
-
-pub fn encode(value: &impl Serialize) -> Vec<u8> {
-    encode_big(value, 0)
-}
-
-/// Makes room first, since growing a big buffer is one long copy.
-pub fn encode_big(value: &impl Serialize, expected_bytes: usize) -> Vec<u8> {
-    let out = Charged(Vec::with_capacity(expected_bytes + 256));
-    postcard::serialize_with_flavor(value, out).expect("our own types always encode")
-}
-
-/// Grows a big buffer with pauses, where it would otherwise grow by one long copy.
-#[inline]
-pub fn make_room(bytes: &mut Vec<u8>, more: usize) {
-    if bytes.len() > 16 << 20 && bytes.capacity() - bytes.len() < more {
-        let mut larger = Vec::with_capacity(bytes.len() * 3 / 2 + more);
-        extend_in_parts(&mut larger, bytes);
-        *bytes = larger;
-    }
-}
-
-/// Collects bytes, and gives way in the middle of a long string.
-struct Charged(Vec<u8>);
-
-impl Flavor for Charged {
-    type Output = Vec<u8>;
-
-    #[inline]
-    fn try_push(&mut self, byte: u8) -> postcard::Result<()> {
-        self.0.push(byte);
-        Ok(())
-    }
-
-    #[inline]
-    fn try_extend(&mut self, bytes: &[u8]) -> postcard::Result<()> {
-        make_room(&mut self.0, bytes.len());
-        extend_in_parts(&mut self.0, bytes);
-        Ok(())
-    }
-
-    fn finalize(self) -> postcard::Result<Vec<u8>> {
-        Ok(self.0)
-    }
-}
-
-pub fn decode<'a, T: Deserialize<'a>>(bytes: &'a [u8]) -> Result<T> {
-    step(bytes.len());
-    postcard::from_bytes(bytes).map_err(|_| SqlError::internal("malformed message from a peer"))
 }

@@ -21,7 +21,6 @@ mod execute;
 mod expiry;
 mod feed;
 mod job;
-mod parse;
 mod plan;
 mod plpgsql;
 mod reply;
@@ -42,36 +41,16 @@ pub use feed::{
 };
 pub use job::CopyPiece;
 pub use parse::{
-    Control, Copy, CursorCommand, Modes, Query, ReplicationCommand, SlotSnapshot, Statement,
+    Control, Copy, CursorCommand, CursorOptions, Direction, Modes, Query, ReplicationCommand,
+    SlotSnapshot, Statement, boolean,
 };
 pub use reply::{Notice, Outcome, Reply, Severity, Tag};
 pub use script::{Origin, Prepared, Script, SettingsUse};
 pub use session::{
-    Assigned, Assignment, Backend, Commit, Cursor, CursorOptions, Cursors, Direction, DrawnAhead,
-    HeldSlot, Identity, MOST_SESSIONS, Notification, REPLICATION_ROLE, RESTORING, Registration,
-    Scopes, Sequences, Session, Sessions, Settings, State, TransactionModes, boolean, on_or_off,
+    Assigned, Assignment, Backend, Commit, Cursor, Cursors, DrawnAhead, HeldSlot, Identity,
+    MOST_SESSIONS, Notification, REPLICATION_ROLE, RESTORING, Registration, Scopes, Sequences,
+    Session, Sessions, Settings, State, TransactionModes, on_or_off,
 };
+use shardline_parse as parse;
 pub use shardline_value::Column;
-
-/// Builds an error from the name of its SQLSTATE and a format string.
-macro_rules! error {
-    ($state:ident, $($message:tt)+) => {
-        shardline_value::SqlError::new(shardline_value::SqlState::$state, format!($($message)+))
-    };
-}
-
-/// Returns an [`error!`].
-macro_rules! bail {
-    ($($error:tt)+) => {
-        return Err($crate::error!($($error)+).into())
-    };
-}
-
-/// Returns the error for something that PostgreSQL has and this engine lacks.
-macro_rules! refuse {
-    ($($feature:tt)+) => {
-        return Err(shardline_value::SqlError::unsupported(format!($($feature)+).as_str()).into())
-    };
-}
-
-pub(crate) use {bail, error, refuse};
+use shardline_value::{bail, error, refuse};

@@ -152,3 +152,27 @@ impl fmt::Display for SqlError {
 }
 
 impl std::error::Error for SqlError {}
+
+/// Builds an error from the name of its SQLSTATE and a format string.
+#[macro_export]
+macro_rules! error {
+    ($state:ident, $($message:tt)+) => {
+        $crate::SqlError::new($crate::SqlState::$state, format!($($message)+))
+    };
+}
+
+/// Returns an [`error!`].
+#[macro_export]
+macro_rules! bail {
+    ($($error:tt)+) => {
+        return Err($crate::error!($($error)+).into())
+    };
+}
+
+/// Returns the error for something that PostgreSQL has and this engine lacks.
+#[macro_export]
+macro_rules! refuse {
+    ($($feature:tt)+) => {
+        return Err($crate::SqlError::unsupported(format!($($feature)+).as_str()).into())
+    };
+}

@@ -15,6 +15,7 @@ mod aggregate;
 pub mod array;
 mod bits;
 mod cast;
+pub mod codec;
 mod context;
 pub mod copy;
 mod error;

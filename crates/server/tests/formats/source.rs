@@ -12,7 +12,15 @@ use quote::ToTokens;
 use syn::{Attribute, Field, Fields, Item};
 use xxhash_rust::xxh3::xxh3_64;
 
-const CRATES: [&str; 6] = ["wal", "store", "replication", "transaction", "value", "sql"];
+/// The name that a format is listed under, and the crates among which its type may move.
+const LAYERS: [(&str, &[&str]); 6] = [
+    ("wal", &["wal"]),
+    ("store", &["store"]),
+    ("replication", &["replication"]),
+    ("transaction", &["transaction"]),
+    ("value", &["value"]),
+    ("sql", &["parse", "sql"]),
+];
 
 /// One thing that other releases rely on.
 pub struct Layout {
@@ -22,12 +30,13 @@ pub struct Layout {
 }
 
 pub fn of_workspace() -> Vec<Layout> {
-    let of_crate = |name: &str| {
+    let root = Path::new(env!("CARGO_MANIFEST_DIR")).join("..");
+    let of_layer = |(layer, crates): (&str, &[&str])| {
         let mut items = Vec::new();
-        read(&Path::new(env!("CARGO_MANIFEST_DIR")).join("..").join(name).join("src"), &mut items);
-        of_items(name, &items)
+        crates.iter().for_each(|name| read(&root.join(name).join("src"), &mut items));
+        of_items(layer, &items)
     };
-    CRATES.into_iter().flat_map(of_crate).collect()
+    LAYERS.into_iter().flat_map(of_layer).collect()
 }
 
 fn read(path: &Path, items: &mut Vec<Item>) {
@@ -56,12 +65,12 @@ pub fn parse(source: &str) -> Vec<Item> {
     tokens.split_inclusive(ends_item).filter_map(item).collect()
 }
 
-/// A line names the crate and not the module, so that a type can move.
-pub fn of_items(krate: &str, items: &[Item]) -> Vec<Layout> {
+/// A line names the layer and not the module, so that a type can move.
+pub fn of_items(layer: &str, items: &[Item]) -> Vec<Layout> {
     let mut layouts = Vec::new();
     let mut add = |line: String, attributes: &[&[Attribute]]| {
         let since = attributes.iter().find_map(|attributes| since(attributes));
-        layouts.push(Layout { line: format!("{krate} {line}"), since });
+        layouts.push(Layout { line: format!("{layer} {line}"), since });
     };
     let mut words = BTreeSet::new();
     for item in items {

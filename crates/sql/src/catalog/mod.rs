@@ -44,7 +44,7 @@ pub use publication::*;
 pub use relation::Relation;
 pub use routine::{FunctionId, Language, Parameter, Returns, Routine, Support, UserAggregate};
 pub use rows::{Load, RowChange, SCHEMA_SPACE, SchemaRows};
-pub use scope::{DEFAULT_SEARCH_PATH, Scope, Temporary, names_in};
+pub use scope::{DEFAULT_SEARCH_PATH, Scope, Temporary};
 use serde::{Deserialize, Serialize};
 use shardline_store::Space;
 use shardline_value::{Context, Result, Type, key};
@@ -53,6 +53,7 @@ pub use trigger::{Operation, Timing, Trigger, TriggerState};
 pub use types::{Domain, TypeBody, UserCast, UserType, named_by};
 
 use crate::access::Access;
+pub use crate::parse::{PG_TEMP, names_in};
 use crate::{Column, job};
 
 /// As in PostgreSQL, lower numbers are for what is built in.

@@ -5,14 +5,12 @@ use std::collections::BTreeMap;
 use serde::{Deserialize, Serialize};
 use shardline_value::{Result, SqlError, quote_identifier};
 
-use super::{Index, Oid, Routine, Schema, Sequence, Table};
+use super::{Index, Oid, PG_TEMP, Routine, Schema, Sequence, Table};
 use crate::parse::QualifiedName;
 use crate::{bail, error, refuse};
 
 /// Holds all that is built in. It is searched first, unless the path puts it later.
 pub const PG_CATALOG: &str = "pg_catalog";
-/// Stands for the session's own temporary namespace.
-pub const PG_TEMP: &str = "pg_temp";
 /// These exist without being stored.
 pub const SYSTEM_NAMESPACES: [(Oid, &str); 2] =
     [(Oid(11), PG_CATALOG), (Oid(13000), "information_schema")];

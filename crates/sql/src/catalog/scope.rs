@@ -9,7 +9,8 @@ use super::lent_path::caller_in;
 use super::{Attribute, Definition, Oid, OnCommit, Schema, SearchPath, Table, named_by};
 use crate::Settings;
 use crate::access::{Grant, PUBLIC, Privilege, SUPERUSER_ID};
-use crate::parse::lexer::{Kind, Lexer, Token, cut_short};
+use crate::parse::lexer::{Kind, Lexer, Token};
+use crate::parse::names_in;
 
 pub const DEFAULT_SEARCH_PATH: &str = "\"$user\", public";
 
@@ -176,22 +177,4 @@ impl Schema {
             && self.triggers.values().all(|it| it.relation != relation)
             && (is_qualified || !has_namesake())
     }
-}
-
-/// The names in a list, each of which is folded to lower case unless it is in double quotes.
-pub fn names_in(list: &str) -> Vec<String> {
-    let (mut names, mut is_quoted) = (vec![String::new()], false);
-    let mut characters = list.chars().peekable();
-    while let Some(next) = characters.next() {
-        let name = names.last_mut().expect("there is always one");
-        match next {
-            '"' if is_quoted && characters.next_if_eq(&'"').is_some() => name.push('"'),
-            '"' => is_quoted = !is_quoted,
-            _ if is_quoted => name.push(next),
-            ',' => names.push(String::new()),
-            _ if next.is_whitespace() => {}
-            _ => name.push(next.to_ascii_lowercase()),
-        }
-    }
-    names.into_iter().filter(|name| !name.is_empty()).map(cut_short).collect()
 }

@@ -13,6 +13,7 @@ use serde::{Deserialize, Serialize};
 use shardline_value::{Result, SqlError, Value};
 
 use super::{Sequences, Settings};
+use crate::parse::{CursorOptions, Direction};
 use crate::{Column, Unfetched, bail, error, refuse};
 
 #[derive(Debug, Deserialize, Serialize)]
@@ -32,23 +33,6 @@ pub struct Cursor {
     /// Whether a fetch has met an error in its query.
     #[serde(skip)]
     pub has_failed: bool,
-}
-
-#[derive(Clone, Copy, Debug, Default, Deserialize, Serialize)]
-pub struct CursorOptions {
-    pub is_forward_only: bool,
-    pub is_held: bool,
-    pub is_binary: bool,
-}
-
-#[derive(Clone, Copy, Debug)]
-pub enum Direction {
-    /// Every row on the way, or the current one for a count of 0.
-    Forward,
-    Backward,
-    /// One row, counted from the start, or from the end if negative.
-    Absolute,
-    Relative,
 }
 
 impl Cursor {

@@ -22,10 +22,10 @@ use std::rc::Rc;
 
 pub(crate) use backend::Activity;
 pub use backend::{Backend, State};
-pub use cursors::{Cursor, CursorOptions, Cursors, Direction};
+pub use cursors::{Cursor, Cursors};
 pub use notify::{Commit, Notification};
+pub use parameters::on_or_off;
 pub(crate) use parameters::parameters;
-pub use parameters::{boolean, on_or_off};
 pub(crate) use queue::{KeyKind, Lock, LockKey, LockMode};
 pub use registry::{MOST_SESSIONS, Registration, Sessions};
 pub(crate) use rows::Operation;

@@ -5,6 +5,7 @@
 
 use shardline_value::{Result, SqlError, TimeZone};
 
+use crate::parse::boolean;
 use crate::{bail, error, refuse};
 
 #[derive(Clone, Copy)]
@@ -272,14 +273,6 @@ fn date_style(value: &str) -> Option<&str> {
 fn isolation(value: &str) -> Option<&str> {
     let levels = ["serializable", "repeatable read", "read committed", "read uncommitted"];
     one_of(value, &levels).map(|_| "serializable")
-}
-
-pub fn boolean(name: &str, value: &str) -> Result<bool> {
-    match value.to_ascii_lowercase().as_str() {
-        "on" | "true" | "t" | "yes" | "y" | "1" => Ok(true),
-        "off" | "false" | "f" | "no" | "n" | "0" => Ok(false),
-        _ => bail!(INVALID_PARAMETER_VALUE, "parameter \"{name}\" requires a Boolean value"),
-    }
 }
 
 pub fn on_or_off(value: bool) -> &'static str {

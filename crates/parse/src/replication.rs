@@ -5,7 +5,7 @@ use std::iter::Peekable;
 use shardline_value::{Lsn, Result, SqlError};
 
 use super::lexer::{Kind, Lexer};
-use crate::catalog::names_in;
+use super::names_in;
 use crate::{bail, boolean, error, refuse};
 
 pub enum ReplicationCommand {

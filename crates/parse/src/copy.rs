@@ -10,7 +10,7 @@ use crate::{bail, refuse};
 
 #[derive(Clone, Debug)]
 pub struct Copy {
-    /// For `COPY FROM`, prepare it to learn the columns' types, then see [`crate::Script::push_rows`].
+    /// For `COPY FROM`, prepare it to learn the columns' types, then see `Script::push_rows`.
     /// For `COPY TO`, run it like any query.
     pub query: Query,
     pub is_from: bool,

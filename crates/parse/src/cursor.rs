@@ -2,10 +2,28 @@
 
 use pg_raw_parse::Node;
 use pg_raw_parse::raw::FetchDirection;
+use serde::{Deserialize, Serialize};
 use shardline_value::Result;
 
 use super::{Query, tree};
-use crate::{CursorOptions, Direction, bail};
+use crate::bail;
+
+#[derive(Clone, Copy, Debug, Default, Deserialize, Serialize)]
+pub struct CursorOptions {
+    pub is_forward_only: bool,
+    pub is_held: bool,
+    pub is_binary: bool,
+}
+
+#[derive(Clone, Copy, Debug)]
+pub enum Direction {
+    /// Every row on the way, or the current one for a count of 0.
+    Forward,
+    Backward,
+    /// One row, counted from the start, or from the end if negative.
+    Absolute,
+    Relative,
+}
 
 // The parser's flags for a cursor.
 const BINARY: i32 = 0x01;

@@ -6,26 +6,25 @@
 mod control;
 mod copy;
 mod cursor;
-pub(crate) mod lexer;
+pub mod lexer;
 mod literals;
 mod name;
 mod replication;
-pub(crate) mod tree;
+pub mod tree;
 
 use std::rc::Rc;
 
 pub use control::{Control, Modes};
 pub use copy::Copy;
-pub use cursor::CursorCommand;
+pub use cursor::{CursorCommand, CursorOptions, Direction};
 use lexer::{Kind, Lexer};
-pub(crate) use literals::lift_literals;
-pub(crate) use name::QualifiedName;
+pub use literals::lift_literals;
+pub use name::{PG_TEMP, QualifiedName, names_in};
 use pg_raw_parse::Node;
 pub use replication::{ReplicationCommand, SlotSnapshot};
-use shardline_value::{Result, Type, Value};
+use shardline_value::{Result, Type, Value, bail, codec, error, refuse};
 use tree::Tree;
-
-use crate::job;
+pub use tree::boolean;
 
 #[derive(Clone, Debug)]
 pub enum Statement {
@@ -40,13 +39,13 @@ pub enum Statement {
 /// One statement that is known to be well formed.
 #[derive(Clone, Debug)]
 pub struct Query {
-    pub(crate) source: Rc<Source>,
+    pub source: Rc<Source>,
     /// The values of the parameters that stand for its literals.
-    pub(crate) literals: Vec<Value>,
+    pub literals: Vec<Value>,
 }
 
 #[derive(Debug)]
-pub(crate) struct Source {
+pub struct Source {
     text: String,
     pub key: Vec<u8>,
     is_ddl: bool,
@@ -54,7 +53,7 @@ pub(crate) struct Source {
 }
 
 impl Query {
-    pub(crate) fn new(text: &str, types: &[Type]) -> Query {
+    pub fn new(text: &str, types: &[Type]) -> Query {
         let verb = Lexer::new(text).next();
         let is_ddl = verb.is_some_and(|verb| verb.is_any(&["create", "alter", "drop", "do"]));
         let is_lock = verb.is_some_and(|verb| verb.is_any(&["lock"]));
@@ -81,18 +80,18 @@ impl Query {
             && words.next().is_some_and(|it| it.is_any(&["temp", "temporary"]))
     }
 
-    pub(crate) fn without_literals(&self) -> Query {
+    pub fn without_literals(&self) -> Query {
         Query { source: self.source.clone(), literals: Vec::new() }
     }
 }
 
 /// Names a statement in jobs and in caches.
-pub(crate) fn statement_key(text: &str, types: &[Type]) -> Vec<u8> {
-    job::encode(&(text, types))
+pub fn statement_key(text: &str, types: &[Type]) -> Vec<u8> {
+    codec::encode(&(text, types))
 }
 
 /// The statements in a text, without their semicolons and the comments around them.
-pub(crate) fn split(text: &str) -> impl Iterator<Item = &str> {
+pub fn split(text: &str) -> impl Iterator<Item = &str> {
     let mut tokens = Lexer::new(text);
     std::iter::from_fn(move || {
         let first = tokens.find(|token| !token.is(";"))?;
@@ -114,7 +113,7 @@ pub(crate) fn split(text: &str) -> impl Iterator<Item = &str> {
     })
 }
 
-pub(crate) fn classify(text: &str, types: &[Type]) -> Result<Statement> {
+pub fn classify(text: &str, types: &[Type]) -> Result<Statement> {
     let tree = Tree::parse(text)?;
     Ok(match tree.root() {
         Node::CopyStmt(copy) => Statement::Copy(Copy::new(copy, text)?),

@@ -8,9 +8,8 @@ use pg_raw_parse::{ConstValue, Error, Node, Owned, ParseResult, StmtList};
 use shardline_fiber as fiber;
 use shardline_value::{Result, Type};
 
-use super::QualifiedName;
 use super::lexer::{Kind, Lexer, rereading};
-use crate::catalog::PG_TEMP;
+use super::{PG_TEMP, QualifiedName};
 use crate::{bail, error, refuse};
 
 /// PostgreSQL's parser cannot be interrupted, so these bound its tree.
@@ -226,7 +225,7 @@ pub fn option_is_on(option: &DefElem) -> Result<bool> {
 
 /// The same for a parameter of a relation, which has all the spellings that a setting has.
 pub fn parameter_is_on(option: &DefElem) -> Result<bool> {
-    Ok(is_absent(option.arg()) || crate::boolean(option_name(option), &option_text(option)?)?)
+    Ok(is_absent(option.arg()) || boolean(option_name(option), &option_text(option)?)?)
 }
 
 /// With its namespace if it has one, as `toast.vacuum_truncate` does.
@@ -312,4 +311,12 @@ pub fn expression_text<'a>(text: &'a str, tokens: Lexer, limit: usize) -> &'a st
     });
     let Some(first) = inside.next() else { return "" };
     &text[first.start..inside.last().unwrap_or(first).end()]
+}
+
+pub fn boolean(name: &str, value: &str) -> Result<bool> {
+    match value.to_ascii_lowercase().as_str() {
+        "on" | "true" | "t" | "yes" | "y" | "1" => Ok(true),
+        "off" | "false" | "f" | "no" | "n" | "0" => Ok(false),
+        _ => bail!(INVALID_PARAMETER_VALUE, "parameter \"{name}\" requires a Boolean value"),
+    }
 }

@@ -42,7 +42,7 @@ pub enum Control {
     Show(String),
     Prepare {
         name: String,
-        /// Its whole text, if it lists types, for [`crate::SqlEngine::declared_types`].
+        /// Its whole text, if it lists types, for `SqlEngine::declared_types`.
         declaration: Option<String>,
         query: Query,
     },
@@ -96,7 +96,7 @@ impl Control {
         }))
     }
 
-    pub(crate) fn of_set(statement: &VariableSetStmt) -> Result<Control> {
+    pub fn of_set(statement: &VariableSetStmt) -> Result<Control> {
         use VariableSetKind::*;
         let name = statement.name().unwrap_or_default().to_ascii_lowercase();
         let local = statement.is_local;

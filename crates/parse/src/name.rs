@@ -4,8 +4,11 @@ use std::fmt;
 
 use shardline_value::Result;
 
-use super::lexer::Lexer;
+use super::lexer::{Lexer, cut_short};
 use crate::bail;
+
+/// Stands for the session's own temporary namespace.
+pub const PG_TEMP: &str = "pg_temp";
 
 #[derive(Clone, Copy, Debug, Eq, PartialEq)]
 pub struct QualifiedName<'a> {
@@ -54,4 +57,22 @@ impl fmt::Display for QualifiedName<'_> {
         self.namespace.iter().try_for_each(|namespace| write!(f, "{namespace}."))?;
         f.write_str(self.name)
     }
+}
+
+/// The names in a list, each of which is folded to lower case unless it is in double quotes.
+pub fn names_in(list: &str) -> Vec<String> {
+    let (mut names, mut is_quoted) = (vec![String::new()], false);
+    let mut characters = list.chars().peekable();
+    while let Some(next) = characters.next() {
+        let name = names.last_mut().expect("there is always one");
+        match next {
+            '"' if is_quoted && characters.next_if_eq(&'"').is_some() => name.push('"'),
+            '"' => is_quoted = !is_quoted,
+            _ if is_quoted => name.push(next),
+            ',' => names.push(String::new()),
+            _ if next.is_whitespace() => {}
+            _ => name.push(next.to_ascii_lowercase()),
+        }
+    }
+    names.into_iter().filter(|name| !name.is_empty()).map(cut_short).collect()
 }

@@ -8,7 +8,7 @@ use shardline_store::Space;
 use super::{
     Catalog, CatalogVersion, Definers, FIRST_DEFINER, Pointer, SCHEMA, add_definers, space_of,
 };
-use crate::ids::{CATALOG, Key};
+use crate::ids::{AttemptId, CATALOG, Key};
 use crate::locks::Target;
 use crate::message::{Body, Op, Versions, encode};
 use crate::participant::branch::{Branch, BranchState};
@@ -39,6 +39,16 @@ pub(super) fn covering(space: Space, spans: &[Span]) -> Vec<Target> {
             None => Target::Key(Key::new(space, key)),
         });
         each.collect()
+    }
+}
+
+impl Primary {
+    /// The change of the schema that may have its place in the serial order already. That takes this
+    /// partition's vote or, if it is the coordinator, a request to the timestamp oracle.
+    fn schema_change_in_doubt(&self) -> Option<(AttemptId, &Branch)> {
+        let change = self.locks.writer_of(&Key::schema_commit())?;
+        let branch = &*self.branches[&change];
+        branch.may_be_decided().then_some((change, branch))
     }
 }
 
@@ -90,12 +100,12 @@ impl Txn {
     }
 
     async fn is_change_undecided(&self) -> Result<bool, Abort> {
-        let prepared = self.with_primary(|Primary { locks, branches, .. }, _| {
-            let change = locks.writer_of(&Key::schema_commit())?;
-            Some((change, branches[&change].prepared_for()?))
+        let in_doubt = self.with_primary(|primary, _| {
+            primary.schema_change_in_doubt().map(|(change, branch)| (change, branch.prepared_for()))
         })?;
-        // It cannot have been decided without this partition's vote.
-        let Some((change, decider)) = prepared else { return Ok(true) };
+        let Some((change, decider)) = in_doubt else { return Ok(true) };
+        // This is its coordinator, which has asked for its stamp.
+        let Some(decider) = decider else { return Ok(false) };
         let answer = self.shared.request(decider, Body::IsUndecided(change));
         Ok(self.shared.timeout(FAILOVER / 4, answer).await == Some(Ok(encode(&true))))
     }
@@ -181,13 +191,12 @@ impl Txn {
 
     /// For a whole transaction that has all its locks and is about to end. It went by the old
     /// definitions, so it must end before a redefinition is decided, or a snapshot could show that
-    /// without it. One that has not prepared here cannot have been.
+    /// without it.
     pub(crate) fn check_definitions(&self) -> Result<(), Abort> {
         let relied_on = self.with_attempt(|it, _| it.definers.clone()).unwrap_or_default();
         let is_redefined = self.with_primary(|primary, _| {
-            let Primary { branches, locks, .. } = &*primary;
-            let writer = locks.writer_of(&Key::schema_commit()).filter(|&it| it != self.attempt);
-            let prepared = writer.map(|it| &branches[&it]).filter(|it| it.is_prepared());
+            let branches = &primary.branches;
+            let in_doubt = primary.schema_change_in_doubt().filter(|&(id, _)| id != self.attempt);
             let since = branches[&self.attempt].catalog_sequence;
             let mut definers = relied_on;
             add_definers(&mut definers, &branches[&self.attempt].definers);
@@ -199,7 +208,8 @@ impl Txn {
                 }
                 Some(_) | None => false,
             };
-            primary.has_redefined(&definers, since) || prepared.is_some_and(|it| will_redefine(it))
+            primary.has_redefined(&definers, since)
+                || in_doubt.is_some_and(|(_, change)| will_redefine(change))
         })?;
         if is_redefined { Err(Abort::StaleCatalog) } else { Ok(()) }
     }

@@ -1,8 +1,11 @@
 //! The feed's order, against what readers have seen.
 
-use super::cluster::{Cluster, Job, millis, put};
+use std::cell::Cell;
+use std::rc::Rc;
+
+use super::cluster::{Cluster, Job, NODES, SPACE, millis, put};
 use crate::feed::{Position, Timestamp};
-use crate::{Mode, PartitionId};
+use crate::{Mode, PartitionId, Txn};
 
 fn publisher(cluster: &Cluster, key: &'static [u8]) -> Job {
     cluster.job(async move |txn| {
@@ -50,6 +53,74 @@ fn commits_are_fed_in_the_order_that_a_reader_saw() {
         assert_eq!(cluster.count("commit_by_last_agent") > 0, is_hot);
         assert!(fed_at(cluster, fast) < fed_at(cluster, slow));
     }
+}
+
+fn definition(txn: &Txn) -> Vec<u8> {
+    txn.catalog().rows.get(SPACE, b"definition").unwrap_or(b"old").to_vec()
+}
+
+/// Two partitions on different nodes, neither of which has a replica of the oracle.
+fn away_from_oracle(cluster: &Cluster) -> [PartitionId; 2] {
+    let oracle = cluster.nodes[0].routes()[PartitionId::SYSTEM.index()];
+    let mut ranks = (0..NODES).filter(|&it| !oracle.has_copy_on(cluster.client(it).node()));
+    [(); 2].map(|()| cluster.partition_on(ranks.next().unwrap()))
+}
+
+/// The oracle stamps a redefinition, but its coordinator does not hear, and so has not prepared.
+/// A write in the other partition then commits with a later stamp.
+fn overtake_redefinition(cluster: &mut Cluster, [here, there]: [PartitionId; 2]) {
+    let change = cluster.job(async |txn| {
+        let mut changes = shardline_store::Batch::new();
+        changes.put(SPACE, b"definition", b"new");
+        txn.change_schema(changes, &[])?;
+        txn.redefine([1])?;
+        put(txn, b"log", b"redefined").await?;
+        txn.publish(b"log");
+        Ok(Vec::new())
+    });
+    let writer = cluster.begin(there, publisher(cluster, b"row"));
+    cluster.submit(here, change);
+    cluster.until(millis(1000), |it| it.count("stamps_fetched") > 0);
+    cluster.held.push((cluster.primary_of(PartitionId::SYSTEM), cluster.primary_of(here)));
+    cluster.commit(writer).unwrap();
+}
+
+#[test]
+fn a_payment_does_not_commit_by_a_definition_whose_change_may_have_its_stamp() {
+    let cluster = &mut Cluster::start();
+    let partitions @ [here, there] = away_from_oracle(cluster);
+    let read = cluster.getter(b"row", Mode::Shared);
+    let may_go_on = Rc::new(Cell::new(false));
+    let gate = may_go_on.clone();
+    let pay = cluster.job(async move |txn| {
+        txn.rely_on(&[1]);
+        while !gate.get() {
+            txn.sleep(millis(1)).await?;
+        }
+        put(txn, b"wallet", b"debited").await?;
+        Ok([definition(txn), txn.call(there, read.clone()).await?].concat())
+    });
+    let paying = cluster.submit(here, pay);
+    overtake_redefinition(cluster, partitions);
+    may_go_on.set(true);
+    cluster.run(millis(20));
+    cluster.held.clear();
+    assert_eq!(cluster.wait(millis(1000), paying).unwrap(), b"newnew");
+}
+
+/// Other partitions ask the change's coordinator, which must give its own transactions the same answer.
+#[test]
+fn nothing_starts_at_the_coordinator_of_a_change_that_may_have_its_stamp() {
+    let cluster = &mut Cluster::start();
+    let partitions @ [here, _] = away_from_oracle(cluster);
+    overtake_redefinition(cluster, partitions);
+    let rank = cluster.primary_of(here);
+    cluster.held.extend((0..NODES).map(|relay| (relay, rank)));
+    let look = cluster.job(async |txn| Ok(definition(txn)));
+    let seen = cluster.spawn(cluster.client(rank).submit(here, look));
+    cluster.run(millis(200));
+    cluster.held.clear();
+    assert_eq!(cluster.wait(millis(1000), seen).unwrap(), b"new");
 }
 
 /// Else a stalled slot would be kept, and writers refused, for as long as somebody waits for a lock.

@@ -260,6 +260,8 @@ impl Replica {
             cx.log.append(&Entry::Chunk(self.partition, last));
             cx.count("snapshot_installed");
             self.acknowledge(cx);
+        } else {
+            cx.count("catch_up_yielded");
         }
         self.receiver.is_catching_up()
     }

@@ -21,7 +21,7 @@ use crate::world::{Bait, Death, Effect, HostId};
 /// How long a directed test waits for a step, before it gives up.
 pub(super) const WAIT: Duration = seconds(2);
 /// For faults that last until the directed test ends them.
-const FOREVER: Duration = Duration::MAX;
+pub(super) const FOREVER: Duration = Duration::MAX;
 
 #[derive(Clone, Copy, Debug, strum::VariantArray)]
 enum DirectedTest {
@@ -332,7 +332,7 @@ impl Scenario {
         2 * (parameters.sync + parameters.turn) + parameters.delay
     }
 
-    fn stall_all_but(&self, working: &[HostId]) {
+    pub(super) fn stall_all_but(&self, working: &[HostId]) {
         for host in self.hosts_but(&[]) {
             self.world().stall_disk(host, !working.contains(&host));
         }

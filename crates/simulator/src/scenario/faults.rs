@@ -326,6 +326,9 @@ impl Scenario {
     }
 }
 
-fn pairs(firsts: &[HostId], seconds: &[HostId]) -> impl Iterator<Item = (HostId, HostId)> {
+pub(super) fn pairs(
+    firsts: &[HostId],
+    seconds: &[HostId],
+) -> impl Iterator<Item = (HostId, HostId)> {
     firsts.iter().flat_map(move |&first| seconds.iter().map(move |&second| (first, second)))
 }

@@ -12,6 +12,7 @@ mod faults;
 mod membership;
 mod outage;
 mod plan;
+mod races;
 mod reports;
 mod scale;
 mod service;
@@ -32,9 +33,10 @@ pub use outage::crowd_at_a_stranded_primary;
 use plan::Theme;
 pub use plan::{
     FIRST_CATALOG_SEED, FIRST_CROWDED_SEED, FIRST_CUT_SEED, FIRST_FEED_SEED, FIRST_HOT_SEED,
-    FIRST_LAST_AGENT_SEED, FIRST_SHARE_SEED, FIRST_SPLIT_SEED, FIRST_THIRD_AWAY_SEED,
-    FIRST_TWO_DISKS_SEED, PIPELINED_SEEDS, Plan,
+    FIRST_LAST_AGENT_SEED, FIRST_RACE_SEED, FIRST_SHARE_SEED, FIRST_SPLIT_SEED,
+    FIRST_THIRD_AWAY_SEED, FIRST_TWO_DISKS_SEED, PIPELINED_SEEDS, Plan,
 };
+pub use races::Race;
 pub use reports::{report_orphaned, reports_during_moves};
 pub use scale::{ScaleReport, scale};
 use shardline_transaction::PartitionId;
@@ -45,7 +47,7 @@ use crate::Violation::{self, Stuck};
 use crate::check::EntryId;
 use crate::rng::{Rng, millis, seconds};
 use crate::workload::program::Step;
-use crate::workload::{Repertoire, Workload};
+use crate::workload::{Draft, Repertoire, Workload};
 use crate::world::{Contents, Flag, HostId, Ledger, World};
 
 /// How long a cluster with no fault left may take to do what it must.
@@ -132,6 +134,7 @@ impl Scenario {
             Theme::Cuts => self.interrupt_cuts().await?,
             Theme::Shares => self.interrupt(commit_steps::SHARES).await?,
             Theme::Splits => self.interrupt_splits().await?,
+            Theme::Race(race) => return self.run_race(race).await,
             Theme::TwoDisks => return self.lose_two_disks().await,
             Theme::ThirdAway => return self.lose_two_disks_unseen().await,
             Theme::Storm | Theme::Churn => {
@@ -205,13 +208,35 @@ impl Scenario {
         steps: Vec<Step>,
         patience: Duration,
     ) -> Option<EntryId> {
+        self.within(patience, self.submit(gateway, home, steps)).await
+    }
+
+    /// Sends one, which goes on whether or not the result is awaited.
+    fn submit(
+        &self,
+        gateway: HostId,
+        home: PartitionId,
+        steps: Vec<Step>,
+    ) -> oneshot::Receiver<EntryId> {
         let (reply, replied) = oneshot::channel();
         self.world().spawn(gateway, |mut session| {
             Box::pin(async move {
                 let _ = reply.send(session.whole(home, steps, None).await);
             })
         });
-        self.within(patience, replied).await
+        replied
+    }
+
+    /// The same for an interactive transaction.
+    fn submit_block(&self, gateway: HostId, parts: Vec<Vec<Step>>) -> oneshot::Receiver<()> {
+        let (end, ended) = oneshot::channel();
+        self.world().spawn(gateway, |mut session| {
+            Box::pin(async move {
+                session.block(Draft { parts, home: None, frozen: false }).await;
+                let _ = end.send(());
+            })
+        });
+        ended
     }
 
     async fn within<T>(&self, patience: Duration, answer: oneshot::Receiver<T>) -> Option<T> {

@@ -5,6 +5,7 @@ use std::time::Duration;
 use strum::VariantArray;
 
 use super::faults::Fault;
+use super::races::Race;
 use crate::rng::{Rng, micros, millis};
 use crate::workload::{Motif, Repertoire, Workload};
 use crate::world::{Parameters, World};
@@ -26,6 +27,8 @@ pub const FIRST_FEED_SEED: u64 = 7_000_000_000;
 pub const FIRST_SPLIT_SEED: u64 = 8_000_000_000;
 /// From here on clients mostly add to one row, which is split into shares. Half have a feed.
 pub const FIRST_SHARE_SEED: u64 = 9_000_000_000;
+/// From here on the seeds take each [`Race`] in turn.
+pub const FIRST_RACE_SEED: u64 = 10_000_000_000;
 /// Added to any of those, it has blocks pipeline half of their steps.
 pub const PIPELINED_SEEDS: u64 = 100_000_000_000;
 
@@ -53,6 +56,8 @@ pub enum Theme {
     Splits,
     /// One fault at a time, each aimed at a step in the life of a counter's share.
     Shares,
+    /// One scripted order of messages, several times over.
+    Race(Race),
 }
 
 #[derive(Debug)]
@@ -80,6 +85,9 @@ impl Plan {
     pub fn draw(seed: u64) -> (Plan, World) {
         let rng = Rng::new(seed);
         let (pipelines, seed) = (seed >= PIPELINED_SEEDS, seed % PIPELINED_SEEDS);
+        let race = seed.checked_sub(FIRST_RACE_SEED);
+        let race = race.map(|rank| Race::VARIANTS[rank as usize % Race::VARIANTS.len()]);
+        let seed = if race.is_some() { FIRST_LAST_AGENT_SEED } else { seed };
         let (is_derived, shares) = (seed >= FIRST_FEED_SEED, seed >= FIRST_SHARE_SEED);
         let splits = (FIRST_SPLIT_SEED..FIRST_SHARE_SEED).contains(&seed);
         let has_feed = is_derived && (seed < FIRST_SPLIT_SEED || rng.chance(0.5));
@@ -114,7 +122,7 @@ impl Plan {
         let churning = theme == Theme::Churn;
         let count = match theme {
             Theme::OneFault | Theme::TwoDisks | Theme::ThirdAway => rng.pick(&[3, 4, 4, 5, 6]),
-            Theme::LastAgent | Theme::Catalog | Theme::Cuts | Theme::Shares => {
+            Theme::LastAgent | Theme::Catalog | Theme::Cuts | Theme::Shares | Theme::Race(_) => {
                 rng.pick(&[3, 4, 4, 5])
             }
             Theme::Splits => rng.pick(&[2, 3, 3]),
@@ -125,7 +133,7 @@ impl Plan {
         for _ in 0..if churning { 0 } else { rng.pick(&[0, 0, 0, 0, 1, 2]) } {
             machines.push(rng.below(count));
         }
-        let plan = Plan {
+        let mut plan = Plan {
             theme,
             is_hot,
             faults: if churning {
@@ -150,6 +158,7 @@ impl Plan {
                 | Theme::ThirdAway
                 | Theme::Splits
                 | Theme::Shares
+                | Theme::Race(_)
                 | Theme::Cuts => 0,
                 Theme::Storm | Theme::Churn => rng.pick(&[0, 0, 1, 2, 4]) + u32::from(count == 1),
             },
@@ -216,6 +225,10 @@ impl Plan {
         }
         if shares {
             (repertoire, clients) = (count_up(repertoire, &rng), most_clients);
+        }
+        if let Some(race) = race {
+            race.adapt(&mut plan, &mut parameters, &mut repertoire, &rng);
+            clients = 2;
         }
         if pipelines {
             (repertoire.pipelined, repertoire.blocks) = (0.5, 0.7);

@@ -79,7 +79,7 @@ impl Scenario {
         self.sleep(seconds(1)).await;
     }
 
-    fn check_no_block_cut_off(&self) -> Result<(), Violation> {
+    pub(super) fn check_no_block_cut_off(&self) -> Result<(), Violation> {
         let is_lost =
             |it: &&Entry| matches!(it.outcome, Outcome::Refused(Failure::Aborted(Abort::Lost(_))));
         let history = self.workload.history.borrow();

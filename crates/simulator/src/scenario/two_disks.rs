@@ -256,7 +256,10 @@ impl Scenario {
         Ok(receipts)
     }
 
-    async fn sign(&self, partition: PartitionId) -> Result<(PartitionId, TxnId), Violation> {
+    pub(super) async fn sign(
+        &self,
+        partition: PartitionId,
+    ) -> Result<(PartitionId, TxnId), Violation> {
         let gateway = self.rng.pick(&self.world().running());
         let entry = self.must_commit(gateway, vec![Step::Sign(partition)]).await?;
         Ok((partition, self.workload.history.borrow().get(entry).job.id))
@@ -277,7 +280,10 @@ impl Scenario {
     }
 
     /// Counts the partitions that do not answer. Each of the others must have its receipt.
-    async fn refusals(&self, receipts: &[(PartitionId, TxnId)]) -> Result<usize, Violation> {
+    pub(super) async fn refusals(
+        &self,
+        receipts: &[(PartitionId, TxnId)],
+    ) -> Result<usize, Violation> {
         let mut refusals = 0;
         for &(partition, id) in receipts {
             let gateway = self.rng.pick(&self.world().running());

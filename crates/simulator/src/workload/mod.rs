@@ -14,7 +14,7 @@ use std::pin::pin;
 use std::rc::Rc;
 use std::time::Duration;
 
-pub use author::{Motif, Repertoire};
+pub use author::{Draft, Motif, Repertoire};
 use futures::channel::oneshot;
 use futures::future::select;
 pub use interpreter::Interpreter;

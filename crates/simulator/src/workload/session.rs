@@ -103,7 +103,7 @@ impl Session {
         self.end(entry, outcome);
     }
 
-    async fn block(&mut self, draft: Draft) {
+    pub async fn block(&mut self, draft: Draft) {
         let mut block = self.client.begin(self.age.take());
         let mut done = Job { id: self.workload.new_id(), steps: Vec::new() };
         let whole = self.begin(Kind::Block, done.clone());

@@ -96,6 +96,7 @@ pub struct World {
     pub breach: Option<String>,
     directory: FxHashMap<NodeId, HostId>,
     traps: trap::Traps,
+    parked: Vec<network::Flight>,
     links_dialed: u64,
     /// Of every packet and write, with its time.
     fingerprint: FxHasher,
@@ -115,6 +116,7 @@ impl World {
             breach: None,
             directory: FxHashMap::default(),
             traps: trap::Traps::default(),
+            parked: Vec::new(),
             links_dialed: 0,
             fingerprint: FxHasher::default(),
         }

@@ -38,6 +38,8 @@ pub enum Effect {
     Loses(f64),
     /// Delivers everything when it ends, as TCP does after a short outage.
     Holds,
+    /// The same, until [`World::clear_link`]. A packet that another obstacle loses is not kept.
+    Parks,
     /// By up to this long, or by just this long.
     Delays(Duration),
     Lags(Duration),
@@ -161,7 +163,7 @@ impl World {
                     let losses = (0..5).take_while(|_| self.rng.chance(share)).count();
                     arrival += RESEND_TIMEOUT * ((1 << losses) - 1);
                 }
-                Effect::Loses(_) | Effect::Holds => {}
+                Effect::Loses(_) | Effect::Holds | Effect::Parks => {}
             }
         }
         if let Cargo::Packet { .. } = cargo {
@@ -176,6 +178,7 @@ impl World {
     pub(super) fn arrive(&mut self, flight: Flight) {
         let now = self.agenda.now();
         self.obstacles.retain(|obstacle| now < obstacle.until);
+        let mut is_parked = false;
         for obstacle in
             self.obstacles.iter().filter(|it| it.is_between(flight.from, flight.to, now))
         {
@@ -184,10 +187,18 @@ impl World {
                 Effect::Holds => {
                     return self.agenda.schedule(obstacle.until, Event::Arrival(flight));
                 }
+                Effect::Parks => is_parked = true,
                 Effect::Loses(_) | Effect::Delays(_) | Effect::Lags(_) | Effect::Resends(_) => {}
             }
         }
-        self.deliver(flight);
+        if is_parked { self.parked.push(flight) } else { self.deliver(flight) }
+    }
+
+    /// Ends the obstacles that are on this link alone, and delivers what they have parked.
+    pub fn clear_link(&mut self, from: HostId, to: HostId) {
+        self.obstacles.retain(|it| it.from != [from] || it.to != [to]);
+        let parked = self.parked.extract_if(.., |it| (it.from, it.to) == (from, to));
+        Vec::from_iter(parked).into_iter().for_each(|flight| self.deliver(flight));
     }
 
     fn deliver(&mut self, Flight { from, to, link, sent, cargo }: Flight) {

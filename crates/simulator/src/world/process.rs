@@ -210,6 +210,14 @@ impl World {
         }
     }
 
+    /// Ends a pause early.
+    pub fn resume(&mut self, host: HostId) {
+        if let Some(process) = &mut self.hosts[host.0].process {
+            process.paused_until = self.agenda.now();
+            self.prod(host);
+        }
+    }
+
     pub fn jump_clock(&mut self, host: HostId, span: Duration) {
         if let Some(process) = &mut self.hosts[host.0].process {
             process.clock.offset += span.as_micros() as u64;

@@ -20,6 +20,10 @@ pub enum Bait {
     EpochStep,
     /// A node counts just this.
     Step(&'static str),
+    /// This node counts just this.
+    StepOn(HostId, &'static str),
+    /// This node takes a turn.
+    Turn(HostId),
     /// This primary has saved a record with a backup that still lacks the rows.
     Copy(HostId, PartitionId),
     /// A node has handed its disk a write that is not yet synced.
@@ -62,6 +66,8 @@ impl World {
                     (steps.iter().any(changes_epoch) && self.rng.chance(0.4)).then_some(host)
                 }
                 Bait::Step(step) => steps.contains(&step).then_some(host),
+                Bait::StepOn(on, step) => (on == host && steps.contains(&step)).then_some(host),
+                Bait::Turn(of) => (of == host).then_some(host),
                 Bait::Copy(primary, partition) => Some(host).filter(|&host| {
                     host == primary
                         && matches!(

@@ -1,0 +1,122 @@
+//! A primary is failed over and is not told. It lives on, and hears from one peer only, so that it
+//! acts on messages that were true only for as long as it led.
+
+use std::collections::BTreeMap;
+
+use shardline_transaction::PartitionId;
+
+use super::{Cast, DROPS, LOOK, Scenario, TOUCH, WAIT, at};
+use crate::check::AUDIT;
+use crate::rng::{millis, seconds};
+use crate::workload::program::Step;
+use crate::world::{Effect, HostId};
+
+/// How many decisions a race lets pass, in search of one whose nodes are far enough apart.
+const MOST_DECISIONS: u32 = 60;
+
+/// A partition with a prepared branch, whose decider has just made a decision.
+#[derive(Clone)]
+struct Doubt {
+    waiter: Cast,
+    decider: Cast,
+    /// Primaries that are in doubt for the waiter in turn, and that neither partition needs.
+    dependents: Vec<HostId>,
+}
+
+impl Scenario {
+    /// The deposed primary has participants of its own, to which it may pass on a presumed abort:
+    /// `refusal-confirmed`.
+    pub(super) async fn depose_coordinator(&self) -> Option<()> {
+        let doubt = self.await_doubt("commit_by_last_agent", |it| !it.dependents.is_empty());
+        self.depose_in_doubt(doubt.await?).await
+    }
+
+    /// The deposed primary holds a snapshot that awaits the outcome: `pin-reconfirmed`.
+    pub(super) async fn depose_participant(&self) -> Option<()> {
+        let decision = self.rng.pick(&["commit_across_partitions", "commit_by_last_agent"]);
+        let doubt @ Doubt { waiter, decider, .. } = &self.await_doubt(decision, |_| true).await?;
+        let read = Step::Visit(vec![(waiter.partition, AUDIT.to_vec())]);
+        let report = vec![Step::Freeze, Step::Sleep(seconds(1)), read];
+        _ = self.submit(decider.primary, decider.partition, report);
+        self.await_step_on(decider.primary, "snapshot").await?;
+        self.sleep(self.moment()).await;
+        self.depose_in_doubt(doubt.clone()).await
+    }
+
+    /// The backup's answer to an old ReadIndex arrives after it has taken over, committed a write,
+    /// and a new read has begun at the old primary: `confirm-afresh`.
+    pub(super) async fn confirm_late(&self) -> Option<()> {
+        let [cast @ Cast { partition, primary, backup, .. }] = self.casts_apart()?;
+        let read =
+            || self.transact(primary, partition, vec![at(partition, LOOK)], 2 * self.moment());
+        self.block(&[backup], &[primary], Effect::Parks);
+        read().await;
+        self.block(&self.hosts_but(&[primary]), &[primary], DROPS);
+        self.fail_over(cast).await?;
+        let write = vec![at(partition, TOUCH), Step::Sign(partition)];
+        self.transact(backup, partition, write, WAIT).await?;
+        read().await;
+        self.unblock(&[backup], &[primary]);
+        self.sleep(self.moment()).await;
+        Some(())
+    }
+
+    /// Returns in the turn of a decision, having cut the link by which a waiter would hear of it.
+    async fn await_doubt(
+        &self,
+        decision: &'static str,
+        suits: impl Fn(&Doubt) -> bool,
+    ) -> Option<Doubt> {
+        for _ in 0..MOST_DECISIONS {
+            self.world().rush(20);
+            let host = self.await_step(decision).await?;
+            let mut doubts = self.doubts_decided_on(host);
+            doubts.retain(&suits);
+            if let Some(doubt) = self.rng.pick_any(&doubts) {
+                self.block(&[host], &[doubt.waiter.primary], DROPS);
+                return Some(doubt);
+            }
+        }
+        None
+    }
+
+    /// Leaves out those whose decider needs the waiter's node, or takes part in its failover.
+    fn doubts_decided_on(&self, host: HostId) -> Vec<Doubt> {
+        let mut waiters = BTreeMap::<PartitionId, Vec<Cast>>::new();
+        let activities = Vec::from_iter(self.world().nodes().flat_map(|node| node.activity()));
+        for activity in activities {
+            for branch in activity.in_doubt {
+                let waiter = self.cast(activity.partition, host);
+                waiters.entry(branch.coordinator).or_default().extend(waiter);
+            }
+        }
+        let waiters_for = |cast: Cast| waiters.get(&cast.partition).into_iter().flatten().copied();
+        let deciders = waiters.keys().filter_map(|&partition| self.cast(partition, host));
+        let mut doubts = Vec::new();
+        for decider in deciders.filter(|it| it.primary == host) {
+            for waiter in waiters_for(decider) {
+                let own = [waiter.primary, waiter.backup, waiter.arbiter];
+                let mut dependents = Vec::from_iter(waiters_for(waiter).map(|it| it.primary));
+                dependents.retain(|it| !own.contains(it) && ![host, decider.backup].contains(it));
+                if !own.contains(&host) && decider.backup != waiter.primary {
+                    doubts.push(Doubt { waiter, decider, dependents });
+                }
+            }
+        }
+        doubts
+    }
+
+    /// The waiter's successor acknowledges the outcome, so the decider forgets it. Only then does the
+    /// old primary get an answer. Its dependents hear nobody else, but not for so long that they are
+    /// failed over too.
+    async fn depose_in_doubt(&self, Doubt { waiter, decider, dependents }: Doubt) -> Option<()> {
+        let (old, others) = ([waiter.primary], self.hosts_but(&[waiter.primary]));
+        self.block(&others, &old, DROPS);
+        self.fail_over(waiter).await?;
+        self.block(&others, &dependents, DROPS);
+        self.sleep_between(millis(100), millis(300)).await;
+        self.unblock(&[decider.primary], &old);
+        self.sleep(millis(200)).await;
+        Some(())
+    }
+}

@@ -1,0 +1,167 @@
+//! Races that take one exact order of messages, which random faults all but never produce.
+//!
+//! A race only sends transactions, delays or drops packets, and pauses or kills nodes. It finds its
+//! moments by the events that nodes count, and never reads a message, so it outlives a change of
+//! formats. It asserts nothing about the protocol: the usual check of the history is the judge.
+//! Each names the mutants that it must catch, which is how to tell that it still reaches its target.
+
+mod catalog;
+mod copies;
+mod cuts;
+mod deposed;
+mod gateways;
+
+use shardline_transaction::PartitionId;
+use strum::VariantArray;
+
+use super::directed::{Cast, FOREVER, WAIT};
+use super::faults::pairs;
+use super::{PATIENCE, Plan, Scenario, Theme};
+use crate::Violation;
+use crate::rng::{Rng, seconds};
+use crate::workload::Repertoire;
+use crate::workload::program::{Slot, Step, Table, Write};
+use crate::world::{Bait, Effect, HostId, Parameters};
+
+const ROUNDS: u32 = 6;
+const DROPS: Effect = Effect::Loses(1.0);
+/// The first of the rows that the random clients never write.
+const OWN_SLOT: Slot = 100;
+/// Changes an account visibly, and leaves the books as they were.
+const TOUCH: Step = Step::Write(OWN_SLOT, Write::Add(0));
+const LOOK: Step = Step::Read(Table::Accounts, OWN_SLOT);
+
+/// Each is counted under its name whenever it gets through all its steps.
+#[derive(Clone, Copy, Debug, Eq, PartialEq, VariantArray, strum::IntoStaticStr)]
+pub enum Race {
+    DeposedCoordinator,
+    DeposedParticipant,
+    LateConfirmation,
+    CommitBetweenPauses,
+    DeciderMissesCut,
+    OvertakenRedefinition,
+    ReadBetweenSlices,
+    ForkUnderCatchUp,
+    ForkUnderRewind,
+    OldDisksDuringCopy,
+    BlocksDuringMoves,
+    ForgottenGateway,
+}
+
+impl Race {
+    /// Adapts a cluster and a workload that were drawn for last-agent commit.
+    pub(super) fn adapt(
+        self,
+        plan: &mut Plan,
+        parameters: &mut Parameters,
+        repertoire: &mut Repertoire,
+        rng: &Rng,
+    ) {
+        use Race::*;
+        let nodes = match self {
+            // With three, who takes which role after a failover is certain.
+            ForkUnderCatchUp | ForkUnderRewind => 3,
+            DeposedCoordinator => rng.within(6..=7),
+            _ => rng.within(5..=6),
+        };
+        (plan.theme, plan.machines) = (Theme::Race(self), (0..nodes as usize).collect());
+        (repertoire.partitions, repertoire.defined, parameters.onlookers) = (nodes, 1.0, 6);
+        repertoire.feed = rng.chance(if self == OvertakenRedefinition { 0.6 } else { 0.2 });
+        if matches!(
+            self,
+            ReadBetweenSlices | ForkUnderCatchUp | ForkUnderRewind | OldDisksDuringCopy
+        ) {
+            parameters.chunk_bytes = 40;
+        }
+    }
+}
+
+fn at(partition: PartitionId, step: Step) -> Step {
+    Step::Visit(vec![(partition, vec![step])])
+}
+
+/// Enough for several slices or chunks.
+fn touch_many_rows(partition: PartitionId) -> Step {
+    let writes = (OWN_SLOT..OWN_SLOT + 100).map(|slot| Step::Write(slot, Write::Add(0)));
+    Step::Visit(vec![(partition, writes.collect())])
+}
+
+impl Scenario {
+    pub(super) async fn run_race(&self, race: Race) -> Result<(), Violation> {
+        // The random clients' locks would be in the way. A race that wants them starts a rush.
+        self.workload.rest.set(seconds(10));
+        let is_long = matches!(race, Race::BlocksDuringMoves | Race::ForgottenGateway);
+        for _ in 0..if is_long { 1 } else { ROUNDS } {
+            tracing::info!("race: {race:?}");
+            let ended = match race {
+                Race::DeposedCoordinator => self.depose_coordinator().await,
+                Race::DeposedParticipant => self.depose_participant().await,
+                Race::LateConfirmation => self.confirm_late().await,
+                Race::CommitBetweenPauses => self.commit_between_pauses().await,
+                Race::DeciderMissesCut => self.decide_after_missing_cut().await,
+                Race::OvertakenRedefinition => self.overtake_redefinition().await,
+                Race::ReadBetweenSlices => self.read_between_slices().await,
+                Race::ForkUnderCatchUp => self.fork_under_catch_up().await,
+                Race::ForkUnderRewind => self.fork_under_rewind().await,
+                // The cluster never becomes whole again.
+                Race::OldDisksDuringCopy => return self.put_disks_back_during_copy().await,
+                Race::BlocksDuringMoves => Some(self.move_under_blocks().await?),
+                Race::ForgottenGateway => Some(self.wake_forgotten_gateway().await?),
+            };
+            if ended.is_some() {
+                self.count(race.into());
+            }
+            let hosts = self.hosts_but(&[]);
+            self.unblock(&hosts, &hosts);
+            self.stall_all_but(&hosts);
+            for host in hosts {
+                self.world().start(host);
+                self.world().resume(host);
+            }
+            self.recover().await?;
+        }
+        self.heal().await
+    }
+
+    /// So many partitions, whose primaries all differ.
+    fn casts_apart<const N: usize>(&self) -> Option<[Cast; N]> {
+        let partitions = (0..self.workload.repertoire.partitions).map(PartitionId);
+        let mut left = Vec::from_iter(partitions.filter_map(|it| self.cast(it, self.any_host())));
+        let draw = || {
+            let cast = self.rng.pick_any(&left)?;
+            left.retain(|other| other.primary != cast.primary);
+            Some(cast)
+        };
+        Vec::from_iter(std::iter::from_fn(draw).take(N)).try_into().ok()
+    }
+
+    /// Obstructs each of these links until it is unblocked, or the round is over.
+    fn block(&self, from: &[HostId], to: &[HostId], effect: Effect) {
+        pairs(from, to).for_each(|(from, to)| self.obstruct(&[from], &[to], effect, FOREVER));
+    }
+
+    fn unblock(&self, from: &[HostId], to: &[HostId]) {
+        tracing::info!("from {from:?} to {to:?}, the network works again");
+        pairs(from, to).for_each(|(from, to)| self.world().clear_link(from, to));
+    }
+
+    /// Pauses a node until it is resumed, or the round is over.
+    fn freeze(&self, host: HostId) {
+        self.world().pause(host, 10 * PATIENCE);
+    }
+
+    async fn await_step_on(&self, host: HostId, step: &'static str) -> Option<()> {
+        self.lie_in_wait(Bait::StepOn(host, step), WAIT).await.map(drop)
+    }
+
+    /// Has the backup give up at once on a primary that no longer answers it.
+    async fn fail_over(&self, Cast { partition, primary, backup, .. }: Cast) -> Option<()> {
+        // A pong that is still on its way would clear the suspicion.
+        self.sleep(self.moment()).await;
+        self.refuse(backup, primary);
+        while self.cast(partition, backup)?.primary != backup {
+            self.await_step_on(backup, "epoch_started").await?;
+        }
+        Some(())
+    }
+}

@@ -245,7 +245,6 @@ impl Connection<'_> {
             self.statements.keep_changes();
             return if then == Then::Commit { Ok(self.commit_block().await?) } else { Ok(()) };
         };
-        script.cluster_version = self.frontend.client.cluster_version();
         self.backend.rows_asked.replace(take(&mut self.batch.rows_asked));
         self.backend.cursors.replace(take(&mut self.cursors));
         script.commits = then == Then::Commit;
@@ -445,7 +444,7 @@ impl Connection<'_> {
         }
         // It may wait for an advisory lock, which says nothing about its coordinator.
         slots[0] = None;
-        let job = if is_whole { script.encode_as_only_step() } else { script.encode_as_step() };
+        let job = if is_whole { script.encode_as_only_step() } else { script.encode() };
         let block = self.transaction.open_block(client, &mut self.inherited_age)?;
         let result = watch.over(Box::pin(block.step(job))).await;
         self.transaction.has_run = true;

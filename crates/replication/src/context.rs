@@ -16,8 +16,8 @@ use crate::net::health::{Health, HealthMonitor};
 use crate::net::packet::{Kind, Outbox, encode};
 use crate::net::relay::Relays;
 use crate::{
-    ClusterVersion, Config, Epoch, Event, Incarnation, LogicalTime, MemberState, NodeId,
-    PartitionId, Peer, Time, WriteNumber, roles_needed,
+    Config, Epoch, Event, Incarnation, LogicalTime, MemberState, NodeId, PartitionId, Peer, Time,
+    WriteNumber, roles_needed,
 };
 
 /// More than Ethernet's usual MTU.
@@ -60,9 +60,8 @@ impl Context {
         let me = Peer { node, incarnation: fresh.on_log_of(last) };
         let mut outbox = Outbox::new(me.node, log.version());
         outbox.cluster = directory.cluster();
-        let is_suspect = outbox.cluster.is_some() && log.version() >= ClusterVersion::RELEASE_0_3;
         Context {
-            quarantine: is_suspect.then(Quarantine::default),
+            quarantine: outbox.cluster.is_some().then(Quarantine::default),
             stale_disk: StaleDiskGuard::new(&config, &directory, now),
             rng: fastrand::Rng::with_seed(config.incarnation.0),
             routes: directory.replicated().to_vec(),
@@ -261,7 +260,7 @@ impl Context {
     /// Whether a partition has all the roles that the cluster can give it, its replicas apart. Only
     /// then may its move wait for memory.
     pub fn is_redundant(&self, epoch: Epoch) -> bool {
-        let roles = roles_needed(self.directory.members().values(), self.outbox.version);
+        let roles = roles_needed(self.directory.members().values());
         let is_apart = |backup: Peer| self.directory.are_apart(epoch.primary.node, backup.node);
         (roles < 2 || epoch.backup.is_some_and(is_apart)) && (roles < 3 || epoch.arbiter.is_some())
     }

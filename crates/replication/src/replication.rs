@@ -309,7 +309,6 @@ impl Replication {
     pub fn on_segments(&mut self, to: NodeId, sent: u32, resent: u32) {
         if let Some(member) = self.cx.directory.members().get(&to)
             && self.cx.monitor.on_segments(&member.profile.machine, sent, resent, self.cx.now)
-            && self.version() >= ClusterVersion::RELEASE_0_3
         {
             self.cx.send(to, &Message::Lossy);
         }

@@ -111,7 +111,7 @@ impl Status {
             }
         }
 
-        let roles = roles_needed(first.members.iter(), first.version);
+        let roles = roles_needed(first.members.iter());
         let copies = || statuses.iter().flat_map(|status| &status.copies);
         let backed: BTreeSet<_> = copies()
             .filter(|copy| copy.state == CopyState::Backup)

@@ -250,7 +250,7 @@ fn nothing_counts_as_witnessed_without_every_primary() {
 fn partitions_that_are_added_as_a_node_dies_serve_without_it() {
     let mut cluster = Cluster::of(&[3, 3, 3, 3]);
     let node = &mut cluster.processes[0].node;
-    node.add_partitions(PartitionId(4), &node.placements(), node.founders_for_doubling());
+    node.add_partitions(PartitionId(4), &node.placements(), Some(node.founders_for_doubling()));
     cluster.run_without(3, 1000);
     let copies = cluster.processes[..3].iter().flat_map(|it| it.node.status().copies);
     assert_eq!(copies.filter(|copy| copy.state == CopyState::Primary).count(), 8);

@@ -8,7 +8,6 @@ use pg_raw_parse::Node;
 use rustc_hash::FxBuildHasher;
 use shardline_fiber::{self as fiber, Interrupt, guard, guard_future};
 use shardline_store::{Space, Tree};
-use shardline_transaction::replication::ClusterVersion;
 use shardline_transaction::{
     Catalog, CatalogVersion, Distribution, Engine, Halt, PartitionId, PartitionMap, Task, Txn,
 };
@@ -288,13 +287,9 @@ impl SqlEngine {
         let context = &RefCell::new(script.session.context.clone());
         let mut best: Option<(Stake, Coordinator)> = None;
         for entry in &script.entries {
-            let Entry::Statement { query, shape, values, .. } = entry else { continue };
+            let Entry::Statement { query, values, .. } = entry else { continue };
             let Ok(planned) = database.plan(&query.source.key) else { break };
-            // The previous release would not notice that its columns have other names by now.
-            let is_unchecked = script.cluster_version < ClusterVersion::RELEASE_0_3
-                && shape.is_some()
-                && planned.has_implicit_columns;
-            if planned.footprint.needs_session || is_unchecked {
+            if planned.footprint.needs_session {
                 return Some(Coordinator::Gateway);
             }
             let better = planned

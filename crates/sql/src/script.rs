@@ -4,7 +4,6 @@ use std::borrow::Cow;
 use std::rc::Rc;
 use std::time::Duration;
 
-use shardline_transaction::replication::ClusterVersion;
 use shardline_value::{Type, Value};
 use smallvec::SmallVec;
 
@@ -153,8 +152,6 @@ pub struct Script {
     pub session: Session,
     /// The `statement_timeout` that its first statements give the rest, in place of the session's.
     pub timeout: Option<Option<Duration>>,
-    /// Which formats it may be sent in.
-    pub cluster_version: ClusterVersion,
     pub(crate) entries: SmallVec<[Entry; 1]>,
     /// The values and the text of its prepared statements. The text is sent each time that one is run.
     pub prepared_bytes: usize,
@@ -169,15 +166,13 @@ pub(crate) enum Entry {
 
 impl Script {
     pub fn new(session: Session) -> Script {
-        let (cluster_version, entries) = (ClusterVersion::LATEST, SmallVec::new());
         Script {
             commits: false,
             may_leave_backfill: false,
             prepared_bytes: 0,
             session,
             timeout: None,
-            cluster_version,
-            entries,
+            entries: SmallVec::new(),
         }
     }
 
@@ -256,27 +251,22 @@ impl Script {
     }
 
     pub fn encode(&self) -> Vec<u8> {
-        self.encode_job(false, self.cluster_version)
-    }
-
-    /// For a step of a block, which does not leave this node.
-    pub fn encode_as_step(&self) -> Vec<u8> {
-        self.encode_job(false, ClusterVersion::LATEST)
+        self.encode_job(false)
     }
 
     /// For a whole transaction that must run as a block; see [`crate::Reply::needs_gateway`].
     pub fn encode_as_only_step(&self) -> Vec<u8> {
-        self.encode_job(true, ClusterVersion::LATEST)
+        self.encode_job(true)
     }
 
-    fn encode_job(&self, is_only_step: bool, version: ClusterVersion) -> Vec<u8> {
+    fn encode_job(&self, is_only_step: bool) -> Vec<u8> {
         let Session { context, pid, modes, sequences, settings } = &self.session;
         let mut steps = SmallVec::new();
         for entry in &self.entries {
             steps.push(match entry {
                 Entry::Statement { query, shape, values, piece } => Step::Statement {
                     key: &query.source.key,
-                    shape: shape.map(|shape| shape.sent_in(version)),
+                    shape: shape.map(|shape| shape.0),
                     values: values.into(),
                     piece: *piece,
                 },

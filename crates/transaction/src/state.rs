@@ -9,7 +9,7 @@ use std::task::{Poll, Waker};
 use std::time::Duration;
 
 use rustc_hash::FxHashMap;
-use shardline_replication::{Barrier, ClusterVersion, NodeId, PartitionId, Replication, Time};
+use shardline_replication::{Barrier, NodeId, PartitionId, Replication, Time};
 
 use crate::catalog::cache::Catalogs;
 use crate::catalog::transfer::Transfers;
@@ -202,7 +202,7 @@ impl State {
         if !self.memory_is_short && self.short_backups.is_empty() {
             self.growth_while_short = 0;
         }
-        if self.memory_is_short && self.replication.version() >= ClusterVersion::RELEASE_0_3 {
+        if self.memory_is_short {
             let partitions = (0..self.replication.partition_count()).map(PartitionId);
             let routes = partitions.map(|partition| self.replication.route(partition));
             let primaries = routes.filter(|it| it.backup == Some(me)).map(|it| it.primary.node);

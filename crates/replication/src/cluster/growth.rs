@@ -4,15 +4,15 @@
 //! replicas. So it fails over like any other. All must agree on that epoch, and it is for the layer
 //! above to see to that.
 //!
-//! Before cluster version 3 it starts in epoch 0, which names three nodes but no incarnation. It is
-//! then stalled from birth, and needs all three for the recovery that gives it its first real epoch.
+//! A doubling that was logged before cluster version 3 has no founders. Its partitions start in epoch 0,
+//! which names three nodes but no incarnation, and need all three for their first recovery.
 
 use std::collections::BTreeMap;
 
 use crate::cluster::directory::Delta;
 use crate::{
-    ClusterVersion, Epoch, EpochNumber, Incarnation, MemberState, PartitionId, Peer, Placement,
-    RecordId, Replication,
+    Epoch, EpochNumber, Incarnation, MemberState, PartitionId, Peer, Placement, RecordId,
+    Replication,
 };
 
 /// So that a node with one partition more than another has little more to do.
@@ -63,11 +63,11 @@ impl Replication {
             .then(|| self.placements())
     }
 
-    /// The incarnations that are to start those partitions, if the cluster's version allows.
-    pub fn founders_for_doubling(&self) -> Option<Vec<Peer>> {
+    /// The incarnations that are to start those partitions.
+    pub fn founders_for_doubling(&self) -> Vec<Peer> {
         let present = self.cx.directory.members().iter().filter(|(_, member)| member.is_present());
         let peers = present.map(|(&node, member)| Peer { node, incarnation: member.incarnation });
-        (self.version() >= ClusterVersion::RELEASE_0_3).then(|| peers.collect())
+        peers.collect()
     }
 
     /// It may be repeated, on any node, but only ever with the same arguments for the same numbers.

@@ -80,15 +80,8 @@ pub fn active_machines<'a>(members: impl IntoIterator<Item = &'a Member>) -> usi
 }
 
 /// How many nodes each partition must have. Only a removal, never a drain, gives up the backup.
-pub fn roles_needed<'a>(
-    members: impl Iterator<Item = &'a Member> + Clone,
-    version: ClusterVersion,
-) -> usize {
-    // The previous release removes a node by draining it.
-    let is_kept = |member: &&Member| {
-        member.is_active()
-            || member.state == MemberState::Draining && version >= ClusterVersion::RELEASE_0_3
-    };
+pub fn roles_needed<'a>(members: impl Iterator<Item = &'a Member> + Clone) -> usize {
+    let is_kept = |member: &&Member| member.is_active() || member.state == MemberState::Draining;
     let kept: BTreeSet<_> = members.clone().filter(is_kept).map(|it| &it.profile.machine).collect();
     active_machines(members).min(3).max(kept.len().min(2))
 }

@@ -15,9 +15,9 @@ use crate::message::Message;
 use crate::net::packet::{Kind, Outbox, encode};
 use crate::timeouts::REFRESH;
 use crate::{
-    ClusterId, ClusterVersion, Epoch, EpochNumber, Event, Hello, Host, Lsn, Member, MemberState,
-    NodeId, Packet, PartitionId, Peer, Profile, RecordId, Refusal, Replication, Time, WriteNumber,
-    active_machines, first_placements, roles_needed,
+    ClusterId, Epoch, EpochNumber, Event, Hello, Host, Lsn, Member, MemberState, NodeId, Packet,
+    PartitionId, Peer, Profile, RecordId, Refusal, Replication, Time, WriteNumber, active_machines,
+    first_placements, roles_needed,
 };
 
 /// How many directory items a node hands out in a tick. Joiners that are turned away ask again, by
@@ -192,17 +192,15 @@ impl Replication {
         if last && state != MemberState::Active {
             return Err(Refusal::LastNode);
         }
-        let can_remove = self.version() >= ClusterVersion::RELEASE_0_3;
         let others = members.values().filter(|other| other.profile.id() != node);
         let is_in_use = || self.cx.directory.replicated().iter().any(|it| it.has_copy_on(node));
-        let state = match state {
-            MemberState::Removing if !can_remove => MemberState::Draining,
-            MemberState::Draining if can_remove && active_machines(others) < 2 => {
+        match state {
+            MemberState::Draining if active_machines(others) < 2 => {
                 return Err(Refusal::LastBackup);
             }
             MemberState::Removed if is_in_use() => return Err(Refusal::InUse),
-            state => state,
-        };
+            _ => {}
+        }
         if member.state != state {
             self.publish(Member { version: member.version + 1, state, ..member.clone() });
         }
@@ -214,7 +212,7 @@ impl Replication {
     fn call_off_drain(&mut self) {
         let members = self.cx.directory.members().values();
         let machines = active_machines(members.clone());
-        if machines < roles_needed(members.clone(), self.version()).max(1) {
+        if machines < roles_needed(members.clone()).max(1) {
             let leaving = members.filter(|member| member.is_present() && !member.is_active());
             let Some(member) = leaving.min_by_key(|member| member.state) else { return };
             tracing::warn!(node = member.profile.name, "too few would be left, so a node stays");

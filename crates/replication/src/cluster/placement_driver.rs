@@ -227,7 +227,7 @@ impl PlacementDriver {
 
     fn start_moves(&mut self, cx: &Context) {
         // Machines that are merely down are no reason to give up a backup or an arbiter.
-        let roles = roles_needed(cx.directory.members().values(), cx.outbox.version);
+        let roles = roles_needed(cx.directory.members().values());
         self.full_at.retain(|_, at| cx.now - *at < FULL_FOR);
         let possible = |partition: &PartitionId| {
             let wanted = &self.wanted[partition.index()];

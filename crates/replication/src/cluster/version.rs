@@ -19,8 +19,6 @@ use crate::{Refusal, Replication};
 pub struct ClusterVersion(pub u16);
 
 impl ClusterVersion {
-    /// A node can ask another for just the sessions that have advisory locks.
-    pub const LIST_LOCKERS: ClusterVersion = ClusterVersion(2);
     /// Every format that release 0.3 added. Each says so in its own comment.
     pub const RELEASE_0_3: ClusterVersion = ClusterVersion(3);
     /// Every format that release 0.4 added. Each says so in its own comment.
@@ -90,7 +88,7 @@ impl Replication {
     }
 
     /// A member whose release cannot run at a version.
-    pub fn member_behind(&self, version: ClusterVersion) -> Option<&crate::Profile> {
+    fn member_behind(&self, version: ClusterVersion) -> Option<&crate::Profile> {
         let present = self.cx.directory.members().values().filter(|member| member.is_present());
         present.map(|it| &it.profile).find(|it| it.release.latest < version)
     }

@@ -16,7 +16,7 @@ use crate::log::{Entry, RedoPoint};
 use crate::replica::Replicas;
 use crate::replica::transfer::slice_bytes;
 use crate::timeouts::TICK;
-use crate::{ClusterVersion, PartitionId, Time};
+use crate::{PartitionId, Time};
 
 /// The most that one turn adds, after a turn that wrote as much itself.
 const MAX_CHUNKS_PER_TURN: u64 = 16;
@@ -127,9 +127,7 @@ impl Checkpointer {
             None => return false,
             Some(Subject::Directory) => {
                 cx.log.append(&Entry::Directory(cx.directory.whole()));
-                if cx.log.version() >= ClusterVersion::RELEASE_0_3 {
-                    cx.log.append(&Entry::Ancestors(cx.directory.ancestors.clone()));
-                }
+                cx.log.append(&Entry::Ancestors(cx.directory.ancestors.clone()));
                 self.directory = redo_point;
             }
             Some(Subject::Replica(partition)) => {

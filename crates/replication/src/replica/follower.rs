@@ -17,7 +17,7 @@ use crate::log::{Entry, RecordBatch};
 use crate::message::Topic;
 use crate::replica::transfer::{CANCEL, THROTTLE_LOAD, slice_bytes};
 use crate::timeouts::{EXPIRY, FAILURE, HEARTBEAT};
-use crate::{ClusterVersion, Epoch, EpochNumber, NodeId, Peer, RecordId};
+use crate::{Epoch, EpochNumber, NodeId, Peer, RecordId};
 
 #[derive(Clone, Copy)]
 pub(super) struct Following {
@@ -122,9 +122,7 @@ impl Replica {
             let follow = Topic::Follow { epoch: epoch.number, shared: *matched };
             cx.tell(peer.node, self.partition, follow);
             // It may since have written as many records as it has lost.
-            if let Some((record_id, checksum)) = *latest
-                && cx.outbox.version >= ClusterVersion::RELEASE_0_3
-            {
+            if let Some((record_id, checksum)) = *latest {
                 *is_paused = true;
                 cx.tell(peer.node, self.partition, Topic::Holds { record_id, checksum });
             }
@@ -162,10 +160,7 @@ impl Replica {
     fn waits_for_room(&self, cx: &Context) -> bool {
         let is_move =
             |Following { epoch, .. }| !epoch.has_copy_on(cx.me.node) && cx.is_redundant(epoch);
-        cx.memory_is_short
-            && cx.outbox.version >= ClusterVersion::RELEASE_0_3
-            && !self.is_fetching()
-            && self.following.is_some_and(is_move)
+        cx.memory_is_short && !self.is_fetching() && self.following.is_some_and(is_move)
     }
 
     pub(super) fn request_snapshot(&mut self, cx: &mut Context) {

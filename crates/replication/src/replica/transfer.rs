@@ -17,7 +17,7 @@ use crate::log::history::History;
 use crate::log::snapshot::{Chunk, SnapshotReader};
 use crate::message::Topic;
 use crate::timeouts::{EXPIRY, FAILURE, HEARTBEAT, TICK};
-use crate::{ClusterVersion, NodeId, PartitionId, RecordId, Time};
+use crate::{NodeId, PartitionId, RecordId, Time};
 
 /// In place of a chunk's index: the receiver wants no more of the snapshot.
 pub(crate) const CANCEL: u64 = u64::MAX;
@@ -183,11 +183,8 @@ impl Transfer {
             (first, self.resend_at) = (0, cx.now + 2 * HEARTBEAT);
         }
         let queued: usize = self.unsynced.iter().map(|sent| sent.chunk.rows.len()).sum();
-        let chunk = match cx.outbox.version >= ClusterVersion::RELEASE_0_3 {
-            _ if queued > 0 && queued + bytes > window => None,
-            true => reader.next_at_most(bytes),
-            false => reader.next(bytes),
-        };
+        let has_room = queued == 0 || queued + bytes <= window;
+        let chunk = if has_room { reader.next_at_most(bytes) } else { None };
         self.sent_bytes += chunk.as_ref().map_or(0, |chunk| chunk.rows.len() as u64);
         let got_on = chunk.is_some();
         self.unsynced.extend(chunk.map(|chunk| Sent {

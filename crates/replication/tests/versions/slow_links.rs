@@ -349,13 +349,6 @@ fn a_slow_disk_is_done_without_though_all_lose_many_packets() {
     assert!(kept == 0, "known issue: the slow disk has {kept} replicas after 5 s");
 }
 
-#[test]
-#[ignore = "a known issue: see slow-failures-that-are-met-late.py"]
-fn a_machine_that_loses_what_it_receives_is_done_without_before_an_upgrade_is_finalized() {
-    let kept = replicas_after_loss(&[2, 3, 3, 3], |_, to| to == 1)[1];
-    assert!(kept == 0, "known issue: the lossy machine has {kept} replicas after 5 s");
-}
-
 /// Returns a node's replicas after it has lost 15% on the way in for 5 s, while other paths lose `percent`.
 fn replicas_beside_loss_of(percent: u32) -> usize {
     let mut cluster = Cluster::of(&[3; 4]);

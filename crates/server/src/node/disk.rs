@@ -16,7 +16,7 @@ use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, bail};
 use rustix::thread::CpuSet;
-use shardline_replication::{ClusterVersion, Config, LogWrite, Replay, WriteNumber};
+use shardline_replication::{Config, LogWrite, Replay, WriteNumber};
 use shardline_transaction::Node;
 use shardline_wal::{Error, Log, Route};
 
@@ -185,7 +185,7 @@ fn write_groups(
         }
         let Some(last) = group.last() else { continue };
         let batches: Vec<&[u8]> = group.iter().map(|write| &write.bytes[..]).collect();
-        if !is_stamped && Replay::version_of(&last.bytes) >= Some(ClusterVersion::RELEASE_0_3) {
+        if !is_stamped {
             log.begin_stamping();
             is_stamped = true;
         }

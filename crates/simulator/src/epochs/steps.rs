@@ -252,7 +252,7 @@ impl Bounds {
         // It would turn what `Relearn` prevents into a refusal, which does not count as a breach.
         let version = match self.keeps(Rule::NewLogsForget) && self.keeps(Rule::Relearn) {
             true => ClusterVersion::LATEST,
-            false => ClusterVersion::LIST_LOCKERS,
+            false => ClusterVersion(2),
         };
         let state_of = |node| match state.node(node).lost {
             true if !self.keeps(Rule::RefuseAfterLosses) => MemberState::LostWithData,

@@ -8,7 +8,6 @@ use std::collections::btree_map::Entry;
 
 use pg_raw_parse::Node;
 use pg_raw_parse::nodes::Alias as WrittenAlias;
-use shardline_transaction::replication::ClusterVersion;
 use shardline_value::{Cast, Coercion, Context, Result, Type, Value, quote_identifier};
 
 use super::scope::{self, Name};
@@ -40,7 +39,6 @@ pub struct Recorder<'a> {
     definition: Definition,
     /// The author's time and time zone, by which literals are read.
     context: &'a Context,
-    version: ClusterVersion,
     /// The table whose row an expression is over.
     row: Option<Oid>,
 }
@@ -50,12 +48,11 @@ impl<'a> Binder<'a> {
     pub fn define_statement<T>(
         mut self,
         source: &str,
-        (context, version): (&'a Context, ClusterVersion),
+        context: &'a Context,
         bind: impl FnOnce(&mut Self, Node) -> Result<T>,
     ) -> Result<(Definition, T)> {
         let definition = Definition { source: source.into(), ..Definition::default() };
-        self.naming =
-            Naming::Recording(Box::new(Recorder { definition, context, version, row: None }));
+        self.naming = Naming::Recording(Box::new(Recorder { definition, context, row: None }));
         let bound = bind(&mut self, Tree::parse(source)?.root())?;
         let recorder = self.recorder().expect("it is still recording");
         Ok((std::mem::take(&mut recorder.definition), bound))
@@ -66,7 +63,7 @@ impl<'a> Binder<'a> {
     pub fn define_expression<T>(
         self,
         text: &str,
-        context: (&'a Context, ClusterVersion),
+        context: &'a Context,
         (table, clause): (Option<&Table>, &'static str),
         coerce: impl FnOnce(&mut Self, Typed) -> Result<T>,
     ) -> Result<(Definition, T)> {
@@ -258,8 +255,8 @@ impl<'a> Binder<'a> {
         Some(&definition.inlined)
     }
 
-    pub(super) fn defining_context(&mut self) -> Option<(&'a Context, ClusterVersion)> {
-        self.recorder().map(|recorder| (recorder.context, recorder.version))
+    pub(super) fn defining_context(&mut self) -> Option<&'a Context> {
+        self.recorder().map(|recorder| recorder.context)
     }
 
     pub(super) fn record_inlined(&mut self, routine: Oid, body: Definition) {
@@ -480,8 +477,7 @@ impl<'a> Binder<'a> {
     /// A name that means nothing yet stays a name: an earlier release's dump may have one.
     fn settle_names(&mut self, names: NameOf, text: &Value, to: Type, at: i32) -> Option<Value> {
         let database = self.database;
-        // An earlier release would print the OIDs, which mean other objects after a restore.
-        let recorder = self.recorder().filter(|it| it.version >= ClusterVersion::RELEASE_0_3)?;
+        let recorder = self.recorder()?;
         let written = Value::from_text(text.as_str()?, super::names_for(to)?, recorder.context);
         let ids = names.find(database, &written.ok()?).ok()?;
         let objects = names.objects(&database.schema, &ids);

@@ -4,7 +4,6 @@
 //! immutable function in SQL that is one expression is put in place of its call.
 
 use pg_raw_parse::Node;
-use shardline_transaction::replication::ClusterVersion;
 use shardline_value::{Result, Type};
 
 use super::{Binder, Precedence, Shape, Typed, Variable};
@@ -65,7 +64,7 @@ impl Binder<'_> {
         let schema = &self.database.schema;
         let source =
             routine.bound_body.as_ref().map(|it| routine.with_own_label(it.sql(schema), schema));
-        let unkept = (&Default::default(), ClusterVersion::LATEST);
+        let unkept = &Default::default();
         let context = self.defining_context().unwrap_or(unkept);
         let (definition, body) =
             binder.define_statement(source.as_ref().unwrap_or(&routine.body), context, bind)?;

@@ -8,7 +8,6 @@ use pg_raw_parse::Node;
 use pg_raw_parse::nodes::{CopyStmt, ExplainStmt, LockStmt, NotifyStmt};
 use pg_raw_parse::raw::OverridingKind;
 use shardline_transaction::Mode;
-use shardline_transaction::replication::ClusterVersion;
 use shardline_value::{Cast, Coercion, Context, Layout, Result, Type, Value};
 
 use super::target::Target;
@@ -48,8 +47,6 @@ pub struct Planned {
     /// For each column, or for none.
     pub origins: Rc<[Origin]>,
     pub shape: Digest,
-    /// Whether a table's definition may decide which columns it exchanges with the client.
-    pub has_implicit_columns: bool,
     pub footprint: Footprint,
     /// See [`Plan::calls_for_each_row`].
     pub calls_for_each_row: bool,
@@ -71,27 +68,15 @@ struct ZonedLiteral {
 
 /// Stands for the columns that a statement exchanges with the client.
 #[derive(Clone, Copy, Debug, PartialEq)]
-pub struct Digest {
-    /// Of their names and types. Since cluster version 3.
-    full: u32,
-    /// All that the previous release sends and understands.
-    of_types: u32,
-}
+pub struct Digest(pub u32);
 
 impl Digest {
-    fn new(columns: &[Column], is_copied: bool) -> Digest {
-        let hasher = BuildHasherDefault::<DefaultHasher>::default();
-        let types = columns.iter().map(|it| if is_copied { it.ty.base() } else { it.ty });
-        let of_types = hasher.hash_one(Vec::from_iter(types)) as u32;
-        Digest { full: hasher.hash_one(columns) as u32, of_types }
-    }
-
-    pub fn sent_in(self, version: ClusterVersion) -> u32 {
-        if version >= ClusterVersion::RELEASE_0_3 { self.full } else { self.of_types }
+    fn new(columns: &[Column]) -> Digest {
+        Digest(BuildHasherDefault::<DefaultHasher>::default().hash_one(columns) as u32)
     }
 
     pub fn matches(self, sent: u32) -> bool {
-        sent == self.full || sent == self.of_types
+        sent == self.0
     }
 }
 
@@ -178,15 +163,6 @@ pub fn count_parameters(text: &str) -> usize {
     numbers.filter(|&number| number <= MOST_PARAMETERS).max().unwrap_or(0)
 }
 
-/// It errs towards yes, but not for `count(*)`.
-fn has_star(text: &str) -> bool {
-    let mut previous = "";
-    Lexer::new(text).any(|token| {
-        let is_argument = std::mem::replace(&mut previous, token.text) == "(";
-        token.text == "*" && !is_argument || token.is_any(&["table", "call"])
-    })
-}
-
 /// Any transition `tables` are passed as its last parameters.
 pub fn plan_statement(
     database: &Database,
@@ -255,10 +231,8 @@ pub fn plan_statement(
     let mut untyped = binder.readings;
     untyped.extend((0..declared.len()).filter(needs_reading).map(in_place));
     let exchanged = columns.as_deref().or(copied.as_deref()).unwrap_or_default();
-    let shape = Digest::new(exchanged, copied.is_some());
-    let has_implicit_columns = copied.is_some() || columns.is_some() && has_star(text);
+    let shape = Digest::new(exchanged);
     Ok(Planned {
-        has_implicit_columns,
         text: text.into(),
         calls_for_each_row: fetched.is_some()
             || plan.as_ref().is_some_and(Plan::calls_for_each_row),

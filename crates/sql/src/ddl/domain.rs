@@ -77,7 +77,7 @@ impl Editor<'_> {
         tokens.find(|token| token.is("("));
         let text = tree::expression_text(self.text, tokens, usize::MAX);
         let database = Database::draft(&self.schema);
-        let context = (&*self.run.context(), self.run.txn.cluster_version());
+        let context = &*self.run.context();
         let mut binder = Binder::new(&database, Vec::new());
         binder.see_domain_value(base);
         let place = (None, "check constraints");

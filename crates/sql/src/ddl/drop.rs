@@ -253,7 +253,7 @@ impl Editor<'_> {
             {
                 let (tables, restarts_sequences) = (tables.clone(), statement.restart_seqs);
                 let cascades = statement.behavior == DropBehavior::DROP_CASCADE;
-                let event = match cascades && run.has_new_events() {
+                let event = match cascades {
                     true => Event::CascadingTruncate { tables, restarts_sequences },
                     false => Event::Truncate { tables, restarts_sequences },
                 };

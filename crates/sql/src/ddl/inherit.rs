@@ -7,7 +7,6 @@ use pg_raw_parse::Node;
 use pg_raw_parse::nodes::AlterTableCmd;
 use pg_raw_parse::raw::ConstrType::{CONSTR_CHECK, CONSTR_FOREIGN};
 use pg_raw_parse::raw::{AlterTableType as Command, TableLikeOption as Including};
-use shardline_transaction::replication::ClusterVersion;
 use shardline_value::Result;
 
 use super::Editor;
@@ -432,12 +431,9 @@ impl Editor<'_> {
     }
 
     /// Whether a partition's constraint may be taken for a unique index of its parent without being asked.
-    /// Not one that is made with its partition, as in PostgreSQL. A backup says itself which are, and
-    /// the previous release would drop such a constraint with that index, silently.
+    /// Not one that is made with its partition, as in PostgreSQL. A backup says itself which are.
     fn may_adopt_key(&self, own: Oid) -> bool {
-        !self.run.database().schema.is_newer(own)
-            && !self.run.is_restoring()
-            && self.run.txn.cluster_version() >= ClusterVersion::RELEASE_0_3
+        !self.run.database().schema.is_newer(own) && !self.run.is_restoring()
     }
 
     /// A constraint's index can stand for a unique one.

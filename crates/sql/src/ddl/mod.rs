@@ -63,7 +63,6 @@ pub use publication::publication_comment;
 pub use sequence::set_sequence;
 use shardline_store::Space;
 use shardline_transaction::SchemaPriority;
-use shardline_transaction::replication::ClusterVersion;
 use shardline_value::{Result, SqlError, SqlState};
 pub use temporary::{before_commit, without_temporaries};
 pub use trigger::{restore_author, restore_key};
@@ -310,10 +309,8 @@ impl<'a> Editor<'a> {
         self.check_lifetimes()?;
         self.check_materialized()?;
         self.follow_row_types()?;
-        if self.run.has_new_events() {
-            let end = crate::feed::after_block(self.run.txn.clock());
-            self.schema.note_departures(&self.run.database().schema, end);
-        }
+        let end = crate::feed::after_block(self.run.txn.clock());
+        self.schema.note_departures(&self.run.database().schema, end);
 
         let dropped = std::mem::take(&mut self.dropped);
         self.run.change_schema(&self.schema, &subjects, &dropped, self.priority()).await
@@ -383,7 +380,7 @@ impl<'a> Editor<'a> {
         coerce: impl FnOnce(&mut Binder, Typed) -> Result<T>,
     ) -> Result<(Definition, T)> {
         let database = Database::draft(&self.schema);
-        let context = (&*self.run.context(), self.run.txn.cluster_version());
+        let context = &*self.run.context();
         let mut is_corrected = false;
         let (mut definition, bound) = Binder::new(&database, Vec::new()).define_expression(
             text,
@@ -397,7 +394,6 @@ impl<'a> Editor<'a> {
         if is_corrected
             && [crate::bind::INDEX_EXPRESSION, crate::bind::GENERATION, crate::bind::PARTITION_KEY]
                 .contains(&clause)
-            && context.1 >= ClusterVersion::RELEASE_0_3
         {
             definition.mark_corrected();
         }

@@ -16,7 +16,6 @@ use pg_raw_parse::Node;
 use pg_raw_parse::raw::AlterTableType;
 use serde::{Deserialize, Serialize};
 use shardline_store::Space;
-use shardline_transaction::replication::ClusterVersion;
 use shardline_transaction::{Mode, SchemaPriority};
 use shardline_value::{Result, Value};
 
@@ -248,11 +247,10 @@ impl Editor<'_> {
         if let Some(object) = object {
             self.pending.clear();
             self.set_validity(old.id, object, false);
-            let is_upgraded = self.run.txn.cluster_version() >= ClusterVersion::RELEASE_0_3;
-            if kind == BackfillKind::Index && is_upgraded {
+            if kind == BackfillKind::Index {
                 self.schema.builders.insert(object, self.run.pid);
             }
-            let space = if is_upgraded { places(schema, old, object) } else { old.space };
+            let space = places(schema, old, object);
             self.run.backfill.set(Some(Backfill { table: old.id, object, kind, space }));
         }
         Ok(())

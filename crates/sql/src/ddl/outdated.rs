@@ -4,7 +4,6 @@
 
 use pg_raw_parse::nodes::ReindexStmt;
 use shardline_fiber::guard;
-use shardline_transaction::replication::ClusterVersion;
 use shardline_transaction::{Catalog, Client, Failure};
 use shardline_value::{Result, quote_identifier};
 
@@ -19,11 +18,9 @@ use crate::plan::Expr;
 use crate::{Query, Reply, Script, Session, Settings, SqlEngine, bind};
 
 impl Editor<'_> {
-    /// Says whether there is anything to do. Until cluster version 3, that release may write more.
+    /// Says whether there is anything to do.
     pub(super) async fn rebuild_outdated(&mut self, reindex: &ReindexStmt) -> Flow<bool> {
-        if reindex.relation().is_none()
-            || self.run.txn.cluster_version() < ClusterVersion::RELEASE_0_3
-        {
+        if reindex.relation().is_none() {
             return Ok(false);
         }
         let database = self.run.database();
@@ -80,13 +77,8 @@ impl Editor<'_> {
 
     /// For a table all of whose rows are about to be worked out anew.
     pub(super) fn mark_derivations(&mut self, id: Oid) -> Result<()> {
-        if self.run.txn.cluster_version() >= ClusterVersion::RELEASE_0_3 {
-            for &column in &Database::draft(&self.schema).relation(id)?.outdated {
-                self.table(id).columns[column]
-                    .derivation
-                    .iter_mut()
-                    .for_each(|it| it.mark_corrected());
-            }
+        for &column in &Database::draft(&self.schema).relation(id)?.outdated {
+            self.table(id).columns[column].derivation.iter_mut().for_each(|it| it.mark_corrected());
         }
         Ok(())
     }

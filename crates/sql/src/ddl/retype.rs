@@ -42,7 +42,7 @@ impl Editor<'_> {
         let value = match using {
             Some(using) => {
                 let place = (Some(table), "transform expressions");
-                let context = (&*self.run.context(), self.run.txn.cluster_version());
+                let context = &*self.run.context();
                 let (definition, value) =
                     binder.define_expression(&using, context, place, convert)?;
                 self.require_hidden_calls(&definition).map(|()| value)?

@@ -9,14 +9,11 @@ use pg_raw_parse::nodes::{
 };
 use pg_raw_parse::raw::FunctionParameterMode::FUNC_PARAM_DEFAULT;
 use pg_raw_parse::raw::FunctionParameterMode::*;
-use shardline_transaction::replication::ClusterVersion;
 use shardline_value::{Coercion, Result, SqlState, Type};
 
 use super::Editor;
 use crate::bind::Binder;
-use crate::catalog::{
-    Database, Deferral, Definition, Language, Object, Oid, Operation, Parameter, Returns, Routine,
-};
+use crate::catalog::{Database, Definition, Language, Object, Oid, Parameter, Returns, Routine};
 use crate::execute::{Flow, Run};
 use crate::parse::lexer::Lexer;
 use crate::parse::{QualifiedName, tree};
@@ -164,7 +161,6 @@ impl Editor<'_> {
         if self.schema.routines.insert(routine.id, routine.clone()).is_none() {
             self.adopt(routine.id, self.caller);
         }
-        self.check_pending_events(&routine)?;
         let tag = if create.is_procedure { "CREATE PROCEDURE" } else { "CREATE FUNCTION" };
         if self.run.settings().get("check_function_bodies") == "off" {
             return Ok(tag);
@@ -191,7 +187,7 @@ impl Editor<'_> {
         let results: Vec<Type> = routine.columns().iter().map(|column| column.ty).collect();
         let database = self.run.database();
         let binder = Binder::for_body(&database, routine);
-        let context = (&*self.run.context(), self.run.txn.cluster_version());
+        let context = &*self.run.context();
         Ok(binder
             .define_statement(&routine.body, context, |binder, root| binder.query(root, &results))?
             .0)
@@ -222,39 +218,6 @@ impl Editor<'_> {
         let tag = if routine.is_procedure { "ALTER PROCEDURE" } else { "ALTER FUNCTION" };
         self.schema.routines.insert(id, routine);
         Ok(tag)
-    }
-
-    /// Release 0.2 keeps for a deferred trigger only the columns that its function read at the update,
-    /// and does not notice if it reads others at the commit.
-    fn check_pending_events(&self, new: &Routine) -> Result<()> {
-        if !self.run.txn.client().has_member_behind(ClusterVersion::RELEASE_0_3) {
-            return Ok(());
-        }
-        let before = self.run.database();
-        for trigger in before.schema.triggers.values().filter(|it| it.routine == new.id) {
-            if before.schema.deferral_of(trigger.id) == Deferral::Never
-                || !trigger.operations.contains(&Operation::Update)
-            {
-                continue;
-            }
-            let width = before.schema.table(trigger.relation)?.columns.len();
-            let read = |database: &Database| {
-                let function = database.function(trigger.id).ok()?;
-                Some(function.columns_read(function.firing.as_ref()?, width))
-            };
-            if let Some(old) = read(&before)
-                && let Some(new) = read(&Database::draft_for(&self.schema, &before))
-                && new.iter().any(|column| !old.contains(column))
-            {
-                let name = &trigger.name;
-                return Err(error!(
-                    FEATURE_NOT_SUPPORTED,
-                    "deferrable trigger \"{name}\" cannot be made to read more columns while a node runs release 0.2"
-                )
-                .with_hint("Upgrade the other nodes first, or drop the trigger and make it again."));
-            }
-        }
-        Ok(())
     }
 
     /// Stored rows hold what the old version gave.

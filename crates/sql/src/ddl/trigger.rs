@@ -5,7 +5,6 @@ use std::collections::BTreeSet;
 use pg_raw_parse::Node;
 use pg_raw_parse::nodes::{AlterTableCmd, CreateTrigStmt};
 use pg_raw_parse::raw::AlterTableType as Change;
-use shardline_transaction::replication::ClusterVersion;
 use shardline_value::Result;
 
 use super::Editor;
@@ -39,9 +38,6 @@ pub async fn restore_key(
     end: fn(Oid) -> KeyEnd,
 ) -> Flow<()> {
     run.require_superuser("enable or disable the triggers of foreign keys")?;
-    if run.txn.cluster_version() < ClusterVersion::RELEASE_0_3 {
-        refuse!("enabling one foreign key before the upgrade is finalized");
-    }
     let mut editor = Editor::new(run, "");
     let key = editor.schema.table(child)?.constraint_named(name)?;
     editor.schema.table(table)?;
@@ -149,7 +145,7 @@ impl Editor<'_> {
         let is_superuser = self.schema.access.role(author).is_some_and(|(_, it)| it.superuser);
         if is_superuser && self.schema.triggers[&trigger].condition.is_none() {
             self.schema.authors.remove(&trigger);
-        } else if self.run.txn.client().cluster_version() >= ClusterVersion::RELEASE_0_3 {
+        } else {
             self.schema.authors.insert(trigger, if is_superuser { SUPERUSER_ID } else { author });
         }
     }
@@ -291,24 +287,18 @@ impl Editor<'_> {
         };
         let is_meant = |&own: &Oid| originals.iter().any(|&it| schema.is_copy_of(own, it));
         let meant = Vec::from_iter(schema.triggers_on(table).map(|it| it.id).filter(is_meant));
-        let [has_keys, top_has_keys] = [table, top].map(|id| {
-            !schema.tables[&id].foreign_keys.is_empty() || schema.references_to(id).next().is_some()
-        });
+        let has_keys = !schema.tables[&table].foreign_keys.is_empty()
+            || schema.references_to(table).next().is_some();
         for id in meant {
             self.schema.triggers.entry(id).and_modify(|it| it.state = state);
         }
         let is_for_keys =
             matches!(command.subtype, Change::AT_EnableTrigAll | Change::AT_DisableTrigAll);
-        if is_for_keys
-            && table != top
-            && self.run.txn.cluster_version() >= ClusterVersion::RELEASE_0_3
-        {
+        if is_for_keys && table != top {
             // Only a superuser gets here with a `top` that has keys.
             let originals = self.schema.key_ends(&self.schema.tables[&top]);
             self.switch_keys(table, &originals, state != TriggerState::Disabled);
-        } else if command.subtype == Change::AT_EnableTrigAll
-            || command.subtype == Change::AT_DisableTrigAll && (table == top || top_has_keys)
-        {
+        } else if is_for_keys {
             if has_keys {
                 self.run.require_superuser("enable or disable the triggers of foreign keys")?;
             }
@@ -331,7 +321,7 @@ impl Editor<'_> {
 
     /// For ends whose triggers PostgreSQL makes anew, and so enables.
     pub(super) fn renew_key_ends(&mut self, ends: BTreeSet<KeyEnd>) {
-        if ends.is_empty() || self.run.txn.cluster_version() < ClusterVersion::RELEASE_0_3 {
+        if ends.is_empty() {
             return;
         }
         let schema = &self.schema;

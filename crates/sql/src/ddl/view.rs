@@ -119,7 +119,7 @@ impl Editor<'_> {
 
     pub(super) fn define_query(&self, source: &str) -> Result<(Definition, Vec<Column>)> {
         let database = self.run.database();
-        let context = (&*self.run.context(), self.run.txn.cluster_version());
+        let context = &*self.run.context();
         Binder::new(&database, Vec::new()).define_statement(source, context, |binder, root| {
             match binder.statement(root)? {
                 _ if writes_in_with(root) => bail!(

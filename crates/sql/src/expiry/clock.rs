@@ -9,7 +9,6 @@ use std::time::{Duration, Instant};
 
 use shardline_fiber::guard;
 use shardline_transaction::Client;
-use shardline_transaction::replication::ClusterVersion;
 use shardline_value::{Context, Result};
 
 use crate::{Settings, SqlEngine, error};
@@ -50,8 +49,7 @@ pub async fn compare_clocks_for_ever(engine: SqlEngine, client: Client) {
 impl SqlEngine {
     /// Returns whether enough clocks have answered for a median.
     async fn compare_clocks(&self, client: &Client) -> bool {
-        let can_ask = client.cluster_version() >= ClusterVersion::RELEASE_0_3;
-        let Some(sessions) = self.sessions().filter(|_| can_ask) else { return false };
+        let Some(sessions) = self.sessions() else { return false };
         let time = &self.sweeps().time;
         let fewest = if time.is_sure.get() { FEWEST_CLOCKS } else { 2 };
         if client.nodes().len() < fewest {
@@ -96,8 +94,6 @@ impl SqlEngine {
     pub fn is_clock_unchecked(&self, client: &Client, settings: &Settings) -> bool {
         self.sweeps().time.noted.get().is_none()
             && client.nodes().len() != 1
-            && (client.cluster_version() >= ClusterVersion::RELEASE_0_3
-                || client.partition_count() == 0)
             && self.may_have_expiry(client, settings)
     }
 

@@ -26,7 +26,7 @@ use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 use crate::catalog::{Oid, Relation, Schema};
 use crate::execute::{Flow, Frame, Run, breathe};
-use crate::feed::{Event, Written, position_after};
+use crate::feed::{Written, position_after};
 use crate::plan::Expr;
 use crate::{Outcome, Reply, bail, bind, job};
 
@@ -222,9 +222,6 @@ async fn delete(run: &Run, relation: &Relation, rows: Vec<(&ByteBuf, Value)>) ->
     let rows = Vec::from_iter(rows.into_iter().map(|(_, row)| row));
     if rows.is_empty() {
         return Ok(0);
-    }
-    if !run.has_new_events() && !run.database().schema.feed.publications.is_empty() {
-        run.publish(&Event::Expiry).await?;
     }
     let plan = bind::delete_rows(&run.database(), &relation.table)?;
     run.perform(&run.frame(vec![Value::Array(rows.into())]), &plan, true).await

@@ -15,7 +15,6 @@ use futures_util::{StreamExt, stream};
 use serde::de::DeserializeOwned;
 use serde_bytes::ByteBuf;
 use shardline_fiber::guard;
-use shardline_transaction::replication::ClusterVersion;
 use shardline_transaction::{Client, Failure, PartitionId};
 use shardline_value::{Context, Lsn, Result, SqlError};
 
@@ -181,8 +180,7 @@ async fn earliest_time(
     tables: &[Expiring],
 ) -> Option<i64> {
     let own = Context::default().clock();
-    let can_ask = client.cluster_version() >= ClusterVersion::RELEASE_0_3;
-    if !can_ask || tables.is_empty() || partitions.is_empty() {
+    if tables.is_empty() || partitions.is_empty() {
         return Some(own);
     }
     let clocks = engine.sessions()?.clocks().await;
@@ -355,11 +353,8 @@ impl Sweep<'_> {
     }
 
     async fn try_to_delete(&mut self, mut rows: Vec<Candidate>) -> Option<Result<u64>> {
-        let (delivered, version) = (self.expiring.delivered, self.client.cluster_version());
-        let Some(position) = delivered.filter(|_| version >= ClusterVersion::RELEASE_0_3) else {
-            return self
-                .submit(Work::Delete { rows, must_be_unchanged: delivered.is_some() })
-                .await;
+        let Some(position) = self.expiring.delivered else {
+            return self.submit(Work::Delete { rows, must_be_unchanged: false }).await;
         };
         rows.retain(|it| !self.written.may_have(&it.key));
         let after = self.written.through.max(timestamp_before(position));

@@ -9,7 +9,6 @@ use std::time::{Duration, Instant};
 use futures_util::future::{Either, join_all, select};
 use serde::de::DeserializeOwned;
 use shardline_fiber::guard;
-use shardline_transaction::replication::ClusterVersion;
 use shardline_transaction::{Client, PartitionId};
 
 use super::Operation;
@@ -28,7 +27,6 @@ pub async fn watch_delays_for_ever(engine: SqlEngine, client: Client) {
     loop {
         client.rest(PERIOD).await;
         let is_watching = client.led_partitions().contains(&PartitionId::SYSTEM)
-            && client.cluster_version() >= ClusterVersion::RELEASE_0_3
             && has_slots(&engine, &client).await;
         let is_late = |delay: &Option<Duration>| delay.is_none_or(|it| it > PERIOD);
         let is_held_up =

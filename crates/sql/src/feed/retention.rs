@@ -8,7 +8,6 @@ use std::time::Duration;
 use futures_util::{StreamExt, stream};
 use shardline_fiber::guard;
 use shardline_transaction::feed::Timestamp;
-use shardline_transaction::replication::ClusterVersion;
 use shardline_transaction::{Client, PartitionId};
 use shardline_value::{Context, Result, SqlError};
 
@@ -134,14 +133,8 @@ async fn trim(
     client: &Client,
     through: Timestamp,
 ) -> (Option<Timestamp>, BTreeMap<Oid, Timestamp>) {
-    let can_list = client.cluster_version() >= ClusterVersion::RELEASE_0_3;
     let trim = async |partition| -> Option<Losses> {
-        match can_list {
-            true => Operation::TrimAndList(through).submit(client, partition).await.ok()?,
-            false => {
-                Some((Operation::Trim(through).submit(client, partition).await.ok()??, vec![]))
-            }
-        }
+        Operation::TrimAndList(through).submit(client, partition).await.ok()?
     };
     let partitions = stream::iter(0..client.partition_count()).map(PartitionId);
     let answers: Vec<_> = partitions.map(trim).buffer_unordered(PARTITIONS_AT_ONCE).collect().await;

@@ -10,7 +10,6 @@ use std::rc::Rc;
 use std::time::{Duration, Instant};
 
 use serde::{Deserialize, Serialize};
-use shardline_transaction::replication::ClusterVersion;
 use shardline_transaction::{EngineWaiter, Txn, TxnName};
 use shardline_value::Result;
 
@@ -31,7 +30,7 @@ const MOST_LOCKS: usize = 50_000;
 #[derive(Deserialize, Serialize)]
 pub struct Holder {
     waits_for: Vec<Entry>,
-    /// For how long its statement has been at work, or waiting for rows.
+    /// For how long its statement has been at work, or waiting for rows. Only release 0.2 read it.
     busy_for: Duration,
 }
 
@@ -235,8 +234,7 @@ impl Backend {
             if left == Some(Duration::ZERO) {
                 bail!(LOCK_NOT_AVAILABLE, "canceling statement due to lock timeout");
             } else if start.elapsed() >= settings.deadlock_timeout {
-                self.check_deadlock(waiter.as_ref(), entry, blockers, settings.deadlock_timeout)
-                    .await?;
+                self.check_deadlock(waiter.as_ref(), entry, blockers).await?;
             }
             let pause = sessions.client.rest(left.unwrap_or(Duration::MAX).min(RECHECK_INTERVAL));
             unless(pause, |cx| {
@@ -253,11 +251,9 @@ impl Backend {
         waiter: Option<&EngineWaiter<'_>>,
         own: Entry,
         blockers: Vec<Entry>,
-        timeout: Duration,
     ) -> Flow<()> {
         let mut unseen: Vec<_> = blockers.into_iter().map(|entry| (entry, true)).collect();
         let (mut seen, mut running) = (BTreeSet::new(), Vec::new());
-        let is_awaited = waiter.is_some_and(EngineWaiter::is_awaited);
         while let Some((entry, is_own_greatest)) = unseen.pop() {
             if !seen.insert((entry, is_own_greatest)) {
                 continue;
@@ -267,13 +263,8 @@ impl Backend {
                 return Err(error!(DEADLOCK_DETECTED, "deadlock detected")
                     .with_detail("Sessions wait for each other's advisory locks.")
                     .into());
-            } else if let Some(waiter) = waiter.filter(|_| holder.waits_for.is_empty()) {
-                if self.sessions.client.cluster_version() >= ClusterVersion::RELEASE_0_3 {
-                    running.extend(self.sessions.running(entry).await?);
-                } else if is_awaited && holder.busy_for >= timeout {
-                    // Older nodes pass on no traces, so until the upgrade is final this is a guess.
-                    return Err(waiter.give_way().into());
-                }
+            } else if waiter.is_some() && holder.waits_for.is_empty() {
+                running.extend(self.sessions.running(entry).await?);
             }
             let is_own_greatest =
                 is_own_greatest && (entry.lease, entry.pid) < (own.lease, own.pid);

@@ -9,7 +9,7 @@ use std::time::Duration;
 use rustc_hash::FxHashMap;
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
-use shardline_transaction::replication::{ClusterVersion, NodeId};
+use shardline_transaction::replication::NodeId;
 use shardline_transaction::{Catalog, Client, Task};
 use shardline_value::Result;
 
@@ -171,9 +171,7 @@ impl Sessions {
 
     /// The same, but it may leave out the sessions that have no locks.
     pub(crate) async fn list_lockers(&self) -> (Vec<(NodeId, Activity)>, usize) {
-        let can_filter = self.client.cluster_version() >= ClusterVersion::LIST_LOCKERS;
-        let request = if can_filter { Request::ListLockers } else { Request::List(None) };
-        self.gather(self.nodes_for(None), &request).await
+        self.gather(self.nodes_for(None), &Request::ListLockers).await
     }
 
     async fn gather(

@@ -12,7 +12,7 @@ use super::transfer::TransferMessage;
 use super::{Catalog, CatalogVersion, Delta};
 use crate::Abort;
 use crate::ids::CATALOG;
-use crate::message::{Bytes, Message};
+use crate::message::Bytes;
 use crate::state::{Shared, State};
 use crate::timeouts::POLL;
 
@@ -216,15 +216,8 @@ impl State {
         let primary = self.replication.route(partition).primary.node;
         let hint = hint.filter(|&node| node != self.replication.me().node);
         let source = hint.filter(|_| turn.is_multiple_of(3)).unwrap_or(primary);
-        if self.can_transfer() {
-            let have = self.catalogs.nearest(version).iter().map(|it| it.version).collect();
-            self.send_transfer(source, TransferMessage::Want { version, have });
-        } else {
-            self.send(
-                source,
-                &Message::WantCatalog { version, have: self.catalogs.latest.version },
-            );
-        }
+        let have = self.catalogs.nearest(version).iter().map(|it| it.version).collect();
+        self.send_transfer(source, TransferMessage::Want { version, have });
         if ask > 0 {
             self.replication.rediscover(PartitionId::SYSTEM);
         }

@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::rc::Rc;
 
 use rustc_hash::FxHashSet;
-use shardline_replication::{ClusterVersion, PartitionId};
+use shardline_replication::PartitionId;
 use shardline_store::{Batch, Change as BatchChange, Rows, Space, changes};
 
 use super::cache::Catalogs;
@@ -142,11 +142,7 @@ impl Txn {
 
     /// The same, but only for those who [rely on](Txn::rely_on) one of these.
     pub fn redefine(&self, definers: impl IntoIterator<Item = u32>) -> Result<(), Abort> {
-        // The previous release numbers them otherwise.
-        let is_known = self.cluster_version() >= ClusterVersion::RELEASE_0_3;
-        let spaces =
-            definers.into_iter().map(|it| if is_known { space_of(it) } else { EVERY_SPACE });
-        self.alter_spaces(spaces)
+        self.alter_spaces(definers.into_iter().map(space_of))
     }
 
     /// Says that these spaces will not be used again, perhaps without ever having been. It is only a
@@ -191,8 +187,7 @@ impl Txn {
             replication.count("catalog_commit_begun");
             attempt.catalog.altered.clone()
         })?;
-        let is_known = self.cluster_version() >= ClusterVersion::RELEASE_0_3;
-        altered.retain(|&space| space != SCHEMA || !is_known);
+        altered.retain(|&space| space != SCHEMA);
         self.wait_for_holders_of(&altered, self.lock_timeout.get()).await?;
         if self.here().is_some() {
             self.with_branch(|branch| branch.policy.is_cheap_to_retry = false)?;
@@ -206,7 +201,7 @@ impl Txn {
                 attempt.catalog.locked_in = count;
                 attempt.catalog.targets(schema_space)
             })?;
-            let held = if is_known && !targets.is_empty() { &altered[..] } else { &[] };
+            let held = if targets.is_empty() { &[] } else { &altered[..] };
             // A partition that has been split off is waited for like the rest, with nothing held.
             let (latest, partition) =
                 self.lock_everywhere(LockSet { targets: targets.into(), mode: None }, held).await?;

@@ -86,7 +86,6 @@ impl Txn {
     /// change, and a change that waits holds up its table's users.
     pub(crate) async fn release_definitions(&self) -> Result<(), Abort> {
         let spent = self.with_attempt(|attempt, _| {
-            // There are none before cluster version 3.
             let Some(kept) = &attempt.kept_definers else { return Vec::new() };
             let held = std::mem::take(&mut attempt.held_definers);
             let (needed, spent): (Vec<_>, _) = held.into_iter().partition(|it| kept.0.contains(it));

@@ -2,7 +2,7 @@
 
 use std::rc::Rc;
 
-use shardline_replication::{ClusterVersion, NodeId, PartitionId};
+use shardline_replication::{NodeId, PartitionId};
 use shardline_store::Space;
 
 use super::{
@@ -84,17 +84,15 @@ impl Txn {
         if self.with_primary(|primary, _| primary.locks.writer_of(&key))?.is_none() {
             return Ok(());
         }
-        if self.cluster_version() >= ClusterVersion::RELEASE_0_3 {
-            let patience = 2 * commit_time(&self.shared.state().replication);
-            let target = Target::Key(key.clone());
-            match Box::pin(self.lock_for_an_instant(target, Mode::Shared, Some(patience))).await {
-                Err(Abort::LockTimeout) => {}
-                ended => return ended,
-            }
-            if !is_concerned() && Box::pin(self.is_change_undecided()).await? {
-                self.shared.state().replication.count("undecided_change_passed");
-                return Ok(());
-            }
+        let patience = 2 * commit_time(&self.shared.state().replication);
+        let target = Target::Key(key.clone());
+        match Box::pin(self.lock_for_an_instant(target, Mode::Shared, Some(patience))).await {
+            Err(Abort::LockTimeout) => {}
+            ended => return ended,
+        }
+        if !is_concerned() && Box::pin(self.is_change_undecided()).await? {
+            self.shared.state().replication.count("undecided_change_passed");
+            return Ok(());
         }
         Box::pin(self.wait_for_writer(key)).await
     }
@@ -131,11 +129,7 @@ impl Txn {
 
     /// Says that this statement, or this piece of it, uses these definitions.
     pub fn rely_on(&self, definers: &[u32]) {
-        // The previous release numbers them otherwise, so until it has gone any change may be of one.
-        let definers = match self.cluster_version() >= ClusterVersion::RELEASE_0_3 {
-            true => Definers::from_iter(definers.iter().copied().map(space_of)),
-            false => Definers::from_elem(SCHEMA, 1),
-        };
+        let definers = Definers::from_iter(definers.iter().copied().map(space_of));
         if self.here().is_some() {
             let _ = self.with_branch(|branch| add_definers(&mut branch.definers, &definers));
         }
@@ -152,12 +146,10 @@ impl Txn {
     /// For an interactive transaction: its commit is to fail if one of these is redefined after this
     /// step. Or a snapshot could show the new definition without its work.
     pub fn rely_until_commit(&self, definers: impl Iterator<Item = u32>) {
-        if self.cluster_version() >= ClusterVersion::RELEASE_0_3 {
-            let definers = definers.map(space_of).collect();
-            let _ = self.with_attempt(|attempt, _| {
-                attempt.kept_definers = Some(Box::new((definers, attempt.catalog.base.version)));
-            });
-        }
+        let definers = definers.map(space_of).collect();
+        let _ = self.with_attempt(|attempt, _| {
+            attempt.kept_definers = Some(Box::new((definers, attempt.catalog.base.version)));
+        });
     }
 
     /// For a last step that relies on more than it needs to. See `Interactive::hold_catalog`.

@@ -7,7 +7,7 @@
 use std::collections::BTreeSet;
 use std::time::Duration;
 
-use shardline_replication::{ClusterVersion, PartitionId};
+use shardline_replication::PartitionId;
 use shardline_store::{Batch, Change, Image, Rows, Space, Tree, changes};
 
 use super::CatalogVersion;
@@ -62,12 +62,8 @@ impl Txn {
         let chosen = chosen.ok_or(Abort::Lost(PartitionId::SYSTEM))?;
 
         // An older catalog will hand out spaces again, in which the lost tables' rows still are.
-        let (engine, can_clear) = {
-            let state = self.shared.state();
-            (state.engine.clone(), state.replication.version() >= ClusterVersion::RELEASE_0_3)
-        };
-        if let Some(kept) = engine.spaces(&chosen).filter(|_| can_clear && chosen.version != latest)
-        {
+        let engine = self.shared.state().engine.clone();
+        if let Some(kept) = engine.spaces(&chosen).filter(|_| chosen.version != latest) {
             let keep = |partition| self.do_op(partition, Op::KeepSpaces(kept.clone()));
             for call in Vec::from_iter(map.partitions().map(keep)) {
                 call.await?;

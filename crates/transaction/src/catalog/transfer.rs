@@ -9,7 +9,7 @@ use std::rc::Rc;
 use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
-use shardline_replication::{ClusterVersion, NodeId, PartitionId, Peer, Time};
+use shardline_replication::{NodeId, PartitionId, Peer, Time};
 use shardline_store::{Batch, Change, Image, Rows, changes, is_valid};
 
 use super::cache::Catalogs;
@@ -217,10 +217,6 @@ impl State {
         CHUNKS_A_PIECE * self.replication.config().chunk_bytes
     }
 
-    pub(super) fn can_transfer(&self) -> bool {
-        self.replication.version() >= ClusterVersion::RELEASE_0_3
-    }
-
     pub(super) fn send_transfer(&mut self, to: NodeId, message: TransferMessage) {
         self.send(to, &Message::Transfer(message));
     }
@@ -233,7 +229,7 @@ impl State {
     ) {
         let Some(catalog) = self.find_catalog(version) else { return self.load_catalog(version) };
         let shipment = Shipment::new(&self.catalogs, &catalog, have, self.piece_bytes());
-        if shipment.bytes <= self.replication.config().chunk_bytes || !self.can_transfer() {
+        if shipment.bytes <= self.replication.config().chunk_bytes {
             return self.send(from, &shipment.into_message(version));
         }
         // Big deltas do not follow each other quickly, and many of them would take much memory.

@@ -8,7 +8,7 @@ use std::rc::Rc;
 use std::task::Waker;
 use std::time::Duration;
 
-use shardline_replication::{ClusterVersion, NodeId, PartitionId, Peer, Replication, Time};
+use shardline_replication::{NodeId, PartitionId, Peer, Replication, Time};
 
 use super::flow_control::FlowControl;
 use super::poller::Poller;
@@ -496,10 +496,7 @@ impl State {
         } else if attempt.phase == Phase::Running && is_overdue {
             // One that was lost would be run again, and be in the way again.
             self.abort(id, Abort::Canceled);
-        } else if attempt.phase == Phase::Running
-            && attempt.pass_on_move_at <= now
-            && self.replication.version() >= ClusterVersion::RELEASE_0_3
-        {
+        } else if attempt.phase == Phase::Running && attempt.pass_on_move_at <= now {
             attempt.pass_on_move_at = now + FAILOVER;
             for waits_at in attempt.awaited().chain(attempt.coordinator) {
                 tell(&mut self.replication, waits_at, ToPrimary::HoldsUpMove(id));

@@ -130,7 +130,7 @@ impl Txn {
             self.with_attempt(|attempt, _| (attempt.others_publish, attempt.tries.is_some()))?;
         let publishes = others_publish || self.with_branch(|branch| branch.publishes())?;
         let mut stamp = None;
-        if publishes && self.shared.state().can_order_commits() {
+        if publishes {
             // One that can be run again had better wait without its locks.
             let limit = if can_retry { FAILOVER } else { GIVE_UP };
             stamp = Some(Box::pin(self.stamp_from_oracle(limit)).await?);

@@ -4,7 +4,7 @@
 //! prepare early and then wait behind an idle transaction's lock elsewhere. So it sends its clock to
 //! whoever decides. If that has yet to decide, it takes up the clock, which then is the new floor.
 
-use shardline_replication::{ClusterVersion, NodeId, PartitionId, Replication};
+use shardline_replication::{NodeId, PartitionId, Replication};
 
 use super::Timestamp;
 use crate::ids::{AttemptId, COMMITS};
@@ -16,9 +16,6 @@ use crate::timeouts::{FAILOVER, TIDY};
 
 impl State {
     pub fn ask_for_floors(&mut self) {
-        if self.replication.version() < ClusterVersion::RELEASE_0_3 {
-            return;
-        }
         let (now, clock, replication) = (self.now(), self.clock.get(), &mut self.replication);
         for (&participant, primary) in &mut self.primaries {
             let has_feed =

@@ -15,7 +15,7 @@ use std::rc::{Rc, Weak};
 use std::task::Waker;
 use std::time::Duration;
 
-use shardline_replication::{ClusterVersion, PartitionId};
+use shardline_replication::PartitionId;
 
 use crate::message::Body;
 use crate::snapshot::Stamp;
@@ -36,12 +36,6 @@ pub(crate) struct StampQueue {
 struct Ticket {
     stamp: Option<Stamp>,
     waker: Option<Waker>,
-}
-
-impl State {
-    pub fn can_order_commits(&self) -> bool {
-        self.replication.version() >= ClusterVersion::RELEASE_0_3
-    }
 }
 
 impl Shared {

@@ -180,7 +180,7 @@ impl Txn {
         let branches = state.primaries.values().filter_map(|it| it.branches.get(&self.attempt));
         let topics = branches.flat_map(|branch| &branch.writes.topic_bytes);
         let read = topics.filter(|(topic, _)| topic.is_none_or(&is_read));
-        !state.can_drop_topics() || read.map(|it| it.1).sum::<usize>() > state.event_limit / 2
+        read.map(|it| it.1).sum::<usize>() > state.event_limit / 2
     }
 
     /// For the end of a job that may have published. Waits until this node has room for more events.

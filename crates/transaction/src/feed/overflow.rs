@@ -10,7 +10,7 @@ use std::cmp::Reverse;
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use shardline_replication::{ClusterVersion, PartitionId};
+use shardline_replication::PartitionId;
 use shardline_store::{Batch, Rows};
 
 use super::Timestamp;
@@ -86,10 +86,6 @@ impl Txn {
 }
 
 impl State {
-    pub(super) fn can_drop_topics(&self) -> bool {
-        self.replication.version() >= ClusterVersion::RELEASE_0_3
-    }
-
     fn keep_events(&mut self) {
         self.keeps_events_until = self.now() + FEED_GRACE;
     }
@@ -123,13 +119,11 @@ impl Shared {
     }
 
     async fn drop_heaviest(&self) {
-        let (mut outboxes, can_drop_topics) = {
+        let outboxes = {
             let state = self.state();
             let rows = |it: &Primary| (it.partition, it.rows(&state.replication).clone());
-            let outboxes = Vec::from_iter(state.primaries.values().map(rows));
-            (outboxes, state.can_drop_topics())
+            Vec::from_iter(state.primaries.values().map(rows))
         };
-        outboxes.retain(|_| can_drop_topics);
         let mut weights = Weights::new();
         for (_, rows) in &outboxes {
             self.weigh(rows, &mut weights).await;

@@ -49,11 +49,6 @@ impl Client {
         self.0.state().replication.version()
     }
 
-    /// Whether a member runs a release from before a version.
-    pub fn has_member_behind(&self, version: ClusterVersion) -> bool {
-        self.0.state().replication.member_behind(version).is_some()
-    }
-
     /// The members that are expected to be running.
     pub fn nodes(&self) -> Vec<NodeId> {
         self.0.state().replication.present_nodes().collect()

@@ -248,7 +248,7 @@ impl Txn {
         let publishes = self.with_branch(|branch| branch.publishes())?
             || rerun.shadows.borrow().iter().any(|it| it.writes.published.is_some());
         let mut stamp = None;
-        if publishes && result.is_ok() && self.shared.state().can_order_commits() {
+        if publishes && result.is_ok() {
             stamp = Some(Box::pin(self.stamp_from_oracle(FAILOVER)).await?);
         } else {
             self.until_may_decide(delegation).await;

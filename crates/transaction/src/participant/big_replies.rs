@@ -7,7 +7,7 @@
 use std::collections::VecDeque;
 use std::time::Duration;
 
-use shardline_replication::{ClusterVersion, Config, NodeId, PartitionId, Peer};
+use shardline_replication::{Config, NodeId, PartitionId, Peer};
 
 use crate::ids::AttemptId;
 use crate::message::{Bytes, Done, Message, Part, ToCoordinator};
@@ -27,7 +27,6 @@ impl Txn {
     pub(super) async fn send_reply_ahead(&self, to: NodeId, done: &mut Done) -> Option<u64> {
         let size = part_bytes(self.shared.state().replication.config());
         let reply = done.result.as_mut().ok().filter(|reply| reply.0.len() > size)?;
-        (self.shared.state().replication.version() >= ClusterVersion::RELEASE_0_3).then_some(())?;
         let (reply, mut untaken) = (std::mem::take(&mut reply.0), VecDeque::<Rpc>::new());
         let (step, length) = (done.step, reply.len() as u64);
         for (bytes, offset) in reply.chunks(size).zip((0..).step_by(size)) {

@@ -22,7 +22,7 @@
 use std::time::Duration;
 
 use rustc_hash::FxHashMap;
-use shardline_replication::{Barrier, ClusterVersion, Config, PartitionId, Replication};
+use shardline_replication::{Barrier, Config, PartitionId, Replication};
 use shardline_store::{Batch, Change, Space, changes};
 
 use crate::catalog::Pointer;
@@ -126,9 +126,6 @@ impl Txn {
 
     /// For an attempt that has only to lock and publish its catalog.
     pub(crate) async fn save_slices_everywhere(&self) -> Result<(), Abort> {
-        if self.cluster_version() < ClusterVersion::RELEASE_0_3 {
-            return Ok(());
-        }
         let mut written = self.with_attempt(|attempt, _| {
             Vec::from_iter(attempt.participants.iter().filter(|(_, it)| it.wrote).map(|it| *it.0))
         })?;

@@ -23,7 +23,7 @@
 
 use std::time::Duration;
 
-use shardline_replication::{ClusterVersion, NodeId, PartitionId, Replication};
+use shardline_replication::{NodeId, PartitionId, Replication};
 
 use super::branch::Branch;
 use crate::coordinator::attempt::Phase;
@@ -113,11 +113,7 @@ impl State {
             tracing::debug!(?partition, ?attempt, ?wanted, ?probe, "deadlock");
             let (victim, initiator) = (probe.victim, probe.initiator.attempt);
             let gives_way = victim.owner != victim.waiter();
-            if victim.is_cheap_to_retry
-                || gives_way
-                || victim.owner.attempt == initiator
-                || replication.version() < ClusterVersion::RELEASE_0_3
-            {
+            if victim.is_cheap_to_retry || gives_way || victim.owner.attempt == initiator {
                 return tell(replication, victim.partition, ToPrimary::Victim(victim));
             }
             let is_here = self.attempts.contains_key(&initiator);
@@ -143,10 +139,7 @@ impl State {
         let (owner, is_awaited) = (wait.id.waiter(), probe.initiator.attempt != attempt);
         let in_the_way = primary.long_in_the_way_of(replication, attempt);
         // Its own probe cannot tell whether anybody waits for it, and a hot row has hundreds queued.
-        if is_awaited
-            && !in_the_way.is_empty()
-            && replication.version() >= ClusterVersion::RELEASE_0_3
-        {
+        if is_awaited && !in_the_way.is_empty() {
             let trace = Trace { initiator: owner, number: self.next_number() };
             return in_the_way.into_iter().for_each(|it| self.on_trace(partition, it, trace));
         }
@@ -173,7 +166,6 @@ impl State {
     pub fn forward_probe(&mut self, id: AttemptId, probe: Probe) {
         let now = self.now();
         let Some(attempt) = self.attempts.get_mut(&id) else { return };
-        attempt.engine_wait.iter_mut().for_each(|wait| wait.is_awaited = true);
         let awaited: Vec<PartitionId> = match attempt.phase {
             Phase::Running if attempt.unanswered > FAN_OUT => {
                 attempt.probed_by.retain(|&(_, at)| now - at < WIDE_PROBE_PERIOD);
@@ -189,8 +181,7 @@ impl State {
             Phase::Delegated(agent) => vec![agent],
             Phase::Idle | Phase::Aborted(_) => return,
         };
-        let is_whole =
-            attempt.tries.is_some() && self.replication.version() >= ClusterVersion::RELEASE_0_3;
+        let is_whole = attempt.tries.is_some();
         if let Some(coordinator) = attempt.coordinator {
             self.on_probe(coordinator, id, probe, is_whole);
         }

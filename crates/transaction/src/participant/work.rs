@@ -3,7 +3,7 @@
 
 use std::time::Duration;
 
-use shardline_replication::{ClusterVersion, Lsn, NodeId, PartitionId, Peer};
+use shardline_replication::{Lsn, NodeId, PartitionId, Peer};
 use shardline_store::Batch;
 
 use super::branch::{Branch, BranchState};
@@ -175,7 +175,7 @@ pub(crate) async fn serve(shared: Shared, partition: PartitionId, attempt: Attem
         let publishes = txn.with_branch(|branch| branch.publishes()) == Ok(true);
         let sent_ahead = txn.send_reply_ahead(sender.node, &mut done).await;
         let mut state = shared.state();
-        let answer = match (sent_ahead, publishes && state.can_order_commits()) {
+        let answer = match (sent_ahead, publishes) {
             (Some(length), publishes) => ToCoordinator::AfterParts { length, done, publishes },
             (None, true) => ToCoordinator::Published(done),
             (None, false) => ToCoordinator::Done(done),
@@ -224,8 +224,7 @@ impl Txn {
         let is_bulky = matches!(finish, Finish::Prepare { early: true, .. })
             && !is_speculative
             && self.with_primary(|primary, node| {
-                node.version() >= ClusterVersion::RELEASE_0_3
-                    && primary.branches[&self.attempt].writes.are_bulky(node.config())
+                primary.branches[&self.attempt].writes.are_bulky(node.config())
             }) == Ok(true);
         let finish = match finish {
             _ if matches!(result, Err(Halt::Abort(_))) => Finish::Nothing,

@@ -5,7 +5,7 @@ use std::task::Waker;
 use std::time::Duration;
 
 use rustc_hash::FxHashMap;
-use shardline_replication::{ClusterVersion, NodeId, PartitionId, Peer, Time};
+use shardline_replication::{NodeId, PartitionId, Peer, Time};
 
 use super::pin::{Pin, SharedPin};
 use super::{CutId, CutMessage, Scope, Stamp};
@@ -116,7 +116,7 @@ impl State {
 
     /// As a term ends. After a move, this reaches the next primary before the partition does.
     pub fn leave_last_stamp(&mut self, partition: PartitionId) {
-        if !self.primaries.is_empty() || self.replication.version() < ClusterVersion::RELEASE_0_3 {
+        if !self.primaries.is_empty() {
             return;
         }
         let (me, now) = (self.replication.me(), self.now());

@@ -98,9 +98,7 @@ impl Shared {
             let doubling = logged.or_else(|| {
                 let is_due = first.0 == replication.partition_count() && is_wanted;
                 let placements = is_due.then(|| replication.placements_for_doubling())??;
-                if let Some(founders) = replication.founders_for_doubling() {
-                    batch.put(DOUBLING, FOUNDERS, &encode(&founders));
-                }
+                batch.put(DOUBLING, FOUNDERS, &encode(&replication.founders_for_doubling()));
                 Some(Doubling { first, placements })
             })?;
             batch.put(DOUBLING, &[], &encode(&doubling));

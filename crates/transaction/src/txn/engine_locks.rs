@@ -53,8 +53,6 @@ pub(crate) struct EngineWait {
     passed: FxHashSet<(AttemptId, u64)>,
     returned: u32,
     last_returned: u64,
-    /// Whether a deadlock probe has shown that somebody waits for it.
-    pub is_awaited: bool,
 }
 
 /// A wait for a lock of the engine's, until it is dropped.
@@ -98,14 +96,8 @@ impl EngineWaiter<'_> {
         if is_deadlocked { Err(self.give_way()) } else { Ok(()) }
     }
 
-    /// Whether anybody has waited for its rows since this was last asked.
-    pub fn is_awaited(&self) -> bool {
-        let take = |wait: &mut Box<EngineWait>| std::mem::take(&mut wait.is_awaited);
-        self.0.with_attempt(|it, _| it.engine_wait.as_mut().is_some_and(take)) == Ok(true)
-    }
-
     /// With its old age it would get its rows again before the holder, and such waiters could take turns.
-    pub fn give_way(&self) -> Abort {
+    fn give_way(&self) -> Abort {
         let _ = self.0.with_attempt(|attempt, _| attempt.forfeits_age = true);
         Abort::Deadlock
     }

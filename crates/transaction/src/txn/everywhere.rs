@@ -17,7 +17,7 @@ use std::time::Duration;
 
 use rustc_hash::FxHashSet;
 use serde::{Deserialize, Serialize};
-use shardline_replication::{ClusterVersion, PartitionId, Time};
+use shardline_replication::{PartitionId, Time};
 use shardline_store::Space;
 
 use super::calls::Call;
@@ -45,15 +45,6 @@ pub(crate) struct LockSet {
 }
 
 type LockSets = [(PartitionId, LockSet)];
-
-impl LockSet {
-    fn op(&self, timeout: Option<Duration>) -> Op {
-        match self.mode {
-            Some(mode) => Op::Lock(self.targets.to_vec(), mode, timeout),
-            None => Op::Exclude(self.targets.to_vec()),
-        }
-    }
-}
 
 impl Txn {
     /// For a job that is about to scan these in every partition. Left to itself, each scan would keep
@@ -154,25 +145,16 @@ impl Txn {
             if excludes {
                 self.check_all_reachable()?;
             }
-            let has_barriers = self.cluster_version() >= ClusterVersion::RELEASE_0_3;
-            let locked = match has_barriers {
-                true => self.lock_or_drain(sets, altered, queues_for, limit).await?,
-                false => self.lock_without_barriers(sets, limit).await?,
-            };
-            if let Some(latest) = locked {
+            if let Some(latest) = self.lock_or_drain(sets, altered, queues_for, limit).await? {
                 return Ok(latest);
             }
             self.shared.state().replication.count("locks_everywhere_given_back");
             // So that those who have queued meanwhile get through.
             self.sleep(FAILOVER.min(limit / 2)).await?;
-            limit = match has_barriers {
-                // The first try at barriers is no longer, since the next holder may be idle too.
-                true if !queues_for.is_zero() => limit,
-                true => 3 * limit,
-                // Each partition's wait then yields and doubles by itself, which no short try outlasts.
-                false if !excludes => 2 * limit.max(FAILOVER),
-                false => 2 * limit,
-            };
+            // The first try at barriers is no longer, since the next holder may be idle too.
+            if queues_for.is_zero() {
+                limit *= 3;
+            }
             queues_for = Duration::ZERO;
             self.wait_for_holders_of(altered, self.lock_timeout.get()).await?;
         }
@@ -251,22 +233,6 @@ impl Txn {
         Err(Abort::LockTimeout)
     }
 
-    /// One try before cluster version 3, where a deadlock has a victim.
-    async fn lock_without_barriers(
-        &self,
-        sets: &LockSets,
-        limit: Duration,
-    ) -> Result<Option<Latest>, Abort> {
-        let lock = |set: &LockSet| set.op(self.lock_timeout.get());
-        let own = self.do_here(sets, lock).await?;
-        let deadline = self.shared.state().now() + limit;
-        let others = self.answered_by(deadline, sets, self.send_each(sets, lock)).await;
-        if others.is_err() {
-            self.unlock(sets).await?;
-        }
-        Ok(others?.map(|latest| latest.max(own)))
-    }
-
     /// If the calls are late, it unlocks before it waits for the rest, and gives `None`.
     async fn answered_by(
         &self,
@@ -284,15 +250,9 @@ impl Txn {
 
     async fn wait_for_holders(&self, sets: &LockSets) -> Result<(), Abort> {
         let timeout = self.lock_timeout.get();
-        if self.cluster_version() >= ClusterVersion::RELEASE_0_3 {
-            let wait = |set: &LockSet| Op::Await(Box::new((set.clone(), set.mode.and(timeout))));
-            self.do_here(sets, wait).await?;
-            return latest_of(self.send_in_turns(sets, wait).await?).await.map(drop);
-        }
-        self.do_here(sets, |set| set.op(timeout)).await?;
-        let calls = self.send_each(sets, |set| set.op(timeout));
-        self.unlock(sets).await?;
-        latest_of(calls).await.map(drop)
+        let wait = |set: &LockSet| Op::Await(Box::new((set.clone(), set.mode.and(timeout))));
+        self.do_here(sets, wait).await?;
+        latest_of(self.send_in_turns(sets, wait).await?).await.map(drop)
     }
 
     /// Locking what can be reached, only to wait for the rest, would stall everybody.
@@ -404,7 +364,7 @@ impl Txn {
     }
 }
 
-/// Awaits all the calls, even after one has failed. The previous release replies with no version.
+/// Awaits all the calls, even after one has failed. An op that only waits replies with no version.
 async fn latest_of(calls: Vec<(PartitionId, Call)>) -> Result<Latest, Abort> {
     let (mut latest, mut failure) = ((CatalogVersion::default(), PartitionId::SYSTEM), None);
     for (partition, call) in calls {

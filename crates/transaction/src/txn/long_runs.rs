@@ -8,7 +8,7 @@
 
 use std::time::Duration;
 
-use shardline_replication::{ClusterVersion, Replication};
+use shardline_replication::Replication;
 
 use crate::coordinator::attempt::Phase;
 use crate::ids::AttemptId;
@@ -47,9 +47,7 @@ impl Txn {
         }
         let period =
             ((now - branch.since) / 2).min(FAILOVER / 2) + fan_out(branch.breadth as usize);
-        if let Some(sender) = branch.sender.filter(|_| now - branch.reported_at > period)
-            && state.replication.version() >= ClusterVersion::RELEASE_0_3
-        {
+        if let Some(sender) = branch.sender.filter(|_| now - branch.reported_at > period) {
             branch.reported_at = now;
             state.send(sender.node, &Message::About(self.attempt, here, ToCoordinator::RunsLong));
         }

@@ -68,12 +68,9 @@ pub fn finalize(target: &Target) -> Result<()> {
         obstacles
     })?;
     println!("The cluster is at version {latest}.");
-    if latest >= ClusterVersion::RELEASE_0_3 {
-        let address = present(&survey).find_map(|profile| survey.address_of(&profile.name));
-        let address = address.context("no member answers")?;
-        target.api.order_within(address, &Order::Rebuild, target.deadline.left()).context(
-            "not all that release 0.2 worked out otherwise has been rebuilt; mend this, and finalize again",
-        )?;
-    }
+    let address = present(&survey).find_map(|profile| survey.address_of(&profile.name));
+    let address = address.context("no member answers")?;
+    target.api.order_within(address, &Order::Rebuild, target.deadline.left()).context(
+            "not all that release 0.2 worked out otherwise has been rebuilt; mend this, and finalize again",)?;
     Ok(())
 }

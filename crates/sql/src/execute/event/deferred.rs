@@ -97,10 +97,9 @@ impl Run {
         self.deferred.borrow().as_ref().is_some_and(|it| it.all.is_some() || !it.named.is_empty())
     }
 
-    pub(crate) fn defer_event(&self, mut event: Event) -> Result<()> {
+    pub(crate) fn defer_event(&self, event: Event) -> Result<()> {
         if let Cause::Trigger { .. } = event.cause {
             self.check_unrestricted("fire deferred trigger")?;
-            self.mark_before_upgrade(&mut event)?;
         }
         let bytes = self.with_deferred(|deferred| {
             deferred.log.push(event);

@@ -6,7 +6,6 @@
 
 use rustc_hash::{FxHashMap, FxHashSet};
 use shardline_transaction::Mode;
-use shardline_transaction::replication::ClusterVersion;
 use shardline_value::{Result, SqlError, Type, Value};
 
 use super::{Cause, Event};
@@ -78,10 +77,8 @@ impl Run {
         if !mixes_nulls(key, key.columns.iter().map(|&column| &row[column])) {
             return Ok(());
         }
-        // The transaction may yet complete the key. Release 0.2 would let that later check pass.
-        if key.deferral != Deferral::Never
-            && self.txn.cluster_version() >= ClusterVersion::RELEASE_0_3
-        {
+        // The transaction may yet complete the key.
+        if key.deferral != Deferral::Never {
             return self.miss_parent(child, key, row);
         }
         Err(self.orphan(child, key, row))

@@ -2,12 +2,11 @@
 //! trigger's function may be replaced before it fires. So its event says which columns it has.
 //!
 //! That mark follows the event's old row: a hash of the function's body, and then the columns'
-//! positions. Since cluster version 3. Before that, the coordinator works it out for itself.
+//! positions. Since cluster version 3.
 
 use std::hash::BuildHasher;
 
 use rustc_hash::FxBuildHasher;
-use shardline_transaction::replication::ClusterVersion;
 use shardline_value::{Result, Value};
 
 use super::{Cause, Event};
@@ -38,30 +37,9 @@ impl Run {
 
     /// Marks an addition's events, which are those from `first` on.
     pub(crate) fn mark_partial_rows(&self, write: &Write, first: usize) {
-        if self.txn.cluster_version() >= ClusterVersion::RELEASE_0_3 {
-            for event in &mut self.events.borrow_mut()[first..] {
-                mark(&self.database.borrow().schema, event, &write.triggers.columns_read);
-            }
+        for event in &mut self.events.borrow_mut()[first..] {
+            mark(&self.database.borrow().schema, event, &write.triggers.columns_read);
         }
-    }
-
-    /// Until the cluster is upgraded, any update's event may lack the columns that are not read now.
-    pub(super) fn mark_before_upgrade(&self, event: &mut Event) -> Result<()> {
-        if let Cause::Trigger { trigger, old: Some(old), new: Some(new), .. } = &event.cause
-            && self.is_coordinator
-            && old.len() == new.len()
-            && self.txn.cluster_version() < ClusterVersion::RELEASE_0_3
-        {
-            let (database, firing) = (self.database(), self.trigger(*trigger)?);
-            let width = database.schema.tables[&firing.trigger.relation].columns.len();
-            let mut columns = database.function(*trigger)?.columns_read(&firing, width);
-            // Under an escrow lock both rows are the same. Otherwise what is lacking is NULL.
-            if old != new {
-                columns.extend((0..width).filter(|&column| !old[column].is_null()));
-            }
-            mark(&database.schema, event, &columns);
-        }
-        Ok(())
     }
 
     /// Fails if the trigger's function now reads a column that its event lacks.

@@ -177,9 +177,7 @@ impl Run {
         self.reload_schema()?;
         if !schema.feed.history.is_empty() {
             // Any role can make many changes, or big ones, that no reader needs.
-            let is_needed = |row: &RowChange| {
-                !row.is_comment() && (!self.has_new_events() || row.bears_on_feed([old, schema]))
-            };
+            let is_needed = |row: &RowChange| !row.is_comment() && row.bears_on_feed([old, schema]);
             let rows = Vec::from_iter(rows.into_iter().filter(is_needed));
             if !rows.is_empty() {
                 self.publish(&Event::Schema(rows)).await?;

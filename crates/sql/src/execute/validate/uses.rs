@@ -8,7 +8,6 @@ use std::collections::BTreeSet;
 use std::rc::Rc;
 
 use shardline_transaction::Catalog;
-use shardline_transaction::replication::ClusterVersion;
 use shardline_value::Result;
 
 use super::catalog_reads::CatalogReads;
@@ -176,13 +175,10 @@ impl Run {
         let is = self.engine.merged_database(&latest, was.schema.database)?;
         Ok(is.stamp != was.stamp && self.is_outdated(&reads, &was, &is).await?)
     }
-
-    /// Until the upgrade is finalized, a step is run again for any change.
     pub(crate) fn leaves_catalog_reads_to_commit(&self) -> bool {
         self.with_uses(|uses| !uses.catalogs.is_empty())
             && self.must_validate_commit()
             && !self.txn.reads_snapshot()
-            && self.txn.cluster_version() >= ClusterVersion::RELEASE_0_3
     }
 
     pub(super) fn with_uses<T>(&self, act: impl FnOnce(&mut Uses) -> T) -> T {

@@ -31,9 +31,7 @@ impl Run {
                 deleted.entry(partition).or_default().insert(key.clone().into());
             }
         }
-        let is_needed = !deleted.is_empty()
-            && self.has_new_events()
-            && !self.settings().is_verified_by_sweep(table.id);
+        let is_needed = !deleted.is_empty() && !self.settings().is_verified_by_sweep(table.id);
         let Some(sessions) = self.engine.sessions().filter(|_| is_needed) else { return Ok(()) };
         let mut slots = Slots::new(&sessions, None).list().await?;
         slots.retain(|slot| slot.may_deliver(&self.database().schema, table));

@@ -4,7 +4,6 @@ use std::collections::BTreeMap;
 
 use serde_bytes::Bytes;
 use shardline_transaction::feed::Room;
-use shardline_transaction::replication::ClusterVersion;
 use shardline_transaction::{Claim, CommandId, PartitionId};
 use shardline_value::Value;
 
@@ -45,9 +44,7 @@ impl Run {
 
     /// For an encoded event, in the partition that is to keep it.
     pub(crate) async fn publish_here(&self, event: &[u8]) -> Flow<()> {
-        let is_shared = self.here == Some(PartitionId::SYSTEM)
-            && self.has_new_events()
-            && feed::table_of(event).is_none();
+        let is_shared = self.here == Some(PartitionId::SYSTEM) && feed::table_of(event).is_none();
         if !is_shared {
             self.txn.publish(event);
         } else if !self.txn.publish_shared(event)? {
@@ -61,11 +58,6 @@ impl Run {
                 .into());
         }
         Ok(())
-    }
-
-    /// Whether events may have the forms of cluster version 3.
-    pub(crate) fn has_new_events(&self) -> bool {
-        self.txn.client().cluster_version() >= ClusterVersion::RELEASE_0_3
     }
 
     /// Those that are there to be lost.
@@ -158,14 +150,13 @@ impl Run {
     ) -> Flow<Vec<(Place, Access)>> {
         let (mut accesses, handover) = (Vec::new(), Handover::of(relation, changes));
         let is_split = handover.is_some();
-        let can_withdraw = self.has_new_events();
 
         let leaving = (0..changes.len()).filter(|&at| is_split && changes[at].old.is_some());
         let rest = (0..changes.len()).map(|at| handover.as_ref().map_or(at, |it| it.order[at]));
         let rest = rest.filter(|&at| !is_split || changes[at].new.is_some());
         for (at, is_leaving) in leaving.map(|at| (at, true)).chain(rest.map(|at| (at, false))) {
             let change = &changes[at];
-            let is_withdrawn = can_withdraw && handover.as_ref().is_some_and(|it| it.is_stuck[at]);
+            let is_withdrawn = handover.as_ref().is_some_and(|it| it.is_stuck[at]);
             let [old, new] = [change.old, change.new].map(|values| {
                 let (spot, mut row) = (Spot::of_row(self, relation, values?), Vec::new());
                 relation.append_row(values?, &mut row);
@@ -188,9 +179,7 @@ impl Run {
                     (Operation::Update, feed::Change::Arrival(old, new))
                 }
                 (Some(old), Some(new)) => (Operation::Update, feed::Change::Update(old, new)),
-                (Some(old), None) if is_expiry && self.has_new_events() => {
-                    (Operation::Delete, feed::Change::Expiry(old))
-                }
+                (Some(old), None) if is_expiry => (Operation::Delete, feed::Change::Expiry(old)),
                 (Some(old), None) => (Operation::Delete, feed::Change::Delete(old)),
                 (None, None) => continue,
             };

@@ -17,7 +17,6 @@ mod publications;
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use shardline_transaction::replication::ClusterVersion;
 use shardline_value::{Context, Value, quote_identifier as name, quote_literal as literal};
 
 pub use self::objects::needs_itself;
@@ -38,9 +37,7 @@ use crate::{bind, ddl};
 pub fn rows(run: &Run) -> Vec<Record> {
     // With no search path, every name is printed with its namespace.
     let mut schema = ddl::without_temporaries(run).with_path(SearchPath::of_backup());
-    // An earlier release could not load the rows of materialized views, nor derived columns.
-    schema.is_restoring =
-        run.is_restoring() && run.txn.cluster_version() >= ClusterVersion::RELEASE_0_3;
+    schema.is_restoring = run.is_restoring();
     disable_misread_views(&run.database(), &mut schema);
     let (validations, schema) = (put_off_constraints(&mut schema), &schema);
     let row = |step: &str, sql: String| record! { step: step, sql: sql };

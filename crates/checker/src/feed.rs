@@ -126,7 +126,7 @@ pub fn milestone_in(changes: &[Change]) -> Option<i64> {
     changes.iter().find(|(table, ..)| table == MILESTONES)?.2.as_ref()?.parse().ok()
 }
 
-fn change(feed::Change { relation, old, new }: feed::Change) -> Change {
+fn change(feed::Change { relation, old, new, .. }: feed::Change) -> Change {
     let text = |tuple: Tuple| {
         Vec::from_iter(tuple.into_iter().map(|value| value.unwrap_or("NULL".into()))).join(",")
     };

@@ -26,6 +26,7 @@ pub struct Relation {
 /// if its table's replica identity is `FULL`, or has changed.
 #[derive(Clone, Debug)]
 pub struct Change {
+    pub lsn: u64,
     pub relation: Arc<Relation>,
     pub old: Option<Tuple>,
     pub new: Option<Tuple>,
@@ -140,8 +141,8 @@ impl Consumer {
             match (tag, body.try_get_u8()?) {
                 (b'd', b'k') => return Ok(Event::Keepalive(body.try_get_u64()?)),
                 (b'd', b'w') => {
-                    take(&mut body, 24)?;
-                    if let Some(transaction) = self.decode(body)? {
+                    let lsn = take(&mut body, 24)?.get_u64();
+                    if let Some(transaction) = self.decode(lsn, body)? {
                         return Ok(Event::Transaction(transaction));
                     }
                 }
@@ -158,7 +159,7 @@ impl Consumer {
         self.send(|out| frontend::CopyData::new(&status[..]).map(|data| data.write(out))).await
     }
 
-    fn decode(&mut self, mut message: Bytes) -> Result<Option<Transaction>> {
+    fn decode(&mut self, lsn: u64, mut message: Bytes) -> Result<Option<Transaction>> {
         let body = &mut message;
         match body.try_get_u8()? {
             b'B' => self.open = Transaction::default(),
@@ -179,7 +180,7 @@ impl Consumer {
                 self.relations.insert(id, Arc::new(Relation { name, columns }));
             }
             b'I' | b'U' | b'D' => {
-                let mut change = self.change_of(body)?;
+                let mut change = self.change_of(lsn, body)?;
                 while let Ok(kind) = body.try_get_u8() {
                     *(if kind == b'N' { &mut change.new } else { &mut change.old }) =
                         Some(tuple(body)?);
@@ -190,7 +191,7 @@ impl Consumer {
                 take(body, 4)?;
                 self.open.truncate_options.push(body.try_get_u8()?);
                 while body.has_remaining() {
-                    self.open.changes.push(self.change_of(body)?);
+                    self.open.changes.push(self.change_of(lsn, body)?);
                 }
             }
             _ => {}
@@ -198,9 +199,9 @@ impl Consumer {
         Ok(None)
     }
 
-    fn change_of(&self, body: &mut Bytes) -> Result<Change> {
+    fn change_of(&self, lsn: u64, body: &mut Bytes) -> Result<Change> {
         let relation = self.relations.get(&body.try_get_u32()?).context("an unknown relation")?;
-        Ok(Change { relation: relation.clone(), old: None, new: None })
+        Ok(Change { lsn, relation: relation.clone(), old: None, new: None })
     }
 
     async fn send(

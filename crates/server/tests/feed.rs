@@ -67,7 +67,7 @@ impl Reader {
 
     /// The next transaction in words: `t(id=1)`, `t(id=1)>(id=2)`, `-t(id=2)` or `t truncated`.
     fn next_text(&mut self) -> String {
-        let text = |Change { relation, old, new }: &Change| {
+        let text = |Change { relation, old, new, .. }: &Change| {
             let row = |row: &Tuple| {
                 let pairs = relation.columns.iter().zip(row);
                 let pairs = pairs.filter_map(|(name, it)| Some(format!("{name}={}", it.as_ref()?)));
@@ -1184,6 +1184,56 @@ fn commits_are_fed_in_the_order_of_their_answers_whatever_the_clocks_say() {
     }
     let mut reader = Reader::of(&cluster, 0, "p", 0);
     (0..300).for_each(|id| assert_eq!(reader.next_text(), format!("t(id={id})")));
+}
+
+#[test]
+fn each_change_has_a_higher_lsn_than_the_last_and_keeps_it() {
+    const BATCHES: [(&str, usize); 5] = [
+        ("INSERT INTO t SELECT generate_series(1, 5000), 0", 5000),
+        ("UPDATE t SET n = n - 10; UPDATE t SET n = n * 2", 10_000),
+        ("BEGIN; UPDATE t SET n = 1; UPDATE t SET n = 2; UPDATE t SET n = 3; COMMIT", 15_000),
+        (
+            "DO 'BEGIN FOR i IN 1..4095 LOOP UPDATE t SET n = n + 1 WHERE id = 1; END LOOP; END'",
+            4095,
+        ),
+        ("DELETE FROM t RETURNING repeat('x', 4000)", 5000),
+    ];
+    let cluster = Cluster::start_with(3, &["--partitions", "6"]);
+    let client = &mut cluster.connect(0);
+    Payments::create_tables(&cluster);
+    let schema = "CREATE TABLE t (id int PRIMARY KEY, n int); CREATE PUBLICATION p FOR ALL TABLES";
+    client.batch_execute(schema).unwrap();
+    // Timestamps then stay ahead of real time, and so follow each other as closely as they can.
+    let clock = Clock::of(&cluster, 2, 0);
+    clock.set(3600);
+    let client = &mut cluster.connect(2);
+    create_slot(client, "p");
+    drop(Reader::of(&cluster, 2, "p", 0));
+    clock.set(0);
+    let payments = Payments::start(&cluster, &[0, 1]);
+    for (batch, _) in BATCHES {
+        match batch.starts_with("BEGIN") {
+            true => batch.split(';').for_each(|step| client.batch_execute(step).unwrap()),
+            false => client.batch_execute(batch).unwrap(),
+        }
+    }
+    payments.finish().check(&cluster, 0);
+
+    let (mut reader, mut last, mut big) = (Reader::of(&cluster, 1, "p", 0), 0, Vec::new());
+    let lsns = |it: &Transaction| Vec::from_iter(it.changes.iter().map(|change| change.lsn));
+    while big.len() < BATCHES.len() {
+        let transaction = reader.next().unwrap();
+        for lsn in lsns(&transaction).into_iter().chain([transaction.end]) {
+            assert!(std::mem::replace(&mut last, lsn) < lsn, "in or before batch {}", big.len());
+        }
+        big.extend((transaction.changes[0].relation.name == "t").then(|| lsns(&transaction)));
+    }
+    drop(reader);
+    for (sent, (batch, rows)) in big.into_iter().zip(BATCHES) {
+        assert_eq!(sent.len(), rows, "{batch}");
+        let again = Reader::of(&cluster, 0, "p", sent[rows / 2]).next().unwrap();
+        assert!(lsns(&again) == sent, "{batch}");
+    }
 }
 
 #[test]

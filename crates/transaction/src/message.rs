@@ -16,7 +16,7 @@ use shardline_store::Space;
 use crate::catalog::locks::LockRequest;
 use crate::catalog::transfer::TransferMessage;
 use crate::catalog::{CatalogVersion, Definers};
-use crate::feed::Timestamp;
+use crate::feed::{Timestamp, Width};
 use crate::ids::{Age, AttemptId, Key};
 use crate::locks::{Borrower, Owner, Target};
 use crate::share::offer::Offer;
@@ -166,6 +166,13 @@ pub(crate) enum ToCoordinator {
         length: u64,
         done: Done,
         publishes: bool,
+    },
+    /// As `Published`, or with a length as `AfterParts`, from a branch that has published more than a
+    /// few events; see `feed::width`. Since cluster version 4.
+    PublishedMany {
+        events: u32,
+        length: Option<u64>,
+        done: Box<Done>,
     },
 }
 
@@ -375,6 +382,11 @@ pub(crate) enum Body {
     },
     /// Whether the partition coordinates this attempt, and has yet to decide it. Since cluster version 3.
     IsUndecided(AttemptId),
+    /// As `Stamps`, if some of the commits have many events. Since cluster version 4.
+    WideStamps {
+        above: Timestamp,
+        widths: Box<[Width]>,
+    },
 }
 
 /// An interactive transaction, passed from its gateway to the partition that is to commit it.

@@ -2,9 +2,10 @@
 //!
 //! Consumers expect each row of a transaction to have an LSN of its own, below that of the commit:
 //! Debezium resumes in the middle of a transaction by them. So each microsecond has two blocks of
-//! LSNs, the first for rows and the second for commits.
+//! LSNs, the first for rows and the second for commits. A transaction with more rows than fit in a
+//! block also has the microseconds before its own, as many as its [`Width`] says. So LSNs only rise.
 
-use shardline_transaction::feed::Timestamp;
+use shardline_transaction::feed::{Timestamp, Width};
 use shardline_value::{Context, Lsn};
 
 /// A timestamp is microseconds since [`EPOCH`], above this many bits that break ties.
@@ -24,8 +25,15 @@ pub fn of_commit(Timestamp(timestamp): Timestamp) -> Lsn {
     Lsn((timestamp / BLOCK * 2 + 1) * BLOCK + timestamp % BLOCK)
 }
 
-/// A transaction with more rows than fit in its block borrows those of earlier microseconds.
+/// Rows count from 1, and 0 is the start of the transaction.
 pub fn of_row(commit: Timestamp, number: u64) -> Lsn {
+    let width = Width::of(commit);
+    if width != Width::default() {
+        let first = (commit.0 / BLOCK + 1).saturating_sub(width.micros());
+        return Lsn(first * 2 * BLOCK + 1 + number.min(width.most_events()));
+    }
+    // Only a commit from before cluster version 4 overflows its block. Its rows keep the LSNs that
+    // they had, in earlier blocks, since a consumer may have stored one to resume from.
     let block = (of_commit(commit).0 / BLOCK - 1).saturating_sub(number / (BLOCK - 1) * 2);
     Lsn(block * BLOCK + 1 + number % (BLOCK - 1))
 }
@@ -49,8 +57,7 @@ pub fn timestamp_before(Lsn(position): Lsn) -> Timestamp {
 
 /// Below the LSN of any row that is yet to be sent from a position, as consumers expect of `restart_lsn`.
 pub fn restart_position(Lsn(position): Lsn) -> Lsn {
-    const MOST_BORROWED_BLOCKS: u64 = 1 << 18;
-    Lsn(position.saturating_sub(MOST_BORROWED_BLOCKS * BLOCK))
+    Lsn(position.saturating_sub(Width::MOST.micros() * 2 * BLOCK))
 }
 
 /// As in a `timestamptz`.
@@ -61,6 +68,20 @@ pub fn time_of(Lsn(position): Lsn) -> i64 {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn rows_are_numbered_between_the_previous_commit_and_their_own() {
+        let mut previous = Timestamp(1000 * BLOCK + BLOCK - 1);
+        for rows in [1, 4094, 4095, 4095, 12_286, 12_287, 1, 1_000_000_000, 1] {
+            let commit = Width::for_events(rows).end_from(Timestamp(previous.0 + BLOCK));
+            let (begin, last) = (of_row(commit, 0), of_row(commit, rows.into()));
+            assert!(position_after(previous) < begin && last < of_commit(commit), "{rows}");
+            assert_eq!(last.0 - begin.0, u64::from(rows));
+            assert!(previous <= timestamp_before(begin) && timestamp_before(last) < commit);
+            assert!(restart_position(of_commit(commit)) < begin);
+            previous = commit;
+        }
+    }
 
     #[test]
     fn a_transaction_is_sent_again_from_any_of_its_rows_but_not_from_its_end() {

@@ -158,6 +158,8 @@ pub(crate) struct Participant {
     pub is_ready: bool,
     /// Whether it has declined that, for being bulky.
     pub is_bulky: bool,
+    /// How many events it has said that it has published. It says nothing of a few.
+    pub events: u32,
     pub registration: Option<Registration>,
     pub read_set: Option<Bytes>,
     /// What has come of its next reply, if that is a big one.
@@ -528,6 +530,16 @@ impl State {
             (ToCoordinator::Part(part), _) => self.on_part(from, id, partition, part),
             (ToCoordinator::AfterParts { length, done, publishes }, _) => {
                 self.on_last_part(from, (id, partition), (length, done), publishes);
+            }
+            (ToCoordinator::PublishedMany { events, length, done }, participant) => {
+                participant.into_iter().for_each(|it| it.events = it.events.max(events));
+                let answer = match (length, *done) {
+                    (Some(length), done) => {
+                        ToCoordinator::AfterParts { length, done, publishes: true }
+                    }
+                    (None, done) => ToCoordinator::Published(done),
+                };
+                self.on_coordinator_message(from, id, partition, answer);
             }
             (ToCoordinator::HoldsUpMove, _) => self.on_holding_up_move(id, partition),
             (ToCoordinator::HoldsUpShare, _) => self.abort(id, Abort::Mispredicted),

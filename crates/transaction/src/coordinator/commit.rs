@@ -12,6 +12,7 @@ use super::attempt::Participant;
 use super::decision::Decision;
 use super::replies::record_reply;
 use crate::feed::Timestamp;
+use crate::feed::width::FEW_EVENTS;
 use crate::ids::Key;
 use crate::message::{Finish, Op, RequestId};
 use crate::participant::primary::Then;
@@ -133,7 +134,7 @@ impl Txn {
         if publishes {
             // One that can be run again had better wait without its locks.
             let limit = if can_retry { FAILOVER } else { GIVE_UP };
-            stamp = Some(Box::pin(self.stamp_from_oracle(limit)).await?);
+            stamp = Some(Box::pin(self.stamp_from_oracle(self.most_events()?, limit)).await?);
         } else if self.shared.state().cuts.member.is_paused() {
             let others = self.with_attempt(|it, _| {
                 Vec::from_iter(it.participants.keys().chain(&it.owners).copied())
@@ -186,6 +187,15 @@ impl Txn {
             "commit_in_one_partition"
         });
         Ok(Decided { barrier, recorded: true })
+    }
+
+    /// Once all have voted: no fewer than the events that the attempt has published.
+    fn most_events(&self) -> Result<u32, Abort> {
+        let own = self.with_branch(|branch| branch.event_count())?;
+        self.with_attempt(|attempt, _| {
+            let others = attempt.participants.values().map(|it| it.events.max(FEW_EVENTS));
+            others.fold(own, u32::saturating_add)
+        })
     }
 
     /// Ends without writing, having confirmed all that was read. An error needs this as much as

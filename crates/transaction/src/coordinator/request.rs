@@ -15,8 +15,8 @@ use super::attempt::{Attempt, Participant};
 use super::commit::{Decided, Ending};
 use super::replies::{Running, Saved, record_reply};
 use super::retry::Retries;
-use crate::feed::Timestamp;
 use crate::feed::order::MOST_STAMPS;
+use crate::feed::{Timestamp, Width};
 use crate::ids::{Age, AttemptId, COUNTERS, Key};
 use crate::last_agent::MOST_BYTES;
 use crate::message::{
@@ -60,7 +60,8 @@ impl Shared {
         let Request { slot, number, try_number, canceled, age, .. } = *request;
         state.compare_ages(gateway.node, age);
         // A partition that is about to move may be waiting for those who need a stamp.
-        let finishing = matches!(request.body, Body::Commit(_) | Body::Stamps { .. });
+        let finishing =
+            matches!(request.body, Body::Commit(_) | Body::Stamps { .. } | Body::WideStamps { .. });
         let age = if finishing { age } else { state.date(age) };
         let term = state.replication.term(here).filter(|&(first, latest)| {
             (first..=latest).contains(&request.epoch)
@@ -139,7 +140,11 @@ impl RequestContext {
             (Saved::Nothing, Body::Ready) => self.ending(Ok(Vec::new()), false)?,
             (Saved::Nothing, Body::IsUndecided(attempt)) => self.is_undecided(attempt),
             (Saved::Nothing, Body::Stamps { above, count }) => {
-                Box::pin(self.give_stamps(above, count)).await?
+                let widths = (0..count).map(|_| Width::default());
+                Box::pin(self.give_stamps(above, widths)).await?
+            }
+            (Saved::Nothing, Body::WideStamps { above, widths }) => {
+                Box::pin(self.give_stamps(above, widths.into_iter())).await?
             }
             (Saved::Nothing, Body::RepairCatalog) => {
                 Box::pin(self.run_job(Job::RepairCatalog)).await?
@@ -316,10 +321,14 @@ impl RequestContext {
     }
 
     /// The timestamp oracle; see `feed::order`.
-    async fn give_stamps(&self, above: Timestamp, count: u32) -> Option<Ending> {
+    async fn give_stamps(
+        &self,
+        above: Timestamp,
+        widths: impl Iterator<Item = Width>,
+    ) -> Option<Ending> {
         self.shared.until_wholly_resumed().await;
         self.with_primary(|primary, _| primary.clock.observe(above))?;
-        let stamps = (0..count.min(MOST_STAMPS)).map(|_| self.shared.state().stamp(self.here));
+        let stamps = widths.take(MOST_STAMPS as usize).map(|it| self.shared.state().wide_stamp(it));
         let stamps = encode(&Vec::from_iter(stamps));
         let barrier = self.with_primary(|primary, replication| {
             primary.save_clock(replication);

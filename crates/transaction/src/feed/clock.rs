@@ -14,13 +14,15 @@ use serde::{Deserialize, Serialize};
 use shardline_replication::{PartitionId, Replication};
 use shardline_store::{Batch, Rows};
 
+use super::Width;
 use crate::ids::FEED;
 use crate::participant::primary::Primary;
 use crate::state::State;
 use crate::timeouts::TICK;
 
-/// The low bits name the partition that decided, so that timestamps are unique.
-const PARTITION_BITS: u32 = 12;
+/// The low bits name the partition that decided, so that timestamps are unique. The oracle's have a
+/// microsecond each, and hold their [`Width`] there instead.
+pub(super) const PARTITION_BITS: u32 = 12;
 const CEILING: &[u8] = b"ceiling";
 
 #[derive(
@@ -87,6 +89,12 @@ impl State {
     pub fn next_timestamp(&self, decider: PartitionId) -> Timestamp {
         let next = Timestamp::from_micros(self.physical_clock().max(self.clock.get().micros() + 1));
         self.clock.observe(Timestamp(next.0 | (u64::from(decider.0) % (1 << PARTITION_BITS))));
+        self.clock.get()
+    }
+
+    /// For the oracle: the last of so many microseconds, none of which the clock had reached.
+    pub fn next_wide_timestamp(&self, width: Width) -> Timestamp {
+        self.clock.observe(width.end_from(self.next_timestamp(PartitionId::SYSTEM)));
         self.clock.get()
     }
 }

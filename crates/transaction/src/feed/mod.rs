@@ -21,11 +21,13 @@ pub(crate) mod outbox;
 mod overflow;
 mod read;
 mod shared;
+pub(crate) mod width;
 
 pub use clock::Timestamp;
 pub use outbox::Room;
 pub use read::Filed;
 use serde::{Deserialize, Serialize};
+pub use width::Width;
 
 use crate::Row;
 

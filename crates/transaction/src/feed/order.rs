@@ -17,6 +17,7 @@ use std::time::Duration;
 
 use shardline_replication::PartitionId;
 
+use super::Width;
 use crate::message::Body;
 use crate::snapshot::Stamp;
 use crate::state::{Shared, State};
@@ -34,6 +35,7 @@ pub(crate) struct StampQueue {
 
 #[derive(Default)]
 struct Ticket {
+    width: Width,
     stamp: Option<Stamp>,
     waker: Option<Waker>,
 }
@@ -52,7 +54,13 @@ impl Shared {
                 let count = queue.waiting.len().min(MOST_STAMPS as usize);
                 (Vec::from_iter(queue.waiting.drain(..count)), clock.get())
             };
-            let body = Body::Stamps { above, count: tickets.len() as u32 };
+            let widths = tickets.iter().map(|it| it.upgrade().map(|it| it.borrow().width));
+            let widths = widths.map(Option::unwrap_or_default);
+            let can_widen = self.state().replication.version() >= ClusterVersion::RELEASE_0_4;
+            let body = match can_widen && widths.clone().any(|it| it != Width::default()) {
+                true => Body::WideStamps { above, widths: widths.collect() },
+                false => Body::Stamps { above, count: tickets.len() as u32 },
+            };
             let reply = self.request(PartitionId::SYSTEM, body).await.ok();
             let Some(stamps) = reply.and_then(|it| postcard::from_bytes::<Vec<Stamp>>(&it).ok())
             else {
@@ -71,9 +79,15 @@ impl Shared {
 }
 
 impl Txn {
-    /// For the branch that decides a commit which publishes. It must take no lock afterwards.
-    pub(crate) async fn stamp_from_oracle(&self, limit: Duration) -> Result<Stamp, Abort> {
-        let ticket = Rc::<RefCell<Ticket>>::default();
+    /// For the branch that decides a commit which publishes, at most so many events. It must take no
+    /// lock afterwards.
+    pub(crate) async fn stamp_from_oracle(
+        &self,
+        events: u32,
+        limit: Duration,
+    ) -> Result<Stamp, Abort> {
+        let width = Width::for_events(events);
+        let ticket = Rc::new(RefCell::new(Ticket { width, ..Ticket::default() }));
         self.with_primary(|primary, _| {
             let (clock, branch) = (primary.clock.get(), primary.branch(self.attempt));
             branch.floor.get_or_insert(clock);

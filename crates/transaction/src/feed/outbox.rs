@@ -166,6 +166,7 @@ impl Txn {
             let published = Published { bytes: Bytes(event.to_vec()), addition: addition(writes) };
             let key = Key::new(EVENTS, &event_key(self.id(), writes.mark() as u32));
             writes.published.get_or_insert_default();
+            writes.event_count = writes.event_count.saturating_add(1);
             let before = writes.event_bytes();
             writes.set(key, Change::Put(Row::from_vec(encode(&published))));
             let added = writes.event_bytes() - before;

@@ -249,7 +249,9 @@ impl Txn {
             || rerun.shadows.borrow().iter().any(|it| it.writes.published.is_some());
         let mut stamp = None;
         if publishes && result.is_ok() {
-            stamp = Some(Box::pin(self.stamp_from_oracle(FAILOVER)).await?);
+            let own = self.with_branch(|branch| branch.event_count())?;
+            let others: u32 = rerun.shadows.borrow().iter().map(|it| it.writes.event_count).sum();
+            stamp = Some(Box::pin(self.stamp_from_oracle(own + others, FAILOVER)).await?);
         } else {
             self.until_may_decide(delegation).await;
         }

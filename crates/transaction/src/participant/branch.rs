@@ -64,8 +64,8 @@ pub(crate) struct Branch {
     pub has_asked_oracle: bool,
     /// That of the share in which it has run, for its coordinator.
     pub offer: Option<Box<Offer>>,
-    /// Whether it has published events there, which are not among its own.
-    pub publishes_in_share: bool,
+    /// How many events it has published there, which are not among its own.
+    pub events_in_shares: u32,
     pub schema_priority: SchemaPriority,
     /// It has locked something with [`SchemaPriority::Least`].
     pub is_demoted: bool,
@@ -120,7 +120,7 @@ impl Branch {
             is_deciding: false,
             has_asked_oracle: false,
             offer: None,
-            publishes_in_share: false,
+            events_in_shares: 0,
             schema_priority: SchemaPriority::default(),
             is_demoted: false,
             sender: None,
@@ -163,8 +163,13 @@ impl Branch {
         if let BranchState::Snapshot(pin) = &self.state { Some(pin.clone()) } else { None }
     }
 
+    /// No fewer than it has published. Those that were rolled back count too.
+    pub fn event_count(&self) -> u32 {
+        self.writes.event_count.saturating_add(self.events_in_shares)
+    }
+
     pub fn publishes(&self) -> bool {
-        self.writes.published.is_some() || self.publishes_in_share
+        self.writes.published.is_some() || self.events_in_shares > 0
     }
 
     pub fn is_speculative(&self) -> bool {

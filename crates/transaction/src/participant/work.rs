@@ -8,6 +8,7 @@ use shardline_store::Batch;
 
 use super::branch::{Branch, BranchState};
 use super::primary::Then;
+use crate::feed::width::FEW_EVENTS;
 use crate::ids::AttemptId;
 use crate::message::{
     Bytes, Done, Finish, HotRows, Message, Op, Report, ToCoordinator, Versions, Work, encode,
@@ -172,10 +173,17 @@ pub(crate) async fn serve(shared: Shared, partition: PartitionId, attempt: Attem
     while let Ok(Some((work, sender))) = next(&txn) {
         let hot_rows = work.policy.hot_rows;
         let (mut done, is_over) = txn.serve_step(work, sender.node).await;
-        let publishes = txn.with_branch(|branch| branch.publishes()) == Ok(true);
+        let (publishes, events) =
+            txn.with_branch(|it| (it.publishes(), it.event_count())).unwrap_or_default();
         let sent_ahead = txn.send_reply_ahead(sender.node, &mut done).await;
         let mut state = shared.state();
         let answer = match (sent_ahead, publishes) {
+            (length, true)
+                if events > FEW_EVENTS
+                    && state.replication.version() >= ClusterVersion::RELEASE_0_4 =>
+            {
+                ToCoordinator::PublishedMany { events, length, done: Box::new(done) }
+            }
             (Some(length), publishes) => ToCoordinator::AfterParts { length, done, publishes },
             (None, true) => ToCoordinator::Published(done),
             (None, false) => ToCoordinator::Done(done),

@@ -70,6 +70,9 @@ pub(crate) struct Writes {
     /// The size of all the keys and rows that were ever among them.
     #[serde(skip)]
     bytes: usize,
+    /// How many events were ever among them.
+    #[serde(skip)]
+    pub event_count: u32,
     /// The size of the events that are among them.
     #[serde(skip)]
     event_bytes: usize,

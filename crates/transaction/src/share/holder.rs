@@ -170,8 +170,8 @@ impl Txn {
                 Err(Halt::Error(_)) => return Err(Abort::Mispredicted),
             }
         }
-        let publishes = copy.with_writes(|writes| writes.published.is_some())?;
-        self.with_branch(|branch| branch.publishes_in_share |= publishes)?;
+        let events = copy.with_writes(|writes| writes.event_count)?;
+        self.with_branch(|branch| branch.events_in_shares += events)?;
         copy.with_writes(|writes| Some(encode(writes)))
     }
 

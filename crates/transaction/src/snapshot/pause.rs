@@ -9,6 +9,7 @@ use shardline_replication::{NodeId, PartitionId, Peer, Time};
 
 use super::pin::{Pin, SharedPin};
 use super::{CutId, CutMessage, Scope, Stamp};
+use crate::feed::Width;
 use crate::ids::Age;
 use crate::message::Message;
 use crate::participant::primary::Then;
@@ -112,6 +113,14 @@ impl State {
     /// For a decision that is logged now. [`Shared::until_resumed`] must have just returned.
     pub fn stamp(&self, decider: PartitionId) -> Stamp {
         Stamp { node: self.replication.me().incarnation, timestamp: self.next_timestamp(decider) }
+    }
+
+    /// The same, at the oracle.
+    pub fn wide_stamp(&self, width: Width) -> Stamp {
+        Stamp {
+            node: self.replication.me().incarnation,
+            timestamp: self.next_wide_timestamp(width),
+        }
     }
 
     /// As a term ends. After a move, this reaches the next primary before the partition does.

@@ -26,9 +26,5 @@ So publications with ever new names make the catalog grow: after 100 of them ove
 A table waits for its old slots until they are an hour past its leaving. So taking it out does not free it from a stalled slot: drop the slot.
 
 ## What is left
-A statement does not know when its block will commit, and writers go on publishing until then. The position allows an hour for that. A row that is written later, while the block is still open, may not wait.
-Having no limit would close that, but then a lost slot would stop the expiry of every table that a publication of its name had ever had.
-The case is `tests/known-issues/cases/expiry-forgets-what-a-long-block-unpublished.py`.
-
 Entries are not pruned once every slot has passed them. A change of schema would have to read the slots, and lock the tables whose entries it removes. That has not been tried.
 Publications that reuse their names add nothing. The case is `tests/known-issues/cases/dropped-publications-slow-changes-of-schema.py`.

@@ -61,6 +61,9 @@ fn aborted(abort: Abort) -> SqlError {
         Abort::StaleCatalog => {
             retry("could not serialize access due to a concurrent change of the schema")
         }
+        Abort::Overdue => retry("the transaction has been open for too long").with_detail(
+            "One that takes a table out of a publication must commit within an hour of that.",
+        ),
         // A connection reports its own interruptions, so the client did not ask for this one.
         Abort::Canceled => transaction_lost(),
     }

@@ -571,6 +571,31 @@ fn expiry_waits_for_a_table_that_has_moved_out_of_its_publication() {
     expiry_waits_after("TABLES IN SCHEMA s", "ALTER TABLE s.c SET SCHEMA public");
 }
 
+/// Expiry would not wait for the rows that were published after the hour.
+#[test]
+fn a_block_that_unpublishes_a_table_must_commit_within_an_hour() {
+    const UNPUBLISH: &str = "ALTER PUBLICATION p DROP TABLE t";
+    let cluster = Cluster::start_with(1, &["--partitions", "2"]);
+    let clock = Clock::of(&cluster, 0, 0);
+    let client = &mut cluster.connect(0);
+    client.batch_execute("CREATE TABLE t (id int); CREATE PUBLICATION p FOR TABLE t").unwrap();
+    let mut now = 0;
+    let mut commit_after = |seconds, steps: &[&str]| {
+        ["BEGIN"].iter().chain(steps).for_each(|step| client.batch_execute(step).unwrap());
+        now += seconds;
+        clock.set(now);
+        client.batch_execute("SELECT pg_sleep(1)").unwrap();
+        let error = client.batch_execute("COMMIT").err();
+        let code = error.map(|it| it.code().unwrap().code().to_owned()).unwrap_or_default();
+        [code, ask(client, "SELECT count(*) FROM pg_publication_tables")]
+    };
+    assert_eq!(commit_after(3700, &[UNPUBLISH]), ["40001", "1"]);
+    assert_eq!(commit_after(3700, &["DROP PUBLICATION p"]), ["40001", "1"]);
+    let undone = ["CREATE TABLE u ()", "SAVEPOINT s", UNPUBLISH, "ROLLBACK TO s"];
+    assert_eq!(commit_after(3700, &undone), ["", "1"]);
+    assert_eq!(commit_after(3000, &[UNPUBLISH]), ["", "0"]);
+}
+
 /// It would be published until the block commits, and then leave unnoticed by expiry.
 #[test]
 fn no_table_joins_a_publication_that_a_block_is_dropping() {

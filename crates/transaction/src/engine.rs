@@ -95,6 +95,8 @@ pub enum Abort {
     /// It needs a partition that has more work than it can do.
     Overloaded(PartitionId),
     Canceled,
+    /// It has missed the deadline of [`Txn::commit_within`]. Since cluster version 4.
+    Overdue,
 }
 
 /// Why a client's transaction, or a step of one, did not succeed.

@@ -496,6 +496,9 @@ pub(crate) enum Op {
     /// Stops holding off the changes of these definers and spaces, or for a change, their holders.
     /// Since cluster version 3.
     ReleaseDefinitions(Vec<Space>),
+    /// For an interactive transaction's coordinator: it is not to commit with a later timestamp.
+    /// Since cluster version 4.
+    CommitBy(Timestamp),
 }
 
 #[derive(Clone, Debug, Deserialize, Serialize)]

@@ -146,8 +146,8 @@ impl Schema {
         self.is_published(table) || self.departures_of(table.id).next().is_some()
     }
 
-    /// Lists what has left a publication since `old`. Its slots may have yet to deliver those rows.
-    pub fn note_departures(&mut self, old: &Schema, end: Lsn) {
+    /// What has left a publication since `old`. Its slots may have yet to deliver those rows.
+    pub fn departures_since(&self, old: &Schema) -> Vec<(Oid, String)> {
         let (is_same_feed, mut left) = (self.feed.is_same_as(&old.feed), Vec::new());
         let place = |schema: &Schema, table: &Table| {
             Vec::from_iter(schema.ancestry(table).map(|it| (it.id, it.namespace)))
@@ -161,11 +161,17 @@ impl Schema {
                 left.extend(names.filter(|it| !kept.contains(it)).map(|it| (table.id, it.clone())));
             }
         }
-        let Feed { publications, departures, .. } = &mut self.feed;
+        let publications = &self.feed.publications;
         let dropped =
             old.feed.publications.values().filter(|it| !publications.contains_key(&it.id));
         left.extend(dropped.map(|it| (self.database, it.name.clone())));
-        departures.extend(left.into_iter().map(|key| (key, end)));
+        left
+    }
+
+    /// Records those, and forgets the tables that are gone.
+    pub fn note_departures(&mut self, left: impl Iterator<Item = ((Oid, String), Lsn)>) {
+        let Feed { publications, departures, .. } = &mut self.feed;
+        departures.extend(left);
         departures.retain(|(id, name), _| match *id == self.database {
             true => publications.values().all(|it| it.name != *name),
             false => self.tables.contains_key(id),

@@ -309,8 +309,7 @@ impl<'a> Editor<'a> {
         self.check_lifetimes()?;
         self.check_materialized()?;
         self.follow_row_types()?;
-        let end = crate::feed::after_block(self.run.txn.clock());
-        self.schema.note_departures(&self.run.database().schema, end);
+        self.note_departures().await?;
 
         let dropped = std::mem::take(&mut self.dropped);
         self.run.change_schema(&self.schema, &subjects, &dropped, self.priority()).await

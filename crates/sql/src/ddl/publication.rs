@@ -2,6 +2,8 @@
 //!
 //! `publish_expiry` is not PostgreSQL's, so `pg_dump` gets it as a note in the publication's comment.
 
+use std::time::Duration;
+
 use pg_raw_parse::Node;
 use pg_raw_parse::list::NodeList;
 use pg_raw_parse::nodes::{
@@ -9,13 +11,15 @@ use pg_raw_parse::nodes::{
     ReplicaIdentityStmt,
 };
 use pg_raw_parse::raw::{AlterPublicationAction as Action, PublicationObjSpecType as Spec};
-use shardline_value::Result;
+use shardline_value::{Lsn, Result};
 
 use super::Editor;
 use crate::access::Privilege;
 use crate::catalog::{
     Member, Object, Oid, Operation, Publication, ReplicaIdentity, Schema, Table, names_in,
 };
+use crate::execute::Flow;
+use crate::feed::position_after;
 use crate::parse::lexer::Lexer;
 use crate::parse::tree;
 use crate::{bail, bind, error, refuse};
@@ -23,6 +27,8 @@ use crate::{bail, bind, error, refuse};
 const OPERATIONS: [Operation; 4] =
     [Operation::Insert, Operation::Update, Operation::Delete, Operation::Truncate];
 const NOTE: &str = "[shardline: publish_expiry = false]";
+/// How long a transaction may stay open after it has taken a table out of a publication.
+const TIME_TO_COMMIT: Duration = Duration::from_secs(3600);
 
 /// A publication's comment as the catalog shows it.
 pub fn publication_comment(schema: &Schema, publication: &Publication) -> Option<String> {
@@ -76,6 +82,18 @@ impl Editor<'_> {
 
     pub(super) fn rename_publication(&mut self, id: Oid, name: &str) -> Result<()> {
         self.publication(id).name = self.free_publication_name(name)?;
+        Ok(())
+    }
+
+    /// Others go on publishing a table until this transaction commits. So the position that is
+    /// recorded for its departure must be after that commit.
+    pub(super) async fn note_departures(&mut self) -> Flow<()> {
+        let left = self.schema.departures_since(&self.run.database().schema);
+        let end = match left.is_empty() {
+            true => Lsn::default(),
+            false => position_after(Box::pin(self.run.txn.commit_within(TIME_TO_COMMIT)).await?),
+        };
+        self.schema.note_departures(left.into_iter().map(|it| (it, end)));
         Ok(())
     }
 

@@ -43,12 +43,6 @@ pub fn position_after(timestamp: Timestamp) -> Lsn {
     Lsn(of_commit(timestamp).0 + 1)
 }
 
-/// A position after the commit of a block that is open at a time, unless it stays open for an hour.
-pub fn after_block(Timestamp(now): Timestamp) -> Lsn {
-    const HOUR: u64 = 3600 * 1_000_000;
-    position_after(Timestamp(now + HOUR * BLOCK))
-}
-
 /// The last timestamp whose commits are before a position.
 pub fn timestamp_before(Lsn(position): Lsn) -> Timestamp {
     let ties = (position % (2 * BLOCK)).saturating_sub(BLOCK);

@@ -19,8 +19,8 @@ mod stream;
 
 pub use decode::{FeedColumn, FeedMessage, FeedRelation};
 pub use delays::watch_delays_for_ever;
-pub(crate) use lsn::{after_block, position_after, restart_position, timestamp_before};
 pub use lsn::{feed_clock, time_of};
+pub(crate) use lsn::{position_after, restart_position, timestamp_before};
 pub(crate) use merge::invalidated;
 pub(crate) use outbox::Delivery;
 pub(crate) use outbox::{Operation, Written};

@@ -2,9 +2,10 @@
 
 use std::collections::BTreeMap;
 use std::rc::Rc;
+use std::time::Duration;
 
 use rustc_hash::FxHashSet;
-use shardline_replication::PartitionId;
+use shardline_replication::{ClusterVersion, PartitionId};
 use shardline_store::{Batch, Change as BatchChange, Rows, Space, changes};
 
 use super::cache::Catalogs;
@@ -12,6 +13,7 @@ use super::read::covering;
 use super::{
     Catalog, CatalogVersion, Definers, EVERY_SPACE, FIRST_DEFINER, Pointer, SCHEMA, space_of,
 };
+use crate::feed::Timestamp;
 use crate::ids::{CATALOG, Key, Row};
 use crate::locks::Target;
 use crate::message::{Bytes, CatalogChange, HotRows, Op, Versions, encode};
@@ -37,12 +39,19 @@ pub(crate) struct Draft {
     discarded: Vec<Space>,
     /// In how many partitions it has been locked for the commit.
     locked_in: u32,
+    /// The last timestamp at which it may commit.
+    pub deadline: Option<Timestamp>,
 }
 
 impl Draft {
     pub fn of(base: Rc<Catalog>) -> Draft {
-        let (altered, dropped, retired, discarded, locked_in) = Default::default();
-        Draft { current: base.clone(), base, altered, dropped, retired, discarded, locked_in }
+        let (altered, dropped, retired, discarded, locked_in, deadline) = Default::default();
+        let current = base.clone();
+        Draft { current, base, altered, dropped, retired, discarded, locked_in, deadline }
+    }
+
+    pub fn check_deadline(&self, commit: Timestamp) -> Result<(), Abort> {
+        if self.deadline.is_some_and(|it| commit > it) { Err(Abort::Overdue) } else { Ok(()) }
     }
 
     pub fn is_changed(&self) -> bool {
@@ -113,6 +122,13 @@ impl Txn {
         self.with_attempt(|attempt, _| attempt.catalog.dropped.extend(dropped))?;
         self.retire_spaces(dropped.iter().copied())?;
         self.alter_spaces(dropped.iter().copied().chain([SCHEMA]))
+    }
+
+    /// For a change of the schema that must record a bound on its own timestamp. Returns the bound,
+    /// which the first call sets. A later commit fails with [`Abort::Overdue`].
+    pub async fn commit_within(&self, span: Duration) -> Result<Timestamp, Abort> {
+        let deadline = self.oracle_time().await?.plus(span);
+        self.with_attempt(|attempt, _| *attempt.catalog.deadline.get_or_insert(deadline))
     }
 
     /// Drops a space that nobody reads, without waiting for those who have written to it. Each of
@@ -228,6 +244,11 @@ impl Txn {
         let system = self.shared.state().replication.route(PartitionId::SYSTEM).primary.node;
         self.rebase(self.shared.catalog(version, Some(system)).await?)?;
         let draft = self.with_attempt(|it, _| it.catalog.clone())?;
+        if draft.deadline.is_some() && self.cluster_version() < ClusterVersion::RELEASE_0_4 {
+            // A block's coordinator cannot be told the deadline, so this is the last chance to check it.
+            draft.check_deadline(self.oracle_time().await?).map_err(|_| Abort::StaleCatalog)?;
+            self.with_attempt(|it, _| it.catalog.deadline = None)?;
+        }
         let schema_space = self.shared.state().engine.schema_space();
         for split_off in (draft.locked_in..self.partition_count()).map(PartitionId) {
             self.do_op(split_off, Op::Exclude(draft.targets(schema_space))).done().await?;

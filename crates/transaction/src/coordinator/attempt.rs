@@ -298,6 +298,9 @@ impl Attempt {
         if let Some((definers, since)) = self.kept_definers.take().map(|it| *it) {
             self.queue(coordinator, Op::RelyOn(Box::new((definers, since.sequence))));
         }
+        if let Some(deadline) = self.catalog.deadline.filter(|_| self.catalog.is_changed()) {
+            self.queue(coordinator, Op::CommitBy(deadline));
+        }
         let all = self.participants.iter_mut();
         let participants =
             all.map(|(&id, p)| (id, p.steps, std::mem::take(&mut p.unsent))).collect();

@@ -155,6 +155,7 @@ impl Txn {
         }
         let (here, state) = (self.partition(), &mut *self.shared.state());
         let stamp = stamp.unwrap_or_else(|| state.stamp(here));
+        state.attempts[&self.attempt].catalog.check_deadline(stamp.timestamp)?;
         let attempt = state.attempts.remove(&self.attempt).expect("the attempt was just seen");
         let primary = state.primaries.get_mut(&here).expect("the branch was just seen");
         let prepared = attempt.participants.iter().filter(|(_, it)| it.is_prepared);

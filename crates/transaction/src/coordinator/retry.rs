@@ -118,6 +118,7 @@ impl Shared {
                 Abort::LockTimeout => "abort_by_lock_timeout",
                 Abort::Overloaded(_) => "abort_by_overload",
                 Abort::Canceled => "abort_by_cancel",
+                Abort::Overdue => "abort_by_deadline",
             });
             let (attempt, now) = (state.attempts.remove(&id), state.now());
             let owners = attempt.iter().flat_map(|it| &it.owners);
@@ -129,7 +130,9 @@ impl Shared {
         retries.count += 1;
         retries.has_room = matches!(why, Abort::Overloaded(_));
         match why {
-            Abort::Canceled | Abort::LockTimeout => return Err(Failure::Aborted(why)),
+            Abort::Canceled | Abort::LockTimeout | Abort::Overdue => {
+                return Err(Failure::Aborted(why));
+            }
             Abort::Overloaded(partition) => {
                 if !self.wait_for_window(partition, retries.age, retries.count == 1).await {
                     self.state().replication.count("refused_for_overload");

@@ -39,6 +39,10 @@ impl Timestamp {
         self.0 >> PARTITION_BITS
     }
 
+    pub(crate) fn plus(self, span: Duration) -> Timestamp {
+        Timestamp(self.0.saturating_add(Timestamp::from_micros(span.as_micros() as u64).0))
+    }
+
     pub(crate) fn stored_in(rows: &Rows, key: &[u8]) -> Option<Timestamp> {
         let row = rows.get(FEED, key)?.try_into().expect("a timestamp is as it was written");
         Some(Timestamp(u64::from_le_bytes(row)))
@@ -108,8 +112,7 @@ impl Primary {
         if is_due {
             let is_exact = self.outbox.is_read && self.partition != PartitionId::SYSTEM;
             let slack = if is_exact { Duration::ZERO } else { 4 * TICK };
-            let slack = Timestamp::from_micros(slack.as_micros() as u64);
-            self.ceiling = Timestamp(self.clock.get().0.saturating_add(slack.0));
+            self.ceiling = self.clock.get().plus(slack);
             self.ceiling.store(batch, CEILING);
         }
         is_due

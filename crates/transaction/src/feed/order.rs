@@ -15,9 +15,9 @@ use std::rc::{Rc, Weak};
 use std::task::Waker;
 use std::time::Duration;
 
-use shardline_replication::PartitionId;
+use shardline_replication::{ClusterVersion, PartitionId};
 
-use super::Width;
+use super::{Timestamp, Width};
 use crate::message::Body;
 use crate::snapshot::Stamp;
 use crate::state::{Shared, State};
@@ -41,6 +41,10 @@ struct Ticket {
 }
 
 impl Shared {
+    async fn ask_oracle(&self, body: Body) -> Option<Vec<Stamp>> {
+        postcard::from_bytes(&self.request(PartitionId::SYSTEM, body).await.ok()?).ok()
+    }
+
     /// A task, which ends when nobody is waiting.
     async fn fetch_stamps(self) {
         loop {
@@ -61,9 +65,7 @@ impl Shared {
                 true => Body::WideStamps { above, widths: widths.collect() },
                 false => Body::Stamps { above, count: tickets.len() as u32 },
             };
-            let reply = self.request(PartitionId::SYSTEM, body).await.ok();
-            let Some(stamps) = reply.and_then(|it| postcard::from_bytes::<Vec<Stamp>>(&it).ok())
-            else {
+            let Some(stamps) = self.ask_oracle(body).await else {
                 self.state().stamp_queue.waiting.append(&mut tickets);
                 self.sleep(TICK).await;
                 continue;
@@ -79,6 +81,13 @@ impl Shared {
 }
 
 impl Txn {
+    /// This node's own clock may be far behind it.
+    pub(crate) async fn oracle_time(&self) -> Result<Timestamp, Abort> {
+        let stamps = self.shared.ask_oracle(Body::Stamps { above: self.clock(), count: 1 }).await;
+        let stamp = stamps.and_then(|mut all| all.pop());
+        stamp.map(|it| it.timestamp).ok_or(Abort::Lost(PartitionId::SYSTEM))
+    }
+
     /// For the branch that decides a commit which publishes, at most so many events. It must take no
     /// lock afterwards.
     pub(crate) async fn stamp_from_oracle(

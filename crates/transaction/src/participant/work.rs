@@ -3,7 +3,7 @@
 
 use std::time::Duration;
 
-use shardline_replication::{Lsn, NodeId, PartitionId, Peer};
+use shardline_replication::{ClusterVersion, Lsn, NodeId, PartitionId, Peer};
 use shardline_store::Batch;
 
 use super::branch::{Branch, BranchState};
@@ -380,6 +380,9 @@ impl Txn {
             Op::RelyOn(kept) => {
                 self.with_primary(|primary, _| primary.rely_on(self.attempt, kept.0, kept.1))?;
                 self.as_lead().with_attempt(|attempt, _| attempt.has_one_schema = true)?;
+            }
+            Op::CommitBy(deadline) => {
+                self.as_lead().with_attempt(|it, _| it.catalog.deadline = Some(deadline))?;
             }
             Op::SaveSlices => {
                 self.with_branch(|branch| branch.awaits_catalog = true)?;

@@ -5,6 +5,7 @@ use std::time::Duration;
 
 use rustc_hash::FxHashMap;
 
+use crate::cluster::accepted_loss::AcceptedLoss;
 use crate::cluster::directory::{Delta, Directory};
 use crate::cluster::member::Member;
 use crate::cluster::quarantine::Quarantine;
@@ -38,6 +39,7 @@ pub(crate) struct Context {
     pub routes: Vec<Epoch>,
     pub stale_disk: StaleDiskGuard,
     pub quarantine: Option<Quarantine>,
+    pub loss: AcceptedLoss,
     /// Whether another node has been seen to list this incarnation.
     pub is_acknowledged: bool,
     /// Reads and writes per second, over all the partitions of which it is primary.
@@ -65,6 +67,7 @@ impl Context {
             stale_disk: StaleDiskGuard::new(&config, &directory, now),
             rng: fastrand::Rng::with_seed(config.incarnation.0),
             routes: directory.replicated().to_vec(),
+            loss: AcceptedLoss::default(),
             is_acknowledged: false,
             load: 0,
             memory_is_short: false,

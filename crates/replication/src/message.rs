@@ -1,6 +1,6 @@
 //! The wire messages of replication, reconfiguration and membership.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
@@ -193,4 +193,6 @@ pub(crate) enum Topic<'a> {
         record_id: RecordId,
         checksum: u64,
     },
+    /// Since cluster version 4. An operator has accepted the loss of these nodes' data.
+    LossOrdered(BTreeSet<NodeId>),
 }

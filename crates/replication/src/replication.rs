@@ -193,7 +193,8 @@ impl Replication {
                 return self.aggregation.on_aggregated(&mut self.cx, from.node, frame.body);
             }
         }
-        match postcard::from_bytes(frame.body).map_err(|_| Malformed)? {
+        let message = postcard::from_bytes(frame.body).map_err(|_| Malformed)?;
+        match message {
             _ if ours.zip(frame.cluster).is_some_and(|(ours, theirs)| ours != theirs) => {}
             Message::Ping { sent, health } => {
                 self.cx.detector.set_health(from.node, health);
@@ -210,6 +211,7 @@ impl Replication {
             Message::Delta(delta)
                 if !delta.replicated.is_empty() && self.cx.awaits_comparison(from.node) => {}
             Message::About(..) if self.cx.awaits_comparison(from.node) => {}
+            _ if self.brings_foreign_loss(&message) => {}
             Message::Delta(delta) => {
                 if delta.cluster.is_some() && ours.is_none() {
                     self.adopt_version(frame.version);

@@ -1,5 +1,7 @@
 //! Nodes of three made-up releases, in a world where everything arrives and syncs in one step.
 
+#[path = "versions/accepted_losses.rs"]
+mod accepted_losses;
 #[path = "versions/forks.rs"]
 mod forks;
 #[path = "versions/rehearsals.rs"]

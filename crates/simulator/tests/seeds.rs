@@ -173,6 +173,7 @@ fn so_it_is_if_the_third_node_was_away_or_a_copy_of_the_cluster_has_run() {
         "refused after the third was away",
         "cluster_forked",
         "rehearsed disk outvoted",
+        "foreign_loss_refused",
         "drain called off",
     ];
     run_theme(FIRST_THIRD_AWAY_SEED, 300, &paths);

@@ -109,6 +109,11 @@ impl Node {
         self.shared.state().replication.is_from_another_history()
     }
 
+    /// See [`Replication::is_left_behind`].
+    pub fn is_left_behind(&self) -> bool {
+        self.shared.state().replication.is_left_behind()
+    }
+
     /// Another incarnation that is listed under this node's name. If it answers, this one must stop.
     pub fn rival(&self) -> Option<Member> {
         self.shared.state().replication.rival().cloned()

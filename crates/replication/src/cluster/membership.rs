@@ -200,6 +200,9 @@ impl Replication {
             }
             MemberState::Removed if is_in_use() => return Err(Refusal::InUse),
             _ => {}
+        };
+        if state == MemberState::LostWithData {
+            self.cx.loss.ordered.insert(node);
         }
         if member.state != state {
             self.publish(Member { version: member.version + 1, state, ..member.clone() });
@@ -335,6 +338,7 @@ impl Replication {
         self.push_deltas();
         if self.report_if_due() {
             self.adopt_orphans();
+            self.expire_loss_orders();
             self.membership.forks.is_vote_due = true;
             if self.driver.is_some() {
                 self.call_off_drain();

@@ -1,5 +1,6 @@
 //! Cluster metadata: the members, where each partition is, and where it should move.
 
+pub(crate) mod accepted_loss;
 pub(crate) mod balancer;
 pub(crate) mod copies;
 pub(crate) mod directory;

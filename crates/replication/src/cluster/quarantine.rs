@@ -14,13 +14,14 @@ use serde::{Deserialize, Serialize};
 
 use crate::cluster::directory::Delta;
 use crate::context::Context;
-use crate::epoch::recovery::onlookers;
+use crate::epoch::recovery::{onlookers, spans_a_loss};
 use crate::message::Message;
 use crate::replica::Replica;
 use crate::timeouts::HEARTBEAT;
-use crate::{Incarnation, NodeId, PartitionId, Peer, Progress, Replication, Time};
+use crate::{EpochNumber, Incarnation, NodeId, PartitionId, Peer, Progress, Replication, Time};
 
-/// Of each partition in which a node has a role, and of the system partition. Since cluster version 3.
+/// Of each partition in which a node has a role or that has had an accepted loss, and of the system
+/// partition. Since cluster version 3.
 pub(crate) type Progresses = BTreeMap<PartitionId, Progress>;
 
 #[derive(Default)]
@@ -96,21 +97,26 @@ impl Context {
 impl Replication {
     /// Whether this node's log is not from the history of the others, so that it must stop.
     pub fn is_from_another_history(&self) -> bool {
-        self.cx.quarantine.as_ref().is_some_and(|quarantine| quarantine.is_outvoted)
+        self.cx.loss.must_stop || self.cx.quarantine.as_ref().is_some_and(|it| it.is_outvoted)
+    }
+
+    pub(crate) fn progress_of(&self, partition: PartitionId) -> Progress {
+        let durable = self.replicas.get(&partition).map(Replica::known_durable);
+        Progress::new(self.cx.replicated(partition), durable.unwrap_or_default())
     }
 
     fn progress(&self) -> Progresses {
-        let of = |partition| {
-            let durable = self.replicas.get(&partition).map(Replica::known_durable);
-            (partition, Progress::new(self.cx.replicated(partition), durable.unwrap_or_default()))
-        };
-        self.replicas.keys().copied().chain([PartitionId::SYSTEM]).map(of).collect()
+        let has_had_loss = |&it: &_| spans_a_loss(EpochNumber(0), self.cx.replicated(it).number);
+        let others = (0..self.partition_count()).map(PartitionId).filter(has_had_loss);
+        let partitions = self.replicas.keys().copied().chain([PartitionId::SYSTEM]).chain(others);
+        partitions.map(|partition| (partition, self.progress_of(partition))).collect()
     }
 
-    fn fits(&self, theirs: &Progresses) -> bool {
-        !self.cx.directory.ancestry().any(|(partition, epoch)| {
-            theirs.get(&partition).is_some_and(|progress| progress.rules_out(epoch))
-        })
+    fn fits(&mut self, theirs: &Progresses) -> bool {
+        !self.meets_foreign_loss(theirs.iter().map(|(&id, it)| (id, it.replicated.number)))
+            && !self.cx.directory.ancestry().any(|(partition, epoch)| {
+                theirs.get(&partition).is_some_and(|progress| progress.rules_out(epoch))
+            })
     }
 
     pub(crate) fn ask_for_comparisons(&mut self) {

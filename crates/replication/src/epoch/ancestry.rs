@@ -7,7 +7,7 @@
 
 use serde::{Deserialize, Serialize};
 
-use crate::epoch::recovery::NUMBERS_SKIPPED_FOR_A_LOSS;
+use crate::epoch::recovery::spans_a_loss;
 use crate::{Epoch, EpochNumber, Incarnation, Lsn, RecordId};
 
 /// Since cluster version 3. What is remembered of a fully replicated epoch.
@@ -39,14 +39,18 @@ impl Progress {
         Progress { replicated: replicated.into(), durable }
     }
 
-    /// Whether an epoch must be of another history.
+    /// Whether a log that ends with this record can hold all that is known to be durable.
+    pub fn is_within(&self, tip: RecordId) -> bool {
+        self.durable <= tip && self.durable.lsn <= tip.lsn
+    }
+
+    /// Whether an epoch must be of another history. One that follows an accepted loss may inherit
+    /// less, and is judged by [`crate::cluster::accepted_loss`].
     pub fn rules_out(&self, epoch: Ancestor) -> bool {
         let Progress { replicated, durable } = *self;
-        let distance = epoch.number.0.saturating_sub(durable.epoch.0);
-        // An operator who accepts a loss lets an epoch inherit less. A lost disk may be further on
-        // than the one from which the numbers were skipped.
-        let must_inherit = (1..NUMBERS_SKIPPED_FOR_A_LOSS / 2).contains(&distance);
+        let must_inherit =
+            epoch.number > durable.epoch && !spans_a_loss(durable.epoch, epoch.number);
         epoch.number == replicated.number && epoch != replicated
-            || must_inherit && (epoch.inherits < durable || epoch.inherits.lsn < durable.lsn)
+            || must_inherit && !self.is_within(epoch.inherits)
     }
 }

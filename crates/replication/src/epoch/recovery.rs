@@ -58,7 +58,13 @@ pub enum RecoveryOutcome {
 /// A lost node may have promised numbers that nobody else has seen; this many are left unused.
 const NUMBERS_SKIPPED_FOR_THE_LOST: u64 = 1000;
 /// After an accepted loss this many are, so that the numbers show where history may have been cut.
-pub(crate) const NUMBERS_SKIPPED_FOR_A_LOSS: u64 = 1_000_000;
+const NUMBERS_SKIPPED_FOR_A_LOSS: u64 = 1_000_000;
+
+/// Whether numbers were skipped for a loss between two epochs. The earlier may be further on than
+/// the one from which they were skipped.
+pub(crate) fn spans_a_loss(earlier: EpochNumber, later: EpochNumber) -> bool {
+    later.0.saturating_sub(earlier.0) >= NUMBERS_SKIPPED_FOR_A_LOSS / 2
+}
 
 /// The nodes outside an epoch that its recovery asks whether it had a successor: those that follow
 /// its primary among the `active` members, which are in order. Each learns of every fully
@@ -111,9 +117,11 @@ pub fn decide_recovery(
 
     // A sole replica needs no other vote, so it may have reconfigured onto any node and then
     // forgotten. So may one whose only partner is lost. After an accepted loss, the lost nodes
-    // cannot keep two recoveries apart, and any node may have an older replica.
+    // cannot keep two recoveries apart, and any node may have an older replica. And each must
+    // promise an epoch that skips for a loss, or it would take that for another history's.
+    let skips = epochs().any(|epoch| spans_a_loss(established.number, epoch.number));
     let present = members.clone().filter(|&node| state_of(node).is_present());
-    let everyone = (alone || loss_accepted).then_some(present).into_iter().flatten();
+    let everyone = (alone || loss_accepted || skips).then_some(present).into_iter().flatten();
     // Any node that has restarted may have done so on an old disk.
     let is_in_doubt = may_hide_successor(&|peer, answer| answer.incarnation != peer.incarnation);
     let active = members.filter(|&node| state_of(node) == MemberState::Active);

@@ -111,6 +111,7 @@ impl Replica {
                 serving,
             ),
             Topic::Holds { record_id, checksum } => self.on_holds(cx, record_id, checksum),
+            Topic::LossOrdered(nodes) => cx.loss.ordered.extend(nodes),
             Topic::StartRecovery => self.on_start_recovery(cx, from),
             Topic::RecoveryPropose { proposal, answer } => {
                 self.on_recovery_propose(cx, from, *proposal, &answer)

@@ -124,6 +124,7 @@ impl Replica {
         if let Some((proposal, awaited)) = &recovery.proposed {
             for &node in awaited {
                 let (proposal, answer) = (Box::new(*proposal), recovery.answers[&node].clone());
+                cx.pass_on_loss_order(node, partition);
                 cx.tell(
                     node,
                     partition,
@@ -152,6 +153,7 @@ impl Replica {
             return;
         }
         cx.redirect(from.node, self.partition);
+        cx.pass_on_loss_order(from.node, self.partition);
         let (answer, serving) = (Box::new(self.answer(cx)), self.expects_to_serve(cx));
         let reply = match answer.is_put_back {
             true => Topic::PutBackReply { answer, serving },
@@ -185,7 +187,7 @@ impl Replica {
             recovery.serving.insert(node, serving);
         }
         let members = cx.directory.members().keys().copied();
-        let state_of = |node| cx.directory.state_of(node);
+        let state_of = |node| cx.state_for_recovery(node);
         let (version, onlookers) = (cx.outbox.version, cx.config.onlookers);
         let outcome = decide_recovery(&recovery.answers, members, state_of, version, onlookers);
         recovery.missing.clear();

@@ -2,26 +2,27 @@
 
 use std::time::Duration;
 
-use shardline_replication::{Config, PartitionId};
+use shardline_replication::{ClusterVersion, Config, PartitionId};
 use shardline_store::{Batch, Space};
 
 use super::Cluster;
 
-const PARTITION: PartitionId = PartitionId(0);
-const SPACE: Space = Space(100);
+pub const RELEASE: u16 = ClusterVersion::LATEST.0;
+pub const PARTITION: PartitionId = PartitionId(0);
+pub const SPACE: Space = Space(100);
 
-type Log = Vec<Vec<u8>>;
+pub type Log = Vec<Vec<u8>>;
 
 impl Cluster {
-    fn logs(&self) -> Vec<Log> {
+    pub fn logs(&self) -> Vec<Log> {
         self.processes.iter().map(|it| it.log.clone()).collect()
     }
 
     /// With so small a log that checkpoints go on all the time.
-    fn start_from(&mut self, logs: Vec<Log>) {
+    pub fn start_from(&mut self, logs: Vec<Log>) {
         for (rank, log) in logs.into_iter().enumerate() {
             self.processes[rank].log = log;
-            self.start_with(rank, 3, |config| Config { checkpoint_bytes: 5000, ..config });
+            self.start_with(rank, RELEASE, |config| Config { checkpoint_bytes: 5000, ..config });
         }
     }
 
@@ -32,7 +33,7 @@ impl Cluster {
         }
     }
 
-    fn write(&mut self, value: &[u8], times: usize) {
+    pub fn write(&mut self, value: &[u8], times: usize) {
         for _ in 0..times {
             let (mut batch, primary) = (Batch::new(), self.primary_and_backup()[0]);
             batch.put(SPACE, b"key", value);
@@ -41,7 +42,7 @@ impl Cluster {
         self.run(Duration::from_secs(1));
     }
 
-    fn outvoted(&self) -> Vec<usize> {
+    pub fn outvoted(&self) -> Vec<usize> {
         let ranks = 0..self.processes.len();
         ranks.filter(|&rank| self.processes[rank].node.is_from_another_history()).collect()
     }
@@ -54,7 +55,7 @@ fn a_disk_from_a_rehearsal_overwrites_nothing_in_an_outage() {
         [(2, 1, 3), (3, 0, 1), (3, 1, 1), (3, 1, 4), (3, 4, 1), (6, 0, 2), (6, 1, 2)]
     {
         for stray in 0..nodes {
-            let mut cluster = Cluster::of(&vec![3; nodes]);
+            let mut cluster = Cluster::of(&vec![RELEASE; nodes]);
             let snapshots = cluster.logs();
             cluster.restart_all(real_starts);
             cluster.write(b"real", 1);
@@ -74,7 +75,7 @@ fn a_disk_from_a_rehearsal_overwrites_nothing_in_an_outage() {
             assert!(outvoted == [stray] || outvoted.is_empty() && may_wait, "{stray} of {nodes}");
 
             cluster.processes[stray].log.clear();
-            cluster.start(stray, 3).unwrap();
+            cluster.start(stray, RELEASE).unwrap();
             cluster.settle();
             for rank in cluster.primary_and_backup() {
                 let rows = cluster.processes[rank].node.rows(PARTITION).unwrap();
@@ -86,7 +87,7 @@ fn a_disk_from_a_rehearsal_overwrites_nothing_in_an_outage() {
 
 #[test]
 fn an_empty_node_does_not_pass_a_rehearsal_on() {
-    let mut cluster = Cluster::of(&[3, 3, 3]);
+    let mut cluster = Cluster::of(&[RELEASE; 3]);
     let snapshots = cluster.logs();
     cluster.write(b"real", 1);
     let ([real, stray], mut logs) = (cluster.primary_and_backup(), cluster.logs());
@@ -107,7 +108,7 @@ fn an_empty_node_does_not_pass_a_rehearsal_on() {
 
 #[test]
 fn an_old_disk_is_not_taken_for_one() {
-    let mut cluster = Cluster::of(&[3, 3, 3]);
+    let mut cluster = Cluster::of(&[RELEASE; 3]);
     let mut earlier = Vec::new();
     for round in 0..9 {
         cluster.write(b"real", 1);

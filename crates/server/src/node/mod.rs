@@ -204,6 +204,14 @@ async fn guard_identity(server: Rc<Server>, directory: Directory) -> Result<Infa
         );
     }
     loop {
+        if node.is_from_another_history() && node.is_left_behind() {
+            bail!(
+                "another node has gone on without this one's data, after `cluster forget \
+                 --accept-data-loss`. This directory keeps its rows. If that order was a rehearsal, stop \
+                 the node that has the rehearsal's disk, and start this one again. Only if it was \
+                 meant for this cluster, empty this directory to join again"
+            );
+        }
         if node.is_from_another_history() {
             bail!(
                 "the data directory is from a copy of the cluster that has run by itself: the other \

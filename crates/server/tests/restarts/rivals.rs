@@ -127,6 +127,35 @@ fn a_disk_snapshot_from_a_rehearsal_is_refused() {
 }
 
 #[test]
+fn a_node_whose_data_was_given_up_stops_and_keeps_it() {
+    let cluster = cluster_with_table(3);
+    cluster.connect(0).batch_execute("INSERT INTO t SELECT generate_series(1, 100)").unwrap();
+    cluster.wait();
+    cluster.run(&["stop"]);
+    cluster.restart(2);
+    let address = format!("127.0.0.1:{}", cluster.http_port(2));
+    let order = |words: &[&str]| {
+        succeed(shardline().arg("cluster").args(words).args(["--address", &address]))
+    };
+    for node in ["node-0", "node-1"] {
+        order(&["forget", "--node", node, "--accept-data-loss"]);
+    }
+    order(&["wait"]);
+    for node in 0..2 {
+        let _stops_at_some_point =
+            cluster.command(&["restart", "--node", &node.to_string()]).output();
+        eventually("it stops", || {
+            cluster.messages(node).contains("gone on without this one's data")
+        });
+    }
+
+    cluster.run(&["stop"]);
+    fs::remove_dir_all(cluster.node_dir(2).join("log")).unwrap();
+    cluster.run(&["start"]);
+    assert_eq!(ask(&mut cluster.connect(0), "SELECT count(*) FROM t"), "100");
+}
+
+#[test]
 fn a_copy_stops_while_its_original_runs_and_is_a_move_once_it_does_not() {
     let cluster = cluster_with_table(3);
     cluster.connect(0).batch_execute("INSERT INTO t VALUES (1)").unwrap();

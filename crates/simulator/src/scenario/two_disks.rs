@@ -203,7 +203,11 @@ impl Scenario {
         let (originals, ledger) = (disks(), self.world().ledger.take());
 
         put_back(&snapshots, &hosts);
-        self.rehearse(1 + self.rng.below(3)).await?;
+        if self.rng.chance(0.5) {
+            self.rehearse(1 + self.rng.below(3)).await?;
+        } else {
+            self.rehearse_loss(stray).await;
+        }
         put_back(&originals, &self.hosts_but(&[stray]));
         self.world().hosts[stray.0].disk.contents.is_rehearsed = true;
         for host in hosts.iter().map(|_| self.rng.pick(&hosts)).chain(hosts.clone()) {
@@ -229,6 +233,22 @@ impl Scenario {
             self.cut_all_power();
         }
         Ok(())
+    }
+
+    /// Starts only some nodes, tells them that the others' data is lost, and stops them at any step.
+    async fn rehearse_loss(&self, stray: HostId) {
+        let mut lost = self.hosts_but(&[stray]);
+        let share = self.rng.pick(&[0.6, 1.0]);
+        lost.retain(|_| self.rng.chance(share));
+        for host in self.hosts_but(&lost) {
+            self.world().start(host);
+            for other in &lost {
+                let (id, state) = (self.world().hosts[other.0].id, MemberState::LostWithData);
+                self.world().command(host, |node| node.set_member_state(id, state));
+            }
+        }
+        self.sleep_between(millis(100), seconds(10)).await;
+        self.cut_all_power();
     }
 
     /// Each node is told to drain itself, before it can hear of the others.

@@ -151,7 +151,7 @@ fn risk(name: &str, accept_data_loss: bool) -> String {
         format!(
             "Partitions whose last good replica was on {name} will serve the best rows that are left, \
              or none.\nAcknowledged transactions may be gone, wholly or in part. Check the data, \
-             or restore a backup."
+             or restore a backup.\nIf {name} returns with its old directory it stops, until that is emptied."
         )
     } else {
         format!(

@@ -1,0 +1,114 @@
+//! Confines an accepted loss of data to the nodes that were running under the operator's order.
+//!
+//! An epoch that follows such a loss may inherit nothing, so [`crate::epoch::ancestry`] cannot tell
+//! whether it belongs to this history or to a rehearsal on a snapshot of some disk. Two rules do.
+//!
+//! - The order is kept in memory, and passed from one running node to another. The directory also
+//!   says [`MemberState::LostWithData`], but that may have come from a rehearsal's disk.
+//! - Such an epoch skips many numbers, and every member promises it before it is chosen. So a node
+//!   that meets a skip which it neither promised nor has the order for was given up, or is hearing
+//!   from a rehearsal. It cannot tell which, and keeps its records.
+
+use std::collections::BTreeSet;
+
+use crate::context::Context;
+use crate::epoch::recovery::spans_a_loss;
+use crate::message::{Message, Topic};
+use crate::replica::Replica;
+use crate::{ClusterVersion, EpochNumber, MemberState, NodeId, PartitionId, RecordId, Replication};
+
+#[derive(Default)]
+pub(crate) struct AcceptedLoss {
+    /// The nodes whose data an operator has given up, for as long as some epoch names them.
+    pub ordered: BTreeSet<NodeId>,
+    is_left_behind: bool,
+    /// Whether both histories are being served. In quarantine, the comparisons decide who stops.
+    pub must_stop: bool,
+}
+
+impl Context {
+    /// A member's state as recovery must take it: without the order, its data is not given up.
+    pub fn state_for_recovery(&self, node: NodeId) -> MemberState {
+        match self.directory.state_of(node) {
+            MemberState::LostWithData if !self.loss.ordered.contains(&node) => MemberState::Lost,
+            state => state,
+        }
+    }
+
+    /// For a node that was down when the order was given.
+    pub fn pass_on_loss_order(&mut self, to: NodeId, partition: PartitionId) {
+        if !self.loss.ordered.is_empty() && self.outbox.version >= ClusterVersion::RELEASE_0_4 {
+            self.tell(to, partition, Topic::LossOrdered(self.loss.ordered.clone()));
+        }
+    }
+}
+
+impl Replication {
+    /// Whether a peer has gone on from an accepted loss in which this node had no part.
+    pub fn is_left_behind(&self) -> bool {
+        self.cx.loss.is_left_behind
+    }
+
+    /// Whether an epoch follows a loss in which this node had no part.
+    fn is_past_foreign_loss(&self, partition: PartitionId, number: EpochNumber) -> bool {
+        let Some(route) = self.cx.routes.get(partition.index()) else { return false };
+        let promised = self.replicas.get(&partition).map(|it| it.epoch_state.highest());
+        // One that joined while the epoch was being chosen was not asked, and has nothing to lose.
+        let is_blank = |it: &Replica| it.known_durable() == RecordId::default();
+        let is_newcomer = || self.cx.quarantine.is_none() && self.replicas.values().all(is_blank);
+        spans_a_loss(route.number.max(promised.unwrap_or_default()), number)
+            && self.cx.loss.ordered.is_empty()
+            && !is_newcomer()
+    }
+
+    /// Whether any of a peer's epochs follows such a loss. If so, this node is left behind.
+    pub(crate) fn meets_foreign_loss(
+        &mut self,
+        epochs: impl IntoIterator<Item = (PartitionId, EpochNumber)>,
+    ) -> bool {
+        let meets = epochs.into_iter().any(|(id, number)| self.is_past_foreign_loss(id, number));
+        if meets {
+            self.cx.count("foreign_loss_refused");
+            self.cx.loss.is_left_behind = true;
+        }
+        meets
+    }
+
+    /// Whether a message would take this node past such a loss, and so must be dropped.
+    pub(crate) fn brings_foreign_loss(&mut self, message: &Message) -> bool {
+        let meets = match *message {
+            Message::Delta(ref delta) => {
+                self.meets_foreign_loss(delta.replicated.iter().map(|it| (it.0, it.1.number)))
+            }
+            Message::About(partition, ref topic) => match topic {
+                Topic::Chosen(epoch)
+                | Topic::Lead { epoch, .. }
+                | Topic::Propose { parent: epoch, .. } => {
+                    self.meets_foreign_loss([(partition, epoch.number)])
+                }
+                Topic::Witness(durable) => self.meets_foreign_loss([(partition, durable.epoch)]),
+                // A proposal that was never chosen makes later ones skip too, though they lose nothing.
+                Topic::RecoveryPropose { proposal, .. } => {
+                    return self.is_past_foreign_loss(partition, proposal.number)
+                        && (self.is_past_foreign_loss(partition, proposal.inherits.epoch)
+                            || !self.progress_of(partition).is_within(proposal.inherits));
+                }
+                _ => false,
+            },
+            _ => false,
+        };
+        self.cx.loss.must_stop |= meets && self.cx.quarantine.is_none();
+        meets
+    }
+
+    /// An order that has been carried out must not excuse a later rehearsal.
+    pub(crate) fn expire_loss_orders(&mut self) {
+        let Context { loss, directory, routes, .. } = &mut self.cx;
+        loss.ordered.retain(|&node| {
+            let promises = self.replicas.values().flat_map(|it| &it.epoch_state.promises);
+            let mut epochs = routes.iter().chain(directory.replicated()).chain(promises);
+            directory.state_of(node) == MemberState::LostWithData
+                && epochs.any(|epoch| epoch.nodes().any(|named| named == node))
+        });
+    }
+}

@@ -1,0 +1,141 @@
+//! `forget --accept-data-loss`, in earnest and in a rehearsal on snapshots of whole disks.
+
+use std::time::Duration;
+
+use shardline_replication::{CopyState, MemberState};
+
+use super::Cluster;
+use super::rehearsals::{Log, PARTITION, RELEASE, SPACE};
+
+/// Ten seconds.
+const STEPS: u32 = 2000;
+
+impl Cluster {
+    fn others(&self, ranks: &[usize]) -> Vec<usize> {
+        (0..self.processes.len()).filter(|rank| !ranks.contains(rank)).collect()
+    }
+
+    fn give_up(&mut self, lost: &[usize], told: &[usize]) {
+        for (&lost, &told) in lost.iter().flat_map(|lost| told.iter().map(move |it| (lost, it))) {
+            let id = self.processes[lost].node.me().node;
+            self.processes[told].node.set_member_state(id, MemberState::LostWithData).unwrap();
+        }
+    }
+
+    fn value_at(&self, rank: usize) -> Option<&[u8]> {
+        self.processes[rank].node.rows(PARTITION)?.get(SPACE, b"key")
+    }
+
+    fn is_served_by(&self, ranks: &[usize]) -> bool {
+        let mut copies = ranks.iter().flat_map(|&rank| self.processes[rank].node.status().copies);
+        copies.any(|copy| copy.partition == PARTITION && copy.state == CopyState::Primary)
+    }
+
+    /// Writes a row after the snapshots, and returns the disks that have it. Then runs on the snapshots.
+    fn begin_rehearsal(&mut self) -> Vec<Log> {
+        let snapshots = self.logs();
+        self.write(b"real", 1);
+        let real = self.logs();
+        self.start_from(snapshots);
+        real
+    }
+
+    fn assert_cured_by_emptying(&mut self, stray: usize) {
+        self.processes[stray].log.clear();
+        self.start_from(self.logs());
+        self.start(stray, RELEASE).unwrap();
+        self.settle();
+        for rank in self.primary_and_backup() {
+            assert_eq!(self.value_at(rank), Some(&b"real"[..]), "the stray was {stray}");
+        }
+    }
+}
+
+/// The rehearsal is stopped after the order, at each step of its recoveries, or after them.
+#[test]
+fn a_rehearsed_loss_empties_nothing_in_an_outage() {
+    for (nodes, stray) in [3, 5].into_iter().flat_map(|it| (0..it).map(move |rank| (it, rank))) {
+        for steps in [1, 30, 60, 120, 140, 150, 160, 180, STEPS] {
+            let mut cluster = Cluster::of(&vec![RELEASE; nodes]);
+            let mut logs = cluster.begin_rehearsal();
+            let lost = [(stray + 1) % nodes, (stray + 2) % nodes];
+            cluster.give_up(&lost, &cluster.others(&lost));
+            cluster.run_without_all(&lost, steps);
+            logs[stray] = cluster.logs().swap_remove(stray);
+
+            cluster.start_from(logs);
+            cluster.run_without_all(&lost, if nodes > 3 { STEPS } else { 0 });
+            cluster.run(Duration::from_secs(5));
+            cluster.assert_cured_by_emptying(stray);
+        }
+    }
+}
+
+#[test]
+fn a_rehearsal_that_serves_empties_no_node_that_serves() {
+    for stray in 0..3 {
+        let mut cluster = Cluster::of(&[RELEASE; 3]);
+        let logs = cluster.begin_rehearsal();
+        let others = cluster.others(&[stray]);
+        cluster.give_up(&others, &[stray]);
+        cluster.run_without_all(&others, STEPS);
+        let rehearsed = cluster.logs().swap_remove(stray);
+
+        cluster.start_from(logs);
+        cluster.settle();
+        cluster.processes[stray].log = rehearsed;
+        cluster.start_alone(stray, RELEASE);
+        cluster.run_without(stray, STEPS);
+        assert!(cluster.is_served_by(&[stray]));
+        cluster.run(Duration::from_secs(60));
+        cluster.assert_cured_by_emptying(stray);
+    }
+}
+
+#[test]
+fn a_node_that_was_given_up_stops_and_keeps_its_rows() {
+    for has_restarted in [true, false] {
+        let mut cluster = Cluster::of(&[RELEASE; 5]);
+        cluster.write(b"real", 1);
+        let lost = cluster.primary_and_backup();
+        cluster.give_up(&lost, &cluster.others(&lost));
+        cluster.run_without_all(&lost, STEPS);
+        assert!(cluster.is_served_by(&cluster.others(&lost)));
+
+        if has_restarted {
+            cluster.start(lost[0], RELEASE).unwrap();
+        }
+        cluster.run_without(lost[1], 6 * STEPS);
+        assert_eq!(cluster.outvoted(), [lost[0]]);
+        assert!(cluster.processes[lost[0]].node.is_left_behind());
+        assert_eq!(cluster.value_at(lost[0]), Some(&b"real"[..]));
+
+        for rank in lost {
+            cluster.processes[rank].log.clear();
+            cluster.start(rank, RELEASE).unwrap();
+        }
+        cluster.settle();
+    }
+}
+
+#[test]
+fn the_order_lasts_as_long_as_some_node_that_has_it_runs() {
+    let mut cluster = Cluster::of(&[RELEASE; 5]);
+    cluster.write(b"real", 1);
+    let lost = cluster.primary_and_backup();
+    let kept = cluster.others(&lost);
+    cluster.give_up(&lost, &kept);
+    cluster.run_without_all(&lost, 1);
+    cluster.start_from(cluster.logs());
+    cluster.run_without_all(&lost, STEPS);
+    assert!(!cluster.is_served_by(&kept));
+
+    let logs = cluster.logs();
+    for &told in &kept {
+        cluster.start_from(logs.clone());
+        cluster.give_up(&lost, &[told]);
+        cluster.run_without_all(&lost, STEPS);
+        assert!(cluster.is_served_by(&kept), "{told} was told");
+        assert_eq!(cluster.outvoted(), []);
+    }
+}

@@ -1,0 +1,44 @@
+# One disk from a rehearsal of `forget --accept-data-loss` emptied the cluster
+
+## How it showed
+
+An operator rehearsed the loss of two nodes on a snapshot of the third's whole disk. In a later outage that disk was started beside the two good ones. They took its empty partitions,
+dropped their own, and logged no warning. Emptying the bad disk brought nothing back.
+
+## Cause
+
+An epoch that follows an accepted loss may inherit nothing, so [the comparison of histories](a-rehearsed-snapshot-overwrites-the-cluster-in-an-outage.md) exempted it. It is also a million ahead, and so wins.
+
+There was a sibling. The order is a member's state in the directory, and directories merge. A rehearsal that was stopped before any new epoch agreed with the real cluster in every epoch, and
+then gave it the order. If the two nodes were late in starting, their partitions were served empty.
+
+## Fix
+
+In `cluster/accepted_loss.rs`:
+
+- The order is kept in memory, until no epoch names the lost node. A running node passes it to those that it meets in a recovery. Without it, `LostWithData` counts as `Lost`.
+- Every member promises an epoch that skips for a loss before that is chosen. So a node refuses any epoch or position across a skip that it neither promised nor has the order for.
+  In quarantine that is a difference of histories, and the usual vote says who stops. A node that is serving stops, since two histories are then being served. It keeps its log.
+- A recovery that only follows an unchosen proposal across a skip also asks every member. A node accepts that one without the order if it inherits all that the node knows to be durable.
+
+## Options
+
+| | Why not |
+|---|---|
+| Refuse only if the epoch lacks this node's records | Only the first epoch after the loss says what it inherited. Later ones inherit from that, and a node with no role in the partition could not judge at all, and would route its clients to the rehearsal |
+| Log the order, and accept any skip on a node that has it | The rehearsal's own disk has it, and would go on to empty partitions after a restart. And an order of last year would excuse this year's rehearsal |
+| Check only in quarantine | A rehearsal's disk that names no peers recovers alone, leaves quarantine, and meets nodes that never were in it |
+
+## Test
+
+`accepted_losses.rs` in the replication crate stops the rehearsal at nine points, on three and five nodes, and `a_node_whose_data_was_given_up_stops_and_keeps_it` uses real processes.
+Half of the simulator's rehearsals on snapshots now accept a loss. The mutants `loss-confined` and `loss-order-in-memory` are caught by the 34th and the 136th seed.
+The model of epochs shares `decide_recovery`, but still leaves out accepted losses: it checks that no record is lost, which such an order gives up.
+
+## Cost
+
+Nothing on a payment's path but one `match` for each replication message. One new message, from cluster version 4; before that, a node that was down must be given the order itself.
+After a real loss, any directory from before it stops its node until it is emptied, even one that had nothing to lose. If every node restarts before the order is carried out, it must be given again.
+
+**What is left.** A rehearsal's disk that is started without `--join`, and reaches nobody, serves its own clients as a cluster of one. When it then meets the real nodes, they may be the ones to stop.
+They keep their rows, and their message names both possibilities.

@@ -1,6 +1,6 @@
 //! What all of a node's replicas share: its name, clock, log, outbox and view of the cluster.
 
-use std::collections::VecDeque;
+use std::collections::{BTreeSet, VecDeque};
 use std::time::Duration;
 
 use rustc_hash::FxHashMap;
@@ -40,6 +40,8 @@ pub(crate) struct Context {
     pub stale_disk: StaleDiskGuard,
     pub quarantine: Option<Quarantine>,
     pub loss: AcceptedLoss,
+    /// See [`crate::Replay::unlinked`].
+    pub unlinked: BTreeSet<Incarnation>,
     /// Whether another node has been seen to list this incarnation.
     pub is_acknowledged: bool,
     /// Reads and writes per second, over all the partitions of which it is primary.
@@ -68,6 +70,7 @@ impl Context {
             rng: fastrand::Rng::with_seed(config.incarnation.0),
             routes: directory.replicated().to_vec(),
             loss: AcceptedLoss::default(),
+            unlinked: BTreeSet::new(),
             is_acknowledged: false,
             load: 0,
             memory_is_short: false,

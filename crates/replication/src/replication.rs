@@ -42,14 +42,15 @@ pub struct Replication {
     catching_up: BTreeSet<PartitionId>,
     pub(crate) warned_at: Time,
     ticked_at: Time,
-    tick_at: Time,
+    pub(crate) tick_at: Time,
 }
 
 impl Replication {
     pub(crate) fn new(mut config: Config, replay: Replay, now: Time) -> Replication {
-        let has_just_forked = replay.has_just_forked;
+        let (has_just_forked, unlinked) = (replay.has_just_forked, replay.unlinked);
         let Replay { version, directory, directory_redo, mut votes, partitions, end, .. } = replay;
         let version = directory.cluster().and(version).unwrap_or(config.profile.release.oldest);
+        // Earlier releases did not record where a log was used.
         config.is_copy &= version >= ClusterVersion::RELEASE_0_3;
         config.is_put_back &= config.is_copy && directory.cluster().is_some() && !has_just_forked;
         votes.insert(directory.fork_id());
@@ -82,6 +83,7 @@ impl Replication {
             node.replicas.insert(partition, replica);
         }
         node.membership.forks.own = votes;
+        node.cx.unlinked = unlinked;
         node.take_up_roles();
         node.register();
         node
@@ -163,11 +165,16 @@ impl Replication {
     ) -> Result<Option<(Peer, &'a [u8])>, Malformed> {
         let ours = self.cx.directory.cluster();
         let same_cluster = ours.is_some() && frame.cluster == ours;
+        let release = &self.cx.config.profile.release;
         if frame.version > self.version() {
-            self.cx.config.profile.release.check(frame.version).map_err(|_| Malformed)?;
-            if same_cluster {
+            if frame.version > release.latest {
+                return Err(Malformed);
+            } else if same_cluster {
                 self.adopt_version(frame.version);
             }
+        }
+        if self.awaits_raise() && from != self.cx.me {
+            return Ok(None);
         }
         self.cx.monitor.has_worked |= frame.kind != Kind::Replication;
         match frame.kind {
@@ -340,6 +347,9 @@ impl Replication {
 
     /// Sends and logs what this turn has appended, runs the timers, and returns when to call again.
     pub fn turn(&mut self) -> Time {
+        if self.awaits_raise() {
+            return self.try_to_raise();
+        }
         self.dirty.sort_unstable();
         self.dirty.dedup();
         for partition in self.dirty.drain(..) {
@@ -383,7 +393,10 @@ impl Replication {
         self.routing.expire(now);
         self.cx.relays.retain(|_, relay| now < relay.until);
         self.aggregation.tick(&mut self.cx);
-        if self.cx.directory.cluster().is_some() {
+        // Only the old writes tell a restart which incarnations are unlinked, and its recovery needs that.
+        let needs_old_writes =
+            self.has_legacy_writes() && self.cx.quarantine.is_some() && !self.replicas.is_empty();
+        if self.cx.directory.cluster().is_some() && !needs_old_writes {
             self.checkpointer.consider(&mut self.cx, &self.replicas);
         }
         let heard_at = |node| self.cx.heard.get(&node).map_or(Time(0), |&(.., at)| at);
@@ -421,6 +434,9 @@ impl Replication {
     }
 
     pub fn poll_write(&mut self) -> Option<LogWrite> {
+        if self.awaits_raise() {
+            return None;
+        }
         self.cx.log.poll_write(self.cx.now)
     }
 

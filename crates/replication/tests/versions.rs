@@ -4,6 +4,8 @@
 mod accepted_losses;
 #[path = "versions/forks.rs"]
 mod forks;
+#[path = "versions/raises.rs"]
+mod raises;
 #[path = "versions/rehearsals.rs"]
 mod rehearsals;
 #[path = "versions/reverts.rs"]

@@ -104,6 +104,26 @@ impl Node {
         self.shared.state().replication.on_place_recorded();
     }
 
+    /// See [`Replication::awaits_raise`].
+    pub fn awaits_raise(&self) -> bool {
+        self.shared.state().replication.awaits_raise()
+    }
+
+    /// See [`Replication::awaited_for_raise`].
+    pub fn awaited_for_raise(&self) -> Vec<String> {
+        self.shared.state().replication.awaited_for_raise()
+    }
+
+    /// See [`Replication::running_predecessor`].
+    pub fn running_predecessor(&self) -> Option<Profile> {
+        self.shared.state().replication.running_predecessor().cloned()
+    }
+
+    /// See [`Replication::has_legacy_writes`].
+    pub fn has_legacy_writes(&self) -> bool {
+        self.shared.state().replication.has_legacy_writes()
+    }
+
     /// See [`Replication::is_from_another_history`].
     pub fn is_from_another_history(&self) -> bool {
         self.shared.state().replication.is_from_another_history()

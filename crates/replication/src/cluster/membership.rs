@@ -28,7 +28,9 @@ const ITEMS_PER_TICK: usize = 50_000;
 #[derive(Default)]
 pub(crate) struct Membership {
     /// The nodes that have sent this one a hello. Some may not be members yet.
-    hellos: BTreeMap<NodeId, Hello>,
+    pub hellos: BTreeMap<NodeId, Hello>,
+    /// See [`Replication::running_predecessor`].
+    pub predecessor: Option<Profile>,
     /// Members that this node could join through, most recently heard last.
     sponsors: Vec<NodeId>,
     asked_at: Option<Time>,
@@ -54,16 +56,24 @@ impl Replication {
         let node = hello.profile.id();
         hello.cluster.into_iter().for_each(|cluster| self.follow_fork(node, cluster));
         let clusters = (self.cx.directory.cluster(), hello.cluster);
+        // One that awaits a raise is judged by the version that it will have.
+        let own = self.version().max(self.cx.config.profile.release.oldest);
+        let other = hello.version.max(hello.profile.release.oldest);
         let version = match clusters {
             (Some(ours), Some(theirs)) if ours != theirs => return Err(Refusal::OtherCluster),
-            (None, Some(_)) => hello.version,
-            (Some(_), None) => self.version(),
-            (Some(_), Some(_)) | (None, None) => self.version().max(hello.version),
+            (None, Some(_)) => other,
+            (Some(_), None) => own,
+            (Some(_), Some(_)) | (None, None) => own.max(other),
         };
+        self.check_for_predecessor(&hello)?;
         self.cx.config.profile.release.check(version)?;
         hello.profile.release.check(version)?;
         if let (Some(_), Some(_)) = clusters {
-            self.adopt_version(version);
+            if !self.awaits_raise() {
+                // A cluster that is running is never raised for a newcomer's sake.
+                hello.profile.release.check(own.max(hello.version))?;
+            }
+            self.adopt_version(hello.version);
         }
         let listed = self.cx.directory.members().get(&node);
         match clusters {

@@ -11,5 +11,6 @@ pub(crate) mod membership;
 pub(crate) mod placement;
 pub(crate) mod placement_driver;
 pub(crate) mod quarantine;
+mod raise;
 pub(crate) mod reports;
 pub(crate) mod version;

@@ -8,6 +8,8 @@
 //! The version travels like a Lamport clock. It heads every packet and every write to the log, and
 //! a node adopts a higher one before it reads what follows. So no node holds bytes that are newer
 //! than its own version, and one that is too old finds out before it can misread any.
+//!
+//! That is for running side by side. A stopped cluster of any older version is [raised](super::raise).
 
 use std::fmt;
 
@@ -37,7 +39,7 @@ impl fmt::Display for ClusterVersion {
 #[derive(Clone, Debug, Eq, Ord, PartialEq, PartialOrd, Deserialize, Serialize)]
 pub struct Release {
     pub name: String,
-    /// The cluster versions at which it can run.
+    /// The cluster versions at which it can run. It opens a log of any earlier one too.
     pub oldest: ClusterVersion,
     pub latest: ClusterVersion,
 }
@@ -75,14 +77,14 @@ pub enum Unsupported {
     TooOld { release: Release, version: ClusterVersion },
     #[error(
         "release {} is too new: it needs cluster version {} or later, and the cluster is at \
-         {version}. Upgrade one version at a time, and finalize each",
+         {version}. Stop every node, and then start them all with that release",
         .release.name, .release.oldest
     )]
     TooNew { release: Release, version: ClusterVersion },
 }
 
 impl Replication {
-    /// Which formats may be used. It never falls.
+    /// Which formats may be used. It never falls, and is below the release's oldest only before a raise.
     pub fn version(&self) -> ClusterVersion {
         self.cx.outbox.version
     }
@@ -110,11 +112,13 @@ impl Replication {
 
     /// The caller has checked that this release is not too old for it.
     pub(crate) fn adopt_version(&mut self, version: ClusterVersion) {
-        if version > self.version() {
+        let oldest = self.cx.config.profile.release.oldest;
+        if version > self.version() && version >= oldest && self.running_predecessor().is_none() {
             tracing::info!(%version, "adopted the cluster's version");
             self.cx.outbox.version = version;
             self.cx.log.set_version(version);
             self.membership.changed_in = self.cx.log.horizon();
+            self.tick_soon();
         }
     }
 }

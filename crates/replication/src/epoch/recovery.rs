@@ -16,8 +16,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    ClusterVersion, Epoch, EpochNumber, EpochState, Incarnation, Lsn, MemberState, NodeId, Peer,
-    RecordId,
+    Epoch, EpochNumber, EpochState, Incarnation, Lsn, MemberState, NodeId, Peer, RecordId,
 };
 
 /// A node's persistent state for a partition. It accepts a recovery only while this is unchanged.
@@ -80,12 +79,13 @@ pub(crate) fn onlookers(
     ring.filter(move |&node| epoch.nodes().all(|named| named != node)).take(count)
 }
 
-/// Decides from at least one answer. `state_of` gives the state of each of the `members`.
+/// Decides from at least one answer. `state_of` gives the state of each of the `members`, and
+/// `is_linked` whether later starts on the same log [show it](Incarnation::shares_log_with).
 pub fn decide_recovery(
     answers: &BTreeMap<NodeId, DiskState>,
     members: impl Iterator<Item = NodeId> + Clone,
     state_of: impl Fn(NodeId) -> MemberState,
-    version: ClusterVersion,
+    is_linked: impl Fn(Incarnation) -> bool,
     onlooker_count: usize,
 ) -> RecoveryOutcome {
     let latest = |pick: fn(&DiskState) -> Epoch| {
@@ -148,9 +148,8 @@ pub fn decide_recovery(
     let begun = Some(RecordId { epoch: replicated.number, lsn: Lsn(0) });
     let shared = begun.max(witnessed).filter(|it| it.epoch == established.number && !is_unborn);
     let went_on_unseen = may_hide_successor(&|peer, answer| {
-        // The previous release drew all of an incarnation anew at each start.
-        let has_new_log = version >= ClusterVersion::RELEASE_0_3
-            && !answer.incarnation.shares_log_with(peer.incarnation);
+        let has_new_log =
+            is_linked(peer.incarnation) && !answer.incarnation.shares_log_with(peer.incarnation);
         let has_old_log = established.has_copy_on(peer.node) && answer.tip < shared;
         answer.incarnation != peer.incarnation && (has_new_log || has_old_log || answer.is_put_back)
     });
@@ -210,7 +209,7 @@ mod tests {
             let answers =
                 BTreeMap::from_iter((0..answerers).map(|node| (NodeId(node), answer(node))));
             let (members, active) = ((0..4).map(NodeId), |_| MemberState::Active);
-            decide_recovery(&answers, members, active, ClusterVersion::LATEST, 1)
+            decide_recovery(&answers, members, active, |_| true, 1)
         };
         assert_eq!(decide_among(3, at(3, 10)), RecoveryOutcome::Missing([NodeId(3)].into()));
         let decide = |seen_by_onlooker| decide_among(4, seen_by_onlooker);

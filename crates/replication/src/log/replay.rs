@@ -13,7 +13,8 @@ use crate::log::history::History;
 use crate::log::snapshot::SnapshotReceiver;
 use crate::log::{Entry, RedoPoint};
 use crate::{
-    ClusterId, ClusterVersion, Config, EpochState, Malformed, PartitionId, Replication, Time,
+    ClusterId, ClusterVersion, Config, Epoch, EpochState, Incarnation, Malformed, PartitionId,
+    Replication, Time,
 };
 
 pub struct Replay {
@@ -27,6 +28,9 @@ pub struct Replay {
     pub(crate) votes: BTreeSet<ClusterId>,
     /// Whether no epoch has changed since a fork. The copy may not yet have been recorded as settled.
     pub(crate) has_just_forked: bool,
+    /// The incarnations that writes before cluster version 3 name. Those were drawn wholly at random,
+    /// so a later one that does not share their log's bits is no sign of an emptied disk.
+    pub(crate) unlinked: BTreeSet<Incarnation>,
     /// None for a partition of another share.
     pub(crate) partitions: BTreeMap<PartitionId, Option<Recovered>>,
     /// Where the next write starts.
@@ -63,13 +67,14 @@ impl Replay {
             directory_redo,
             votes,
             has_just_forked,
+            unlinked: BTreeSet::new(),
             partitions,
             end,
         }
     }
 
     /// The cluster version at which a write was made. That of the last write is the log's, and the
-    /// caller must check that its release supports it.
+    /// caller must check that its release is not too old for it.
     pub fn version_of(write: &[u8]) -> Option<ClusterVersion> {
         write.first_chunk().map(|&bytes| ClusterVersion(u16::from_le_bytes(bytes)))
     }
@@ -81,10 +86,24 @@ impl Replay {
         while !rest.is_empty() {
             let entry;
             (entry, rest) = postcard::take_from_bytes(rest).map_err(|_| Malformed)?;
+            if self.version < Some(ClusterVersion::RELEASE_0_3) {
+                self.note_unlinked(&entry);
+            }
             self.apply(entry)?;
         }
         self.end = self.end.after(write);
         Ok(())
+    }
+
+    fn note_unlinked(&mut self, entry: &Entry) {
+        let note = |epoch: &Epoch| self.unlinked.extend(epoch.peers().map(|it| it.incarnation));
+        match entry {
+            Entry::Directory(delta) => delta.replicated.iter().map(|it| &it.1).for_each(note),
+            Entry::EpochState(_, state) => {
+                state.promises.iter().chain([&state.established]).for_each(note)
+            }
+            _ => {}
+        }
     }
 
     fn apply(&mut self, entry: Entry) -> Result<(), Malformed> {

@@ -188,8 +188,9 @@ impl Replica {
         }
         let members = cx.directory.members().keys().copied();
         let state_of = |node| cx.state_for_recovery(node);
-        let (version, onlookers) = (cx.outbox.version, cx.config.onlookers);
-        let outcome = decide_recovery(&recovery.answers, members, state_of, version, onlookers);
+        let is_linked = |incarnation| !cx.unlinked.contains(&incarnation);
+        let onlookers = cx.config.onlookers;
+        let outcome = decide_recovery(&recovery.answers, members, state_of, is_linked, onlookers);
         recovery.missing.clear();
         let highest = recovery.answers.values().map(|answer| answer.epoch_state.highest()).max();
         let needless = recovery.serving.values().copied().max().flatten() >= highest;

@@ -82,8 +82,12 @@ async fn obey(State(node): State<Handle>, Json(order): Json<Order>) -> (StatusCo
         Ok(write) => write,
         Err(refusal) => return (StatusCode::CONFLICT, refusal.to_string()),
     };
-    // Or a restart could undo an order that has been confirmed.
-    while !is_stop && node.ask(|server| server.disk.synced()).await < write {
+    // Or a restart could undo an order that has been confirmed. But nothing is written before a raise,
+    // which may need several members to be forgotten first.
+    let is_unsynced = move |server: &Server| {
+        server.disk.synced() < write && server.driver.node.awaited_for_raise().is_empty()
+    };
+    while !is_stop && node.ask(is_unsynced).await {
         tokio::time::sleep(TICK).await;
     }
     (StatusCode::OK, String::new())

@@ -43,6 +43,7 @@ fn compare(node: &Node, certs: Option<&Path>) -> Result<()> {
     let api = Api::with_timeout(certs, FAILOVER)?;
     let answers = for_all(&addresses, |address| api.status(address)).into_iter().flatten();
     let answers = Vec::from_iter(answers.filter(|status| status.cluster == cluster));
+    super::raise::check_members(node, &answers)?;
     let mut backed = BTreeSet::new();
     for status in &answers {
         let backups = status.copies.iter().filter(|copy| {

@@ -48,7 +48,8 @@ pub fn recover(
     let Opened { log, replayed, version } = replay::open(directory, route, sharers);
     let damage = match log {
         Ok(log) => {
-            if let Some(version) = version {
+            // An older log is raised.
+            if let Some(version) = version.filter(|&it| it > config.profile.release.latest) {
                 let supported = config.profile.release.check(version);
                 supported
                     .with_context(|| format!("cannot use the log in {}", directory.display()))?;

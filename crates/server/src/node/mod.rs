@@ -12,6 +12,7 @@ mod disk;
 mod driver;
 mod memory;
 mod panics;
+mod raise;
 mod replay;
 mod starvation;
 
@@ -152,6 +153,7 @@ async fn serve(args: Args) -> Result<Infallible> {
     spawn_local(keep_running(server.clone(), shardline_sql::retain_for_ever));
     spawn_local(keep_running(server.clone(), shardline_sql::watch_delays_for_ever));
     spawn_local(keep_running(server.clone(), shardline_sql::drop_abandoned_indexes_for_ever));
+    spawn_local(raise::see_through(server.clone()));
     spawn_local(stamp_while_unwitnessed(server.clone()));
     spawn_local(accept_clients(sql_listener, server.frontend.clone()));
     http::start(http_listener, Handle::start(server.clone()), credentials, args.certs.as_deref())?;
@@ -212,6 +214,7 @@ async fn guard_identity(server: Rc<Server>, directory: Directory) -> Result<Infa
                  meant for this cluster, empty this directory to join again"
             );
         }
+        raise::check_cluster_is_stopped(node)?;
         if node.is_from_another_history() {
             bail!(
                 "the data directory is from a copy of the cluster that has run by itself: the other \
@@ -256,16 +259,20 @@ async fn stamp_while_unwitnessed(server: Rc<Server>) {
     }
 }
 
+/// Gives `None` if the work panics.
+pub async fn on_fiber<F: Future + 'static>(client: &Client, work: F) -> Option<F::Output> {
+    let pause = async |rest| {
+        client.rest(rest).await;
+        None
+    };
+    shardline_fiber::run(Box::pin(work), pause).await.ok()
+}
+
 /// Runs background work on a fiber, and again if it panics.
 async fn keep_running<F: Future + 'static>(server: Rc<Server>, work: fn(SqlEngine, Client) -> F) {
     let client = server.driver.node.client();
     loop {
-        let task = Box::pin(work(server.engine.clone(), client.clone()));
-        let pause = async |rest| {
-            client.rest(rest).await;
-            None
-        };
-        _ = shardline_fiber::run(task, pause).await;
+        on_fiber(&client, work(server.engine.clone(), client.clone())).await;
         warn!("the sweep for expired rows has failed, and starts again");
     }
 }

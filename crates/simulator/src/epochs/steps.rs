@@ -5,7 +5,7 @@ use std::collections::BTreeMap;
 use std::fmt;
 
 use shardline_transaction::replication::{
-    ClusterVersion, Epoch, EpochNumber, MemberState, NodeId, Peer, RecoveryOutcome, decide_recovery,
+    Epoch, EpochNumber, MemberState, NodeId, Peer, RecoveryOutcome, decide_recovery,
 };
 
 use super::state::{Disk, Log, NodeSet, State, Term, bit};
@@ -250,17 +250,14 @@ impl Bounds {
         // In a large cluster they may be none of the nodes concerned, so one bad disk must not need them.
         let onlookers = if self.two_disks && self.keeps(Rule::Onlookers) { usize::MAX } else { 0 };
         // It would turn what `Relearn` prevents into a refusal, which does not count as a breach.
-        let version = match self.keeps(Rule::NewLogsForget) && self.keeps(Rule::Relearn) {
-            true => ClusterVersion::LATEST,
-            false => ClusterVersion(2),
-        };
+        let is_linked = |_| self.keeps(Rule::NewLogsForget) && self.keeps(Rule::Relearn);
         let state_of = |node| match state.node(node).lost {
             true if !self.keeps(Rule::RefuseAfterLosses) => MemberState::LostWithData,
             true => MemberState::Lost,
             false if !self.keeps(Rule::HearAll) => MemberState::Lost,
             false => MemberState::Active,
         };
-        let mut outcome = decide_recovery(&answers, members, state_of, version, onlookers);
+        let mut outcome = decide_recovery(&answers, members, state_of, is_linked, onlookers);
         if let RecoveryOutcome::Lead { number, .. } = &mut outcome
             && !self.keeps(Rule::FollowNotes)
         {

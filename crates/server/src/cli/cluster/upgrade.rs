@@ -31,7 +31,11 @@ fn behind(survey: &Survey, version: ClusterVersion) -> Option<String> {
 
 pub fn progress(survey: &Survey) -> String {
     let (current, latest) = versions(survey);
+    let is_waiting = survey.answers.iter().any(|it| it.version < it.profile.release.oldest);
     let next = match behind(survey, latest) {
+        Some(names) if is_waiting => {
+            format!(" It serves once the new release runs on {names} too.")
+        }
         Some(names) => format!(" Version {latest} needs a newer release on {names}."),
         None if latest > current => format!(" `shardline cluster finalize` raises it to {latest}."),
         None => String::new(),

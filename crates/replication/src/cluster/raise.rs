@@ -1,0 +1,79 @@
+//! Opens a stopped cluster whose version is older than this release can run at.
+//!
+//! A release reads what any earlier one stored, but cannot keep to its formats. So a node with such a
+//! log *waits*: it writes nothing, takes in nothing, and claims the old version in its hello. Its log
+//! thus still opens with the old release, and no old node can adopt a version from it.
+//!
+//! It raises the version to its release's oldest once every member has greeted it with a release that
+//! runs there, or once any member is there already. A crash before that write leaves it waiting again.
+//! If a member turns out to be running at the old version, the cluster was not stopped, and this node
+//! must stop instead.
+
+use std::collections::BTreeSet;
+
+use crate::message::Message;
+use crate::timeouts::REFRESH;
+use crate::{Epoch, Hello, Member, Profile, Refusal, Replication, Time};
+
+impl Replication {
+    pub fn awaits_raise(&self) -> bool {
+        self.version() < self.cx.config.profile.release.oldest
+    }
+
+    /// A member that runs the cluster at a version which this node cannot join, so that it must stop.
+    pub fn running_predecessor(&self) -> Option<&Profile> {
+        self.membership.predecessor.as_ref()
+    }
+
+    /// The members, and the addresses to join, that may still be running an old release.
+    pub fn awaited_for_raise(&self) -> Vec<String> {
+        if !self.awaits_raise() {
+            return Vec::new();
+        }
+        let (cx, hellos) = (&self.cx, &self.membership.hellos);
+        // A drained node has no role, and may be switched off.
+        let named = BTreeSet::from_iter(cx.routes.iter().flat_map(Epoch::nodes));
+        let is_awaited = |member: &&Member| {
+            let node = member.profile.id();
+            let is_needed = member.is_active() || member.is_present() && named.contains(&node);
+            is_needed && node != cx.me.node && !hellos.contains_key(&node)
+        };
+        let members = cx.directory.members().values().filter(is_awaited);
+        let has_greeted =
+            |seed: &String| hellos.values().any(|it| it.profile.peer_address == *seed);
+        let seeds = cx.stale_disk.unknown_seeds().iter().filter(|seed| !has_greeted(seed));
+        members.map(|member| &member.profile.name).chain(seeds).cloned().collect()
+    }
+
+    /// Whether the log that this node started from has writes from before cluster version 3.
+    pub fn has_legacy_writes(&self) -> bool {
+        !self.cx.unlinked.is_empty()
+    }
+
+    /// Refuses a member that is serving at the version which this node waits to leave.
+    pub(crate) fn check_for_predecessor(&mut self, hello: &Hello) -> Result<(), Refusal> {
+        let is_running = hello.cluster.is_some() && hello.version >= hello.profile.release.oldest;
+        let own = &self.cx.config.profile.release;
+        if self.awaits_raise() && is_running && hello.version < own.oldest {
+            self.membership.predecessor = Some(hello.profile.clone());
+            own.check(hello.version)?;
+        }
+        Ok(())
+    }
+
+    /// The whole turn of a node that waits. Returns when the next is due.
+    pub(crate) fn try_to_raise(&mut self) -> Time {
+        let now = self.cx.now;
+        if self.running_predecessor().is_none() && self.awaited_for_raise().is_empty() {
+            self.adopt_version(self.cx.config.profile.release.oldest);
+        } else if now >= self.tick_at {
+            // A ping makes the transport connect, and a raised member's pong carries its version.
+            let others = self.cx.directory.present().filter(|&node| node != self.cx.me.node);
+            for node in Vec::from_iter(others) {
+                self.cx.send(node, &Message::Ping { sent: now, health: self.cx.monitor.health() });
+            }
+            self.tick_at = now + REFRESH;
+        }
+        self.tick_at
+    }
+}

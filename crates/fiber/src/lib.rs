@@ -41,6 +41,9 @@ pub use stack::unbroken;
 use stack::{Fiber, Stop};
 pub use workers::aside;
 
+/// What it costs to move or free one item of a collection.
+pub const ITEM_STEPS: usize = 64;
+
 /// How long a fiber runs before it yields. A payment may wait for this at each of its hops.
 /// A debug build yields at every checkpoint, so that the tests find code which breaks the rules.
 const SLICE: Duration = Duration::from_micros(if cfg!(debug_assertions) { 0 } else { 200 });

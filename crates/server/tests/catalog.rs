@@ -245,7 +245,7 @@ fn every_psql_listing_runs() {
 #[test]
 fn every_system_relation_is_there_or_is_refused_by_name() {
     let Some(postgres) = Reference::start().unwrap() else { return };
-    let relations = include_str!("../../sql/src/system/postgres/relations.txt");
+    let relations = include_str!("../../planner/src/system/postgres/relations.txt");
     assert_eq!(
         Database::of_postgres(&postgres).ask(include_str!("catalog/relations.sql")),
         relations

@@ -8,20 +8,15 @@
 //! - `plan`: which keys to read, under which locks, and which parts to send to which partitions;
 //! - `execute`: with `plpgsql` for functions and `ddl` for changes of schema.
 //!
-//! Only the last step is repeated: every node keeps the plans that it has made for the current
-//! schema. What is not supported is refused with SQLSTATE 0A000, never ignored.
+//! Only the last step is in this crate, and only it is repeated: every node keeps the plans that it
+//! has made for the current schema. What is not supported is refused with SQLSTATE 0A000, never ignored.
 
-mod access;
-mod bind;
-mod cache;
-mod catalog;
 mod ddl;
 mod engine;
 mod execute;
 mod expiry;
 mod feed;
 mod job;
-mod plan;
 mod plpgsql;
 mod reply;
 mod script;
@@ -29,6 +24,7 @@ mod session;
 mod system;
 
 pub use access::{DATABASE, Role, SUPERUSER, Verifier};
+pub use bind::Origin;
 pub use ddl::{
     Backfill, BackfillStep, BatchDone, drop_abandoned_indexes_for_ever, rebuild_outdated_tables,
 };
@@ -44,13 +40,19 @@ pub use parse::{
     Control, Copy, CursorCommand, CursorOptions, Direction, Modes, Query, ReplicationCommand,
     SlotSnapshot, Statement, boolean,
 };
-pub use reply::{Notice, Outcome, Reply, Severity, Tag};
-pub use script::{Origin, Prepared, Script, SettingsUse};
+pub use plan::Tag;
+pub use reply::{Notice, Outcome, Reply};
+pub use script::{Prepared, Script, SettingsUse};
 pub use session::{
-    Assigned, Assignment, Backend, Commit, Cursor, Cursors, DrawnAhead, HeldSlot, Identity,
-    MOST_SESSIONS, Notification, REPLICATION_ROLE, RESTORING, Registration, Scopes, Sequences,
-    Session, Sessions, Settings, State, TransactionModes, on_or_off,
+    Backend, Commit, Cursor, Cursors, DrawnAhead, HeldSlot, MOST_SESSIONS, Notification,
+    Registration, Sequences, Session, Sessions, State,
+};
+pub use settings::{
+    Assigned, Assignment, Identity, REPLICATION_ROLE, RESTORING, Scopes, Settings,
+    TransactionModes, on_or_off,
 };
 use shardline_parse as parse;
+pub use shardline_planner::plpgsql::program::Severity;
+use shardline_planner::{access, bind, cache, catalog, plan, settings};
 pub use shardline_value::Column;
 use shardline_value::{bail, error, refuse};

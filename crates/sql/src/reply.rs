@@ -1,12 +1,11 @@
 //! What a job answers. The reply of a transaction that wrote is stored with it, so it is kept small.
 
-use std::fmt;
 use std::rc::Rc;
 
 use serde::{Deserialize, Serialize};
 use shardline_value::{Column, SqlError, Value};
 
-use crate::{Assigned, Backfill, Cursor, Sequences};
+use crate::{Assigned, Backfill, Cursor, Sequences, Severity, Tag};
 
 #[derive(Debug, Default, Deserialize, Serialize)]
 pub struct Reply {
@@ -69,91 +68,8 @@ pub struct Outcome {
     pub notices: Vec<Notice>,
 }
 
-/// What a statement did. It displays as PostgreSQL's command tag.
-#[derive(Clone, Debug, Deserialize, PartialEq, Serialize)]
-pub enum Tag {
-    Select(u64),
-    Insert(u64),
-    Update(u64),
-    Delete(u64),
-    Merge(u64),
-    Copy(u64),
-    Other(String),
-}
-
-impl Tag {
-    pub(crate) fn is_write(&self) -> bool {
-        matches!(self, Tag::Insert(_) | Tag::Update(_) | Tag::Delete(_))
-    }
-
-    pub fn count(&self) -> u64 {
-        match *self {
-            Tag::Select(n)
-            | Tag::Insert(n)
-            | Tag::Update(n)
-            | Tag::Delete(n)
-            | Tag::Merge(n)
-            | Tag::Copy(n) => n,
-            Tag::Other(_) => 0,
-        }
-    }
-
-    pub fn with_count(&self, count: u64) -> Tag {
-        match self {
-            Tag::Select(_) => Tag::Select(count),
-            Tag::Insert(_) => Tag::Insert(count),
-            Tag::Update(_) => Tag::Update(count),
-            Tag::Delete(_) => Tag::Delete(count),
-            Tag::Merge(_) => Tag::Merge(count),
-            Tag::Copy(_) => Tag::Copy(count),
-            Tag::Other(_) => self.clone(),
-        }
-    }
-}
-
-impl From<&str> for Tag {
-    fn from(name: &str) -> Tag {
-        Tag::Other(name.into())
-    }
-}
-
-impl fmt::Display for Tag {
-    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        match self {
-            Tag::Select(count) => write!(f, "SELECT {count}"),
-            Tag::Insert(count) => write!(f, "INSERT 0 {count}"),
-            Tag::Update(count) => write!(f, "UPDATE {count}"),
-            Tag::Delete(count) => write!(f, "DELETE {count}"),
-            Tag::Merge(count) => write!(f, "MERGE {count}"),
-            Tag::Copy(count) => write!(f, "COPY {count}"),
-            Tag::Other(name) => f.write_str(name),
-        }
-    }
-}
-
 #[derive(Clone, Debug, Deserialize, Serialize)]
 pub struct Notice {
     pub severity: Severity,
     pub report: SqlError,
-}
-
-#[derive(Clone, Copy, Debug, Deserialize, Eq, Ord, PartialEq, PartialOrd, Serialize)]
-pub enum Severity {
-    Debug,
-    Log,
-    Info,
-    Notice,
-    Warning,
-}
-
-impl Severity {
-    pub fn as_str(self) -> &'static str {
-        match self {
-            Severity::Debug => "DEBUG",
-            Severity::Log => "LOG",
-            Severity::Info => "INFO",
-            Severity::Notice => "NOTICE",
-            Severity::Warning => "WARNING",
-        }
-    }
 }

@@ -7,11 +7,9 @@ use std::time::Duration;
 use shardline_value::{Type, Value};
 use smallvec::SmallVec;
 
-use crate::bind::{Digest, count_parameters};
-use crate::catalog::{Oid, Schema};
+use crate::bind::{Digest, Origin, count_parameters};
 use crate::expiry::ExpiryStep;
 use crate::job::{self, CopyPiece, Header, Job, Step};
-use crate::system::column_number;
 use crate::{Backfill, BackfillStep, Column, Query, Session, Tag};
 
 /// A statement whose parameters and result have been given types.
@@ -55,23 +53,6 @@ impl SettingsUse {
             may_change: self.may_change || other.may_change,
             shows: self.shows || other.shows,
         }
-    }
-}
-
-/// The column of a table or a view that a result's column repeats, as `pg_attribute` knows it.
-/// All zeros stand for none.
-#[derive(Clone, Copy, Debug, Default)]
-pub struct Origin {
-    pub relation: u32,
-    pub number: u16,
-}
-
-impl Origin {
-    pub(crate) fn new(schema: &Schema, column: Option<(Oid, usize)>) -> Origin {
-        column.map_or_else(Origin::default, |(relation, position)| Origin {
-            relation: relation.0,
-            number: column_number(schema, relation, position) as u16,
-        })
     }
 }
 

@@ -1,4 +1,4 @@
--- Makes the list in crates/sql/src/system/postgres/relations.txt.
+-- Makes the list in crates/planner/src/system/postgres/relations.txt.
 SELECT format('%s.%s %s %s: %s', nspname, relname, relkind, CASE WHEN c.oid < 10000 THEN c.oid ELSE 0 END,
     string_agg(attname || ' ' || coalesce(base.typname, t.typname), ', ' ORDER BY attnum))
 FROM pg_class c JOIN pg_namespace n ON n.oid = relnamespace JOIN pg_attribute ON attrelid = c.oid

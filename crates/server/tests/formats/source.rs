@@ -19,7 +19,7 @@ const LAYERS: [(&str, &[&str]); 6] = [
     ("replication", &["replication"]),
     ("transaction", &["transaction"]),
     ("value", &["value"]),
-    ("sql", &["parse", "sql"]),
+    ("sql", &["parse", "planner", "sql"]),
 ];
 
 /// One thing that other releases rely on.

@@ -9,25 +9,11 @@ use shardline_value::{Result, Value};
 
 use super::Editor;
 use super::constraint::Consequence;
+use crate::catalog::hint::{BUCKETS, COLUMN, DISTRIBUTION, REFERENCE};
 use crate::catalog::{BucketWidth, Distribution, Oid, Table};
 use crate::execute::{Flow, Run};
 use crate::parse::tree;
 use crate::refuse;
-
-const HINT: &str = "n_distinct=0 /* shardline: ";
-const REFERENCE: &str = "reference table";
-const COLUMN: &str = "distribution column";
-const BUCKETS: &str = "distribution column in buckets of ";
-
-pub fn distribution_hint(distribution: Distribution) -> String {
-    match distribution {
-        Distribution::Reference => format!("{HINT}{REFERENCE} */"),
-        Distribution::Default | Distribution::By(_, BucketWidth::ONE) => {
-            format!("{HINT}{COLUMN} */")
-        }
-        Distribution::By(_, width) => format!("{HINT}{BUCKETS}{} */", width.units()),
-    }
-}
 
 /// Without a column, it becomes a reference table.
 pub async fn distribute(
@@ -78,7 +64,7 @@ impl Editor<'_> {
             }
         }
         self.follow_expiry_hint(table)?;
-        let hint = self.text.split_once(HINT).and_then(|(_, rest)| rest.split_once(" */"));
+        let hint = self.text.split_once(DISTRIBUTION).and_then(|(_, rest)| rest.split_once(" */"));
         let distribution = match hint.map_or("", |(hint, _)| hint) {
             REFERENCE => Distribution::Reference,
             COLUMN => Distribution::By(column, BucketWidth::ONE),

@@ -328,9 +328,9 @@ impl Editor<'_> {
                 .sequences
                 .values_mut()
                 .filter(|s| s.owner.is_some_and(|(own, _)| own == table));
-            owned
-                .filter(|_| statement.restart_seqs)
-                .for_each(|sequence| sequence.restart(self.run, sequence.start.into()));
+            owned.filter(|_| statement.restart_seqs).for_each(|sequence| {
+                sequence.restart(self.run.unused_counter(), sequence.start.into())
+            });
         }
         Ok(())
     }

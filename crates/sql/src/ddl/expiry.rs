@@ -7,23 +7,11 @@ use shardline_value::Result;
 
 use super::Editor;
 use super::maintenance::{storage_kind, storage_option};
+use crate::catalog::hint::hinted_expression;
 use crate::catalog::{Expiry, Oid};
 use crate::parse::lexer::Lexer;
 use crate::parse::tree::{self, Tree};
 use crate::{bail, bind, error, refuse};
-
-const HINT: &str = "n_distinct_inherited=0 /* shardline: ttl_expiration_expression ";
-const HINT_END: &str = " */";
-
-/// Without slashes, the expression can neither end the comment nor begin another.
-pub fn expiry_hint(expression: &str) -> String {
-    format!("{HINT}{}{HINT_END}", expression.replace('%', "%25").replace('/', "%2F"))
-}
-
-fn hinted_expression(statement: &str) -> Option<String> {
-    let (expression, _) = statement.split_once(HINT)?.1.split_once(HINT_END)?;
-    Some(expression.replace("%2F", "/").replace("%25", "%"))
-}
 
 impl Editor<'_> {
     /// Sets or resets the storage parameters of a relation that has all its columns.

@@ -48,7 +48,7 @@ impl Editor<'_> {
                 let own = self.schema.sequences.get_mut(&sequence).expect("it was just made");
                 let (name, namespace, owner) = (own.name.clone(), own.namespace, own.owner);
                 *own = Sequence { id: sequence, name, namespace, owner, ..model };
-                own.restart(self.run, own.start.into());
+                own.restart(self.run.unused_counter(), own.start.into());
             }
             if includes(Including::CREATE_TABLE_LIKE_COMMENTS) {
                 self.copy_comment((source.id, Some(from)), (id, Some(position)));

@@ -51,15 +51,13 @@ use std::cell::{Cell, RefCell};
 use std::collections::BTreeMap;
 
 pub use abandoned::drop_abandoned_indexes_for_ever;
-pub use distribution::{distribute, distribution_hint};
-pub use expiry::expiry_hint;
+pub use distribution::distribute;
 pub use materialized::RESTORED;
 pub(crate) use online::BackfillKind;
 pub use online::{Backfill, BackfillStep, BatchDone};
 pub use outdated::rebuild_outdated_tables;
 use pg_raw_parse::Node;
 use pg_raw_parse::raw::{DiscardMode, ObjectType};
-pub use publication::publication_comment;
 pub use sequence::set_sequence;
 use shardline_store::Space;
 use shardline_transaction::SchemaPriority;

@@ -22,8 +22,9 @@ use shardline_value::{Result, Value};
 use super::Editor;
 use super::rewrite::about_old_rows;
 use crate::catalog::{Oid, Relation, Schema, Table};
-use crate::execute::{AFTER_ALL, Buffer, Extent, Flow, Row, Run, breathe};
+use crate::execute::{AFTER_ALL, Buffer, Flow, Row, Run, breathe};
 use crate::parse::tree;
+use crate::system::Extent;
 use crate::{Outcome, Reply, Severity, bail, error};
 
 /// A batch is big enough to share each participant's commit among several entries, and small enough

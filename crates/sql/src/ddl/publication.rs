@@ -15,8 +15,9 @@ use shardline_value::{Lsn, Result};
 
 use super::Editor;
 use crate::access::Privilege;
+use crate::catalog::hint::NO_EXPIRY;
 use crate::catalog::{
-    Member, Object, Oid, Operation, Publication, ReplicaIdentity, Schema, Table, names_in,
+    Member, Object, Oid, Operation, Publication, ReplicaIdentity, Table, names_in,
 };
 use crate::execute::Flow;
 use crate::feed::position_after;
@@ -26,15 +27,8 @@ use crate::{bail, bind, error, refuse};
 
 const OPERATIONS: [Operation; 4] =
     [Operation::Insert, Operation::Update, Operation::Delete, Operation::Truncate];
-const NOTE: &str = "[shardline: publish_expiry = false]";
 /// How long a transaction may stay open after it has taken a table out of a publication.
 const TIME_TO_COMMIT: Duration = Duration::from_secs(3600);
-
-/// A publication's comment as the catalog shows it.
-pub fn publication_comment(schema: &Schema, publication: &Publication) -> Option<String> {
-    let own = schema.comments.get(&(publication.id, None)).cloned();
-    if publication.has_expiry { own } else { Some(own.unwrap_or_default() + NOTE) }
-}
 
 impl Editor<'_> {
     pub(super) fn create_publication(&mut self, create: &CreatePublicationStmt) -> Result<()> {
@@ -99,7 +93,7 @@ impl Editor<'_> {
 
     /// Takes the note off a comment, and does what it says.
     pub(super) fn follow_publication_note<'t>(&mut self, id: Oid, comment: &'t str) -> &'t str {
-        match (self.schema.feed.publications.get_mut(&id), comment.strip_suffix(NOTE)) {
+        match (self.schema.feed.publications.get_mut(&id), comment.strip_suffix(NO_EXPIRY)) {
             (Some(publication), Some(own)) => {
                 publication.has_expiry = false;
                 own

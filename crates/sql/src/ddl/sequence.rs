@@ -11,32 +11,13 @@ use crate::execute::{Flow, Run};
 use crate::parse::{QualifiedName, tree};
 use crate::{bail, error, refuse};
 
-impl Sequence {
-    /// The counter is random because a rollback does not set one back: a number from the schema
-    /// would be handed out again, and its counter would have been used.
-    pub(super) fn restart(&mut self, run: &Run, first: i128) {
-        (self.counter, self.first, self.is_called) = (run.unused_counter(), first, false);
-    }
-
-    /// The next number is the one after `value` if that `is_used`, else `value` itself.
-    fn go_on_from(&mut self, run: &Run, (value, is_used): (i64, bool)) {
-        self.restart(run, i128::from(value) + if is_used { self.increment.into() } else { 0 });
-        self.is_called = is_used;
-    }
-
-    fn counts_like(&self, other: &Sequence) -> bool {
-        let rules = |it: &Sequence| (it.increment, it.min, it.max, it.cycles);
-        rules(self) == rules(other)
-    }
-
-    /// A bound that was the old type's becomes the new one's.
-    fn retype(&mut self, ty: Type) -> Result<()> {
-        let (old, new) = (largest(self.ty)?, largest(ty)?);
-        self.max = if self.max == old { new } else { self.max };
-        self.min = if self.min == -old - 1 { -new - 1 } else { self.min };
-        self.ty = ty;
-        Ok(())
-    }
+/// A bound that was the old type's becomes the new one's.
+fn retype(sequence: &mut Sequence, ty: Type) -> Result<()> {
+    let (old, new) = (largest(sequence.ty)?, largest(ty)?);
+    sequence.max = if sequence.max == old { new } else { sequence.max };
+    sequence.min = if sequence.min == -old - 1 { -new - 1 } else { sequence.min };
+    sequence.ty = ty;
+    Ok(())
 }
 
 /// `setval`. The next number is the one after `value` if that `is_used`, else `value` itself.
@@ -55,7 +36,7 @@ pub async fn set_sequence(run: &Run, id: Oid, value: i64, is_used: bool) -> Flow
     run.lock_schema(Locks::of_object(id), editor.priority()).await?;
     let overtaken = run.position_for_setval(&old, run.close_counter(&old).await?, value);
     let mut new = old.clone();
-    new.go_on_from(run, overtaken.map_or((value, is_used), |last| (last, true)));
+    new.go_on_from(run.unused_counter(), overtaken.map_or((value, is_used), |last| (last, true)));
     editor.schema.sequences.insert(id, new.clone());
     editor.save().await?;
     run.note_replacement(&old, &new);
@@ -105,7 +86,7 @@ impl Editor<'_> {
         let restart = options.iter().find(|option| tree::option_name(option) == "restart");
         let first =
             restart.map_or(Ok(sequence.start), |restart| first_number(&sequence, restart))?;
-        sequence.restart(self.run, first.into());
+        sequence.restart(self.run.unused_counter(), first.into());
         self.schema.sequences.insert(id, sequence);
         self.adopt(id, owner.map_or(self.caller, |(table, _)| self.schema.owner_of(table)));
         Ok(id)
@@ -155,7 +136,7 @@ impl Editor<'_> {
 
     pub(super) fn retype_sequence(&mut self, id: Oid, ty: Type) -> Result<()> {
         let mut sequence = self.schema.sequence(id)?.clone();
-        sequence.retype(ty)?;
+        retype(&mut sequence, ty)?;
         self.configure(&mut sequence, &[], false)?;
         self.schema.sequences.insert(id, sequence);
         Ok(())
@@ -167,7 +148,7 @@ impl Editor<'_> {
         if let Some(restart) = options.iter().find(|option| tree::option_name(option) == "restart")
         {
             let first = first_number(&new, restart)?;
-            new.restart(self.run, first.into());
+            new.restart(self.run.unused_counter(), first.into());
         }
         self.schema.sequences.insert(new.id, new);
         Ok(())
@@ -191,7 +172,7 @@ impl Editor<'_> {
                 if !(new.min..=new.max).contains(&value) {
                     bail!(INVALID_PARAMETER_VALUE, "RESTART value ({value}) is out of bounds");
                 }
-                new.go_on_from(self.run, (value, is_used));
+                new.go_on_from(self.run.unused_counter(), (value, is_used));
                 self.schema.sequences.insert(new.id, new);
             }
         }
@@ -205,7 +186,7 @@ impl Editor<'_> {
         for option in options {
             match (tree::option_name(option), option.arg()) {
                 ("as", Node::TypeName(name)) => {
-                    sequence.retype(self.schema.resolve_type(Some(name))?)?
+                    retype(sequence, self.schema.resolve_type(Some(name))?)?
                 }
                 ("increment", _) => sequence.increment = number(option)?.unwrap_or(1),
                 ("minvalue", _) => min = Some(number(option)?),

@@ -2,13 +2,10 @@
 
 use std::ops::{Deref, DerefMut};
 
-use shardline_fiber::{step, step_freeing};
+use shardline_fiber::{ITEM_STEPS, step, step_freeing};
 use shardline_value::Value;
 
 use super::Row;
-
-/// What it costs to move or free one item of a collection.
-pub const ITEM_STEPS: usize = 64;
 
 /// A collection that is freed a few items at a time.
 #[derive(Default)]

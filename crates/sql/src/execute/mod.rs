@@ -10,8 +10,8 @@
 //! that is canceled or over its budget, so nothing here checks sizes or depths.
 
 mod cursor;
-mod eval;
 mod event;
+mod frame;
 mod memory;
 mod operators;
 mod read;
@@ -29,15 +29,15 @@ use std::pin::Pin;
 use std::rc::Rc;
 
 pub use cursor::suspend::{Suspended, Unfetched};
-pub use eval::Frame;
-pub use memory::{Buffer, Bulk, ITEM_STEPS};
+pub use frame::Frame;
+pub use memory::{Buffer, Bulk};
 pub use read::scan::AFTER_ALL;
-pub use read::size::Extent;
 pub use read::upgrades::Upgrades;
 pub use remote::access::Access;
 pub use remote::gather::stop;
 pub use sequence::SequenceBlocks;
 pub use serve::run_job;
+pub use shardline_fiber::ITEM_STEPS;
 use shardline_store::Space;
 use shardline_transaction::{Abort, PartitionId, PartitionMap, Savepoint, Txn};
 use shardline_value::{Context, Result, SqlError, Value, key};
@@ -46,6 +46,7 @@ pub use write::Change;
 use crate::catalog::{BucketWidth, Database, Oid, Relation, Scope};
 use crate::feed::Order;
 use crate::plan::{Credit, Operator, Plan};
+pub use crate::plan::{Row, ShortRow};
 use crate::{
     Assigned, Backend, Backfill, Cursors, Notice, Sequences, Severity, SqlEngine, TransactionModes,
     bail, error,
@@ -53,10 +54,6 @@ use crate::{
 
 /// About how many rows a job handles between pauses.
 const ROWS_BETWEEN_PAUSES: usize = 1024;
-
-pub type Row = Vec<Value>;
-/// A row that is not kept, and so is not worth an allocation.
-pub type ShortRow = smallvec::SmallVec<[Value; 8]>;
 
 fn nulls(width: usize) -> ShortRow {
     let mut row = ShortRow::from_buf([const { Value::Null }; 8]);
@@ -173,7 +170,7 @@ pub struct Run {
     /// Present while a function opens a cursor. See [`Run::watch_opening`].
     opening: RefCell<Option<cursor::presumed::Opening>>,
     /// Present while a function's `SET` clauses are in force: those outside the outermost.
-    callers_settings: RefCell<Option<Rc<crate::session::Settings>>>,
+    callers_settings: RefCell<Option<Rc<crate::settings::Settings>>>,
     /// That of the query whose rows are being worked out.
     recheck: RefCell<Option<Rc<cursor::recheck::Recheck>>>,
     /// Lent to each statement for its key and its row.

@@ -87,47 +87,6 @@ impl SequenceBlocks {
     }
 }
 
-impl Sequence {
-    /// The number after `count` others.
-    pub fn number(&self, count: u64) -> Result<i64> {
-        let Sequence { name, min, max, .. } = self;
-        let step = i128::from(self.increment);
-        let (start, end, limit) =
-            if step > 0 { (*min, *max, "maximum") } else { (*max, *min, "minimum") };
-        let fitting = |from: i128| ((i128::from(end) - from + step) / step).max(0);
-        let number = match i128::from(count) - fitting(self.first) {
-            ..0 => self.first + i128::from(count) * step,
-            beyond if self.cycles => i128::from(start) + beyond % fitting(start.into()) * step,
-            _ => bail!(
-                SEQUENCE_GENERATOR_LIMIT_EXCEEDED,
-                "nextval: reached {limit} value of sequence \"{name}\" ({end})"
-            ),
-        };
-        Ok(number as i64)
-    }
-
-    /// The last number if so many have been taken, or else the next one, and which it is.
-    pub fn state_after(&self, taken: u64) -> (i64, bool) {
-        let end = if self.increment > 0 { self.max } else { self.min };
-        match taken.checked_sub(1) {
-            Some(last) => (self.number(last).unwrap_or(end), true),
-            None if self.is_called => ((self.first - i128::from(self.increment)) as i64, true),
-            None => self.number(0).map_or((end, true), |next| (next, false)),
-        }
-    }
-
-    fn is_before(&self, one: i64, other: i64) -> bool {
-        if self.increment > 0 { one < other } else { one > other }
-    }
-
-    /// How many of its numbers come no later than this one.
-    fn count_through(&self, number: i64) -> u64 {
-        let step = i128::from(self.increment);
-        let count = ((i128::from(number) - self.first) * step.signum()).div_euclid(step.abs()) + 1;
-        count.clamp(0, u64::MAX.into()) as u64
-    }
-}
-
 impl Run {
     /// The last number that any node may have handed out, or else the next one, and which it is.
     pub async fn sequence_state(&self, sequence: &Sequence) -> Flow<(i64, bool)> {

@@ -8,7 +8,8 @@ use shardline_value::{Context, Result};
 
 use super::{Flow, Run};
 use crate::catalog::{DEFAULT_SEARCH_PATH, Routine};
-use crate::session::{Assigned, Assignment, Settings, State};
+use crate::session::State;
+use crate::settings::{Assigned, Assignment, Settings};
 use crate::{Backend, Sessions, bail, refuse};
 
 /// Holds a function's `SET` clauses in force for as long as it lives.

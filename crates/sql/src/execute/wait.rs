@@ -2,10 +2,9 @@
 
 use shardline_value::{Result, SqlError, Value};
 
-use super::eval::Lazy;
 use super::{Boxed, Buffer, Flow, Frame, Row, Run, breathe};
 use crate::bail;
-use crate::plan::{Expr, Op, SortKey, Subquery, SubqueryKind};
+use crate::plan::{Expr, Lazy, Op, SortKey, Subquery, SubqueryKind};
 
 impl Run {
     #[inline]
@@ -105,7 +104,7 @@ impl Run {
                 self.note_lookup(frame, *builtin, &arguments);
                 self.note_question(*builtin, &arguments);
                 let _latest = self.see_latest();
-                builtin.call(self, &arguments).await
+                crate::system::call(*builtin, self, &arguments).await
             }),
             _ if op.is_lazy() => Box::pin(async move {
                 let mut lazy = Lazy::new(op, arguments.len());

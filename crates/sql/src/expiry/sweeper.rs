@@ -23,7 +23,8 @@ use super::{Candidate, ExpiryStep, Found, Work};
 use crate::access::{DATABASE_ID, Role};
 use crate::catalog::{CALLER, DEFAULT_SEARCH_PATH, Oid, Reaction, Schema, Table};
 use crate::feed::{Written, timestamp_before};
-use crate::session::{RESTORING, Slots};
+use crate::session::Slots;
+use crate::settings::RESTORING;
 use crate::{Identity, Reply, Script, Session, Settings, SqlEngine, error};
 
 /// From the start of one sweep to that of the next, unless it takes longer or the work changes.

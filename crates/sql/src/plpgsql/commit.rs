@@ -9,9 +9,8 @@ use std::rc::Rc;
 
 use shardline_value::{SqlError, Value};
 
-use super::compile::Function;
+use super::compile::{Function, is_plain_procedure};
 use super::interpreter::{Interpreter, interpret};
-use crate::catalog::{Language, Routine};
 use crate::execute::{Flow, Row, Run};
 use crate::plan::Slot;
 use crate::{Column, bail, refuse};
@@ -101,12 +100,6 @@ impl Run {
         self.atomic_depth.update(|depth| depth + step);
         scopeguard::guard((), move |()| self.atomic_depth.update(|depth| depth - step))
     }
-}
-
-/// Whether it is of a kind that may end its transaction.
-pub(super) fn is_plain_procedure(routine: &Routine) -> bool {
-    let is_plain = !routine.is_definer && routine.settings.is_empty();
-    routine.is_procedure && is_plain && routine.language != Language::Sql
 }
 
 impl Interpreter<'_> {

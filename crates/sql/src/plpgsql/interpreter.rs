@@ -8,10 +8,10 @@ use shardline_value::{Result, SqlError, Value};
 use smallvec::SmallVec;
 
 use super::ahead::Ahead;
-use super::commit::{Place, Suspended, is_plain_procedure};
-use super::compile::{Function, Unit};
+use super::commit::{Place, Suspended};
+use super::compile::{Function, Unit, is_plain_procedure};
 use super::program::*;
-use super::raise::error_items;
+use super::raise::{catches, error_items};
 use crate::bind::Shape;
 use crate::catalog::{Definer, Language, Oid, Returns, Scope};
 use crate::execute::{Boxed, Buffer, Flow, Frame, ITEM_STEPS, Row, Run, Stop, breathe};
@@ -515,7 +515,7 @@ impl Interpreter<'_> {
         if !matches!(outcome, Ok(Next::Suspend { .. })) {
             self.handling.borrow_mut().pop();
         }
-        Ok(self.leaving(Place::Branch(Some(handler)), block.left_by(outcome?)))
+        Ok(self.leaving(Place::Branch(Some(handler)), leave(block, outcome?)))
     }
 
     /// If an error is caught, undoes the body and says which handler is to run.
@@ -529,9 +529,9 @@ impl Interpreter<'_> {
         self.subtransactions.set(outer);
         let (error, attempt) = match (outcome, attempt) {
             (Err(Stop::Error(error)), Some(attempt)) => (error, attempt),
-            (outcome, _) => return Ok(Ok(block.left_by(outcome?))),
+            (outcome, _) => return Ok(Ok(leave(block, outcome?))),
         };
-        let Some(handler) = block.handlers.iter().position(|it| it.catches(&error)) else {
+        let Some(handler) = block.handlers.iter().position(|it| catches(it, &error)) else {
             return Err(error.into());
         };
         self.run.rely_on_caught_error(&error);
@@ -581,12 +581,10 @@ impl Interpreter<'_> {
     }
 }
 
-impl Block {
-    fn left_by<'a>(&self, next: Next<'a>) -> Next<'a> {
-        match next {
-            Next::Exit { label: label @ Some(_), .. } if *label == self.label => Next::Onward,
-            next => next,
-        }
+fn leave<'a>(block: &Block, next: Next<'a>) -> Next<'a> {
+    match next {
+        Next::Exit { label: label @ Some(_), .. } if *label == block.label => Next::Onward,
+        next => next,
     }
 }
 

@@ -1,30 +1,13 @@
-//! Functions and procedures, in PL/pgSQL and in plain SQL.
-//!
-//! A body is parsed into a `Program`: control flow, and fragments of SQL that are still text. Each
-//! fragment is then planned against the schema. One that fails to plan keeps its error until it is
-//! reached, as in PostgreSQL. Planning them all at once gives the function's footprint, which
-//! says before a call starts where it should run.
+//! Running functions and procedures, as [`shardline_planner::plpgsql`] has compiled them.
 
 mod ahead;
 mod commit;
-mod compile;
-mod cursors;
 mod dynamic;
 mod interpreter;
 mod loops;
-mod parser;
-mod program;
 mod raise;
-mod statements;
-mod tokens;
-mod trigger;
 
 pub use commit::Procedure;
-pub use compile::Function;
 pub use interpreter::invoke;
-pub use trigger::{Firing, check_trigger_syntax};
-
-/// For a body that cannot be planned until it is called.
-pub fn check_syntax(routine: &crate::catalog::Routine) -> shardline_value::Result<()> {
-    parser::parse(routine).map(drop)
-}
+pub use shardline_planner::plpgsql::{Firing, Function, check_syntax, check_trigger_syntax};
+use shardline_planner::plpgsql::{compile, program};

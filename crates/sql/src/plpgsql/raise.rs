@@ -1,12 +1,10 @@
 //! `RAISE`, and what a handler learns of an error.
 
-use pg_raw_parse::Node;
-use shardline_value::{Result, SqlError, SqlState, Value};
+use shardline_value::{SqlError, SqlState, Value};
 
 use super::interpreter::Interpreter;
 use super::program::{Handler, Raise};
 use crate::execute::Flow;
-use crate::parse::tree::{self, Tree};
 use crate::{Severity, bail, error};
 
 const OUR_LIMITS: [SqlState; 4] = [
@@ -19,37 +17,17 @@ const OUR_LIMITS: [SqlState; 4] = [
 /// Begins the context of an error with one of those codes that is a function's own.
 const RAISED: &str = "RAISE statement";
 
-/// The text of a format, which is given as a literal, around each `%` that takes an argument.
-pub fn split_format(literal: &str) -> Result<Vec<String>> {
-    let tree = Tree::parse(&format!("SELECT {literal}"))?;
-    let Node::SelectStmt(select) = tree.root() else { bail!(SYNTAX_ERROR, "invalid format") };
-    let format = select.target_list().first().and_then(|target| tree::scalar_text(target.val()));
-    let format = format.unwrap_or_default();
-    let (mut pieces, mut piece) = (Vec::new(), String::new());
-    let mut characters = format.chars().peekable();
-    while let Some(next) = characters.next() {
-        match next != '%' || characters.next_if_eq(&'%').is_some() {
-            true => piece.push(next),
-            false => pieces.push(std::mem::take(&mut piece)),
-        }
-    }
-    pieces.push(piece);
-    Ok(pieces)
-}
-
-impl Handler {
-    /// A function must not go on as if its statement had failed on its merits, where PostgreSQL would
-    /// have run it. So nothing catches our refusals and bugs, and `OTHERS` lets our limits pass.
-    pub fn catches(&self, error: &SqlError) -> bool {
-        let is_raised = error.context.as_deref().is_some_and(|it| it.starts_with(RAISED));
-        let is_exempt = [SqlState::QUERY_CANCELED, SqlState::ASSERT_FAILURE].contains(&error.code)
-            || OUR_LIMITS.contains(&error.code) && !is_raised;
-        (is_raised || !error.is_ours())
-            && self.conditions.iter().any(|condition| match condition {
-                Some(condition) => condition.catches(error.code),
-                None => !is_exempt,
-            })
-    }
+/// A function must not go on as if its statement had failed on its merits, where PostgreSQL would
+/// have run it. So nothing catches our refusals and bugs, and `OTHERS` lets our limits pass.
+pub fn catches(handler: &Handler, error: &SqlError) -> bool {
+    let is_raised = error.context.as_deref().is_some_and(|it| it.starts_with(RAISED));
+    let is_exempt = [SqlState::QUERY_CANCELED, SqlState::ASSERT_FAILURE].contains(&error.code)
+        || OUR_LIMITS.contains(&error.code) && !is_raised;
+    (is_raised || !error.is_ours())
+        && handler.conditions.iter().any(|condition| match condition {
+            Some(condition) => condition.catches(error.code),
+            None => !is_exempt,
+        })
 }
 
 /// The values of [`super::program::ERROR_ITEMS`].

@@ -18,8 +18,9 @@ use super::lease::{Lease, unless};
 use super::queue::{Entry, KeyKind, Lock};
 use super::registry::Request;
 use super::rows::Operation;
-use super::{Backend, Sessions, Settings};
+use super::{Backend, Sessions};
 use crate::execute::Flow;
+use crate::settings::Settings;
 use crate::{bail, error};
 
 /// How often a waiter looks again if nobody wakes it.

@@ -14,9 +14,10 @@ use shardline_value::SqlError;
 use super::advisory::Claims;
 use super::notify::{Inbox, Notification};
 use super::queue::Lock;
-use super::{Cursors, ReadsAhead, Sessions, Settings};
+use super::{Cursors, ReadsAhead, Sessions};
 use crate::catalog::Oid;
 use crate::plpgsql::Procedure;
+use crate::settings::Settings;
 use crate::{Backfill, BatchDone, Suspended, Unfetched, error};
 
 pub struct Backend {

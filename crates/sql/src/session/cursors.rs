@@ -12,8 +12,9 @@ use std::rc::Rc;
 use serde::{Deserialize, Serialize};
 use shardline_value::{Result, SqlError, Value};
 
-use super::{Sequences, Settings};
+use super::Sequences;
 use crate::parse::{CursorOptions, Direction};
+use crate::settings::Settings;
 use crate::{Column, Unfetched, bail, error, refuse};
 
 #[derive(Debug, Deserialize, Serialize)]

@@ -9,11 +9,9 @@ mod backend;
 mod cursors;
 mod lease;
 mod notify;
-mod parameters;
 mod queue;
 mod registry;
 mod rows;
-mod settings;
 mod slots;
 
 use std::cell::Cell;
@@ -24,18 +22,16 @@ pub(crate) use backend::Activity;
 pub use backend::{Backend, State};
 pub use cursors::{Cursor, Cursors};
 pub use notify::{Commit, Notification};
-pub use parameters::on_or_off;
-pub(crate) use parameters::parameters;
-pub(crate) use queue::{KeyKind, Lock, LockKey, LockMode};
+pub(crate) use queue::{KeyKind, Lock, LockKey};
 pub use registry::{MOST_SESSIONS, Registration, Sessions};
 pub(crate) use rows::Operation;
 use serde::{Deserialize, Serialize};
-pub use settings::{Assignment, Identity, REPLICATION_ROLE, RESTORING, Scopes, Settings};
 use shardline_value::{Context, Result, SqlError};
 pub use slots::HeldSlot;
 pub(crate) use slots::{PLUGIN, Slot, Slots};
 
 use crate::catalog::Oid;
+use crate::settings::{Settings, TransactionModes};
 
 /// All that a script is told of the connection that sent it.
 #[derive(Clone, Debug, Default)]
@@ -46,16 +42,6 @@ pub struct Session {
     pub modes: TransactionModes,
     pub sequences: Sequences,
     pub settings: Rc<Settings>,
-}
-
-/// The settings that belong to a transaction, and not to its session.
-#[derive(Clone, Copy, Debug, Default, Deserialize, Serialize)]
-pub struct TransactionModes {
-    pub read_only: bool,
-    /// Whether that was set late, so that the transaction may yet write: after a rollback to a
-    /// savepoint, or for the `ON COMMIT` clauses of its tables.
-    pub may_write_later: bool,
-    pub deferrable: bool,
 }
 
 /// The number that a session last drew from each sequence, the latest last.
@@ -124,12 +110,4 @@ impl DrawnAhead {
         let count = self.numbers.partition_point(|(rows, ..)| *rows <= fetched);
         self.numbers.drain(..count).for_each(|(_, id, number)| sequences.remember(id, number));
     }
-}
-
-/// What a script's own `SET`s and calls of `set_config` have done.
-#[derive(Clone, Debug, Default, Deserialize, Serialize)]
-pub struct Assigned {
-    pub(crate) current: Rc<Settings>,
-    /// Those that are to outlast the transaction, in order.
-    pub(crate) lasting: Vec<Assignment>,
 }

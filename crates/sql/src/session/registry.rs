@@ -13,11 +13,12 @@ use shardline_transaction::replication::NodeId;
 use shardline_transaction::{Catalog, Client, Task};
 use shardline_value::Result;
 
+use super::Backend;
 use super::backend::{Activity, now};
 use super::lease::{Keeper, Lease};
 use super::queue::Entry;
-use super::{Backend, Settings};
 use crate::catalog::Oid;
+use crate::settings::Settings;
 use crate::{Query, Script, Session, SqlEngine, error, job};
 
 /// A pid is a hash of its node's id above this many bits that the node counts. So any node can tell

@@ -14,9 +14,11 @@ use xxhash_rust::xxh3::xxh3_64;
 
 use super::queue::Entry;
 use super::rows::Operation;
-use super::{Backend, KeyKind, Lock, LockKey, LockMode, Sessions, Settings};
+use super::{Backend, KeyKind, Lock, LockKey, Sessions};
 use crate::catalog::{Oid, Schema, Table};
 use crate::execute::{Flow, Stop};
+use crate::settings::Settings;
+use crate::system::LockMode;
 use crate::{bail, error, feed, job};
 
 /// As `max_replication_slots` says.

@@ -1,320 +1,142 @@
-//! The built-in functions that need more than their arguments. They run only at the coordinator.
+//! Calls the built-in functions that need more than their arguments.
 
 use std::time::Duration;
 
-use serde::{Deserialize, Serialize};
 use shardline_value::{Type, Value};
 
-use super::lookup::{self, Lookup};
-use super::{replication, session};
+use super::lookup::{self};
+use super::{Builtin, SessionFunction, replication, session};
 use crate::access::Privilege;
 use crate::catalog::{Definer, KeyEnd, Oid, PG_CATALOG, Schema};
-use crate::execute::{Extent, Flow, Run};
+use crate::execute::{Flow, Run};
 use crate::parse::QualifiedName;
 use crate::{bail, ddl};
 
-#[derive(Clone, Copy, Debug, Deserialize, Eq, PartialEq, Serialize)]
-pub enum Builtin {
-    /// By its position among them all.
-    Lookup(usize),
-    Session(session::Function),
-    CurrentUser,
-    SessionUser,
-    CurrentSetting,
-    SetConfig,
-    NextValue,
-    CurrentValue,
-    LastValue,
-    SetValue,
-    SerialSequence,
-    /// The row that a sequence reads as.
-    SequenceState,
-    SequenceLastValue,
-    Size(Extent),
-    Sleep,
-    TriggerDepth,
-    CreateDistributedTable,
-    CreateReferenceTable,
-    DumpSequence,
-    TransactionId,
-    Replication(replication::Function),
-    /// Between the OIDs and the names in a row's fields, such as a `regclass`.
-    ///
-    /// Since cluster version 3. These three need no gate: a builtin runs at its coordinator, and so
-    /// is in no piece that another node receives.
-    ShowNames,
-    /// Since cluster version 3.
-    FindNames(Type),
-    /// Whether locked rows are still as they were read. See [`Run::are_unchanged`].
-    /// Since cluster version 3.
-    AreUnchanged {
-        is_limited: bool,
-    },
-    /// Since cluster version 3.
-    RestoreAuthor,
-    /// Since cluster version 3.
-    RestoreKey,
-}
-
-#[derive(Clone, Copy)]
-pub struct Signature {
-    pub name: &'static str,
-    pub builtin: Builtin,
-    pub arguments: &'static [Type],
-    pub result: Type,
-}
-
-macro_rules! signatures {
-    ($($name:ident($($argument:ident),*) -> $result:ident = $builtin:ident$(($detail:expr))?;)*) => {&[$(Signature {
-        name: stringify!($name),
-        builtin: Builtin::$builtin$(($detail))?,
-        arguments: &[$(Type::$argument),*],
-        result: Type::$result,
-    }),*]};
-}
-
-static SIGNATURES: &[Signature] = signatures! {
-    current_user() -> NAME = CurrentUser;
-    current_setting(TEXT) -> TEXT = CurrentSetting;
-    current_setting(TEXT, BOOL) -> TEXT = CurrentSetting;
-    set_config(TEXT, TEXT, BOOL) -> TEXT = SetConfig;
-    nextval(REGCLASS) -> INT8 = NextValue;
-    currval(REGCLASS) -> INT8 = CurrentValue;
-    lastval() -> INT8 = LastValue;
-    setval(REGCLASS, INT8) -> INT8 = SetValue;
-    setval(REGCLASS, INT8, BOOL) -> INT8 = SetValue;
-    pg_get_serial_sequence(TEXT, TEXT) -> TEXT = SerialSequence;
-    pg_sequence_last_value(REGCLASS) -> INT8 = SequenceLastValue;
-    pg_relation_size(REGCLASS) -> INT8 = Size(Extent::Rows);
-    pg_table_size(REGCLASS) -> INT8 = Size(Extent::Rows);
-    pg_indexes_size(REGCLASS) -> INT8 = Size(Extent::Indexes);
-    pg_total_relation_size(REGCLASS) -> INT8 = Size(Extent::Total);
-    pg_database_size(OID) -> INT8 = Size(Extent::Database);
-    pg_database_size(NAME) -> INT8 = Size(Extent::Database);
-    txid_current() -> INT8 = TransactionId;
-    pg_current_xact_id() -> XID8 = TransactionId;
-    pg_trigger_depth() -> INT4 = TriggerDepth;
-    pg_sleep(FLOAT8) -> VOID = Sleep;
-    create_distributed_table(REGCLASS, TEXT) -> VOID = CreateDistributedTable;
-    create_distributed_table(REGCLASS, TEXT, INT8) -> VOID = CreateDistributedTable;
-    create_distributed_table(REGCLASS, TEXT, INTERVAL) -> VOID = CreateDistributedTable;
-    create_reference_table(REGCLASS) -> VOID = CreateReferenceTable;
-    shardline_dump_sequence(REGCLASS) -> TEXT = DumpSequence;
-    shardline_restore_author(REGCLASS, TEXT, TEXT) -> VOID = RestoreAuthor;
-    shardline_restore_key(REGCLASS, REGCLASS, TEXT, BOOL) -> VOID = RestoreKey;
-};
-
-impl Builtin {
-    pub fn named(name: &str) -> Vec<Signature> {
-        let lookups = lookup::all().enumerate().map(|(position, lookup)| {
-            let Lookup { name, arguments, result, .. } = *lookup;
-            Signature { name, builtin: Builtin::Lookup(position), arguments, result }
-        });
-        let all = SIGNATURES.iter().copied().chain(lookups);
-        let named = all.filter(|signature| signature.name == name);
-        named.chain(session::signatures(name)).chain(replication::signatures(name)).collect()
+pub async fn call(builtin: Builtin, run: &Run, arguments: &[Value]) -> Flow<Value> {
+    // A lookup needs only its first argument, as `format_type(oid, NULL)` shows.
+    let needed = match builtin {
+        Builtin::Lookup(_) => 1,
+        Builtin::SetConfig | Builtin::Session(SessionFunction::Notify) => 0,
+        _ => arguments.len(),
+    };
+    if arguments.iter().take(needed).any(Value::is_null) {
+        return Ok(Value::Null);
     }
-
-    pub fn needs_session(self) -> bool {
-        use session::Function::{ClearSnapshot, Pid};
-        matches!(self, Builtin::Session(function) if function != Pid && function != ClearSnapshot)
-            || matches!(self, Builtin::Replication(_))
-    }
-
-    pub fn asks_role(self) -> bool {
-        match self {
-            Builtin::Lookup(position) => {
-                let name = lookup::get(position).name;
-                name.starts_with("has_") || name == "pg_has_role"
-            }
-            _ => matches!(self, Builtin::CurrentUser | Builtin::SessionUser),
+    let text = |position: usize| arguments[position].as_str().unwrap_or_default();
+    let flag = |position: usize| arguments.get(position).and_then(Value::as_bool);
+    let database = run.database();
+    let relation = || Oid(arguments[0].as_int().unwrap_or_default() as u32);
+    let sequence = || database.schema.sequence(relation());
+    Ok(match builtin {
+        Builtin::Lookup(position)
+            if lookup::get(position).name == "current_schemas"
+                && flag(0) == Some(false)
+                && let Some(namespace) = path_of_pg_dump(run, &database.schema) =>
+        {
+            Value::Array([namespace.into()].into())
         }
-    }
-
-    /// Whether a call with so many arguments is about `current_user`, and not about a role that it names.
-    pub fn asks_current_role(self, arguments: usize) -> bool {
-        match self {
-            Builtin::Lookup(position) if self.asks_role() => {
-                arguments == 2 + usize::from(lookup::get(position).name == "has_column_privilege")
-            }
-            _ => self == Builtin::CurrentUser,
+        Builtin::Lookup(position) => {
+            let lookup = lookup::get(position);
+            let role = if lookup.name == "_pg_viewer" { run.viewer() } else { run.current_role() };
+            let found = lookup.call(&database, role, arguments)?;
+            run.rely_on(lookup.definer(arguments, &found));
+            found
         }
-    }
-
-    /// Whether it asks for what a `SET` can change.
-    pub fn follows_set(self) -> bool {
-        self.asks_role() || self == Builtin::CurrentSetting
-    }
-
-    pub fn reads_sequences(self) -> bool {
-        matches!(self, Builtin::CurrentValue | Builtin::LastValue)
-    }
-
-    /// Whether it changes anything but which number a sequence gives next.
-    pub fn leaves_a_trace(self) -> bool {
-        use Builtin::*;
-        use session::Function::{Channels, ClearSnapshot};
-        self.writes()
-            && !matches!(self, NextValue | CurrentValue | LastValue | SequenceLastValue | Size(_))
-            && !matches!(self, Sleep | TransactionId | Session(Channels | ClearSnapshot))
-            && !matches!(self, AreUnchanged { .. })
-    }
-
-    /// Whether it changes something, or sees what the same statement has changed.
-    pub fn writes(self) -> bool {
-        if let Builtin::Session(function) = self {
-            return !function.is_stable();
+        Builtin::AreUnchanged { is_limited } => {
+            Box::pin(run.are_unchanged(&arguments[0], is_limited)).await?.into()
         }
-        !matches!(
-            self,
-            Builtin::Lookup(_)
-                | Builtin::CurrentUser
-                | Builtin::SessionUser
-                | Builtin::CurrentSetting
-                | Builtin::SerialSequence
-                | Builtin::SequenceState
-                | Builtin::TriggerDepth
-                | Builtin::DumpSequence
-                | Builtin::ShowNames
-                | Builtin::FindNames(_)
-        )
-    }
-
-    /// Whether its result follows from the schema and the settings alone.
-    pub fn shows_schema(self) -> bool {
-        use Builtin::*;
-        matches!(self, Lookup(_) | SerialSequence | CurrentUser | SessionUser | CurrentSetting)
-    }
-
-    pub async fn call(self, run: &Run, arguments: &[Value]) -> Flow<Value> {
-        // A lookup needs only its first argument, as `format_type(oid, NULL)` shows.
-        let needed = match self {
-            Builtin::Lookup(_) => 1,
-            Builtin::SetConfig | Builtin::Session(session::Function::Notify) => 0,
-            _ => arguments.len(),
-        };
-        if arguments.iter().take(needed).any(Value::is_null) {
-            return Ok(Value::Null);
+        Builtin::ShowNames => {
+            run.rely_on(Some(Definer::Anything));
+            lookup::show_names(&database, &arguments[0])?
         }
-        let text = |position: usize| arguments[position].as_str().unwrap_or_default();
-        let flag = |position: usize| arguments.get(position).and_then(Value::as_bool);
-        let database = run.database();
-        let relation = || Oid(arguments[0].as_int().unwrap_or_default() as u32);
-        let sequence = || database.schema.sequence(relation());
-        Ok(match self {
-            Builtin::Lookup(position)
-                if lookup::get(position).name == "current_schemas"
-                    && flag(0) == Some(false)
-                    && let Some(namespace) = path_of_pg_dump(run, &database.schema) =>
-            {
-                Value::Array([namespace.into()].into())
+        Builtin::FindNames(ty) => {
+            run.rely_on(Some(Definer::Anything));
+            lookup::find_names(&database, &database.schema.layout(ty)?, &arguments[0])?
+        }
+        Builtin::Session(function) => Box::pin(session::call(function, run, arguments)).await?,
+        Builtin::Replication(function) => {
+            Box::pin(replication::call(function, run, arguments)).await?
+        }
+        Builtin::CurrentUser => run.role_name(run.current_role())?.into(),
+        Builtin::SessionUser => run.role_name(run.settings().user().id)?.into(),
+        Builtin::CurrentSetting => match run.settings().show(text(0), run.modes) {
+            Err(_) if flag(1) == Some(true) => Value::Null,
+            shown => shown?.1.into(),
+        },
+        Builtin::SetConfig => {
+            if arguments[0].is_null() {
+                bail!(NULL_VALUE_NOT_ALLOWED, "SET requires parameter name");
             }
-            Builtin::Lookup(position) => {
-                let lookup = lookup::get(position);
-                let role =
-                    if lookup.name == "_pg_viewer" { run.viewer() } else { run.current_role() };
-                let found = lookup.call(&database, role, arguments)?;
-                run.rely_on(lookup.definer(arguments, &found));
-                found
-            }
-            Builtin::AreUnchanged { is_limited } => {
-                Box::pin(run.are_unchanged(&arguments[0], is_limited)).await?.into()
-            }
-            Builtin::ShowNames => {
-                run.rely_on(Some(Definer::Anything));
-                lookup::show_names(&database, &arguments[0])?
-            }
-            Builtin::FindNames(ty) => {
-                run.rely_on(Some(Definer::Anything));
-                lookup::find_names(&database, &database.schema.layout(ty)?, &arguments[0])?
-            }
-            Builtin::Session(function) => Box::pin(function.call(run, arguments)).await?,
-            Builtin::Replication(function) => Box::pin(function.call(run, arguments)).await?,
-            Builtin::CurrentUser => run.role_name(run.current_role())?.into(),
-            Builtin::SessionUser => run.role_name(run.settings().user().id)?.into(),
-            Builtin::CurrentSetting => match run.settings().show(text(0), run.modes) {
-                Err(_) if flag(1) == Some(true) => Value::Null,
-                shown => shown?.1.into(),
-            },
-            Builtin::SetConfig => {
-                if arguments[0].is_null() {
-                    bail!(NULL_VALUE_NOT_ALLOWED, "SET requires parameter name");
-                }
-                run.set(text(0), arguments[1].as_str(), flag(2) == Some(true))?;
-                run.settings().show(text(0), run.modes).map_or("", |(_, value)| value).into()
-            }
-            Builtin::NextValue => run.next_value(sequence()?).await?.into(),
-            Builtin::CurrentValue => run.current_value(Some(sequence()?))?.into(),
-            Builtin::LastValue => run.current_value(None)?.into(),
-            Builtin::SetValue => {
-                let value = arguments[1].as_int().unwrap_or_default();
-                let sequence = sequence()?.id;
-                run.require_on_sequence(sequence, &[Privilege::Update])?;
+            run.set(text(0), arguments[1].as_str(), flag(2) == Some(true))?;
+            run.settings().show(text(0), run.modes).map_or("", |(_, value)| value).into()
+        }
+        Builtin::NextValue => run.next_value(sequence()?).await?.into(),
+        Builtin::CurrentValue => run.current_value(Some(sequence()?))?.into(),
+        Builtin::LastValue => run.current_value(None)?.into(),
+        Builtin::SetValue => {
+            let value = arguments[1].as_int().unwrap_or_default();
+            let sequence = sequence()?.id;
+            run.require_on_sequence(sequence, &[Privilege::Update])?;
 
-                ddl::set_sequence(run, sequence, value, flag(2).unwrap_or(true)).await?;
-                value.into()
+            ddl::set_sequence(run, sequence, value, flag(2).unwrap_or(true)).await?;
+            value.into()
+        }
+        Builtin::SerialSequence => {
+            let id = QualifiedName::within(text(0), |it| database.schema.relation_named(it))?;
+            run.rely_on([Definer::Object(id)]);
+            let Some(table) = database.schema.tables.get(&id) else { return Ok(Value::Null) };
+            let owner = Some((table.id, table.column_named(text(1))?));
+            let sequence = database.schema.sequences.values().find(|s| s.owner == owner);
+            run.rely_on([sequence.map_or(Definer::Anything, |it| Definer::Object(it.id))]);
+            sequence
+                .map(|sequence| database.schema.qualify(sequence.namespace, &sequence.name))
+                .into()
+        }
+        Builtin::SequenceState => {
+            let (last, is_called) = run.sequence_state(sequence()?).await?;
+            Value::Array([last.into(), 0.into(), is_called.into()].into())
+        }
+        Builtin::SequenceLastValue => {
+            run.require_on_sequence(sequence()?.id, &[Privilege::Select, Privilege::Usage])?;
+            let (last, is_called) = run.sequence_state(sequence()?).await?;
+            is_called.then_some(last).into()
+        }
+        Builtin::Size(extent) => {
+            let named = arguments[0].as_str().map(|it| database.schema.access.database_named(it));
+            run.size_of(named.transpose()?.unwrap_or_else(relation), extent).await?.into()
+        }
+        Builtin::DumpSequence => {
+            run.require_superuser("dump a sequence")?;
+            super::dump::sequence_position(run, database.schema.sequence(relation())?).await?.into()
+        }
+        Builtin::TransactionId => run.transaction_id().await?.into(),
+        Builtin::TriggerDepth => Value::Int(run.trigger_depth.get().into()),
+        Builtin::Sleep => {
+            if let Value::Float(seconds @ 0.0..) = arguments[0] {
+                run.txn.verify_assumptions().await?;
+                run.sleep(Duration::try_from_secs_f64(seconds).unwrap_or(Duration::MAX)).await?;
             }
-            Builtin::SerialSequence => {
-                let id = QualifiedName::within(text(0), |it| database.schema.relation_named(it))?;
-                run.rely_on([Definer::Object(id)]);
-                let Some(table) = database.schema.tables.get(&id) else { return Ok(Value::Null) };
-                let owner = Some((table.id, table.column_named(text(1))?));
-                let sequence = database.schema.sequences.values().find(|s| s.owner == owner);
-                run.rely_on([sequence.map_or(Definer::Anything, |it| Definer::Object(it.id))]);
-                sequence
-                    .map(|sequence| database.schema.qualify(sequence.namespace, &sequence.name))
-                    .into()
-            }
-            Builtin::SequenceState => {
-                let (last, is_called) = run.sequence_state(sequence()?).await?;
-                Value::Array([last.into(), 0.into(), is_called.into()].into())
-            }
-            Builtin::SequenceLastValue => {
-                run.require_on_sequence(sequence()?.id, &[Privilege::Select, Privilege::Usage])?;
-                let (last, is_called) = run.sequence_state(sequence()?).await?;
-                is_called.then_some(last).into()
-            }
-            Builtin::Size(extent) => {
-                let named =
-                    arguments[0].as_str().map(|it| database.schema.access.database_named(it));
-                run.size_of(named.transpose()?.unwrap_or_else(relation), extent).await?.into()
-            }
-            Builtin::DumpSequence => {
-                run.require_superuser("dump a sequence")?;
-                super::dump::sequence_position(run, database.schema.sequence(relation())?)
-                    .await?
-                    .into()
-            }
-            Builtin::TransactionId => run.transaction_id().await?.into(),
-            Builtin::TriggerDepth => Value::Int(run.trigger_depth.get().into()),
-            Builtin::Sleep => {
-                if let Value::Float(seconds @ 0.0..) = arguments[0] {
-                    run.txn.verify_assumptions().await?;
-                    run.sleep(Duration::try_from_secs_f64(seconds).unwrap_or(Duration::MAX))
-                        .await?;
-                }
-                "".into()
-            }
-            Builtin::CreateDistributedTable => {
-                ddl::distribute(run, relation(), Some(text(1)), arguments.get(2)).await?;
-                "".into()
-            }
-            Builtin::RestoreAuthor => {
-                Box::pin(ddl::restore_author(run, relation(), text(1), text(2))).await?;
-                "".into()
-            }
-            Builtin::RestoreKey => {
-                let child = Oid(arguments[1].as_int().unwrap_or_default() as u32);
-                let end = if flag(3) == Some(true) { KeyEnd::Parent } else { KeyEnd::Child };
-                Box::pin(ddl::restore_key(run, relation(), (child, text(2)), end)).await?;
-                "".into()
-            }
-            Builtin::CreateReferenceTable => {
-                ddl::distribute(run, relation(), None, None).await?;
-                "".into()
-            }
-        })
-    }
+            "".into()
+        }
+        Builtin::CreateDistributedTable => {
+            ddl::distribute(run, relation(), Some(text(1)), arguments.get(2)).await?;
+            "".into()
+        }
+        Builtin::RestoreAuthor => {
+            Box::pin(ddl::restore_author(run, relation(), text(1), text(2))).await?;
+            "".into()
+        }
+        Builtin::RestoreKey => {
+            let child = Oid(arguments[1].as_int().unwrap_or_default() as u32);
+            let end = if flag(3) == Some(true) { KeyEnd::Parent } else { KeyEnd::Child };
+            Box::pin(ddl::restore_key(run, relation(), (child, text(2)), end)).await?;
+            "".into()
+        }
+        Builtin::CreateReferenceTable => {
+            ddl::distribute(run, relation(), None, None).await?;
+            "".into()
+        }
+    })
 }
 
 /// `pg_dump` empties its search path, asks what that then is, and has its dump restored with the answer.

@@ -7,73 +7,11 @@ use shardline_store::Space;
 use shardline_transaction::replication::NodeId;
 use shardline_value::{Interval, Value};
 
-use super::dump;
-use super::table::{Record, SystemTable, record};
+use super::table::{Record, record};
 use crate::execute::Run;
 use crate::expiry::Progress;
 
-pub fn tables() -> Vec<SystemTable> {
-    vec![
-        SystemTable::new(
-            "shardline_tables",
-            "table_name name, distribution_column name, bucket_width int8,
-             ttl_expiration_expression text",
-            distributions,
-        ),
-        SystemTable::new(
-            "shardline_unused_indexes",
-            "schema_name name, table_name name, index_name name, method name",
-            unused_indexes,
-        ),
-        SystemTable::new(
-            "shardline_dump",
-            "step text, sql text, partitions int4 null, columns text null",
-            dump::rows,
-        )
-        .restricted(),
-        SystemTable::new(
-            "shardline_nodes",
-            "name text, machine text, state text, sql_address text, http_address text,
-             primaries int4, backups int4",
-            nodes,
-        ),
-        SystemTable::new(
-            "shardline_partitions",
-            "partition int4, primary_node text, backup_node text, arbiter_node text, modulus int4",
-            partitions,
-        ),
-        SystemTable::new(
-            "shardline_lock_waits",
-            "partition int4, attempt text, table_name name, key text, mode text, waited interval",
-            lock_waits,
-        )
-        .per_partition()
-        .restricted(),
-        SystemTable::new(
-            "shardline_in_doubt",
-            "partition int4, attempt text, coordinator int4, waited interval",
-            in_doubt,
-        )
-        .per_partition(),
-        SystemTable::new(
-            "shardline_hot_rows",
-            "partition int4, table_name name, key text, meetings_per_second int4",
-            hot_rows,
-        )
-        .per_partition()
-        .restricted(),
-        SystemTable::new(
-            "shardline_expiry",
-            "partition int4, schema_name name, table_name name, swept_at timestamptz,
-             deleted int8, failed int8, error text",
-            expiry,
-        )
-        .per_partition()
-        .restricted(),
-    ]
-}
-
-fn distributions(run: &Run) -> Vec<Record> {
+pub fn distributions(run: &Run) -> Vec<Record> {
     let database = run.database();
     let rows = database.schema.tables.values().map(|table| {
         let column = table.distribution_column().map(|column| &table.columns[column].name);
@@ -87,7 +25,7 @@ fn distributions(run: &Run) -> Vec<Record> {
     rows.collect()
 }
 
-fn unused_indexes(run: &Run) -> Vec<Record> {
+pub fn unused_indexes(run: &Run) -> Vec<Record> {
     let schema = &run.database().schema;
     let rows = schema.tables.values().flat_map(|table| {
         table.unused_indexes.iter().map(|index| {
@@ -100,7 +38,7 @@ fn unused_indexes(run: &Run) -> Vec<Record> {
     rows.collect()
 }
 
-fn nodes(run: &Run) -> Vec<Record> {
+pub fn nodes(run: &Run) -> Vec<Record> {
     let mut roles = BTreeMap::<NodeId, (usize, usize)>::new();
     for placement in run.txn.placements() {
         roles.entry(placement.primary).or_default().0 += 1;
@@ -119,7 +57,7 @@ fn nodes(run: &Run) -> Vec<Record> {
     rows.collect()
 }
 
-fn partitions(run: &Run) -> Vec<Record> {
+pub fn partitions(run: &Run) -> Vec<Record> {
     let profiles = run.txn.status().members.into_iter().map(|member| member.profile);
     let names: BTreeMap<_, _> = profiles.map(|profile| (profile.id(), profile.name)).collect();
     let name = |node: Option<NodeId>| names.get(&node?);
@@ -132,7 +70,7 @@ fn partitions(run: &Run) -> Vec<Record> {
     rows.collect()
 }
 
-fn lock_waits(run: &Run) -> Vec<Record> {
+pub fn lock_waits(run: &Run) -> Vec<Record> {
     let activity = run.txn.activity();
     let rows = activity.lock_waits.iter().map(|wait| {
         let (table, key) = describe(run, wait.space, &wait.key);
@@ -144,7 +82,7 @@ fn lock_waits(run: &Run) -> Vec<Record> {
     rows.collect()
 }
 
-fn in_doubt(run: &Run) -> Vec<Record> {
+pub fn in_doubt(run: &Run) -> Vec<Record> {
     let activity = run.txn.activity();
     let rows = activity.in_doubt.iter().map(|doubt| {
         record! {
@@ -155,7 +93,7 @@ fn in_doubt(run: &Run) -> Vec<Record> {
     rows.collect()
 }
 
-fn hot_rows(run: &Run) -> Vec<Record> {
+pub fn hot_rows(run: &Run) -> Vec<Record> {
     let activity = run.txn.activity();
     let rows = activity.hot_rows.iter().map(|row| {
         let (table, key) = describe(run, row.space, &row.key);
@@ -167,7 +105,7 @@ fn hot_rows(run: &Run) -> Vec<Record> {
     rows.collect()
 }
 
-fn expiry(run: &Run) -> Vec<Record> {
+pub fn expiry(run: &Run) -> Vec<Record> {
     let (schema, Some(here)) = (&run.database().schema, run.txn.here()) else { return Vec::new() };
     let rows = schema.tables.values().filter(|table| table.expiry.is_some()).map(|table| {
         let progress = run.engine.sweeps().progress.borrow().get(&(table.id, here)).cloned();

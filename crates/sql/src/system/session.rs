@@ -3,173 +3,87 @@
 use std::net::SocketAddr;
 use std::time::{Duration, Instant};
 
-use serde::{Deserialize, Serialize};
 use shardline_transaction::Mode;
 use shardline_transaction::replication::NodeId;
 use shardline_value::{Result, Type, Value};
 
-use super::Builtin;
-use super::builtin::Signature;
-use super::table::{Record, SystemTable, record};
+use super::table::{Record, record};
+use super::{LockMode, SessionFunction as Function};
 use crate::catalog::Oid;
 use crate::ddl::BackfillKind;
 use crate::execute::{Flow, Run};
-use crate::session::{Activity, KeyKind, Lock, LockKey, LockMode, State, parameters};
+use crate::session::{Activity, KeyKind, Lock, LockKey, State};
+use crate::settings::parameters;
 use crate::{Severity, bail, error, refuse};
 
-#[derive(Clone, Copy, Debug, Deserialize, Eq, PartialEq, Serialize)]
-pub enum Function {
-    Pid,
-    Signal {
-        terminates: bool,
-    },
-    Lock {
-        mode: LockMode,
-        is_for_transaction: bool,
-        may_wait: bool,
-    },
-    Unlock {
-        mode: LockMode,
-    },
-    UnlockAll,
-    /// Takes a relation's id, and gives true.
-    LockTable {
-        mode: LockMode,
-        may_wait: bool,
-    },
-    Notify,
-    /// The session's, as an array.
-    Channels,
-    ClearSnapshot,
-    Address {
-        is_client: bool,
-    },
-    Port {
-        is_client: bool,
-    },
-    StartTime,
-}
-
-pub fn signatures(name: &str) -> impl Iterator<Item = Signature> {
-    const NONE: &[&[Type]] = &[&[]];
-    const KEY: &[&[Type]] = &[&[Type::INT8], &[Type::INT4, Type::INT4]];
-    let mode = if name.ends_with("_shared") { LockMode::SHARE } else { LockMode::EXCLUSIVE };
-    let lock = |is_for_transaction, may_wait| {
-        let result = if may_wait { Type::VOID } else { Type::BOOL };
-        (Function::Lock { mode, is_for_transaction, may_wait }, KEY, result)
+pub async fn call(function: Function, run: &Run, arguments: &[Value]) -> Flow<Value> {
+    let int = |position: usize| arguments.get(position).and_then(Value::as_int);
+    let text = |position: usize| arguments[position].as_str().unwrap_or_default();
+    let (database, first) = (run.settings().database, int(0).unwrap_or_default());
+    let key = match int(1) {
+        Some(second) => {
+            LockKey { database, number: first << 32 | second & 0xFFFF_FFFF, kind: KeyKind::Pair }
+        }
+        None => LockKey { database, number: first, kind: KeyKind::Number },
     };
-    let (function, overloads, result): (_, &[&[Type]], _) = match name {
-        "pg_backend_pid" => (Function::Pid, NONE, Type::INT4),
-        "pg_cancel_backend" => {
-            (Function::Signal { terminates: false }, &[&[Type::INT4]], Type::BOOL)
+    match function {
+        Function::Pid => return Ok(Value::Int(run.pid.into())),
+        Function::Signal { terminates } => {
+            return Ok(signal(run, first, terminates, int(1).unwrap_or(0)).await?.into());
         }
-        "pg_terminate_backend" => (
-            Function::Signal { terminates: true },
-            &[&[Type::INT4], &[Type::INT4, Type::INT8]],
-            Type::BOOL,
-        ),
-        "pg_advisory_lock" | "pg_advisory_lock_shared" => lock(false, true),
-        "pg_try_advisory_lock" | "pg_try_advisory_lock_shared" => lock(false, false),
-        "pg_advisory_xact_lock" | "pg_advisory_xact_lock_shared" => lock(true, true),
-        "pg_try_advisory_xact_lock" | "pg_try_advisory_xact_lock_shared" => lock(true, false),
-        "pg_advisory_unlock" | "pg_advisory_unlock_shared" => {
-            (Function::Unlock { mode }, KEY, Type::BOOL)
+        Function::Lock { mode, is_for_transaction, may_wait } => {
+            let (backend, lock) = (run.backend()?, Lock { key, mode });
+            let has_it = backend
+                .lock(Some(&run.txn), lock, is_for_transaction, may_wait, &run.settings())
+                .await?;
+            if !may_wait {
+                return Ok(has_it.into());
+            }
         }
-        "pg_advisory_unlock_all" => (Function::UnlockAll, NONE, Type::VOID),
-        "pg_notify" => (Function::Notify, &[&[Type::TEXT, Type::TEXT]], Type::VOID),
-        "inet_client_addr" => (Function::Address { is_client: true }, NONE, Type::INET),
-        "inet_server_addr" => (Function::Address { is_client: false }, NONE, Type::INET),
-        "inet_client_port" => (Function::Port { is_client: true }, NONE, Type::INT4),
-        "inet_server_port" => (Function::Port { is_client: false }, NONE, Type::INT4),
-        "pg_postmaster_start_time" => (Function::StartTime, NONE, Type::TIMESTAMPTZ),
-        "pg_stat_clear_snapshot" => (Function::ClearSnapshot, NONE, Type::VOID),
-        _ => (Function::Pid, &[], Type::VOID),
-    };
-    let builtin = Builtin::Session(function);
-    overloads.iter().map(move |arguments| Signature { name: "", builtin, arguments, result })
-}
-
-impl Function {
-    pub fn is_stable(self) -> bool {
-        use Function::*;
-        matches!(self, Pid | Address { .. } | Port { .. } | StartTime)
+        // A snapshot could keep no writer out.
+        Function::LockTable { mode, .. } if mode >= LockMode::SHARE && run.modes.read_only => {
+            refuse!("LOCK TABLE in SHARE mode or stronger in a read-only transaction");
+        }
+        Function::LockTable { mode, may_wait } => {
+            let lock = Lock { key: LockKey { kind: KeyKind::Relation, ..key }, mode };
+            if !run.backend()?.lock(Some(&run.txn), lock, true, may_wait, &run.settings()).await? {
+                let database = run.database();
+                let (_, name) = database.schema.kind_and_name(Oid(first as u32));
+                bail!(LOCK_NOT_AVAILABLE, "could not obtain lock on relation \"{name}\"");
+            }
+            // Left to its scan, it would hold some partitions against those that it waits for.
+            let table = run.database().schema.table(Oid(first as u32))?.clone();
+            if may_wait && mode >= LockMode::SHARE && !table.is_reference() {
+                let mode = if mode == LockMode::SHARE { Mode::Shared } else { Mode::Exclusive };
+                run.txn.lock_before_scans(&[(table.space, Vec::new(), None)], mode).await?;
+            }
+            return Ok(true.into());
+        }
+        Function::Unlock { mode } => {
+            let lock = Lock { key, mode };
+            let had_it = run.backend()?.unlock(lock);
+            if !had_it {
+                warn(run, format!("you don't own a lock of type {}", lock.mode.name()))?;
+            }
+            return Ok(had_it.into());
+        }
+        Function::UnlockAll => run.backend()?.unlock_advisory(),
+        Function::Notify => run.backend()?.notify(text(0), text(1))?,
+        Function::Channels => {
+            return Ok(Value::Array(
+                run.backend()?.channels().into_iter().map(Value::from).collect(),
+            ));
+        }
+        Function::Address { is_client } => return Ok(inet(address(run, is_client)?)),
+        Function::Port { is_client } => {
+            return Ok(Value::Int(address(run, is_client)?.port().into()));
+        }
+        Function::StartTime => {
+            return Ok(Value::TimestampTz(run.backend().and(run.sessions())?.started_at));
+        }
+        Function::ClearSnapshot => {}
     }
-
-    pub async fn call(self, run: &Run, arguments: &[Value]) -> Flow<Value> {
-        let int = |position: usize| arguments.get(position).and_then(Value::as_int);
-        let text = |position: usize| arguments[position].as_str().unwrap_or_default();
-        let (database, first) = (run.settings().database, int(0).unwrap_or_default());
-        let key = match int(1) {
-            Some(second) => LockKey {
-                database,
-                number: first << 32 | second & 0xFFFF_FFFF,
-                kind: KeyKind::Pair,
-            },
-            None => LockKey { database, number: first, kind: KeyKind::Number },
-        };
-        match self {
-            Function::Pid => return Ok(Value::Int(run.pid.into())),
-            Function::Signal { terminates } => {
-                return Ok(signal(run, first, terminates, int(1).unwrap_or(0)).await?.into());
-            }
-            Function::Lock { mode, is_for_transaction, may_wait } => {
-                let (backend, lock) = (run.backend()?, Lock { key, mode });
-                let has_it = backend
-                    .lock(Some(&run.txn), lock, is_for_transaction, may_wait, &run.settings())
-                    .await?;
-                if !may_wait {
-                    return Ok(has_it.into());
-                }
-            }
-            // A snapshot could keep no writer out.
-            Function::LockTable { mode, .. } if mode >= LockMode::SHARE && run.modes.read_only => {
-                refuse!("LOCK TABLE in SHARE mode or stronger in a read-only transaction");
-            }
-            Function::LockTable { mode, may_wait } => {
-                let lock = Lock { key: LockKey { kind: KeyKind::Relation, ..key }, mode };
-                if !run
-                    .backend()?
-                    .lock(Some(&run.txn), lock, true, may_wait, &run.settings())
-                    .await?
-                {
-                    let database = run.database();
-                    let (_, name) = database.schema.kind_and_name(Oid(first as u32));
-                    bail!(LOCK_NOT_AVAILABLE, "could not obtain lock on relation \"{name}\"");
-                }
-                // Left to its scan, it would hold some partitions against those that it waits for.
-                let table = run.database().schema.table(Oid(first as u32))?.clone();
-                if may_wait && mode >= LockMode::SHARE && !table.is_reference() {
-                    let mode = if mode == LockMode::SHARE { Mode::Shared } else { Mode::Exclusive };
-                    run.txn.lock_before_scans(&[(table.space, Vec::new(), None)], mode).await?;
-                }
-                return Ok(true.into());
-            }
-            Function::Unlock { mode } => {
-                let lock = Lock { key, mode };
-                let had_it = run.backend()?.unlock(lock);
-                if !had_it {
-                    warn(run, format!("you don't own a lock of type {}", lock.mode.name()))?;
-                }
-                return Ok(had_it.into());
-            }
-            Function::UnlockAll => run.backend()?.unlock_advisory(),
-            Function::Notify => run.backend()?.notify(text(0), text(1))?,
-            Function::Channels => {
-                return Ok(Value::Array(
-                    run.backend()?.channels().into_iter().map(Value::from).collect(),
-                ));
-            }
-            Function::Address { is_client } => return Ok(inet(address(run, is_client)?)),
-            Function::Port { is_client } => {
-                return Ok(Value::Int(address(run, is_client)?.port().into()));
-            }
-            Function::StartTime => {
-                return Ok(Value::TimestampTz(run.backend().and(run.sessions())?.started_at));
-            }
-            Function::ClearSnapshot => {}
-        }
-        Ok("".into())
-    }
+    Ok("".into())
 }
 
 fn address(run: &Run, is_client: bool) -> Result<SocketAddr> {
@@ -231,50 +145,17 @@ async fn signal(run: &Run, pid: i64, terminates: bool, timeout: i64) -> Flow<boo
     Ok(true)
 }
 
-pub fn tables() -> Vec<SystemTable> {
-    vec![
-        SystemTable::new(
-            "pg_settings",
-            "name text, setting text, unit text, category text, short_desc text, extra_desc text,
-             context text, vartype text, source text, min_val text, max_val text, enumvals _text,
-             boot_val text, reset_val text, sourcefile text, sourceline int4 null,
-             pending_restart bool",
-            settings,
-        ),
-        SystemTable::remote(
-            "pg_stat_activity",
-            "datid oid, datname name, pid int4, leader_pid int4 null, usesysid oid, usename name,
-             application_name text, client_addr inet, client_hostname text, client_port int4 null,
-             backend_start timestamptz, xact_start timestamptz, query_start timestamptz,
-             state_change timestamptz, wait_event_type text, wait_event text, state text,
-             backend_xid oid null, backend_xmin oid null, query_id int8 null, query text,
-             backend_type text",
-            |run| {
-                Box::pin(async {
-                    Ok(list(run).await?.iter().map(|it| activity(run, it)).collect())
-                })
-            },
-        ),
-        SystemTable::remote(
-            "pg_locks",
-            "locktype text, database oid, relation oid null, page int4 null,
-             tuple int2 null, virtualxid text, transactionid oid null, classid oid null,
-             objid oid null, objsubid int2 null, virtualtransaction text, pid int4,
-             mode text, granted bool, fastpath bool, waitstart timestamptz",
-            |run| Box::pin(async {
-                let lockers = warn_of_silence(run, run.sessions()?.list_lockers().await)?;
-                Ok(lockers.iter().flat_map(locks).collect())
-            }),
-        ),
-        SystemTable::remote(
-            "pg_stat_progress_create_index",
-            "pid int4, datid oid, datname name, relid oid, index_relid oid, command text, phase text,
-             lockers_total int8, lockers_done int8, current_locker_pid int8, blocks_total int8,
-             blocks_done int8, tuples_total int8, tuples_done int8, partitions_total int8,
-             partitions_done int8",
-            |run| Box::pin(async { Ok(list(run).await?.iter().filter_map(|it| index_progress(run, it)).collect()) }),
-        ),
-    ]
+pub async fn all_activity(run: &Run) -> Flow<Vec<Record>> {
+    Ok(list(run).await?.iter().map(|it| activity(run, it)).collect())
+}
+
+pub async fn all_locks(run: &Run) -> Flow<Vec<Record>> {
+    let lockers = warn_of_silence(run, run.sessions()?.list_lockers().await)?;
+    Ok(lockers.iter().flat_map(locks).collect())
+}
+
+pub async fn all_index_progress(run: &Run) -> Flow<Vec<Record>> {
+    Ok(list(run).await?.iter().filter_map(|it| index_progress(run, it)).collect())
 }
 
 async fn list(run: &Run) -> Flow<Vec<Activity>> {
@@ -369,7 +250,7 @@ fn locks(session: &Activity) -> impl Iterator<Item = Record> {
     )
 }
 
-fn settings(run: &Run) -> Vec<Record> {
+pub fn settings(run: &Run) -> Vec<Record> {
     let settings = run.settings();
     let rows = parameters().filter_map(|parameter| {
         let (_, value) = settings.show(parameter.name, run.modes).ok()?;

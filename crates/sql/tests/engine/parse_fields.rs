@@ -72,7 +72,7 @@ fn every_field_of_the_parse_tree_is_accounted_for() {
         TriggerTransition TruncateStmt TypeCast TypeName UnlistenStmt UpdateStmt VacuumStmt
         VariableSetStmt VariableShowStmt ViewStmt WindowDef WithClause
     };
-    let source = source_in(Path::new("src"));
+    let source = ["../parse/src", "../planner/src", "src"].map(Path::new).map(source_in).concat();
     let listed = [NEVER_SET, REDUNDANT, TUNING].into_iter().flat_map(str::split_whitespace);
     let known = Vec::from_iter(words_after(&source, ".").chain(listed));
     let mut missing = Vec::new();

@@ -15,7 +15,7 @@ use crate::catalog::{Database, FunctionId, Language, Oid, Routine};
 use crate::execute::{Buffer, Flow, Frame, Run, Sink, Stop, Unfetched};
 use crate::plan::{Expr, Footprint, Op, Operator, Plan, SessionUse};
 use crate::refuse;
-use crate::session::Settings;
+use crate::settings::Settings;
 use crate::system::Builtin;
 
 #[derive(Debug)]

@@ -16,13 +16,13 @@ use super::presumed::Presumed;
 use super::recheck::Recheck;
 use crate::bind::Planned;
 use crate::catalog::Database;
-use crate::execute::eval::Kept;
+use crate::execute::frame::Kept;
 use crate::execute::{Buffer, Flow, Frame, Row, Run, Sink, breathe};
 use crate::plan::{
     Expr, JoinKind, Op, Operator, Plan, Slot, calls_change_rows, has_volatile_call, may_run_early,
     only_draws, only_reads,
 };
-use crate::session::Settings;
+use crate::settings::Settings;
 use crate::system::Builtin;
 use crate::{Direction, DrawnAhead, Query, refuse};
 

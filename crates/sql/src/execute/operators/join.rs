@@ -7,8 +7,7 @@ use rustc_hash::FxHashMap;
 use shardline_value::{Result, Value};
 use smallvec::SmallVec;
 
-use crate::execute::memory::ITEM_STEPS;
-use crate::execute::{Buffer, Bulk, Flow, Frame, Row, Run, Sink, breathe};
+use crate::execute::{Buffer, Bulk, Flow, Frame, ITEM_STEPS, Row, Run, Sink, breathe};
 use crate::plan::{Expr, Join, JoinKind, Operator, Plan};
 
 /// How many left rows have their matches looked up at once.

@@ -40,9 +40,9 @@ impl Run {
                 Wait::Fail => Box::pin(self.scan_at_once(frame, scan, sink)),
                 Wait::Skip => Box::pin(self.scan_skipping(frame, scan, sink)),
             },
-            Operator::System(table) => {
-                Box::pin(async { self.emit(&system::TABLES[*table].rows(self).await?, sink).await })
-            }
+            Operator::System(table) => Box::pin(async {
+                self.emit(&crate::system::rows(&system::TABLES[*table], self).await?, sink).await
+            }),
             Operator::Expand(generator, arguments) => {
                 Box::pin(self.expand(frame, plan, (*generator, arguments), false, sink))
             }

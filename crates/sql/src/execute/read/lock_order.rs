@@ -48,7 +48,7 @@ fn find_sources<'a>(
         _ => return,
     }
     for input in &plan.inputs {
-        shardline_fiber::step(crate::execute::memory::ITEM_STEPS);
+        shardline_fiber::step(crate::execute::ITEM_STEPS);
         find_sources(frame, input, columns.clone(), is_gathered, sources);
     }
 }

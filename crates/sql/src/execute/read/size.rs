@@ -6,16 +6,7 @@ use crate::access::Privilege;
 use crate::catalog::{Oid, Table};
 use crate::execute::remote::access::{Access, Answer, Place, Verb};
 use crate::execute::{Flow, Run};
-
-/// What a size counts of a table.
-#[derive(Clone, Copy, Debug, serde::Deserialize, Eq, PartialEq, serde::Serialize)]
-pub enum Extent {
-    Rows,
-    Indexes,
-    Total,
-    /// Every table of the database.
-    Database,
-}
+use crate::system::Extent;
 
 impl Run {
     /// The bytes of keys and rows in one copy. `None` for a table that the role may not read.

@@ -13,10 +13,9 @@ use shardline_value::{Result, SqlError, Value};
 
 use crate::catalog::{Index, Relation, Table};
 use crate::error;
-use crate::execute::memory::ITEM_STEPS;
 use crate::execute::read::index_merge::FirstEntries;
 use crate::execute::read::scan::after_prefix;
-use crate::execute::{Flow, Run, breathe};
+use crate::execute::{Flow, ITEM_STEPS, Run, breathe};
 use crate::job::{self, Job};
 use crate::plan::Credit;
 

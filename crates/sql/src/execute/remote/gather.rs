@@ -14,8 +14,7 @@ use shardline_value::{Result, SqlError, Value, row};
 
 use crate::access::Privilege;
 use crate::catalog::{BucketWidth, Definer, FunctionId, Table};
-use crate::execute::memory::ITEM_STEPS;
-use crate::execute::{Boxed, Flow, Frame, Run, ShortRow, Sink, Stop, breathe};
+use crate::execute::{Boxed, Flow, Frame, ITEM_STEPS, Run, ShortRow, Sink, Stop, breathe};
 use crate::job::{self, Header, Job};
 use crate::plan::{Credit, Expr, Gather, Op, Operator, Plan, Reach, Route};
 use crate::{bail, plpgsql};

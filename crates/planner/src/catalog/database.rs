@@ -1,0 +1,309 @@
+//! One version of the schema, with all that a node has worked out from it.
+//!
+//! Nothing in it is ever invalidated. A change of schema makes a new `Database`, which starts empty.
+//! Sessions to which names mean something else each get a copy, with plans of its own.
+
+use std::cell::RefCell;
+use std::rc::Rc;
+
+use rustc_hash::FxHashMap;
+use shardline_fiber::{self as fiber, FiberId};
+use shardline_value::{Result, SqlError, Type};
+
+use super::{DEFAULT_SEARCH_PATH, FunctionId, Oid, Relation, Schema, Scope, Stamp, Table};
+use crate::access::{Privilege, Rights};
+use crate::bind::{self, Planned};
+use crate::cache::{self, Cache, Memo};
+use crate::plan::{Piece, Row};
+use crate::plpgsql::Function;
+use crate::settings::Settings;
+use crate::{bail, codec, parse};
+
+/// How long a chain of functions may be while each waits for the next to be compiled. The rest
+/// are compiled when they are called.
+const DEEPEST_COMPILATION: usize = 100;
+
+type Compilation = (Option<FiberId>, FunctionId);
+
+/// Each has a copy of the schema, so there may not be one for every tenant of an application.
+const MOST_SCOPES: usize = 256;
+
+pub struct Database {
+    pub stamp: Stamp,
+    pub schema: Schema,
+    /// About what a copy of the schema takes.
+    pub schema_bytes: usize,
+    scope: Scope,
+    is_same_for_all_roles: bool,
+    other_scopes: Memo<Scope, Rc<Database>>,
+    /// Shared by all scopes, as is `compiling`.
+    relations: Rc<RefCell<FxHashMap<Oid, Rc<Relation>>>>,
+    functions: Memo<FunctionId, Rc<Function>>,
+    /// Who is compiling what. One that has been set aside is nothing to the others.
+    compiling: Rc<RefCell<Vec<Compilation>>>,
+    statements: Cache<Rc<Planned>>,
+    pieces: Cache<Rc<Piece>>,
+    rights: RefCell<FxHashMap<Oid, Rc<Rights>>>,
+    /// See [`Database::may_use_rows`].
+    row_users: RefCell<FxHashMap<Oid, bool>>,
+    system_rows: Memo<Oid, Rc<[Row]>>,
+    lent_paths: Memo<(Oid, Oid), Rc<str>>,
+    /// What [`Database::with_rights_of`] has last made, and for which schema.
+    with_later_rights: RefCell<Option<(Stamp, Option<Rc<Database>>)>>,
+}
+
+impl Database {
+    pub fn new(stamp: Stamp, schema: Schema, schema_bytes: usize) -> Database {
+        let (relations, functions, compiling, statements, pieces, rights) = Default::default();
+        let (scope, other_scopes) = Default::default();
+        let is_same_for_all_roles = schema.is_same_for_all_roles();
+        Database {
+            stamp,
+            schema,
+            schema_bytes,
+            scope,
+            is_same_for_all_roles,
+            other_scopes,
+            relations,
+            functions,
+            compiling,
+            statements,
+            pieces,
+            rights,
+            row_users: RefCell::default(),
+            system_rows: Memo::default(),
+            lent_paths: Memo::default(),
+            with_later_rights: RefCell::default(),
+        }
+    }
+
+    /// As it looks in a session, to its own role or to one that it is `acting` as.
+    #[inline]
+    pub fn seen_by(self: &Rc<Self>, acting: Option<Oid>, settings: &Settings) -> Rc<Database> {
+        let (search_path, temporary) = (&settings.search_path, settings.temporary);
+        if self.is_same_for_all_roles
+            && search_path.is_none()
+            && temporary.is_none()
+            && !settings.is_replica
+        {
+            return self.clone();
+        }
+        self.in_other_scope(Scope::new(acting, settings)).unwrap_or_else(|| self.clone())
+    }
+
+    /// `None` if that is its own scope.
+    fn in_other_scope(&self, mut scope: Scope) -> Option<Rc<Database>> {
+        // What a definer makes of a search path depends on who has chosen it.
+        if self.is_same_for_all_roles && scope.search_path.is_none() {
+            scope.role = self.scope.role;
+        }
+        if scope == self.scope {
+            return None;
+        } else if let Some(known) = self.other_scopes.get(&scope) {
+            return Some(known);
+        }
+        let database = Rc::new(Database {
+            scope: scope.clone(),
+            relations: self.relations.clone(),
+            compiling: self.compiling.clone(),
+            ..Database::new(self.stamp, self.schema.clone().in_scope(&scope), self.schema_bytes)
+        });
+        self.other_scopes.shrink_to(MOST_SCOPES - 1);
+        let bytes = self.schema_bytes + scope.search_path.as_ref().map_or(0, |path| path.len());
+        Some(self.other_scopes.keep(scope, database, bytes))
+    }
+
+    /// The same objects, with the roles and grants of a later schema. What that has dropped keeps its own.
+    pub fn with_rights_of(self: &Rc<Self>, later: &Database) -> Rc<Database> {
+        if self.with_later_rights.borrow().as_ref().is_none_or(|it| it.0 != later.stamp) {
+            let (old, mut access) = (&self.schema.access, later.schema.access.clone());
+            let is_dropped = |id| self.schema.contains(id) && !later.schema.contains(id);
+            let grants = old.grants.difference(&later.schema.access.grants);
+            access.grants.extend(grants.filter(|it| is_dropped(it.object)).cloned());
+            let owners =
+                old.owners.iter().filter(|it| !later.schema.access.owners.contains_key(it.0));
+            access.owners.extend(owners.filter(|it| is_dropped(*it.0)));
+            access.secured.extend(old.secured.iter().filter(|&&id| is_dropped(id)));
+            let changed = (codec::encode(&access) != codec::encode(old)).then(|| {
+                Rc::new(Database::new(
+                    self.stamp,
+                    Schema { access, ..self.schema.clone() },
+                    self.schema_bytes,
+                ))
+            });
+            self.with_later_rights.replace(Some((later.stamp, changed)));
+        }
+        let changed = self.with_later_rights.borrow().as_ref().and_then(|it| it.1.clone());
+        changed.unwrap_or_else(|| self.clone())
+    }
+
+    /// For trying definitions against a schema that has not been saved.
+    pub fn draft(schema: &Schema) -> Database {
+        Database::new(Stamp::default(), schema.clone(), 0)
+    }
+
+    /// The same, for compiling functions as the session that `like` is for would.
+    pub fn draft_for(schema: &Schema, like: &Database) -> Database {
+        Database { scope: like.scope.clone(), ..Database::draft(schema) }
+    }
+
+    /// Plans the statement that a job names.
+    pub fn plan(&self, key: &[u8]) -> Result<Rc<Planned>> {
+        self.statements.get_or_make(key, || {
+            let (text, types): (&str, Vec<Type>) = codec::decode(key)?;
+            Ok(Rc::new(bind::plan_statement(self, text, types, Vec::new())?))
+        })
+    }
+
+    pub fn plan_text(&self, text: &str, types: &[Type]) -> Result<Rc<Planned>> {
+        self.plan(&parse::statement_key(text, types))
+    }
+
+    /// Plans a statement that may have more parameters than are declared.
+    pub fn plan_with_inference(&self, text: &str, declared: &[Type]) -> Result<Rc<Planned>> {
+        let mut types = declared.to_vec();
+        types.resize(bind::count_parameters(text).max(declared.len()), Type::UNKNOWN);
+        self.plan_text(text, &types)
+    }
+
+    pub fn piece(&self, bytes: &[u8]) -> Result<Rc<Piece>> {
+        self.pieces.get_or_make(bytes, || codec::decode(bytes).map(Rc::new))
+    }
+
+    pub fn rights(&self, role: Oid) -> Rc<Rights> {
+        let mut known = self.rights.borrow_mut();
+        known.entry(role).or_insert_with(|| Rc::new(self.schema.access.rights_of(role))).clone()
+    }
+
+    /// Whether a role may come at any rows besides those of catalogs and temporary tables.
+    pub fn may_use_rows(&self, role: Oid) -> bool {
+        let schema = &self.schema;
+        let is_of_use = |&(id, privilege): &(Oid, Privilege)| {
+            (privilege == Privilege::Create
+                || schema.tables.contains_key(&id)
+                || schema.views.contains_key(&id)
+                || schema.routines.get(&id).is_some_and(|it| it.is_definer))
+                && !schema.is_temporary(id)
+        };
+        *self.row_users.borrow_mut().entry(role).or_insert_with(|| {
+            let Rights::Granted(held) = &*self.rights(role) else { return true };
+            schema.access.may_replicate(role)
+                || schema.access.role(role).is_some_and(|(_, it)| !it.member_of.is_empty())
+                || held.iter().any(is_of_use)
+        })
+    }
+
+    /// See [`Schema::lend_path`]. The caller is the role of this scope.
+    pub fn lend_path(&self, owner: Oid, home: Oid) -> Rc<str> {
+        self.lent_paths.get(&(owner, home)).unwrap_or_else(|| {
+            let Scope { search_path, role, .. } = &self.scope;
+            let path = self.schema.lend_path(search_path.as_deref(), *role, owner, home);
+            self.lent_paths.keep((owner, home), path.as_str().into(), path.len())
+        })
+    }
+
+    /// The functions in a table's indexes and generated columns are never called, but only inlined. So
+    /// its owner must have the right to them whenever rows are written.
+    pub fn require_inlined(&self, table: &Table) -> Result<()> {
+        // The rows that a restore loads were written while those rights were there.
+        let mut calls = self.inlined_in(table).into_iter().filter(|_| !self.schema.is_restoring);
+        calls.try_for_each(|(role, id)| {
+            self.rights(role).require(&self.schema, &[(id, Privilege::Execute)])
+        })
+    }
+
+    /// Those functions, each after the role that needs the right to it.
+    pub fn inlined_in(&self, table: &Table) -> Vec<(Oid, Oid)> {
+        let calls = table.derivations().flat_map(|it| self.schema.hidden_calls(it));
+        let owner =
+            |id| self.schema.routines.contains_key(&id).then(|| self.schema.owner_of(table.id));
+        calls.filter_map(|(definer, id)| Some((definer.or(owner(id))?, id))).collect()
+    }
+
+    /// The rows of a system table that depends on nothing but the schema.
+    pub fn system_rows(&self, table: Oid, make: impl FnOnce(&Schema) -> Rc<[Row]>) -> Rc<[Row]> {
+        if let Some(rows) = self.system_rows.get(&table) {
+            return rows;
+        }
+        let (rows, bytes) = fiber::weigh(|| make(&self.schema));
+        self.system_rows.keep(table, rows, bytes)
+    }
+
+    pub fn relation(&self, table: Oid) -> Result<Rc<Relation>> {
+        if let Some(relation) = self.relations.borrow().get(&table) {
+            return Ok(relation.clone());
+        }
+        let _claim = cache::claim(&*self.relations, table);
+        if let Some(relation) = self.relations.borrow().get(&table) {
+            return Ok(relation.clone());
+        }
+        let definition = self.schema.tables.get(&table).ok_or_else(|| unknown(table))?;
+        let relation = Rc::new(Relation::new(self, definition)?);
+        Ok(self.relations.borrow_mut().entry(table).or_insert(relation).clone())
+    }
+
+    /// A routine, or the function of a trigger.
+    /// Fails if it is asked for while it is being compiled, which is how recursion shows.
+    pub fn function(&self, routine: impl Into<FunctionId>) -> Result<Rc<Function>> {
+        let routine = routine.into();
+        if let Some(function) = self.functions.get(&routine) {
+            return Ok(function);
+        }
+        let _claim = cache::claim(&self.functions, routine);
+        if let Some(function) = self.functions.get(&routine) {
+            return Ok(function);
+        }
+        let trigger = self.schema.triggers.get(&routine.id);
+        let definition = self.schema.routine(trigger.map_or(routine, |it| it.routine.into()));
+        let mut definition = definition.ok_or_else(|| unknown(routine.id))?;
+        if definition.is_definer && definition.settings.iter().all(|it| it.0 != "search_path") {
+            let path = self.lend_path(self.schema.owner_of(definition.id), definition.namespace);
+            definition.to_mut().settings.push(("search_path".into(), path.to_string()));
+        }
+        let definition = &*definition;
+        // Its body sees what its own `SET search_path` and `SECURITY DEFINER` make it see.
+        let mut scope = self.scope.clone();
+        if let Some((_, path)) = definition.settings.iter().find(|(name, _)| name == "search_path")
+        {
+            scope.search_path = (path != DEFAULT_SEARCH_PATH).then(|| path.as_str().into());
+        }
+        if let Some((_, role)) =
+            definition.settings.iter().find(|it| it.0 == "session_replication_role")
+        {
+            scope.is_replica = role.eq_ignore_ascii_case("replica");
+        }
+        for (name, value) in &definition.settings {
+            if let ("role" | "session_authorization", Some(role)) =
+                (name.as_str(), self.schema.access.roles.get(value))
+            {
+                scope.role = role.id;
+            }
+        }
+        if definition.is_definer {
+            scope.role = self.schema.owner_of(definition.id);
+            let can_be_steered = scope.temporary.is_some() || scope.search_path.is_some();
+            scope.borrowed = can_be_steered.then_some(scope.role);
+        }
+        if let Some(database) = self.in_other_scope(scope) {
+            // The other scope may forget it first.
+            let (function, bytes) = fiber::weigh(|| database.function(routine));
+            return Ok(self.functions.keep(routine, function?, bytes));
+        }
+        let mine = (fiber::current(), routine);
+        let chain = self.compiling.borrow().iter().filter(|(whose, _)| *whose == mine.0).count();
+        if chain >= DEEPEST_COMPILATION || self.compiling.borrow().contains(&mine) {
+            bail!(STATEMENT_TOO_COMPLEX, "functions are nested too deeply");
+        }
+        self.compiling.borrow_mut().push(mine);
+        scopeguard::defer!(self.compiling.borrow_mut().retain(|entry| *entry != mine));
+        let (function, bytes) = fiber::weigh(|| match trigger {
+            Some(trigger) => Function::compile_trigger(self, definition, trigger),
+            None => Function::compile(self, definition),
+        });
+        Ok(self.functions.keep(routine, Rc::new(function?), bytes))
+    }
+}
+
+fn unknown(object: Oid) -> SqlError {
+    crate::error!(UNDEFINED_OBJECT, "object {} has been dropped", object.0)
+}

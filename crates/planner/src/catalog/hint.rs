@@ -1,0 +1,40 @@
+//! How the catalog shows the options that PostgreSQL lacks: as comments, which `pg_dump` copies out
+//! and a restore reads back.
+
+use super::{BucketWidth, Distribution, Publication, Schema};
+
+pub const DISTRIBUTION: &str = "n_distinct=0 /* shardline: ";
+pub const REFERENCE: &str = "reference table";
+pub const COLUMN: &str = "distribution column";
+pub const BUCKETS: &str = "distribution column in buckets of ";
+
+pub fn distribution_hint(distribution: Distribution) -> String {
+    match distribution {
+        Distribution::Reference => format!("{DISTRIBUTION}{REFERENCE} */"),
+        Distribution::Default | Distribution::By(_, BucketWidth::ONE) => {
+            format!("{DISTRIBUTION}{COLUMN} */")
+        }
+        Distribution::By(_, width) => format!("{DISTRIBUTION}{BUCKETS}{} */", width.units()),
+    }
+}
+
+const EXPIRY: &str = "n_distinct_inherited=0 /* shardline: ttl_expiration_expression ";
+const EXPIRY_END: &str = " */";
+
+/// Without slashes, the expression can neither end the comment nor begin another.
+pub fn expiry_hint(expression: &str) -> String {
+    format!("{EXPIRY}{}{EXPIRY_END}", expression.replace('%', "%25").replace('/', "%2F"))
+}
+
+pub fn hinted_expression(statement: &str) -> Option<String> {
+    let (expression, _) = statement.split_once(EXPIRY)?.1.split_once(EXPIRY_END)?;
+    Some(expression.replace("%2F", "/").replace("%25", "%"))
+}
+
+pub const NO_EXPIRY: &str = "[shardline: publish_expiry = false]";
+
+/// A publication's comment as the catalog shows it.
+pub fn publication_comment(schema: &Schema, publication: &Publication) -> Option<String> {
+    let own = schema.comments.get(&(publication.id, None)).cloned();
+    if publication.has_expiry { own } else { Some(own.unwrap_or_default() + NO_EXPIRY) }
+}

@@ -1,0 +1,339 @@
+//! A table made ready for use: how its rows and index entries become bytes, and its bound checks.
+//!
+//! A row is stored under its key columns, and holds the other columns in order. A key column is
+//! repeated in the row only if the key's encoding loses something, as it does the scale of `1.50`.
+//! An index entry maps the index's columns to the row's key. Where those columns may repeat, the
+//! row's key is appended to them as well.
+
+use std::cell::RefCell;
+use std::collections::BTreeSet;
+
+use shardline_value::{Result, Type, Value, key, row};
+
+use super::{Check, Database, Definition, Index, Oid, Operation, PartitionLevel, Presence, Table};
+use crate::bind;
+use crate::plan::{Evaluator, Expr, Scan, Write};
+
+pub struct Relation {
+    pub table: Table,
+    /// The columns in a stored row, in order.
+    pub stored: Vec<usize>,
+    /// The conditions of `table.checks`. A partition's bound is among them here, without a name.
+    pub checks: Vec<Expr>,
+    /// Those that call a function, by their positions. They may wait, so `checks` has only `true` for them.
+    pub calling_checks: Vec<(usize, Expr)>,
+    /// The generated columns and the hidden columns of indexes, each with what it must equal.
+    pub derived: Vec<(usize, Expr)>,
+    /// Those in which release 0.2 may have stored values that their expressions no longer give.
+    pub outdated: Vec<usize>,
+    /// If it has such columns and many rows: hashes of the keys that a write must take care over.
+    pub suspect_keys: RefCell<Option<BTreeSet<u64>>>,
+    /// The columns that hold the labels of enums, each with what gives it today's.
+    labeled: Vec<(usize, Expr)>,
+    pub not_null: Vec<usize>,
+    /// The bounds that its rows are known to be within.
+    pub partition_levels: Vec<PartitionLevel>,
+    /// The partitions that hold its rows, if it is partitioned.
+    pub leaves: Vec<Oid>,
+    /// Whether release 0.2 may have put some rows in the wrong ones.
+    pub may_have_misplaced_rows: bool,
+    /// Whether any foreign key points at it.
+    pub is_referenced: bool,
+    /// The writes that go to the change feed.
+    pub published: Vec<Operation>,
+    /// The columns that this node has added to under escrow locks.
+    pub escrowed: RefCell<Vec<usize>>,
+}
+
+impl Relation {
+    pub fn new(database: &Database, table: &Table) -> Result<Relation> {
+        let positions = 0..table.columns.len();
+        let is_stored = |&column: &usize| {
+            !table.key.contains(&column) || !key::is_lossless(table.columns[column].ty)
+        };
+        let checks =
+            table.checks.iter().map(|check| bind::check(database, table, &check.condition));
+        let mut derived = Vec::new();
+        let is_unused = |position: &usize| {
+            table.columns[*position].is_derived()
+                && table.unused_indexes.iter().any(|index| index.columns.contains(position))
+        };
+        for position in positions.clone().filter(|position| !is_unused(position)) {
+            derived.extend(bind::derived(database, table, position)?.map(|it| (position, it.expr)));
+        }
+        // An index may use a generated column, and its expressions are needed only if its condition holds.
+        derived.sort_by_key(|&(position, _)| match table.columns[position].presence {
+            Presence::Visible => 0,
+            Presence::Condition => 1,
+            _ => 2,
+        });
+        let (mut checks, mut with_bound) = (checks.collect::<Result<Vec<_>>>()?, table.clone());
+        let mut partition_levels = bind::partition_levels(database, table, table)?;
+        if let Some(bound) = bind::partition_condition(&partition_levels) {
+            let (name, condition, columns) =
+                (String::new(), Definition::default(), bound.columns());
+            with_bound.checks.push(Check {
+                id: table.id,
+                name,
+                condition,
+                is_valid: true,
+                columns,
+            });
+            checks.push(bound);
+        }
+        let mut parents = database.schema.ancestry(table).skip(1);
+        partition_levels.retain(|level| {
+            let parts =
+                parents.next().into_iter().flat_map(|it| &it.partitioning).flat_map(|it| &it.key);
+            !parts.zip(&level.key).any(|(part, expr)| part.is_outdated(expr))
+        });
+        let outdated = derived.iter().filter(|(column, expr)| {
+            table.columns[*column].derivation.as_ref().is_some_and(|it| it.is_outdated(expr))
+        });
+        let calling = checks.iter_mut().enumerate().filter(|(_, check)| check.waits());
+        let calling_checks = calling
+            .map(|(at, check)| (at, std::mem::replace(check, Expr::constant(true))))
+            .collect();
+        let labeled = table.visible_columns().filter_map(|(position, column)| {
+            let read = database.schema.relabeling(column.ty)?;
+            Some((position, Expr::Apply(read, vec![Expr::Column(position)])))
+        });
+        let mut may_have_misplaced_rows = false;
+        if table.partitioning.is_some() {
+            let below = database.schema.family(table.id).into_iter().skip(1);
+            let below = below.map(|id| &database.schema.tables[&id]);
+            for relative in database.schema.ancestry(table).chain(below) {
+                may_have_misplaced_rows |= bind::has_outdated_key(database, relative)?;
+            }
+        }
+        Ok(Relation {
+            may_have_misplaced_rows,
+            outdated: outdated.map(|it| it.0).collect(),
+            suspect_keys: RefCell::default(),
+            labeled: labeled.collect(),
+            calling_checks,
+            partition_levels,
+            leaves: match table.partitioning {
+                Some(_) => database.schema.leaves(table.id).map(|leaf| leaf.id).collect(),
+                None => Vec::new(),
+            },
+            derived,
+            table: with_bound,
+            stored: positions.clone().filter(is_stored).collect(),
+            checks,
+            not_null: positions.filter(|&column| table.columns[column].not_null).collect(),
+            is_referenced: database.schema.references_to(table.id).next().is_some(),
+            published: database.schema.published_operations(table),
+            escrowed: RefCell::default(),
+        })
+    }
+
+    pub fn width(&self) -> usize {
+        self.table.columns.len()
+    }
+
+    /// Whether an escrow claim could change a column, as far as its definition tells.
+    pub fn is_counter(&self, column: usize) -> bool {
+        let ty = self.table.columns[column].ty;
+        (ty.is_integer() || ty.base() == Type::NUMERIC) && !self.table.key.contains(&column)
+    }
+
+    pub fn reads_counters(&self, scan: &Scan) -> bool {
+        scan.wanted_columns().any(|column| self.is_counter(column))
+    }
+
+    /// A column, or what it is derived as.
+    pub fn value_of(&self, column: usize) -> Expr {
+        let derived = self.derived.iter().find(|(position, _)| *position == column);
+        let derived = derived.filter(|_| self.table.columns[column].is_derived());
+        derived.map_or(Expr::Column(column), |(_, expr)| expr.clone())
+    }
+
+    /// For an expression of a partial index, the column for the index's `WHERE`. In the rows that
+    /// fail it, the expression is not worked out.
+    pub fn condition_of(&self, column: usize) -> Option<usize> {
+        self.table.columns[column].index_expression()?;
+        let index = self.table.indexes.iter().find(|index| index.columns.contains(&column))?;
+        self.table.index_parts(index).1.filter(|&condition| condition != column)
+    }
+
+    /// Whether release 0.2 may have stored values in a derived column that its expression no longer gives.
+    pub fn may_be_stale(&self, column: usize) -> bool {
+        !self.outdated.is_empty()
+            && [Some(column), self.condition_of(column)]
+                .iter()
+                .flatten()
+                .any(|it| self.outdated.contains(it))
+    }
+
+    /// Whether the two releases may file a row under different entries. If so, release 0.2 may also
+    /// have left behind entries that are no row's.
+    pub fn is_outdated(&self, index: &Index) -> bool {
+        // An expression may use a generated column.
+        let uses_stale = |it| self.value_of(it).columns().iter().any(|&it| self.may_be_stale(it));
+        !self.outdated.is_empty()
+            && index.columns.iter().any(|&it| self.may_be_stale(it) || uses_stale(it))
+    }
+
+    /// The conjuncts of the `WHERE` that a hidden column stands for.
+    pub fn predicate(&self, condition: usize) -> Vec<Expr> {
+        match self.value_of(condition) {
+            Expr::Apply(_, mut sides) => sides.remove(0).into_conjuncts(),
+            _ => Vec::new(),
+        }
+    }
+
+    /// A label is stored with its name, so one that was read before it was renamed must not be.
+    pub fn relabel(&self, frame: &Evaluator, values: &mut [Value]) -> Result<()> {
+        for (column, current) in &self.labeled {
+            values[*column] = frame.eval(current, values)?;
+        }
+        Ok(())
+    }
+
+    /// Completes a row that is about to be written.
+    pub fn derive(&self, frame: &Evaluator, values: &mut [Value]) -> Result<()> {
+        self.derive_except(frame, values, |_| false)
+    }
+
+    pub fn derive_except(
+        &self,
+        frame: &Evaluator,
+        values: &mut [Value],
+        is_given: impl Fn(usize) -> bool,
+    ) -> Result<()> {
+        self.relabel(frame, values)?;
+        for (column, expr) in self.derived.iter().filter(|it| !is_given(it.0)) {
+            let is_excluded = self.condition_of(*column).is_some_and(|it| values[it].is_null());
+            values[*column] = if is_excluded { Value::Null } else { frame.eval(expr, values)? };
+        }
+        Ok(())
+    }
+
+    /// A key is decoded by its column's type. If a bug has given a value another, this statement
+    /// fails, and not every later one that reads the row.
+    #[inline]
+    fn encode_key(&self, values: &[Value], column: usize, bytes: &mut Vec<u8>) {
+        let (start, ty) = (bytes.len(), self.table.columns[column].ty);
+        key::encode(&values[column], bytes);
+        if !(ty.is_integer() && matches!(values[column], Value::Int(_))) {
+            let mut encoded = &bytes[start..];
+            key::skip(&mut encoded, ty);
+            assert!(encoded.is_empty(), "a value of a key is not of its column's type");
+        }
+    }
+
+    pub fn append_key(&self, values: &[Value], bytes: &mut Vec<u8>) {
+        self.table.key.iter().for_each(|&column| self.encode_key(values, column, bytes));
+    }
+
+    pub fn key(&self, values: &[Value]) -> Vec<u8> {
+        let mut bytes = Vec::with_capacity(32);
+        self.append_key(values, &mut bytes);
+        bytes
+    }
+
+    pub fn append_row(&self, values: &[Value], bytes: &mut Vec<u8>) {
+        for &column in &self.stored {
+            match self.table.columns[column].presence {
+                Presence::Dropped => row::push(&Value::Null, bytes),
+                _ => self.encode_value(values, column, bytes),
+            }
+        }
+    }
+
+    /// As for a key, a value of another type must not outlast its statement.
+    #[inline]
+    fn encode_value(&self, values: &[Value], column: usize, bytes: &mut Vec<u8>) {
+        let (value, ty) = (&values[column], self.table.columns[column].ty);
+        assert!(value.is_of(ty), "a value is not of its column's type");
+        row::push(value, bytes);
+    }
+
+    /// Appends a stored row with some of its columns replaced, without decoding the others.
+    pub fn append_changed(
+        &self,
+        old: &[u8],
+        is_changed: impl Fn(usize) -> bool,
+        values: &[Value],
+        bytes: &mut Vec<u8>,
+    ) {
+        let mut reader = row::Reader::new(old);
+        for &column in &self.stored {
+            match reader.next_raw() {
+                _ if is_changed(column) => self.encode_value(values, column, bytes),
+                Some(unchanged) => bytes.extend_from_slice(unchanged),
+                None => row::push(&self.table.columns[column].missing, bytes),
+            }
+        }
+    }
+
+    /// The checks that an update could break.
+    pub fn checks_concerning<'a>(&'a self, write: &'a Write) -> impl Iterator<Item = &'a Expr> {
+        let checks = self.checks.iter().zip(&self.table.checks);
+        // A whole row may have gained columns, and a check of the time may fail as it passes.
+        let is_concerned = |condition: &Expr| {
+            condition.contains(&|it| it.as_column().is_some_and(|it| write.assigns_any(&[it])))
+                || !condition.is_immutable()
+        };
+        checks
+            .filter(move |(condition, check)| !check.is_valid || is_concerned(condition))
+            .map(|(condition, _)| condition)
+    }
+
+    /// Fills in the columns that are `wanted`, and leaves the other values as they are.
+    pub fn decode(
+        &self,
+        mut key: &[u8],
+        row: &[u8],
+        wanted: impl Fn(usize) -> bool,
+        values: &mut [Value],
+    ) {
+        let columns = &self.table.columns;
+        let needed =
+            self.table.key.iter().rposition(|&column| wanted(column)).map_or(0, |last| last + 1);
+        for &column in &self.table.key[..needed] {
+            match wanted(column) {
+                true => values[column] = key::decode(&mut key, columns[column].ty),
+                false => key::skip(&mut key, columns[column].ty),
+            }
+        }
+        let mut reader = row::Reader::new(row);
+        let mut skipped = 0;
+        for &column in &self.stored {
+            if wanted(column) {
+                let value = reader.nth(std::mem::take(&mut skipped));
+                values[column] = value.unwrap_or_else(|| columns[column].missing.clone());
+            } else {
+                skipped += 1;
+            }
+        }
+    }
+
+    pub fn decode_whole(&self, key: &[u8], row: &[u8]) -> Vec<Value> {
+        let mut values = vec![Value::Null; self.width()];
+        self.decode(key, row, |_| true, &mut values);
+        values
+    }
+
+    /// Whether no other row may have this row's values in the index. NULLs do not usually clash.
+    pub fn must_be_unique(index: &Index, values: &[Value]) -> bool {
+        index.is_unique()
+            && index.columns[index.clashing_nulls..].iter().all(|&column| !values[column].is_null())
+    }
+
+    /// The start of the keys of all the entries that have this row's values.
+    pub fn index_prefix(&self, index: &Index, values: &[Value]) -> Vec<u8> {
+        let mut bytes = Vec::with_capacity(32);
+        index.columns.iter().for_each(|&column| self.encode_key(values, column, &mut bytes));
+        bytes
+    }
+
+    pub fn index_key(&self, index: &Index, values: &[Value]) -> Vec<u8> {
+        let mut bytes = self.index_prefix(index, values);
+        if !Relation::must_be_unique(index, values) {
+            self.append_key(values, &mut bytes);
+        }
+        bytes
+    }
+}

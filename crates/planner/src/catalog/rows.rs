@@ -1,0 +1,375 @@
+//! How the schema is stored: one row of the catalog for each entry of each of its maps. So the
+//! changes of two transactions combine by themselves, if their locks keep them apart (`locks`).
+//!
+//! Only the differences from a new cluster's schema are stored. An entry of that one which has been
+//! removed is an empty row.
+
+use std::cell::RefCell;
+use std::collections::{BTreeMap, BTreeSet};
+use std::rc::Rc;
+
+use serde::de::DeserializeOwned;
+use serde::{Deserialize, Serialize};
+use shardline_fiber as fiber;
+use shardline_store::{Batch, Space, Tree};
+use shardline_transaction::{Catalog, FIRST_ENGINE_SPACE};
+use shardline_value::{Result, SqlError};
+
+use super::{Feed, Oid, Schema, Scope, Table};
+use crate::access::Access;
+use crate::{bail, codec};
+
+pub const SCHEMA_SPACE: Space = FIRST_ENGINE_SPACE;
+/// Stands for the database in the keys of what all databases share.
+pub(super) const CLUSTER: Oid = Oid(0);
+
+/// Each key is a database, a [`Part`], and the entry's own key.
+pub(super) type Rows = BTreeMap<Vec<u8>, Vec<u8>>;
+
+#[derive(Clone, Copy, Deserialize, Eq, PartialEq, Serialize)]
+pub(super) enum Part {
+    Namespace,
+    Temporary,
+    Table,
+    View,
+    Sequence,
+    Routine,
+    Trigger,
+    Type,
+    Cast,
+    Extension,
+    Comment,
+    Inherited,
+    Rewritten,
+    Role,
+    Database,
+    DatabaseSettings,
+    Grant,
+    Owner,
+    DefaultGrant,
+    Secured,
+    Used,
+    Publication,
+    PublicationMember,
+    ReplicaIdentity,
+    History,
+    Replicator,
+    /// Since cluster version 3.
+    Builder,
+    /// Since cluster version 3.
+    Author,
+    /// Since cluster version 3.
+    EnabledKeys,
+    /// Since cluster version 3.
+    Departure,
+}
+
+/// A row that differs between two schemas.
+#[derive(Clone, Deserialize, Serialize)]
+pub struct RowChange {
+    pub(super) key: Vec<u8>,
+    pub(super) old: Option<Vec<u8>>,
+    pub(super) new: Option<Vec<u8>>,
+}
+
+impl RowChange {
+    pub fn is_comment(&self) -> bool {
+        matches!(split_key(&self.key), Ok(((_, Part::Comment), _)))
+    }
+
+    /// Whether a reader of the change feed may need it: it is about neither rights nor temporary
+    /// objects. Takes the schemas before and after.
+    pub fn bears_on_feed(&self, schemas: [&Schema; 2]) -> bool {
+        let Ok(((_, part), key)) = split_key(&self.key) else { return true };
+        let object = match part {
+            Part::Grant
+            | Part::Owner
+            | Part::DefaultGrant
+            | Part::Used
+            | Part::Author
+            | Part::Departure => return false,
+            Part::Namespace => self.new.as_deref().or(self.old.as_deref()).unwrap_or_default(),
+            Part::Temporary
+            | Part::Table
+            | Part::View
+            | Part::Sequence
+            | Part::Routine
+            | Part::Trigger
+            | Part::EnabledKeys
+            | Part::Type => key,
+            _ => return true,
+        };
+        let has = |it: &Schema, id| !it.temporaries.is_empty() && it.is_temporary(id);
+        !codec::decode(object).is_ok_and(|id| schemas.iter().any(|it| has(it, id)))
+    }
+
+    /// Whether it begins or ends a rewrite of a table.
+    pub fn rewrites(&self, table: Oid) -> bool {
+        let Ok(((_, Part::Rewritten), key)) = split_key(&self.key) else { return false };
+        codec::decode::<Oid>(key).is_ok_and(|id| id == table)
+    }
+
+    /// Whether it can change which publications have one of some tables.
+    pub fn may_republish(&self, is_among: impl Fn(Oid) -> bool) -> bool {
+        match split_key(&self.key) {
+            Ok(((_, Part::Table), key)) => codec::decode(key).is_ok_and(is_among),
+            other => matches!(other, Ok(((_, Part::Publication | Part::PublicationMember), _))),
+        }
+    }
+}
+
+/// Every map of a schema, with the database and the part that it is stored as.
+macro_rules! parts {
+    ($schema:expr, $entries:ty) => {{
+        #[rustfmt::skip]
+        let Schema {
+            path: _, barred: _, borrowed: _, lent_path: _, is_replica: _, temporary: _,
+            is_restoring: _, locked_range: _, others: _,
+            database, namespaces, temporaries, tables, views, sequences, routines, triggers, types,
+            casts, extensions, comments, inherited, being_rewritten, builders, authors, enabled_keys,
+            access, used, feed,
+        } = $schema;
+        let Access { roles, databases, database_settings, grants, owners, default_grants, secured, replicators } = access;
+        let Feed { publications, members, identities, departures, history } = feed;
+        let (own, super::Namespaces(namespaces)) = (*database, namespaces);
+        [
+            (own, Part::Namespace, namespaces as $entries),
+            (own, Part::Temporary, temporaries),
+            (own, Part::Table, tables),
+            (own, Part::View, views),
+            (own, Part::Sequence, sequences),
+            (own, Part::Routine, routines),
+            (own, Part::Trigger, triggers),
+            (own, Part::Type, types),
+            (own, Part::Cast, casts),
+            (own, Part::Extension, extensions),
+            (own, Part::Comment, comments),
+            (own, Part::Inherited, inherited),
+            (own, Part::Rewritten, being_rewritten),
+            (own, Part::Builder, builders),
+            (own, Part::Author, authors),
+            (own, Part::EnabledKeys, enabled_keys),
+            (own, Part::Publication, publications),
+            (own, Part::PublicationMember, members),
+            (own, Part::ReplicaIdentity, identities),
+            (own, Part::Departure, departures),
+            (CLUSTER, Part::History, history),
+            (CLUSTER, Part::Replicator, replicators),
+            (CLUSTER, Part::Role, roles),
+            (CLUSTER, Part::Database, databases),
+            (CLUSTER, Part::DatabaseSettings, database_settings),
+            (CLUSTER, Part::Grant, grants),
+            (CLUSTER, Part::Owner, owners),
+            (CLUSTER, Part::DefaultGrant, default_grants),
+            (CLUSTER, Part::Secured, secured),
+            (CLUSTER, Part::Used, used),
+        ]
+    }};
+}
+
+trait Entries {
+    fn save(&self, prefix: (Oid, Part), rows: &mut Rows);
+    fn load(&mut self, key: &[u8], row: &[u8]) -> Result<()>;
+    fn clear(&mut self);
+}
+
+impl<K: Ord + Serialize + DeserializeOwned, V: Serialize + DeserializeOwned> Entries
+    for BTreeMap<K, V>
+{
+    fn save(&self, prefix: (Oid, Part), rows: &mut Rows) {
+        rows.extend(
+            self.iter().map(|(key, it)| (codec::encode(&(prefix, key)), codec::encode(it))),
+        );
+    }
+
+    fn load(&mut self, key: &[u8], row: &[u8]) -> Result<()> {
+        self.insert(codec::decode(key)?, codec::decode(row)?);
+        Ok(())
+    }
+
+    fn clear(&mut self) {
+        BTreeMap::clear(self);
+    }
+}
+
+impl<K: Ord + Serialize + DeserializeOwned> Entries for BTreeSet<K> {
+    fn save(&self, prefix: (Oid, Part), rows: &mut Rows) {
+        rows.extend(self.iter().map(|key| (codec::encode(&(prefix, key)), vec![1])));
+    }
+
+    fn load(&mut self, key: &[u8], _: &[u8]) -> Result<()> {
+        self.insert(codec::decode(key)?);
+        Ok(())
+    }
+
+    fn clear(&mut self) {
+        BTreeSet::clear(self);
+    }
+}
+
+pub(super) fn split_key(key: &[u8]) -> Result<((Oid, Part), &[u8])> {
+    postcard::take_from_bytes(key).map_err(|_| SqlError::internal("malformed key in the catalog"))
+}
+
+/// The whole cluster's schema, in a form that can be taken back and forth through its changes.
+pub struct SchemaRows(Rows);
+
+impl SchemaRows {
+    pub fn of(catalog: &Catalog) -> SchemaRows {
+        let mut rows = SchemaRows(Schema::initial().to_rows());
+        for (key, row) in Schema::stored_in(catalog).range(&[], None) {
+            rows.set(key.to_vec(), (!row.is_empty()).then(|| row.to_vec()));
+        }
+        rows
+    }
+
+    pub fn undo(&mut self, change: RowChange) {
+        self.set(change.key, change.old);
+    }
+
+    pub fn redo(&mut self, change: RowChange) {
+        self.set(change.key, change.new);
+    }
+
+    fn set(&mut self, key: Vec<u8>, row: Option<Vec<u8>>) {
+        match row {
+            Some(row) => self.0.insert(key, row),
+            None => self.0.remove(&key),
+        };
+    }
+
+    /// With an empty search path, as a subscriber has, so that the names it gives are qualified.
+    pub fn schema(&self, database: Oid) -> Result<Schema> {
+        let scope = Scope { search_path: Some("".into()), ..Scope::default() };
+        Ok(Schema::from_rows(self.0.clone(), database)?.in_scope(&scope))
+    }
+}
+
+/// A schema that is being decoded. All who need it carry on the same load, so none repeats another's
+/// work, and none waits for one that has been set aside or canceled.
+pub struct Load(RefCell<Progress>);
+
+struct Progress {
+    rest: Rows,
+    schema: Schema,
+    others: Rows,
+}
+
+impl Load {
+    pub fn new(catalog: &Catalog, database: Oid) -> Load {
+        Load::of_rows(SchemaRows::of(catalog).0, database)
+    }
+
+    fn of_rows(rest: Rows, database: Oid) -> Load {
+        let mut schema = Schema { database, ..Schema::default() };
+        parts!(&mut schema, &mut dyn Entries).iter_mut().for_each(|(.., entries)| entries.clear());
+        Load(RefCell::new(Progress { rest, schema, others: Rows::new() }))
+    }
+
+    /// Decodes the rows that are left, and yields only between them.
+    pub fn advance(&self) -> Result<()> {
+        while let Some(bytes) = fiber::unbroken(|| self.0.borrow_mut().decode_row())? {
+            fiber::step(bytes);
+        }
+        Ok(())
+    }
+
+    /// For only one of those who have advanced it.
+    pub fn take(&self) -> Schema {
+        let Progress { schema, others, .. } = &mut *self.0.borrow_mut();
+        let mut schema = std::mem::take(schema);
+        assert!(!schema.access.databases.is_empty(), "a load is taken once");
+        schema.others = Rc::new(std::mem::take(others));
+        schema
+    }
+}
+
+impl Progress {
+    /// Gives the row's size. One that fails is left, so that it fails for everyone.
+    fn decode_row(&mut self) -> Result<Option<usize>> {
+        let is_last = self.rest.len() == 1;
+        let Some(next) = self.rest.first_entry() else { return Ok(None) };
+        let (key, row) = (next.key(), next.get());
+        let (prefix, own) = split_key(key)?;
+        let mut parts = parts!(&mut self.schema, &mut dyn Entries);
+        match parts.iter_mut().find(|(database, part, _)| (*database, *part) == prefix) {
+            Some((.., entries)) => entries.load(own, row)?,
+            None => _ = self.others.insert(key.clone(), row.clone()),
+        }
+        let Schema { access, database, .. } = &self.schema;
+        if is_last && !access.databases.values().any(|id| id == database) {
+            bail!(INVALID_CATALOG_NAME, "the database of this session has been dropped")
+        }
+        let (key, row) = next.remove_entry();
+        Ok(Some(key.len() + row.len()))
+    }
+}
+
+impl Schema {
+    /// The stored form of the whole cluster's schema.
+    pub fn stored_in(catalog: &Catalog) -> &Tree {
+        catalog.rows.tree(SCHEMA_SPACE)
+    }
+
+    pub fn load(catalog: &Catalog, database: Oid) -> Result<Schema> {
+        Ok(Schema::from_rows(SchemaRows::of(catalog).0, database)?.in_scope(&Scope::default()))
+    }
+
+    /// Those of every database.
+    pub fn all_tables(catalog: &Catalog) -> impl Iterator<Item = Table> {
+        let rows = Schema::stored_in(catalog).range(&[], None);
+        rows.filter(|(key, _)| matches!(split_key(key), Ok(((_, Part::Table), _))))
+            .map(|(_, row)| postcard::from_bytes(row).expect("a table is as it was written"))
+    }
+
+    pub(super) fn from_rows(rows: Rows, database: Oid) -> Result<Schema> {
+        let load = Load::of_rows(rows, database);
+        load.advance()?;
+        Ok(load.take())
+    }
+
+    pub(super) fn to_rows(&self) -> Rows {
+        let mut rows = self.own_rows();
+        rows.extend(Rows::clone(&self.others));
+        rows
+    }
+
+    fn own_rows(&self) -> Rows {
+        let mut rows = Rows::new();
+        for (database, part, entries) in parts!(self, &dyn Entries) {
+            entries.save((database, part), &mut rows);
+        }
+        rows
+    }
+
+    pub fn changes_to(&self, later: &Schema) -> Vec<RowChange> {
+        let [mut old, new] = match self.others == later.others {
+            true => [self, later].map(Schema::own_rows),
+            false => [self, later].map(Schema::to_rows),
+        };
+        let mut changes = Vec::new();
+        for (key, new) in new {
+            let old = old.remove(&key);
+            if old.as_ref() != Some(&new) {
+                changes.push(RowChange { key, old, new: Some(new) });
+            }
+        }
+        changes.extend(old.into_iter().map(|(key, old)| RowChange {
+            key,
+            old: Some(old),
+            new: None,
+        }));
+        changes
+    }
+
+    pub fn save(changes: &[RowChange], batch: &mut Batch) {
+        let initial = Schema::initial().to_rows();
+        for RowChange { key, new, .. } in changes {
+            match new {
+                Some(row) => batch.put(SCHEMA_SPACE, key, row),
+                None if initial.contains_key(key) => batch.put(SCHEMA_SPACE, key, &[]),
+                None => batch.delete(SCHEMA_SPACE, key),
+            }
+        }
+    }
+}

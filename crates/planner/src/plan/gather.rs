@@ -1,0 +1,190 @@
+//! The seam in a plan between the coordinator and the partitions that hold the rows.
+
+use std::cell::{Cell, OnceCell};
+use std::rc::Rc;
+
+use serde::{Deserialize, Serialize};
+
+use super::{Expr, Op, Operator, Plan, Slot, Top, ValueRange, Walk};
+use crate::access::Need;
+use crate::catalog::{BucketWidth, Schema};
+use crate::codec;
+
+/// Runs its input on some partitions, and yields all their rows.
+#[derive(Clone, Debug, Deserialize, Serialize)]
+pub struct Gather {
+    pub route: Route,
+    pub top: Option<Box<Top>>,
+    /// Those of its whole statement.
+    #[serde(skip)]
+    needs: Rc<[Need]>,
+    #[serde(skip)]
+    parcel: OnceCell<Parcel>,
+    #[serde(skip)]
+    pub credit: Credit,
+    #[serde(skip)]
+    pub reads_clock: bool,
+    /// Whether it has been the last work that its transactions sent anywhere.
+    #[serde(skip)]
+    pub finality: Rc<Credit>,
+}
+
+/// Partitions, named by values of a distribution column.
+#[derive(Clone, Debug, Deserialize, PartialEq, Serialize)]
+pub enum Route {
+    /// By what is hashed, which for a column in buckets is the number of one.
+    One(Expr),
+    /// By the elements of an array.
+    Several(Expr, BucketWidth),
+    /// By the values in a range if it is short, and otherwise all.
+    Range(Box<ValueRange>),
+    /// By the first values in a range, and then more if those have too few rows.
+    Walk(Box<Walk>),
+    /// Not by a value, but by its number.
+    Numbered(Expr),
+    All,
+}
+
+/// The input of a `Gather`, as another node receives it.
+#[derive(Debug, Deserialize, Serialize)]
+pub struct Piece {
+    pub plan: Plan,
+    /// The variables whose values travel with it.
+    pub variables: Vec<Slot>,
+    pub needs: Rc<[Need]>,
+}
+
+/// A piece, encoded once for all the times that it is sent.
+#[derive(Clone, Debug)]
+pub struct Parcel {
+    pub bytes: Vec<u8>,
+    pub variables: Vec<Slot>,
+    /// If the route is by a list, the variable for a partition's own share of it.
+    pub share: Option<Slot>,
+}
+
+impl Gather {
+    pub fn new(route: Route) -> Gather {
+        Gather {
+            route,
+            top: None,
+            needs: Rc::default(),
+            parcel: OnceCell::new(),
+            credit: Credit::default(),
+            reads_clock: false,
+            finality: Rc::default(),
+        }
+    }
+
+    /// A copy for another input.
+    pub fn unpacked(&self) -> Gather {
+        Gather { parcel: OnceCell::new(), ..self.clone() }
+    }
+
+    pub fn parcel(&self, schema: &Schema, input: &Plan) -> &Parcel {
+        self.parcel.get().unwrap_or_else(|| {
+            // Outside the cell, since another job may make the same while this one is set aside.
+            let parcel = self.pack(schema, input);
+            self.parcel.get_or_init(|| parcel)
+        })
+    }
+
+    fn pack(&self, schema: &Schema, input: &Plan) -> Parcel {
+        let mut input = input.clone();
+        let share = match &self.route {
+            Route::Several(list, width) => Some(share_list(schema, &mut input, (list, *width))),
+            Route::One(_) | Route::Range(_) | Route::Walk(_) | Route::Numbered(_) | Route::All => {
+                None
+            }
+        };
+        let mut variables = Vec::new();
+        input.visit_exprs(&mut |expr| {
+            if let Expr::Variable(slot) = expr {
+                variables.push(*slot);
+            }
+        });
+        variables.sort_unstable();
+        variables.dedup();
+        let is_set_within = |slot: &Slot| {
+            input.contains(&|plan| {
+                    matches!(&plan.operator, Operator::Join(join) if join.narrowing.contains(slot))
+                })
+        };
+        variables.retain(|slot| !is_set_within(slot));
+        let piece = Piece { plan: input, variables, needs: self.needs.clone() };
+        Parcel { bytes: codec::encode(&piece), variables: piece.variables, share }
+    }
+}
+
+impl Plan {
+    /// Has each of its pieces check these rights where it runs.
+    pub fn require(&mut self, needs: &Rc<[Need]>) {
+        if let Operator::Gather(gather) = &mut self.operator {
+            gather.needs = needs.clone();
+        }
+        self.inputs.iter_mut().for_each(|input| input.require(needs));
+        for expr in self.operator.exprs_mut() {
+            expr.visit_mut(&mut |expr| {
+                if let Expr::Apply(Op::Subquery(subquery), _) = expr {
+                    subquery.plan.require(needs);
+                }
+            });
+        }
+    }
+}
+
+/// Makes the scans that look up a list of distribution values take it from a new variable. Each
+/// partition is then sent only its own values, and a long list is not multiplied by their number.
+fn share_list(schema: &Schema, plan: &mut Plan, list: (&Expr, BucketWidth)) -> Slot {
+    fn replace(schema: &Schema, plan: &mut Plan, list: (&Expr, BucketWidth), share: Slot) {
+        if let Operator::Scan(scan) = &mut plan.operator {
+            scan.replace_list(&schema.tables[&scan.table], list, &Expr::Variable(share));
+        }
+        plan.inputs.iter_mut().for_each(|input| replace(schema, input, list, share));
+    }
+    let mut share = Slot(0);
+    plan.visit_exprs(&mut |expr| {
+        if let Expr::Variable(slot) = expr {
+            share = share.max(Slot(slot.0 + 1));
+        }
+    });
+    replace(schema, plan, list, share);
+    share
+}
+
+impl PartialEq for Gather {
+    fn eq(&self, other: &Gather) -> bool {
+        self.route == other.route
+    }
+}
+
+/// Whether some work has lately gone as usual often enough to assume that it will again.
+///
+/// A wrong assumption costs a whole second attempt, in which the work is waited for and its miss
+/// is seen. So work that misses more than about one time in `PENALTY` stops being assumed.
+#[derive(Clone, Debug, Default, PartialEq)]
+pub struct Credit(Cell<i32>);
+
+impl Credit {
+    const PENALTY: i32 = 8;
+    const LIMIT: i32 = 64;
+
+    /// For work that must be waited for.
+    pub fn none() -> Credit {
+        Credit(Cell::new(-Credit::LIMIT))
+    }
+
+    pub fn is_good(&self) -> bool {
+        self.0.get() >= 0
+    }
+
+    /// The same, but without the benefit of the doubt at first.
+    pub fn is_earned(&self) -> bool {
+        self.0.get() > 0
+    }
+
+    pub fn record(&self, went_as_usual: bool) {
+        let change = if went_as_usual { 1 } else { -Credit::PENALTY };
+        self.0.set((self.0.get() + change).clamp(-Credit::LIMIT, Credit::LIMIT));
+    }
+}

@@ -1,0 +1,64 @@
+//! The views of the cluster itself.
+
+use super::table::{Live, SystemTable};
+
+pub fn tables() -> Vec<SystemTable> {
+    vec![
+        SystemTable::new(
+            "shardline_tables",
+            "table_name name, distribution_column name, bucket_width int8,
+             ttl_expiration_expression text",
+            Live::Distributions,
+        ),
+        SystemTable::new(
+            "shardline_unused_indexes",
+            "schema_name name, table_name name, index_name name, method name",
+            Live::UnusedIndexes,
+        ),
+        SystemTable::new(
+            "shardline_dump",
+            "step text, sql text, partitions int4 null, columns text null",
+            Live::Dump,
+        )
+        .restricted(),
+        SystemTable::new(
+            "shardline_nodes",
+            "name text, machine text, state text, sql_address text, http_address text,
+             primaries int4, backups int4",
+            Live::Nodes,
+        ),
+        SystemTable::new(
+            "shardline_partitions",
+            "partition int4, primary_node text, backup_node text, arbiter_node text, modulus int4",
+            Live::Partitions,
+        ),
+        SystemTable::new(
+            "shardline_lock_waits",
+            "partition int4, attempt text, table_name name, key text, mode text, waited interval",
+            Live::LockWaits,
+        )
+        .per_partition()
+        .restricted(),
+        SystemTable::new(
+            "shardline_in_doubt",
+            "partition int4, attempt text, coordinator int4, waited interval",
+            Live::InDoubt,
+        )
+        .per_partition(),
+        SystemTable::new(
+            "shardline_hot_rows",
+            "partition int4, table_name name, key text, meetings_per_second int4",
+            Live::HotRows,
+        )
+        .per_partition()
+        .restricted(),
+        SystemTable::new(
+            "shardline_expiry",
+            "partition int4, schema_name name, table_name name, swept_at timestamptz,
+             deleted int8, failed int8, error text",
+            Live::Expiry,
+        )
+        .per_partition()
+        .restricted(),
+    ]
+}

@@ -9,12 +9,22 @@ DEMO    := data/demo
 BINARY  := target/release/shardline
 CHECKER := target/release/shardline-checker
 SIMULATOR := cargo run --profile simulation --package shardline-scale-simulator --
+CORES   := $(shell nproc)
+# Naming one package would change the dependencies' features, and so compile everything again.
+TESTS   := --workspace --locked
+SIDE_BY_SIDE := --no-print-directory --keep-going --output-sync=recurse
 
-.PHONY: build package demo stop test test-checker test-applications test-upgrade test-known-issues test-faults test-promises simulate simulate-scale simulate-faults fuzz build-checker lint packages
+.PHONY: build build-quick package demo stop test prepare-tests build-tests nextest clients applications previous-release \
+    test-checker test-applications test-upgrade test-known-issues test-training test-faults test-promises \
+    simulate simulate-scale simulate-faults fuzz build-checker lint packages
 
-# Makes a faster binary than `cargo build --release`, which works too.
+# The fastest binary, for releases and benchmarks. It is compiled twice, the second time with a profile.
 build: packages
 	scripts/build
+
+# One optimised build, for the demo and the tests.
+build-quick: packages
+	cargo build --release --locked
 
 # A Debian package in dist/, which is then tried in a scratch root.
 package: build
@@ -22,7 +32,7 @@ package: build
 	package=$$(packaging/build $(BINARY) dist) && packaging/test "$$package"
 
 # Starts a fresh cluster, runs Kestrel's payments on it, and leaves it running to be explored.
-demo: build stop
+demo: build-quick stop
 	rm -rf $(DEMO)
 	$(BINARY) cluster start --dir $(DEMO) --nodes $(NODES) --base-port $(PORT)
 	$(BINARY) bench 127.0.0.1:$(PORT)-$$(($(PORT) + $(NODES) - 1)) --riders $(RIDERS) --seconds 10
@@ -32,36 +42,61 @@ demo: build stop
 	@echo "  Console:  http://127.0.0.1:$$(($(PORT) + 4000))/"
 	@echo "  Stop it:  make stop"
 
-stop: build
+stop: build-quick
 	@if [ -d $(DEMO) ]; then $(BINARY) cluster stop --dir $(DEMO); fi
 
-test: lint
-	examples/clients/install
-	cargo test --workspace --locked --no-fail-fast
+test: timed-prepare-tests
+	scripts/nextest run $(TESTS) $(ARGS)
 
-# The black-box checker on the optimised build: every fault once, then each kind of work briefly.
+prepare-tests: packages
+	@$(MAKE) $(SIDE_BY_SIDE) --jobs timed-build-tests timed-lint timed-nextest timed-clients
+
+# This also runs the examples in comments, which nextest cannot.
+build-tests: packages
+	cargo test $(TESTS) --quiet --no-run
+	cargo test $(TESTS) --quiet --doc
+
+nextest: packages
+	scripts/nextest --version
+
+clients:
+	examples/clients/install
+
+# The black-box checker on the optimised build: every fault once, and each kind of work briefly.
+# It judges waits, so each run has eight cores: five for its nodes, and the rest for its clients.
+CHECKS := every-fault growth rights ledger feed splits shares two-disks
 test-checker: build-checker
-	rm -rf target/tmp/checker
-	$(CHECKER) local --dir target/tmp/checker
-	$(CHECKER) local --dir target/tmp/checker --seconds 30 --founders 1 \
+	rm -rf target/tmp/check-*
+	@$(MAKE) $(SIDE_BY_SIDE) --jobs=$$(($(CORES) < 8 ? 1 : $(CORES) / 8)) $(CHECKS:%=timed-check-%)
+
+check-every-fault:
+	$(CHECKER) local --dir target/tmp/$@
+check-growth:
+	$(CHECKER) local --dir target/tmp/$@ --seconds 30 --founders 1 \
 	    --hot --beside beacons,bulk,schema,savepoints,sequences \
 	    --faults kill,wake-alone,first-disk-in-outage,kill-all -- --checkpoint-bytes 256KiB
-	$(CHECKER) local --dir target/tmp/checker --seconds 25 \
+check-rights:
+	$(CHECKER) local --dir target/tmp/$@ --seconds 25 \
 	    --beside copy,cancel,constraints,rights,reports,sequences,transfers \
 	    --faults kill-unheard,wake-alone,old-disk,kill-all
-	$(CHECKER) local --dir target/tmp/checker --seconds 25 --rate 500 --read-only \
+check-ledger:
+	$(CHECKER) local --dir target/tmp/$@ --seconds 25 --rate 500 --read-only \
 	    --beside ledger,bystanders,migrations,advisory-locks --faults kill,add,kill-unheard,wake-alone \
 	    --expect-events commit_by_last_agent,loan_shared
-	$(CHECKER) local --dir target/tmp/checker --seconds 25 --rate 500 \
+check-feed:
+	$(CHECKER) local --dir target/tmp/$@ --seconds 25 --rate 500 \
 	    --beside functions,pages,triggers,designs,expiry,backfill,feed \
 	    --faults kill,wake-alone,add,kill-all
-	$(CHECKER) local --dir target/tmp/checker --seconds 30 --rate 500 --read-only \
+check-splits:
+	$(CHECKER) local --dir target/tmp/$@ --seconds 30 --rate 500 --read-only \
 	    --partitions 2 --beside feed,ledger,backfill,copy,pages,advisory-locks,sequences \
 	    --faults storm,add-and-kill,kill-all --expect-events split_finished -- --split-size 2MB
-	$(CHECKER) local --dir target/tmp/checker --seconds 25 --rate 2000 --hot --read-only \
+check-shares:
+	$(CHECKER) local --dir target/tmp/$@ --seconds 25 --rate 2000 --hot --read-only \
 	    --beside feed,functions,transfers --faults kill,pause,kill-all \
 	    --expect-events run_in_share -- --share-threshold 4
-	$(CHECKER) two-disks --dir target/tmp/checker --circumstances whole,after-failover
+check-two-disks:
+	$(CHECKER) two-disks --dir target/tmp/$@ --circumstances whole,after-failover
 
 # The longer runs of the checker: every fault under each kind of work. SEED varies the victims.
 test-faults: build-checker
@@ -89,20 +124,27 @@ test-promises: build-checker
 	tests/faults/run --seed $(SEED) $(ARGS)
 
 # Frameworks, migration tools, ledgers and queues that were written for PostgreSQL, each on a cluster.
-test-applications: packages
+test-applications: applications
+	scripts/nextest run $(TESTS) --test cluster --run-ignored only -E 'test(/^applications::/)' $(ARGS)
+
+applications:
 	crates/server/tests/applications/install
-	cargo test --locked --package shardline --test cluster -- --ignored --test-threads 4 applications::$(ARGS)
 
 # Builds the previous release from its commit, and rolls a loaded cluster to this one and back.
 test-upgrade: packages
 	previous=$$(scripts/previous-release build) && { [ -z "$$previous" ] || \
-	    PREVIOUS_RELEASE=$$previous cargo test --locked --package shardline --test upgrade -- --ignored; }
+	    PREVIOUS_RELEASE=$$previous scripts/nextest run $(TESTS) --test upgrade --run-ignored only; }
 
-# A case for each of the README's known issues, which is expected to fail. Needs root.
-# Several use the previous release, and must not all build it at once.
-test-known-issues: build
-	scripts/previous-release build >/dev/null
-	tests/known-issues/run -j 4 $(ARGS)
+previous-release: packages
+	scripts/previous-release build
+
+# A case for each known issue, which is expected to fail. Needs root.
+test-known-issues: build-quick previous-release
+	tests/known-issues/run -j $$(($(CORES) < 16 ? 4 : 8)) $(ARGS)
+
+# Runs the workloads that `make build` takes its profile from, without its two builds.
+test-training: build-quick
+	scripts/build --rehearse
 
 # Kestrel on a simulated cluster. ARGS may give its size, a variant or faults; see ARGS=--help.
 simulate: packages
@@ -119,14 +161,19 @@ simulate-faults: packages
 
 # A debug build, since that also checks arithmetic for overflow.
 fuzz: packages
-	SEEDS=$(SEEDS) cargo test --locked --package shardline --test cluster fuzz:: -- --nocapture
+	SEEDS=$(SEEDS) cargo test $(TESTS) --test cluster fuzz:: -- --nocapture
 
-build-checker: build
+build-checker: build-quick
 	cargo build --release --locked --package shardline-checker
 
 lint: packages
 	cargo fmt --all --check
-	cargo clippy --workspace --all-targets --locked -- -D warnings
+	cargo clippy --workspace --all-targets --locked --profile lint -- -D warnings
+	scripts/lint-python
 
 packages:
 	@scripts/install-packages
+
+# `make timed-TARGET` also says how long it took. The CPU time leaves out nodes, which are daemons.
+timed-%:
+	@bash -c 'TIMEFORMAT="== $*: %0R s (CPU: %0U s user, %0S s system)"; time $(MAKE) --no-print-directory $*'

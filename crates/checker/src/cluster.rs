@@ -1,7 +1,6 @@
 //! A local cluster, handled as an operator would: by `shardline cluster`, signals and files.
 
 use std::fs::{self, OpenOptions};
-use std::net::TcpListener;
 use std::os::unix::fs::FileExt;
 use std::path::{Path, PathBuf};
 use std::process::Command;
@@ -27,17 +26,6 @@ pub fn copy_directory(from: &Path, to: &Path) -> Result<()> {
     let status = Command::new("cp").arg("-a").arg(from).arg(to).status()?;
     ensure!(status.success(), "cannot copy {}", from.display());
     Ok(())
-}
-
-/// A base port from which this many nodes find their three ports free, below the ephemeral range.
-pub fn free_ports(nodes: u16) -> Result<u16> {
-    let is_free = |port| TcpListener::bind(("127.0.0.1", port)).is_ok();
-    std::iter::repeat_with(|| fastrand::u16(20_000..27_000))
-        .take(100)
-        .find(|base| {
-            (0..nodes).all(|i| PORT_OFFSETS.iter().all(|offset| is_free(base + i + offset)))
-        })
-        .context("no free ports")
 }
 
 fn files_under(directory: &Path) -> Result<Vec<PathBuf>> {

@@ -25,6 +25,7 @@ mod nemesis;
 mod network;
 pub mod passes;
 mod plan;
+pub mod ports;
 pub mod record;
 pub mod reread;
 mod socket;

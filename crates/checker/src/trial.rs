@@ -11,10 +11,11 @@ use anyhow::{Context, Result, ensure};
 use clap::ValueEnum;
 
 use crate::check::check;
-use crate::cluster::{Cluster, HTTP_OFFSET, free_ports};
+use crate::cluster::{Cluster, HTTP_OFFSET};
 use crate::history::History;
 use crate::nemesis::{Fault, Nemesis};
 use crate::network::{HIDDEN_HOST, Network, PUBLIC_HOST};
+use crate::ports::Ports;
 use crate::record::{Load, Recorder};
 use crate::reread::reread;
 use crate::{metrics, waits};
@@ -76,7 +77,8 @@ impl Trial {
     fn run_in_directory(&self) -> Result<()> {
         let faults = if self.faults.is_empty() { Fault::value_variants() } else { &self.faults };
         let ports = self.nodes + SPARE_NODES;
-        let base_port = self.base_port.map_or_else(|| free_ports(ports), Ok)?;
+        let claimed = Ports::claim(ports)?;
+        let base_port = self.base_port.unwrap_or(claimed.base);
         let directory = self.dir.join("cluster");
         let mut node_flags: Vec<_> = self.node_flags.iter().map(String::as_str).collect();
         let (mut host, mut network) = (PUBLIC_HOST, None);

@@ -15,7 +15,8 @@ use clap::ValueEnum;
 use fastrand::Rng;
 
 use crate::check::claims_nothing;
-use crate::cluster::{Cluster, copy_directory, free_ports};
+use crate::cluster::{Cluster, copy_directory};
+use crate::ports::Ports;
 use crate::record::TIMEOUT;
 use crate::wire::{Connection, Failure};
 
@@ -94,7 +95,8 @@ impl TwoDisks {
         let (mut rng, mut has_passed) = (Rng::with_seed(self.seed), true);
         for &circumstance in if chosen.is_empty() { all } else { chosen } {
             let ports = self.nodes + 1;
-            let base_ports = (free_ports(ports * PAIRS.len() as u16)?..).step_by(ports.into());
+            let claimed = Ports::claim(ports * PAIRS.len() as u16)?;
+            let base_ports = (claimed.base..).step_by(ports.into());
             scope(|scope| {
                 let mut trials = Vec::new();
                 for (losses @ [first, second], base_port) in PAIRS.into_iter().zip(base_ports) {

@@ -65,113 +65,111 @@ const BY_INDEX: &str = "SELECT id FROM t WHERE kind = 2";
 const RANGE: &str = "SELECT id FROM entry WHERE owner = 1 AND id BETWEEN 1 AND 9";
 const COMMIT: &str = "COMMIT";
 
-type Case = (&'static str, &'static [&'static [&'static str]]);
+type Sessions = &'static [&'static [&'static str]];
 
-/// Those that READ COMMITTED allows.
-#[rustfmt::skip]
-const SUBTLE: &[Case] = &[
-    ("unrepeatable read", &[&[READ_1, READ_1, COMMIT], &[SET_1, COMMIT]]),
-    ("lost update (P4)", &[&[READ_1, SET_1, COMMIT], &[READ_1, CLEAR_1, COMMIT]]),
-    ("read skew (G-single)", &[&[READ_1, READ_2, COMMIT], &[SET_1, SET_2, COMMIT]]),
-    ("write skew (G2-item)", &[&[READ_2, CLEAR_1, COMMIT], &[READ_1, CLEAR_2, COMMIT]]),
-    ("circular information flow (G1c)", &[&[SET_1, READ_2, COMMIT], &[SET_2, READ_1, COMMIT]]),
-    ("phantom (PMP)", &[&[SUM, SUM, COMMIT], &[INSERT_3, COMMIT]]),
-    ("write skew on a scan (G2)", &[&[SUM, INSERT_3, COMMIT], &[SUM, INSERT_4, COMMIT]]),
-    ("write skew on an index", &[&[BY_INDEX, INSERT_3, COMMIT], &[BY_INDEX, INSERT_4, COMMIT]]),
-    ("write skew on a range", &[
+/// Makes a module of each case, with a test for each check.
+macro_rules! cases {
+    ($checks:tt $($name:ident: $sessions:expr,)*) => {$(
+        mod $name {
+            use super::*;
+            cases!(@tests $checks $sessions);
+        }
+    )*};
+    (@tests [$($check:ident),*] $sessions:expr) => {$(
+        #[test]
+        fn $check() {
+            super::$check($sessions);
+        }
+    )*};
+}
+
+// Those that READ COMMITTED allows.
+cases! {
+    [is_prevented, is_prevented_straight_after_a_wide_write, is_caught_at_read_committed]
+    unrepeatable_read: &[&[READ_1, READ_1, COMMIT], &[SET_1, COMMIT]],
+    lost_update_p4: &[&[READ_1, SET_1, COMMIT], &[READ_1, CLEAR_1, COMMIT]],
+    read_skew_g_single: &[&[READ_1, READ_2, COMMIT], &[SET_1, SET_2, COMMIT]],
+    write_skew_g2_item: &[&[READ_2, CLEAR_1, COMMIT], &[READ_1, CLEAR_2, COMMIT]],
+    circular_information_flow_g1c: &[&[SET_1, READ_2, COMMIT], &[SET_2, READ_1, COMMIT]],
+    phantom_pmp: &[&[SUM, SUM, COMMIT], &[INSERT_3, COMMIT]],
+    write_skew_on_a_scan_g2: &[&[SUM, INSERT_3, COMMIT], &[SUM, INSERT_4, COMMIT]],
+    write_skew_on_an_index: &[&[BY_INDEX, INSERT_3, COMMIT], &[BY_INDEX, INSERT_4, COMMIT]],
+    write_skew_on_a_range: &[
         &[RANGE, "INSERT INTO entry VALUES (1, 1)", COMMIT],
         &[RANGE, "INSERT INTO entry VALUES (1, 9)", COMMIT],
-    ]),
-    ("write skew on missing keys", &[
+    ],
+    write_skew_on_missing_keys: &[
         &["SELECT n FROM t WHERE id = 4", INSERT_3, COMMIT],
         &["SELECT n FROM t WHERE tag = 'c'", INSERT_4, COMMIT],
-    ]),
-    ("write skew through a limit", &[
+    ],
+    write_skew_through_a_limit: &[
         &["SELECT id FROM entry WHERE owner = 1 ORDER BY id LIMIT 1", SET_1, COMMIT],
         &[READ_1, "INSERT INTO entry VALUES (1, 5)", COMMIT],
-    ]),
-    ("write skew through a reference table", &[
+    ],
+    write_skew_through_a_reference_table: &[
         &["SELECT n FROM setting WHERE id = 1", SET_1, COMMIT],
         &[READ_1, "UPDATE setting SET n = 1", COMMIT],
-    ]),
-    ("a write that misses a new row", &[
+    ],
+    a_write_that_misses_a_new_row: &[
         &["DELETE FROM t WHERE n > 25", SET_1, COMMIT],
         &[INSERT_3, READ_1, COMMIT],
-    ]),
-    ("read-only anomaly", &[&[SUM, CLEAR_1, COMMIT], &[SET_2, COMMIT], &[READ_1, READ_2, COMMIT]]),
-    ("a report across a transfer", &[
+    ],
+    read_only_anomaly: &[&[SUM, CLEAR_1, COMMIT], &[SET_2, COMMIT], &[READ_1, READ_2, COMMIT]],
+    a_report_across_a_transfer: &[
         &[DEBIT_2, CREDIT_1, COMMIT],
         &[READ_1, "SELECT sum(n) FROM t WHERE id > 1", COMMIT],
-    ]),
-    ("a guard that misses a credit", &[&[CREDIT_1, READ_2, COMMIT], &[GUARDED_DEBIT_1, SET_2, COMMIT]]),
-    ("a read that was rolled back to a savepoint", &[
+    ],
+    a_guard_that_misses_a_credit: &[&[CREDIT_1, READ_2, COMMIT], &[GUARDED_DEBIT_1, SET_2, COMMIT]],
+    a_read_that_was_rolled_back_to_a_savepoint: &[
         &["SAVEPOINT s", READ_2, "ROLLBACK TO s", CLEAR_1, COMMIT],
         &[READ_1, CLEAR_2, COMMIT],
-    ]),
-];
+    ],
+}
 
-/// Those that any sound database prevents.
-#[rustfmt::skip]
-const GROSS: &[Case] = &[
-    ("dirty write (G0)", &[&[SET_1, SET_2, COMMIT], &[CLEAR_1, CLEAR_2, COMMIT]]),
-    ("deadlock", &[&[SET_1, SET_2, COMMIT], &[CLEAR_2, CLEAR_1, COMMIT]]),
-    ("aborted read (G1a)", &[&[SET_1, "ROLLBACK"], &[READ_1, READ_1, COMMIT]]),
-    ("intermediate read (G1b)", &[&[CLEAR_1, SET_1, COMMIT], &[READ_1, COMMIT]]),
-    ("an observed transaction vanishes (OTV)", &[
+// Those that any sound database prevents.
+cases! {
+    [is_prevented, is_prevented_straight_after_a_wide_write]
+    dirty_write_g0: &[&[SET_1, SET_2, COMMIT], &[CLEAR_1, CLEAR_2, COMMIT]],
+    deadlock: &[&[SET_1, SET_2, COMMIT], &[CLEAR_2, CLEAR_1, COMMIT]],
+    aborted_read_g1a: &[&[SET_1, "ROLLBACK"], &[READ_1, READ_1, COMMIT]],
+    intermediate_read_g1b: &[&[CLEAR_1, SET_1, COMMIT], &[READ_1, COMMIT]],
+    an_observed_transaction_vanishes_otv: &[
         &[SET_1, SET_2, COMMIT], &[CLEAR_1, CLEAR_2, COMMIT], &["SELECT n FROM t", COMMIT],
-    ]),
-    ("overdraft", &[&[DEBIT_1, COMMIT], &[DEBIT_1, COMMIT], &[CREDIT_1, "ROLLBACK"]]),
-    ("a debit beside a guard", &[&[CREDIT_1, COMMIT], &[GUARDED_DEBIT_1, COMMIT], &[DEBIT_1, COMMIT]]),
-    ("duplicate key", &[&[INSERT_3, COMMIT], &["UPDATE t SET tag = 'c' WHERE id = 1", COMMIT]]),
-    ("orphan", &[
+    ],
+    overdraft: &[&[DEBIT_1, COMMIT], &[DEBIT_1, COMMIT], &[CREDIT_1, "ROLLBACK"]],
+    a_debit_beside_a_guard: &[&[CREDIT_1, COMMIT], &[GUARDED_DEBIT_1, COMMIT], &[DEBIT_1, COMMIT]],
+    duplicate_key: &[&[INSERT_3, COMMIT], &["UPDATE t SET tag = 'c' WHERE id = 1", COMMIT]],
+    orphan: &[
         &["INSERT INTO child VALUES (7, 2)", COMMIT], &["DELETE FROM t WHERE id = 2", COMMIT],
-    ]),
-];
+    ],
+}
 
-fn find(start: &Start, sessions: &[&[&str]], clients: &mut [Client]) -> Option<String> {
+fn find(start: &Start, sessions: Sessions, clients: &mut [Client]) -> Option<String> {
     let anomaly =
         Anomaly { reset: start.reset, sessions, contents: CONTENTS, settles: start.settles };
     anomaly.find(clients).unwrap()
 }
 
-fn assert_prevented(start: &Start, cases: &[Case]) {
+fn assert_prevented(start: &Start, sessions: Sessions) {
     let cluster = Cluster::start_with(3, start.node_flags);
     let mut clients = [0, 1, 2].map(|node| cluster.connect(node));
     clients[0].batch_execute(SCHEMA).unwrap();
     clients[0].batch_execute("SELECT create_reference_table('setting')").unwrap();
-    for (name, sessions) in cases {
-        println!("{name}");
-        assert_eq!(find(start, sessions, &mut clients), None, "{name}");
-    }
+    assert_eq!(find(start, sessions, &mut clients), None);
 }
 
-#[test]
-fn subtle_anomalies_are_prevented() {
-    assert_prevented(&CALM, SUBTLE);
+fn is_prevented(sessions: Sessions) {
+    assert_prevented(&CALM, sessions);
 }
 
-#[test]
-fn gross_anomalies_are_prevented() {
-    assert_prevented(&CALM, GROSS);
+fn is_prevented_straight_after_a_wide_write(sessions: Sessions) {
+    assert_prevented(&STIRRED, sessions);
 }
 
-#[test]
-fn subtle_anomalies_are_prevented_straight_after_a_wide_write() {
-    assert_prevented(&STIRRED, SUBTLE);
-}
-
-#[test]
-fn gross_anomalies_are_prevented_straight_after_a_wide_write() {
-    assert_prevented(&STIRRED, GROSS);
-}
-
-#[test]
-fn subtle_anomalies_are_caught_at_read_committed() {
+fn is_caught_at_read_committed(sessions: Sessions) {
     let Some(postgres) = Reference::start().unwrap() else { return };
     let mut clients = [(); 3].map(|()| postgres.connect().unwrap());
     clients[0].batch_execute(SCHEMA).unwrap();
-    for (name, sessions) in SUBTLE {
-        // Only a schedule that keeps to time shows an anomaly, and a busy machine may not.
-        harness::eventually(name, || find(&CALM, sessions, &mut clients).is_some());
-    }
+    // Only a schedule that keeps to time shows an anomaly, and a busy machine may not.
+    harness::eventually("it shows", || find(&CALM, sessions, &mut clients).is_some());
 }

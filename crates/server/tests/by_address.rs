@@ -18,7 +18,7 @@ struct Site {
 impl Site {
     fn new() -> Site {
         let dir = TempDir::new_in(env!("CARGO_TARGET_TMPDIR")).unwrap();
-        let site = Site { dir, ports: Ports::free(), nodes: Vec::new() };
+        let site = Site { dir, ports: harness::free_ports(), nodes: Vec::new() };
         succeed(shardline().args(["certs", "--dir"]).arg(site.path("certs")));
         site
     }

@@ -1,72 +1,19 @@
 //! Our SQL gives PostgreSQL's answers, on one node and on several.
 //!
-//! To add a case, write it into a file in `sql/` and let PostgreSQL fill in the result:
-//! `cargo run -p shardline-oracle -- record crates/server/tests/sql/FILE.slt`.
+//! Cases that need only statements and their answers are files, which `sql_files.rs` runs.
 
 use std::error::Error;
 use std::io::Write;
-use std::path::PathBuf;
 
 use postgres::types::private::BytesMut;
 use postgres::types::{IsNull, ToSql, Type, accepts, to_sql_checked};
-use shardline_oracle::{Generator, Reference, compare, logic_test};
+use shardline_oracle::{Generator, Reference, compare};
 
-use crate::harness::{Cluster, shardline};
-
-fn files() -> impl Iterator<Item = PathBuf> {
-    std::fs::read_dir("tests/sql").unwrap().map(|entry| entry.unwrap().path())
-}
+use crate::harness::Cluster;
 
 #[track_caller]
 fn assert_none(failures: Vec<String>) {
     assert!(failures.is_empty(), "{} failed:\n\n{}", failures.len(), failures.join("\n"));
-}
-
-/// Backs a cluster up and restores it into another. Says what has gone wrong, if anything has.
-fn round_trip(source: &Cluster) -> Option<String> {
-    let target = Cluster::start_with(1, &["--partitions", "3"]);
-    let dir = target.dir().join("backup");
-    [("backup", source, "--to"), ("restore", &target, "--from")].into_iter().find_map(
-        |(verb, it, flag)| {
-            let ended =
-                shardline().args([verb, &it.sql_address(0), flag]).arg(&dir).output().unwrap();
-            (!ended.status.success()).then(|| String::from_utf8_lossy(&ended.stderr).into_owned())
-        },
-    )
-}
-
-/// Each of a file's connections goes to another node.
-fn run_files(size: u16) {
-    let run = |file: PathBuf| {
-        let (cluster, mut nodes) = (Cluster::start(size), (0..size).cycle());
-        let mut failures =
-            logic_test::run(&file, || cluster.connect(nodes.next().unwrap())).unwrap();
-        if size == 1 {
-            failures.extend(round_trip(&cluster).map(|why| format!("{}: {why}", file.display())));
-        }
-        failures
-    };
-    assert_none(files().flat_map(run).collect());
-}
-
-#[test]
-fn files_pass_on_one_node() {
-    run_files(1);
-}
-
-#[test]
-fn files_pass_on_three_nodes() {
-    run_files(3);
-}
-
-#[test]
-fn files_pass_on_postgresql() {
-    let Some(postgres) = Reference::start().unwrap() else { return };
-    let run = |file: PathBuf| {
-        postgres.reset().unwrap();
-        logic_test::run(&file, || postgres.connect().unwrap()).unwrap()
-    };
-    assert_none(files().flat_map(run).collect());
 }
 
 /// `shardline-oracle compare` runs more seeds.
@@ -89,7 +36,9 @@ fn random_schemas_can_be_backed_up_and_restored() {
         let (mut client, mut is_clean) = (cluster.connect(0), true);
         for statement in Generator::scenario(seed).iter().filter(|it| it.parameters.is_none()) {
             if statement.cleans_up && !is_clean {
-                failures.extend(round_trip(&cluster).map(|why| format!("seed {seed}: {why}")));
+                failures.extend(
+                    cluster.back_up_and_restore().err().map(|why| format!("seed {seed}: {why}")),
+                );
             }
             is_clean = statement.cleans_up;
             // Many are meant to fail.

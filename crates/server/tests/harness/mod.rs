@@ -8,12 +8,12 @@ mod clock;
 mod payments;
 
 use std::fs;
-use std::net::TcpListener;
 use std::path::{Path, PathBuf};
 use std::process::{Command, Output};
 use std::time::{Duration, Instant};
 
 use rustix::process::{Pid, Signal, kill_process};
+pub use shardline_checker::ports::Ports;
 use tempfile::TempDir;
 
 #[allow(unused_imports)]
@@ -56,24 +56,8 @@ pub fn eventually(what: &str, mut condition: impl FnMut() -> bool) {
     }
 }
 
-/// The ports of one cluster. They lie below those that the kernel hands out, and other tests are
-/// kept off them, even while nodes are down, by a listener on the port after the last.
-pub struct Ports {
-    pub base: u16,
-    _claim: TcpListener,
-}
-
-impl Ports {
-    pub fn free() -> Ports {
-        let bind = |port| TcpListener::bind(("127.0.0.1", port)).ok();
-        let claim = |base: u16| {
-            let claim = bind(base + MAX_NODES)?;
-            let mut ports = (base..base + MAX_NODES).flat_map(|p| [p, p + 2000, p + 4000]);
-            ports.all(|port| bind(port).is_some()).then_some(Ports { base, _claim: claim })
-        };
-        let mut bases = (26_000..28_000 - MAX_NODES).step_by(usize::from(MAX_NODES) + 1);
-        bases.find_map(claim).expect("no ports are free")
-    }
+pub fn free_ports() -> Ports {
+    Ports::claim(MAX_NODES).unwrap()
 }
 
 pub struct Cluster {
@@ -94,7 +78,7 @@ impl Cluster {
     /// The same, with the binary of any release.
     pub fn start_by(program: &Path, nodes: u16, flags: &[&str]) -> Cluster {
         let dir = TempDir::new_in(env!("CARGO_TARGET_TMPDIR")).unwrap();
-        let cluster = Cluster { dir, ports: Ports::free() };
+        let cluster = Cluster { dir, ports: free_ports() };
         let (nodes, port) = (nodes.to_string(), cluster.ports.base.to_string());
         let words = [&["start", "--nodes", &nodes, "--base-port", &port], flags].concat();
         succeed(&mut cluster.command_by(program, &words));
@@ -130,6 +114,20 @@ impl Cluster {
     #[track_caller]
     pub fn restart(&self, node: u16) {
         self.run(&["restart", "--node", &node.to_string()]);
+    }
+
+    /// Backs it up and restores it into a cluster of another shape. An error is what the tool said.
+    pub fn back_up_and_restore(&self) -> Result<(), String> {
+        let target = Cluster::start_with(1, &["--partitions", "3"]);
+        let dir = target.dir().join("backup");
+        for (verb, it, flag) in [("backup", self, "--to"), ("restore", &target, "--from")] {
+            let ended =
+                shardline().args([verb, &it.sql_address(0), flag]).arg(&dir).output().unwrap();
+            if !ended.status.success() {
+                return Err(String::from_utf8_lossy(&ended.stderr).into_owned());
+            }
+        }
+        Ok(())
     }
 
     /// Like `kill -9`.

@@ -57,6 +57,8 @@ pub struct Batch {
 /// A statement's place in the conversation.
 struct Waiting {
     sink: Sink,
+    /// Before the answers to its Bind and Describe.
+    start: Mark,
     mark: Mark,
     status: Status,
     statement_changes: usize,
@@ -137,6 +139,7 @@ impl Connection<'_> {
         self.transaction.has_statements = true;
         self.batch.waiting.push(Waiting {
             sink,
+            start: self.link.output.take_start_of_statement(),
             mark: self.link.output.mark(),
             status: self.transaction.status,
             statement_changes: self.statements.changes(),
@@ -462,7 +465,9 @@ impl Connection<'_> {
         let mut shown_under = self.backend.shown_under.take();
         for (position, statement) in waiting.drain(..).enumerate() {
             let Some(outcome) = outcomes.next() else {
-                end = statement.mark;
+                // PostgreSQL finds a stale statement at Bind, and postgres.js recovers only from that.
+                let is_stale = reply.error.as_ref().is_some_and(SqlError::is_result_type_changed);
+                end = if is_stale { statement.start } else { statement.mark };
                 self.statements.undo_changes(statement.statement_changes);
                 self.portals.roll_back_to(statement.portals);
                 self.transaction.status = statement.status;

@@ -10,7 +10,6 @@ use shardline_value::{Cast, Coercion, Result, SqlError, SqlState, Type, Value};
 use crate::batch::{Then, outcome_of};
 use crate::commit::ROUND_TRIPS;
 use crate::connection::{Connection, Handled};
-use crate::extended::result_type_changed;
 use crate::link::Watch;
 use crate::refusal;
 use crate::results::{Ending, Pending, Remainder, Shape, Sink};
@@ -257,7 +256,7 @@ impl Connection<'_> {
                 self.link.output.row_description(columns, prepared.origins(), &shape.formats)
             }
             (described, _) if *described != columns => {
-                return Err(result_type_changed().into());
+                return Err(SqlError::result_type_changed().into());
             }
             _ => {}
         }

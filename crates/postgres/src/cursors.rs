@@ -10,7 +10,7 @@ use shardline_value::{SqlError, Value};
 
 use crate::batch::Then;
 use crate::connection::{Connection, Handled};
-use crate::extended::{cannot_run, check_room, result_type_changed};
+use crate::extended::{cannot_run, check_room};
 use crate::results::{Ending, Pending, Remainder, Shape, Sink};
 use crate::retained::check_room_for_rows;
 use crate::wire::{Formats, Status};
@@ -170,7 +170,9 @@ impl Connection<'_> {
         let cursor = self.cursors.get(name)?;
         let columns = cursor.columns.clone();
         match &shape.described {
-            Some(described) if *described != columns => return Err(result_type_changed().into()),
+            Some(described) if *described != columns => {
+                return Err(SqlError::result_type_changed().into());
+            }
             None if cursor.options.is_binary => shape.formats = Formats::binary(),
             _ => {}
         }

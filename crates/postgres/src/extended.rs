@@ -840,10 +840,6 @@ fn declared_type(oid: u32) -> Result<Type> {
     ty.ok_or_else(|| SqlError::unsupported(format!("a parameter of the type with OID {oid}")))
 }
 
-pub fn result_type_changed() -> SqlError {
-    SqlError::new(SqlState::FEATURE_NOT_SUPPORTED, "cached plan must not change result type")
-}
-
 fn duplicate_cursor(name: &str) -> SqlError {
     SqlError::new(SqlState::DUPLICATE_CURSOR, format!("cursor \"{name}\" already exists"))
 }

@@ -4,7 +4,7 @@
 use std::path::{Path, PathBuf};
 use std::process::Command;
 
-use crate::harness::{Cluster, succeed};
+use crate::harness::{Cluster, ask, succeed};
 
 const REQUEST: &str = "c0ffee00-0000-4000-8000-000000000001";
 const JDBC: &str = "/usr/share/java/postgresql.jar";
@@ -59,6 +59,16 @@ fn python() -> Command {
     command(root().join("target/clients/python/bin/python"), &[])
 }
 
+fn java() -> Command {
+    command("java", &["-ea", "-cp", JDBC])
+}
+
+fn node() -> Command {
+    let mut node = command("node", &[]);
+    node.env("NODE_PATH", root().join("target/clients/node_modules"));
+    node
+}
+
 fn libpq(program: &str, cluster: &Cluster) -> Command {
     let mut command = Command::new(program);
     command.env("PGHOST", "127.0.0.1").env("PGPORT", cluster.sql_port(1).to_string());
@@ -78,7 +88,60 @@ fn sqlalchemy() {
 
 #[test]
 fn jdbc() {
-    pays_and_tours(|| command("java", &["-ea", "-cp", JDBC]), "jdbc/Pay.java", "JdbcTour.java");
+    pays_and_tours(java, "jdbc/Pay.java", "JdbcTour.java");
+}
+
+#[test]
+fn drivers_prepare_their_cached_statements_again_after_a_new_column() {
+    let cluster = Cluster::start(3);
+    let mut admin = cluster.connect(0);
+    for (mut driver, program) in [
+        (java(), "JdbcNewColumn.java"),
+        (python(), "asyncpg_new_column.py"),
+        (node(), "postgres_js_new_column.js"),
+    ] {
+        let setup =
+            "DROP TABLE IF EXISTS wallets; CREATE TABLE wallets (id int PRIMARY KEY, paid int);
+            INSERT INTO wallets VALUES (1, 0)";
+        admin.batch_execute(setup).unwrap();
+        succeed(driver.arg(tour(program)).arg(cluster.sql_address(1)));
+        assert_eq!(ask(&mut admin, "SELECT paid FROM wallets"), "30", "{program}");
+    }
+}
+
+#[test]
+fn errors_name_the_schema_of_their_table_or_domain() {
+    let cluster = Cluster::start(3);
+    let mut client = cluster.connect(1);
+    let setup = "CREATE SCHEMA app; CREATE DOMAIN app.fare AS int NOT NULL CHECK (VALUE > 0);
+        CREATE TABLE t (id int PRIMARY KEY);
+        CREATE TABLE app.t (id int PRIMARY KEY, n int NOT NULL CHECK (n > 0), up int REFERENCES t,
+            fare app.fare DEFAULT 1, days int4range, EXCLUDE USING gist (days WITH &&));
+        CREATE TABLE app.parts (id int) PARTITION BY LIST (id);
+        INSERT INTO t VALUES (1); INSERT INTO app.t VALUES (1, 1, 1, 1, '[1,5)')";
+    client.batch_execute(setup).unwrap();
+    for (statement, code, schema) in [
+        ("INSERT INTO t VALUES (1)", "23505", Some("public")),
+        ("INSERT INTO app.t VALUES (1, 1)", "23505", Some("app")),
+        ("UPDATE app.t SET n = NULL", "23502", Some("app")),
+        ("UPDATE app.t SET n = n - 1 WHERE id = 1", "23514", Some("app")),
+        ("UPDATE app.t SET up = 2", "23503", Some("app")),
+        ("DELETE FROM t", "23503", Some("app")),
+        ("INSERT INTO app.t VALUES (2, 1, 1, 1, '[2,3)')", "23P01", Some("app")),
+        ("INSERT INTO app.parts VALUES (1)", "23514", Some("app")),
+        ("ALTER TABLE app.t ADD CHECK (n > 1)", "23514", Some("app")),
+        ("UPDATE app.t SET fare = -n", "23514", Some("app")),
+        ("UPDATE app.t SET fare = nullif(n, 1)", "23502", Some("app")),
+        ("DO $$ BEGIN RAISE 'no' USING TABLE = 't'; END $$", "P0001", None),
+    ] {
+        for before in ["", "BEGIN; SELECT FROM t"] {
+            client.batch_execute(before).unwrap();
+            let error = client.batch_execute(statement).expect_err(statement);
+            let error = error.as_db_error().unwrap();
+            assert_eq!((error.code().code(), error.schema()), (code, schema), "{statement}");
+            client.batch_execute("ROLLBACK").unwrap();
+        }
+    }
 }
 
 #[test]
@@ -93,11 +156,6 @@ fn pgx() {
 
 #[test]
 fn node_postgres() {
-    let node = || {
-        let mut node = command("node", &[]);
-        node.env("NODE_PATH", root().join("target/clients/node_modules"));
-        node
-    };
     pays_and_tours(node, "node-postgres/pay.js", "node_tour.js");
 }
 

@@ -3,9 +3,11 @@
 use std::rc::Rc;
 
 use serde::{Deserialize, Serialize};
+use shardline_transaction::Halt;
+use shardline_transaction::replication::ClusterVersion;
 use shardline_value::{Column, SqlError, Value};
 
-use crate::{Assigned, Backfill, Cursor, Sequences, Severity, Tag};
+use crate::{Assigned, Backfill, Cursor, Sequences, Severity, Tag, job};
 
 #[derive(Debug, Default, Deserialize, Serialize)]
 pub struct Reply {
@@ -45,9 +47,24 @@ impl Reply {
             && self.cursors.is_empty()
     }
 
+    /// Encodes one that has an error. Since cluster version 4 the error's schema follows it.
+    pub(crate) fn to_halt(&self, version: ClusterVersion) -> Halt {
+        let schema = self.error.as_ref().and_then(|error| error.schema.as_ref());
+        Halt::Error(match schema.filter(|_| version >= ClusterVersion::RELEASE_0_4) {
+            Some(schema) => job::encode(&(self, schema)),
+            None => job::encode(self),
+        })
+    }
+
     /// Reads the result of a script's job, whether it succeeded or failed with the engine's error.
     pub fn decode(bytes: &[u8]) -> Reply {
-        postcard::from_bytes(bytes).unwrap_or_else(|_| SqlError::internal("malformed reply").into())
+        let Ok((mut reply, rest)) = postcard::take_from_bytes::<Reply>(bytes) else {
+            return SqlError::internal("malformed reply").into();
+        };
+        if let Some(error) = &mut reply.error {
+            error.schema = postcard::from_bytes(rest).ok();
+        }
+        reply
     }
 }
 

@@ -11,6 +11,7 @@ pub type Result<T, E = SqlError> = std::result::Result<T, E>;
 
 const OUR_BUG: &str = "This is a bug in Shardline.";
 const OUR_LIMIT: &str = "This is a limit of Shardline's.";
+const RESULT_TYPE_CHANGED: &str = "cached plan must not change result type";
 
 /// One pointer wide, so that a `Result` costs no more than the value in it.
 #[derive(Clone, Debug, Deserialize, Eq, PartialEq, Serialize)]
@@ -32,6 +33,10 @@ pub struct ErrorFields {
     pub table: Option<String>,
     pub column: Option<String>,
     pub constraint: Option<String>,
+    /// That of the table or the domain. The released format has no place for it, so a reply
+    /// carries it apart.
+    #[serde(skip)]
+    pub schema: Option<String>,
 }
 
 impl SqlError {
@@ -47,12 +52,25 @@ impl SqlError {
             table: None,
             column: None,
             constraint: None,
+            schema: None,
         }))
     }
 
     /// Refuses something that PostgreSQL would do.
     pub fn unsupported(what: impl fmt::Display) -> Self {
         Self::new(SqlState::FEATURE_NOT_SUPPORTED, format!("{what} is not supported"))
+    }
+
+    /// A prepared statement no longer has the columns that its client was told.
+    pub fn result_type_changed() -> Self {
+        Self::new(SqlState::FEATURE_NOT_SUPPORTED, RESULT_TYPE_CHANGED)
+    }
+
+    /// An error that a function raises with the same text has a context.
+    pub fn is_result_type_changed(&self) -> bool {
+        self.code == SqlState::FEATURE_NOT_SUPPORTED
+            && self.message == RESULT_TYPE_CHANGED
+            && self.context.is_none()
     }
 
     /// Marks an error that PostgreSQL would not raise, though it is no refusal.
@@ -93,8 +111,8 @@ impl SqlError {
         self
     }
 
-    pub fn with_table(mut self, table: impl Into<String>) -> Self {
-        self.table = Some(table.into());
+    pub fn with_table(mut self, schema: impl Into<String>, table: impl Into<String>) -> Self {
+        (self.schema, self.table) = (Some(schema.into()), Some(table.into()));
         self
     }
 

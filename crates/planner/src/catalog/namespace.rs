@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 
 use serde::{Deserialize, Serialize};
-use shardline_value::{Result, SqlError, quote_identifier};
+use shardline_value::{Result, SqlError, SqlState, quote_identifier};
 
 use super::{Index, Oid, PG_TEMP, Routine, Schema, Sequence, Table};
 use crate::parse::QualifiedName;
@@ -101,6 +101,23 @@ impl Schema {
 
     pub fn namespace_name(&self, id: Oid) -> &str {
         self.all_namespaces().find(|&(own, _)| own == id).map_or("", |(_, name)| name)
+    }
+
+    /// Gives a domain's violation the field that names its schema. Such an error is part of a plan,
+    /// whose encoding drops that field, so the domain is found by the message.
+    pub fn about_domain(&self, mut error: SqlError) -> SqlError {
+        let start = match error.code {
+            SqlState::CHECK_VIOLATION => "value for domain ",
+            SqlState::NOT_NULL_VIOLATION => "domain ",
+            _ => return error,
+        };
+        let Some(rest) = error.message.strip_prefix(start) else { return error };
+        let named = self.types.iter().find(|&(&id, ty)| {
+            rest.contains(&*quote_identifier(&ty.name))
+                && self.show_type(id).is_some_and(|name| rest.starts_with(&(name + " ")))
+        });
+        error.schema = named.map(|(_, ty)| self.namespace_name(ty.namespace).into());
+        error
     }
 
     /// The namespaces that a name may be in, in the order in which they are tried.

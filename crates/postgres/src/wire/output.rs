@@ -13,6 +13,8 @@ use super::{Format, Formats};
 #[derive(Default)]
 pub struct Output {
     bytes: Vec<u8>,
+    /// Where the last BindComplete begins, while nothing but a portal's description follows it.
+    last_bind: Option<Mark>,
 }
 
 /// A place between two messages of an `Output`.
@@ -65,25 +67,35 @@ impl Output {
     }
 
     pub fn clear(&mut self) {
-        self.bytes.clear();
+        self.truncate(Mark::default());
         self.bytes.shrink_to(KEPT_CAPACITY);
     }
 
     /// Drops the first bytes, which have been sent.
     pub fn forget(&mut self, sent: usize) {
         self.bytes.drain(..sent);
+        self.last_bind = self.last_bind.and_then(|Mark(at)| at.checked_sub(sent)).map(Mark);
     }
 
     pub fn mark(&self) -> Mark {
         Mark(self.bytes.len())
     }
 
+    /// Where the answers to the statement that is being executed begin: before its BindComplete,
+    /// if that has not been sent.
+    pub fn take_start_of_statement(&mut self) -> Mark {
+        self.last_bind.take().unwrap_or(self.mark())
+    }
+
     pub fn truncate(&mut self, mark: Mark) {
+        self.last_bind = None;
         self.bytes.truncate(mark.0);
     }
 
     /// Copies the messages that lie between two marks of another output.
     pub fn copy(&mut self, other: &Output, from: Mark, to: Mark) {
+        let copied_bind = other.last_bind.filter(|Mark(at)| (from.0..to.0).contains(at));
+        self.last_bind = copied_bind.map(|Mark(at)| Mark(self.bytes.len() + at - from.0));
         self.bytes.put_slice(&other.bytes[from.0..to.0]);
     }
 
@@ -144,7 +156,8 @@ impl Output {
             self.bytes[at] == b'C'
                 && self.bytes[at + 1..].starts_with(&((end - at - 1) as u32).to_be_bytes())
         };
-        Output { bytes: self.bytes.split_off((0..end).rfind(is_start).unwrap_or(end)) }
+        let bytes = self.bytes.split_off((0..end).rfind(is_start).unwrap_or(end));
+        Output { bytes, ..Output::default() }
     }
 
     pub fn error(&mut self, error: &SqlError) {
@@ -170,10 +183,12 @@ impl Output {
             (b'H', report.hint.as_deref()),
             (b'P', position.as_deref()),
             (b'W', report.context.as_deref()),
-            (b's', report.table.as_ref().map(|_| "public")),
+            (b's', report.schema.as_deref()),
             (b't', report.table.as_deref()),
             (b'c', report.column.as_deref()),
             (b'n', report.constraint.as_deref()),
+            // Drivers know by PostgreSQL's routine that they must prepare the statement again.
+            (b'R', report.is_result_type_changed().then_some("RevalidateCachedQuery")),
         ];
         self.message(tag, |body| {
             for (code, text) in fields.iter().filter_map(|&(code, text)| Some((code, text?))) {
@@ -227,6 +242,11 @@ impl Output {
     }
 
     fn message(&mut self, tag: u8, write: impl FnOnce(&mut Vec<u8>)) {
+        match tag {
+            b'2' => self.last_bind = Some(self.mark()),
+            b'T' | b'n' => {}
+            _ => self.last_bind = None,
+        }
         self.bytes.put_u8(tag);
         with_length(&mut self.bytes, 4, write);
     }

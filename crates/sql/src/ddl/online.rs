@@ -187,7 +187,8 @@ impl Backfill {
             for row in rows {
                 if run.evaluate(&frame, condition, row).await?.as_bool() == Some(false) {
                     let error = error!(CHECK_VIOLATION, "a row violates a check constraint");
-                    return Err(error.with_table(&table.name).with_constraint(&check.name).into());
+                    let error = error.with_constraint(&check.name);
+                    return Err(run.about_table(table, error).into());
                 }
             }
         }

@@ -29,7 +29,8 @@ const MOST_DEFERRALS: u32 = 64;
 const LARGEST_REPLY_BYTES: usize = 32 << 20;
 
 pub async fn run_job(engine: SqlEngine, txn: Txn, bytes: Vec<u8>) -> Result<Vec<u8>, Halt> {
-    let fail = |error: SqlError| Halt::Error(job::encode(&Reply::from(error)));
+    let version = txn.cluster_version();
+    let fail = |error: SqlError| Reply::from(error).to_halt(version);
     let (header, job): (Header, Job) = job::decode(&bytes).map_err(fail)?;
     let is_coordinator = matches!(job, Job::Script { .. });
     let current = engine.settings(header.settings).map_err(fail)?;
@@ -254,7 +255,7 @@ impl Run {
         if !is_whole {
             self.resume_deferred();
             self.validate_uses().await.map_err(|stop| match stop {
-                Stop::Error(error) => Halt::Error(job::encode(&Reply::from(error))),
+                Stop::Error(error) => Reply::from(error).to_halt(self.txn.cluster_version()),
                 Stop::Abort(abort) => abort.into(),
             })?;
         }
@@ -340,6 +341,7 @@ impl Run {
                     if statement_key.is_none_or(|key| self.database().plan(key).is_ok()) {
                         self.rely_on_error(&error, None);
                     }
+                    let error = self.database().schema.about_domain(error);
                     (reply.error, reply.notices) = (Some(error), self.notices.take());
                     break;
                 }
@@ -400,9 +402,12 @@ impl Run {
         if self.here.is_none() {
             self.txn.set_pipelined(reply.only_acknowledges() && !is_outdated);
         }
-        let bytes = job::encode_big(&reply, if reply.error.is_some() { 0 } else { size.bytes });
+        let encoded = match reply.error {
+            Some(_) => Err(reply.to_halt(self.txn.cluster_version())),
+            None => Ok(job::encode_big(&reply, size.bytes)),
+        };
         reply.outcomes.into_iter().for_each(|outcome| drop(Bulk(outcome.rows)));
-        if reply.error.is_some() { Err(Halt::Error(bytes)) } else { Ok(bytes) }
+        encoded
     }
 
     /// Has a whole transaction that only reads use a snapshot: at once if it would lock every
@@ -456,7 +461,7 @@ impl Run {
             if piece.is_some() {
                 bail!(SERIALIZATION_FAILURE, "the table's columns have changed during the COPY");
             }
-            bail!(FEATURE_NOT_SUPPORTED, "cached plan must not change result type");
+            return Err(SqlError::result_type_changed().into());
         }
         if let Some(checks) = &planned.domain_checks {
             let frame = self.frame(planned.arguments(values.clone(), &self.context())?);

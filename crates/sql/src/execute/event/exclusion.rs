@@ -42,13 +42,11 @@ impl Run {
         let [new, old] =
             [row, other].map(|it| self.describe_key(&relation, it, table.index_parts(index).0));
         let name = &index.name;
-        Err(error!(
+        let error = error!(
             EXCLUSION_VIOLATION,
             "conflicting key value violates exclusion constraint \"{name}\""
         )
-        .with_detail(format!("{new} conflicts with existing {}.", old.replacen("Key", "key", 1)))
-        .with_table(&table.name)
-        .with_constraint(name)
-        .into())
+        .with_detail(format!("{new} conflicts with existing {}.", old.replacen("Key", "key", 1)));
+        Err(self.about_table(table, error).with_constraint(name).into())
     }
 }

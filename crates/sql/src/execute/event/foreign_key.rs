@@ -273,7 +273,7 @@ impl Run {
             child.name
         );
         let detail = format!("{described} is still referenced from table \"{}\".", child.name);
-        Err(error.with_detail(detail).with_table(&child.name).with_constraint(name).into())
+        Err(self.about_table(child, error.with_detail(detail)).with_constraint(name).into())
     }
 
     async fn has_parent(
@@ -329,13 +329,12 @@ impl Run {
             true => "MATCH FULL does not allow mixing of null and nonnull key values.".into(),
             false => format!("{described} is not present in table \"{parent}\"."),
         };
-        error!(
+        let error = error!(
             FOREIGN_KEY_VIOLATION,
             "insert or update on table \"{table}\" violates foreign key constraint \"{name}\""
         )
-        .with_detail(detail)
-        .with_table(table)
-        .with_constraint(name)
+        .with_detail(detail);
+        self.about_table(&child.table, error).with_constraint(name)
     }
 }
 

@@ -66,12 +66,17 @@ impl Run {
         self.about_row(table, row, error)
     }
 
+    /// Gives an error the fields that name a table.
+    pub fn about_table(&self, table: &Table, error: SqlError) -> SqlError {
+        error.with_table(self.database().schema.namespace_name(table.namespace), &table.name)
+    }
+
     fn about_row(&self, table: &Table, row: &[Value], error: SqlError) -> SqlError {
         if !self.may(table.id, Privilege::Select) {
-            return error.with_table(&table.name);
+            return self.about_table(table, error);
         }
         let columns: Vec<usize> = table.visible_columns().map(|(position, _)| position).collect();
         let detail = format!("Failing row contains ({}).", self.list(row, &columns));
-        error.with_detail(detail).with_table(&table.name)
+        self.about_table(table, error.with_detail(detail))
     }
 }

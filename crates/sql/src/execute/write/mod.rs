@@ -501,10 +501,13 @@ impl Run {
             return SqlError::internal("two rows were given the same id");
         };
         let (columns, _) = table.index_parts(index);
-        error!(UNIQUE_VIOLATION, "duplicate key value violates unique constraint \"{name}\"")
-            .with_detail(format!("{} already exists.", self.describe_key(relation, row, columns)))
-            .with_table(&table.name)
-            .with_constraint(name)
+        let error =
+            error!(UNIQUE_VIOLATION, "duplicate key value violates unique constraint \"{name}\"")
+                .with_detail(format!(
+                    "{} already exists.",
+                    self.describe_key(relation, row, columns)
+                ));
+        self.about_table(table, error).with_constraint(name)
     }
 
     pub(super) fn describe_key(

@@ -174,12 +174,12 @@ impl Run {
     fn needs_rebuild(&self, relation: &Relation, index: &Index, stored: &[Value]) -> SqlError {
         let (table, name) = (&relation.table, &index.name);
         let key = self.describe_key(relation, stored, table.index_parts(index).0);
-        error!(OBJECT_NOT_IN_PREREQUISITE_STATE, "index \"{name}\" must be rebuilt")
+        let error = error!(OBJECT_NOT_IN_PREREQUISITE_STATE, "index \"{name}\" must be rebuilt");
+        self.about_table(table, error)
             .with_detail(format!(
                 "{key} was worked out by release 0.2, whose answer has since been corrected."
             ))
             .with_hint("Run \"shardline cluster finalize\", or update that row.")
-            .with_table(&table.name)
             .with_constraint(name)
     }
 }

@@ -176,9 +176,8 @@ impl Run {
         }
         self.lock_bounds(parent.table.id).await?;
         let name = &parent.table.name;
-        Err(error!(CHECK_VIOLATION, "no partition of relation \"{name}\" found for row")
-            .with_table(name)
-            .into())
+        let error = error!(CHECK_VIOLATION, "no partition of relation \"{name}\" found for row");
+        Err(self.about_table(&parent.table, error).into())
     }
 
     /// Gives the rows as written, in the parent's layout.

@@ -42,7 +42,6 @@ enum Wanted {
     First,
 }
 
-/// Without `variables`, every one is null.
 fn query(
     target: Json,
     path: &str,
@@ -120,15 +119,13 @@ impl Scope<'_> {
             Node::Current => sink(self.current),
             Node::Last => sink(&Tree::Number(self.last.into())),
             Node::Literal(tree) => sink(tree),
-            Node::Variable(name) => {
-                match self.variables.map_or(Some(&Tree::Null), |it| member(it, name)) {
-                    Some(value) => sink(value),
-                    None => Err(SqlError::new(
-                        SqlState::UNDEFINED_OBJECT,
-                        format!("could not find jsonpath variable \"{name}\""),
-                    )),
-                }
-            }
+            Node::Variable(name) => match self.variables.and_then(|it| member(it, name)) {
+                Some(value) => sink(value),
+                None => Err(SqlError::new(
+                    SqlState::UNDEFINED_OBJECT,
+                    format!("could not find jsonpath variable \"{name}\""),
+                )),
+            },
             Node::Access(base, accessor) => {
                 let scope = Scope { forgives: self.forgives || has_descendants(base), ..self };
                 self.each(base, &mut |item| scope.access(item, accessor, sink))

@@ -19,6 +19,8 @@ use shardline_value::{
 use self::samples::{Sample, TYPES};
 
 const ZONE: &str = "America/New_York";
+const JSON_PATH_OPERATORS: [&str; 4] =
+    ["@?", "@@", "jsonb_path_exists_opr", "jsonb_path_match_opr"];
 
 /// A type and a text, or a SQLSTATE.
 type Outcome = std::result::Result<(String, Option<String>), String>;
@@ -28,6 +30,8 @@ struct Judge {
     context: Context,
     rng: Rng,
     cases: usize,
+    /// Whether `@?` and `@@` take a path's variable for null, as those of 15.18 do.
+    has_null_variables: bool,
     /// Grouped by what was being tried.
     differences: BTreeMap<String, Vec<String>>,
     _server: Reference,
@@ -41,7 +45,16 @@ impl Judge {
         let mut context = Context::default();
         context.time_zone = TimeZone::parse(ZONE).unwrap();
         let (rng, differences) = (Rng::with_seed(1), BTreeMap::new());
-        Some(Self { client, context, rng, cases: 0, differences, _server: server })
+        let has_null_variables = client.batch_execute("SELECT jsonb '1' @? '$x'").is_ok();
+        Some(Self {
+            client,
+            context,
+            rng,
+            cases: 0,
+            has_null_variables,
+            differences,
+            _server: server,
+        })
     }
 
     fn ask(&mut self, sql: &str) -> std::result::Result<Vec<Vec<Option<String>>>, String> {
@@ -63,6 +76,13 @@ impl Judge {
                 (!value.is_null()).then(|| value.to_text(&self.context)),
             )),
             Err(error) if error.code == SqlState::FEATURE_NOT_SUPPORTED => return,
+            Err(error)
+                if self.has_null_variables
+                    && JSON_PATH_OPERATORS.contains(&topic)
+                    && error.code == SqlState::UNDEFINED_OBJECT =>
+            {
+                return;
+            }
             Err(error) => Err(error.code.to_string()),
         };
         let theirs = self.ask(&format!("SELECT pg_typeof(x), x FROM ({query}) result (x)"));
@@ -306,7 +326,23 @@ fn lists_of_names_are_postgresqls() {
     for list in ["routines", "types"] {
         let read = |kind| std::fs::read_to_string(format!("src/postgres/{list}.{kind}")).unwrap();
         let rows = judge.ask(&read("sql")).unwrap().into_iter().flatten().flatten();
-        assert!(rows.eq(read("txt").lines()), "{list}.txt is out of date");
+        // Minor releases add functions for `pg_upgrade`, which no client can call.
+        let is_public = |line: &str| !line.starts_with("binary_upgrade_");
+        let (theirs, ours) = (rows.filter(|it| is_public(it)), read("txt"));
+        assert!(theirs.eq(ours.lines().filter(|it| is_public(it))), "{list}.txt is out of date");
+    }
+}
+
+/// As in PostgreSQL 15.20. Where 15.18 is the judge, only this test holds us to that answer.
+#[test]
+fn a_json_path_operator_has_no_variables() {
+    let context = Context::default();
+    for operator in ["@?", "@@"] {
+        let resolved = resolve_operator(operator, Some(Type::JSONB), Type::JSONPATH).unwrap();
+        let values = [("1", Type::JSONB), ("$x == null", Type::JSONPATH)]
+            .map(|(text, of)| Value::from_text(text, of, &context).unwrap());
+        let outcome = resolved.routine.call(&values, &context);
+        assert_eq!(outcome.map_err(|error| error.code), Err(SqlState::UNDEFINED_OBJECT));
     }
 }
 

@@ -154,6 +154,7 @@ fn lock_scans(plan: &mut Plan, table: Oid, mode: Mode, wait: Wait) {
     {
         (scan.wait, scan.clause) = (scan.wait.max(wait), Some(Clause::Own));
         match mode {
+            Mode::KeyShare if scan.intent == Intent::Read => scan.intent = Intent::KeyShare,
             Mode::KeyShare => {}
             Mode::Shared => scan.intent = Intent::Share,
             Mode::Escrow | Mode::Exclusive => scan.mode = Mode::Exclusive,

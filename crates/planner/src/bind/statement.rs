@@ -17,7 +17,7 @@ use crate::catalog::{Database, Oid, Operation, Schema, Table};
 use crate::parse::lexer::{Kind, Lexer, Token};
 use crate::parse::tree::{self, Tree};
 use crate::plan::{
-    self, Action, Expr, Footprint, Op, Operator, Order, Plan, Scan, Slot, Tag, Wait, Write,
+    self, Action, Expr, Footprint, Intent, Op, Operator, Order, Plan, Scan, Slot, Tag, Wait, Write,
 };
 use crate::system::{Builtin, LockMode, SessionFunction, column_number, layout_as_names};
 use crate::{Column, bail, refuse};
@@ -406,8 +406,9 @@ impl Binder<'_> {
                     (Expr::constant(i64::from(wanted >= LockMode::SHARE)), Expr::NULL);
                 let first = Order { keys: Vec::new(), count, offset, is_partial: false };
                 let mut scan = Scan::whole(table, mode);
-                if let (Operator::Scan(scan), false) = (&mut scan.operator, may_wait) {
-                    scan.wait = Wait::Fail;
+                if let Operator::Scan(scan) = &mut scan.operator {
+                    scan.intent = Intent::Table;
+                    scan.wait = if may_wait { Wait::Block } else { Wait::Fail };
                 }
                 scans.push(scan.project(Vec::new()).then(Operator::Order(Box::new(first))));
             }

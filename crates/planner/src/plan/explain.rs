@@ -172,7 +172,9 @@ impl Explainer<'_> {
             _ if table.is_reference() => "none, a reference table".into(),
             _ if scan.wait == Wait::Skip => "none, skipping locked rows".into(),
             Mode::KeyShare | Mode::Shared => match scan.intent {
-                Intent::Read | Intent::Share => format!("shared, on the {extent}"),
+                Intent::Read | Intent::Share | Intent::KeyShare | Intent::Table => {
+                    format!("shared, on the {extent}")
+                }
                 Intent::Write => "exclusive, for the write that follows".into(),
             },
             Mode::Escrow | Mode::Exclusive => format!("exclusive, on the {extent}"),

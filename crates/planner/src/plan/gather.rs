@@ -4,8 +4,9 @@ use std::cell::{Cell, OnceCell};
 use std::rc::Rc;
 
 use serde::{Deserialize, Serialize};
+use shardline_transaction::replication::ClusterVersion;
 
-use super::{Expr, Op, Operator, Plan, Slot, Top, ValueRange, Walk};
+use super::{Expr, Intent, Op, Operator, Plan, Slot, Top, ValueRange, Walk};
 use crate::access::Need;
 use crate::catalog::{BucketWidth, Schema};
 use crate::codec;
@@ -18,8 +19,9 @@ pub struct Gather {
     /// Those of its whole statement.
     #[serde(skip)]
     needs: Rc<[Need]>,
+    /// In today's format, and in that of release 0.3.
     #[serde(skip)]
-    parcel: OnceCell<Parcel>,
+    parcels: [OnceCell<Parcel>; 2],
     #[serde(skip)]
     pub credit: Credit,
     #[serde(skip)]
@@ -69,7 +71,7 @@ impl Gather {
             route,
             top: None,
             needs: Rc::default(),
-            parcel: OnceCell::new(),
+            parcels: Default::default(),
             credit: Credit::default(),
             reads_clock: false,
             finality: Rc::default(),
@@ -78,19 +80,30 @@ impl Gather {
 
     /// A copy for another input.
     pub fn unpacked(&self) -> Gather {
-        Gather { parcel: OnceCell::new(), ..self.clone() }
+        Gather { parcels: Default::default(), ..self.clone() }
     }
 
-    pub fn parcel(&self, schema: &Schema, input: &Plan) -> &Parcel {
-        self.parcel.get().unwrap_or_else(|| {
+    pub fn parcel(&self, schema: &Schema, input: &Plan, version: ClusterVersion) -> &Parcel {
+        let is_for_0_3 = version < ClusterVersion::RELEASE_0_4;
+        let cell = &self.parcels[usize::from(is_for_0_3)];
+        cell.get().unwrap_or_else(|| {
             // Outside the cell, since another job may make the same while this one is set aside.
-            let parcel = self.pack(schema, input);
-            self.parcel.get_or_init(|| parcel)
+            let parcel = self.pack(schema, input, is_for_0_3);
+            cell.get_or_init(|| parcel)
         })
     }
 
-    fn pack(&self, schema: &Schema, input: &Plan) -> Parcel {
+    fn pack(&self, schema: &Schema, input: &Plan, is_for_0_3: bool) -> Parcel {
         let mut input = input.clone();
+        if is_for_0_3 {
+            input.visit_plans_mut(&mut |plan| {
+                if let Operator::Scan(scan) = &mut plan.operator
+                    && matches!(scan.intent, Intent::KeyShare | Intent::Table)
+                {
+                    scan.intent = Intent::Read;
+                }
+            });
+        }
         let share = match &self.route {
             Route::Several(list, width) => Some(share_list(schema, &mut input, (list, *width))),
             Route::One(_) | Route::Range(_) | Route::Walk(_) | Route::Numbered(_) | Route::All => {

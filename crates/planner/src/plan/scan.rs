@@ -82,6 +82,10 @@ pub enum Intent {
     Share,
     /// It is going to write the row, so it locks it exclusively now.
     Write,
+    /// It locks as `Read` does, for `FOR KEY SHARE`. Since cluster version 4.
+    KeyShare,
+    /// It is for `LOCK TABLE`, whose `NOWAIT` fails on a plain reader too. Since cluster version 4.
+    Table,
 }
 
 impl Scan {
@@ -105,6 +109,17 @@ impl Scan {
             clause: None,
         };
         Plan::leaf(Operator::Scan(Box::new(scan)), width)
+    }
+
+    /// The lock that PostgreSQL would take on each row that it yields.
+    pub fn declared_lock(&self) -> Option<Mode> {
+        match self.intent {
+            Intent::Table => None,
+            _ if self.mode != Mode::Shared => Some(self.mode),
+            Intent::Share => Some(Mode::Shared),
+            Intent::KeyShare => Some(Mode::KeyShare),
+            Intent::Read | Intent::Write => None,
+        }
     }
 
     /// Whether it is for `FOR UPDATE` or `FOR SHARE`, for a write, or has a clause about others' locks.

@@ -5,7 +5,6 @@ use std::hash::BuildHasher;
 use std::mem::{replace, take};
 use std::pin::pin;
 use std::rc::Rc;
-use std::time::Duration;
 
 use rustc_hash::FxBuildHasher;
 use shardline_fiber::{afford, guard, guard_future, step};
@@ -35,7 +34,8 @@ pub async fn run_job(engine: SqlEngine, txn: Txn, bytes: Vec<u8>) -> Result<Vec<
     let is_coordinator = matches!(job, Job::Script { .. });
     let current = engine.settings(header.settings).map_err(fail)?;
     txn.set_command(header.command);
-    txn.set_lock_timeout(header.is_nowait.then_some(Duration::ZERO).or(current.lock_timeout));
+    txn.set_lock_timeout(current.lock_timeout);
+    txn.set_nowait(header.is_nowait);
     let database = engine.database(&txn.catalog(), current.database).map_err(fail)?;
     let pid = if let Job::Script { pid, .. } = job { pid } else { 0 };
     let run = Run {

@@ -106,8 +106,11 @@ fn skipping_goes_through_joins_views_and_offsets() {
         "SELECT j.id FROM jobs j JOIN queues q ON q.id = queue AND is_open ORDER BY rank LIMIT 1";
     let of_jobs = format!("{join} FOR UPDATE OF j SKIP LOCKED");
     let sharers = [open(&node, &of_jobs, "2"), open(&node, &of_jobs, "3")];
-    open(&node, &format!("{join} FOR UPDATE SKIP LOCKED"), "SELECT 0");
-    drop(sharers);
+    let of_both = format!("{join} FOR UPDATE SKIP LOCKED");
+    open(&node, &of_both, "waits");
+    let locker = open(&node, "SELECT id FROM queues FOR SHARE", "1");
+    open(&node, &of_both, "SELECT 0");
+    drop((sharers, locker));
     let view = "SELECT id FROM ready ORDER BY rank LIMIT 1 OFFSET 1 FOR SHARE SKIP LOCKED";
     let _sharers = [open(&node, view, "3"), open(&node, view, "3")];
     open(&node, NEXT, "4,5");
@@ -227,5 +230,102 @@ fn a_sort_that_locks_needs_only_the_partitions_of_its_entries_and_rows() {
         let first = format!("SELECT id FROM v WHERE owner = {row} ORDER BY n LIMIT 1 FOR UPDATE");
         let reply = node.wait_at_most(A_WHILE / 6, node.step(&mut block, &first));
         assert_eq!(render(&reply.expect("it waits for no failover")).trim(), row);
+    }
+}
+
+#[test]
+fn workers_wait_side_by_side_for_rows_that_were_only_read() {
+    for layout in LAYOUTS {
+        for (read, answer) in [
+            ("SELECT count(*) FROM jobs", "60"),
+            ("SELECT max(rank) FROM jobs WHERE id IN (1, 2, 3, 4)", "4"),
+            ("UPDATE jobs SET state = 'new' WHERE taken > 0", "UPDATE 0"),
+        ] {
+            let node = jobs(layout);
+            let reader = open(&node, read, answer);
+            let mut workers = [(); 2].map(|()| node.node.client().begin(None));
+            let one = NEXT.replace("LIMIT 2", "LIMIT 1");
+            let mut claims = join_all(workers.iter_mut().map(|worker| node.step(worker, &one)));
+            assert!(node.wait_at_most(A_WHILE, &mut claims).is_none(), "{layout}: {read}");
+            drop(reader);
+            let mut ids = Vec::from_iter(node.wait(claims).iter().map(render));
+            ids.sort();
+            assert_eq!(ids, ["1\n", "2\n"], "{layout}: {read}");
+        }
+    }
+}
+
+#[test]
+fn what_postgresql_locks_is_skipped_and_refused_at_once() {
+    let node = jobs("CREATE INDEX ON jobs (rank); CREATE TABLE logs (job int REFERENCES jobs)");
+    let mut lockers = vec!["INSERT INTO logs VALUES (1) RETURNING job".to_owned()];
+    for condition in ["id = 1", "id IN (0, 1)", "id < 2", "rank = 1", "id + 0 = 1"] {
+        lockers.push(format!("UPDATE jobs SET taken = taken + 1 WHERE {condition} RETURNING id"));
+        for strength in ["UPDATE", "SHARE", "KEY SHARE", "SHARE SKIP LOCKED"] {
+            lockers.push(format!("SELECT id FROM jobs WHERE {condition} FOR {strength}"));
+        }
+    }
+    for locker in lockers {
+        let _holder = open(&node, &locker, "1");
+        let mut other = node.node.client().begin(None);
+        let mut take = |how| {
+            ask(&node, &mut other, &format!("SELECT FROM jobs WHERE id = 1 FOR UPDATE {how}"))
+        };
+        assert_eq!(take("SKIP LOCKED"), "SELECT 0", "{locker}");
+        assert!(take("NOWAIT").starts_with("ERROR 55P03"), "{locker}");
+    }
+}
+
+#[test]
+fn a_wait_for_a_reader_ends_when_that_takes_the_row_or_at_the_lock_timeout() {
+    let node = jobs("");
+    let nowait = "SELECT id FROM jobs WHERE id = 1 FOR UPDATE NOWAIT";
+    for (take, answer) in
+        [(nowait, "ERROR 55P03"), (&nowait.replace("NOWAIT", "SKIP LOCKED"), "SELECT 0")]
+    {
+        let mut reader = open(&node, "SELECT count(*) FROM jobs", "60");
+        let limited = format!("SELECT set_config('lock_timeout', '50', true); {take}");
+        assert!(render(&node.run(&limited)).starts_with("ERROR 55P03"));
+        let mut worker = node.node.client().begin(None);
+        let mut claim = Box::pin(node.step(&mut worker, take));
+        assert!(node.wait_at_most(A_WHILE, &mut claim).is_none(), "{take}");
+        assert_eq!(ask(&node, &mut reader, "DELETE FROM jobs WHERE id = 1"), "DELETE 1");
+        assert!(render(&node.wait(claim)).starts_with(answer), "{take}");
+    }
+}
+
+#[test]
+fn a_read_that_has_learnt_to_lock_exclusively_hides_no_row() {
+    let node = jobs("");
+    let read = "SELECT state FROM jobs WHERE id = 1";
+    let take = format!("{read} FOR UPDATE SKIP LOCKED");
+    for _ in 0..8 {
+        let mut block = open(&node, read, "new");
+        assert_eq!(ask(&node, &mut block, "DELETE FROM jobs WHERE id = 1"), "DELETE 1");
+    }
+    let mut reader = open(&node, read, "new");
+    open(&node, read, "waits");
+    open(&node, &take, "waits");
+    assert_eq!(ask(&node, &mut reader, &format!("{read} FOR UPDATE")), "new");
+    open(&node, &take, "SELECT 0");
+}
+
+#[test]
+fn workers_that_have_read_the_queue_see_no_deadlock() {
+    let node = jobs("");
+    let count = "SELECT count(*) FROM jobs";
+    let work = async |mut worker: Interactive| {
+        let claimed = render(&node.step(&mut worker, NEXT).await);
+        worker.commit().await.map(|_| claimed).unwrap()
+    };
+    let claims = node.wait(join_all([(); 4].map(|()| open(&node, count, "60")).map(work)));
+    assert!(claims.iter().all(|it| !it.starts_with("ERROR")), "{claims:?}");
+    assert!(claims.iter().any(|it| it.lines().count() == 2), "{claims:?}");
+
+    // A whole transaction is retried unseen, so it need not do without its jobs.
+    let whole = format!("{count}; {}", ways_to_take()[0]);
+    let workers = (0..8).map(|_| node.submit(&node.script(&whole).unwrap()));
+    for result in node.wait(join_all(workers)) {
+        assert_eq!(reply(result).outcomes[1].rows.len(), 2);
     }
 }

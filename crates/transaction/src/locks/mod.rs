@@ -131,7 +131,7 @@ impl From<Mode> for LockMode {
 }
 
 impl LockMode {
-    fn conflicts_with(self, other: LockMode) -> bool {
+    pub fn conflicts_with(self, other: LockMode) -> bool {
         self.join(other) == LockMode::Exclusive
     }
 
@@ -287,6 +287,35 @@ impl LockTable {
         self.conflicting_holders(target, &Request { owner, mode, yields: false }).collect()
     }
 
+    /// The locks of others that conflict with a request: each one's owner, its key unless it is a
+    /// range, and its mode.
+    pub fn held_against<'a>(
+        &'a self,
+        asker: AttemptId,
+        target: &'a Target,
+        mode: LockMode,
+    ) -> impl Iterator<Item = (AttemptId, Option<&'a Key>, LockMode)> {
+        // A key's holders have one mode, but for the key-sharers at the end. A hot row has hundreds.
+        let of_keys = self.queues(target).flat_map(move |(key, queue)| {
+            let held = queue.holders.requests().take_while(move |it| it.mode.conflicts_with(mode));
+            held.map(move |held| (Some(key), held))
+        });
+        let ranges = self.ranges.near(target).filter(|it| it.target.overlaps(target));
+        let all = ranges.map(|range| (None, &range.request)).chain(of_keys);
+        all.map(|(key, held)| (held.owner.attempt, key, held.mode))
+            .filter(move |&(holder, _, held)| holder != asker && held.conflicts_with(mode))
+    }
+
+    /// Those who wait for single keys within a target.
+    pub fn key_waiters<'a>(
+        &'a self,
+        target: &'a Target,
+    ) -> impl Iterator<Item = (AttemptId, &'a Key, LockMode)> {
+        self.queues(target).flat_map(|(key, queue)| {
+            queue.waiters.iter().map(move |it| (it.owner.attempt, key, it.mode))
+        })
+    }
+
     fn has_ranges(&self) -> bool {
         !self.ranges.is_empty() || !self.wanted_ranges.is_empty()
     }
@@ -328,13 +357,7 @@ impl LockTable {
         target: &'a Target,
         request: &'a Request,
     ) -> impl Iterator<Item = AttemptId> + 'a {
-        // A key's holders have one mode, but for the key-sharers at the end. A hot row has hundreds.
-        let of_keys = self.queues(target).flat_map(|(_, queue)| {
-            queue.holders.requests().take_while(|held| held.mode.conflicts_with(request.mode))
-        });
-        let ranges = self.ranges.near(target).filter(|it| it.target.overlaps(target));
-        let all = ranges.map(|range| &range.request).chain(of_keys);
-        all.filter(|held| held.conflicts_with(request)).map(|held| held.owner.attempt)
+        self.held_against(request.owner.attempt, target, request.mode).map(|(holder, ..)| holder)
     }
 
     /// A request passes the waiters for anything that its owner holds, since they may be waiting

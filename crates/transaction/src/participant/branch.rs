@@ -9,6 +9,7 @@ use shardline_store::Space;
 
 use super::bulk::LockWeight;
 use super::lock_wait::Wait;
+use super::row_locks::RowLocks;
 use super::writes::Writes;
 use crate::SchemaPriority;
 use crate::catalog::Definers;
@@ -52,6 +53,7 @@ pub(crate) struct Branch {
     /// The length of the long keys that it has asked to lock.
     pub long_key_bytes: usize,
     pub lock_weight: LockWeight,
+    pub row_locks: Option<Box<RowLocks>>,
     /// The last record that it may have read.
     pub seen: Lsn,
     /// Once it has prepared, or asked the oracle: a timestamp that its commit will be above.
@@ -114,6 +116,7 @@ impl Branch {
             writes: Writes::default(),
             long_key_bytes: 0,
             lock_weight: LockWeight::default(),
+            row_locks: None,
             seen: Lsn::default(),
             floor: None,
             lent: Vec::new(),

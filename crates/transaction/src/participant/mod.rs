@@ -9,6 +9,7 @@ pub mod key_times;
 pub mod lock_wait;
 pub mod orphans;
 pub mod primary;
+pub mod row_locks;
 pub mod switchover;
 pub mod work;
 pub mod writes;

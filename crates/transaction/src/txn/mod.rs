@@ -42,7 +42,7 @@ pub struct Txn {
     /// In a last agent's run.
     pub(crate) rerun: Option<Rc<Rerun>>,
     pub(crate) command: Cell<CommandId>,
-    pub(crate) lock_timeout: Cell<Option<Duration>>,
+    pub(crate) lock_timeout: nowait::LockTimeout,
 }
 
 impl Txn {
@@ -87,11 +87,12 @@ impl Txn {
     }
 
     /// Limits each of this job's later waits for a lock, and returns the limit so far. A job that it
-    /// sends on starts with none. For zero, see [`nowait`].
+    /// sends on starts with none. With zero it joins no queue, and so is in no deadlock.
     pub fn set_lock_timeout(&self, timeout: Option<Duration>) -> Option<Duration> {
-        self.lock_timeout.replace(timeout)
+        self.lock_timeout.limit.replace(timeout)
     }
 
+    /// Zero under `NOWAIT`.
     pub fn lock_timeout(&self) -> Option<Duration> {
         self.lock_timeout.get()
     }

@@ -1,10 +1,14 @@
-//! For a job that would rather do without a row than queue for it.
+//! For a job that would rather do without a row than queue for it. It still waits for plain
+//! readers; see `participant::row_locks`.
 //!
 //! A client hears of its commit or rollback while the news is still on its way to the participants.
 //! Locks that linger so must not count as held, so they are given a commit's time to go.
 
+use std::cell::Cell;
+use std::mem::take;
 use std::time::Duration;
 
+use shardline_replication::{ClusterVersion, Replication};
 use shardline_store::Space;
 
 use crate::ids::{AttemptId, Key, Row};
@@ -12,6 +16,7 @@ use crate::locks::{Owner, Target};
 use crate::message::{Body, HotRows, ToPrimary};
 use crate::participant::branch::BranchState;
 use crate::participant::primary::Primary;
+use crate::participant::row_locks::RowLocks;
 use crate::state::tell;
 use crate::timeouts::{FAILOVER, TICK, commit_time};
 use crate::{Abort, Mode, Txn};
@@ -19,7 +24,38 @@ use crate::{Abort, Mode, Txn};
 /// A branch that has been prepared for longer waits for more than a failover, and its locks count.
 const LONGEST_DOUBT: Duration = FAILOVER.saturating_mul(3);
 
+#[derive(Clone, Default)]
+pub(crate) struct LockTimeout {
+    pub limit: Cell<Option<Duration>>,
+    is_nowait: Cell<bool>,
+}
+
+impl LockTimeout {
+    /// The limit of any wait but one for plain readers.
+    pub fn get(&self) -> Option<Duration> {
+        if self.is_nowait.get() { Some(Duration::ZERO) } else { self.limit.get() }
+    }
+}
+
+/// The jobs of release 0.3 declare no row locks, so beside it every lock counts as one.
+fn knows_row_locks(replication: &Replication) -> bool {
+    replication.version() >= ClusterVersion::RELEASE_0_4
+}
+
 impl Primary {
+    fn is_taken(
+        &self,
+        asker: AttemptId,
+        target: &Target,
+        mode: Mode,
+        knows_row_locks: bool,
+    ) -> bool {
+        self.would_queue(asker, target, mode)
+            && (!knows_row_locks
+                || self.is_row_lock_held(asker, target, mode.into())
+                || self.is_row_lock_wanted(target))
+    }
+
     fn would_queue(&self, attempt: AttemptId, target: &Target, mode: Mode) -> bool {
         let owner = Owner { age: self.branches[&attempt].age, attempt };
         self.locks.would_queue(owner, target, mode.into())
@@ -56,9 +92,99 @@ impl Txn {
         self.with_primary(|primary, _| primary.would_queue(self.attempt, &target, mode))
     }
 
-    /// Reads a row without a lock, unless `get` would have to wait for it.
+    /// Whether PostgreSQL too would have to wait, since another has a row lock.
+    pub fn is_taken(&self, space: Space, key: &[u8], mode: Mode) -> Result<bool, Abort> {
+        Ok(self.is_locked(space, key, mode)?
+            && self.with_primary(|primary, node| {
+                let target = Target::Key(Key::new(space, key));
+                primary.is_taken(self.attempt, &target, mode, knows_row_locks(node))
+            })?)
+    }
+
+    /// Declares that PostgreSQL too would hold this lock, which the job has on the key or a range over it.
+    pub fn declare_row_lock(&self, space: Space, key: &[u8], mode: Mode) {
+        self.with_row_locks(|locks| {
+            locks.get_or_insert_default().declare(Key::new(space, key), mode.into())
+        });
+    }
+
+    /// Says whether the exclusive lock that it is about to ask for is only for a plain read.
+    pub fn set_anticipated(&self, space: Space, key: &[u8], is_anticipated: bool) {
+        self.with_row_locks(|locks| {
+            if is_anticipated || locks.is_some() {
+                locks.get_or_insert_default().set_anticipated(Key::new(space, key), is_anticipated)
+            }
+        });
+    }
+
+    fn with_row_locks(&self, change: impl FnOnce(&mut Option<Box<RowLocks>>)) {
+        // If the branch is gone, the job hears of it at its next read or at its commit.
+        if !self.is_shadow() {
+            _ = self.with_branch(|branch| change(&mut branch.row_locks));
+        }
+    }
+
+    /// Has this job's later reads fail on a row lock. Returns whether they did so far.
+    pub fn set_nowait(&self, is_nowait: bool) -> bool {
+        self.lock_timeout.is_nowait.replace(is_nowait)
+    }
+
+    /// Takes a row lock and reads the row, unless another has taken it. A transaction that is not
+    /// whole cannot be retried unseen, so in a deadlock it does without the row.
+    pub async fn get_unless_taken(
+        &self,
+        space: Space,
+        key: &[u8],
+        mode: Mode,
+        is_whole: bool,
+    ) -> Result<Option<Row>, Abort> {
+        self.run_deferred_here().await?;
+        let target = Target::Key(Key::new(space, key));
+        if self.is_taken(space, key, mode)?
+            || !self.outwait_readers(&target, mode, !is_whole).await?
+        {
+            return Ok(None);
+        }
+        let row = self.get(space, key, mode).await?;
+        self.declare_row_lock(space, key, mode);
+        Ok(row)
+    }
+
+    /// Waits for a lock that no row lock is in the way of. Returns false if one comes to be, or if
+    /// it gives way in a deadlock.
+    async fn outwait_readers(
+        &self,
+        target: &Target,
+        mode: Mode,
+        may_give_way: bool,
+    ) -> Result<bool, Abort> {
+        let spared = self.shared.state().engine.schema_space();
+        let is_queued = self.with_primary(|primary, node| {
+            Ok(primary.would_queue(self.attempt, target, mode)
+                && primary.request_lock(node, self.attempt, target.clone(), mode.into(), spared)?)
+        })??;
+        if !is_queued {
+            return Ok(true);
+        }
+        let readers = self.with_primary(|primary, _| {
+            let branch = primary.branch(self.attempt);
+            branch.gives_way = may_give_way && !branch.policy.is_cheap_to_retry;
+            Vec::from_iter(primary.locks.holders_blocking(self.attempt))
+        })?;
+        let timeout = self.lock_timeout.limit.get();
+        let waited = Box::pin(self.wait_for_lock(timeout, Primary::waits_for_row_lock)).await;
+        self.with_branch(|branch| match (take(&mut branch.gives_way), waited) {
+            (true, Err(Abort::Deadlock)) => {
+                branch.row_locks.get_or_insert_default().gave_way_to.extend(readers);
+                Ok(false)
+            }
+            (_, waited) => waited,
+        })?
+    }
+
+    /// Reads a row without a lock, unless it [is taken](Txn::is_taken).
     pub fn get_if_free(&self, space: Space, key: &[u8], mode: Mode) -> Result<Option<Row>, Abort> {
-        if self.is_locked(space, key, mode)? {
+        if self.is_taken(space, key, mode)? {
             return Ok(None);
         }
         let key = Key::new(space, key);
@@ -66,11 +192,15 @@ impl Txn {
         self.with_rows(|writes, rows, engine| writes.read(rows, &key, engine))
     }
 
-    /// With a lock timeout of zero a job joins no queue, and so is in no deadlock.
+    /// Comes before a lock is requested under `NOWAIT`, or with a lock timeout of zero.
     pub(crate) async fn require_free(&self, target: &Target, mode: Mode) -> Result<(), Abort> {
-        let is_free = |it: &Primary| !it.would_queue(self.attempt, target, mode);
+        let awaits_readers = self.lock_timeout.is_nowait.get()
+            && self.with_primary(|_, node| knows_row_locks(node))?;
+        let is_free = |it: &Primary| !it.is_taken(self.attempt, target, mode, awaits_readers);
         let holders = |it: &Primary| it.holders_of(self.attempt, target, mode);
-        self.outwait_commits(is_free, holders).await?.then_some(()).ok_or(Abort::LockTimeout)
+        let is_free = self.outwait_commits(is_free, holders).await?
+            && self.outwait_readers(target, mode, true).await?;
+        is_free.then_some(()).ok_or(Abort::LockTimeout)
     }
 
     /// Waits for the outcomes of those that have prepared with locks in a space.

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use shardline_store::{Space, Tree};
-use shardline_transaction::{Mode, PartitionId, Span, Stretch};
+use shardline_transaction::{Mode, PartitionId, Span, Stretch, Txn};
 use shardline_value::{Result, SqlState, Value, key};
 
 use super::index_merge::IndexMerge;
@@ -43,11 +43,13 @@ struct Reader<'a> {
     relation: &'a Relation,
     scan: &'a Scan,
     values: ShortRow,
+    /// The row lock to declare for each row that meets the conditions.
+    declares: Option<(&'a Txn, Mode)>,
 }
 
 impl<'a> Reader<'a> {
     fn new(frame: &'a Frame, relation: &'a Relation, scan: &'a Scan) -> Reader<'a> {
-        Reader { frame, relation, scan, values: nulls(relation.width()) }
+        Reader { frame, relation, scan, values: nulls(relation.width()), declares: None }
     }
 
     /// How many rows the scan will probably be stopped after.
@@ -60,7 +62,13 @@ impl<'a> Reader<'a> {
     fn read(&mut self, key: &[u8], row: &[u8], sink: Sink) -> Result<bool> {
         shardline_fiber::step(row.len());
         self.relation.decode(key, row, |column| self.scan.wanted[column], &mut self.values);
-        Ok(!self.frame.holds(&self.scan.conditions, &self.values)? || sink(&self.values)?)
+        if !self.frame.holds(&self.scan.conditions, &self.values)? {
+            return Ok(true);
+        }
+        if let Some((txn, mode)) = self.declares {
+            txn.declare_row_lock(self.relation.table.space, key, mode);
+        }
+        sink(&self.values)
     }
 }
 
@@ -102,7 +110,13 @@ impl Run {
             }
             let relation = self.relation(frame, scan.table)?;
             let (table, mut reader) = (&relation.table, Reader::new(frame, &relation, scan));
-            if scan.is_point(table) {
+            let is_point = scan.is_point(table);
+            if scan.index.is_none() && !table.is_reference() {
+                // An exclusive lock on one key is a row lock as it is.
+                let declared = scan.declared_lock().filter(|mode| !is_point || mode.is_read());
+                reader.declares = declared.map(|mode| (&self.txn, mode));
+            }
+            if is_point {
                 let mut key = self.take_scratch();
                 let wants_more = !append_key(frame, scan, &mut key)?
                     || self.read_key(&mut reader, &key, sink).await?;
@@ -227,9 +241,15 @@ impl Run {
         scan: &Scan,
         sink: Sink<'_>,
     ) -> Flow<bool> {
-        let usual = self.txn.set_lock_timeout(Some(Duration::ZERO));
-        let outcome = self.scan(frame, scan, sink).await;
-        self.txn.set_lock_timeout(usual);
+        let outcome = if scan.intent == Intent::Table {
+            let usual = self.txn.set_lock_timeout(Some(Duration::ZERO));
+            scopeguard::defer!(_ = self.txn.set_lock_timeout(usual));
+            self.scan(frame, scan, sink).await
+        } else {
+            let usual = self.txn.set_nowait(true);
+            scopeguard::defer!(_ = self.txn.set_nowait(usual));
+            self.scan(frame, scan, sink).await
+        };
         match outcome {
             Err(Stop::Error(error)) if error.code == SqlState::LOCK_NOT_AVAILABLE => {
                 let name = &self.relation(frame, scan.table)?.table.name;
@@ -284,10 +304,14 @@ impl Run {
         match scan.intent {
             _ if scan.mode != Mode::Shared || relation.table.is_reference() => scan.mode,
             Intent::Write if may_write() => Mode::Exclusive,
-            Intent::Read if !relation.reads_counters(scan) || can_pin && is_worth_pinning() => {
+            Intent::Read | Intent::KeyShare
+                if !relation.reads_counters(scan) || can_pin && is_worth_pinning() =>
+            {
                 Mode::KeyShare
             }
-            Intent::Read | Intent::Share | Intent::Write => Mode::Shared,
+            Intent::Read | Intent::Share | Intent::Write | Intent::KeyShare | Intent::Table => {
+                Mode::Shared
+            }
         }
     }
 
@@ -448,6 +472,14 @@ impl Run {
                 .map(|a| a.into_rows().next())
                 .collect(),
         };
+        // Those reads look like plain ones to their partitions.
+        if let Some(mode) = reader.scan.declared_lock().filter(|mode| mode.is_read())
+            && !relation.table.is_reference()
+        {
+            let lock =
+                |key: &Vec<u8>| Spot::of_key(self, relation, key).access(Verb::Require(mode));
+            self.exchange(keys.iter().map(lock).collect()).await?;
+        }
         for (key, row) in keys.iter().zip(rows) {
             if !row.map_or(Ok(true), |row| reader.read(key, &row, sink))? {
                 return Ok(false);

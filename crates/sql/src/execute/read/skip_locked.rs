@@ -3,7 +3,8 @@
 //! Its scans take no locks, so they hold up no insert. They leave out the rows that others have
 //! locked, and give each of the rest a *mark*, which names that version of the row. The rows are then
 //! filtered, joined and sorted as usual. `LockRows` locks the first of them that are still free and
-//! unchanged, so every row that it returns is current and meets its conditions.
+//! unchanged, so every row that it returns is current and meets its conditions. A row that others
+//! have only read counts as free, so `LockRows` may wait for those readers.
 
 use std::hash::{DefaultHasher, Hash, Hasher};
 
@@ -61,7 +62,7 @@ impl Run {
             relation.decode(key, row, wanted, &mut values);
             let Some(Place::Partition(partition)) = place else { return Ok(true) };
             if !frame.holds(&conditions, &values)?
-                || Some(partition) == self.here && self.txn.is_locked(table.space, key, mode)?
+                || Some(partition) == self.here && self.txn.is_taken(table.space, key, mode)?
             {
                 return Ok(true);
             }
@@ -139,9 +140,10 @@ impl Run {
         mode: Mode,
         expected: u64,
     ) -> Flow<bool> {
+        let is_whole = self.open_statement.get().is_none();
         let is_it = |row: Option<&[u8]>| row.is_some_and(|row| digest(row) == expected);
         Ok(is_it(self.txn.get_if_free(space, key, mode)?.as_deref())
-            && is_it(self.txn.get(space, key, mode).await?.as_deref()))
+            && is_it(self.txn.get_unless_taken(space, key, mode, is_whole).await?.as_deref()))
     }
 
     pub(crate) async fn lock_rows(

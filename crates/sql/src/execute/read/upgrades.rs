@@ -137,6 +137,9 @@ impl Run {
             for read in reads.extract_if(.., |read| read.is_upgraded_by(space, from, mode)) {
                 read.history.upgrades.update(|count| count + 1);
             }
+            if to.is_none() {
+                self.txn.set_anticipated(space, from, false);
+            }
             return mode;
         }
         let history = upgrades.histories.borrow_mut().entry((statement, space)).clone();
@@ -149,7 +152,13 @@ impl Run {
             history.count_read();
             reads.push(Read { space, from: from.into(), to: to.map(Key::from), mode, history });
         }
-        if is_usually_upgraded && self.may_change(space) { Mode::Exclusive } else { mode }
+        if !is_usually_upgraded || !self.may_change(space) {
+            return mode;
+        }
+        if to.is_none() && !self.txn.is_exclusive(space, from) {
+            self.txn.set_anticipated(space, from, true);
+        }
+        Mode::Exclusive
     }
 
     /// A role that may only read must not be able to hold up other readers.

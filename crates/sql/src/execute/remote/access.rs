@@ -106,9 +106,9 @@ pub enum Verb {
         limit: usize,
         is_backward: bool,
     },
-    /// Reads a row without a lock, unless it would have to wait for one.
+    /// Reads a row without a lock, unless another has a row lock on it.
     PeekIfFree(Mode),
-    /// Fails if it would have to wait, or if the row no longer has this digest.
+    /// Fails if another has a row lock, or if the row no longer has this digest.
     LockIfUnchanged {
         mode: Mode,
         digest: u64,
@@ -117,7 +117,7 @@ pub enum Verb {
     Alone,
     /// Asks how many bytes the space holds.
     Size,
-    /// Fails if the key is absent.
+    /// Takes a row lock, and fails if the key is absent.
     Require(Mode),
     /// Fails if the key is present.
     Insert(#[serde(with = "serde_bytes")] Vec<u8>),
@@ -374,7 +374,8 @@ impl Run {
                     continue;
                 }
                 &Verb::LockIfUnchanged { mode, digest } => {
-                    let is_locked = self.lock_if_unchanged((space, &key), mode, digest).await?;
+                    let is_locked =
+                        Box::pin(self.lock_if_unchanged((space, &key), mode, digest)).await?;
                     answers.push(if is_locked { Answer::Done } else { Answer::Failed });
                     continue;
                 }
@@ -427,6 +428,7 @@ impl Run {
                     self.check_size(key.len() + row.len())?;
                     self.txn.put(space, &key, &row)
                 }
+                Verb::Require(mode) => self.txn.declare_row_lock(space, &key, mode),
                 Verb::Delete => self.txn.delete(space, &key),
                 Verb::DeleteIf(_) if is_match => self.txn.delete(space, &key),
                 _ => {}

@@ -177,7 +177,7 @@ impl Run {
             self.lock_in_key_order(frame, input).await?;
         }
         let includes_here = self.here.is_some_and(|here| shares.remove(&here).is_some());
-        let parcel = gather.parcel(&self.database().schema, input);
+        let parcel = gather.parcel(&self.database().schema, input, self.txn.cluster_version());
         check_scatter(parcel.bytes.len(), shares.len())?;
         let calls = shares.into_iter().map(|(partition, mut share)| {
             share.sort_unstable();
@@ -397,7 +397,8 @@ impl Run {
         must_find_one: bool,
     ) -> Result<Job<'a>> {
         self.check_plan_current(frame, input)?;
-        let parcel = gather.parcel(&self.database.borrow().schema, input);
+        let parcel =
+            gather.parcel(&self.database.borrow().schema, input, self.txn.cluster_version());
         let values = parcel.variables.iter().map(|&slot| frame.get(slot)).collect();
         Ok(Job::Piece { piece: &parcel.bytes, values, must_find_one })
     }

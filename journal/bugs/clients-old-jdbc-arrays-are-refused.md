@@ -37,3 +37,10 @@ A few functions that had given PostgreSQL's answer are refused with them: one th
 An empty array passes, and so does any that starts at 1.
 
 What is stored or compared, or copied to another variable first, still starts at 1. Nothing tells, as an array is stored, whether a subscript will ever be taken, so to refuse it would stop all storing.
+
+## Since 0.4: refused, as from any client
+
+A stored array whose subscripts differ from PostgreSQL's is a wrong answer, and the rule is to refuse rather than be wrong. So pgjdbc is no longer an exception: only a statement that cannot tell the bounds takes such an array.
+The guess at the driver, the search through functions and their three tests are gone. The test is `an_array_from_jdbc_that_starts_at_zero_is_refused_wherever_its_bounds_could_show`.
+
+It costs those applications a loud error, whose hint is to upgrade the driver or to set `binaryTransfer=false`.

@@ -192,12 +192,6 @@ impl Connection<'_> {
         })
     }
 
-    pub fn subscripts(&self, query: &Query, parameter: usize) -> bool {
-        self.ask(query, |engine, catalog, settings, query| {
-            engine.subscripts(catalog, settings, query, parameter)
-        })
-    }
-
     /// A batch's rows are written under its last settings, so it ends before a statement that may
     /// change how they look. It has one time limit, so it ends after one that sets the timeout,
     /// unless that can be foreseen.

@@ -46,7 +46,6 @@ pub struct Connection<'a> {
     pub inherited_age: Option<Age>,
     /// Whether it also takes the commands of replication.
     is_replication: bool,
-    pub is_jdbc: bool,
     /// The transaction that keeps the snapshot of its new slot.
     pub exported: Option<Box<Interactive>>,
     /// After an error in the extended protocol, all up to the next Sync is ignored.
@@ -80,7 +79,7 @@ impl<'a> Connection<'a> {
         frontend: &'a Frontend,
         link: &'a mut Link,
         alarm: &'a Alarm,
-        Login { settings, is_replication, is_jdbc }: Login,
+        Login { settings, is_replication }: Login,
         addresses: [SocketAddr; 2],
     ) -> Connection<'a> {
         let settings = frontend.engine.share_settings(settings);
@@ -101,7 +100,6 @@ impl<'a> Connection<'a> {
             transaction: Transaction::default(),
             inherited_age: None,
             is_replication,
-            is_jdbc,
             exported: None,
             skipping: false,
             flush_wanted: true,

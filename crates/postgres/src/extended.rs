@@ -515,15 +515,10 @@ impl Connection<'_> {
         Ok(())
     }
 
-    /// Whether an array parameter may be taken to start at 1. Older releases of pgjdbc send 0 by
-    /// mistake: a Java array has no bounds, and JDBC counts from 1. A pool passes on only the name.
+    /// Whether an array parameter may be taken to start at 1, since its statement cannot tell. Older
+    /// releases of pgjdbc start every binary array at 0.
     fn may_rebase(&self, parsed: &Parsed, parameter: usize) -> bool {
-        let query = parsed.prepared.as_ref().map(|it| it.query());
-        if self.is_jdbc || self.settings.current.get("application_name") == "PostgreSQL JDBC Driver"
-        {
-            return !query.is_some_and(|it| self.subscripts(it, parameter));
-        }
-        query.is_some_and(|it| self.ignores_bounds(it, parameter))
+        parsed.prepared.as_ref().is_some_and(|it| self.ignores_bounds(it.query(), parameter))
     }
 
     pub fn describe(&mut self, target: Target) -> Result<()> {

@@ -38,13 +38,6 @@ pub struct Login {
     pub settings: Rc<Settings>,
     /// With `replication=database`.
     pub is_replication: bool,
-    pub is_jdbc: bool,
-}
-
-/// Whether these are the parameters that pgjdbc always sends, whatever its application's name.
-fn is_jdbc(parameters: &[(String, String)]) -> bool {
-    let get = |name| parameters.iter().find(|it| it.0 == name).map(|it| it.1.as_str());
-    get("DateStyle") == Some("ISO") && get("TimeZone").and(get("extra_float_digits")).is_some()
 }
 
 pub async fn log_in(
@@ -116,7 +109,7 @@ impl Startup<'_> {
         parameters.iter().try_for_each(|(name, value)| set(name, value, false))?;
         self.link.output.authentication(Authentication::Ok, "");
         stale.iter().for_each(|error| self.link.output.notice("WARNING", error));
-        Ok(Login { settings: scopes.current, is_replication, is_jdbc: is_jdbc(&parameters) })
+        Ok(Login { settings: scopes.current, is_replication })
     }
 
     /// Answers special requests until the startup message comes.

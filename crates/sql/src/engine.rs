@@ -245,26 +245,6 @@ impl SqlEngine {
             && planned.plan.as_ref().is_some_and(|plan| plan.ignores_bounds_of(Slot(parameter)))
     }
 
-    /// Whether a query gives or asks for a subscript of a parameter, or calls a function that assumes one.
-    pub fn subscripts(
-        &self,
-        catalog: &Catalog,
-        settings: &Settings,
-        query: &Query,
-        parameter: usize,
-    ) -> bool {
-        let ask = || {
-            let (database, slot) = (self.database_for(catalog, settings).ok()?, Slot(parameter));
-            let planned = database.plan(&query.source.key).ok()?;
-            let plan = planned.plan.as_ref()?;
-            Some(
-                plan.subscripts(slot)
-                    || crate::plpgsql::Function::assume_bounds(&database, plan.receivers_of(slot)),
-            )
-        };
-        matches!(guard(ask), Ok(Some(true)))
-    }
-
     /// The partition of the first row that a script must wait for, or else of one that it writes.
     /// The catalog may be stale.
     pub fn coordinator(

@@ -62,7 +62,7 @@ pub use trigger::{RowTriggers, StatementTriggers};
 pub use window::{Edge, Window, WindowFunction};
 pub use write::*;
 
-use crate::catalog::{Database, FunctionId};
+use crate::catalog::Database;
 use crate::system::Builtin;
 
 pub type Row = Vec<Value>;
@@ -483,57 +483,6 @@ impl Plan {
             blind_uses += arguments.iter().filter(|it| is_array(it, slot)).count();
         });
         uses == blind_uses
-    }
-
-    /// Whether it gives or asks for a subscript of the array in a variable.
-    pub fn subscripts(&self, slot: Slot) -> bool {
-        const COUNTING: [&str; 6] = [
-            "[:]",
-            "array_dims",
-            "array_lower",
-            "array_upper",
-            "array_position",
-            "array_positions",
-        ];
-        let mut is_found = false;
-        self.visit_exprs(&mut |expr| {
-            is_found |= match expr {
-                Expr::Apply(Op::Subscript, arguments) => is_array(&arguments[0], slot),
-                Expr::Apply(Op::Function(it), arguments) if COUNTING.contains(&it.name()) => {
-                    is_array(&arguments[0], slot)
-                }
-                _ => false,
-            }
-        });
-        is_found
-    }
-
-    /// Whether it takes an element or a slice of the array in a variable, by a subscript that is not
-    /// worked out from the upper bound.
-    pub fn takes_part_of(&self, slot: Slot) -> bool {
-        let is_call = |expr: &Expr, name| matches!(expr, Expr::Apply(Op::Function(it), _) if it.name() == name);
-        let mut is_found = false;
-        self.visit_exprs(&mut |expr| {
-            if let Expr::Apply(op, arguments) = expr
-                && (*op == Op::Subscript || is_call(expr, "[:]"))
-            {
-                is_found |= is_array(&arguments[0], slot)
-                    && !expr.contains(&|it| is_call(it, "array_upper"));
-            }
-        });
-        is_found
-    }
-
-    /// The functions that it passes the array in a variable to, each with the slot that has it there.
-    pub fn receivers_of(&self, slot: Slot) -> Vec<(FunctionId, Slot)> {
-        let mut found = Vec::new();
-        self.visit_exprs(&mut |expr| {
-            if let Expr::Apply(Op::Routine(id), arguments) = expr {
-                let passed = arguments.iter().enumerate().filter(|(_, it)| is_array(it, slot));
-                found.extend(passed.map(|(at, _)| (*id, Slot(at))));
-            }
-        });
-        found
     }
 
     /// Whether running it twice is as good as running it once.

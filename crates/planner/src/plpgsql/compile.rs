@@ -15,7 +15,7 @@ use crate::access::Need;
 use crate::bind::{
     Binder, Bound, Environment, Rows, Shape, Typed, Variable, numbered, record, shape_digest,
 };
-use crate::catalog::{Database, FunctionId, Language, Oid, Returns, Routine, named_by};
+use crate::catalog::{Database, Language, Oid, Returns, Routine, named_by};
 use crate::parse::QualifiedName;
 use crate::parse::lexer::Lexer;
 use crate::parse::tree::{self, Tree};
@@ -74,27 +74,6 @@ pub struct Unit {
 impl Function {
     pub fn compile(database: &Database, routine: &Routine) -> Result<Function> {
         Function::compile_for(database, routine, None, None, Received::new())
-    }
-
-    /// Whether any of these functions, or one that it passes its array on to, takes subscripts of
-    /// that without asking where it starts.
-    pub fn assume_bounds(database: &Database, mut receivers: Vec<(FunctionId, Slot)>) -> bool {
-        const ASKING: [&str; 4] =
-            ["array_lower", "array_position", "array_positions", "generate_subscripts"];
-        let mut seen = rustc_hash::FxHashSet::default();
-        while let Some((id, slot)) = receivers.pop() {
-            let (true, Ok(function)) = (seen.insert((id, slot.0)), database.function(id)) else {
-                continue;
-            };
-            let asks = Lexer::new(&function.routine.body).any(|it| it.is_any(&ASKING));
-            for plan in function.units.iter().flatten().filter_map(|unit| unit.plan.as_ref()) {
-                if !asks && plan.takes_part_of(slot) {
-                    return true;
-                }
-                receivers.extend(plan.receivers_of(slot));
-            }
-        }
-        false
     }
 
     pub fn compiled_again(&self, database: &Database) -> Result<Function> {

@@ -570,99 +570,37 @@ fn a_cancel_or_a_timeout_ends_a_command_of_replication() {
     (1..3).for_each(|node| cluster.signal(node, rustix::process::Signal::CONT));
 }
 
-/// Older releases of pgjdbc start every binary array at 0.
+/// Older releases of pgjdbc start every binary array at 0, and PostgreSQL would keep that.
 #[test]
-fn arrays_from_jdbc_are_stored_to_start_at_one() {
+fn an_array_from_jdbc_that_starts_at_zero_is_refused_wherever_its_bounds_could_show() {
     let cluster = Cluster::start(1);
-    ask(&mut cluster.connect(0), "CREATE TABLE t (zones int[]); SELECT 1");
-    for (parameters, answer) in [
-        ("DateStyle\0ISO\0TimeZone\0UTC\0extra_float_digits\x002\0", "Row {7,8} 7"),
-        ("application_name\0PostgreSQL JDBC Driver\0", "Row {7,8} 7"),
-        ("DateStyle\0ISO\0", "ERROR 0A000"),
-    ] {
-        let mut wire = Wire::open(cluster.sql_port(0));
-        wire.send(&wire::with_length(
-            format!("\0\x03\0\0user\0shardline\0{parameters}\0").as_bytes(),
-        ));
-        while wire.receive().unwrap() != "Ready I" {}
-        wire.send(&wire::encode("Parse _ 1007 : INSERT INTO t VALUES ($1) RETURNING *, zones[1]"));
-        let array = [36, 1, 0, 23, 2, 0, 4, 7, 4, 8].map(i32::to_be_bytes).concat();
-        let bind = [&[0, 0, 0, 1, 0, 1, 0, 1], &array[..], &[0, 0]].concat();
-        wire.send(&[&b"B"[..], &wire::with_length(&bind)].concat());
-        wire.send(&[wire::encode("Execute _"), wire::encode("Sync")].concat());
-        let heard = Session { wire, protocol: Protocol::Extended, pid: String::new() }.hear();
-        assert!(heard.contains(&answer.into()), "{parameters}: {heard:?}");
-    }
-}
-
-/// PostgreSQL would count from the driver's 0.
-#[test]
-fn subscripts_of_an_array_from_jdbc_that_starts_at_zero_are_refused() {
-    let cluster = Cluster::start(1);
-    for (first, value, answer) in [
-        (0, "($1)[1]", "ERROR 0A000"),
-        (0, "($1::bigint[])[1:1]", "ERROR 0A000"),
-        (0, "array_upper($1, 1)", "ERROR 0A000"),
-        (0, "array_position($1, 7)", "ERROR 0A000"),
-        (0, "array_length($1, 1)", "Row 2"),
-        (1, "($1)[1]", "Row 7"),
+    let setup = "CREATE TABLE t (zones int[]);
+        CREATE FUNCTION copies(a int[]) RETURNS int LANGUAGE plpgsql
+        AS 'DECLARE b int[] := a; BEGIN RETURN b[1]; END'";
+    cluster.connect(0).batch_execute(setup).unwrap();
+    for (first, statement, answer) in [
+        (0, "INSERT INTO t VALUES ($1) RETURNING zones[1]", "ERROR 0A000"),
+        (0, "SELECT copies($1)", "ERROR 0A000"),
+        (0, "SELECT ($1)[1]", "ERROR 0A000"),
+        (0, "SELECT ($1::bigint[])[1:1]", "ERROR 0A000"),
+        (0, "SELECT array_upper($1, 1)", "ERROR 0A000"),
+        (0, "SELECT array_position($1, 7)", "ERROR 0A000"),
+        (0, "SELECT array_length($1, 1)", "Row 2"),
+        (0, "SELECT sum(n) FROM unnest($1) n WHERE n = ANY ($1)", "Row 15"),
+        (1, "INSERT INTO t VALUES ($1) RETURNING zones[1]", "Row 7"),
+        (1, "SELECT copies($1)", "Row 7"),
     ] {
         let mut wire = Wire::open(cluster.sql_port(0));
         let startup = "\0\x03\0\0user\0shardline\0application_name\0PostgreSQL JDBC Driver\0\0";
         wire.send(&wire::with_length(startup.as_bytes()));
         while wire.receive().unwrap() != "Ready I" {}
-        wire.send(&wire::encode(&format!("Parse _ 1007 : SELECT {value}")));
+        wire.send(&wire::encode(&format!("Parse _ 1007 : {statement}")));
         let array = [36, 1, 0, 23, 2, first, 4, 7, 4, 8].map(i32::to_be_bytes).concat();
         let bind = [&[0, 0, 0, 1, 0, 1, 0, 1], &array[..], &[0, 0]].concat();
         wire.send(&[&b"B"[..], &wire::with_length(&bind)].concat());
         wire.send(&[wire::encode("Execute _"), wire::encode("Sync")].concat());
         let heard = Session { wire, protocol: Protocol::Extended, pid: String::new() }.hear();
-        assert!(heard.contains(&answer.into()), "{value}: {heard:?}");
-    }
-}
-
-/// A function that asks for the bounds, or has no use for them, gives the same answer for any.
-#[test]
-fn a_function_that_assumes_the_bounds_of_an_array_from_jdbc_is_refused() {
-    let cluster = Cluster::start(1);
-    let mut admin = cluster.connect(0);
-    for (name, language, body) in [
-        ("head", "sql", "SELECT a[0]"),
-        ("tail", "sql", "SELECT cardinality(a[1:])"),
-        ("aliased", "plpgsql", "DECLARE b ALIAS FOR $2; BEGIN RETURN b[1]; END"),
-        ("passes", "plpgsql", "BEGIN RETURN (SELECT head(n, a)); END"),
-        ("recurs", "plpgsql", "BEGIN RETURN CASE n WHEN 0 THEN 3 ELSE recurs(n - 1, a) END; END"),
-        ("last", "sql", "SELECT a[array_upper(a, 1)]"),
-        ("total", "sql", "SELECT sum(a[i])::int FROM generate_subscripts(a, 1) i"),
-        ("lowest", "plpgsql", "BEGIN n := array_lower(a, 1); RETURN a[n]; END"),
-        ("other", "sql", "SELECT (ARRAY[5])[n] WHERE 7 = ANY (a)"),
-    ] {
-        let head = format!("CREATE FUNCTION {name}(n int, a int[]) RETURNS int");
-        admin.batch_execute(&format!("{head} LANGUAGE {language} AS '{body}'")).unwrap();
-    }
-    for (first, name, answer) in [
-        (0, "head", "ERROR 0A000"),
-        (0, "tail", "ERROR 0A000"),
-        (0, "aliased", "ERROR 0A000"),
-        (0, "passes", "ERROR 0A000"),
-        (1, "aliased", "Row 7"),
-        (0, "recurs", "Row 3"),
-        (0, "last", "Row 8"),
-        (0, "total", "Row 15"),
-        (0, "lowest", "Row 7"),
-        (0, "other", "Row 5"),
-    ] {
-        let mut wire = Wire::open(cluster.sql_port(0));
-        let startup = "\0\x03\0\0user\0shardline\0application_name\0PostgreSQL JDBC Driver\0\0";
-        wire.send(&wire::with_length(startup.as_bytes()));
-        while wire.receive().unwrap() != "Ready I" {}
-        wire.send(&wire::encode(&format!("Parse _ 1007 : SELECT * FROM {name}(1, $1)")));
-        let array = [36, 1, 0, 23, 2, first, 4, 7, 4, 8].map(i32::to_be_bytes).concat();
-        let bind = [&[0, 0, 0, 1, 0, 1, 0, 1], &array[..], &[0, 0]].concat();
-        wire.send(&[&b"B"[..], &wire::with_length(&bind)].concat());
-        wire.send(&[wire::encode("Execute _"), wire::encode("Sync")].concat());
-        let heard = Session { wire, protocol: Protocol::Extended, pid: String::new() }.hear();
-        assert!(heard.contains(&answer.into()), "{name}: {heard:?}");
+        assert!(heard.contains(&answer.into()), "{statement}: {heard:?}");
     }
 }
 

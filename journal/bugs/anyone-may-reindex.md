@@ -15,6 +15,8 @@ They need the owner's rights. `REINDEX SCHEMA` also looks up its name.
 ## Cost
 None.
 
+## Later
+The database's owner could still name a system schema, `pg_temp` or another database. Those now get PostgreSQL's `42501`, `3F000` and `0A000`, in the same test and at no cost.
+
 ## What is left
-A system catalog is not found (`42P01`). The database's owner may name a system schema, `pg_temp`, a missing `pg_` schema or another database, where PostgreSQL gives `42501`, `3F000` or `0A000`. Other roles get `42501` for those.
-None of them changes anything. The cases are in `tests/known-issues/cases/reindex-differences.sql`.
+A system catalog is not found (`42P01`). The case is in `tests/known-issues/cases/reindex-differences.sql`.

@@ -20,7 +20,6 @@ The column must have the very type and precision that is beneath that domain.
 
 None.
 
-## What is left
+## Later
 
-If both arrays have the same precision, the other is still rounded, as in 0.2: see `tests/known-issues/cases/accepted-or-fired-anyway.sql`. They have one type here, since such an array
-does not keep its domain. To keep it was tried and undone, and to refuse both would fail queries that PostgreSQL runs.
+If both arrays had the same precision, the other was still rounded. That step is [now refused](sql-a-domains-array-escapes-its-domain.md).

@@ -29,6 +29,8 @@ A recursive query still takes `ARRAY[code]` as its first term, and holds the lat
 
 ## Still open
 
+Since 0.4, a new table's column and the assignments below are [refused](sql-a-domains-array-escapes-its-domain.md).
+
 An array has the type beneath if its elements' domain has a length or a precision, or forbids NULL. Its values are checked as they go into a column of the domain.
 
 No stored type names such a domain, since a column of the type `fare[]` is refused. So the array column of a view or of `CREATE TABLE AS` has the type beneath.

@@ -20,7 +20,6 @@ They get the check of [`RETURN QUERY`](sql-return-query-rounds.md): `42804` if t
 
 A comparison for each such field. A function that relied on the rounding needs a cast, and fails only once it meets a fraction.
 
-## What is left
+## Later
 
-A row that is neither written out nor a variable, as in `RETURN NEXT (SELECT ROW(1, 2.555))`, is converted whole, and still rounded.
-See `tests/known-issues/cases/accepted-or-fired-anyway.sql`.
+A row that was neither written out nor a variable was still rounded, until [one check covered all such casts](sql-lossy-casts.md).

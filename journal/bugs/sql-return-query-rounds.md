@@ -22,5 +22,5 @@ A comparison for each such value. A function that relied on the rounding needs a
 
 ## What is left
 
-Other conversions are still made, such as of a `count(*)` to `int`. Refusing them would break functions that give right answers on 0.2.
+Since [one check covers all such casts](sql-lossy-casts.md), only conversions that change no value are still made, such as of a `count(*)` to `int`. Refusing them would break functions that give right answers on 0.2.
 `tests/known-issues/cases/accepted-or-fired-anyway.sql` shows it. [Returned rows](sql-a-returned-row-is-rounded.md) follow the same rule.

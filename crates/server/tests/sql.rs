@@ -884,3 +884,87 @@ fn equal_sets_beside_grouping_by_an_expression_over_a_set_are_refused() {
         assert_eq!(error.code().unwrap().code(), "0A000", "{list}");
     }
 }
+
+/// Runs each pair's first statement, which must be refused, and its second, which must succeed.
+#[track_caller]
+fn assert_refused_but_not(setup: &str, pairs: &[(&str, &str)]) {
+    let cluster = Cluster::start(2);
+    let mut client = cluster.connect(0);
+    client.batch_execute(setup).unwrap();
+    let mut failures = Vec::new();
+    for (sql, expected) in pairs.iter().flat_map(|it| [(it.0, Some("0A000")), (it.1, None)]) {
+        let error = client.batch_execute(&format!("BEGIN; {sql}")).err();
+        if error.as_ref().map(|it| it.code().unwrap().code()) != expected {
+            failures.push(format!("{sql}: {error:?}"));
+        }
+        client.batch_execute("ROLLBACK").unwrap();
+    }
+    assert_none(failures);
+}
+
+#[test]
+fn cursors_whose_rows_postgresql_would_work_out_otherwise_are_refused() {
+    let setup = "CREATE TABLE t (id int PRIMARY KEY, at timestamptz); CREATE SEQUENCE s;
+        INSERT INTO t VALUES (1, '2030-01-01 20:00Z'), (2, '2030-01-01 20:00Z');
+        CREATE FUNCTION opened(query text) RETURNS refcursor SET TimeZone = 'Asia/Tokyo' LANGUAGE plpgsql
+        AS $$ DECLARE c refcursor := 'c'; BEGIN OPEN c FOR EXECUTE query; RETURN c; END $$";
+    let each = "SELECT (SELECT id FROM t WHERE id = n FOR UPDATE) FROM generate_series(1, 2) n";
+    let each_stored = "SELECT EXISTS (SELECT FROM t WHERE id = o.id FOR KEY SHARE) FROM t o";
+    let queue = "SELECT id FROM t WHERE id IN (SELECT id FROM t FOR UPDATE SKIP LOCKED)";
+    let declared = |query| format!("DECLARE c CURSOR FOR {query}");
+    let looped =
+        |query| format!("DO 'DECLARE r record; BEGIN FOR r IN {query} LOOP END LOOP; END'");
+    let fetched =
+        |zone, query| format!("SET TimeZone = '{zone}'; SELECT opened($${query}$$); FETCH ALL c");
+    let plain = "SELECT id FROM t WHERE at::date = '2030-01-01'";
+    let (draws, locks) = (plain.replace("id", "nextval('s')"), format!("{plain} FOR UPDATE"));
+    assert_refused_but_not(
+        setup,
+        &[
+            (&declared(each), &declared(queue)),
+            (&declared(each_stored), each_stored),
+            (&looped(each), &looped(queue)),
+            (&fetched("UTC", each), &fetched("UTC", plain)),
+            (&fetched("UTC", &draws), &fetched("Asia/Tokyo", &draws)),
+            (&fetched("UTC", &locks), &fetched("Asia/Tokyo", &locks)),
+        ],
+    );
+}
+
+#[test]
+fn an_array_of_a_domains_values_is_refused_where_it_could_escape_the_domain() {
+    let setup = "CREATE DOMAIN fare AS int CHECK (VALUE > 0); CREATE DOMAIN known AS int NOT NULL;
+        CREATE DOMAIN amount AS numeric(6, 2);
+        CREATE TABLE t (f fare, k known, m amount, n numeric(6, 2)); INSERT INTO t VALUES (1, 1, 1, 1);
+        CREATE FUNCTION head(a anyarray) RETURNS text LANGUAGE plpgsql
+        AS 'DECLARE b text; BEGIN b := a[1]; RETURN b; END';
+        CREATE FUNCTION negate(a anyarray) RETURNS text LANGUAGE plpgsql
+        AS 'DECLARE b a%TYPE; BEGIN b[1] := -1; RETURN b; END'";
+    let filled = |array, then| {
+        format!("DO $$ DECLARE r record; BEGIN SELECT {array} AS a INTO r FROM t; {then}; END $$")
+    };
+    let recursion = |step| {
+        format!(
+            "WITH RECURSIVE r (i, ms, ns) AS (SELECT 1, ARRAY[m], ARRAY[n] FROM t
+             UNION ALL SELECT 2, {step} FROM r WHERE i = 1) TABLE r"
+        )
+    };
+    let assign = "r.a := '{NULL}'";
+    assert_refused_but_not(
+        setup,
+        &[
+            (
+                "CREATE TABLE c AS SELECT array_agg(f) FROM t",
+                "CREATE TABLE c AS SELECT array_agg(f)::int[] FROM t",
+            ),
+            ("SELECT ARRAY[m] INTO c FROM t", "CREATE VIEW v AS SELECT ARRAY[m] FROM t"),
+            (&filled("array_agg(k)", assign), &filled("array_agg(k)::int[]", assign)),
+            (&filled("ARRAY[m]", "r.a[1] := 1.234"), &filled("ARRAY[m]", "ASSERT r.a[1] = 1")),
+            (&filled("coalesce(array_agg(m), '{}')", assign), &filled("array_agg(f)", assign)),
+            (&filled("(ARRAY(SELECT k) || k)[1:1]", assign), &filled("array_agg(n)", assign)),
+            ("SELECT negate(ARRAY[f]) FROM t", "SELECT negate(ARRAY[f]::int[]) FROM t"),
+            ("SELECT negate(array_agg(k)) FROM t", "SELECT head(array_agg(k)) FROM t"),
+            (&recursion("ms, ns || 0.333"), &recursion("ms || 0.333::amount, ns || 0.33")),
+        ],
+    );
+}

@@ -313,8 +313,22 @@ impl Type {
 
     /// The type of such an array's elements, if they have a domain.
     pub fn element_with_domain(self) -> Option<Self> {
-        let oid = self.domain.filter(|_| self.domain().is_none())?.get();
+        let oid = self.domain.filter(|_| self.is_domain_array() && !self.has_lost_domain())?.get();
         Some(self.element()?.in_domain(oid & !Self::USER_ARRAY))
+    }
+
+    /// Whether it is an array that was built from a domain's values.
+    pub fn is_domain_array(self) -> bool {
+        self.domain.is_some() && self.domain().is_none()
+    }
+
+    /// The type of such an array if its elements do not keep their domain.
+    pub fn array_with_lost_domain(self) -> Self {
+        self.array().in_domain(Self::USER_ARRAY)
+    }
+
+    pub fn has_lost_domain(self) -> bool {
+        self.is_array && self.domain == NonZeroU32::new(Self::USER_ARRAY)
     }
 
     /// The type of a relation's column that is made from such a value.

@@ -16,28 +16,11 @@ FETCH c
 UPDATE t SET n = n + 0 WHERE id = 2
 FETCH ALL c
 
--- case a-cursor-that-locks-in-an-expression-finds-a-deleted-row
-CREATE TABLE t (id int PRIMARY KEY); INSERT INTO t VALUES (1), (2)
-BEGIN
-DECLARE c CURSOR FOR SELECT (SELECT id FROM t WHERE id = n FOR UPDATE) FROM generate_series(1, 2) n
-FETCH c
-DELETE FROM t WHERE id = 2
-FETCH ALL c
-
 -- case a-locking-loop-does-not-follow-the-time-zone
 CREATE TABLE t (id int PRIMARY KEY, at timestamptz); INSERT INTO t SELECT n, '2020-06-01 20:00Z' FROM generate_series(1, 11) n
 CREATE FUNCTION last_day() RETURNS date LANGUAGE plpgsql AS $$ DECLARE d date; BEGIN FOR d IN SELECT at::date FROM t FOR UPDATE LOOP SET LOCAL TimeZone = 'Asia/Tokyo'; END LOOP; RETURN d; END $$
 SET TimeZone = 'UTC'
 SELECT last_day()
-
--- case an-array-of-a-domains-values-has-no-domain
-CREATE DOMAIN fare AS int CHECK (VALUE > 0); CREATE TABLE t (a fare); INSERT INTO t VALUES (1)
-CREATE TABLE copied AS SELECT array_agg(a) AS a FROM t
-INSERT INTO copied VALUES ('{-1}')
-
--- case an-array-loses-a-domain-that-has-a-length-or-forbids-null
-CREATE DOMAIN code AS varchar(3) NOT NULL; CREATE TABLE t (c code); INSERT INTO t VALUES ('a')
-DO $$ DECLARE r record; BEGIN SELECT array_agg(c) AS c INTO r FROM t; r.c := '{NULL}'; END $$
 
 -- case a-stable-deferred-trigger-sees-the-rows-of-a-lone-statement
 CREATE TABLE t (a int)
@@ -58,13 +41,6 @@ TABLE log
 -- case rows-that-break-two-constraints-name-the-other
 CREATE TABLE passes (id int PRIMARY KEY, days int4range, EXCLUDE USING gist (days WITH &&)); INSERT INTO passes VALUES (1, '[1,5)')
 INSERT INTO passes VALUES (2, '[2,3)'), (1, '[7,9)')
-
--- case a-cursor-that-draws-numbers-filters-by-its-functions-zone
-CREATE SEQUENCE s; CREATE FUNCTION opened() RETURNS refcursor SET TimeZone = 'Asia/Tokyo' LANGUAGE plpgsql AS $$ DECLARE c refcursor := 'c'; BEGIN OPEN c FOR SELECT n, nextval('s') FROM generate_series(72000, 72001) n WHERE to_timestamp(n)::date = '1970-01-01'; RETURN c; END $$
-BEGIN
-SET LOCAL TimeZone = 'UTC'
-SELECT opened()
-FETCH ALL c
 
 -- case a-moved-rows-insert-trigger-sees-no-generated-value
 CREATE TABLE log (seen int); CREATE FUNCTION note() RETURNS trigger LANGUAGE plpgsql AS 'BEGIN INSERT INTO log VALUES (NEW.twice); RETURN NEW; END'

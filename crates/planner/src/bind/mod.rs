@@ -16,6 +16,7 @@ mod grouping_sets;
 mod inline;
 mod introspection;
 mod locking;
+mod lossless;
 mod merge;
 mod operator;
 mod partition;
@@ -45,6 +46,7 @@ pub use definition::{
 };
 pub use expiry::{EXPIRY, as_expiry, delete_rows, expiry};
 pub use expression::{column_name, numbered};
+pub use lossless::result_mismatch;
 pub use partition::{
     PARTITION_KEY, has_outdated_key, partition_condition, partition_key, partition_levels,
 };
@@ -60,6 +62,7 @@ pub use subscript::WITH_PART;
 pub use system::names_for;
 pub use target::Target;
 pub use trigger::{TRIGGER_CONDITION, trigger_condition};
+pub use types::unchecked_domain_array;
 use with::CommonTable;
 
 use crate::access::Need;
@@ -449,10 +452,12 @@ impl<'a> Binder<'a> {
         let common = self.common_type(construct, &types)?;
         // A literal beside arrays of a domain's values is read as such an array.
         let mut known = values.iter().map(Typed::declared).filter(|&it| it != Type::UNKNOWN);
-        if let Some(array) = known.next().filter(|it| it.element_with_domain().is_some())
+        if let Some(array) = known.next().filter(|it| it.is_domain_array())
             && array.base() == common.base()
             && known.all(|it| it == array)
         {
+            let array =
+                if array.has_lost_domain() { common.array_with_lost_domain() } else { array };
             let types = types.iter().map(|&it| if it == Type::UNKNOWN { array } else { common });
             return Ok((self.cast_all(values, &Vec::from_iter(types))?, array));
         }

@@ -18,6 +18,14 @@ use crate::system::Builtin;
 use crate::{bail, refuse};
 
 impl Arguments<'_> {
+    /// The types, with their domains, of those that are for polymorphic parameters.
+    fn polymorphic_types(&self, routine: &Routine, positions: &[usize]) -> Vec<Type> {
+        let parameters = Vec::from_iter(routine.arguments());
+        let values = self.values.iter().zip(positions);
+        let values = values.filter(|(_, at)| parameters[**at].ty.is_polymorphic());
+        values.map(|(it, _)| it.declared()).collect()
+    }
+
     fn are_elements_of(&self, parameter: &Parameter) -> bool {
         parameter.is_variadic && !self.is_spread
     }
@@ -237,10 +245,31 @@ impl<'a> Binder<'a> {
         let is_plain =
             !(routine.returns_set || routine.is_procedure) && routine.aggregate.is_none();
         (declared.is_polymorphic() && is_plain).then_some(())?;
-        let parameters = Vec::from_iter(routine.arguments());
-        let values = given.values.iter().zip(positions);
-        let values = values.filter(|(_, at)| parameters[**at].ty.is_polymorphic());
-        self.shared_domain(result, &Vec::from_iter(values.map(|(it, _)| it.declared())))
+        self.shared_domain(result, &given.polymorphic_types(routine, positions))
+    }
+
+    /// Such a function's own arrays are not held to the domain, so it may only read them. A stored
+    /// definition that calls one must still be bound.
+    fn refuse_unchecked_arrays(
+        &self,
+        instance: &Routine,
+        positions: &[usize],
+        given: &Arguments,
+    ) -> Result<()> {
+        let schema = &self.database.schema;
+        let Some(element) = instance.element.filter(|it| it.domain().is_none()) else {
+            return Ok(());
+        };
+        let Some(routine) = schema.routines.get(&instance.id) else { return Ok(()) };
+        let array =
+            self.shared_domain(element.array(), &given.polymorphic_types(routine, positions));
+        if array.is_some()
+            && !(self.is_replaying() || schema.is_restoring)
+            && crate::plpgsql::assigns_polymorphic_array(routine, element)
+        {
+            return Err(super::unchecked_domain_array("a polymorphic function that assigns to"));
+        }
+        Ok(())
     }
 
     pub(super) fn routine_call(
@@ -249,6 +278,7 @@ impl<'a> Binder<'a> {
         positions: &[usize],
         given: &Arguments,
     ) -> Result<Callee> {
+        self.refuse_unchecked_arrays(routine, positions, given)?;
         let (values, mut arguments) = (&given.values, Vec::new());
         for (position, parameter) in routine.arguments().enumerate() {
             let value = match positions.iter().position(|&given| given == position) {

@@ -10,13 +10,14 @@ use pg_raw_parse::Node;
 use pg_raw_parse::nodes::{ColumnDef, FuncCall};
 use shardline_value::{Coercion, Kind, Layout, NoOverload, Result, RowType, SqlError, Type};
 
+use super::lossless::result_mismatch;
 use super::scope::Name;
 use super::select::Targets;
 use super::shared::Shared;
 use super::{Binder, Rows, Shape, Typed, shape_digest, without_domains};
 use crate::catalog::{Language, Oid, Routine};
 use crate::parse::tree;
-use crate::plan::{DomainConstraint, Expr, Generator, Op, Operator, Plan};
+use crate::plan::{Expr, Generator, Op, Operator, Plan};
 use crate::{Column, bail, error, refuse};
 
 impl Binder<'_> {
@@ -247,51 +248,6 @@ impl Binder<'_> {
         }
     }
 
-    /// What fails with `42804` if converting `given` would round it. `None` if it cannot.
-    pub fn rounding_check(&mut self, given: Typed, to: Type) -> Result<Option<Op>> {
-        let may_round = match given.ty.kind() {
-            Kind::Numeric => to.is_integer() || to.kind() == Kind::Numeric,
-            Kind::Float4 | Kind::Float8 => to.is_integer(),
-            _ => false,
-        };
-        if !may_round || given.ty == to {
-            return Ok(None);
-        }
-        let (own, base) = (given.ty.without_domain(), to.without_domain());
-        let rounded = Typed::new(self.convert(given.clone(), base)?, base);
-        if rounded.expr == given.expr {
-            return Ok(None);
-        }
-        let violation =
-            error!(DATATYPE_MISMATCH, "structure of query does not match function result type")
-                .with_detail(format!("Returned type {own} does not match expected type {base}."));
-        let condition = self.binary("=", given, rounded)?.expr;
-        Ok(Some(Op::Constrain(Box::new(DomainConstraint { condition, violation }))))
-    }
-
-    /// Puts that check on each field of a row without a named type, if it is written out.
-    pub fn forbid_rounding(&mut self, value: &mut Typed, to: Type) -> Result<()> {
-        let (Kind::Record, Kind::Composite, Expr::Apply(Op::Record(own), row)) =
-            (value.ty.kind(), to.kind(), &mut value.expr)
-        else {
-            return Ok(());
-        };
-        let array = match &mut row[..] {
-            // A record variable, which may be NULL.
-            [Expr::Apply(Op::Case, choices)] => choices.last_mut(),
-            row => row.first_mut(),
-        };
-        let Some(Expr::Apply(Op::Array, exprs)) = array else { return Ok(()) };
-        let wanted = self.row_type(to.base())?.unwrap_or_default();
-        for ((expr, own), wanted) in exprs.iter_mut().zip(own.iter()).zip(wanted.iter()) {
-            let given = Typed::new(Expr::Column(0), own.ty);
-            if let Some(check) = self.rounding_check(given, wanted.ty)? {
-                *expr = Expr::Apply(check, vec![expr.clone()]);
-            }
-        }
-        Ok(())
-    }
-
     /// A partition's row as its parent's. Their columns may be in different orders.
     pub(super) fn as_parent_row(&mut self, row: Typed, parent: Type) -> Result<Expr> {
         let mut shared = Shared::default();
@@ -487,7 +443,8 @@ impl Binder<'_> {
                         let at = vec![Expr::Column(0), Expr::constant(number)];
                         let given = Typed::new(Expr::Apply(Op::Element, at), field.ty.base());
                         if !routines.is_empty()
-                            && let Some(check) = self.rounding_check(given, field.ty)?
+                            && let Some(check) =
+                                self.loss_check(given, field.ty, result_mismatch)?
                         {
                             checked = Expr::Apply(check, vec![checked]);
                         }

@@ -40,7 +40,10 @@ impl Binder<'_> {
     pub(super) fn array_of(&mut self, items: Expr, item: Type) -> Result<Typed> {
         self.domain_items.extend(item.domain().map(|_| item.without_domain()));
         match item.element() {
-            None => Ok(Typed::new(items, self.as_element(item).array_with_domain())),
+            None if self.as_element(item) != item => {
+                Ok(Typed::new(items, item.array_with_lost_domain()))
+            }
+            None => Ok(Typed::new(items, item.array_with_domain())),
             Some(_) => Ok(Typed::new(
                 self.scalar_function("[stack]", vec![Typed::new(items, item)])?.expr,
                 item.array_with_domain(),
@@ -122,7 +125,7 @@ impl Binder<'_> {
     }
 
     fn slice(&mut self, array: Typed, subscripts: &[&A_Indices]) -> Result<Typed> {
-        let ty = array.declared().element_with_domain().map_or(array.ty, Type::array_with_domain);
+        let ty = if array.declared().is_domain_array() { array.declared() } else { array.ty };
         let mut arguments = vec![array];
         if ty.element().is_none() {
             bail!(DATATYPE_MISMATCH, "cannot take a slice of type {}", ty.base());

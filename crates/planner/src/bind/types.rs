@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use pg_raw_parse::nodes::TypeName;
-use shardline_value::{Coercion, Context, Kind, NoOverload, Result, Type, Value};
+use shardline_value::{Coercion, Context, Kind, NoOverload, Result, SqlError, Type, Value};
 
 use super::definition::as_check;
 use super::{Binder, Precedence, Shape, Typed, Variable};
@@ -15,6 +15,12 @@ use crate::plan::{DomainConstraint, Evaluator, Expr, Op, Slot};
 
 /// Where a domain's check finds `VALUE`, until that is made its row's one column.
 const DOMAIN_VALUE: Slot = Slot(usize::MAX);
+
+/// Refuses what would let an array take values that its elements' domain forbids.
+pub fn unchecked_domain_array(what: &str) -> SqlError {
+    SqlError::unsupported(format!("{what} an array of a domain's values"))
+        .with_hint("Cast the array to one of the domain's underlying type.")
+}
 
 /// A value, once a condition over it has raised no error of its own.
 fn passing(value: Expr, condition: Expr) -> Expr {
@@ -184,7 +190,13 @@ impl Binder<'_> {
 
     /// A function's result, which is made of values of the type `given`, with the domain that those have.
     pub(super) fn with_domain_of(&self, result: Type, given: Type) -> Type {
-        let element = self.as_element(given.element_with_domain().unwrap_or(given));
+        let declared = given.element_with_domain().unwrap_or(given);
+        let element = self.as_element(declared);
+        let is_lost =
+            given.has_lost_domain() || element != declared && declared.element().is_none();
+        if is_lost && result.base() == declared.base().array() {
+            return result.array_with_lost_domain();
+        }
         match element.domain().filter(|_| element.element().is_none()) {
             Some(_) if result.base() == element.base() => element,
             Some(_) if result.base() == element.base().array() => element.array_with_domain(),
@@ -211,8 +223,10 @@ impl Binder<'_> {
         if self.levels.last().is_some_and(|it| it.clause == Some(super::INDEX_EXPRESSION)) {
             return Ok(array);
         }
-        match self.shared_domain(array.ty, given).filter(|it| it.element_with_domain().is_some()) {
-            Some(ty) if given.contains(&Type::UNKNOWN) => self.result_in_domain(array, ty),
+        match self.shared_domain(array.ty, given).filter(|it| it.is_domain_array()) {
+            Some(ty) if given.contains(&Type::UNKNOWN) && !ty.has_lost_domain() => {
+                self.result_in_domain(array, ty)
+            }
             Some(ty) => Ok(Typed::new(array.expr, ty)),
             None => Ok(array),
         }

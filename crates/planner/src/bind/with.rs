@@ -4,7 +4,7 @@
 use pg_raw_parse::Node;
 use pg_raw_parse::nodes::{CommonTableExpr, SelectStmt, WithClause};
 use pg_raw_parse::raw::{CTEMaterialize, SetOperation};
-use shardline_value::{Result, Type, common_type};
+use shardline_value::{Result, SqlError, Type, common_type};
 
 use super::{Binder, Rows};
 use crate::parse::tree;
@@ -254,7 +254,8 @@ impl Binder<'_> {
             columns: columns.clone(),
         });
         let types: Vec<_> = columns.iter().map(|column| column.ty).collect();
-        let (step, is_recursive) =
+        let has_domain = Vec::from_iter(last.columns.iter().map(|it| it.ty.is_domain_array()));
+        let (mut step, is_recursive) =
             self.term(itself(Some(last), Recursion::Allowed), step, &types)?;
         if !is_recursive {
             return Ok(None);
@@ -267,7 +268,8 @@ impl Binder<'_> {
         if step.columns.len() != columns.len() {
             bail!(SYNTAX_ERROR, "each UNION query must have the same number of columns");
         }
-        for ((own, next), number) in types.iter().zip(&step.columns).zip(1..) {
+        let mut outputs = Vec::from_iter(step.outputs());
+        for ((own, next), number) in types.iter().zip(&mut outputs).zip(1..) {
             let overall = common_type("UNION", &[*own, next.ty])?.base();
             // The first term's precision or length would be forced on the others. PostgreSQL does that
             // for an array of a domain. Release 0.2 stored such views, and a length cuts nothing short.
@@ -284,6 +286,15 @@ impl Binder<'_> {
                     "recursive query \"{name}\" column {number} has type {own} in non-recursive term but type {overall} overall"
                 );
             }
+            // It may only have the same type as a domain's array, and then PostgreSQL would not round it.
+            if may_force && !has_domain[number - 1] {
+                let refusal =
+                    |_, _| SqlError::unsupported("rounding an array in a recursive query's step");
+                next.expr = self.lossless(next.clone(), *own, refusal)?.expr;
+            }
+        }
+        if outputs.iter().any(|it| it.expr.as_column().is_none()) {
+            step.plan = step.plan.project(outputs.into_iter().map(|it| it.expr).collect());
         }
         self.share_domains_with(of_seed);
         let inputs = vec![seed.plan, self.retyped(step, &columns)?];

@@ -13,7 +13,8 @@ use super::program::{Declared, Fragment, FragmentId, Program, Purpose, Target};
 use super::trigger::Firing;
 use crate::access::Need;
 use crate::bind::{
-    Binder, Bound, Environment, Rows, Shape, Typed, Variable, numbered, record, shape_digest,
+    Binder, Bound, Environment, Rows, Shape, Typed, Variable, numbered, record, result_mismatch,
+    shape_digest, unchecked_domain_array,
 };
 use crate::catalog::{Database, Language, Oid, Returns, Routine, named_by};
 use crate::parse::QualifiedName;
@@ -22,7 +23,7 @@ use crate::parse::tree::{self, Tree};
 use crate::plan::{
     Credit, Evaluator, Expr, Footprint, Op, Plan, Slot, Tag, calls_change_rows, fit_locks,
 };
-use crate::{Column, bail, refuse};
+use crate::{Column, bail, error, refuse};
 
 pub struct Function {
     pub routine: Routine,
@@ -473,9 +474,9 @@ impl<'a> Compiler<'a> {
                 }
                 let convert: Convert = match self.routine.language {
                     Language::Sql => assigned,
-                    _ if whole_row.is_some() => unrounded,
-                    _ if fragment.is_whole => with_unrounded_fields,
-                    _ if self.routine.returns_set => unrounded,
+                    _ if whole_row.is_some() => unchanged,
+                    _ if fragment.is_whole => with_unchanged_fields,
+                    _ if self.routine.returns_set => unchanged,
                     _ => assigned,
                 };
                 if let [ty] = types[..]
@@ -555,6 +556,7 @@ impl<'a> Compiler<'a> {
                 let targets = outputs.map(|output| self.output_target(fragment, output));
                 let targets = targets.collect::<Result<Vec<_>>>()?;
                 stores = self.stores(&mut binder, &targets, &rows)?;
+                self.forbid_lossy_outputs(&mut binder, &targets, &rows, &mut stores)?;
             }
             (Purpose::Values | Purpose::Receive(_) | Purpose::Effect, _) => {}
         }
@@ -637,6 +639,43 @@ impl<'a> Compiler<'a> {
         }
     }
 
+    /// A `CALL`'s variable may have a precision of its own, but PostgreSQL allows it no other type.
+    fn forbid_lossy_outputs(
+        &self,
+        binder: &mut Binder,
+        targets: &[Target],
+        rows: &Rows,
+        stores: &mut [(Slot, Expr)],
+    ) -> Result<()> {
+        for ((target, output), (_, store)) in targets.iter().zip(rows.outputs()).zip(stores) {
+            let Some(ty) = self.type_of(target).filter(|ty| ty.base() != output.ty.base()) else {
+                continue;
+            };
+            let checked = binder.lossless(output.clone(), ty, unwritable_argument)?.expr;
+            if checked != output.expr {
+                let both = Expr::Apply(Op::Array, vec![checked, store.clone()]);
+                *store = Expr::Apply(Op::Element, vec![both, Expr::constant(2_i64)]);
+            }
+        }
+        Ok(())
+    }
+
+    fn type_of(&self, Target { slot, field }: &Target) -> Option<Type> {
+        let variable = &self.variables[slot.0];
+        let find = |fields: &[Column]| {
+            fields.iter().find(|it| Some(&it.name) == field.as_ref()).map(|it| it.ty)
+        };
+        match (&variable.shape, field) {
+            (Shape::Scalar(ty), None) => Some(*ty),
+            (_, None) => variable.row_type,
+            (Shape::Scalar(ty), Some(_)) => {
+                find(&self.database.schema.fields_of(Oid(ty.user_oid()?)).ok()?)
+            }
+            (Shape::Record(fields), Some(_)) => find(fields.as_deref()?),
+            (Shape::Table(_), Some(_)) => None,
+        }
+    }
+
     fn stores(
         &mut self,
         binder: &mut Binder,
@@ -662,6 +701,9 @@ impl<'a> Compiler<'a> {
                 refuse!("assigning to a record's field that is filled with several domains");
             }
         }
+        if targets.iter().any(|it| self.type_of(it).is_some_and(Type::has_lost_domain)) {
+            return Err(unchecked_domain_array("assigning to a record's field that holds"));
+        }
         stores(binder, &self.variables, targets, &rows.columns)
     }
 
@@ -672,8 +714,10 @@ impl<'a> Compiler<'a> {
         for (field, first) in fields.iter_mut().zip(first) {
             let place = (slot, digest, field.name.clone());
             if field.ty != first.ty || self.mixed.contains_key(&place) {
-                *self.mixed.entry(place).or_default() |=
-                    field.ty.as_stored() != first.ty.as_stored();
+                *self.mixed.entry(place).or_default() |= field.ty.as_stored()
+                    != first.ty.as_stored()
+                    || field.ty.has_lost_domain()
+                    || first.ty.has_lost_domain();
                 field.ty = field.ty.without_domain();
             }
         }
@@ -752,19 +796,23 @@ fn assigned(binder: &mut Binder, value: Typed, ty: Type) -> Result<Expr> {
     binder.convert(value, ty)
 }
 
-/// For `RETURN QUERY`, where PostgreSQL allows no cast at all. Functions that were written for
-/// release 0.2 may rely on one, so it fails only if it would round a number.
-pub fn unrounded(binder: &mut Binder, mut value: Typed, ty: Type) -> Result<Expr> {
-    if let Some(check) = binder.rounding_check(Typed::new(Expr::Column(0), value.ty), ty)? {
-        value = Typed::new(Expr::Apply(check, vec![value.expr]), value.ty);
-    }
+/// For `RETURN QUERY`, where PostgreSQL allows no cast at all.
+pub fn unchanged(binder: &mut Binder, value: Typed, ty: Type) -> Result<Expr> {
+    let value = binder.lossless(value, ty, result_mismatch)?;
     binder.convert(value, ty)
 }
 
 /// The same for the fields of a row that `RETURN` or `RETURN NEXT` gives. Other values are assigned.
-fn with_unrounded_fields(binder: &mut Binder, mut value: Typed, ty: Type) -> Result<Expr> {
-    binder.forbid_rounding(&mut value, ty)?;
-    binder.convert(value, ty)
+fn with_unchanged_fields(binder: &mut Binder, value: Typed, ty: Type) -> Result<Expr> {
+    if value.ty.is_row() { unchanged(binder, value, ty) } else { assigned(binder, value, ty) }
+}
+
+/// PostgreSQL's error for a `CALL` whose variable needs a cast.
+fn unwritable_argument(given: Type, wanted: Type) -> SqlError {
+    error!(SYNTAX_ERROR, "a procedure's output parameter needs a variable of its own type")
+        .with_detail(format!(
+            "The value of type {given} would change in a variable of type {wanted}."
+        ))
 }
 
 fn converted(binder: &mut Binder, rows: Rows, types: &[Type], convert: Convert) -> Result<Rows> {

@@ -14,10 +14,37 @@ mod statements;
 mod tokens;
 mod trigger;
 
+use shardline_value::Type;
+
+use self::program::{Declared, Purpose, Target};
+use crate::catalog::Routine;
+use crate::plan::Slot;
+
 pub use compile::Function;
 pub use trigger::{Firing, check_trigger_syntax};
 
 /// For a body that cannot be planned until it is called.
-pub fn check_syntax(routine: &crate::catalog::Routine) -> shardline_value::Result<()> {
+pub fn check_syntax(routine: &Routine) -> shardline_value::Result<()> {
     parser::parse(routine).map(drop)
+}
+
+/// Whether a polymorphic routine assigns to a variable that is an array, if `anyelement` is this type.
+pub(crate) fn assigns_polymorphic_array(routine: &Routine, element: Type) -> bool {
+    let Ok(program) = parser::parse(routine) else { return false };
+    let mut is_array = Vec::new();
+    for declaration in &program.declarations {
+        let like = |slot: &Slot| is_array.get(slot.0) == Some(&true);
+        is_array.push(match &declaration.ty {
+            Declared::As(ty) => ty.is_polymorphic() && ty.element().or(element.element()).is_some(),
+            Declared::Written(_, named) => named.iter().any(like),
+            Declared::Alias(original) => like(original),
+            Declared::Inferred => false,
+        });
+    }
+    program.fragments.iter().any(|fragment| match &fragment.purpose {
+        Purpose::Store(targets) | Purpose::Receive(targets) => {
+            targets.iter().any(|Target { slot, .. }| is_array[slot.0])
+        }
+        _ => false,
+    })
 }

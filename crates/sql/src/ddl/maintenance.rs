@@ -46,10 +46,14 @@ impl Editor<'_> {
         if let Node::ReindexStmt(reindex) = statement
             && reindex.relation().is_none()
         {
-            let is_own = |name: &&str| !name.starts_with("pg_") && *name != "information_schema";
-            match reindex.name().filter(is_own).filter(|_| reindex.kind == REINDEX_OBJECT_SCHEMA) {
-                None => self.owned(self.schema.database)?,
-                Some(name) => self.owned(self.schema.namespace_named(name)?)?,
+            match reindex.name() {
+                Some(name) if reindex.kind == REINDEX_OBJECT_SCHEMA => {
+                    self.owned(self.schema.namespace_named(name)?)?
+                }
+                Some(name) if name != self.schema.database_name() => {
+                    bail!(FEATURE_NOT_SUPPORTED, "can only reindex the currently open database")
+                }
+                _ => self.owned(self.schema.database)?,
             };
         }
         Ok(tag)

@@ -6,7 +6,7 @@ use pg_raw_parse::raw::ObjectType;
 
 use super::maintenance::check_placement;
 use super::{Editor, Variables};
-use crate::bind::Binder;
+use crate::bind::{Binder, unchecked_domain_array};
 use crate::catalog::{Attribute, Database};
 use crate::execute::Flow;
 use crate::parse::lexer::Lexer;
@@ -67,6 +67,9 @@ impl Editor<'_> {
         let mut describer = binder(&before, variables);
         let bound = describer.statement(Tree::parse(query)?.root())?;
         let columns = bound.map_or_else(Vec::new, |it| describer.with_domains(it.rows).columns);
+        if columns.iter().any(|column| column.ty.is_domain_array()) {
+            return Err(unchecked_domain_array("a column that is").into());
+        }
         let (id, mut names) =
             (self.new_table(namespace, name.name), tree::names(into.col_names()).into_iter());
         for column in &columns {
@@ -102,11 +105,7 @@ impl Editor<'_> {
         }
         self.table(id).name = name.name.into();
         // As in PostgreSQL, the query's own rows are not held to the domains: an outer join has NULLs.
-        self.table(id)
-            .columns
-            .iter_mut()
-            .zip(&columns)
-            .for_each(|(own, it)| own.ty = it.ty.as_stored());
+        self.table(id).columns.iter_mut().zip(&columns).for_each(|(own, it)| own.ty = it.ty);
         self.set_storage(id, tree::options(into.options()), false)?;
         self.install().await.map(|()| tag)
     }

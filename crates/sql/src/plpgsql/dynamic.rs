@@ -221,7 +221,7 @@ impl Interpreter<'_> {
                 if fields.is_ok_and(|fields| fields.len() != columns.len()) {
                     return Err(mismatch().into());
                 }
-                vec![compile::packed(&mut binder, &columns, only.ty, compile::unrounded)?]
+                vec![compile::packed(&mut binder, &columns, only.ty, compile::unchanged)?]
             }
             _ if columns.len() == wanted.len() => given
                 .zip(&wanted)
@@ -229,7 +229,7 @@ impl Interpreter<'_> {
                 .map(|((it, to), from)| {
                     // It may be an outer join's NULL.
                     let is_checked = from.ty == to.ty;
-                    compile::unrounded(
+                    compile::unchanged(
                         &mut binder,
                         it,
                         if is_checked { to.ty.without_domain() } else { to.ty },

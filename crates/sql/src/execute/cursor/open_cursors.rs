@@ -5,7 +5,7 @@ use shardline_value::Result;
 use crate::bail;
 use crate::catalog::{Database, Oid};
 use crate::execute::{Run, Unfetched};
-use crate::plan::{Action, Clause, Operator, Plan, tables_changed};
+use crate::plan::{Action, Clause, Expr, Op, Operator, Plan, tables_changed};
 
 /// The tables under a cursor.
 #[derive(Debug, Default)]
@@ -16,6 +16,32 @@ pub struct CursorTables {
     /// PostgreSQL locks them no earlier than that, and leaves out those that have changed.
     unchecked: Vec<Oid>,
     is_outdated: bool,
+}
+
+/// Comes before a cursor or a loop is opened. PostgreSQL runs a correlated subquery of the select
+/// list at each fetch, and its locking clause then leaves out what the transaction has changed since.
+pub(crate) fn refuse_locks_at_each_fetch(plan: &Plan) -> Result<()> {
+    let locks = |expr: &Expr| {
+        let mut found = false;
+        if let Expr::Apply(Op::Subquery(subquery), _) = expr
+            && !subquery.slots.is_empty()
+        {
+            subquery.plan.visit_plans(&mut |it| {
+                found |= matches!(&it.operator, Operator::Scan(scan) if scan.clause.is_some());
+            });
+        }
+        found
+    };
+    let selects_locks = |it: &Plan| {
+        matches!(it.operator, Operator::Project(_) | Operator::Values(_) | Operator::Expand(..))
+            && it.operator.exprs().into_iter().any(|expr| expr.contains(&locks))
+    };
+    if plan.contains(&selects_locks) && !plan.writes_anywhere() {
+        crate::refuse!(
+            "a cursor or a loop that selects a correlated subquery with a locking clause"
+        );
+    }
+    Ok(())
 }
 
 impl CursorTables {

@@ -278,7 +278,7 @@ impl Run {
         if drawn.has_effects || zone.is_none() && !(is_asked && self.opening_viewer() != own) {
             return Ok(Unfetched { drawn, presumed: self.presumed_by(plan), ..Default::default() });
         }
-        let first = Unfetched { drawn, presumed: self.presumed(plan, true), ..Default::default() };
+        let first = Unfetched { drawn, presumed: self.presumed_by(plan), ..Default::default() };
 
         let (plan, notices) = (with_literals_read(frame, plan), self.notices.borrow().len());
         let clauses = Vec::from_iter(zone.map(|zone| ("timezone".into(), zone)));
@@ -295,18 +295,12 @@ impl Run {
             Err(Stop::Error(error)) if !is_interruption(&error) => return Ok(first),
             outcome => outcome?,
         };
-        let second =
-            Unfetched { drawn, presumed: self.presumed(&plan, true), ..Default::default() };
+        let second = Unfetched { drawn, presumed: self.presumed_by(&plan), ..Default::default() };
         Ok(Unfetched { for_caller: Some(Box::new((rows.into_rows().collect(), second))), ..first })
     }
 
     /// Comes after the plan has run, since that may itself change a setting.
     pub(super) fn presumed_by(&self, plan: &Plan) -> Option<Rc<Presumed>> {
-        // A function may well have a zone of its own, and compare its caller's dates with moments.
-        self.presumed(plan, self.opening.borrow().is_none() || self.zone_of_caller().is_none())
-    }
-
-    fn presumed(&self, plan: &Plan, conditions_count: bool) -> Option<Rc<Presumed>> {
         // PostgreSQL too runs a write to its end.
         if plan.writes_anywhere() {
             return None;
@@ -314,7 +308,7 @@ impl Run {
         let (database, mut footprint) = (self.database(), Footprint::default());
         footprint.add_plan(&database, plan);
         let mut used = footprint.session_use;
-        if footprint.reads_zone && (conditions_count || shows_zone(&database, plan)) {
+        if footprint.reads_zone {
             used.settings.insert(Some("TimeZone".into()));
         }
         let (mut reliance, mut viewer) = (Reliance::default(), None);

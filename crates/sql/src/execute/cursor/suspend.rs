@@ -11,7 +11,7 @@ use std::rc::Rc;
 
 use shardline_value::{Result, Value};
 
-use super::open_cursors::CursorTables;
+use super::open_cursors::{CursorTables, refuse_locks_at_each_fetch};
 use super::presumed::Presumed;
 use super::recheck::Recheck;
 use crate::bind::Planned;
@@ -239,6 +239,9 @@ impl Run {
         {
             return self.go_on(frame, rest.clone(), asked, sink).await;
         }
+        if asked == 0 {
+            refuse_locks_at_each_fetch(plan)?;
+        }
         let recheck = match &resumed {
             Some(resumed) => resumed.recheck.clone(),
             None => self.open_recheck(plan)?,
@@ -329,6 +332,7 @@ impl Run {
         slot: Slot,
         sink: Sink<'_>,
     ) -> Flow<Unfetched> {
+        refuse_locks_at_each_fetch(plan)?;
         let left = self.run_for_cursor(frame, plan, slot, sink).await?;
         Ok(Unfetched { tables: CursorTables::of(&self.database(), plan), ..left })
     }

@@ -14,6 +14,7 @@ use std::task::Poll;
 use shardline_transaction::CommandId;
 use shardline_value::{Result, Value};
 
+use crate::execute::cursor::open_cursors::refuse_locks_at_each_fetch;
 use crate::execute::cursor::presumed::{expose_zoned_outputs, shows_zone};
 use crate::execute::cursor::recheck::Recheck;
 use crate::execute::read::snapshot::Snapshot;
@@ -178,6 +179,7 @@ impl Run {
         plan: &'a Plan,
         reader: &Footprint,
     ) -> Flow<Portal<'a>> {
+        refuse_locks_at_each_fetch(plan)?;
         if plan.is_repeatable() && !shows_settings(plan) || plan.writes_anywhere() {
             if (reader.changes_settings || reader.may_change_settings)
                 && !plan.writes_anywhere()

@@ -1,0 +1,133 @@
+//! Conversions where PostgreSQL allows no cast at all. Functions that were written for earlier
+//! releases may rely on one, so it fails only if it would change the value.
+
+use shardline_value::{Cast, Coercion, Column, Kind, Result, RowType, SqlError, Type};
+
+use super::{Binder, Typed};
+use crate::error;
+use crate::plan::{DomainConstraint, Expr, Op};
+
+/// Makes the error from the type that was given and the one that is wanted.
+type Violation = fn(Type, Type) -> SqlError;
+
+pub fn result_mismatch(given: Type, wanted: Type) -> SqlError {
+    error!(DATATYPE_MISMATCH, "structure of query does not match function result type")
+        .with_detail(format!("Returned type {given} does not match expected type {wanted}."))
+}
+
+fn scalar(ty: Type) -> Type {
+    ty.element().unwrap_or(ty)
+}
+
+/// A type that keeps what a conversion to this one would round.
+fn most_exact(ty: Type) -> Type {
+    match ty.base() {
+        Type::DATE => Type::TIMESTAMP,
+        Type::INT2 | Type::INT4 | Type::INT8 => Type::NUMERIC,
+        base => base,
+    }
+}
+
+/// The type in which a value of the type `from` is compared with what becomes of it.
+fn compared_as(from: Type, to: Type) -> Type {
+    let is_text = |ty: Type| ty.is_string() || ty == Type::UNKNOWN;
+    let is_moment = |ty: Type| [Type::TIMESTAMP, Type::TIMESTAMPTZ].contains(&ty.base());
+    match is_text(from) {
+        // Text has many spellings of one value, so it is read first, as exactly as it can be.
+        true if to.is_integer() => to,
+        true if !to.is_string() => most_exact(to),
+        // A round trip between these would fail only in the hour in which the clocks change.
+        false if is_moment(from) && is_moment(to) => to.base(),
+        _ => from,
+    }
+}
+
+impl Binder<'_> {
+    /// The same value, which fails if converting it to a type would change it.
+    pub fn lossless(&mut self, mut value: Typed, to: Type, violation: Violation) -> Result<Typed> {
+        // A row that is written out must stay so, to be converted a field at a time.
+        if let Expr::Apply(Op::Record(own), row) = &mut value.expr
+            && let Some(Expr::Apply(Op::Array, exprs)) = match &mut row[..] {
+                // A record variable, which may be NULL.
+                [Expr::Apply(Op::Case, choices)] => choices.last_mut(),
+                row => row.first_mut(),
+            }
+        {
+            let wanted = self.row_type(to.base())?.unwrap_or_default();
+            for ((expr, own), wanted) in exprs.iter_mut().zip(own.iter()).zip(wanted.iter()) {
+                let field = Typed::new(expr.clone(), own.ty);
+                *expr = self.nested(|binder| binder.lossless(field, wanted.ty, violation))?.expr;
+            }
+            return Ok(value);
+        }
+        Ok(match self.loss_check(Typed::new(Expr::Column(0), value.ty), to, violation)? {
+            Some(check) => Typed::new(Expr::Apply(check, vec![value.expr]), value.ty),
+            None => value,
+        })
+    }
+
+    /// What fails if converting `given` would change it. `None` if it cannot.
+    pub(super) fn loss_check(
+        &mut self,
+        given: Typed,
+        to: Type,
+        violation: Violation,
+    ) -> Result<Option<Op>> {
+        let (from, to) = (given.ty, to.without_domain());
+        Ok(self.is_kept_by(given, to)?.map(|condition| {
+            Op::Constrain(Box::new(DomainConstraint { condition, violation: violation(from, to) }))
+        }))
+    }
+
+    /// A condition that is false if converting `given` would change it.
+    fn is_kept_by(&mut self, given: Typed, to: Type) -> Result<Option<Expr>> {
+        let from = compared_as(given.ty, to);
+        if to == from || to == from.base() || to == given.ty {
+            return Ok(None);
+        } else if from.is_row() && to.kind() == Kind::Composite {
+            return self.are_fields_kept_by(given, to);
+        }
+        // A string that is too long for its type is an error already, unless that is `name`.
+        let holds_anything = |ty: Type| {
+            ty.is_string() && ty != Type::NAME || matches!(ty.kind(), Kind::Json | Kind::Jsonb)
+        };
+        if holds_anything(scalar(to)) || scalar(to).is_row() || scalar(from).is_row() {
+            return Ok(None);
+        }
+        let given = Typed::new(self.convert(given, from)?, from);
+        let converted = Typed::new(self.convert(given.clone(), to)?, to);
+        let can_return = !to.is_string()
+            && scalar(from).kind() != Kind::Json
+            && Cast::find(to, from.base(), Coercion::Explicit).is_some();
+        let common = if can_return { from.base() } else { Type::TEXT };
+        let before = Typed::new(self.cast(given, common, Coercion::Explicit)?, common);
+        let after = Typed::new(self.cast(converted, common, Coercion::Explicit)?, common);
+        // Only the casts of `regclass` and its like need the catalog, and those lose nothing.
+        Ok(Some(self.binary("=", before, after)?.expr).filter(|it| !it.waits()))
+    }
+
+    fn are_fields_kept_by(&mut self, mut row: Typed, to: Type) -> Result<Option<Expr>> {
+        let wanted = self.row_type(to)?.unwrap_or_default();
+        let own = match self.row_type(row.ty)? {
+            Some(own) => own,
+            // A function's `record` has its types only as it runs.
+            None => {
+                let exact = |it: &Column| Column { ty: most_exact(it.ty), name: it.name.clone() };
+                let own: RowType = wanted.iter().map(exact).collect();
+                let layout = self.database.schema.row_layout(own.clone())?;
+                row.expr = Expr::Apply(Op::Read(layout.into()), vec![row.expr]);
+                own
+            }
+        };
+        let (opened, mut kept) =
+            (Expr::Apply(Op::Fields(own.clone()), vec![row.expr.clone()]), Vec::new());
+        for ((own, wanted), number) in own.iter().zip(wanted.iter()).zip(1_i64..) {
+            let field = Expr::Apply(Op::Element, vec![opened.clone(), Expr::constant(number)]);
+            let (field, to) = (Typed::new(field, own.ty), wanted.ty.without_domain());
+            kept.extend(self.nested(|binder| binder.is_kept_by(field, to))?);
+        }
+        let is_null = Expr::Apply(Op::IsNull, vec![row.expr]);
+        Ok((!kept.is_empty())
+            .then(|| Expr::Apply(Op::Or, vec![is_null, Expr::Apply(Op::And, kept)])))
+    }
+}

@@ -1,0 +1,31 @@
+# An array of a domain's values escaped the domain
+
+## How it showed
+
+A table made from `array_agg(fare)` stored `{-1}`. A record's field took `{NULL}` for a domain that forbids NULL, and so did a polymorphic function's variable.
+A recursive query rounded a plain array that stood beside a domain's.
+
+## Cause
+
+No stored type names an array of a domain. An array [does not keep a domain](sql-a-records-field-has-no-domain.md) that has a length or a precision, or forbids NULL, and so could not be told from a plain one.
+
+## Options
+
+Keeping those domains was tried before, and undone. These forms are rare, so they are refused, with the hint of a cast.
+
+## Fix
+
+While a statement is bound, such an array's type says that it has lost a domain. These get `0A000`:
+
+- any array of a domain's values as a column of `CREATE TABLE AS` or `SELECT INTO`;
+- assigning to a record's field whose array has lost its domain;
+- calling a polymorphic function for a domain's values, if it assigns to a polymorphic array;
+- a recursive step that would round an array which is not known to be a domain's.
+
+## Test
+
+`an_array_of_a_domains_values_is_refused_where_it_could_escape_the_domain`.
+
+## Cost
+
+The first three are refused even if every value would have met the domain. A view or a check that calls such a function is still read, unchecked, since what is stored must open.

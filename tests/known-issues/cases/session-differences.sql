@@ -1,11 +1,5 @@
 -- Differences from PostgreSQL in how a session's state is kept.
 
--- case a-chain-after-a-failed-block-stays-read-only
-BEGIN READ ONLY
-SELECT 1 / 0
-COMMIT AND CHAIN
-SHOW transaction_read_only
-
 -- case a-lone-statement-reuses-the-name-of-a-held-cursor
 CREATE TABLE t (id int PRIMARY KEY)
 CREATE FUNCTION opened(c refcursor) RETURNS int LANGUAGE plpgsql AS 'BEGIN OPEN c FOR SELECT 2; RETURN 1; END'
@@ -56,7 +50,3 @@ CREATE TABLE t (id int PRIMARY KEY); CREATE TABLE u (id int PRIMARY KEY); CREATE
 BEGIN
 DECLARE c CURSOR FOR SELECT id FROM v
 TRUNCATE u
-
--- case a-custom-setting-that-a-function-rolled-back-is-null
-DO $$BEGIN PERFORM set_config('app.tenant', 'a', false); RAISE 'no'; EXCEPTION WHEN others THEN NULL; END$$
-SELECT current_setting('app.tenant', true)

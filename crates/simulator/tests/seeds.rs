@@ -6,8 +6,9 @@ use std::num::NonZero;
 use shardline_simulator::{
     Campaign, FIRST_CATALOG_SEED, FIRST_CROWDED_SEED, FIRST_CUT_SEED, FIRST_FEED_SEED,
     FIRST_HOT_SEED, FIRST_LAST_AGENT_SEED, FIRST_SHARE_SEED, FIRST_SPLIT_SEED,
-    FIRST_THIRD_AWAY_SEED, FIRST_TWO_DISKS_SEED, PIPELINED_SEEDS, crowd_at_a_stranded_primary,
-    report_orphaned, reports_during_moves, scale, slow_machine_among_starved,
+    FIRST_THIRD_AWAY_SEED, FIRST_TWO_DISKS_SEED, PIPELINED_SEEDS, RAISED_SEEDS,
+    crowd_at_a_stranded_primary, report_orphaned, reports_during_moves, scale,
+    slow_machine_among_starved,
 };
 
 const LEAST_SEEDS: u64 = 2000;
@@ -159,6 +160,13 @@ fn a_split_counter_survives_a_fault_at_every_step() {
 fn what_a_pipelined_step_saw_is_vouched_for_by_a_later_step_or_the_commit() {
     run_theme(PIPELINED_SEEDS, 400, &["step_pipelined", "locks_lost"]);
     run_theme(PIPELINED_SEEDS + FIRST_CATALOG_SEED, 50, &["step_pipelined", "step_run_again"]);
+}
+
+#[test]
+fn an_older_cluster_that_lost_power_is_raised_with_all_that_was_in_doubt() {
+    for first in [0, FIRST_FEED_SEED, FIRST_SPLIT_SEED, FIRST_SHARE_SEED] {
+        run_theme(RAISED_SEEDS + first, 50, &["recovery", "prepared_locks_restored"]);
+    }
 }
 
 #[test]

@@ -13,6 +13,7 @@ mod membership;
 mod outage;
 mod plan;
 mod races;
+mod raise;
 mod reports;
 mod scale;
 mod service;
@@ -34,7 +35,7 @@ use plan::Theme;
 pub use plan::{
     FIRST_CATALOG_SEED, FIRST_CROWDED_SEED, FIRST_CUT_SEED, FIRST_FEED_SEED, FIRST_HOT_SEED,
     FIRST_LAST_AGENT_SEED, FIRST_RACE_SEED, FIRST_SHARE_SEED, FIRST_SPLIT_SEED,
-    FIRST_THIRD_AWAY_SEED, FIRST_TWO_DISKS_SEED, PIPELINED_SEEDS, Plan,
+    FIRST_THIRD_AWAY_SEED, FIRST_TWO_DISKS_SEED, PIPELINED_SEEDS, Plan, RAISED_SEEDS,
 };
 pub use races::Race;
 pub use reports::{report_orphaned, reports_during_moves};
@@ -118,6 +119,9 @@ impl Scenario {
 
     pub async fn run(&self, plan: &Plan) -> Result<(), Violation> {
         self.world().ledger = Some(Ledger::default());
+        if plan.is_raised {
+            return self.raise_after_power_cut(&plan.machines).await;
+        }
         self.bootstrap(&plan.machines).await?;
         self.rush();
         match plan.theme {

@@ -31,6 +31,8 @@ pub const FIRST_SHARE_SEED: u64 = 9_000_000_000;
 pub const FIRST_RACE_SEED: u64 = 10_000_000_000;
 /// Added to any of those, it has blocks pipeline half of their steps.
 pub const PIPELINED_SEEDS: u64 = 100_000_000_000;
+/// Added to any of those, it keeps the cluster and the workload, and raises the cluster's version.
+pub const RAISED_SEEDS: u64 = 2 * PIPELINED_SEEDS;
 
 #[derive(Clone, Copy, Debug, Eq, PartialEq)]
 pub enum Theme {
@@ -64,6 +66,8 @@ pub enum Theme {
 pub struct Plan {
     pub theme: Theme,
     pub is_hot: bool,
+    /// Whether a raise takes the place of the theme.
+    pub is_raised: bool,
     /// The machine of each founding node.
     pub machines: Vec<usize>,
     pub faults: Vec<Fault>,
@@ -79,11 +83,12 @@ pub struct Plan {
 
 impl Plan {
     pub fn is_timed(&self) -> bool {
-        matches!(self.theme, Theme::Calm | Theme::OneFault)
+        !self.is_raised && matches!(self.theme, Theme::Calm | Theme::OneFault)
     }
 
     pub fn draw(seed: u64) -> (Plan, World) {
         let rng = Rng::new(seed);
+        let (is_raised, seed) = (seed >= RAISED_SEEDS, seed % RAISED_SEEDS);
         let (pipelines, seed) = (seed >= PIPELINED_SEEDS, seed % PIPELINED_SEEDS);
         let race = seed.checked_sub(FIRST_RACE_SEED);
         let race = race.map(|rank| Race::VARIANTS[rank as usize % Race::VARIANTS.len()]);
@@ -136,6 +141,7 @@ impl Plan {
         let mut plan = Plan {
             theme,
             is_hot,
+            is_raised,
             faults: if churning {
                 [rng.taste(&Fault::SHARP), Fault::SHARP.to_vec()].concat()
             } else {

@@ -21,7 +21,7 @@ pub use epochs::Ledger;
 pub use network::{Effect, Obstacle, Traffic};
 pub use process::{Death, Flag};
 use rustc_hash::{FxHashMap, FxHasher};
-use shardline_transaction::replication::{CopyState, NodeId, Profile, Status};
+use shardline_transaction::replication::{CopyState, NodeId, Profile, Release, Status};
 use shardline_transaction::{Node, PartitionId};
 pub use trap::Bait;
 
@@ -88,6 +88,8 @@ pub struct World {
     pub parameters: Parameters,
     pub workload: Rc<Workload>,
     pub hosts: Vec<Host>,
+    /// What a node runs if it is started now.
+    pub release: Release,
     pub obstacles: Vec<Obstacle>,
     /// The counts of the processes that have ended, and the simulator's own.
     pub counts: Counts,
@@ -110,6 +112,7 @@ impl World {
             parameters,
             workload: Rc::new(workload),
             hosts: Vec::new(),
+            release: Release::default(),
             obstacles: Vec::new(),
             counts: Counts::default(),
             ledger: None,

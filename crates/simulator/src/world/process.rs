@@ -116,6 +116,7 @@ impl World {
         let _span = tracing::error_span!("node", "{id}").entered();
         tracing::info!("starts as {} in incarnation {incarnation}", host.id);
         let mut config = Config::new(host.profile.clone(), incarnation);
+        config.profile.release = self.release.clone();
         config.seeds = seeds;
         config.checkpoint_bytes = self.parameters.checkpoint_bytes;
         config.chunk_bytes = self.parameters.chunk_bytes;

@@ -3,11 +3,13 @@
 use std::fs;
 use std::net::TcpStream;
 use std::process::Command;
+use std::time::Duration;
 
 use postgres::error::SqlState;
 use rustix::process::{Pid, Resource, Rlimit, prlimit};
+use shardline_client::feed::{Consumer, Event};
 
-use crate::harness::{Cluster, Payments, eventually, shardline, succeed};
+use crate::harness::{Cluster, Payments, ask, eventually, shardline, succeed};
 
 /// Adds about a megabyte a transaction until that fails. Returns how many rows there are, and why.
 fn fill(client: &mut postgres::Client, mut rows: i64) -> (i64, postgres::Error) {
@@ -40,6 +42,97 @@ fn at_its_memory_limit_a_node_refuses_to_grow_until_rows_are_deleted() {
     client.execute("UPDATE t SET filler = 'shorter' WHERE id = 0", &[]).unwrap();
     client.execute("DELETE FROM t WHERE id % 2 = 0", &[]).unwrap();
     eventually("there is room", || client.batch_execute("INSERT INTO t VALUES (0, 'x')").is_ok());
+}
+
+/// Restarts a lone node with a limit that it is over, whatever small tables are dropped.
+fn full_node(schema: &str) -> (Cluster, postgres::Client) {
+    let cluster = Cluster::start_with(1, &["--partitions", "4"]);
+    let mut client = create_table(&cluster);
+    let ballast = "INSERT INTO t SELECT n, repeat('x', 1000) FROM generate_series(1, 70000) n";
+    ballast.lines().chain(schema.split(";\n")).for_each(|it| client.batch_execute(it).unwrap());
+    cluster.run(&["stop"]);
+    cluster.run(&["start", "--", "--memory-limit", "64MiB"]);
+    let mut client = cluster.connect(0);
+    eventually("the node is full", || is_full(&mut client));
+    (cluster, client)
+}
+
+fn is_full(client: &mut postgres::Client) -> bool {
+    ask(client, "INSERT INTO t VALUES (1)") == "53200"
+}
+
+#[test]
+fn a_full_node_lets_its_slots_be_read_advanced_and_dropped() {
+    let (cluster, mut client) = full_node(
+        "CREATE PUBLICATION p FOR TABLE t;
+        SELECT pg_create_logical_replication_slot('s', 'pgoutput')",
+    );
+    client.batch_execute("DELETE FROM t WHERE id = 2").unwrap();
+    let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build().unwrap();
+    let (address, user) = (cluster.sql_address(0), "shardline");
+    let mut consumer = runtime.block_on(Consumer::connect(&address, user, user)).unwrap();
+    let end = runtime.block_on(async {
+        consumer.query("BEGIN").await.unwrap();
+        consumer.query("CREATE_REPLICATION_SLOT c LOGICAL pgoutput USE_SNAPSHOT").await.unwrap();
+        // A first copy can take longer than any timeout of transactions.
+        tokio::time::sleep(Duration::from_secs(12)).await;
+        for step in ["SELECT count(*) FROM t", "COMMIT", "DROP_REPLICATION_SLOT c"] {
+            consumer.query(step).await.expect(step);
+        }
+        consumer.start("s", "p", 0).await.unwrap();
+        loop {
+            if let Event::Transaction(sent) = consumer.next().await.unwrap() {
+                consumer.acknowledge(sent.end).await.unwrap();
+                return postgres::types::PgLsn::from(sent.end);
+            }
+        }
+    });
+    let saved =
+        format!("SELECT count(*) FROM pg_replication_slots WHERE confirmed_flush_lsn = '{end}'");
+    eventually("the position is saved", || ask(&mut client, &saved) == "1");
+    drop(consumer);
+    let advance = "SELECT pg_replication_slot_advance('s', pg_current_wal_lsn())";
+    eventually("the slot is free", || client.batch_execute(advance).is_ok());
+    client.batch_execute("SELECT pg_drop_replication_slot('s')").unwrap();
+    assert_eq!(ask(&mut client, "SELECT pg_advisory_lock(1)"), "53200");
+}
+
+#[test]
+fn a_full_node_does_whatever_frees_memory() {
+    let (_cluster, mut client) = full_node(
+        "CREATE TABLE a (id int PRIMARY KEY, at timestamptz UNIQUE); CREATE INDEX by_time ON a (at);
+        CREATE TABLE b (id int PRIMARY KEY, a int UNIQUE REFERENCES a ON DELETE SET NULL);
+        CREATE TABLE c (id serial); CREATE TABLE gone (digit int PRIMARY KEY, n int);
+        INSERT INTO a SELECT generate_series(1, 100); INSERT INTO b SELECT id, id FROM a;
+        CREATE FUNCTION tally() RETURNS trigger LANGUAGE plpgsql AS 'BEGIN INSERT INTO gone
+            VALUES (OLD.id % 10, 1) ON CONFLICT (digit) DO UPDATE SET n = gone.n + 1; RETURN NULL; END';
+        CREATE PUBLICATION p FOR TABLE a, b, c;
+        CREATE DATABASE other",
+    );
+    let client = &mut client;
+    for step in [
+        "DELETE FROM a WHERE id > 50",
+        "UPDATE a SET at = now() - id * interval '1 day'",
+        "CREATE TRIGGER tally AFTER DELETE ON a FOR EACH ROW EXECUTE FUNCTION tally()",
+        "ALTER TABLE a SET (ttl_expiration_expression = 'at')",
+    ] {
+        client.batch_execute(step).expect(step);
+    }
+    eventually("the rows have expired", || ask(client, "SELECT count(*) FROM a") == "0");
+    assert_eq!(ask(client, "SELECT sum(n) FROM gone"), "50");
+    for step in [
+        "DELETE FROM b",
+        "TRUNCATE c RESTART IDENTITY",
+        "DROP INDEX by_time",
+        "DROP TABLE c",
+        "DROP PUBLICATION p",
+        "DROP DATABASE other",
+    ] {
+        client.batch_execute(step).expect(step);
+    }
+    assert!(is_full(client));
+    let grow = |id| format!("UPDATE t SET id = -id, filler = repeat('x', 1000000) WHERE id = {id}");
+    assert!((10..20).any(|id| ask(client, &grow(id)) == "53200"), "rows grow without end");
 }
 
 #[test]

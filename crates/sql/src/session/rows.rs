@@ -17,7 +17,7 @@ use shardline_value::key::distribution_hash;
 
 use super::lease::Lease;
 use super::notify::Notification;
-use super::queue::{self, Entry, LockKey};
+use super::queue::{self, Entry, KeyKind, LockKey};
 use super::{Sessions, Slot};
 use crate::execute::Flow;
 use crate::job::{self, Job};
@@ -116,7 +116,10 @@ impl Operation {
         let rows = Rows(txn);
         Ok(match self {
             Operation::Enqueue { key, entry, may_wait } => {
-                rows.check_room()?;
+                // Reading or dropping a slot frees memory, and a session locks few of them.
+                if key.kind != KeyKind::Slot {
+                    rows.check_room()?;
+                }
                 let enqueue = |queue: &mut _| queue::enqueue(queue, entry, may_wait);
                 job::encode(&rows.edit_queue(key, enqueue).await?)
             }

@@ -212,7 +212,7 @@ impl State {
     /// Gives up the oldest pins while the old rows that they keep take more than twice what the node
     /// has left. Waiting until it has nothing left would refuse writes for the sake of idle readers.
     pub fn limit_pins(&mut self) {
-        /// What they may keep on any node.
+        /// What they may keep even on a full node, whose rows must be copied before they can be deleted.
         const LEAST_BYTES: usize = 16 << 20;
         const MOST_COMPARED: usize = 32;
         let allowed = self.memory_room.saturating_mul(2).max(LEAST_BYTES);
@@ -260,8 +260,7 @@ impl State {
             let question = Message::Cut(question);
             readers.iter().for_each(|reader| replication.send(reader.node, &question));
             readers.retain(|&reader| !replication.is_failed(reader, *since));
-            // Old versions of rows are the first thing to give up.
-            !(readers.is_empty() || self.memory_is_short && now - *since > GIVE_UP)
+            !readers.is_empty()
         });
         self.primaries.values_mut().for_each(|primary| primary.forget_settled_pins());
     }

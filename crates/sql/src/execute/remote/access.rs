@@ -129,6 +129,9 @@ pub enum Verb {
     DeleteIf(#[serde(with = "serde_bytes")] Vec<u8>),
     /// Puts an event in the outbox. It has no key.
     Publish(#[serde(with = "serde_bytes")] Vec<u8>),
+    /// As `Insert`, in place of something that the transaction deletes, perhaps in another partition.
+    /// A full node takes some. Since cluster version 4.
+    Reinsert(#[serde(with = "serde_bytes")] Vec<u8>),
 }
 
 #[derive(Clone, Debug, Deserialize, PartialEq, Serialize)]
@@ -183,7 +186,9 @@ impl Verb {
     fn answer(&self, found: Option<&[u8]>) -> Answer {
         match (self, found) {
             (Verb::Get(_) | Verb::Read(_), _) => Answer::rows(found),
-            (Verb::Require(_), None) | (Verb::Insert(_), Some(_)) => Answer::Failed,
+            (Verb::Require(_), None) | (Verb::Insert(_) | Verb::Reinsert(_), Some(_)) => {
+                Answer::Failed
+            }
             (Verb::Ensure(row), Some(found)) if row != found => Answer::Failed,
             _ => Answer::Done,
         }
@@ -195,6 +200,7 @@ impl Access {
         let more = match &self.verb {
             Verb::Range { to } | Verb::First { to, .. } | Verb::Peek { to, .. } => to.len(),
             Verb::Insert(row)
+            | Verb::Reinsert(row)
             | Verb::Ensure(row)
             | Verb::Put(row)
             | Verb::DeleteIf(row)
@@ -339,8 +345,10 @@ impl Run {
     }
 
     pub(crate) async fn access_here(&self, accesses: Vec<Access>) -> Flow<Vec<Answer>> {
-        if accesses.iter().any(|access| matches!(access.verb, Verb::Insert(_) | Verb::Ensure(_))) {
-            self.check_room()?;
+        let adds =
+            |it: &Access| matches!(it.verb, Verb::Insert(_) | Verb::Reinsert(_) | Verb::Ensure(_));
+        if accesses.iter().any(adds) && self.txn.memory_is_short() {
+            self.check_room_for(&accesses)?;
         }
         let (mut answers, mut awaited) = (Vec::with_capacity(accesses.len()), None);
         for Access { space, key, verb } in accesses {
@@ -403,6 +411,7 @@ impl Run {
                 // It asks only about this transaction's own writes.
                 Verb::ChangedBy => Mode::KeyShare,
                 Verb::Insert(_)
+                | Verb::Reinsert(_)
                 | Verb::Ensure(_)
                 | Verb::Put(_)
                 | Verb::Delete
@@ -422,7 +431,7 @@ impl Run {
                 _ => verb.answer(latest.as_deref()),
             };
             match verb {
-                Verb::Insert(row) | Verb::Ensure(row) | Verb::Put(row)
+                Verb::Insert(row) | Verb::Reinsert(row) | Verb::Ensure(row) | Verb::Put(row)
                     if answer == Answer::Done =>
                 {
                     self.check_size(key.len() + row.len())?;
@@ -494,10 +503,12 @@ impl Run {
             };
             let earlier = changes.as_bytes().len();
             match verb {
-                Verb::Insert(_) if answer == Answer::Failed => is_refused = true,
+                Verb::Insert(_) | Verb::Reinsert(_) if answer == Answer::Failed => {
+                    is_refused = true
+                }
                 // The statement goes on if it can reclaim that key, so the other changes must stay.
                 Verb::Ensure(_) if answer == Answer::Failed => {}
-                Verb::Insert(row) | Verb::Ensure(row) | Verb::Put(row) => {
+                Verb::Insert(row) | Verb::Reinsert(row) | Verb::Ensure(row) | Verb::Put(row) => {
                     changes.put(space, &key, &row)
                 }
                 Verb::Delete | Verb::DeleteIf(_) => changes.delete(space, &key),
@@ -534,6 +545,33 @@ impl Run {
         } else {
             self.check_room()
         }
+    }
+
+    #[cold]
+    fn check_room_for(&self, accesses: &[Access]) -> Result<(), SqlError> {
+        let (mut added, mut freed) = (0, 0);
+        for access in accesses {
+            match access.verb {
+                Verb::Insert(_) | Verb::Ensure(_) => return self.check_room(),
+                Verb::Reinsert(_) => added += access.bytes(),
+                Verb::Delete => freed += access.bytes(),
+                _ => {}
+            }
+        }
+        self.check_room_to_replace(added.saturating_sub(freed))
+    }
+
+    /// Freeing memory can take a little: `ON DELETE SET NULL` moves index entries, and a trigger of
+    /// expiry adds up what goes. These get half of a full node's allowance, and leave payments the rest.
+    #[inline]
+    pub(crate) fn check_room_to_replace(&self, bytes: usize) -> Result<(), SqlError> {
+        if bytes > 0 && self.txn.memory_is_short() {
+            if self.txn.count_growth(0) + bytes > ALL_SLIGHT_BYTES / 2 {
+                return self.check_room();
+            }
+            self.txn.count_growth(bytes);
+        }
+        Ok(())
     }
 
     /// For what a transaction holds from one statement to the next. A statement's budget would not

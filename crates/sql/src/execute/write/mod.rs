@@ -14,6 +14,7 @@ mod update;
 mod upsert;
 
 use shardline_transaction::Mode;
+use shardline_transaction::replication::ClusterVersion;
 use shardline_value::{Result, SqlError, Value};
 
 use super::event::Cause;
@@ -261,12 +262,15 @@ impl Run {
             return Ok(sink(&row)?);
         }
         self.check_row(frame, &relation, &row)?;
-        self.check_room()?;
         let mut bytes = self.take_scratch();
         relation.append_key(&row, &mut bytes);
         let key_length = bytes.len();
         relation.append_row(&row, &mut bytes);
         self.check_size(bytes.len())?;
+        self.check_room().or_else(|full| match self.assigned.borrow().current.is_sweep {
+            true => self.check_room_to_replace(bytes.len()),
+            false => Err(full),
+        })?;
         let (key, stored) = bytes.split_at(key_length);
         if self.get(table.space, key, Mode::Exclusive).await?.is_some() {
             return Err(self.duplicate(&relation, &row, None).into());
@@ -361,12 +365,14 @@ impl Run {
             relation.append_row(new, &mut stored);
             let spot = Spot::of_row(self, relation, new);
             self.check_size(spot.key.len() + stored.len())?;
-            let verb =
-                if change.alters(&table.key) { Verb::Insert(stored) } else { Verb::Put(stored) };
+            let replaces = (change.old.is_some() || self.assigned.borrow().current.is_sweep)
+                && self.txn.cluster_version() >= ClusterVersion::RELEASE_0_4;
+            let insert = if replaces { Verb::Reinsert } else { Verb::Insert };
+            let verb = if change.alters(&table.key) { insert(stored) } else { Verb::Put(stored) };
             edits.push(spot, verb, new, Guard::Key);
             for index in indexes().filter(|index| moves_entry(change, index)) {
                 // Release 0.2 may have left this very entry behind.
-                let verb = if relation.is_outdated(index) { Verb::Ensure } else { Verb::Insert };
+                let verb = if relation.is_outdated(index) { Verb::Ensure } else { insert };
                 self.add_entry(relation, index, new, verb, &mut edits);
             }
             breathe!(self, ROWS_AN_ACCESS);

@@ -7,7 +7,7 @@ use rustix::process::Signal;
 use shardline_client::feed::{Change, Consumer, Event, ServerError, Transaction, Tuple};
 use tokio::runtime::{Builder, Runtime};
 
-use crate::harness::{Clock, Cluster, Payments, ask, eventually};
+use crate::harness::{Clock, Cluster, Payments, ask, eventually, shardline, succeed};
 
 const PATIENCE: Duration = Duration::from_secs(120);
 
@@ -529,6 +529,7 @@ fn expiry_waits_for_a_slot_whose_publication_is_renamed_or_misspelt() {
         assert_eq!(ask(client, "SELECT count(*) FROM t"), "1", "{slot}");
         let drop = format!("SELECT pg_drop_replication_slot('{slot}')");
         eventually("the slot is free", || client.batch_execute(&drop).is_ok());
+        client.batch_execute("SELECT shardline_resume_expiry('t')").unwrap();
         eventually("the row has expired", || ask(client, "SELECT count(*) FROM t") == "0");
     }
 }
@@ -1155,7 +1156,7 @@ fn only_the_slots_of_the_tables_that_fill_a_node_are_lost() {
 }
 
 #[test]
-fn what_a_lost_slot_has_missed_does_not_expire_until_it_is_dropped() {
+fn what_a_lost_slot_has_missed_does_not_expire_until_expiry_is_resumed() {
     let cluster =
         Cluster::start_with(1, &["--partitions", "2", "--", "--max-feed-bytes", "200KiB"]);
     let client = &mut cluster.connect(0);
@@ -1183,8 +1184,156 @@ fn what_a_lost_slot_has_missed_does_not_expire_until_it_is_dropped() {
         eventually("a sweep has run", || ask(client, "SELECT count(*) FROM private") == "0");
     }
     assert_eq!(ask(client, left), "2");
-    client.batch_execute(&format!("SELECT pg_drop_replication_slot('p'); {restart}")).unwrap();
+    assert!(why_paused(client, "t").contains("slot \"p\" was lost"));
+    client.batch_execute("SELECT pg_drop_replication_slot('p'); DROP PUBLICATION p").unwrap();
+    sweep_twice(client);
+    assert_eq!(ask(client, left), "2");
+    assert!(
+        why_paused(client, "parent")
+            .contains("\"child\" is paused: replication slot \"p\" was lost")
+    );
+    let resume = "SELECT shardline_resume_expiry('t'), shardline_resume_expiry('child')";
+    client.batch_execute(&format!("{resume}; {restart}")).unwrap();
     eventually("the rows have expired", || ask(client, left) == "0");
+}
+
+fn why_paused(client: &mut postgres::Client, table: &str) -> String {
+    ask(client, &format!("SELECT max(error) FROM shardline_expiry WHERE table_name = '{table}'"))
+}
+
+/// Its table `t` is in the publication `p`, and its rows expire at once.
+fn expiring_cluster(nodes: u16) -> (Cluster, postgres::Client) {
+    let cluster = Cluster::start_with(nodes, &["--partitions", "3"]);
+    let mut client = cluster.connect(nodes - 1);
+    let schema = "
+        CREATE TABLE t (at timestamptz PRIMARY KEY) WITH (ttl_expiration_expression = 'at');
+        CREATE TABLE private (at timestamptz); CREATE PUBLICATION p FOR TABLE t";
+    client.batch_execute(schema).unwrap();
+    (cluster, client)
+}
+
+/// The one row of `t` stays, for the given reason, until expiry is resumed.
+fn assert_paused(client: &mut postgres::Client, why: &str) {
+    sweep_twice(client);
+    assert_eq!(ask(client, "SELECT count(*) FROM t"), "1");
+    eventually("the view says why", || why_paused(client, "t").contains(why));
+    client.batch_execute("SELECT shardline_resume_expiry('t')").unwrap();
+    await_expiry(client);
+}
+
+fn await_expiry(client: &mut postgres::Client) {
+    let advance = "SELECT pg_replication_slot_advance(slot_name, pg_current_wal_lsn())
+        FROM pg_replication_slots";
+    eventually("the row has expired", || {
+        sweep_twice(client);
+        client.batch_execute(advance).is_ok() && ask(client, "SELECT count(*) FROM t") == "0"
+    });
+}
+
+#[test]
+fn a_slot_that_is_dropped_with_undelivered_changes_pauses_expiry_through_a_failover() {
+    let (cluster, mut client) = expiring_cluster(3);
+    let client = &mut client;
+    create_slot(client, "p");
+    client.batch_execute("INSERT INTO t VALUES (now()); CREATE ROLE stranger").unwrap();
+    Reader::connect(&cluster, 1).query("DROP_REPLICATION_SLOT p").unwrap();
+    client.batch_execute("BEGIN; SELECT shardline_resume_expiry('t'); ROLLBACK").unwrap();
+    for function in ["shardline_pause_expiry", "shardline_resume_expiry"] {
+        assert_eq!(ask(client, &format!("SET ROLE stranger; SELECT {function}('t')")), "42501");
+    }
+    for node in 0..3 {
+        cluster.kill(node);
+        cluster.restart(node);
+        cluster.wait();
+    }
+    assert_paused(&mut cluster.connect(0), "slot \"p\" was dropped with undelivered changes");
+}
+
+#[test]
+fn a_slot_that_is_temporary_or_has_caught_up_leaves_no_pause() {
+    let (_cluster, mut client) = expiring_cluster(1);
+    create_slot(&mut client, "p");
+    for step in [
+        "SELECT pg_create_logical_replication_slot('brief', 'pgoutput', true)",
+        "INSERT INTO t VALUES (now())",
+        "BEGIN; SELECT pg_drop_replication_slot('p'); ROLLBACK",
+        "DROP PUBLICATION p; CREATE PUBLICATION p FOR TABLE t",
+        "SELECT pg_replication_slot_advance('p', pg_current_wal_lsn())",
+        "SELECT pg_drop_replication_slot('p'), pg_drop_replication_slot('brief')",
+    ] {
+        client.batch_execute(step).unwrap();
+    }
+    await_expiry(&mut client);
+}
+
+#[test]
+fn expiry_is_paused_between_the_tries_of_a_first_copy() {
+    const SLOT: &str = "pg_16400_sync_16384_7000000000000000000";
+    let (cluster, mut client) = expiring_cluster(1);
+    let mut worker = Reader::connect(&cluster, 0);
+    let create = format!("CREATE_REPLICATION_SLOT {SLOT} LOGICAL pgoutput EXPORT_SNAPSHOT");
+    worker.query(&create).unwrap();
+    worker.query(&format!("DROP_REPLICATION_SLOT {SLOT}")).unwrap();
+    client.batch_execute("INSERT INTO t VALUES (now())").unwrap();
+    sweep_twice(&mut client);
+    assert_eq!(ask(&mut client, "SELECT count(*) FROM t"), "1");
+    assert!(why_paused(&mut client, "t").contains("the first copy"));
+
+    worker.query(&create).unwrap();
+    worker.0.block_on(worker.1.start(SLOT, "p", 0)).unwrap();
+    drop(worker);
+    let drop = format!("SELECT pg_drop_replication_slot('{SLOT}')");
+    eventually("the slot is free", || client.batch_execute(&drop).is_ok());
+    await_expiry(&mut client);
+}
+
+#[test]
+fn a_publication_that_is_made_again_pauses_the_expiry_of_what_it_missed() {
+    let (cluster, mut client) = expiring_cluster(1);
+    create_slot(&mut client, "p");
+    drop(Reader::of(&cluster, 0, "p", 0));
+    for step in [
+        "ALTER TABLE t RESET (ttl_expiration_expression); DROP PUBLICATION p",
+        "INSERT INTO t VALUES (now())",
+        "CREATE PUBLICATION p FOR TABLE t; ALTER TABLE t SET (ttl_expiration_expression = 'at')",
+    ] {
+        client.batch_execute(step).unwrap();
+    }
+    sweep_twice(&mut client);
+    let advance = "SELECT pg_replication_slot_advance('p', pg_current_wal_lsn())";
+    eventually("the slot is free", || client.batch_execute(advance).is_ok());
+    assert_paused(&mut client, "out of publication \"p\"");
+}
+
+#[test]
+fn a_restore_pauses_the_expiry_of_tables_that_had_a_slot() {
+    let (source, mut client) = expiring_cluster(1);
+    let (target, dir) =
+        (Cluster::start_with(1, &["--partitions", "2"]), source.dir().join("saved"));
+    create_slot(&mut client, "p");
+    client.batch_execute("INSERT INTO t VALUES (now())").unwrap();
+    succeed(shardline().args(["backup", &source.sql_address(0), "--to"]).arg(&dir));
+    succeed(shardline().args(["restore", &target.sql_address(0), "--from"]).arg(&dir));
+    assert_paused(&mut target.connect(0), "a restore");
+}
+
+#[test]
+fn a_pause_covers_later_partitions_and_each_is_resumed_by_itself() {
+    let (_cluster, mut client) = expiring_cluster(1);
+    for step in [
+        "CREATE TABLE whole (n int, at date) PARTITION BY LIST (n)",
+        "SELECT shardline_pause_expiry('whole')",
+        "CREATE TABLE one PARTITION OF whole FOR VALUES IN (1) WITH (ttl_expiration_expression = 'at');
+        CREATE TABLE two PARTITION OF whole DEFAULT WITH (ttl_expiration_expression = 'at');
+        INSERT INTO whole VALUES (1, '2020-01-01'), (2, '2020-01-01')",
+    ] {
+        client.batch_execute(step).unwrap();
+    }
+    for (table, left) in [("t", "3"), ("one", "2"), ("whole", "")] {
+        client.batch_execute(&format!("SELECT shardline_resume_expiry('{table}')")).unwrap();
+        sweep_twice(&mut client);
+        assert_eq!(ask(&mut client, "SELECT sum(n) FROM whole"), left, "{table}");
+    }
 }
 
 #[test]

@@ -97,8 +97,12 @@ impl Feed {
 }
 
 impl Schema {
+    pub fn find_publication(&self, name: &str) -> Option<&Publication> {
+        self.feed.publications.values().find(|it| it.name == name)
+    }
+
     pub fn publication_named(&self, name: &str) -> Result<&Publication> {
-        let found = self.feed.publications.values().find(|it| it.name == name);
+        let found = self.find_publication(name);
         found.ok_or_else(|| error!(UNDEFINED_OBJECT, "publication \"{name}\" does not exist"))
     }
 

@@ -47,6 +47,8 @@ pub enum Builtin {
     RestoreAuthor,
     /// Since cluster version 3.
     RestoreKey,
+    /// Or resumes it. Since cluster version 4.
+    PauseExpiry(bool),
 }
 
 /// What a size counts of a table.
@@ -105,6 +107,8 @@ static SIGNATURES: &[Signature] = signatures! {
     shardline_dump_sequence(REGCLASS) -> TEXT = DumpSequence;
     shardline_restore_author(REGCLASS, TEXT, TEXT) -> VOID = RestoreAuthor;
     shardline_restore_key(REGCLASS, REGCLASS, TEXT, BOOL) -> VOID = RestoreKey;
+    shardline_pause_expiry(REGCLASS) -> VOID = PauseExpiry(true);
+    shardline_resume_expiry(REGCLASS) -> VOID = PauseExpiry(false);
 };
 
 impl Builtin {

@@ -81,7 +81,10 @@ impl Connection<'_> {
         wait(&mut watch, async { Ok(slot.create(&plugin, is_temporary, settings).await?) }).await?;
         let position = wait(&mut watch, take_snapshot(&mut block)).await;
         let position = position.inspect_err(|_| slot.abandon(is_temporary))?;
-        slot.advance(position).await?;
+        match snapshot {
+            SlotSnapshot::Nothing => slot.advance(position).await?,
+            SlotSnapshot::Export | SlotSnapshot::Use => slot.begin_copy(position).await?,
+        }
         drop(slot);
         let mut exported = None;
         match snapshot {

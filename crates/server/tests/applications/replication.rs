@@ -128,6 +128,64 @@ fn postgresql_subscribes() {
     assert_eq!(ask(ours, "SELECT count(*)::text FROM pg_replication_slots"), "0");
 }
 
+/// The statements of one numbered step of the recipe in the manual.
+fn recipe_step(number: u32) -> &'static str {
+    let manual = include_str!("../../../../docs/operations.md");
+    let (_, recipe) = manual.split_once("### Catching up an archive").unwrap();
+    let (_, step) = recipe.split_once(&format!("-- {number}. ")).unwrap();
+    let (_, statements) = step.split_once('\n').unwrap();
+    statements.split("\n\n").next().unwrap().trim_end_matches('`')
+}
+
+#[test]
+#[ignore = "run by make test-applications"]
+fn the_documented_recipe_catches_up_an_archive_whose_slot_was_lost() {
+    const TABLE: &str = "CREATE TABLE fare_ledger (id int PRIMARY KEY, memo text, at date)";
+    let postgres = Reference::start().unwrap().expect("PostgreSQL is not installed");
+    let cluster =
+        Cluster::start_with(1, &["--partitions", "2", "--", "--max-feed-bytes", "200KiB"]);
+    let (ours, theirs) = (&mut cluster.connect(0), &mut postgres.connect().unwrap());
+    ours.batch_execute(&format!(
+        "{TABLE} WITH (ttl_expiration_expression = 'at'); {ROLE};
+        CREATE PUBLICATION archive FOR TABLE fare_ledger WITH (publish_expiry = false)"
+    ))
+    .unwrap();
+    theirs.batch_execute(TABLE).unwrap();
+    let subscribe = recipe_step(3).replace('…', &publisher(&cluster, &[0]));
+    let catch_up = |theirs: &mut postgres::Client| {
+        theirs.batch_execute(&subscribe).unwrap();
+        eventually("the table is copied", || theirs.query(recipe_step(4), &[]).unwrap().is_empty());
+    };
+    catch_up(theirs);
+    let count = "SELECT count(*)::text FROM fare_ledger";
+    let first = "INSERT INTO fare_ledger VALUES (1, 'expired', '2020-01-01'), (2, 'old', NULL)";
+    ours.batch_execute(first).unwrap();
+    eventually("one row is only in the archive", || ask(ours, count) == "1");
+
+    theirs.batch_execute("ALTER SUBSCRIPTION archive DISABLE").unwrap();
+    let mut rows = 2;
+    eventually("the slot is lost", || {
+        rows += 1;
+        let insert = "INSERT INTO fare_ledger VALUES ($1, repeat('x', 5000), '2020-01-01')";
+        ours.execute(insert, &[&rows]).unwrap();
+        ask(ours, "SELECT wal_status FROM pg_replication_slots") == "lost"
+    });
+    ours.batch_execute("UPDATE fare_ledger SET memo = 'new' WHERE id = 2").unwrap();
+
+    theirs.batch_execute(recipe_step(1)).unwrap();
+    // Setting the expression starts a sweep, which would delete what the slot has missed.
+    let sweep = "ALTER TABLE fare_ledger SET (ttl_expiration_expression = 'at'); COMMIT; SELECT pg_sleep(3)";
+    ours.batch_execute(sweep).unwrap();
+    theirs.batch_execute(recipe_step(2)).unwrap();
+    catch_up(theirs);
+    assert_eq!(ask(theirs, count), rows.to_string());
+    theirs.batch_execute(recipe_step(5)).unwrap();
+    ours.batch_execute(recipe_step(6)).unwrap();
+    eventually("expiry goes on", || ask(ours, count) == "1");
+    assert_eq!(ask(theirs, count), rows.to_string());
+    assert_eq!(ask(theirs, "SELECT memo FROM fare_ledger WHERE id = 2"), "new");
+}
+
 #[test]
 #[ignore = "run by make test-applications"]
 fn pg_recvlogical_receives() {

@@ -20,6 +20,7 @@ use crate::catalog::{
     Member, Object, Oid, Operation, Publication, ReplicaIdentity, Table, names_in,
 };
 use crate::execute::Flow;
+use crate::expiry::pause_republished;
 use crate::feed::position_after;
 use crate::parse::lexer::Lexer;
 use crate::parse::tree;
@@ -88,7 +89,7 @@ impl Editor<'_> {
             false => position_after(Box::pin(self.run.txn.commit_within(TIME_TO_COMMIT)).await?),
         };
         self.schema.note_departures(left.into_iter().map(|it| (it, end)));
-        Ok(())
+        Box::pin(pause_republished(self.run, &self.schema)).await
     }
 
     /// Takes the note off a comment, and does what it says.

@@ -8,13 +8,16 @@
 //! If slots read a table, its expired rows are held from one sweep to a later one. They are deleted
 //! once those slots have passed the time at which they were found, unless they have changed since.
 //! The rows that cascades and triggers delete are looked up in the outboxes (`execute::delivery`).
+//! Where a consumer may lack rows that no slot will deliver, expiry stops altogether (`pause`).
 
 mod clock;
+mod pause;
 mod sweeper;
 
 use std::cell::RefCell;
 
 pub use clock::compare_clocks_for_ever;
+pub(crate) use pause::{Pause, PauseCause, PauseEdit, held_tables, pause_republished, set_paused};
 use serde::{Deserialize, Serialize};
 use serde_bytes::ByteBuf;
 use shardline_transaction::Mode;

@@ -19,7 +19,7 @@ use shardline_transaction::{Client, Failure, PartitionId};
 use shardline_value::{Context, Lsn, Result, SqlError};
 
 use super::clock::ClusterTime;
-use super::{Candidate, ExpiryStep, Found, Work};
+use super::{Candidate, ExpiryStep, Found, PauseCause, Work};
 use crate::access::{DATABASE_ID, Role};
 use crate::catalog::{CALLER, DEFAULT_SEARCH_PATH, Oid, Reaction, Schema, Table};
 use crate::feed::{Written, timestamp_before};
@@ -89,6 +89,8 @@ struct Expiring {
     settings: Rc<Settings>,
     /// The least position of the slots that may read it, if there are any.
     delivered: Option<Lsn>,
+    /// Why none of its rows may be deleted, if so.
+    pause: Option<SqlError>,
 }
 
 /// One table's rows in one partition, during one sweep.
@@ -166,7 +168,8 @@ pub async fn sweep_for_ever(engine: SqlEngine, client: Client) {
                 .run()
             });
         each.await;
-        if !sweeps.held.borrow().values().any(|it| it.is_late) {
+        let is_paused = tables.iter().any(|it| it.pause.is_some());
+        if !is_paused && !sweeps.held.borrow().values().any(|it| it.is_late) {
             sweeps.caught_up_at.set((!tables.is_empty()).then_some(began));
         }
     }
@@ -218,18 +221,18 @@ async fn find_delivered(
 ) -> Result<()> {
     let Some(sessions) = engine.sessions().filter(|_| !tables.is_empty()) else { return Ok(()) };
     let catalog = client.fresh_catalog().await.map_err(|_| error!(QUERY_CANCELED, "no catalog"))?;
-    let mut slots = None;
+    let (slots, pauses) = Slots::new(&sessions, None).list_with_pauses().await?;
     for expiring in tables {
         let database = guard(|| engine.database(&catalog, expiring.settings.database))??;
         let (schema, table) = (&database.schema, database.schema.table(expiring.table)?);
         let reached = cascades_from(schema, table);
-        if reached.iter().any(|table| schema.has_been_published(table)) && slots.is_none() {
-            slots = Some(Slots::new(&sessions, None).list().await?);
-        }
-        let readers = slots
-            .iter()
-            .flatten()
-            .filter(|slot| reached.iter().any(|it| slot.may_deliver(schema, it)));
+        expiring.pause = reached.iter().find_map(|table| {
+            let lost = slots.iter().find(|slot| slot.is_lost && slot.may_deliver(schema, table));
+            let stored = || Some(pauses.iter().find(|it| it.covers(schema, table))?.cause.clone());
+            Some(lost.map(|it| PauseCause::Lost(it.name.clone())).or_else(stored)?.explain(table))
+        });
+        let readers =
+            slots.iter().filter(|slot| reached.iter().any(|it| slot.may_deliver(schema, it)));
         expiring.delivered = readers.map(|it| it.position.unwrap_or_default()).min();
         let is_reached = |id| reached.iter().any(|it| it.id == id);
         let may_come_back = schema.triggers.values().any(|it| is_reached(it.relation))
@@ -259,6 +262,7 @@ fn expiring_tables(engine: &SqlEngine, client: &Client) -> Result<Vec<Expiring>>
                     expiry: expiry.id,
                     settings: settings.into(),
                     delivered: None,
+                    pause: None,
                 });
             }
         }
@@ -299,6 +303,10 @@ impl Sweep<'_> {
 
     /// `None` if it gives up before the end.
     async fn go_through(&mut self) -> Option<()> {
+        if self.expiring.pause.is_some() {
+            (self.progress.error, self.held) = (self.expiring.pause.clone(), Held::default());
+            return None;
+        }
         let delivered = self.expiring.delivered;
         if delivered.is_some_and(|it| it < self.held.until) {
             self.held.is_late = true;

@@ -8,6 +8,7 @@
 //!    outboxes up to the oldest slot, and invalidates those that a partition has given up on (`retention`).
 //!    It keeps them from giving up while the feed itself is held up (`delays`).
 
+mod backlog;
 mod decode;
 mod delays;
 mod history;
@@ -17,6 +18,7 @@ mod outbox;
 mod retention;
 mod stream;
 
+pub(crate) use backlog::is_caught_up;
 pub use decode::{FeedColumn, FeedMessage, FeedRelation};
 pub use delays::watch_delays_for_ever;
 pub use lsn::{feed_clock, time_of};

@@ -143,6 +143,10 @@ impl Entry {
         self.bytes.len() + self.rows.as_ref().map_or(0, |(old, new)| old.len() + new.len())
     }
 
+    pub fn writes_row(&self) -> bool {
+        super::row_of(&self.bytes).is_some()
+    }
+
     pub fn event(&self) -> Result<Event<'_>> {
         job::decode::<(Order, Event)>(&self.bytes).map(|(_, event)| event)
     }

@@ -1,4 +1,5 @@
-//! The rows behind advisory locks, notifications and slots, and the jobs that read and write them.
+//! The rows behind advisory locks, notifications, slots and pauses of expiry, and the jobs that read
+//! and write them.
 //!
 //! They are ordinary rows in a space that no table has, so they are replicated, locked and moved
 //! like any others, but no split takes them. A lock's queue is in the first partition that its key
@@ -20,6 +21,7 @@ use super::notify::Notification;
 use super::queue::{self, Entry, KeyKind, LockKey};
 use super::{Sessions, Slot};
 use crate::execute::Flow;
+use crate::expiry::{Pause, PauseEdit};
 use crate::job::{self, Job};
 use crate::{Reply, bail, error};
 
@@ -40,6 +42,8 @@ enum Key<'a> {
     Mailbox(NodeId),
     /// Followed by a name.
     Slots,
+    /// Followed by a database and a cause. Since cluster version 4.
+    Pauses,
 }
 
 #[derive(Deserialize, Serialize)]
@@ -77,6 +81,12 @@ pub enum Operation {
     PeekSlots,
     /// Says that its transaction may change slots, and then stay open.
     MarkSlots,
+    /// The pauses of expiry, without waiting or locking. Since cluster version 4.
+    PeekPauses,
+    /// Since cluster version 4.
+    EditPauses(Vec<PauseEdit>),
+    /// As `SwapSlot`, and makes the edits if that succeeds. Since cluster version 4.
+    SwapSlotAndPauses(String, Box<[Option<Slot>; 2]>, Vec<PauseEdit>),
 }
 
 #[derive(Deserialize, Serialize)]
@@ -138,20 +148,14 @@ impl Operation {
                 let all = rows.list::<Slot>(&job::encode(&Key::Slots)).await?;
                 job::encode(&Vec::from_iter(all.into_iter().map(|(_, slot)| slot)))
             }
-            Operation::PeekSlots => {
-                let start = job::encode(&Key::Slots);
-                let end = end_of(&start);
-                let tree = txn.scan_unlocked(SPACE, &start, Some(&end)).await?;
-                let all = tree.range(&start, Some(&end)).map(|(_, row)| job::decode::<Slot>(row));
-                job::encode(&all.collect::<Result<Vec<_>>>()?)
-            }
+            Operation::PeekSlots => job::encode(&rows.peek::<Slot>(Key::Slots).await?),
+            Operation::PeekPauses => job::encode(&rows.peek::<Pause>(Key::Pauses).await?),
+            Operation::EditPauses(edits) => rows.edit_pauses(edits).await.map(|()| Vec::new())?,
             Operation::SwapSlot(name, versions) => {
-                let (key, [old, new]) = (job::encode(&(Key::Slots, name)), *versions);
-                let is_as_expected = rows.get(&key, Mode::Exclusive).await? == old;
-                if is_as_expected {
-                    rows.set(&key, new.as_ref()).await?;
-                }
-                job::encode(&is_as_expected)
+                job::encode(&rows.swap_slot(&name, *versions, Vec::new()).await?)
+            }
+            Operation::SwapSlotAndPauses(name, versions, edits) => {
+                job::encode(&rows.swap_slot(&name, *versions, edits).await?)
             }
             Operation::Revoke(lease) => {
                 if rows.stands(lease, Mode::Exclusive).await? {
@@ -178,7 +182,8 @@ impl Sessions {
         operation: Operation,
     ) -> Result<T> {
         let partition = operation.partition(self.client.partition_map());
-        let changes_slot = matches!(operation, Operation::SwapSlot(..));
+        let changes_slot =
+            matches!(operation, Operation::SwapSlot(..) | Operation::SwapSlotAndPauses(..));
         match self.client.submit(partition, operation.into_job()).await {
             Ok(reply) => job::decode(&reply),
             Err(Failure::Error(reply)) if let Some(error) = Reply::decode(&reply).error => {
@@ -247,6 +252,45 @@ impl Rows<'_> {
         let tree = self.0.scan(SPACE, prefix, Some(&end), Mode::Shared).await?;
         let rows = tree.range(prefix, Some(&end));
         Ok(rows.map(|(key, row)| Ok((key.to_vec(), job::decode(row)?))).collect::<Result<_>>()?)
+    }
+
+    /// The same without their keys, and without waiting or locking.
+    async fn peek<T: DeserializeOwned>(&self, prefix: Key<'_>) -> Flow<Vec<T>> {
+        let start = job::encode(&prefix);
+        let end = end_of(&start);
+        let tree = self.0.scan_unlocked(SPACE, &start, Some(&end)).await?;
+        Ok(tree
+            .range(&start, Some(&end))
+            .map(|(_, row)| job::decode(row))
+            .collect::<Result<_>>()?)
+    }
+
+    async fn swap_slot(
+        &self,
+        name: &str,
+        [old, new]: [Option<Slot>; 2],
+        edits: Vec<PauseEdit>,
+    ) -> Flow<bool> {
+        let key = job::encode(&(Key::Slots, name));
+        let is_as_expected = self.get(&key, Mode::Exclusive).await? == old;
+        if is_as_expected {
+            self.set(&key, new.as_ref()).await?;
+            self.edit_pauses(edits).await?;
+        }
+        Ok(is_as_expected)
+    }
+
+    async fn edit_pauses(&self, edits: Vec<PauseEdit>) -> Flow<()> {
+        for edit in edits {
+            let adds = matches!(edit, PauseEdit::Add(_));
+            let (PauseEdit::Add(mut pause) | PauseEdit::Remove(mut pause)) = edit;
+            let key = job::encode(&(Key::Pauses, pause.database, &pause.cause));
+            let old = self.get::<Pause>(&key, Mode::Exclusive).await?;
+            let old = old.map(|it| it.tables).unwrap_or_default();
+            pause.tables = if adds { &old | &pause.tables } else { &old - &pause.tables };
+            self.set(&key, Some(&pause).filter(|it| !it.tables.is_empty())).await?;
+        }
+        Ok(())
     }
 
     /// The first of a node's mail. It passes over no sender, so all nodes get theirs in one order.

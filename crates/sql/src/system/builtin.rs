@@ -109,6 +109,11 @@ pub async fn call(builtin: Builtin, run: &Run, arguments: &[Value]) -> Flow<Valu
             run.require_superuser("dump a sequence")?;
             super::dump::sequence_position(run, database.schema.sequence(relation())?).await?.into()
         }
+        Builtin::PauseExpiry(is_paused) => {
+            run.rely_on(Some(Definer::Anything));
+            Box::pin(crate::expiry::set_paused(run, relation(), is_paused)).await?;
+            "".into()
+        }
         Builtin::TransactionId => run.transaction_id().await?.into(),
         Builtin::TriggerDepth => Value::Int(run.trigger_depth.get().into()),
         Builtin::Sleep => {

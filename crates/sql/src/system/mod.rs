@@ -35,7 +35,7 @@ async fn records(live: Live, run: &Run) -> Flow<Vec<Record>> {
     Ok(match live {
         Live::Distributions => cluster::distributions(run),
         Live::UnusedIndexes => cluster::unused_indexes(run),
-        Live::Dump => dump::rows(run),
+        Live::Dump => dump::rows(run, &Box::pin(crate::expiry::held_tables(run)).await?),
         Live::Nodes => cluster::nodes(run),
         Live::Partitions => cluster::partitions(run),
         Live::LockWaits => cluster::lock_waits(run),

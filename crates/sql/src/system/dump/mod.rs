@@ -34,7 +34,8 @@ use crate::catalog::{
 use crate::execute::{Flow, Run};
 use crate::{bind, ddl};
 
-pub fn rows(run: &Run) -> Vec<Record> {
+/// The expiry of the `held` tables comes back paused.
+pub fn rows(run: &Run, held: &[Oid]) -> Vec<Record> {
     // With no search path, every name is printed with its namespace.
     let mut schema = ddl::without_temporaries(run).with_path(SearchPath::of_backup());
     schema.is_restoring = run.is_restoring();
@@ -119,6 +120,10 @@ pub fn rows(run: &Run) -> Vec<Record> {
         }
     }
     rows.extend(publications::statements(schema).into_iter().map(|sql| row("after", sql)));
+    let held = held.iter().filter(|id| schema.tables.contains_key(id));
+    for table in BTreeSet::from_iter(held.map(|&id| literal(&schema.show(id)))) {
+        rows.push(row("after", format!("SELECT pg_catalog.shardline_pause_expiry({table})")));
+    }
     // No row may expire before all of its constraints and triggers are there.
     for (table, expiry) in schema.tables.values().filter_map(|it| Some((it, it.expiry.as_ref()?))) {
         let (table, text) = (schema.show(table.id), literal(&expiry.expression.expression(schema)));

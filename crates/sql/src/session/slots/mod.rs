@@ -4,11 +4,14 @@
 //! name, so it has one consumer at a time in the cluster, and is free again when that one's session
 //! or node is gone. The row names its latest holder, which fences off any earlier one.
 
+mod pauses;
+
 use std::rc::Rc;
 
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 use shardline_transaction::Txn;
+use shardline_transaction::replication::ClusterVersion;
 use shardline_value::{Lsn, Result, SqlError};
 use xxhash_rust::xxh3::xxh3_64;
 
@@ -17,6 +20,7 @@ use super::rows::Operation;
 use super::{Backend, KeyKind, Lock, LockKey, Sessions};
 use crate::catalog::{Oid, Schema, Table};
 use crate::execute::{Flow, Stop};
+use crate::expiry::{Pause, PauseEdit};
 use crate::settings::Settings;
 use crate::system::LockMode;
 use crate::{bail, error, feed, job};
@@ -135,7 +139,37 @@ impl<'a> Slots<'a> {
         old: Option<&Slot>,
         new: Option<Slot>,
     ) -> Flow<bool> {
-        self.run(Operation::SwapSlot(name.into(), Box::new([old.cloned(), new]))).await
+        self.swap_with(name, [old.cloned(), new], Vec::new()).await
+    }
+
+    async fn swap_with(
+        self,
+        name: &str,
+        versions: [Option<Slot>; 2],
+        edits: Vec<PauseEdit>,
+    ) -> Flow<bool> {
+        let (name, versions) = (name.into(), Box::new(versions));
+        match edits.is_empty() {
+            true => self.run(Operation::SwapSlot(name, versions)).await,
+            false => self.run(Operation::SwapSlotAndPauses(name, versions, edits)).await,
+        }
+    }
+
+    fn has_pauses(self) -> bool {
+        self.sessions.client.cluster_version() >= ClusterVersion::RELEASE_0_4
+    }
+
+    pub(crate) async fn pauses(self) -> Flow<Vec<Pause>> {
+        if self.has_pauses() { self.run(Operation::PeekPauses).await } else { Ok(Vec::new()) }
+    }
+
+    /// In this order, a slot that is dropped meanwhile is seen either as itself or as its pause.
+    pub(crate) async fn list_with_pauses(self) -> Flow<(Vec<Slot>, Vec<Pause>)> {
+        Ok((self.list().await?, self.pauses().await?))
+    }
+
+    pub(crate) async fn edit_pauses(self, edits: Vec<PauseEdit>) -> Flow<()> {
+        if edits.is_empty() { Ok(()) } else { self.run(Operation::EditPauses(edits)).await }
     }
 
     pub(crate) async fn is_abandoned(self, slot: &Slot) -> Result<bool> {
@@ -248,7 +282,11 @@ impl HeldSlot<'_> {
     }
 
     pub async fn remove(&self) -> Flow<()> {
-        if self.edit(|_| Ok(None)).await?.is_temporary {
+        if self
+            .edit_with(|_| Ok(None), async |slot| pauses::on_drop(self.slots, slot).await)
+            .await?
+            .is_temporary
+        {
             self.backend.unlock(self.holder.lock);
         }
         Ok(())
@@ -256,7 +294,7 @@ impl HeldSlot<'_> {
 
     /// Takes it over for reading. Returns its position.
     pub async fn claim(&self, publications: Option<&[String]>) -> Flow<Lsn> {
-        let claimed = self.edit(|slot| {
+        let claim = |slot: &Slot| {
             if slot.database != self.backend.database {
                 bail!(
                     OBJECT_NOT_IN_PREREQUISITE_STATE,
@@ -267,23 +305,31 @@ impl HeldSlot<'_> {
             let publications =
                 publications.map(|it| slot.read_with(it)).or(slot.publications.clone());
             Ok(Some(Slot { holder: self.holder, publications, ..usable(slot)? }))
-        });
+        };
+        let claimed = self.edit_with(claim, async |slot| pauses::on_read(self.slots, slot).await);
         Ok(claimed.await?.position.unwrap_or_default())
     }
 
     /// For one that it has made or claimed. A position never goes back.
     pub async fn advance(&self, position: Lsn) -> Flow<()> {
-        let advanced = self.edit(|slot| {
-            if slot.holder != self.holder {
-                bail!(OBJECT_IN_USE, "replication slot \"{}\" has been taken over", slot.name);
-            }
-            let mut slot = Slot { position: slot.position.max(Some(position)), ..usable(slot)? };
-            if self.read_since.is_some_and(|it| it <= position) {
-                slot.publications = slot.last_read().map(Vec::from);
-            }
-            Ok(Some(slot))
-        });
-        advanced.await.map(drop)
+        self.edit(|slot| self.advanced(slot, position)).await.map(drop)
+    }
+
+    /// The same, for a new one whose consumer is given a snapshot to copy the tables from.
+    pub async fn begin_copy(&self, position: Lsn) -> Flow<()> {
+        let pause = async |slot: &Slot| pauses::on_copy(self.slots, slot).await;
+        self.edit_with(|slot| self.advanced(slot, position), pause).await.map(drop)
+    }
+
+    fn advanced(&self, slot: &Slot, position: Lsn) -> Result<Option<Slot>> {
+        if slot.holder != self.holder {
+            bail!(OBJECT_IN_USE, "replication slot \"{}\" has been taken over", slot.name);
+        }
+        let mut slot = Slot { position: slot.position.max(Some(position)), ..usable(slot)? };
+        if self.read_since.is_some_and(|it| it <= position) {
+            slot.publications = slot.last_read().map(Vec::from);
+        }
+        Ok(Some(slot))
     }
 
     /// For the error that has ended its stream. Until it is read, a slot may be meant for a
@@ -296,12 +342,23 @@ impl HeldSlot<'_> {
 
     /// Returns the slot as it was.
     async fn edit(&self, change: impl Fn(&Slot) -> Result<Option<Slot>>) -> Flow<Slot> {
+        self.edit_with(change, async |_| Ok(Vec::new())).await
+    }
+
+    async fn edit_with(
+        &self,
+        change: impl Fn(&Slot) -> Result<Option<Slot>>,
+        pauses: impl AsyncFn(&Slot) -> Flow<Vec<PauseEdit>>,
+    ) -> Flow<Slot> {
         loop {
             let Some(old) = self.slots.find(&self.name).await?.filter(|it| self.is_there(it))
             else {
                 bail!(UNDEFINED_OBJECT, "replication slot \"{}\" does not exist", self.name)
             };
-            if self.slots.swap(&self.name, Some(&old), change(&old)?).await? {
+            let versions = [Some(old.clone()), change(&old)?];
+            let edits =
+                if self.slots.has_pauses() { Box::pin(pauses(&old)).await? } else { Vec::new() };
+            if self.slots.swap_with(&self.name, versions, edits).await? {
                 return Ok(old);
             }
         }

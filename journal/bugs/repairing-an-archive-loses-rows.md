@@ -1,0 +1,37 @@
+# The documented repair of a lost slot lost rows
+
+## How it showed
+An archive's slot was lost, and the operator dropped its subscription and made it again, as the manual said. Of 21,000 acknowledged rows, 5,000 ended up neither here nor in the archive.
+
+## Cause
+Only slots held expiry back, so dropping the lost one freed it. The new copy failed again and again on the rows that the archive had.
+Meanwhile the new main slot acknowledged every change, since PostgreSQL skips those of a table that is not copied yet.
+
+## Options
+Only the last was built.
+
+| Option | Against |
+|---|---|
+| Refuse to drop such a slot | `DROP SUBSCRIPTION` would fail, and a failing first copy would still lose rows |
+| Remove the table's expiry | Forgets the expression, and lets a role with only `REPLICATION` alter tables |
+| A flag in the catalog | `pg_dump` would keep it. But each try of a copy would be a change of schema in every partition |
+| Resume when a new slot has caught up | Its position says nothing about the copy, and it may be another consumer's |
+| **Pauses, as rows beside the slots** | The operator must resume, or memory fills |
+
+## Fix
+A pause names tables and a cause (`sql/src/expiry/pause.rs`). It is written in the transaction that changes the slot, and sweeps read the slots first and the pauses second, so there is no gap.
+- A dropped slot leaves one if it is lost, or if the outboxes have a write of its tables after its position. A search that takes over 5 seconds counts as finding one.
+- A slot that is made with a snapshot begins one, which ends when a slot of that name is read. PostgreSQL's tablesync slots are known by their names.
+  They always end with undelivered changes, which the main slot sends, so a finished one pauses for only 10 seconds more. That covers the start of the next table's.
+- A table that returns to a slot's publication gets one, and a backup makes one for each table that had a slot or a pause.
+
+## Test
+In `server/tests/feed.rs`, `what_a_lost_slot_has_missed_does_not_expire_until_expiry_is_resumed` and the six tests after it. All fail without the fix, but the one that checks for needless pauses.
+`the_documented_recipe_catches_up_an_archive_whose_slot_was_lost` runs the manual's own text against PostgreSQL.
+
+## Cost
+Each node's sweep reads the slots and the pauses from partition 0, even if nothing is published. Dropping a slot takes a snapshot and a read of each outbox. Payments do nothing more.
+
+## What is left
+Nothing here can tell that a subscriber wants a table but has not begun to copy it, as when it has no free worker or has not refreshed. `shardline_pause_expiry` is for that.
+There are no pauses until `cluster finalize`, since a node of 0.3 would sweep regardless.

@@ -30,7 +30,7 @@ pub enum Beside {
     Functions,
     /// Writes on many shards that are rolled back to savepoints, between writes that stay.
     Savepoints,
-    /// Sequences, each drawn from on every node.
+    /// Sequences, each drawn from on every node, and ledgers that rely on their order.
     Sequences,
     /// `COPY` in and out, small and in pieces, and some that must fail.
     Copy,

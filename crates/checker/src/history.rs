@@ -161,6 +161,7 @@ pub enum Act {
     Draw {
         sequence: i64,
     },
+    Enter(crate::sequences::Entry),
     Deliver(Delivery),
     /// Counts the rows of the deliveries with these ids.
     Count {

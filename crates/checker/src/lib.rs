@@ -28,6 +28,7 @@ mod plan;
 pub mod ports;
 pub mod record;
 pub mod reread;
+pub mod sequences;
 mod socket;
 pub mod statements;
 pub mod transfers;

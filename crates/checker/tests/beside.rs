@@ -11,6 +11,7 @@ use shardline_checker::ledger::{self, OVERDRAWN, Payment, Posting, Style};
 use shardline_checker::migrations::{Finish, Rule};
 use shardline_checker::models::{self, Script, crews, pages};
 use shardline_checker::passes::{PASSES_A_BOOK, Stamp};
+use shardline_checker::sequences::Entry;
 use shardline_checker::statements::{ACCOUNTS, MAX_STEPS, NOTICE, OPENING_BALANCE, Step, Verb};
 use shardline_checker::transfers::{TOO_LITTLE, Transfer};
 use shardline_checker::wire::CopyEnd;
@@ -87,6 +88,23 @@ fn a_repeated_number_is_caught() {
     let draw = |number: &str| acknowledged(Act::Draw { sequence: 0 }, [2, 3], number.into());
     assert_eq!(broken(&[draw("7"), draw("1")]), []);
     assert_eq!(broken(&[draw("7"), draw("1"), draw("7")]), [Promise::ExactlyOnce]);
+}
+
+#[test]
+fn numbers_that_go_back_are_caught() {
+    let draw = |time, numbers: &str| acknowledged(Act::Draw { sequence: 1 }, time, numbers.into());
+    let enter = |answer: &str| {
+        acknowledged(Act::Enter(Entry { till: 0, in_block: false }), [2, 3], answer.into())
+    };
+    assert_eq!(broken(&[draw([2, 5], "2,4"), draw([4, 6], "1,3"), enter("1,1"), enter("5,2")]), []);
+    for asides in [
+        &[draw([2, 3], "7"), draw([2, 9], "6"), draw([4, 5], "5")][..],
+        &[draw([2, 3], "2,1")],
+        &[enter("2,1"), enter("1,2")],
+        &[enter("1,2"), enter("3,2")],
+    ] {
+        assert_eq!(broken(asides), [Promise::StrictlySerializable]);
+    }
 }
 
 #[test]

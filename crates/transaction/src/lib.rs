@@ -15,6 +15,7 @@
 
 mod catalog;
 mod coordinator;
+mod counter;
 mod engine;
 pub mod feed;
 mod gateway;
@@ -37,6 +38,7 @@ mod txn;
 pub use catalog::locks::{SchemaLocks, SchemaPriority};
 pub use catalog::read::Span;
 pub use catalog::{Catalog, CatalogVersion};
+pub use counter::draw::Drawer;
 pub use engine::*;
 pub use gateway::client::Client;
 pub use gateway::interactive::Interactive;

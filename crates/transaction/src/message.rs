@@ -387,6 +387,12 @@ pub(crate) enum Body {
         above: Timestamp,
         widths: Box<[Width]>,
     },
+    /// The end of what a `Reserve` took; see `counter::draw`. Since cluster version 4.
+    GiveBack {
+        counter: u64,
+        taker: AttemptId,
+        unused: std::ops::Range<u64>,
+    },
 }
 
 /// An interactive transaction, passed from its gateway to the partition that is to commit it.

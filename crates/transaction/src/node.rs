@@ -429,6 +429,9 @@ impl Node {
             }
             state.primaries.values_mut().for_each(|p| p.repeat_outcomes(&mut state.replication));
             state.primaries.values_mut().for_each(|p| p.sweep_slices(&mut state.replication));
+            for primary in state.primaries.values_mut() {
+                primary.lower_counter_ceilings(&mut state.replication, false);
+            }
         }
         if due(&self.swept_at, GIVE_UP) {
             state.primaries.values_mut().for_each(|p| p.sweep_replies(&mut state.replication));

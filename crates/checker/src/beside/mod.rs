@@ -1,6 +1,6 @@
 //! The clients of the [`editions`](crate::editions), the [`deliveries`], the [`families`], the
 //! [`transfers`], the [`ledger`], the [`bystanders`], the [`migrations`], the [`models`](crate::models),
-//! the [`passes`] and a few counters.
+//! the [`passes`] and the [`sequences`].
 //!
 //! A reader keeps to one node and one subject. So when its node is cut off, a reader whose row lives
 //! there is not stuck behind a request for some other row, and goes on asking. A writer moves to the
@@ -29,6 +29,7 @@ use crate::migrations::{self, Rule};
 use crate::models::{Game, crews, designs, pages};
 use crate::passes::{self, Stamp};
 use crate::record::{CLOSING_PATIENCE, Recorder, TIMEOUT, distribute};
+use crate::sequences::{self, Entry};
 use crate::transfers::{self, JARS, Transfer};
 use crate::wire::{Connection, Failure};
 
@@ -174,6 +175,7 @@ impl Recorder {
             .chain(crews::SCHEMA.iter().filter(|_| self.has(Beside::Triggers)))
             .chain(passes::SCHEMA.iter().filter(|_| self.has(Beside::Expiry)))
             .chain(backfill::SCHEMA.iter().filter(|_| self.has(Beside::Backfill)))
+            .chain(sequences::SCHEMA.iter().filter(|_| self.has(Beside::Sequences)))
             .chain(TURNSTILE.iter().filter(|_| self.has(Beside::AdvisoryLocks)));
         let set_up = self
             .subjects()
@@ -252,6 +254,10 @@ impl Recorder {
         }
         for sequence in self.sequences() {
             tasks.push(Task::new(BETWEEN_DRAWS_MS, move || Act::Draw { sequence }));
+        }
+        if self.has(Beside::Sequences) {
+            tasks.push(Task::new(BETWEEN_DRAWS_MS, || Act::Enter(Entry::cold())));
+            tasks.extend((0..2).map(|_| Task::on_beat(3, || Act::Enter(Entry::HOT))));
         }
         if self.has(Beside::Copy) {
             let copy = || Act::Deliver(Delivery::copied(deliveries.fetch_add(1, Relaxed)));

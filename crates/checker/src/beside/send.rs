@@ -13,6 +13,7 @@ use crate::history::{Act, Aside, Line, Outcome, now};
 use crate::ledger::{self};
 use crate::passes::{self};
 use crate::record::{Recorder, TIMEOUT};
+use crate::sequences;
 use crate::transfers::{self};
 use crate::wire::{Connection, Failure};
 
@@ -87,9 +88,8 @@ impl Recorder {
             Act::Backfill(number) => backfill::build(connection, number),
             Act::Churn => client::message(connection, &backfill::churn_sql()),
             Act::TakeTurn => take_turn(connection),
-            Act::Draw { sequence } => {
-                client::message(connection, &format!("SELECT nextval('tickets_{sequence}')"))
-            }
+            Act::Draw { sequence } => client::message(connection, &sequences::draw_sql(sequence)),
+            Act::Enter(entry) => entry.send(connection),
         };
         let end = now();
         let (answer, outcome) = match result {

@@ -1,10 +1,10 @@
-//! Sorts the work beside the main load, for the check of each kind. No ticket is drawn twice.
+//! Sorts the work beside the main load, for the check of each kind.
 
 use std::collections::{BTreeMap, HashMap};
 
 use super::{
     Promise, Verdict, claims_nothing, deliveries, editions, families, ledger, linearize,
-    migrations, passes, transfers,
+    migrations, passes, sequences, transfers,
 };
 use crate::bystanders::SERVED;
 use crate::deliveries::Way;
@@ -18,7 +18,7 @@ use crate::statements::{
 pub fn check(asides: &[Aside], verdict: &mut Verdict) {
     let mut subjects: BTreeMap<Subject, Vec<&Aside>> = BTreeMap::new();
     let mut deeds: BTreeMap<i64, Vec<_>> = BTreeMap::new();
-    let (mut tickets, mut turns) = (HashMap::new(), HashMap::new());
+    let mut turns = HashMap::new();
     let (mut pages, mut crews, mut designs) = (Vec::new(), Vec::new(), Vec::new());
     for aside in asides {
         if aside.refusal().is_some_and(|code| !may_fail(aside.act, code)) {
@@ -35,13 +35,6 @@ pub fn check(asides: &[Aside], verdict: &mut Verdict) {
             Act::Page(script) => pages.push((script, aside)),
             Act::Crew(script) => crews.push((script, aside)),
             Act::Design(script) => designs.push((script, aside)),
-            Act::Draw { sequence } if aside.acknowledged() => {
-                verdict.count("numbers drawn from sequences");
-                if let Some(first) = tickets.insert((sequence, &aside.answer), aside) {
-                    let what = "a sequence repeated a number".into();
-                    verdict.report(Promise::ExactlyOnce, what, &[first, aside]);
-                }
-            }
             Act::TakeTurn if aside.acknowledged() => {
                 verdict.count("turns taken under an advisory lock");
                 if let Some(first) = turns.insert(&aside.answer, aside) {
@@ -68,6 +61,7 @@ pub fn check(asides: &[Aside], verdict: &mut Verdict) {
                 migrations::check(rule, aside, verdict)
             }
             Act::Draw { .. }
+            | Act::Enter(_)
             | Act::TakeTurn
             | Act::Hold(_)
             | Act::Race { .. }
@@ -87,6 +81,7 @@ pub fn check(asides: &[Aside], verdict: &mut Verdict) {
             | Act::Audit => {}
         }
     }
+    sequences::check(asides, verdict);
     subjects.iter().for_each(|(&subject, asides)| editions::check(subject, asides, verdict));
     deeds.into_values().for_each(|family| families::check(family, verdict));
     deliveries::check(asides, verdict);

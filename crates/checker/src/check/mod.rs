@@ -21,6 +21,7 @@ mod lists;
 mod migrations;
 mod passes;
 mod search;
+mod sequences;
 mod transfers;
 
 use std::collections::BTreeMap;

@@ -36,8 +36,6 @@ pub struct Footprint {
     pub writes: bool,
     /// Whether it may insert, update or delete.
     pub changes_rows: bool,
-    /// Whether it is known to call `setval`.
-    pub sets_sequence: bool,
     /// Whether it changes what later statements mean: by a setting, or in a function by DDL.
     pub changes_settings: bool,
     /// Whether it may do so in SQL that cannot be looked into.
@@ -183,7 +181,6 @@ impl Footprint {
                 self.roams = true;
                 self.needs_session |= builtin.needs_session();
                 self.writes |= builtin.writes();
-                self.sets_sequence |= *builtin == Builtin::SetValue;
                 self.reads_sequences |= builtin.reads_sequences();
                 self.session_use.asks_role |= builtin.asks_role();
                 if *builtin == Builtin::CurrentSetting {
@@ -296,7 +293,6 @@ impl Footprint {
         self.roams |= other.roams;
         self.needs_session |= other.needs_session;
         self.scatters |= other.scatters;
-        self.sets_sequence |= other.sets_sequence;
         self.writes |= other.writes;
         self.reads_clock |= other.reads_clock;
         self.reads_zone |= other.reads_zone;

@@ -7,6 +7,7 @@ mod feed;
 mod history;
 mod model;
 mod order;
+mod sequence;
 #[cfg(test)]
 mod tests;
 
@@ -60,7 +61,7 @@ fn claims(history: &History, audit: EntryId) -> Result<Vec<Claimed<'_>>, String>
             wrote: receipt.map(|receipt| receipt.filed),
         });
     }
-    check_sequence(history)?;
+    sequence::check(history)?;
     check_books(found)?;
     Ok(claims)
 }
@@ -79,25 +80,6 @@ fn check_outcome(entry: &Entry, receipt: Option<&Receipt>) -> Result<(), String>
         _ => return Ok(()),
     };
     Err(format!("{broken}: {entry}"))
-}
-
-/// No number is handed out twice, even to transactions that were then rolled back.
-fn check_sequence(history: &History) -> Result<(), String> {
-    let mut owners = BTreeMap::new();
-    for entry in &history.entries {
-        let (Outcome::Committed(report) | Outcome::Observed(report)) = &entry.outcome else {
-            continue;
-        };
-        for (place, numbers) in report.reserved.iter().enumerate() {
-            for number in numbers.clone() {
-                let owner = (entry.job.id, place);
-                if let Some((other, _)) = owners.insert(number, owner).filter(|it| *it != owner) {
-                    return Err(format!("number {number} went to {other:?} and to {entry}"));
-                }
-            }
-        }
-    }
-    Ok(())
 }
 
 fn check_books(audit: &Report) -> Result<(), String> {

@@ -158,6 +158,9 @@ impl Run<'_> {
             | Step::Pipeline
             | Step::CheckDefinition(_)
             | Step::KeepDefinition { .. }
+            | Step::Post { .. }
+            | Step::LockLedger
+            | Step::Enter(_)
             | Step::Reserve(_) => {}
             Step::Sign(_) | Step::FileReceipt(_) | Step::CollectReceipts | Step::DropTables => {}
         }

@@ -239,6 +239,14 @@ impl Author<'_> {
             Motif::Alter if self.rng.chance(0.3) => vec![Step::ReadCatalog],
             Motif::Alter => self.several(false, |_| Step::ReadCatalog),
             Motif::Raise => self.motif(Motif::EditLists),
+            Motif::Reserve if self.rng.chance(0.6) => {
+                let ledger = PartitionId(self.repertoire.partitions / 2);
+                self.touched.push(ledger);
+                self.written.push(ledger);
+                let defers = !self.alters && self.rng.chance(self.repertoire.deferred);
+                self.defers |= defers;
+                vec![Step::Post { ledger, defers, drawn_before: self.rng.pick(&[0, 0, 2]) }]
+            }
             Motif::Reserve => vec![Step::Reserve(self.rng.within(1..=3).into())],
         }
     }

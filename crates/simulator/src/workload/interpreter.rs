@@ -8,8 +8,8 @@ use futures::future::LocalBoxFuture;
 use shardline_store::{Batch, Space};
 use shardline_transaction::feed::{Event, Events, Position, Timestamp};
 use shardline_transaction::{
-    Abort, Catalog, Claim, Distribution, Engine, FIRST_ENGINE_SPACE, Halt, Mode, PartitionId,
-    SchemaLocks, SchemaPriority, Task, Txn,
+    Abort, Catalog, Claim, Distribution, Drawer, Engine, FIRST_ENGINE_SPACE, Halt, Mode,
+    PartitionId, SchemaLocks, SchemaPriority, Task, Txn,
 };
 
 use super::Workload;
@@ -19,8 +19,9 @@ use crate::rng::millis;
 
 const ACCOUNTS: Space = FIRST_ENGINE_SPACE;
 const RECEIPTS: Space = Space(FIRST_ENGINE_SPACE.0 + 1);
+const LEDGERS: Space = Space(FIRST_ENGINE_SPACE.0 + 2);
 /// Each truncation moves the lists to a new space above this one.
-const FIRST_LISTS: Space = Space(FIRST_ENGINE_SPACE.0 + 2);
+const FIRST_LISTS: Space = Space(FIRST_ENGINE_SPACE.0 + 3);
 const SETTINGS: (Space, &[u8]) = (FIRST_ENGINE_SPACE, b"settings");
 const DEFINITION: (Space, &[u8]) = (FIRST_ENGINE_SPACE, b"definition");
 const DEFINER: u32 = 1;
@@ -40,8 +41,13 @@ impl Engine for Interpreter {
                 txn.expect_read_only();
             }
             let (report, at) = (Report::default(), txn.here().unwrap_or_default());
-            let mut run = Run { txn, id, at, workload, report, tries: 0 };
-            match run.steps(&steps).await {
+            let mut run =
+                Run { txn, id, at, workload, report, tries: 0, drawer: Drawer::default() };
+            let result = run.steps(&steps).await;
+            if !matches!(result, Err(Stop::Abort(_))) {
+                run.txn.give_back(SEQUENCE, &mut run.drawer).await;
+            }
+            match result {
                 Ok(()) => Ok(encode(&run.report)),
                 Err(Stop::Error) => Err(Halt::Error(encode(&run.report))),
                 Err(Stop::Abort(abort)) => Err(Halt::Abort(abort)),
@@ -94,6 +100,7 @@ struct Run {
     report: Report,
     /// How many `Step::Try` enclose the current step.
     tries: u32,
+    drawer: Drawer,
 }
 
 impl Run {
@@ -190,9 +197,22 @@ impl Run {
                 let dropped = truncate.then(|| self.space(Table::Lists));
                 self.alter(truncate, dropped.as_slice()).await?;
             }
-            &Step::Reserve(count) => {
-                let first = self.txn.reserve(SEQUENCE, count).await?;
-                self.report.reserved.push(first..first + count);
+            &Step::Reserve(count) => self.draw(count).await?,
+            &Step::Post { ledger, defers, drawn_before } => {
+                self.draw(drawn_before).await?;
+                match defers {
+                    true => self.defer(ledger, &[Step::LockLedger]).await?,
+                    false => self.visit(&[(ledger, vec![Step::LockLedger])]).await?,
+                }
+                self.draw(1).await?;
+                let number = *self.report.drawn.last().expect("it has just drawn");
+                self.visit(&[(ledger, vec![Step::Enter(number)])]).await?;
+            }
+            Step::LockLedger => drop(self.lock_ledger().await?),
+            &Step::Enter(number) => {
+                let last = self.lock_ledger().await?;
+                self.report.posted.extend(last.map(|last| (last, number)));
+                self.txn.put(LEDGERS, &self.key(&[0]), &encode(&number));
             }
             &Step::Sign(partition) => {
                 self.defer(partition, &[Step::FileReceipt(self.report.seen.clone())]).await?;
@@ -208,6 +228,24 @@ impl Run {
             Step::DropTables => self.alter(true, &self.spaces()).await?,
         }
         Ok(())
+    }
+
+    /// It expects more rows than there are, as a query under a `LIMIT` does.
+    async fn draw(&mut self, count: u64) -> Result<(), Abort> {
+        for rows_left in (3..count + 3).rev() {
+            let number = match self.txn.recall(SEQUENCE) {
+                Some(number) => number as u64,
+                None => self.txn.draw(SEQUENCE, &mut self.drawer, rows_left).await?,
+            };
+            self.txn.remember(SEQUENCE, number as i64);
+            self.report.drawn.push(number);
+        }
+        Ok(())
+    }
+
+    async fn lock_ledger(&self) -> Result<Option<u64>, Abort> {
+        let row = self.txn.get(LEDGERS, &self.key(&[0]), Mode::Exclusive).await?;
+        Ok(row.map(|row| decode(&row)))
     }
 
     fn space(&self, table: Table) -> Space {
@@ -232,8 +270,8 @@ impl Run {
         (from, (slots.end < Slot::MAX).then(|| self.key(&[slots.end])).or(end))
     }
 
-    fn spaces(&self) -> [Space; 3] {
-        [ACCOUNTS, RECEIPTS, self.space(Table::Lists)]
+    fn spaces(&self) -> [Space; 4] {
+        [ACCOUNTS, RECEIPTS, LEDGERS, self.space(Table::Lists)]
     }
 
     fn fail(&mut self, fact: Fact) -> Stop {

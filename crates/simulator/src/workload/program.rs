@@ -89,6 +89,7 @@ pub enum Step {
     Alter {
         truncate: bool,
     },
+    /// Draws so many numbers.
     Reserve(u64),
     /// Leaves a receipt in a partition. Every transaction that may write ends with this.
     Sign(PartitionId),
@@ -136,6 +137,17 @@ pub enum Step {
     KeepDefinition {
         wants_catalog_held: bool,
     },
+
+    // The steps below keep a ledger, which is one row in a partition with the last number posted.
+    /// Locks the ledger, by a deferred job if it may, and then draws a number and enters it. It first
+    /// draws so many others, which can leave it with spare numbers.
+    Post {
+        ledger: PartitionId,
+        defers: bool,
+        drawn_before: u64,
+    },
+    LockLedger,
+    Enter(u64),
 }
 
 #[derive(Clone, Copy, Debug, Deserialize, Serialize)]
@@ -207,7 +219,9 @@ pub enum Fact {
 #[derive(Clone, Debug, Default, Deserialize, Serialize)]
 pub struct Report {
     pub seen: Vec<Seen>,
-    pub reserved: Vec<Range<u64>>,
+    pub drawn: Vec<u64>,
+    /// The number that a ledger had, and the one that replaced it.
+    pub posted: Vec<(u64, u64)>,
     pub receipts: Vec<(TxnId, Receipt)>,
     pub timestamp: Option<Timestamp>,
     pub page: Option<Page>,
@@ -216,7 +230,8 @@ pub struct Report {
 impl Report {
     pub fn extend(&mut self, later: Report) {
         self.seen.extend(later.seen);
-        self.reserved.extend(later.reserved);
+        self.drawn.extend(later.drawn);
+        self.posted.extend(later.posted);
         self.receipts.extend(later.receipts);
     }
 

@@ -1,9 +1,9 @@
 //! Drawing numbers from sequences.
 //!
-//! Each number is saved before it is used, which costs a round trip. So a node takes them in blocks,
-//! sized by how many it has drawn: a quiet sequence counts 1, 2, 3 on whichever node is asked, and
-//! a busy one behaves like PostgreSQL's with `CACHE`. A session's statements run on many nodes, so it
-//! passes over a block that is behind its last number.
+//! By default each draw goes to the sequence's counter, so a later draw gets a later number; see
+//! [`shardline_transaction::Txn::draw`]. With `CACHE n` a node takes blocks instead, of `n` numbers or
+//! more if it is busy. A session's statements run on many nodes, so it passes over a block that is
+//! behind its last number.
 //!
 //! `setval` replaces the counter, and a rollback brings the old one back. So that one is moved past
 //! the new one's numbers, whenever those are shown without a commit.
@@ -13,13 +13,13 @@ use std::mem;
 use std::ops::Range;
 
 use rustc_hash::FxHashMap;
+use shardline_transaction::Drawer;
 use shardline_value::Result;
 
 use super::{Flow, Run};
 use crate::access::Privilege;
 use crate::bail;
 use crate::catalog::{Definer, Oid, Sequence};
-use crate::plan::Footprint;
 use crate::session::{DrawnAhead, Sequences};
 
 /// A block is this many times smaller than all that the node has drawn, which bounds the gaps.
@@ -59,23 +59,36 @@ struct Block {
 #[derive(Default)]
 pub struct Draws {
     by_counter: RefCell<FxHashMap<u64, Draw>>,
-    /// Whether its numbers must be above all that were given before it began.
-    are_fresh: Cell<bool>,
+    /// Of the batch that it is working through, the current row included.
+    rows_left: Cell<usize>,
     /// Sequences that `setval` has replaced, each with a number that it must be moved past.
     owed: RefCell<Vec<(Sequence, i64)>>,
 }
 
-#[derive(Clone, Default)]
+#[derive(Default)]
 struct Draw {
     count: u64,
     last: Option<i64>,
     /// Where the positions begin, after the last, that others may draw.
     end: u64,
-    /// A job that draws many keeps its own block, which no other session can then throw away.
+    /// With `CACHE`, a job that draws many keeps its own block, which no other session can throw away.
     left: Range<u64>,
+    /// Without `CACHE`.
+    ordered: Drawer,
 }
 
 impl Draws {
+    /// Goes through rows for which expressions are evaluated, so that their draws can share a trip.
+    pub fn batch<T>(&self, count: usize, rows: impl Iterator<Item = T>) -> impl Iterator<Item = T> {
+        rows.enumerate().map(move |(done, row)| {
+            // A lone row is most likely a function's or a subquery's, within a larger batch.
+            if count > 1 {
+                self.rows_left.set(count - done);
+            }
+            row
+        })
+    }
+
     fn with<T>(&self, sequence: &Sequence, change: impl FnOnce(&mut Draw) -> T) -> T {
         change(self.by_counter.borrow_mut().entry(sequence.counter).or_default())
     }
@@ -91,7 +104,7 @@ impl Run {
     /// The last number that any node may have handed out, or else the next one, and which it is.
     pub async fn sequence_state(&self, sequence: &Sequence) -> Flow<(i64, bool)> {
         self.rely_on([Definer::Object(sequence.id)]);
-        self.pay_owed(|it| it.counter == sequence.counter).await?;
+        self.settle_counter(sequence).await?;
         let taken = self.txn.reserve(sequence.counter, 0).await?;
         let (last, is_called) = sequence.state_after(taken);
         // A `setval` may skip ahead of this too.
@@ -105,22 +118,21 @@ impl Run {
 
     /// For a change that replaces a sequence's counter. Returns how many numbers that has given.
     pub async fn close_counter(&self, sequence: &Sequence) -> Flow<u64> {
-        self.pay_owed(|it| it.counter == sequence.counter).await?;
+        self.settle_counter(sequence).await?;
         Ok(self.txn.close_counter(sequence.counter).await?)
     }
 
-    /// A number from an old block would make `setval(s, nextval(s) + n)` set the sequence back, be
-    /// that one statement or two.
-    pub fn plan_draws(&self, footprint: &Footprint, is_lone_query: bool) {
-        if footprint.sets_sequence || is_lone_query && footprint.tables.is_empty() {
-            self.draws.are_fresh.set(true);
-        }
+    /// Makes a sequence's counter stand where this job's draws have left it.
+    async fn settle_counter(&self, sequence: &Sequence) -> Flow<()> {
+        let mut drawer = self.draws.with(sequence, |own| mem::take(&mut own.ordered));
+        Box::pin(self.txn.give_back(sequence.counter, &mut drawer)).await;
+        self.pay_owed(|it| it.counter == sequence.counter).await
     }
 
     /// Where `setval` is to leave a sequence whose counter has given `taken` numbers. A job that
     /// skips ahead of its own last number does not mean to go back over what others have drawn since.
     pub fn position_for_setval(&self, sequence: &Sequence, taken: u64, value: i64) -> Option<i64> {
-        let Draw { last, end, .. } = self.draws.with(sequence, |own| own.clone());
+        let (last, end) = self.draws.with(sequence, |own| (own.last, own.end));
         if sequence.cycles || sequence.is_before(value, last?) {
             return None;
         }
@@ -184,7 +196,8 @@ impl Run {
     /// At the end of a script. If that `commits`, only what it has undone itself is owed: it may yet be
     /// run again unseen, and must then find the sequence where it was.
     pub(super) async fn finish_draws(&self, commits: bool) -> Flow<()> {
-        for (counter, own) in self.draws.by_counter.take() {
+        for (counter, mut own) in self.draws.by_counter.take() {
+            Box::pin(self.txn.give_back(counter, &mut own.ordered)).await;
             let mut blocks = self.engine.sequence_blocks().blocks.borrow_mut();
             if let Some(block) = blocks.get_mut(&counter).filter(|it| it.left.is_empty()) {
                 block.left = own.left;
@@ -212,7 +225,10 @@ impl Run {
             return Ok(number);
         }
         self.pay_owed(|it| it.counter == sequence.counter).await?;
-        let number = sequence.number(self.draw(sequence).await?)?;
+        let number = sequence.number(match sequence.cache {
+            1 => self.draw_in_order(sequence).await?,
+            _ => self.draw_from_block(sequence).await?,
+        })?;
         self.draws.with(sequence, |own| own.last = Some(number));
         self.owe(sequence, number);
         self.txn.remember(sequence.counter, number);
@@ -220,14 +236,22 @@ impl Run {
         Ok(number)
     }
 
+    /// Takes the next position in the sequence.
+    async fn draw_in_order(&self, sequence: &Sequence) -> Flow<u64> {
+        let mut drawer = self.draws.with(sequence, |own| mem::take(&mut own.ordered));
+        let rows_left = self.draws.rows_left.get() as u64;
+        let count = self.txn.draw(sequence.counter, &mut drawer, rows_left).await?;
+        self.draws.with(sequence, |own| (own.ordered, own.end) = (drawer, count.saturating_add(1)));
+        Ok(count)
+    }
+
     /// Takes a position in the sequence: from the job's own block, the node's, or the counter.
-    async fn draw(&self, sequence: &Sequence) -> Flow<u64> {
+    async fn draw_from_block(&self, sequence: &Sequence) -> Flow<u64> {
         let blocks = self.engine.sequence_blocks();
         let (own, own_size) = self.draws.with(sequence, |own| {
             own.count += 1;
             (own.left.next(), own.count / DRAWN_FOR_EACH_RESERVED)
         });
-        let is_fresh = self.draws.are_fresh.get() && sequence.cache == 1;
         let last = self.sequences.borrow().0.iter().find(|it| it.0 == sequence.id).map(|it| it.1);
         let is_behind = |count| {
             let next = sequence.number(count).ok().filter(|_| !sequence.cycles);
@@ -235,7 +259,7 @@ impl Run {
         };
         let (shared, size) = blocks.with(sequence, |block| {
             block.drawn += 1;
-            if own.is_some() || is_fresh {
+            if own.is_some() {
                 return (None, 1);
             } else if !block.left.is_empty() && is_behind(block.left.start) {
                 (block.left, block.drawn, block.was_passed_over) = (0..0, 0, true);
@@ -273,7 +297,10 @@ impl Run {
         }
         let id = match self.txn.recall(TRANSACTION_COUNTER) {
             Some(id) => id,
-            None => self.txn.reserve(TRANSACTION_COUNTER, 1).await? as i64 + FIRST_TRANSACTION_ID,
+            None => {
+                let count = self.txn.draw(TRANSACTION_COUNTER, &mut Drawer::default(), 0).await?;
+                count as i64 + FIRST_TRANSACTION_ID
+            }
         };
         self.txn.remember(TRANSACTION_COUNTER, id);
         let drawn = &mut self.sequences.borrow_mut().0;

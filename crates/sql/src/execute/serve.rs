@@ -448,8 +448,6 @@ impl Run {
             values.truncate(planned.parameters.len());
             planned = self.database().plan_text(&planned.text, &planned.parameters)?;
         }
-        let is_one_row = planned.plan.as_ref().is_some_and(|plan| plan.as_row().is_some());
-        self.plan_draws(&planned.footprint, is_one_row);
         self.times_rest.update(|it| it && planned.set_config_calls().is_none());
         // It may give way to other work just after its lock has been granted.
         if let Some(backend) = self.backend.as_ref().filter(|_| is_alone && planned.only_locks()) {

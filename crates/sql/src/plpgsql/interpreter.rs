@@ -81,7 +81,6 @@ pub(super) async fn interpret(
     shardline_fiber::step(ITEM_STEPS);
     frame.fill(&function.initial_values);
     run.rely_on(function.declared_by.iter().map(|&id| Definer::Object(id)));
-    run.plan_draws(&function.footprint, false);
     let is_outermost = run.awaits_procedure.take();
     // A function among the procedure's arguments comes before it.
     scopeguard::defer!(run.awaits_procedure.set(is_outermost));

@@ -22,6 +22,10 @@ pub async fn call(builtin: Builtin, run: &Run, arguments: &[Value]) -> Flow<Valu
     if arguments.iter().take(needed).any(Value::is_null) {
         return Ok(Value::Null);
     }
+    // Such as an advisory lock, after which a draw must come later than the last holder's.
+    if matches!(builtin, Builtin::Session(_) | Builtin::Replication(_)) && builtin.writes() {
+        run.txn.note_observation();
+    }
     let text = |position: usize| arguments[position].as_str().unwrap_or_default();
     let flag = |position: usize| arguments.get(position).and_then(Value::as_bool);
     let database = run.database();

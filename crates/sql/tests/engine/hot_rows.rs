@@ -22,6 +22,7 @@ const LEDGER: &str = "
     CREATE TABLE log (id bigint PRIMARY KEY, pot int, version bigint, balance bigint, amount bigint);
     CREATE TABLE lines (pot int, version bigint, PRIMARY KEY (pot, version));
     CREATE TABLE drawn (id bigserial PRIMARY KEY, token uuid UNIQUE, version bigint);
+    CREATE TABLE entries (id bigserial PRIMARY KEY, version bigint);
     CREATE TABLE numbered (version bigint PRIMARY KEY);
     INSERT INTO pots SELECT generate_series(1, 8), 1000000, 0;
     INSERT INTO people SELECT generate_series(0, 999), 0;
@@ -37,12 +38,15 @@ const LEDGER: &str = "
         'UPDATE people SET balance = balance - x WHERE id = person RETURNING balance'";
 
 /// Every pot's log is one unbroken chain that ends at its balance, and no money is made or lost.
+/// Ids that were drawn under its lock follow its versions.
 const BOOKS: &str = "
     SELECT count(*) FROM (
         SELECT FROM (SELECT *, lag(balance, 1, 1000000) OVER w AS before, row_number() OVER w AS rank
                        FROM log WINDOW w AS (PARTITION BY pot ORDER BY version)) l
          WHERE balance <> before + amount OR version <> rank
         UNION ALL SELECT FROM pots p WHERE version <> (SELECT count(*) FROM log WHERE pot = p.id)
+        UNION ALL SELECT FROM (SELECT version, row_number() OVER (ORDER BY id) AS rank FROM entries) e
+         WHERE version <> rank
         UNION ALL SELECT WHERE (SELECT sum(balance) FROM pots) + (SELECT sum(balance) FROM people) <> 8000000
     ) wrong";
 
@@ -73,7 +77,8 @@ fn a_hot_row_is_fast_wherever_it_is_touched_and_whatever_its_value_decides() {
          UPDATE people SET balance = balance - v WHERE id = me",
         "v := post(1, n, 5); IF v % 2 = 0 THEN v := charge(me, 5); ELSE v := charge(me, 2); v := charge(me, 3); END IF",
         "v := charge(me, 5); v := post(1, n, 5); INSERT INTO lines VALUES (1, v)",
-        "v := charge(me, 5); v := post(1, n, 5); INSERT INTO drawn (token, version) VALUES (gen_random_uuid(), v)",
+        "v := charge(me, 5); v := nextval('drawn_id_seq');
+         INSERT INTO drawn VALUES (v, gen_random_uuid(), post(1, n, 5))",
         "v := charge(me, 5); v := post(1, n, 5); IF v % 100 = 0 AND n % 2 = 0 THEN RAISE 'no'; END IF",
         "v := charge(me, 5); BEGIN v := post(1, -n - 1, -9000000); EXCEPTION WHEN check_violation THEN
          v := post(1, n, 5); END",
@@ -98,6 +103,12 @@ fn two_hot_rows_in_one_transaction_are_fast_in_either_order() {
 #[test]
 fn a_hot_value_that_chooses_a_remote_key_is_right_if_slow() {
     let body = "v := post(1, n, 0); INSERT INTO numbered VALUES (v)";
+    assert!(commits_a_round_trip(body) > 0.1);
+}
+
+#[test]
+fn an_id_that_is_drawn_after_a_hot_row_is_in_order_if_slow() {
+    let body = "v := charge(me, 5); v := post(1, n, 5); INSERT INTO entries (version) VALUES (v)";
     assert!(commits_a_round_trip(body) > 0.1);
 }
 

@@ -142,3 +142,66 @@ fn a_setval_in_dynamic_sql_gives_up_a_cached_block_too() {
     node.wait(open.commit()).unwrap();
     assert_eq!(reply(node.wait(draw)).outcomes[0].rows, [[5.into()]]);
 }
+
+#[test]
+fn a_later_statement_gets_later_numbers_whichever_session_and_node_it_has() {
+    for (options, sign) in [("CACHE 1", 1), ("INCREMENT -1 MINVALUE -99999", -1)] {
+        let node = shop();
+        ask(&node, "ALTER SEQUENCE numbers CACHE 50");
+        (0..8).for_each(|it| drop(Drawer(&node, Sequences::default()).draw(it, 1)));
+        ask(&node, &format!("ALTER SEQUENCE numbers CACHE 1; ALTER SEQUENCE numbers {options}"));
+        let draw = |turn: u32| Drawer(&node, Sequences::default()).draw(turn % 8, 1 + turn % 40);
+        let numbers = Vec::from_iter((0..200).flat_map(draw));
+        assert!(numbers.is_sorted_by(|one, next| one + sign == *next), "{options}");
+    }
+}
+
+#[test]
+fn a_bulk_statement_makes_few_trips_and_leaves_no_gap() {
+    let node = shop();
+    let setup = "
+        CREATE TABLE plain (id bigint PRIMARY KEY DEFAULT nextval('numbers'), n bigint);
+        CREATE TABLE stamped (id bigint PRIMARY KEY, n int);
+        CREATE FUNCTION next_id() RETURNS bigint LANGUAGE sql AS $$SELECT nextval('numbers')$$;
+        CREATE FUNCTION stamp() RETURNS trigger LANGUAGE plpgsql
+            AS $$BEGIN NEW.id := nextval('numbers'); RETURN NEW; END$$;
+        CREATE TRIGGER stamp BEFORE INSERT ON stamped FOR EACH ROW EXECUTE FUNCTION stamp()";
+    ask(&node, setup);
+    for statement in [
+        "INSERT INTO plain (n) SELECT generate_series(1, 3000)",
+        "UPDATE plain SET n = nextval('numbers')",
+        "INSERT INTO plain (n) SELECT n FROM plain",
+        &format!("INSERT INTO plain (n) VALUES {}", ["(0)"; 3000].join(", ")),
+        "INSERT INTO plain SELECT next_id() FROM generate_series(1, 3000)",
+        "INSERT INTO stamped (n) SELECT generate_series(1, 3000)",
+        "SELECT nextval('numbers') FROM generate_series(1, 9000) LIMIT 3000",
+        "DO $$BEGIN FOR i IN 1..3000 LOOP PERFORM nextval('numbers'); END LOOP; END$$",
+    ] {
+        let next = || ask(&node, "SELECT nextval('numbers')").parse::<i64>().unwrap();
+        let (before, asked) = (next(), node.count("counter_asked"));
+        ask(&node, statement);
+        let trips = node.count("counter_asked") - asked;
+        assert!((1..50).contains(&trips), "{trips} trips for {statement:.70}");
+        assert_eq!(next(), before + 3001, "{statement:.70}");
+    }
+}
+
+#[test]
+fn a_statement_that_has_waited_uses_no_number_from_before() {
+    for wait in ["PERFORM FROM a WHERE id = 1 FOR UPDATE", "PERFORM pg_sleep(1)"] {
+        let node = shop();
+        let mut holder = open(&node, "SELECT FROM a WHERE id = 1 FOR UPDATE");
+        let mut waiter = submit(
+            &node,
+            &format!(
+                "DO $$BEGIN FOR i IN 1..9 LOOP PERFORM nextval('numbers'); END LOOP; {wait};
+                 INSERT INTO b VALUES (2, nextval('numbers')); END$$"
+            ),
+        );
+        assert!(node.wait_at_most(5 * A_WHILE, &mut waiter).is_none());
+        let earlier = value(&node, &mut holder, "SELECT nextval('numbers')");
+        node.wait(holder.commit()).unwrap();
+        assert_eq!(reply(node.wait(waiter)).error, None);
+        assert_eq!(ask(&node, "SELECT n FROM b WHERE id = 2"), (earlier + 1).to_string(), "{wait}");
+    }
+}

@@ -9,15 +9,14 @@
 use std::time::Duration;
 
 use shardline_replication::{Barrier, EpochNumber, PartitionId, Peer, Replication, Time};
-use shardline_store::Batch;
 
 use super::attempt::{Attempt, Participant};
 use super::commit::{Decided, Ending};
-use super::replies::{Running, Saved, record_reply};
+use super::replies::{Running, Saved};
 use super::retry::Retries;
 use crate::feed::order::MOST_STAMPS;
 use crate::feed::{Timestamp, Width};
-use crate::ids::{Age, AttemptId, COUNTERS, Key};
+use crate::ids::{Age, AttemptId, Key};
 use crate::last_agent::MOST_BYTES;
 use crate::message::{
     Body, Bytes, Handoff, HotRows, Message, Request, RequestId, ToGateway, encode,
@@ -26,7 +25,6 @@ use crate::participant::branch::Branch;
 use crate::participant::primary::{Primary, Then};
 use crate::state::{Shared, State};
 use crate::timeouts::{GIVE_UP, TICK};
-use crate::txn::counters::Counter;
 use crate::{Abort, Failure, Halt, Txn};
 
 /// One request, for as long as this term works on it.
@@ -156,7 +154,12 @@ impl RequestContext {
                 Box::pin(self.commit_interactive(*handoff)).await?
             }
             (Saved::Nothing, Body::Reserve { counter, count, attempt }) => {
-                Box::pin(self.reserve(counter, count, attempt)).await?
+                self.reserve(counter, count, attempt)?
+            }
+            (Saved::Nothing, Body::GiveBack { counter, taker, unused }) => {
+                self.with_primary(|primary, _| primary.take_back_numbers(counter, taker, unused))?;
+                // The answer states nothing, so it needs no confirmation.
+                (Ok(Vec::new()), Decided { barrier: Barrier::default(), recorded: false })
             }
         };
         self.shared.passed(self.here, barrier).await.ok()?;
@@ -337,32 +340,15 @@ impl RequestContext {
         Some((Ok(stamps), Decided { barrier, recorded: false }))
     }
 
-    async fn reserve(&self, counter: u64, count: u64, attempt: AttemptId) -> Option<Ending> {
-        let key = Counter::key(counter);
-        // The deadlock detector could not see a wait here, so the transaction does its own waiting.
-        let writer = self.with_primary(|primary, _| primary.locks.writer_of(&key))?;
-        if count > 0 && writer.is_some_and(|writer| writer != attempt) {
-            return self.ending(Err(Failure::Aborted(Abort::LockTimeout)), false);
+    /// Leaves no reply in the log. Another try takes other numbers, which only makes a gap.
+    fn reserve(&self, counter: u64, count: u64, attempt: AttemptId) -> Option<Ending> {
+        match self.with_primary(|it, node| it.take_numbers(node, counter, count, attempt))? {
+            Ok((first, record)) => {
+                let barrier = self.with_primary(|_, node| node.read_index(self.here, record))?;
+                Some((Ok(first.to_le_bytes().to_vec()), Decided { barrier, recorded: false }))
+            }
+            Err(why) => self.ending(Err(Failure::Aborted(why)), false),
         }
-        let old =
-            self.with_primary(|primary, node| Counter::stored_in(primary.rows(node), &key))?;
-        let first = old.taken.to_le_bytes().to_vec();
-        if count == 0 {
-            return self.ending(Ok(first), false);
-        } else if old.is_closed {
-            return self.ending(Err(Failure::Aborted(Abort::StaleCatalog)), false);
-        }
-        self.with_primary(|primary, replication| {
-            let mut batch = Batch::new();
-            batch.put(
-                COUNTERS,
-                key.bytes(),
-                &Counter { taken: old.taken.saturating_add(count), ..old }.to_row(),
-            );
-            record_reply(&mut batch, self.id, &first);
-            let barrier = primary.append(replication, batch, true);
-            (Ok(first), Decided { barrier, recorded: true })
-        })
     }
 
     /// For a request that has no branch to queue with. Returns whether the key is free in time.

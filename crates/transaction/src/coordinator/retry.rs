@@ -180,7 +180,11 @@ impl Shared {
                 retries.may_snapshot = false
             }
             Abort::Mispredicted => retries.may_defer = false,
-            Abort::Diverged if retries.hot_rows == HotRows::Speculate => {
+            // A draw from a sequence changes the attempt's policy, since no speculation can serve it.
+            Abort::Diverged
+                if attempt.as_ref().map_or(retries.hot_rows, |it| it.policy.hot_rows)
+                    == HotRows::Speculate =>
+            {
                 retries.hot_rows = HotRows::SpeculateWithoutEscrow;
             }
             Abort::Diverged => retries.hot_rows = HotRows::Lock,

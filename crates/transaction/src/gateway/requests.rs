@@ -10,6 +10,7 @@ use shardline_replication::{PartitionId, Peer, Replication, Time};
 
 use crate::coordinator::poller::Poller;
 use crate::coordinator::retry::Casualties;
+use crate::counter::trips::Trips;
 use crate::ids::{Age, AttemptId};
 use crate::message::{self, Body, RequestId, ToGateway, ToPrimary};
 use crate::state::{Shared, State, tell};
@@ -24,6 +25,7 @@ pub(crate) struct Gateway {
     slots: FxHashMap<PartitionId, (Vec<u32>, u32)>,
     /// Interactive transactions that have been handed to their coordinators.
     pub committing: FxHashSet<AttemptId>,
+    pub trips: Trips,
 }
 
 struct Pending {

@@ -214,6 +214,7 @@ impl Txn {
         mode: impl Into<LockMode>,
         timeout: Option<Duration>,
     ) -> Result<(), Abort> {
+        self.note_observation();
         self.lock_unless(target, mode.into(), timeout, |_, _| false).await
     }
 

@@ -27,6 +27,7 @@ use crate::catalog::alterations::Alterations;
 use crate::catalog::{Pointer, add_definers};
 use crate::coordinator::decision::Decisions;
 use crate::coordinator::replies::Slots;
+use crate::counter::owner::Counters;
 use crate::feed::Timestamp;
 use crate::feed::clock::Clock;
 use crate::feed::outbox::Outbox;
@@ -62,6 +63,7 @@ pub(crate) struct Primary {
     pub branches: FxHashMap<AttemptId, Box<Branch>>,
     pub decisions: Decisions,
     pub slots: Slots,
+    pub counters: Counters,
     pub contention: Contention,
     pub hot_keys: HotKeys,
     pub borrowed: Borrowed,
@@ -137,6 +139,7 @@ impl Primary {
             branches,
             decisions: Decisions::default(),
             slots: Slots::default(),
+            counters: Counters::default(),
             contention: Contention::default(),
             hot_keys: HotKeys::default(),
             borrowed: Borrowed::default(),

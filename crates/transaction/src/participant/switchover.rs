@@ -85,6 +85,7 @@ impl State {
         // A commit without writes has no branch by now, and no record for the next primary to find.
         (!is_confirming || now - since >= limit).then_some(())?;
         waiting.closed = None;
+        primary.lower_counter_ceilings(&mut self.replication, true);
         Some(true)
     }
 

@@ -3,6 +3,7 @@
 
 mod bulk;
 mod cluster;
+mod counters;
 mod cuts;
 mod deposed;
 mod feed;

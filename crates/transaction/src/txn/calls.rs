@@ -41,6 +41,7 @@ impl Future for Call {
                     attempt.waker = Some(cx.waker().clone());
                     return Poll::Pending;
                 }
+                txn.note_observation();
                 Poll::Ready(attempt.replies.remove(&(*partition, *step)).expect("awaited once"))
             })?,
         }
@@ -132,6 +133,7 @@ impl Txn {
     /// The same, for a job whose keys all have this hash. If it only adds to a very busy row, it may
     /// be run in a share of that.
     pub fn defer_by(&self, partition: PartitionId, hash: Option<u64>, job: Vec<u8>) {
+        self.note_observation();
         let too_many = self.with_attempt(|attempt, _| {
             assert!(attempt.may_defer, "a job was deferred without leave");
             attempt.deferred += 1;

@@ -2,7 +2,6 @@
 
 pub mod calls;
 pub mod commands;
-pub mod counters;
 pub mod engine_locks;
 pub mod everywhere;
 pub mod long_runs;
@@ -19,6 +18,7 @@ use shardline_store::Rows;
 
 use crate::catalog::Catalog;
 use crate::coordinator::attempt::Attempt;
+use crate::counter::draw::Progress;
 use crate::ids::AttemptId;
 use crate::last_agent::rerun::Rerun;
 use crate::participant::branch::Branch;
@@ -43,6 +43,7 @@ pub struct Txn {
     pub(crate) rerun: Option<Rc<Rerun>>,
     pub(crate) command: Cell<CommandId>,
     pub(crate) lock_timeout: nowait::LockTimeout,
+    pub(crate) progress: Rc<Progress>,
 }
 
 impl Txn {
@@ -53,8 +54,8 @@ impl Txn {
         leads: bool,
     ) -> Txn {
         let (catalog, shared) = (shared.state().catalogs.latest.clone(), shared.clone());
-        let (task, rerun, command, lock_timeout) = Default::default();
-        Txn { shared, attempt, here, leads, catalog, task, rerun, command, lock_timeout }
+        let (task, rerun, command, lock_timeout, progress) = Default::default();
+        Txn { shared, attempt, here, leads, catalog, task, rerun, command, lock_timeout, progress }
     }
 
     /// Tells apart the attempts that a node's jobs belong to.
@@ -189,6 +190,7 @@ impl Txn {
         &self,
         act: impl FnOnce(&Writes, &Rows, &dyn Engine) -> T,
     ) -> Result<T, Abort> {
+        self.note_observation();
         let state = &mut *self.shared.state();
         let engine = state.engine.clone();
         match self.is_shadow() {
@@ -207,6 +209,7 @@ impl Txn {
     /// The same, for at least a short while.
     pub async fn rest(&self, span: Duration) -> Result<(), Abort> {
         self.note_long_run()?;
+        self.progress.note_pause();
         self.take_turn(span).await
     }
 
@@ -221,6 +224,7 @@ impl Txn {
 
     /// Waits for a while, with its locks held. It wakes often, to see whether it is still wanted.
     pub async fn sleep(&self, mut span: Duration) -> Result<(), Abort> {
+        self.note_observation();
         while !span.is_zero() {
             let nap = span.min(POLL);
             self.rest(nap).await?;

@@ -333,7 +333,7 @@ impl Run {
     ) -> Flow<bool> {
         let mut input = self.lazy_rows(frame, input);
         while let Some(rows) = input.next().await? {
-            for row in rows.into_rows() {
+            for row in self.draws.batch(rows.len(), rows.into_rows()) {
                 if let Some(row) = step(row).await?
                     && !sink(&row)?
                 {

@@ -195,7 +195,7 @@ impl Run {
     }
 
     async fn values(&self, frame: &Frame<'_>, rows: &[Vec<Expr>], sink: Sink<'_>) -> Flow<bool> {
-        for exprs in rows {
+        for exprs in self.draws.batch(rows.len(), rows.iter()) {
             if !sink(&self.evaluate_all(frame, exprs, &[]).await?)? {
                 return Ok(false);
             }

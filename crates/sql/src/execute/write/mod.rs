@@ -147,7 +147,7 @@ impl Run {
             rows = once_each(relation, write, rows)?;
         }
         let mut batch = Batch::default();
-        for row in rows.into_rows() {
+        for row in self.draws.batch(rows.len(), rows.into_rows()) {
             batch.push(match write.action {
                 _ if write.inserts() => [None, Some(row)],
                 Action::Delete => [Some(row), None],
@@ -170,7 +170,7 @@ impl Run {
     ) -> Flow<()> {
         if !write.triggers.before.is_empty() {
             self.skip_changed(write, relation, batch).await?;
-            for [old, mut new] in batch.take() {
+            for [old, mut new] in self.draws.batch(batch.len(), batch.take().into_iter()) {
                 if self.before_row(write, relation.width(), old.as_deref(), new.as_mut()).await? {
                     batch.push([old, new]);
                 }

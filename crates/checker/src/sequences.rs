@@ -1,0 +1,70 @@
+//! Draws from sequences, and ledgers that rely on the order of their serial ids.
+//!
+//! An entry locks its *till*, finds the till's latest entry by the highest id, and takes the place
+//! after that one's. If ids went back, two entries would get the same place.
+
+use serde::{Deserialize, Serialize};
+
+use crate::client;
+use crate::history::Outcome;
+use crate::wire::Connection;
+
+pub(crate) const SCHEMA: [&str; 4] = [
+    "CREATE TABLE tills (id bigint PRIMARY KEY, is_open boolean NOT NULL DEFAULT true)",
+    "INSERT INTO tills SELECT generate_series(0, 3)",
+    "CREATE TABLE till_entries (till bigint, id bigserial, place bigint, PRIMARY KEY (till, id))",
+    "CREATE FUNCTION enter_in_till(wanted bigint, by_update boolean) RETURNS text LANGUAGE plpgsql AS $$
+     DECLARE latest bigint; entry bigint;
+     BEGIN
+       IF by_update THEN UPDATE tills SET is_open = true WHERE id = wanted;
+       ELSE PERFORM FROM tills WHERE id = wanted FOR UPDATE; END IF;
+       SELECT place INTO latest FROM till_entries WHERE till = wanted ORDER BY id DESC LIMIT 1;
+       latest := coalesce(latest, 0) + 1;
+       INSERT INTO till_entries (till, place) VALUES (wanted, latest) RETURNING id INTO entry;
+       RETURN entry || ',' || latest;
+     END $$",
+];
+
+/// Only functions use this one, so that it turns hot.
+const HOT_TILL: i64 = 0;
+const LAST_TILL: i64 = 3;
+
+/// Some sequences are drawn from many times in one statement.
+pub(crate) fn draw_sql(sequence: i64) -> String {
+    let rows = ["", "FROM generate_series(1, 12)", "FROM generate_series(1, 12) LIMIT 3"];
+    format!("SELECT nextval('tickets_{sequence}') {}", rows[sequence as usize % rows.len()])
+}
+
+/// Its answer is its id and its place.
+#[derive(Clone, Copy, Debug, Eq, PartialEq, Deserialize, Serialize)]
+pub struct Entry {
+    pub till: i64,
+    pub in_block: bool,
+}
+
+impl Entry {
+    pub(crate) const HOT: Entry = Entry { till: HOT_TILL, in_block: false };
+
+    pub(crate) fn cold() -> Entry {
+        Entry { till: fastrand::i64(HOT_TILL + 1..=LAST_TILL), in_block: fastrand::bool() }
+    }
+
+    pub(crate) fn send(self, connection: &mut Connection) -> Result<String, Outcome> {
+        let Entry { till, in_block } = self;
+        if !in_block {
+            let call = format!("SELECT enter_in_till({till}, {})", fastrand::bool());
+            return client::message(connection, &call);
+        }
+        client::transact(connection, true, |open| {
+            open.query(&format!("SELECT FROM tills WHERE id = {till} FOR UPDATE"))?;
+            let latest = format!(
+                "SELECT place FROM till_entries WHERE till = {till} ORDER BY id DESC LIMIT 1"
+            );
+            let entered = open.query(&format!(
+                "INSERT INTO till_entries (till, place) VALUES ({till}, coalesce(({latest}), 0) + 1) \
+                 RETURNING id, place"
+            ))?;
+            Ok(entered.concat().concat())
+        })
+    }
+}

@@ -1,0 +1,77 @@
+//! Batches a node's draws: it has one request under way for each counter, and those who come
+//! meanwhile share the next. Nobody joins a request that has left, since its numbers may have been
+//! taken before that draw began.
+
+use std::cell::RefCell;
+use std::rc::Rc;
+use std::task::Waker;
+
+use rustc_hash::FxHashMap;
+use shardline_replication::PartitionId;
+
+use crate::Abort;
+use crate::ids::AttemptId;
+use crate::state::{Shared, State};
+
+/// For each counter that has a task sending its trips, the trip that is yet to leave.
+#[derive(Default)]
+pub(crate) struct Trips(FxHashMap<u64, Rc<RefCell<Trip>>>);
+
+#[derive(Default)]
+struct Trip {
+    count: u64,
+    result: Option<Result<Taken, Abort>>,
+    wakers: Vec<Waker>,
+}
+
+#[derive(Clone, Copy)]
+pub(super) struct Taken {
+    pub first: u64,
+    /// The trip's own id, which is no transaction's.
+    pub taker: AttemptId,
+}
+
+impl Shared {
+    pub(super) async fn take_by_next_trip(
+        &self,
+        partition: PartitionId,
+        counter: u64,
+        count: u64,
+    ) -> Result<Taken, Abort> {
+        let trip = {
+            let State { gateway, spawned, .. } = &mut *self.state();
+            let next = gateway.trips.0.entry(counter).or_insert_with(|| {
+                spawned.push(Box::pin(self.clone().send_trips(partition, counter)));
+                Rc::default()
+            });
+            next.clone()
+        };
+        let offset = trip.borrow().count;
+        trip.borrow_mut().count += count;
+        let result = self.until(|_, waker| {
+            let trip = &mut *trip.borrow_mut();
+            if trip.result.is_none() {
+                trip.wakers.push(waker.clone());
+            }
+            trip.result
+        });
+        result.await.map(|all| Taken { first: all.first.saturating_add(offset), ..all })
+    }
+
+    /// A task, which ends when nobody is waiting.
+    async fn send_trips(self, partition: PartitionId, counter: u64) {
+        loop {
+            let trip = std::mem::take(self.state().gateway.trips.0.entry(counter).or_default());
+            let count = trip.borrow().count;
+            if count == 0 {
+                self.state().gateway.trips.0.remove(&counter);
+                return;
+            }
+            let taker = self.state().new_attempt_id();
+            let first = self.ask_counter(partition, counter, count, taker).await;
+            let trip = &mut *trip.borrow_mut();
+            trip.result = Some(first.map(|first| Taken { first, taker }));
+            trip.wakers.drain(..).for_each(Waker::wake);
+        }
+    }
+}

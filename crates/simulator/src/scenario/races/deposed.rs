@@ -13,6 +13,8 @@ use crate::world::{Effect, HostId};
 
 /// How many decisions a race lets pass, in search of one whose nodes are far enough apart.
 const MOST_DECISIONS: u32 = 60;
+/// Where the workload's sequence lives.
+const COUNTER_PARTITION: PartitionId = PartitionId(1);
 
 /// A partition with a prepared branch, whose decider has just made a decision.
 #[derive(Clone)]
@@ -58,6 +60,32 @@ impl Scenario {
         read().await;
         self.unblock(&[backup], &[primary]);
         self.sleep(self.moment()).await;
+        Some(())
+    }
+
+    /// A job draws from a deposed primary that still has numbers below its ceiling,
+    /// and commits in a partition that has not failed over: `draw-confirmed`.
+    pub(super) async fn depose_counter(&self) -> Option<()> {
+        let cast @ Cast { partition, primary, backup, .. } =
+            self.cast(COUNTER_PARTITION, self.any_host())?;
+        let draw = async |host, count| {
+            self.transact(host, partition, vec![Step::Reserve(count)], WAIT).await
+        };
+        let all = (0..self.workload.repertoire.partitions).map(PartitionId);
+        let others = [backup, cast.arbiter];
+        let is_apart = |it: &Cast| {
+            it.partition != partition
+                && !others.contains(&it.primary)
+                && !others.contains(&it.backup)
+        };
+        let home = all.filter_map(|it| self.cast(it, primary)).find(is_apart)?;
+        draw(primary, 100).await?;
+        let unaware = [primary, home.primary, home.backup];
+        self.block(&self.hosts_but(&unaware), &unaware, DROPS);
+        self.fail_over(cast).await?;
+        draw(backup, 1).await?;
+        let late = vec![Step::Reserve(1)];
+        self.transact(home.primary, home.partition, late, 8 * self.moment()).await;
         Some(())
     }
 

@@ -46,6 +46,7 @@ pub enum Race {
     OldDisksDuringCopy,
     BlocksDuringMoves,
     ForgottenGateway,
+    DeposedCounter,
 }
 
 impl Race {
@@ -96,6 +97,7 @@ impl Scenario {
             let ended = match race {
                 Race::DeposedCoordinator => self.depose_coordinator().await,
                 Race::DeposedParticipant => self.depose_participant().await,
+                Race::DeposedCounter => self.depose_counter().await,
                 Race::LateConfirmation => self.confirm_late().await,
                 Race::CommitBetweenPauses => self.commit_between_pauses().await,
                 Race::DeciderMissesCut => self.decide_after_missing_cut().await,

@@ -9,7 +9,7 @@ use crate::cluster::directory::Directory;
 use crate::net::health::Health;
 use crate::{NodeId, Time};
 
-const FIRST_PERIOD: Duration = Duration::from_secs(4);
+pub(crate) const FIRST_PERIOD: Duration = Duration::from_secs(4);
 const LONGEST_PERIOD: Duration = Duration::from_secs(32);
 /// After this long without a relapse, the period is reset to the first.
 const RESET_AFTER: Duration = Duration::from_secs(600);

@@ -9,6 +9,7 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
+use crate::cluster::hold_down::FIRST_PERIOD;
 use crate::context::Context;
 use crate::message::{Message, NodeStats, Report};
 use crate::timeouts::REFRESH;
@@ -89,7 +90,10 @@ impl Replication {
         });
         let report = Report {
             digest: self.cx.directory.digest(),
-            stats: NodeStats { loads: loads.collect(), health: self.cx.monitor.health() },
+            stats: NodeStats {
+                loads: loads.collect(),
+                health: self.cx.monitor.lingering_health(FIRST_PERIOD, self.cx.now),
+            },
             passed_on: std::mem::take(&mut self.reports.to_pass_on),
         };
         self.cx.send(node, &Message::Report(report));

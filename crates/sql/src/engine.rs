@@ -410,7 +410,7 @@ impl SqlEngine {
     fn stamp(&self, catalog: &Catalog) -> Stamp {
         let stamp = match self.0.latest.get() {
             Some((version, stamp)) if version == catalog.version => stamp,
-            _ => self.stamp_of(Schema::stored_in(catalog)),
+            _ => self.stamp_of(Schema::stored_in(&catalog.rows)),
         };
         self.0.latest.set(Some((catalog.version, stamp)));
         stamp
@@ -418,7 +418,7 @@ impl SqlEngine {
 
     /// For a catalog that a lock has returned, which has a draft's version but later rows.
     pub(crate) fn merged_database(&self, catalog: &Catalog, id: Oid) -> Result<Rc<Database>> {
-        self.stamped_database(catalog, self.stamp_of(Schema::stored_in(catalog)), id)
+        self.stamped_database(catalog, self.stamp_of(Schema::stored_in(&catalog.rows)), id)
     }
 
     #[inline]
@@ -429,7 +429,7 @@ impl SqlEngine {
         let shared = self.join_load(catalog, stamp, id);
         shared.load.advance()?;
         let finish = || {
-            let bytes = SCHEMA_EXPANSION * Schema::stored_in(catalog).bytes();
+            let bytes = SCHEMA_EXPANSION * Schema::stored_in(&catalog.rows).bytes();
             let schema = shared.load.take().in_scope(&Scope::default());
             self.keep_database(Rc::new(Database::new(stamp, schema, bytes)))
         };
@@ -442,7 +442,7 @@ impl SqlEngine {
         loads.retain(|it| it.strong_count() > 0);
         let known = loads.iter().filter_map(Weak::upgrade).find(|it| it.of == (stamp, id));
         known.unwrap_or_else(|| {
-            let load = fiber::unbroken(|| Load::new(catalog, id));
+            let load = fiber::unbroken(|| Load::new(&catalog.rows, id));
             let shared = Rc::new(SharedLoad { of: (stamp, id), load, loaded: OnceCell::new() });
             loads.push(Rc::downgrade(&shared));
             shared
@@ -543,9 +543,9 @@ impl Engine for SqlEngine {
 
     fn distribution(&self, catalog: &Catalog, space: Space) -> Option<Distribution> {
         let (stamp, mut known) =
-            (self.stamp_of(Schema::stored_in(catalog)), self.0.key_hashes.borrow_mut());
+            (self.stamp_of(Schema::stored_in(&catalog.rows)), self.0.key_hashes.borrow_mut());
         if known.0 != stamp {
-            *known = (stamp, KeyHash::all_in(catalog));
+            *known = (stamp, KeyHash::all_in(&catalog.rows));
         }
         let hash = known.1.get(&space)?.clone();
         Some(Box::new(move |key| hash.of(key)))
@@ -557,7 +557,7 @@ impl Engine for SqlEngine {
 
     fn spaces(&self, catalog: &Catalog) -> Option<Vec<Space>> {
         let mut spaces = vec![shardline_transaction::FIRST_ENGINE_SPACE];
-        Schema::all_tables(catalog).for_each(|table| spaces.extend(table.spaces()));
+        Schema::all_tables(&catalog.rows).for_each(|table| spaces.extend(table.spaces()));
         Some(spaces)
     }
 
@@ -584,7 +584,7 @@ mod tests {
     fn turns_of_load(jobs: usize, first_lasts: usize) -> usize {
         const COMMENTS: usize = 200;
         let mut catalog = Catalog::default();
-        let old = Schema::load(&catalog, DATABASE_ID).unwrap();
+        let old = Schema::load(&catalog.rows, DATABASE_ID).unwrap();
         let (mut new, mut batch) = (old.clone(), Batch::new());
         // Each is heavy enough to yield for in any build.
         new.comments.extend((0..COMMENTS).map(|n| ((DATABASE_ID, Some(n)), "x".repeat(128 << 10))));

@@ -5,15 +5,17 @@
 //! thread may read. That one mechanism serves checkpoints, copies to other nodes and long reads.
 //!
 //! Rows change by [`Batch`]es, which are also what the log and the network carry; an [`Image`]
-//! turns a pinned view back into batches. Nothing here knows of types, locks or transactions.
+//! turns a pinned view back into batches. Nothing here knows of types, or holds a lock.
 
 mod batch;
 mod image;
+mod mode;
 mod rows;
 mod tree;
 mod varint;
 
 pub use batch::{Batch, Change, changes, is_valid};
 pub use image::Image;
-pub use rows::{Rows, Space, Undo};
+pub use mode::Mode;
+pub use rows::{FIRST_ENGINE_SPACE, Rows, Space, Undo};
 pub use tree::{ROW_OVERHEAD, Range, Tree};

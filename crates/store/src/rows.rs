@@ -10,6 +10,9 @@ const FEW_SPACES: usize = 16;
 #[derive(Clone, Copy, Debug, Deserialize, Eq, Hash, Ord, PartialEq, PartialOrd, Serialize)]
 pub struct Space(pub u32);
 
+/// Spaces numbered below this one hold the transaction layer's own state, as do those from 2^31 on.
+pub const FIRST_ENGINE_SPACE: Space = Space(16);
+
 /// A clone is a pinned view: it copies one pointer a space, and never sees later changes.
 #[derive(Clone, Debug, Default, Eq, PartialEq)]
 pub struct Rows {

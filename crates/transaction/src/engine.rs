@@ -10,9 +10,6 @@ use shardline_store::Space;
 
 use crate::{Catalog, Txn};
 
-/// Spaces numbered below this one hold the transaction layer's own state, as do those from 2^31 on.
-pub const FIRST_ENGINE_SPACE: Space = Space(16);
-
 pub type Task<T> = Pin<Box<dyn Future<Output = T>>>;
 
 /// Gives the hash by which a key's partition is chosen.
@@ -113,28 +110,6 @@ pub enum Failure {
     Poison { partition: PartitionId },
     /// It commits once or not at all, and this node cannot tell which (SQLSTATE 08007).
     Unknown { partition: PartitionId },
-}
-
-#[derive(Clone, Copy, Debug, Eq, PartialEq, Deserialize, Serialize)]
-pub enum Mode {
-    /// Keeps a row as it is, but for additions to the counters that its holder has not pinned by a
-    /// claim. It conflicts only with `Exclusive`, as PostgreSQL's `FOR KEY SHARE` does.
-    KeyShare,
-    Shared,
-    /// Lets many transactions add to one row's counters at once. It conflicts with `Shared`.
-    Escrow,
-    Exclusive,
-}
-
-impl Mode {
-    pub fn is_read(self) -> bool {
-        matches!(self, Mode::KeyShare | Mode::Shared)
-    }
-
-    /// The weakest mode that is at least both.
-    pub(crate) fn join(self, other: Mode) -> Mode {
-        crate::locks::LockMode::from(self).join(other.into()).access()
-    }
 }
 
 /// Asks to add `delta` to a counter, provided that the sum lies in `min..=max` in whichever order

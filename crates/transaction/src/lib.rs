@@ -48,6 +48,7 @@ pub use ids::{Age, Row};
 pub use node::Node;
 pub use participant::activity::{Activity, HotRow, InDoubt, LockWait};
 pub use shardline_replication::{self as replication, PartitionId};
+pub use shardline_store::{FIRST_ENGINE_SPACE, Mode};
 pub use split::map::PartitionMap;
 pub use txn::Txn;
 pub use txn::calls::Call;

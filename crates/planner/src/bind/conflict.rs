@@ -6,7 +6,7 @@ use std::mem::discriminant;
 use pg_raw_parse::Node;
 use pg_raw_parse::nodes::{InferClause, OnConflictClause};
 use pg_raw_parse::raw::OnConflictAction;
-use shardline_transaction::Mode;
+use shardline_store::Mode;
 use shardline_value::{Result, Value};
 
 use super::scope::Name;

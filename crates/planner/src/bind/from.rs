@@ -6,7 +6,7 @@ use pg_raw_parse::Node;
 use pg_raw_parse::list::NodeList;
 use pg_raw_parse::nodes::{Alias, JoinExpr, RangeFunction, RangeTableSample, RangeVar};
 use pg_raw_parse::raw::JoinType;
-use shardline_transaction::Mode;
+use shardline_store::Mode;
 use shardline_value::{Coercion, Result, Type, resolve_aggregate};
 
 use super::scope::{Name, table_names};

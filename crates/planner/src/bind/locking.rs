@@ -5,7 +5,7 @@ use std::mem::{replace, take};
 use pg_raw_parse::Node;
 use pg_raw_parse::nodes::SelectStmt;
 use pg_raw_parse::raw::{LockClauseStrength, LockWaitPolicy};
-use shardline_transaction::Mode;
+use shardline_store::Mode;
 use shardline_value::Result;
 
 use super::from::Source;

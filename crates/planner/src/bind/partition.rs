@@ -1,7 +1,7 @@
 //! Reading and writing a partitioned table, which is done to its leaves.
 
 use pg_raw_parse::Node;
-use shardline_transaction::Mode;
+use shardline_store::Mode;
 use shardline_value::{Result, Type};
 
 use super::expression::all_of;

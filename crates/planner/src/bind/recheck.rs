@@ -7,7 +7,7 @@
 
 use pg_raw_parse::Node;
 use pg_raw_parse::nodes::SelectStmt;
-use shardline_transaction::Mode;
+use shardline_store::Mode;
 
 use super::Binder;
 use super::locking::{Marks, with_marks};

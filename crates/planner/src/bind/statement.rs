@@ -7,7 +7,7 @@ use std::rc::Rc;
 use pg_raw_parse::Node;
 use pg_raw_parse::nodes::{CopyStmt, ExplainStmt, LockStmt, NotifyStmt};
 use pg_raw_parse::raw::OverridingKind;
-use shardline_transaction::Mode;
+use shardline_store::Mode;
 use shardline_value::{Cast, Coercion, Context, Layout, Result, Type, Value};
 
 use super::target::Target;

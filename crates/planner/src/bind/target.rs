@@ -9,7 +9,7 @@ use std::ops::Deref;
 use pg_raw_parse::Node;
 use pg_raw_parse::nodes::{RangeVar, SelectStmt};
 use pg_raw_parse::raw::SetOperation;
-use shardline_transaction::Mode;
+use shardline_store::Mode;
 use shardline_value::Result;
 
 use super::grouping::has_aggregate;

@@ -7,7 +7,6 @@ use std::collections::BTreeMap;
 use std::rc::Rc;
 
 use shardline_store::Space;
-use shardline_transaction::Catalog;
 use shardline_value::key;
 
 use super::{BucketWidth, Schema, Table};
@@ -23,7 +22,7 @@ pub struct KeyHash {
 }
 
 impl KeyHash {
-    pub fn all_in(catalog: &Catalog) -> KeyHashes {
+    pub fn all_in(catalog: &shardline_store::Rows) -> KeyHashes {
         let mut all = KeyHashes::new();
         for table in Schema::all_tables(catalog).filter(|it| !it.is_reference()).map(Rc::new) {
             let indexes = table.indexes.iter().filter_map(|it| Some((it.space?, it.columns[0])));

@@ -10,7 +10,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use serde::Serialize;
-use shardline_transaction::{Mode, SchemaLocks, SchemaPriority};
+use shardline_store::Mode;
 use shardline_value::Result;
 
 use super::rows::{CLUSTER, Part, RowChange, split_key};
@@ -92,9 +92,9 @@ impl Locks {
         self.0.is_empty()
     }
 
-    pub fn with_priority(&self, priority: SchemaPriority) -> SchemaLocks {
-        let parts = self.0.iter().map(|(lock, &mode)| (codec::encode(lock), mode)).collect();
-        SchemaLocks { parts, priority }
+    /// The key and the mode of each, in the order in which to take them.
+    pub fn parts(&self) -> Vec<(Vec<u8>, Mode)> {
+        self.0.iter().map(|(lock, &mode)| (codec::encode(lock), mode)).collect()
     }
 }
 

@@ -11,8 +11,7 @@ use std::rc::Rc;
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 use shardline_fiber as fiber;
-use shardline_store::{Batch, Space, Tree};
-use shardline_transaction::{Catalog, FIRST_ENGINE_SPACE};
+use shardline_store::{Batch, FIRST_ENGINE_SPACE, Space, Tree};
 use shardline_value::{Result, SqlError};
 
 use super::{Feed, Oid, Schema, Scope, Table};
@@ -215,7 +214,7 @@ pub(super) fn split_key(key: &[u8]) -> Result<((Oid, Part), &[u8])> {
 pub struct SchemaRows(Rows);
 
 impl SchemaRows {
-    pub fn of(catalog: &Catalog) -> SchemaRows {
+    pub fn of(catalog: &shardline_store::Rows) -> SchemaRows {
         let mut rows = SchemaRows(Schema::initial().to_rows());
         for (key, row) in Schema::stored_in(catalog).range(&[], None) {
             rows.set(key.to_vec(), (!row.is_empty()).then(|| row.to_vec()));
@@ -256,7 +255,7 @@ struct Progress {
 }
 
 impl Load {
-    pub fn new(catalog: &Catalog, database: Oid) -> Load {
+    pub fn new(catalog: &shardline_store::Rows, database: Oid) -> Load {
         Load::of_rows(SchemaRows::of(catalog).0, database)
     }
 
@@ -307,16 +306,16 @@ impl Progress {
 
 impl Schema {
     /// The stored form of the whole cluster's schema.
-    pub fn stored_in(catalog: &Catalog) -> &Tree {
-        catalog.rows.tree(SCHEMA_SPACE)
+    pub fn stored_in(catalog: &shardline_store::Rows) -> &Tree {
+        catalog.tree(SCHEMA_SPACE)
     }
 
-    pub fn load(catalog: &Catalog, database: Oid) -> Result<Schema> {
+    pub fn load(catalog: &shardline_store::Rows, database: Oid) -> Result<Schema> {
         Ok(Schema::from_rows(SchemaRows::of(catalog).0, database)?.in_scope(&Scope::default()))
     }
 
     /// Those of every database.
-    pub fn all_tables(catalog: &Catalog) -> impl Iterator<Item = Table> {
+    pub fn all_tables(catalog: &shardline_store::Rows) -> impl Iterator<Item = Table> {
         let rows = Schema::stored_in(catalog).range(&[], None);
         rows.filter(|(key, _)| matches!(split_key(key), Ok(((_, Part::Table), _))))
             .map(|(_, row)| postcard::from_bytes(row).expect("a table is as it was written"))

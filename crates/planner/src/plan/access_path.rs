@@ -3,7 +3,7 @@
 //! A scan of a whole table locks all of it, on every partition, so missing a key costs far more here
 //! than in PostgreSQL. These rewrites go further than its planner does.
 
-use shardline_transaction::Mode;
+use shardline_store::Mode;
 use shardline_value::{Cast, Coercion, Numeric, Result, Type};
 
 use super::{Action, Comparison, Expr, Op, Operator, Plan, Scan, Slots, Subquery, SubqueryKind};

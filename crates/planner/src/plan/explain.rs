@@ -1,7 +1,7 @@
 //! `EXPLAIN`: a plan in words, with the shards that it visits and the locks that it takes.
 
 use serde::{Deserialize, Serialize};
-use shardline_transaction::Mode;
+use shardline_store::Mode;
 
 use super::{
     Action, Expr, Intent, Op, Operator, Plan, Reach, Route, Scan, Slot, Slots, Stage, Wait, Write,

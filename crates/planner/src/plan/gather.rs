@@ -4,7 +4,7 @@ use std::cell::{Cell, OnceCell};
 use std::rc::Rc;
 
 use serde::{Deserialize, Serialize};
-use shardline_transaction::replication::ClusterVersion;
+use shardline_replication::ClusterVersion;
 
 use super::{Expr, Intent, Op, Operator, Plan, Slot, Top, ValueRange, Walk};
 use crate::access::Need;

@@ -5,7 +5,7 @@
 //!
 //! Rows are matched by how their keys are written. A wrong match costs speed and nothing else.
 
-use shardline_transaction::Mode;
+use shardline_store::Mode;
 
 use super::{Action, Expr, Intent, KeyPart, Operator, Plan};
 use crate::catalog::{Oid, Schema};

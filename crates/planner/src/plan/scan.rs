@@ -1,7 +1,7 @@
 //! Reading a table: which keys its conditions name, in the table's own order or in an index's.
 
 use serde::{Deserialize, Serialize};
-use shardline_transaction::Mode;
+use shardline_store::Mode;
 
 use super::{Bound, Comparison, Expr, Op, Operator, Plan, Route, SortKey, ValueRange};
 use crate::catalog::{BucketWidth, Oid, Relation, Table};

@@ -59,7 +59,7 @@ impl History {
             }
         }
         // It does not matter which of these the catalog has, since each row ends as the first found it.
-        let mut rows = SchemaRows::of(catalog);
+        let mut rows = SchemaRows::of(&catalog.rows);
         later.iter().flat_map(|it| &it.1).rev().for_each(|change| rows.undo(change.clone()));
         Ok((History { rows, database }, later))
     }

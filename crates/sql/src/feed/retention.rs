@@ -163,7 +163,7 @@ async fn has_missed(
         }
     }
     let Some(read) = slot.last_read() else {
-        let all = guard(|| Schema::load(&catalog, slot.database))??.feed.publications;
+        let all = guard(|| Schema::load(&catalog.rows, slot.database))??.feed.publications;
         return Ok(!spoilt.is_empty() && all.values().all(|it| spoilt.contains(&it.name)));
     };
     Ok(read.iter().any(|name| spoilt.contains(name)))

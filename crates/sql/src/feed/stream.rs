@@ -67,7 +67,8 @@ impl FeedStream {
         let start = lsn::timestamp_before(position);
         let history = History::at(client, catalog, settings.database, start).await?;
         let (publications, decoder) = guard(|| {
-            let (then, now) = (history.database()?, Schema::load(catalog, settings.database)?);
+            let (then, now) =
+                (history.database()?, Schema::load(&catalog.rows, settings.database)?);
             let find = |name: String| {
                 let id = then.schema.publication_named(&name).or(now.publication_named(&name))?.id;
                 Ok((name, id))

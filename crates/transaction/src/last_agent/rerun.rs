@@ -15,7 +15,7 @@ use super::loans::Loan;
 use super::speculation::{ReadSet, Skipped};
 use crate::coordinator::attempt::Attempt;
 use crate::ids::{Key, LOANS};
-use crate::locks::{LockMode, Target};
+use crate::locks::{LockMode, Target, join};
 use crate::message::{Bytes, Delegation, FinalWrites, HotRows, encode};
 use crate::participant::primary::{HeldLock, Primary};
 use crate::participant::writes::{Writes, hold_alone};
@@ -84,7 +84,7 @@ impl Shadow {
     }
 
     pub fn holds(&self, target: &Target, mode: Mode) -> bool {
-        let allows = |held: Mode| held.join(mode) == held;
+        let allows = |held: Mode| join(held, mode) == held;
         self.locks.iter().any(|(held, how, _)| held.covers(target) && allows(how.access()))
     }
 

@@ -12,7 +12,7 @@ use shardline_store::Batch;
 use super::loans::Loan;
 use super::{MOST_BYTES, MOST_LOCKS};
 use crate::ids::{AttemptId, Key, PREPARED};
-use crate::locks::{LockMode, Target};
+use crate::locks::{LockMode, Target, join};
 use crate::message::{Bytes, Candidate, HotRows, Registration, encode};
 use crate::participant::branch::{Branch, BranchState};
 use crate::participant::primary::{HeldLock, Primary};
@@ -103,7 +103,7 @@ impl Primary {
         let BranchState::Speculative(speculation) = &mut branch.state else { return Ok(false) };
         speculation.heat = speculation.heat.max(heat.unwrap_or(0));
         match speculation.skipped.iter_mut().find(|it| it.target == *target) {
-            Some(known) => known.mode = known.mode.join(mode),
+            Some(known) => known.mode = join(known.mode, mode),
             None => {
                 speculation.skipped.push(Skipped {
                     target: target.clone(),

@@ -130,6 +130,11 @@ impl From<Mode> for LockMode {
     }
 }
 
+/// The weakest mode that is at least both.
+pub(crate) fn join(one: Mode, other: Mode) -> Mode {
+    LockMode::from(one).join(other.into()).access()
+}
+
 impl LockMode {
     pub fn conflicts_with(self, other: LockMode) -> bool {
         self.join(other) == LockMode::Exclusive

@@ -7,7 +7,7 @@ use shardline_replication::Replication;
 use shardline_store::{Space, Tree};
 
 use crate::ids::{Key, Row};
-use crate::locks::Target;
+use crate::locks::{Target, join};
 use crate::message::HotRows;
 use crate::participant::big_replies::part_bytes;
 use crate::participant::bulk::ITEM_BYTES;
@@ -44,7 +44,7 @@ impl Txn {
             if !primary.speculates(replication, self.attempt, &target, mode, timeout)? {
                 let hot_rows = primary.branch(self.attempt).policy.hot_rows;
                 if hot_rows == HotRows::SpeculateWithoutEscrow {
-                    mode = mode.join(Mode::Shared);
+                    mode = join(mode, Mode::Shared);
                 }
                 if primary.request_lock(
                     replication,

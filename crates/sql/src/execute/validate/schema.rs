@@ -1,7 +1,7 @@
 //! Changing the schema from a job. See `catalog::locks` for what keeps two changes apart.
 
 use shardline_store::{Batch, Space};
-use shardline_transaction::SchemaPriority;
+use shardline_transaction::{SchemaLocks, SchemaPriority};
 use shardline_value::{SqlError, SqlState};
 
 use super::names::mentioned_in;
@@ -26,7 +26,7 @@ impl Run {
         } else if ranges.is_empty() {
             bail!(PROGRAM_LIMIT_EXCEEDED, "the cluster has run out of object identifiers");
         }
-        let choices = Locks::of_id_ranges(&ranges).with_priority(priority);
+        let choices = SchemaLocks { parts: Locks::of_id_ranges(&ranges).parts(), priority };
         let (chosen, latest) = self.txn.lock_any_of(choices).await?;
         let latest = self.engine.merged_database(&latest, self.settings().database)?;
         Ok(latest.schema.id_range(ranges[chosen]))
@@ -38,14 +38,17 @@ impl Run {
             return Ok(());
         }
         let planned = self.database();
-        let latest = self.txn.lock_schema(locks.with_priority(priority)).await?;
+        let latest = self.txn.lock_schema(SchemaLocks { parts: locks.parts(), priority }).await?;
         let latest = self.engine.merged_database(&latest, planned.schema.database)?;
         if latest.stamp != planned.stamp {
             let (old, new) = (&planned.schema, &latest.schema);
             let contended =
                 locks.conflicting_with(&Locks::of_change(old, new, &old.changes_to(new), &[])?);
             if !contended.is_empty() {
-                return Err(self.txn.plan_again(contended.with_priority(priority)).into());
+                return Err(self
+                    .txn
+                    .plan_again(SchemaLocks { parts: contended.parts(), priority })
+                    .into());
             }
         }
         Ok(())

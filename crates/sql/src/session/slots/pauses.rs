@@ -72,6 +72,6 @@ async fn pause_for(slots: Slots<'_>, slot: &Slot, cause: fn(String) -> PauseCaus
     let catalog = slots.sessions.client.fresh_catalog().await;
     let catalog =
         catalog.map_err(|_| error!(SERIALIZATION_FAILURE, "could not read the schema"))?;
-    let schema = guard(|| Schema::load(&catalog, slot.database)).map_err(SqlError::from)??;
+    let schema = guard(|| Schema::load(&catalog.rows, slot.database)).map_err(SqlError::from)??;
     Ok(Pause::of(&schema, cause(slot.name.clone()), |table| slot.may_deliver(&schema, table)))
 }

@@ -29,6 +29,10 @@ impl Upgrade {
         let flags = ["--partitions", "32", "--", "--checkpoint-bytes", "256KiB"];
         let cluster = Cluster::start_by(old, NODES.len() as u16, &flags);
         Payments::create_tables(&cluster);
+        let tables = "CREATE TABLE stops (line int, id int, visits int, PRIMARY KEY (line, id));
+            INSERT INTO stops SELECT id % 2, id, 0 FROM generate_series(1, 5000) id;
+            CREATE PUBLICATION of_stops FOR TABLE stops; CREATE TABLE draws (id serial PRIMARY KEY)";
+        cluster.connect(0).batch_execute(tables).unwrap();
         let (schemas, answers, record) = Default::default();
         let mut test = Upgrade { cluster, schemas, answers, record };
         test.make_objects("by_old", 0);
@@ -48,10 +52,33 @@ impl Upgrade {
     }
 
     fn use_objects(&self, schema: &str, node: u16) -> Vec<Vec<Option<String>>> {
-        let sql = format!("SET search_path = {schema}; {}", include_str!("use.sql"));
+        self.run(node, &format!("SET search_path = {schema}; {}", include_str!("use.sql")))
+    }
+
+    /// The formats of cluster version 4 that `use.sql` cannot reach, since it rolls back.
+    fn commit_what_is_gated(&self, node: u16) {
+        for sql in [
+            "UPDATE stops SET visits = visits + 1",
+            "BEGIN; ALTER PUBLICATION of_stops DROP TABLE stops; COMMIT",
+            "ALTER PUBLICATION of_stops ADD TABLE stops",
+            "INSERT INTO draws SELECT FROM generate_series(1, 50)",
+        ] {
+            self.run(node, sql);
+        }
+        let counts = self.run(node, "SELECT count(*) FROM stops GROUP BY visits");
+        assert_eq!(counts, [[Some("5000".into())]]);
+        let error = self
+            .cluster
+            .connect(node)
+            .batch_execute("INSERT INTO stops VALUES (1, 1)")
+            .unwrap_err();
+        assert_eq!(error.code(), Some(&SqlState::UNIQUE_VIOLATION));
+    }
+
+    fn run(&self, node: u16, sql: &str) -> Vec<Vec<Option<String>>> {
         let mut messages = Vec::new();
         // A block loses its locks if a busy machine makes a partition fail over.
-        eventually("the block ends", || match self.cluster.connect(node).simple_query(&sql) {
+        eventually("the block ends", || match self.cluster.connect(node).simple_query(sql) {
             Err(error) if error.code() == Some(&SqlState::T_R_SERIALIZATION_FAILURE) => false,
             result => {
                 messages = result.unwrap();
@@ -76,6 +103,7 @@ impl Upgrade {
             for schema in &self.schemas {
                 assert_eq!(self.use_objects(schema, node), self.answers, "{schema} on {node}");
             }
+            self.commit_what_is_gated(node);
             eventually("a node sees the sessions of all", || {
                 let sql = "SELECT FROM pg_locks WHERE locktype = 'advisory' AND granted";
                 self.cluster.connect(node).query(sql, &[]).unwrap().len() == NODES.len()

@@ -80,6 +80,17 @@ impl Manifest {
         self.after.last().is_some_and(|sql| sql.starts_with("ALTER ROLE "))
     }
 
+    /// Whether it is from a release that had neither schemas nor owners. Only those wrote this.
+    pub fn predates_schemas(&self) -> bool {
+        self.before.iter().any(|it| it == "REVOKE ALL ON ALL ROUTINES IN SCHEMA public FROM PUBLIC")
+    }
+
+    /// Where its names are found. Before there were schemas only superusers made objects, so no
+    /// lesser role's function can be on that path.
+    pub fn search_path(&self) -> &'static str {
+        if self.predates_schemas() { "public" } else { "" }
+    }
+
     pub fn bytes(&self) -> u64 {
         self.tables.iter().map(|table| table.bytes).sum()
     }

@@ -27,7 +27,6 @@ const FIRST_DATABASE: &str = "shardline";
 /// Any database's owner can store settings for it, and could so have a tool run its functions.
 const SETTINGS: &[(&str, &str)] = &[
     ("role", "none"),
-    ("search_path", ""),
     ("session_replication_role", "origin"),
     ("default_transaction_read_only", "off"),
     ("statement_timeout", "0"),
@@ -74,7 +73,7 @@ fn only_if_asked(database: clap::Arg) -> clap::Arg {
 }
 
 pub fn backup(args: BackupArgs) -> Result<()> {
-    let cluster = connect(&args.target)?;
+    let cluster = connect(&args.target, "")?;
     let only = Some(cluster.database().to_owned()).filter(|it| it != FIRST_DATABASE);
     let manifest = block_on(save::save(&cluster, &args.to, only))?;
     println!("Saved {manifest} in {}.", args.to.display());
@@ -91,16 +90,18 @@ pub fn restore(args: RestoreArgs) -> Result<()> {
         report(&flaws, "the backup will restore only the rest")?;
         println!("The backup is whole: {}.", archive.manifest);
     } else {
-        flaws.extend(block_on(restore::restore(&connect(&args.target)?, &archive))?);
+        let cluster = connect(&args.target, archive.manifest.search_path())?;
+        flaws.extend(block_on(restore::restore(&cluster, &archive))?);
         report(&flaws, "only the rest has been restored")?;
         println!("Restored {}.", archive.manifest);
     }
     Ok(())
 }
 
-fn connect(target: &Target) -> Result<Cluster> {
+fn connect(target: &Target, search_path: &str) -> Result<Cluster> {
     let cluster = Cluster::new(target)?;
-    Ok(cluster.with_settings(&[&[("session_authorization", cluster.user())], SETTINGS].concat()))
+    let own = [("session_authorization", cluster.user()), ("search_path", search_path)];
+    Ok(cluster.with_settings(&[&own, SETTINGS].concat()))
 }
 
 fn report(flaws: &[String], consequence: &str) -> Result<()> {

@@ -30,6 +30,8 @@ const LONGEST_SLEEP: Duration = Duration::from_micros(200);
 const PLAIN_TYPES: &str =
     "{bool,int2,int4,int8,numeric,text,varchar,bpchar,bytea,uuid,date,timestamp,timestamptz}";
 
+const MOVING_TIMES: [&str; 4] = ["now", "today", "tomorrow", "yesterday"];
+
 #[derive(Clone, Copy, PartialEq)]
 pub enum Extent {
     Schema,
@@ -87,7 +89,7 @@ impl Stage {
             // An earlier release has saved one database, and not said which roles that needs.
             return Ok(());
         }
-        settings.set_at_login("search_path", "")?;
+        settings.set_at_login("search_path", manifest.search_path())?;
         settings.set_at_login(RESTORING, "on")?;
         let passes = |flaws: &mut Vec<String>, settings: &Settings, sql: &str| {
             self.run(settings, &[sql]).map_err(|it| flaws.push(flaw(database, sql, it))).is_ok()
@@ -112,7 +114,16 @@ impl Stage {
             });
             let failed = BTreeSet::from_iter(failed.map(String::from));
             manifest.before.retain(|sql| !failed.contains(sql));
-            self.check_owners(&settings, &manifest.before)?;
+            if !manifest.predates_schemas() {
+                self.check_owners(&settings, &manifest.before)?;
+            }
+        }
+        if manifest.predates_schemas() {
+            for sql in &mut manifest.before {
+                if let Some(kept) = self.with_moving_default(&settings, sql) {
+                    *sql = kept;
+                }
+            }
         }
         for table in &mut manifest.tables {
             table.is_left_out = !passes(flaws, &settings, &format!("SELECT FROM {}", table.name));
@@ -129,6 +140,20 @@ impl Stage {
             self.rehearse(name, other, has_roles, flaws)?;
         }
         Ok(())
+    }
+
+    /// The first release read `DEFAULT 'now'` at each insert. Later ones, like PostgreSQL, would fix
+    /// it at the time of the restore, unless it is cast from `text`.
+    fn with_moving_default(&self, settings: &Settings, sql: &str) -> Option<String> {
+        let (head, default) = sql.split_once(" SET DEFAULT '")?;
+        let (table, column) = head.strip_prefix("ALTER TABLE ")?.split_once(" ALTER ")?;
+        let (word, rest) = default.split_once('\'')?;
+        MOVING_TIMES.iter().find(|it| it.eq_ignore_ascii_case(word))?;
+        let ask = format!("SELECT pg_typeof((SELECT {column} FROM {table}))::text");
+        let reply = self.run(settings, &[&ask]).ok()?;
+        let ty = reply.outcomes.first()?.rows.first()?[0].as_str()?;
+        let cast = if rest.is_empty() { ty } else { rest.strip_prefix("::")? };
+        Some(format!("{head} SET DEFAULT '{word}'::text::{cast}"))
     }
 
     /// A routine that was made, but not given to its owner, would run as the superuser.

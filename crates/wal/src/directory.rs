@@ -7,7 +7,7 @@ use std::path::{Path, PathBuf};
 
 use crate::error::{Context, Error, Result};
 
-const MANIFEST: &str = "manifest";
+pub const MANIFEST: &str = "manifest";
 const SEGMENT_PREFIX: &str = "segment-";
 
 /// Holds the lock until it is dropped, or the process ends.

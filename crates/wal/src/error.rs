@@ -10,7 +10,12 @@ pub enum Error {
     #[error("the log in {directory} is in use by another process")]
     Locked { directory: PathBuf },
 
-    #[error("the log in {directory} has format {found}, but this program reads format {supported}")]
+    #[error(
+        "the log in {directory} has format {found}, but this program reads format {supported}. \
+         Nothing has been changed. To move its data, start the cluster with the release that wrote \
+         it, run that release's `shardline backup`, and load the backup into a new cluster with \
+         this release's `shardline restore`"
+    )]
     Version { directory: PathBuf, found: u32, supported: u32 },
 
     /// Something that was synced is gone or changed. Nothing of this log should be trusted.

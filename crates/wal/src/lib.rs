@@ -28,5 +28,5 @@ mod segment;
 pub use directory::set_aside;
 pub use error::Error;
 pub use log::{Log, Position};
-pub use manifest::is_copied;
+pub use manifest::{check_format, is_copied};
 pub use segment::Route;

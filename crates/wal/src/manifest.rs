@@ -17,7 +17,7 @@ use std::time::{SystemTime, UNIX_EPOCH};
 use serde::{Deserialize, Serialize};
 
 use crate::Position;
-use crate::directory::Directory;
+use crate::directory::{Directory, MANIFEST};
 use crate::error::{Context, Error, Result};
 use crate::frame::Salt;
 
@@ -71,6 +71,32 @@ pub fn is_copied(directory: &Path) -> bool {
     matches!(read(), Ok(Some(Manifest { stamps: [Some(then), Some(now)], .. })) if then != now)
 }
 
+/// Fails if the directory holds a log of another format. It takes no lock and writes nothing, and
+/// leaves any other problem to [`Log::open`](crate::Log::open).
+pub fn check_format(directory: &Path) -> Result<()> {
+    match read_body(directory) {
+        Err(error @ Error::Version { .. }) => Err(error),
+        _ => Ok(()),
+    }
+}
+
+fn read_body(directory: &Path) -> Result<Option<Vec<u8>>> {
+    let (path, mut bytes) = (directory.join(MANIFEST), Vec::new());
+    match File::open(&path).and_then(|file| file.take(MAX_BYTES).read_to_end(&mut bytes)) {
+        Err(cause) if cause.kind() == ErrorKind::NotFound => return Ok(None),
+        result => result.context("read", &path)?,
+    };
+    let (found, body) = unwrap(&bytes).ok_or_else(|| unreadable(&path))?;
+    if found != FORMAT {
+        return Err(Error::Version { directory: directory.to_owned(), found, supported: FORMAT });
+    }
+    Ok(Some(body.to_vec()))
+}
+
+fn unreadable(path: &Path) -> Error {
+    Error::damaged(path, "is not a valid manifest")
+}
+
 impl Manifest {
     /// Reads the manifest, or writes the first one if the directory holds no log.
     pub fn open(directory: &Directory) -> Result<Manifest> {
@@ -79,21 +105,11 @@ impl Manifest {
 
     fn read(directory: &Directory) -> Result<Option<Manifest>> {
         let path = directory.manifest();
-        let mut bytes = Vec::new();
-        match File::open(&path).and_then(|file| file.take(MAX_BYTES).read_to_end(&mut bytes)) {
-            Err(cause) if cause.kind() == ErrorKind::NotFound => return Ok(None),
-            result => result.context("read", &path)?,
-        };
-        let unreadable = || Error::damaged(&path, "is not a valid manifest");
-        let (format, body) = unwrap(&bytes).ok_or_else(unreadable)?;
-        if format != FORMAT {
-            let directory = directory.path().to_owned();
-            return Err(Error::Version { directory, found: format, supported: FORMAT });
-        }
+        let Some(body) = read_body(directory.path())? else { return Ok(None) };
         // The last process may have died between replacing the manifest and syncing its name.
         directory.sync()?;
         let (mut manifest, rest): (Manifest, _) =
-            postcard::take_from_bytes(body).map_err(|_| unreadable())?;
+            postcard::take_from_bytes(&body).map_err(|_| unreadable(&path))?;
         let own = fs::metadata(&path).context("examine", &path)?;
         let (stamp, mark) = rest.as_chunks();
         manifest.stamps = [stamp.first().copied(), manifest.stamp(directory, &own)];

@@ -16,6 +16,8 @@ use rustix::io::Errno;
 use rustix::process::{Flock, FlockType, Pid, fcntl_getlk};
 use shardline_replication::NodeId;
 
+const LOG: &str = "log";
+
 /// A directory that this process alone may use.
 pub struct Directory {
     path: PathBuf,
@@ -25,6 +27,7 @@ pub struct Directory {
 
 impl Directory {
     pub fn claim(path: &Path) -> Result<Directory> {
+        Directory::check_format(path)?;
         let open = || {
             // It holds every row, and what is kept of the passwords.
             let path = std::path::absolute(path)?;
@@ -53,6 +56,11 @@ impl Directory {
         Ok(Directory { path: path.to_owned(), _pid: pid })
     }
 
+    /// Comes before any write, so that the release which can read the log finds all as it left it.
+    pub fn check_format(path: &Path) -> Result<()> {
+        Ok(shardline_wal::check_format(&path.join(LOG))?)
+    }
+
     /// The process that runs in a directory, if any does.
     pub fn holder(path: &Path) -> Option<Pid> {
         let pid = File::open(path.join("pid")).ok()?;
@@ -60,7 +68,7 @@ impl Directory {
     }
 
     pub fn log(&self) -> PathBuf {
-        self.path.join("log")
+        self.path.join(LOG)
     }
 
     /// Whose data this is. The id beside the name is its checksum, so that a damaged file reads as

@@ -6,7 +6,8 @@ use std::path::PathBuf;
 use anyhow::{Context, Result, bail, ensure};
 use shardline_replication::MemberState;
 
-use super::local::{self, Layout, Local};
+use super::local::{self, Layout, Local, Proposal};
+use super::progress::Deadline;
 use super::report;
 use super::survey::Survey;
 use super::target::{CommonArgs, DEFAULT_DIR, Target};
@@ -44,10 +45,12 @@ pub struct Partitions {
 }
 
 pub fn start(args: StartArgs) -> Result<()> {
-    let mut target = Target::local(lay_out(&args)?, args.common.timeout)?;
+    let (mut local, deadline) =
+        (Local::open_or_create(&args.dir)?, Deadline::after(args.common.timeout));
+    lay_out(&mut local, &args)?.start(deadline)?;
+    let mut target = Target::local(local, deadline.left())?;
     let local = target.local.as_ref().expect("it was made so");
     let nodes = local.layout.nodes.clone();
-    local.start(&target.api, &nodes, target.deadline)?;
 
     if local.layout.bootstrapped {
         let mut serving = BTreeSet::new();
@@ -70,9 +73,9 @@ pub fn start(args: StartArgs) -> Result<()> {
 }
 
 /// The cluster in the directory, with the flags that were given, or else a new one.
-fn lay_out(args: &StartArgs) -> Result<Local> {
-    let mut local = Local::open_or_create(&args.dir)?;
+fn lay_out(local: &mut Local, args: &StartArgs) -> Result<Proposal> {
     let Layout { nodes, base_port, .. } = &local.layout;
+    nodes.iter().try_for_each(|&index| local.check_format(index))?;
     if !nodes.is_empty() && args.nodes.is_some_and(|asked| usize::from(asked) != nodes.len()) {
         let nodes = text::count(nodes.len(), "node");
         eprintln!("This cluster has {nodes}; `cluster add` and `cluster remove` change that.");
@@ -82,7 +85,7 @@ fn lay_out(args: &StartArgs) -> Result<Local> {
         ensure!(!is_running, "the cluster is running from port {base_port}");
     }
     let certs = args.common.certs.as_deref().map(std::path::absolute).transpose()?;
-    local.change(|layout| {
+    local.propose(|layout| {
         if layout.nodes.is_empty() {
             layout.grow(args.nodes.unwrap_or(DEFAULT_NODES));
         }
@@ -91,8 +94,7 @@ fn lay_out(args: &StartArgs) -> Result<Local> {
         if !args.node_flags.is_empty() {
             layout.node_flags.clone_from(&args.node_flags);
         }
-    })?;
-    Ok(local)
+    })
 }
 
 pub fn init(target: &Target, nodes: usize, partitions: &Partitions) -> Result<()> {
@@ -159,6 +161,7 @@ pub fn restart(mut target: Target, node: &str) -> Result<()> {
         bail!("a node on another machine is started there, by `shardline node` or its service");
     };
     let index = local_index(local, node)?;
+    local.check_format(index)?;
     local.change(|layout| _ = layout.nodes.insert(index))?;
     // Restarting is what ends a drain, and a drained node can be stopped without harm.
     let name = local::name(index);

@@ -25,7 +25,7 @@ const LAYOUT: &str = "cluster.json";
 /// Each node is told to join this many others, so that it can while some are down.
 const SEEDS: usize = 3;
 
-#[derive(Default, Deserialize, Serialize)]
+#[derive(Clone, Default, Deserialize, Serialize)]
 pub struct Layout {
     pub base_port: u16,
     /// The nodes that should be running.
@@ -74,9 +74,59 @@ impl Layout {
     }
 }
 
+#[derive(Clone)]
 pub struct Local {
     dir: PathBuf,
     pub layout: Layout,
+}
+
+/// A layout that has been saved, so that an interrupted start can be resumed, but not yet tried.
+pub struct Proposal {
+    local: Local,
+    /// The file as it was.
+    before: Option<Vec<u8>>,
+}
+
+impl Proposal {
+    /// Starts every node. If one refuses, the change is withdrawn; after a mere timeout all goes on.
+    pub fn start(self, deadline: Deadline) -> Result<()> {
+        let (Layout { certs, nodes, .. }, mut children) = (&self.local.layout, Vec::new());
+        let started = Api::new(certs.as_deref())
+            .and_then(|api| self.local.launch(&api, nodes, deadline, &mut children));
+        if started.is_err() && !deadline.has_passed() {
+            self.withdraw(children)?;
+        }
+        started
+    }
+
+    /// Puts back the file, and ends the nodes that went by the new one.
+    fn withdraw(self, mut children: Vec<(u16, Child)>) -> Result<()> {
+        let Proposal { local, before } = self;
+        let (path, directory) = (local.dir.join(LAYOUT), File::open(&local.dir)?);
+        directory.lock()?;
+        let proposed = Some(serde_json::to_vec_pretty(&local.layout)?);
+        // Another command may have built on it meanwhile.
+        if before == proposed || fs::read(&path).ok() != proposed {
+            return Ok(());
+        }
+        children.iter_mut().try_for_each(|(_, child)| child.kill())?;
+        children.iter_mut().try_for_each(|(_, child)| child.wait().map(drop))?;
+        match before {
+            Some(json) => save(&local.dir, &json),
+            // Without the file, a new cluster's empty logs would pass for a bootstrapped one's.
+            None if Layout::infer(&local.dir)?.bootstrapped != local.layout.bootstrapped => Ok(()),
+            None => Ok(fs::remove_file(path)?),
+        }
+    }
+}
+
+fn save(dir: &Path, layout: &[u8]) -> Result<()> {
+    let draft = dir.join(LAYOUT).with_extension("new");
+    let mut file = File::create(&draft)?;
+    file.write_all(layout)?;
+    file.sync_all()?;
+    fs::rename(draft, dir.join(LAYOUT))?;
+    Ok(File::open(dir)?.sync_all()?)
 }
 
 pub fn name(index: u16) -> String {
@@ -117,12 +167,18 @@ impl Local {
                 && base_port.saturating_add(next_index) <= ports::HIGHEST_SQL + 1,
             "there are not enough ports for {next_index} nodes from port {base_port}"
         );
-        let draft = self.dir.join(LAYOUT).with_extension("new");
-        let mut file = File::create(&draft)?;
-        file.write_all(&serde_json::to_vec_pretty(&self.layout)?)?;
-        file.sync_all()?;
-        fs::rename(draft, self.dir.join(LAYOUT))?;
-        Ok(directory.sync_all()?)
+        save(&self.dir, &serde_json::to_vec_pretty(&self.layout)?)
+    }
+
+    /// Makes a change that is undone if the nodes refuse to start with it.
+    pub fn propose(&mut self, change: impl FnOnce(&mut Layout)) -> Result<Proposal> {
+        let before = fs::read(self.dir.join(LAYOUT)).ok();
+        self.change(change)?;
+        Ok(Proposal { local: self.clone(), before })
+    }
+
+    pub fn check_format(&self, index: u16) -> Result<()> {
+        Directory::check_format(&self.node_dir(index))
     }
 
     pub fn sql_port(&self, index: u16) -> u16 {
@@ -151,12 +207,21 @@ impl Local {
 
     /// Makes sure that these nodes run and answer, starting any that do not.
     pub fn start(&self, api: &Api, indexes: &BTreeSet<u16>, deadline: Deadline) -> Result<()> {
+        self.launch(api, indexes, deadline, &mut Vec::new())
+    }
+
+    fn launch(
+        &self,
+        api: &Api,
+        indexes: &BTreeSet<u16>,
+        deadline: Deadline,
+        children: &mut Vec<(u16, Child)>,
+    ) -> Result<()> {
         // A node takes its first huge pages before it can say that it wants none.
         crate::tuning::huge_pages::start_small();
-        let mut children: Vec<(u16, Child)> = Vec::new();
         let mut waiting: Vec<u16> = indexes.iter().copied().collect();
         deadline.wait("starting nodes", || {
-            for (index, child) in &mut children {
+            for (index, child) in children.iter_mut() {
                 if let Some(exit) = child.try_wait()? {
                     bail!("{} ended ({exit}): {}", name(*index), self.last_words(*index));
                 }

@@ -175,9 +175,23 @@ impl Editor<'_> {
         let before = self.run.database();
         let is_root = |table: &&Table| table.partitioning.is_some() && table.partition_of.is_none();
         let roots = self.schema.tables.values().filter(is_root);
-        for id in roots.flat_map(|root| self.schema.family(root.id)).collect::<Vec<_>>() {
+        let families = roots.flat_map(|root| {
+            let family = self.schema.family(root.id);
+            let referrers =
+                family.iter().flat_map(|&id| self.schema.references_to(id)).map(|it| it.0.id);
+            let is_changed = family.iter().copied().chain(referrers).any(|id| {
+                super::count_item();
+                let [old, new] = [&before.schema, &self.schema].map(|it| it.tables.get(&id));
+                job::encode(&old) != job::encode(&new)
+            });
+            family.into_iter().map(move |id| (id, is_changed))
+        });
+        for (id, is_changed) in families.collect::<Vec<_>>() {
             super::count_item();
-            self.check_partitioned(id)?;
+            // An earlier release may have stored what would be refused now.
+            if is_changed {
+                self.check_partitioned(&before.schema, id)?;
+            }
             let Some(parent) = self.table(id).partition_of.as_ref().map(|of| of.parent) else {
                 continue;
             };
@@ -231,7 +245,7 @@ impl Editor<'_> {
     }
 
     /// Each leaf enforces keys by itself, which is enough only if equal keys share a leaf.
-    fn check_partitioned(&self, id: Oid) -> Result<()> {
+    fn check_partitioned(&self, before: &Schema, id: Oid) -> Result<()> {
         let table = &self.schema.tables[&id];
         for (_, key) in self.schema.references_to(id) {
             let parent = &self.schema.tables[&key.parent];
@@ -243,7 +257,9 @@ impl Editor<'_> {
             }
         }
         let Some(partitioning) = &table.partitioning else { return Ok(()) };
-        if table.indexes.iter().any(Index::excludes) {
+        // Release 0.2 let `LIKE` copy one.
+        let is_new_exclusion = |index: &Index| index.excludes() && before.is_newer(index.id);
+        if table.indexes.iter().any(is_new_exclusion) && !self.run.is_restoring() {
             let message = "exclusion constraints are not supported on partitioned tables";
             bail!(FEATURE_NOT_SUPPORTED, "{message}");
         }

@@ -20,3 +20,7 @@ Such a table is read whole, or in pages, and not a partition at a time. Under a 
 ## What is left
 A hash can have no default partition, so a row is refused if its new remainder is missing. To add them all could take two billion partitions.
 To load a row into its old leaf regardless would hide it from lookups and from its unique keys. To keep the OIDs would need them to be free in the new cluster, which has the restore's own objects.
+
+## No new ones
+Since none of that can be mended, a new partition key that reads such a column in any way now gets `0A000`, also through an array, a domain or a function. A restore may still make one, and `cluster finalize` names those that exist.
+A case in `awkward.sql`, and `finalizing_names_the_partitioned_tables_that_could_not_be_made_now`, fail without this. The cost is that PostgreSQL accepts such a key; store the name as `text` instead.

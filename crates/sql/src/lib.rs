@@ -27,6 +27,7 @@ pub use access::{DATABASE, Role, SUPERUSER, Verifier};
 pub use bind::Origin;
 pub use ddl::{
     Backfill, BackfillStep, BatchDone, drop_abandoned_indexes_for_ever, rebuild_outdated_tables,
+    review_old_tables,
 };
 pub use engine::{Coordinator, SqlEngine};
 pub use execute::{Suspended, Unfetched};

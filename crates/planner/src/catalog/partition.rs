@@ -143,6 +143,14 @@ impl PartitionBound {
 }
 
 impl Schema {
+    /// Whether its partition key reads a value such as a `regclass`, as earlier releases allowed.
+    /// A restore gives the objects other OIDs, so the rows then belong in other partitions.
+    pub fn is_routed_by_oids(&self, table: &Table) -> bool {
+        let key = table.partitioning.iter().flat_map(|it| &it.key);
+        let mut columns = key.flat_map(|part| part.columns_of(table.id));
+        columns.any(|it| self.names_objects(table.columns[it].ty))
+    }
+
     /// A table's own children.
     pub fn partitions_of(&self, parent: Oid) -> impl Iterator<Item = (&Table, &PartitionBound)> {
         self.tables.values().filter_map(move |table| {

@@ -1,5 +1,7 @@
 //! The definition of a trigger.
 
+use std::iter::successors;
+
 use serde::{Deserialize, Serialize};
 use shardline_value::Result;
 
@@ -89,6 +91,11 @@ impl Operation {
 }
 
 impl Trigger {
+    /// Whether its author has chosen more than the function, and so could steer what that does.
+    pub fn has_choices(&self) -> bool {
+        self.condition.is_some() || !self.arguments.is_empty()
+    }
+
     pub fn has_transition_tables(&self) -> bool {
         self.transition_tables.iter().any(Option::is_some)
     }
@@ -99,6 +106,12 @@ impl Trigger {
 }
 
 impl Schema {
+    /// The role that made a trigger, or its original, if that is known.
+    pub fn author_of(&self, trigger: &Trigger) -> Option<Oid> {
+        let mut lineage = successors(Some(trigger.id), |id| self.inherited.get(id).copied());
+        lineage.find_map(|id| self.authors.get(&id).copied())
+    }
+
     pub fn triggers_on(&self, relation: Oid) -> impl Iterator<Item = &Trigger> {
         self.triggers.values().filter(move |trigger| trigger.relation == relation)
     }

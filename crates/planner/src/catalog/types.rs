@@ -288,6 +288,15 @@ impl Schema {
         Ok(Layout::Row(fields, layouts))
     }
 
+    /// Whether a value of `ty` may hold one such as a `regclass`, which a backup saves as a name.
+    pub fn names_objects(&self, ty: Type) -> bool {
+        shardline_fiber::step(64);
+        let ty = ty.element().unwrap_or(ty).base();
+        let fields = ty.user_oid().and_then(|own| self.fields_of(Oid(own)).ok());
+        ty.is_oid() && ty != Type::OID
+            || fields.is_some_and(|fields| fields.iter().any(|it| self.names_objects(it.ty)))
+    }
+
     /// Whether a value of `ty` may hold one of the user's type `id`.
     pub fn is_made_of(&self, ty: Type, id: Oid) -> bool {
         shardline_fiber::step(64);

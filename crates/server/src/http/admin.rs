@@ -35,7 +35,8 @@ pub enum Order {
         state: MemberState,
     },
     Finalize,
-    /// Rebuilds what the previous release has worked out otherwise. It is answered when that has ended.
+    /// Rebuilds what the previous release has worked out otherwise. It is answered when that has
+    /// ended, with a line for each thing that is left to the operator.
     Rebuild,
     Stop,
 }
@@ -96,8 +97,12 @@ async fn obey(State(node): State<Handle>, Json(order): Json<Order>) -> (StatusCo
 async fn rebuild(node: Handle) -> (StatusCode, String) {
     let start = |server: &Server| {
         let client = server.driver.node.client();
-        let task =
-            Box::pin(shardline_sql::rebuild_outdated_tables(server.engine.clone(), client.clone()));
+        let (engine, own) = (server.engine.clone(), client.clone());
+        let task = Box::pin(async move {
+            let failures =
+                shardline_sql::rebuild_outdated_tables(engine.clone(), own.clone()).await;
+            (failures, shardline_sql::review_old_tables(&engine, &own).await)
+        });
         tokio::task::spawn_local(async move {
             let pause = async |rest| {
                 client.rest(rest).await;
@@ -107,8 +112,10 @@ async fn rebuild(node: Handle) -> (StatusCode, String) {
         })
     };
     match node.ask(start).await.await {
-        Ok(Some(failures)) if failures.is_empty() => (StatusCode::OK, String::new()),
-        Ok(Some(failures)) => (StatusCode::CONFLICT, failures.join("\n")),
+        Ok(Some((failures, concerns))) => {
+            let status = if failures.is_empty() { StatusCode::OK } else { StatusCode::CONFLICT };
+            (status, [failures, concerns].concat().join("\n"))
+        }
         _ => (StatusCode::INTERNAL_SERVER_ERROR, String::new()),
     }
 }

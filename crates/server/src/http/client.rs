@@ -65,18 +65,20 @@ impl Api {
     }
 
     pub fn order(&self, address: &str, order: &Order) -> Result<()> {
-        self.send(self.agent.post(self.url(address, admin::ORDER)), order)
+        self.send(self.agent.post(self.url(address, admin::ORDER)), order).map(drop)
     }
 
-    pub fn order_within(&self, address: &str, order: &Order, limit: Duration) -> Result<()> {
+    /// Returns the node's answer.
+    pub fn order_within(&self, address: &str, order: &Order, limit: Duration) -> Result<String> {
         let request = self.agent.post(self.url(address, admin::ORDER));
-        self.send(request.config().timeout_global(Some(limit)).build(), order)
+        let request = request.config().timeout_global(Some(limit)).build();
+        Ok(self.send(request, order)?.read_to_string()?)
     }
 
-    fn send(&self, request: RequestBuilder<WithBody>, order: &Order) -> Result<()> {
+    fn send(&self, request: RequestBuilder<WithBody>, order: &Order) -> Result<Body> {
         let request = self.authorize(request);
         let json = serde_json::to_vec(order)?;
-        accepted(request.content_type("application/json").send(json)).map(drop)
+        accepted(request.content_type("application/json").send(json))
     }
 
     fn url(&self, address: &str, path: &str) -> String {

@@ -214,6 +214,15 @@ INSERT INTO u VALUES (1, ROW('"a, b"', '{e}', 'x'), ROW(1, ARRAY[ROW('u', NULL, 
 ?SELECT string_agg(y::text, ' ' ORDER BY n) FROM u -- (1,"{""(u,,)"",NULL}") (,)
 ?SELECT (y::text::d).within[1].r::text || ('(u,,)'::c).r || ROW('u'::regclass) FROM u WHERE n = 1 -- uu(u)
 
+-- No new partition key reads an OID that a restore would change.
+CREATE DOMAIN relation AS regclass; CREATE FUNCTION number(r regclass) RETURNS int8 IMMUTABLE RETURN r::int8
+CREATE TABLE p (r regclass) PARTITION BY HASH ((r::int8)) -- fails with 0A000
+CREATE TABLE p (n int, r regtype) PARTITION BY RANGE (n, (r::oid)) -- fails with 0A000
+CREATE TABLE p (r regclass[]) PARTITION BY LIST ((r[1]::int8)) -- fails with 0A000
+CREATE TABLE p (r relation) PARTITION BY LIST (number(r)) -- fails with 0A000
+CREATE TABLE p (r regclass, o oid) PARTITION BY LIST (o); CREATE TABLE p1 PARTITION OF p FOR VALUES IN (7); INSERT INTO p VALUES ('p', 7)
+?SELECT r FROM p1 -- p
+
 -- A list of partitions by regclass, as 0.2 could make.
 SET shardline.restoring = on; CREATE TABLE t (); CREATE TABLE p (r regclass) PARTITION BY LIST (r)
 CREATE TABLE p1 PARTITION OF p FOR VALUES IN ('t'); INSERT INTO p VALUES ('t')
@@ -228,8 +237,8 @@ INSERT INTO p VALUES (1, 'v'), (1, 's'), (1, 't'), (1, 'p')
 ?SELECT r FROM p WHERE n = 1 AND r = 't'::regclass -- t
 ?INSERT INTO p VALUES (1, 's') -- 23505
 
--- A hash of a regclass's number, under another key.
-CREATE TABLE gone (); DROP TABLE gone; CREATE TABLE top (n int, r regclass) PARTITION BY LIST (n)
+-- A hash of a regclass's number, under another key, as 0.3 could make.
+SET shardline.restoring = on; CREATE TABLE gone (); DROP TABLE gone; CREATE TABLE top (n int, r regclass) PARTITION BY LIST (n)
 CREATE TABLE p PARTITION OF top DEFAULT PARTITION BY HASH ((r::int8))
 CREATE TABLE p0 PARTITION OF p FOR VALUES WITH (MODULUS 2, REMAINDER 0); CREATE TABLE p1 PARTITION OF p FOR VALUES WITH (MODULUS 2, REMAINDER 1)
 INSERT INTO top SELECT 1, oid FROM pg_class WHERE relnamespace = 'public'::regnamespace
@@ -263,8 +272,8 @@ SET shardline.restoring = on; ALTER TABLE p1 ALTER CONSTRAINT p_n_fkey INITIALLY
 ?SELECT string_agg(condeferred::text, ' ') FROM pg_constraint WHERE conrelid = 'p1'::regclass -- true
 ?INSERT INTO p VALUES (1); SELECT count(*) FROM p -- 0
 
--- Bounds that are bare OIDs, with gaps between them.
-CREATE TABLE gone (); DROP TABLE gone; CREATE TABLE t (); CREATE TABLE shardline_strays_1 ()
+-- Bounds that are bare OIDs, with gaps between them, as 0.3 could make.
+SET shardline.restoring = on; CREATE TABLE gone (); DROP TABLE gone; CREATE TABLE t (); CREATE TABLE shardline_strays_1 ()
 CREATE TABLE p (r regclass, n int) PARTITION BY RANGE ((r::int8)); CREATE TABLE q (r regclass, n int, UNIQUE (n)) PARTITION BY LIST (n)
 CREATE TABLE q1 PARTITION OF q FOR VALUES IN (1); CREATE TABLE whole (r regclass) PARTITION BY RANGE ((r::int8))
 CREATE TABLE everything PARTITION OF whole FOR VALUES FROM (MINVALUE) TO (MAXVALUE); INSERT INTO whole VALUES ('t')

@@ -5,10 +5,10 @@
 use pg_raw_parse::nodes::DefElem;
 use shardline_value::Result;
 
-use super::Editor;
 use super::maintenance::{storage_kind, storage_option};
+use super::{Editor, provenance};
 use crate::catalog::hint::hinted_expression;
-use crate::catalog::{Expiry, Oid};
+use crate::catalog::{Database, Expiry, Oid};
 use crate::parse::lexer::Lexer;
 use crate::parse::tree::{self, Tree};
 use crate::{bail, bind, error, refuse};
@@ -53,8 +53,23 @@ impl Editor<'_> {
         }
         let table = Some(self.schema.table(id)?);
         let (expression, _) = self.define(text, table, bind::EXPIRY, bind::as_expiry)?;
+        self.check_authors_known(id)?;
         self.table(id).expiry = Some(Expiry { id: self.schema.new_oid(), expression });
         Ok(())
+    }
+
+    fn check_authors_known(&self, id: Oid) -> Result<()> {
+        // A restore only resumes the sweeps that ran before.
+        if self.run.is_restoring() {
+            return Ok(());
+        }
+        let database = Database::draft(&self.schema);
+        let triggers = provenance::unattributed_triggers(&database, id);
+        triggers.first().map_or(Ok(()), |trigger| {
+            let subject = provenance::describe(&self.schema, trigger);
+            Err(error!(OBJECT_NOT_IN_PREREQUISITE_STATE, "expiry could fire {subject}")
+                .with_hint(provenance::remedy(&self.schema, trigger)))
+        })
     }
 
     pub(super) fn check_expiring_tables(&self) -> Result<()> {

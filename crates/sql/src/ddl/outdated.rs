@@ -1,17 +1,17 @@
 //! Rebuilding the indexes and generated columns that release 0.2 filled from functions which have
 //! since been corrected, and the foreign keys that it left out of partitions. `REINDEX` does it, and
-//! `cluster finalize` has that run wherever it is needed.
+//! `cluster finalize` has that run wherever it is needed. It then names what only an operator can mend.
 
 use pg_raw_parse::nodes::ReindexStmt;
 use shardline_fiber::guard;
 use shardline_transaction::{Catalog, Client, Failure};
 use shardline_value::{Result, quote_identifier};
 
-use super::Editor;
 use super::constraint::Consequence;
 use super::inherit::missing_keys;
+use super::{Editor, provenance};
 use crate::access::DATABASE_ID;
-use crate::catalog::{Database, ForeignKey, Oid, Table};
+use crate::catalog::{Database, ForeignKey, Index, Oid, Table};
 use crate::execute::Flow;
 use crate::parse::tree;
 use crate::plan::Expr;
@@ -91,8 +91,38 @@ pub async fn rebuild_outdated_tables(engine: SqlEngine, client: Client) -> Vec<S
     failures
 }
 
-/// Gives the statement that a table needs, if any, from the table's name.
-type Remedy = fn(&Database, &Table, &str) -> Result<Option<String>>;
+/// Names what earlier releases let be made, and no statement of ours can mend. Run it on a fiber.
+pub async fn review_old_tables(engine: &SqlEngine, client: &Client) -> Vec<String> {
+    match examine_tables(engine, client, concerns).await {
+        Ok(found) => Vec::from_iter(found.iter().flat_map(|(_, subject, concerns)| {
+            concerns.iter().map(move |it| format!("{subject}: {it}"))
+        })),
+        Err(failure) => vec![failure],
+    }
+}
+
+/// Gives what a table needs, if anything, from the table's name.
+type Remedy<T = String> = fn(&Database, &Table, &str) -> Result<Option<T>>;
+
+fn concerns(database: &Database, table: &Table, _: &str) -> Result<Option<Vec<String>>> {
+    let (schema, mut concerns) = (&database.schema, Vec::new());
+    if schema.is_routed_by_oids(table) {
+        let concern = "its partition key reads OIDs, which a restore changes, so its rows may then \
+            fit another partition or none. Move them to a table with another key";
+        concerns.push(concern.into());
+    }
+    if table.partitioning.is_some() && table.indexes.iter().any(Index::excludes) {
+        concerns.push("its exclusion constraint holds only within each partition".into());
+    }
+    if table.expiry.is_some() {
+        for trigger in provenance::unattributed_triggers(database, table.id) {
+            let subject = provenance::describe(schema, trigger);
+            concerns
+                .push(format!("expiry trusts {subject}. {}", provenance::remedy(schema, trigger)));
+        }
+    }
+    Ok(Some(concerns))
+}
 
 fn reindexing(database: &Database, table: &Table, name: &str) -> Result<Option<String>> {
     let has_derived = table.derivations().next().is_some();
@@ -117,14 +147,10 @@ fn validation(database: &Database, table: &Table, name: &str) -> Result<Option<S
 
 /// Each table is a transaction of its own.
 async fn mend_tables(engine: &SqlEngine, client: &Client, remedy: Remedy) -> Vec<String> {
-    let Ok(catalog) = client.fresh_catalog().await else {
-        return vec!["the catalog could not be read".into()];
+    let repairs = match examine_tables(engine, client, remedy).await {
+        Ok(repairs) => repairs,
+        Err(failure) => return vec![failure],
     };
-    let repairs =
-        match guard(|| repairs(engine, &catalog, remedy)).unwrap_or_else(|it| Err(it.into())) {
-            Ok(repairs) => repairs,
-            Err(error) => return vec![error.message.clone()],
-        };
     let mut failures = Vec::new();
     for (database, subject, statement) in repairs {
         let mut settings = Settings::default();
@@ -143,12 +169,22 @@ async fn mend_tables(engine: &SqlEngine, client: &Client, remedy: Remedy) -> Vec
     failures
 }
 
-/// Each statement, after its database and what to call its table.
-fn repairs(
+async fn examine_tables<T>(
+    engine: &SqlEngine,
+    client: &Client,
+    remedy: Remedy<T>,
+) -> std::result::Result<Vec<(Oid, String, T)>, String> {
+    let catalog = client.fresh_catalog().await.map_err(|_| "the catalog could not be read")?;
+    let found = guard(|| repairs(engine, &catalog, remedy)).unwrap_or_else(|it| Err(it.into()));
+    found.map_err(|error| error.message.clone())
+}
+
+/// What each table needs, after its database and what to call it.
+fn repairs<T>(
     engine: &SqlEngine,
     catalog: &Catalog,
-    remedy: Remedy,
-) -> Result<Vec<(Oid, String, String)>> {
+    remedy: Remedy<T>,
+) -> Result<Vec<(Oid, String, T)>> {
     let mut repairs = Vec::new();
     for (name, &id) in &engine.database(catalog, DATABASE_ID)?.schema.access.databases {
         let database = engine.database(catalog, id)?;

@@ -57,6 +57,9 @@ impl Editor<'_> {
             );
         }
         self.table(id).partitioning = Some(Partitioning { strategy, key });
+        if self.schema.is_routed_by_oids(&self.schema.tables[&id]) && !self.run.is_restoring() {
+            refuse!("a partition key that reads a column of a type such as regclass");
+        }
         if strategy == Strategy::Hash {
             let key =
                 bind::partition_key(&Database::draft(&self.schema), &self.schema.tables[&id])?;

@@ -143,7 +143,7 @@ impl Editor<'_> {
 
     fn set_author(&mut self, trigger: Oid, author: Oid) {
         let is_superuser = self.schema.access.role(author).is_some_and(|(_, it)| it.superuser);
-        if is_superuser && self.schema.triggers[&trigger].condition.is_none() {
+        if is_superuser && !self.schema.triggers[&trigger].has_choices() {
             self.schema.authors.remove(&trigger);
         } else {
             self.schema.authors.insert(trigger, if is_superuser { SUPERUSER_ID } else { author });

@@ -74,7 +74,8 @@ pub fn finalize(target: &Target) -> Result<()> {
     println!("The cluster is at version {latest}.");
     let address = present(&survey).find_map(|profile| survey.address_of(&profile.name));
     let address = address.context("no member answers")?;
-    target.api.order_within(address, &Order::Rebuild, target.deadline.left()).context(
+    let concerns = target.api.order_within(address, &Order::Rebuild, target.deadline.left()).context(
             "not all that release 0.2 worked out otherwise has been rebuilt; mend this, and finalize again",)?;
+    concerns.lines().for_each(|concern| eprintln!("{concern}"));
     Ok(())
 }

@@ -4,7 +4,6 @@
 //! statement's needs, and is checked again where it runs.
 
 use std::cell::Cell;
-use std::iter::successors;
 use std::rc::Rc;
 
 use shardline_value::Result;
@@ -65,16 +64,10 @@ impl Run {
         Ok(Some(self.restrict_to(owner)))
     }
 
-    fn author_of(&self, trigger: &Trigger) -> Option<Oid> {
-        let schema = &self.database().schema;
-        let mut lineage = successors(Some(trigger.id), |id| schema.inherited.get(id).copied());
-        lineage.find_map(|id| schema.authors.get(&id).copied())
-    }
-
     /// Whether the role that made a trigger has another's rights, as far as is known.
     fn has_author_rights_of(&self, trigger: &Trigger, role: Oid) -> bool {
-        let access = &self.database().schema.access;
-        self.author_of(trigger).is_none_or(|author| access.has_rights_of(author, role))
+        let schema = &self.database().schema;
+        schema.author_of(trigger).is_none_or(|author| schema.access.has_rights_of(author, role))
     }
 
     /// Its arguments can steer a function that runs with more rights than their author has.
@@ -114,7 +107,7 @@ impl Run {
             return Err(error!(INSUFFICIENT_PRIVILEGE, "{message}").with_detail(
                 "Another role has made it, or has the TRIGGER privilege on the table.",
             ));
-        } else if self.author_of(trigger).is_none() {
+        } else if database.schema.author_of(trigger).is_none() {
             let mut footprint = Footprint::default();
             footprint.add_expr(&database, condition);
             if footprint.writes {

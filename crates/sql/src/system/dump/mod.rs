@@ -49,7 +49,7 @@ pub fn rows(run: &Run, held: &[Oid]) -> Vec<Record> {
         loans.iter().map(|(right, role)| row("before", format!("GRANT {right} TO {role}"))),
     );
     let is_routed_anew = |table: &&Table| {
-        objects::is_routed_by_oids(table)
+        schema.is_routed_by_oids(table)
             || bind::has_outdated_key(&run.database(), table).unwrap_or(false)
     };
     let is_saved = |table: &&Table| match &table.materialized {
@@ -268,8 +268,7 @@ fn triggers(schema: &Schema) -> Vec<String> {
             let rivals = objects::rivals(schema, &trigger.condition);
             sql.extend(objects::without(schema, rivals, create));
         }
-        let has_choices = trigger.condition.is_some() || !trigger.arguments.is_empty();
-        if let Some(&author) = schema.authors.get(&trigger.id).filter(|_| has_choices) {
+        if let Some(&author) = schema.authors.get(&trigger.id).filter(|_| trigger.has_choices()) {
             let author = schema.access.role(author).map_or("", |(name, _)| name);
             let arguments = [&relation, &trigger.name, author].map(literal).join(", ");
             sql.push(format!("SELECT pg_catalog.shardline_restore_author({arguments})"));

@@ -41,7 +41,7 @@ pub fn create_all(schema: &Schema, sql: Vec<String>) -> (Vec<String>, Vec<Oid>) 
     // A range of OIDs keeps its meaning only if the objects keep their order.
     let mut ordered = BTreeSet::new();
     let is_ranged = |it: &&Table| it.partitioning.iter().any(|it| it.strategy == Strategy::Range);
-    if schema.tables.values().filter(is_ranged).any(is_routed_by_oids) {
+    if schema.tables.values().filter(is_ranged).any(|it| schema.is_routed_by_oids(it)) {
         ordered.extend(schema.relations().map(|(id, ..)| id));
         ordered.extend(schema.types.keys().chain(schema.routines.keys()));
     }
@@ -104,19 +104,12 @@ fn attach(schema: &Schema, table: &Table, parent: Oid, values: &PartitionBound) 
     [format!("ALTER TABLE ONLY {rest}")].into_iter().chain(links).collect()
 }
 
-/// An earlier release has let a type such as `regclass` be a partition key. A restore gives other OIDs.
-pub fn is_routed_by_oids(table: &Table) -> bool {
-    let key = table.partitioning.iter().flat_map(|it| &it.key);
-    let mut columns = key.flat_map(|part| part.columns_of(table.id));
-    columns.any(|it| NameOf::for_type(table.columns[it].ty.base()).is_some())
-}
-
 /// With other OIDs a row may fit none of the partitions that there are. So a restore adds default ones,
 /// and keeps those that get rows. These are their names, each with its parent.
 pub fn homes_for_strays(schema: &Schema) -> Vec<(String, Oid)> {
     let has_gaps = |table: &&Table| {
         table.partitioning.iter().any(|it| it.strategy != Strategy::Hash)
-            && schema.ancestry(table).any(is_routed_by_oids)
+            && schema.ancestry(table).any(|it| schema.is_routed_by_oids(it))
             && schema.partitions_of(table.id).all(|it| *it.1 != PartitionBound::Default)
     };
     let mut parents = Vec::from_iter(schema.tables.values().filter(has_gaps));
@@ -132,7 +125,7 @@ pub fn homes_for_strays(schema: &Schema) -> Vec<(String, Oid)> {
 /// With names in place of such OIDs.
 fn bound(schema: &Schema, parent: Oid, bound: &PartitionBound) -> String {
     let (parent, mut bound) = (&schema.tables[&parent], bound.clone());
-    if is_routed_by_oids(parent) {
+    if schema.is_routed_by_oids(parent) {
         let database = Database::draft(schema);
         let key = bind::partition_key(&database, parent).unwrap_or_default();
         for (part, value) in bound.values_mut() {

@@ -22,6 +22,7 @@ mod expiry;
 mod feed;
 mod fuzz;
 mod growth;
+mod kept;
 mod kestrel;
 mod limits;
 mod membership;

@@ -77,12 +77,21 @@ impl Cluster {
 
     /// The same, with the binary of any release.
     pub fn start_by(program: &Path, nodes: u16, flags: &[&str]) -> Cluster {
-        let dir = TempDir::new_in(env!("CARGO_TARGET_TMPDIR")).unwrap();
-        let cluster = Cluster { dir, ports: free_ports() };
+        let cluster = Cluster::unstarted();
         let (nodes, port) = (nodes.to_string(), cluster.ports.base.to_string());
         let words = [&["start", "--nodes", &nodes, "--base-port", &port], flags].concat();
         succeed(&mut cluster.command_by(program, &words));
         cluster
+    }
+
+    /// An empty directory, and ports for it.
+    pub fn unstarted() -> Cluster {
+        Cluster { dir: TempDir::new_in(env!("CARGO_TARGET_TMPDIR")).unwrap(), ports: free_ports() }
+    }
+
+    /// Starts the cluster that is in the directory, on these ports.
+    pub fn start_command(&self) -> Command {
+        self.command(&["start", "--base-port", &self.ports.base.to_string()])
     }
 
     /// `shardline cluster VERB --dir DIR FLAGS...`, given the verb and the flags.

@@ -1,0 +1,181 @@
+//! A backup from each release, and a cluster of three that it was running when it was killed under load.
+
+use std::collections::BTreeSet;
+use std::fs;
+
+use postgres::error::SqlState;
+use shardline_client::feed::{Consumer, Event};
+use shardline_replication::ClusterVersion;
+
+use super::{answer, kept, restore, tar, unpack};
+use crate::harness::{Cluster, ask, eventually, succeed};
+
+/// A cluster that holds what a release has stored.
+struct Kept {
+    cluster: Cluster,
+    /// That release's cluster version, or 0 from before there was one.
+    version: u16,
+    /// The requests that have been acknowledged, by that release or this one.
+    paid: BTreeSet<i32>,
+}
+
+fn numbers(text: &str) -> BTreeSet<i32> {
+    text.split_whitespace().map(|it| it.parse().unwrap()).collect()
+}
+
+impl Kept {
+    fn new(cluster: Cluster, version: u16, record: &str) -> Kept {
+        let paid = succeed(tar(&format!("version-{version}")).args(["--to-stdout", record]));
+        assert!(!paid.is_empty());
+        Kept { cluster, version, paid: numbers(&paid) }
+    }
+
+    fn open(version: u16) -> Kept {
+        let cluster = Cluster::unstarted();
+        unpack(&format!("version-{version}"), "cluster", cluster.dir());
+        succeed(&mut cluster.start_command());
+        Kept::new(cluster, version, "cluster.paid")
+    }
+
+    fn restore(version: u16) -> Kept {
+        let cluster = Cluster::start_with(3, &["--partitions", "5"]);
+        let backup = cluster.dir().join("backup");
+        unpack(&format!("version-{version}"), "backup", &backup);
+        restore(&cluster, &backup);
+        Kept::new(cluster, version, "backup.paid")
+    }
+
+    fn log_in(&self, login: &str) -> Result<postgres::Client, postgres::Error> {
+        let config = format!("host=127.0.0.1 port={} {login}", self.cluster.sql_port(1));
+        postgres::Client::connect(&config, postgres::NoTls)
+    }
+
+    fn has_counted(&self, event: &str) -> bool {
+        (0..3).any(|node| {
+            let url = format!("http://127.0.0.1:{}/admin/counts", self.cluster.http_port(node));
+            let mut counts = ureq::get(url).config().proxy(None).build().call().unwrap();
+            counts.body_mut().read_to_string().unwrap().contains(event)
+        })
+    }
+
+    fn ledger(&self) -> BTreeSet<i32> {
+        numbers(&answer(&self.cluster, "SELECT request FROM ledger"))
+    }
+
+    fn check(&self) {
+        let files = (0..=self.version).map(|it| kept(&format!("sql/since-{it}.sql")));
+        let files = files.filter(|it| it.exists()).map(|it| fs::read_to_string(it).unwrap());
+        let text = String::from_iter(files);
+        assert!(text.contains("\n?"));
+        for check in text.lines().filter_map(|line| line.strip_prefix('?')) {
+            let (query, expected) = check.rsplit_once(" -- ").unwrap();
+            assert_eq!(
+                answer(&self.cluster, &format!("BEGIN; {query}; ROLLBACK")),
+                expected,
+                "{query}"
+            );
+        }
+        let as_gate =
+            |password| self.log_in(&format!("user=gate dbname=shardline password='{password}'"));
+        as_gate("an old secret").unwrap();
+        assert_eq!(as_gate("a guess").err().unwrap().code(), Some(&SqlState::INVALID_PASSWORD));
+        if self.version >= 1 {
+            let mut shop = self.log_in("user=shardline dbname=shop").unwrap();
+            assert_eq!(ask(&mut shop, "TABLE goods"), "tea");
+        }
+        self.check_books();
+    }
+
+    /// A payment that was in doubt may have gone either way, but whole.
+    fn check_books(&self) {
+        assert_eq!(&self.paid - &self.ledger(), BTreeSet::new(), "payments are lost");
+        let wrong = "SELECT id FROM wallets LEFT JOIN ledger ON id IN (payer, payee) GROUP BY id, balance
+            HAVING balance <> 1000000 + count(*) FILTER (WHERE id = payee) - count(*) FILTER (WHERE id = payer)";
+        assert_eq!(answer(&self.cluster, wrong), "");
+        assert_eq!(answer(&self.cluster, "SELECT sum(balance) FROM wallets"), "200000000");
+    }
+
+    /// Through each node, since each may have been handed numbers of the sequence.
+    fn pay(&mut self) {
+        let highest = answer(&self.cluster, "SELECT max(receipt) FROM ledger");
+        let first = self.ledger().last().unwrap() + 1;
+        for (request, node) in (first..first + 10).zip((0..3).cycle()) {
+            self.cluster.connect(node).execute("SELECT pay($1)", &[&request]).unwrap();
+            self.paid.insert(request);
+        }
+        let again =
+            format!("SELECT receipt FROM ledger WHERE request >= {first} AND receipt <= {highest}");
+        assert_eq!(answer(&self.cluster, &again), "");
+    }
+
+    fn check_through_an_upgrade(&mut self) {
+        self.check();
+        self.pay();
+        let report = self.cluster.run(&["finalize"]);
+        assert!(report.contains(&format!("at version {}", ClusterVersion::LATEST)), "{report}");
+        self.pay();
+        self.cluster.run(&["stop"]);
+        self.cluster.run(&["start"]);
+        self.pay();
+        self.check();
+        if self.version >= 1 {
+            assert_eq!(answer(&self.cluster, "INSERT INTO tickets VALUES (2, '2000-01-01')"), "");
+            eventually("the row expires", || answer(&self.cluster, "TABLE expired") == "2");
+            assert_eq!(answer(&self.cluster, "TABLE tickets"), "1");
+        }
+    }
+
+    /// The slot is older than any payment and has never been read, so it must give each one once.
+    fn check_slot(&self) {
+        let mut awaited = self.ledger();
+        let read = async {
+            let address = self.cluster.sql_address(2);
+            let mut consumer = Consumer::connect(&address, "shardline", "shardline").await?;
+            consumer.start("archive", "archive", 0).await?;
+            while !awaited.is_empty() {
+                consumer.acknowledge(0).await?;
+                let Event::Transaction(transaction) = consumer.next().await? else { continue };
+                for change in transaction.changes {
+                    let request = change.new.unwrap()[0].as_ref().unwrap().parse()?;
+                    assert!(awaited.remove(&request), "{request} was sent twice, or never paid");
+                }
+            }
+            anyhow::Ok(())
+        };
+        let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build().unwrap();
+        let patience = std::time::Duration::from_secs(120);
+        let ended = runtime.block_on(async { tokio::time::timeout(patience, read).await });
+        ended.unwrap_or_else(|_| panic!("the slot lacks {awaited:?}")).unwrap();
+    }
+}
+
+/// Raising the cluster version makes this ask for the files of the release before.
+fn for_each_release(oldest: u16, test: fn(u16)) {
+    std::thread::scope(|scope| {
+        for version in oldest..ClusterVersion::LATEST.0 {
+            let thread = std::thread::Builder::new().name(format!("version {version}"));
+            thread.spawn_scoped(scope, move || test(version)).unwrap();
+        }
+    });
+}
+
+#[test]
+fn each_releases_backup_is_restored() {
+    for_each_release(0, |version| Kept::restore(version).check_through_an_upgrade());
+}
+
+#[test]
+fn the_first_releases_default_of_now_is_still_read_at_each_insert() {
+    let insert = "INSERT INTO stamps DEFAULT VALUES RETURNING bare = now() AND typed = now()";
+    assert_eq!(answer(&Kept::restore(0).cluster, insert), "t");
+}
+
+#[test]
+fn each_releases_cluster_opens() {
+    for_each_release(1, |version| {
+        let mut kept = Kept::open(version);
+        assert!(kept.has_counted("prepared_locks_restored"), "no transaction was in doubt");
+        kept.check_through_an_upgrade();
+        kept.check_slot();
+    });
+}

@@ -1,0 +1,146 @@
+#!/usr/bin/env python3
+"""Has a release store the SQL in sql/, and packs its files into archives/. See docs/upgrades.md."""
+
+import argparse
+import os
+import re
+import shutil
+import subprocess
+import tempfile
+import time
+from collections.abc import Callable, Iterator
+from contextlib import closing, contextmanager
+from http.client import HTTPConnection
+from pathlib import Path
+
+HERE = Path(__file__).resolve().parent
+ROOT = HERE.parents[1]
+# The logs remember it, so it is outside the range that tests use.
+PORT = 11590
+CLIENTS = 24
+PAYMENTS = 600
+
+
+def build(version: int) -> Path:
+    """The binary of the release that brought in a cluster version."""
+    commit = dict(line.split() for line in (HERE / "releases").read_text().splitlines())[str(version)]
+    binary = ROOT / "target/releases" / f"shardline-{commit}"
+    if not binary.exists():
+        binary.parent.mkdir(parents=True, exist_ok=True)
+        with tempfile.TemporaryDirectory() as source:
+            files = subprocess.check_output(["git", "archive", commit], cwd=ROOT)
+            subprocess.run(["tar", "-x"], input=files, cwd=source, check=True)
+            command = ["cargo", "build", "--locked", "--bin", "shardline", "--target-dir", "target"]
+            subprocess.run(command, cwd=source, env=os.environ | {"CARGO_PROFILE_DEV_DEBUG": "0"}, check=True)
+            shutil.copy(Path(source, "target/debug/shardline"), binary)
+    return binary
+
+
+@contextmanager
+def running(binary: Path, directory: Path, flags: str) -> Iterator[None]:
+    """`cluster stop` freezes every node and then kills it, so nothing is finished first."""
+    try:
+        start = ["cluster", "start", "--dir", str(directory), "--base-port", str(PORT), *flags.split()]
+        subprocess.run([binary, *start, "--", "--checkpoint-bytes", "64KiB"], check=True)
+        yield
+    finally:
+        subprocess.run([binary, "cluster", "stop", "--dir", directory], check=True)
+    shutil.rmtree(directory / "logs")
+
+
+def psql(node: int = 0) -> list[str]:
+    server = f"host=127.0.0.1 port={PORT + node} user=shardline dbname=shardline client_encoding=UTF8"
+    return ["psql", "-XAtq", "-v", "ON_ERROR_STOP=1", server]
+
+
+def store(text: str) -> None:
+    """Runs SQL. A line `?query -- answer` is a check, which the release itself must pass."""
+    checks = re.compile(r"^\?(.*) -- (.*)$", re.MULTILINE)
+    subprocess.check_output(psql(), input=checks.sub("", text), text=True)
+    for query, expected in checks.findall(text):
+        command = [*psql(), "-v", "VERBOSITY=sqlstate", "-c", f"BEGIN; {query}; ROLLBACK"]
+        result = subprocess.run(command, capture_output=True, text=True, check=False)
+        answer = " ".join((result.stderr.removeprefix("ERROR:") or result.stdout).split())
+        if answer != expected:
+            raise SystemExit(f"{query} gave {answer}, not {expected}")
+
+
+def wait_until(what: str, condition: Callable[[], bool]) -> None:
+    deadline = time.monotonic() + 120
+    while not condition():
+        if time.monotonic() > deadline:
+            raise SystemExit(f"waited in vain until {what}")
+        time.sleep(0.002)
+
+
+def start_paying(client: int, requests: range, record: Path) -> subprocess.Popen[bytes]:
+    """Appends to `record` each of a client's share of the requests, once it is acknowledged."""
+    with tempfile.TemporaryFile("w+") as script, record.open("a") as output:
+        script.writelines(f"SELECT pay({request});\n" for request in requests[client::CLIENTS])
+        script.seek(0)
+        return subprocess.Popen(psql(client % 3), stdin=script, stdout=output, stderr=subprocess.DEVNULL)
+
+
+def make_release(version: int, out: Path) -> None:
+    """A backup, and then three nodes that have taken checkpoints and are killed under load."""
+    binary, cluster, record = build(version), out / "cluster", out / "cluster.paid"
+    with running(binary, cluster, "--nodes 3 --partitions 6"):
+        for file in sorted(HERE.glob("sql/since-*.sql")):
+            if int(file.stem.removeprefix("since-")) <= version:
+                store(file.read_text())
+        for payer in [start_paying(it, range(1, PAYMENTS), record) for it in range(CLIENTS)]:
+            payer.wait()
+        subprocess.run([binary, "backup", f"127.0.0.1:{PORT}", "--to", out / "backup"], check=True)
+        shutil.copy(record, out / "backup.paid")
+        payers = [start_paying(it, range(PAYMENTS, 100_000), record) for it in range(CLIENTS)]
+        wait_until("more is paid", lambda: len(record.read_text().split()) > 2 * PAYMENTS)
+        wait_until("each log is trimmed", lambda: not any(cluster.glob("*/log/segment-0000000001")))
+    for payer in payers:
+        payer.wait()
+
+
+def half_finalize(cluster: Path) -> None:
+    """Raises the version, and writes until the log holds nothing from before that."""
+    headers = {"Content-Type": "application/json"}
+    with closing(HTTPConnection("localhost", PORT + 4000)) as node:
+        node.request("POST", "/admin/order", '{"order": "finalize"}', headers)
+        if node.getresponse().status != 200:
+            raise SystemExit("the node refused to finalize")
+    old = list(cluster.glob("*/log/segment-*"))
+    store("CREATE TABLE filler AS SELECT ''::text AS words")
+    while any(segment.exists() for segment in old):
+        store("UPDATE filler SET words = repeat('x', 50000); UPDATE filler SET words = '';")
+    store("DROP TABLE filler")
+
+
+def make_flaws(version: int, out: Path) -> None:
+    preamble, *cases = (HERE / f"sql/flaws-of-{version}.sql").read_text().split("\n== ")
+    for case in cases:
+        name, steps = case.split("\n", 1)
+        for step in f"{version}\n{steps}".split("\n@ "):
+            heading, sql = step.split("\n", 1)
+            writer, _, mode = heading.partition(" ")
+            with running(build(int(writer)), out / name, "--nodes 1 --partitions 4"):
+                store(preamble + sql)
+                if mode == "half-finalized":
+                    half_finalize(out / name)
+
+
+def main() -> None:
+    makers = {"version": make_release, "flaws-of": make_flaws}
+    parser = argparse.ArgumentParser(description=__doc__)
+    parser.add_argument("kind", choices=makers)
+    parser.add_argument("version", type=int, help="a cluster version that the file `releases` lists")
+    args = parser.parse_args()
+    archive = HERE / f"archives/{args.kind}-{args.version}.tar.xz"
+    if archive.exists():
+        raise SystemExit(f"{archive} exists, and what a release has stored does not change")
+    with tempfile.TemporaryDirectory() as out:
+        makers[args.kind](args.version, Path(out))
+        pack = ["tar", "-c", "-I", "xz -9e", "--sort=name", "--owner=0", "--group=0", *sorted(os.listdir(out))]
+        archive.write_bytes(subprocess.check_output(pack, cwd=out))
+    print(f"Wrote {archive}, {archive.stat().st_size // 1000} kB.")
+
+
+if __name__ == "__main__":
+    main()

@@ -25,3 +25,7 @@ An update that is not made in place reads the cluster version. A full node may k
 ## What is left
 A `DELETE` holds its rows until it ends, so on a full node it must go in batches of a few megabytes. The allowance is renewed only when the node has had room again.
 A trigger that inserts rows still fails a client's `DELETE` there.
+
+A sweep of a published table still takes a full node past its limit, as in 0.3, probably because each deleted row stays in an outbox until the next trim.
+With a limit of 128 MiB and rows of 4 KB that all expired at once, the worst of three nodes peaked at 198 MB (204 in 0.3), and at 130 without a publication; one run each, in a development build.
+Pacing sweeps by the outboxes' size has not been tried.

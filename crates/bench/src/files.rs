@@ -4,6 +4,7 @@ use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result};
 use include_dir::{Dir, include_dir};
+use path_clean::PathClean;
 
 static BUILT_IN: Dir = include_dir!("$CARGO_MANIFEST_DIR/../../examples");
 
@@ -21,7 +22,7 @@ impl Files {
 
     pub fn read(&self, name: &str) -> Result<String> {
         let read = |dir: &Path| match BUILT_IN.get_dir(dir) {
-            Some(_) => Some(BUILT_IN.get_file(dir.join(name))?.contents_utf8()?.to_owned()),
+            Some(_) => Some(BUILT_IN.get_file(dir.join(name).clean())?.contents_utf8()?.to_owned()),
             None => std::fs::read_to_string(dir.join(name)).ok(),
         };
         let found = self.0.iter().find_map(|dir| read(dir));

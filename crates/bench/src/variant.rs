@@ -19,6 +19,8 @@ pub struct Variant {
     pub checks: Vec<String>,
     /// A script that runs beside the mix, at the rate in its header.
     pub beside: Option<(Traits, String)>,
+    /// The publication that a slot is to follow.
+    pub publication: Option<String>,
 }
 
 impl Variant {
@@ -34,14 +36,27 @@ impl Variant {
             names.join(", ")
         );
         let files = Files::at(Path::new(workload).join("variants").join(name));
-        let statements = |file| split_statements(&files.read(file).unwrap_or_default());
+        let statements = |file| {
+            let text = with_includes(&files, &files.read(file).unwrap_or_default())?;
+            anyhow::Ok(split_statements(&text))
+        };
         let beside = files.read("beside.sql").ok().map(|text| anyhow::Ok((header(&text)?, text)));
         Ok(Self {
-            setup: statements("setup.sql"),
-            checks: statements("check.sql"),
+            setup: statements("setup.sql")?,
+            checks: statements("check.sql")?,
+            publication: files.read("publication").ok().map(|name| name.trim().into()),
             beside: beside.transpose().context("in the header of beside.sql")?,
         })
     }
+}
+
+/// Replaces each of psql's `\ir FILE` lines by that file, which may have none itself.
+fn with_includes(files: &Files, text: &str) -> Result<String> {
+    let expand = |line: &str| match line.strip_prefix("\\ir ") {
+        Some(file) => files.read(file.trim()),
+        None => Ok(line.to_owned()),
+    };
+    Ok(text.lines().map(expand).collect::<Result<Vec<_>>>()?.join("\n"))
 }
 
 /// Reads the lines `-- rate: N` and `-- clients: N`.

@@ -101,6 +101,8 @@ pub struct Workload {
     pub tables: Vec<Table>,
     /// The variant's changes, which are made once the tables are filled.
     pub setup: Vec<String>,
+    /// The variant's publication, if a slot is to follow it.
+    pub publication: Option<String>,
     pub scripts: Vec<Script>,
     /// Sets of scripts whose latencies are reported together. The first is `ALL`.
     pub groups: Vec<String>,
@@ -163,6 +165,7 @@ impl Workload {
             functions: statements("functions.sql").unwrap_or_default(),
             tables: tables.collect::<Result<_>>()?,
             setup: variant.setup,
+            publication: variant.publication,
             distribute,
             scripts,
             groups,

@@ -1,0 +1,108 @@
+//! A client that never blocks, since the cluster runs in its thread. Once it is warm it allocates
+//! nothing, so that the counts are the server's.
+
+use std::io::{ErrorKind, Read, Write};
+use std::net::TcpStream;
+
+use anyhow::{Result, anyhow, bail};
+use bytes::{BufMut, BytesMut};
+use fallible_iterator::FallibleIterator;
+use postgres_protocol::IsNull;
+use postgres_protocol::message::backend::Message;
+use postgres_protocol::message::frontend;
+
+use crate::cluster::{Cluster, Delay};
+
+const BIGINT: u32 = 20;
+const BINARY: i16 = 1;
+
+pub struct Client {
+    stream: TcpStream,
+    input: BytesMut,
+    output: BytesMut,
+}
+
+impl Client {
+    pub async fn connect(cluster: &mut Cluster, rank: usize) -> Result<Client> {
+        let (stream, input, output) = (cluster.connect(rank)?, BytesMut::new(), BytesMut::new());
+        stream.set_nodelay(true)?;
+        stream.set_nonblocking(true)?;
+        let mut client = Client { stream, input, output };
+        frontend::startup_message([("user", "shardline")], &mut client.output)?;
+        client.finish(cluster, Delay::Both).await?;
+        Ok(client)
+    }
+
+    pub async fn run(&mut self, cluster: &mut Cluster, sql: &str) -> Result<()> {
+        frontend::query(sql, &mut self.output)?;
+        self.finish(cluster, Delay::Both).await.map(drop)
+    }
+
+    pub async fn copy(&mut self, cluster: &mut Cluster, sql: &str, rows: &[u8]) -> Result<()> {
+        frontend::query(sql, &mut self.output)?;
+        frontend::CopyData::new(rows)?.write(&mut self.output);
+        frontend::copy_done(&mut self.output);
+        self.finish(cluster, Delay::Both).await.map(drop)
+    }
+
+    pub async fn prepare(&mut self, cluster: &mut Cluster, sql: &str) -> Result<()> {
+        frontend::parse("payment", sql, [BIGINT; 3], &mut self.output)?;
+        frontend::sync(&mut self.output);
+        self.finish(cluster, Delay::Both).await.map(drop)
+    }
+
+    /// Sends a run of the prepared statement.
+    pub fn call(&mut self, arguments: [i64; 3]) -> Result<()> {
+        let put = |argument, bytes: &mut BytesMut| {
+            bytes.put_i64(argument);
+            Ok(IsNull::No)
+        };
+        frontend::bind("", "payment", [BINARY], arguments, put, [BINARY], &mut self.output)
+            .map_err(|_| anyhow!("the arguments cannot be encoded"))?;
+        frontend::execute("", 0, &mut self.output)?;
+        frontend::sync(&mut self.output);
+        self.send()
+    }
+
+    /// Runs the cluster until it has answered, and returns how many rounds that took.
+    pub async fn finish(&mut self, cluster: &mut Cluster, delay: Delay) -> Result<usize> {
+        let mut rounds = 0;
+        while !self.is_answered()? {
+            self.send()?;
+            cluster.round(delay).await?;
+            rounds += 1;
+        }
+        Ok(rounds)
+    }
+
+    fn send(&mut self) -> Result<()> {
+        match self.stream.write(&self.output) {
+            Ok(sent) => bytes::Buf::advance(&mut self.output, sent),
+            Err(error) if error.kind() == ErrorKind::WouldBlock => {}
+            Err(error) => return Err(error.into()),
+        }
+        Ok(())
+    }
+
+    /// Reads what has come. Any error of the server's is one here.
+    pub fn is_answered(&mut self) -> Result<bool> {
+        let mut bytes = [0; 256];
+        match self.stream.read(&mut bytes) {
+            Ok(0) => bail!("the node closed the connection"),
+            Ok(read) => self.input.extend_from_slice(&bytes[..read]),
+            Err(error) if error.kind() == ErrorKind::WouldBlock => return Ok(false),
+            Err(error) => return Err(error.into()),
+        }
+        while let Some(message) = Message::parse(&mut self.input)? {
+            match message {
+                Message::ReadyForQuery(_) => return Ok(true),
+                Message::ErrorResponse(error) => {
+                    let fields = error.fields().map(|it| Ok(it.value_bytes().to_vec()));
+                    bail!("{}", String::from_utf8_lossy(&fields.collect::<Vec<_>>()?.join(&b' ')));
+                }
+                _ => {}
+            }
+        }
+        Ok(false)
+    }
+}

@@ -1,0 +1,127 @@
+//! Loads Kestrel, runs one kind of payment, and counts.
+
+use std::collections::BTreeMap;
+use std::hint::black_box;
+
+use anyhow::{Context, Result};
+use shardline_bench::workload::{Choice, Workload};
+
+use crate::client::Client;
+use crate::cluster::{Cluster, Delay, NODES, Traffic};
+use crate::heap;
+
+/// Each takes a rider, a request, and a number from 1 to `OTHERS`.
+const STATEMENTS: [(&str, &str); 4] = [
+    ("tap", "SELECT tap($1, $2, 1, 1)"),
+    ("pay", "SELECT pay($1, $2, $3, 500)"),
+    ("read", "SELECT balance FROM wallets WHERE rider_id = $1"),
+    ("update", "UPDATE wallets SET last_used_at = now() WHERE rider_id = $1"),
+];
+const OTHERS: i64 = 10_000;
+const RIDERS: i64 = 20_000;
+const CLIENTS: usize = 32 * NODES;
+pub const PAYMENTS: usize = 4000;
+/// Enough for one to have its gateway and its primaries all on different nodes.
+const LONE_PAYMENTS: usize = 40;
+
+pub type Counts = BTreeMap<String, f64>;
+
+/// A case is a statement's name, with perhaps a variant's after a colon.
+pub async fn count(case: &str) -> Result<Counts> {
+    let (name, variant) = case.split_once(':').map_or((case, None), |it| (it.0, Some(it.1)));
+    let (_, sql) = (STATEMENTS.iter().find(|it| it.0 == name))
+        .with_context(|| format!("{name} is none of {:?}", STATEMENTS.map(|it| it.0)))?;
+    let cluster = &mut Cluster::start().await?;
+    load(cluster, variant).await?;
+    let mut clients = Vec::new();
+    for rank in 0..CLIENTS {
+        clients.push(Client::connect(cluster, rank).await?);
+        clients[rank].prepare(cluster, sql).await?;
+    }
+    let mut rng = fastrand::Rng::with_seed(1);
+    let mut draw = || [rng.i64(1..=RIDERS), rng.i64(1..), rng.i64(1..=OTHERS)];
+    keep_busy(cluster, &mut clients, PAYMENTS / 2, &mut draw).await?;
+
+    cluster.traffic = Traffic::default();
+    heap::take_usage();
+    counting_begins();
+    keep_busy(cluster, &mut clients, PAYMENTS, &mut draw).await?;
+    counting_ends();
+    let (heap, traffic) = (heap::take_usage(), cluster.traffic);
+    let totals = [
+        ("allocations", heap.allocations),
+        ("bytes-allocated", heap.bytes),
+        ("messages", traffic.messages),
+        ("bytes-sent", traffic.bytes_sent),
+        ("bytes-logged", traffic.bytes_logged),
+    ];
+    let mut counts =
+        Counts::from_iter(totals.map(|(what, all)| (what.into(), all as f64 / PAYMENTS as f64)));
+
+    // The first round waits for nothing. The client's own two hops take none.
+    for (what, delay, more) in [("hops", Delay::Network, 2), ("syncs", Delay::Disk, 0)] {
+        let mut longest = 0;
+        for _ in 0..LONE_PAYMENTS {
+            clients[0].call(draw())?;
+            longest = longest.max(clients[0].finish(cluster, delay).await? - 1);
+            clients.rotate_left(1);
+        }
+        counts.insert(what.into(), (longest + more) as f64);
+    }
+    Ok(counts)
+}
+
+async fn load(cluster: &mut Cluster, variant: Option<&str>) -> Result<()> {
+    let (workload, variant) = ("kestrel".into(), variant.map(String::from));
+    let workload =
+        Workload::open(&Choice { workload, variant, riders: Some(RIDERS), define: vec![] })?;
+    let mut client = Client::connect(cluster, 0).await?;
+    for sql in workload.schema.iter().chain(&workload.distribute).chain(&workload.functions) {
+        client.run(cluster, sql).await?;
+    }
+    for table in &workload.tables {
+        client.copy(cluster, &table.copy, &table.text(Vec::from_iter(1..=table.rows))?).await?;
+    }
+    for sql in &workload.setup {
+        client.run(cluster, sql).await?;
+    }
+    if workload.publication.is_some() {
+        let slot = "SELECT pg_create_logical_replication_slot('bill', 'pgoutput')";
+        client.run(cluster, slot).await?;
+    }
+    Ok(())
+}
+
+/// Each client sends its next payment as soon as it has an answer, until so many are done.
+async fn keep_busy(
+    cluster: &mut Cluster,
+    clients: &mut [Client],
+    payments: usize,
+    draw: &mut impl FnMut() -> [i64; 3],
+) -> Result<()> {
+    clients.iter_mut().try_for_each(|client| client.call(draw()))?;
+    let mut answered = 0;
+    while answered < payments {
+        cluster.round(Delay::Both).await?;
+        for client in clients.iter_mut() {
+            if client.is_answered()? {
+                answered += 1;
+                if answered + CLIENTS <= payments {
+                    client.call(draw())?;
+                }
+            }
+        }
+    }
+    Ok(())
+}
+
+/// Callgrind is told to look out for these two. Their bodies differ, or they would be merged.
+#[inline(never)]
+fn counting_begins() {
+    black_box(0);
+}
+
+#[inline(never)]
+fn counting_ends() {
+    black_box(1);
+}

@@ -16,7 +16,7 @@ SIDE_BY_SIDE := --no-print-directory --keep-going --output-sync=recurse
 
 .PHONY: build build-quick package demo stop test prepare-tests build-tests nextest clients applications previous-release \
     test-checker test-applications test-upgrade test-known-issues test-training test-faults test-promises \
-    simulate simulate-scale simulate-faults fuzz build-checker lint packages
+    simulate simulate-scale simulate-faults fuzz build-checker build-bill count test-count lint packages
 
 # The fastest binary, for releases and benchmarks. It is compiled twice, the second time with a profile.
 build: packages
@@ -165,6 +165,18 @@ fuzz: packages
 
 build-checker: build-quick
 	cargo build --release --locked --package shardline-checker
+
+# With the server, so that the dependencies have the same features and are not compiled again.
+build-bill: build-quick
+	@scripts/install-packages count
+	cargo build --release --locked --package shardline --package shardline-bill
+
+# What one payment costs: instructions, allocations, messages, hops and bytes. ARGS=--help has more.
+count: build-bill
+	target/release/shardline-bill --profiles target/bill $(ARGS)
+
+test-count: build-bill
+	target/release/shardline-bill --profiles target/bill --check
 
 lint: packages
 	cargo fmt --all --check

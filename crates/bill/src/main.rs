@@ -72,11 +72,15 @@ fn instructions(case: &str, directory: &Path) -> Result<f64> {
         .arg("--dump-before=shardline_bill::count::counting_ends")
         .arg(env::current_exe()?)
         .arg(case)
+        // Callgrind would count `rep movsb` once for each byte.
+        .env("GLIBC_TUNABLES", "glibc.cpu.x86_rep_movsb_threshold=1000000000")
         .output()
         .context("could not start valgrind")?;
     ensure!(run.status.success(), "{}", String::from_utf8_lossy(&run.stderr));
     fs::rename(format!("{file}.1"), &file)?;
     let profile = fs::read_to_string(&file)?;
+    // With a call that began before the count, callgrind_annotate would charge all to its caller.
+    fs::write(&file, profile.replace("\ncalls=0 ", "\ncalls=1 "))?;
     let total = profile.lines().find_map(|line| line.strip_prefix("totals: "));
     Ok(total.context("the profile has no total")?.parse::<f64>()? / PAYMENTS as f64)
 }

@@ -1,0 +1,52 @@
+# Many cores in one node
+
+**This is a design. What has been built of it is listed at the end.**
+
+## The problem
+
+A node has one busy thread, so 32 cores need 16 processes, whose 16 logs queue for one disk. Four nodes do half of what sixteen do. In a model with our messages and syncs and no engine,
+four processes of four threads that share a log and their links halved the kernel's time, sent a fifth of the packets, and took 1 ms off a cross-shard payment's median.
+
+## Options
+
+| | For | Against |
+|---|---|---|
+| Each thread is a member, and the process only multiplexes their log and links | No protocol changes | 200 machines of 32 cores are 6,400 members, for gossip, pings, roll calls and the balancer. Another number of cores moves rows over the network. Every tool must add members up |
+| One thread runs all epochs, and the others only ship records | Membership stays as it is | A promise must stop the primary and read its tip in one step. Across threads that is a new protocol, in the place where a mistake loses data |
+| Each thread has a copy of the directory and the detector, fed by messages | No locks | The guards against old disks would have several opinions in one process |
+| **A shard owns whole replicas, and what they share is behind one lock that no payment takes** | Whatever holds that lock sees what a one-thread node would, so the rules and their model stand | A holder that loses its CPU delays the others' timers |
+
+## The design
+
+**The member is the process.** Epochs, the directory and the hello name it as now. A *shard* is a thread with a `Node`: its replicas, locks, transactions, engine and clients.
+
+**Which shard has a partition is the node's own business.** It is dealt at replay, or when the node first gets a role in it, to the shard that has the least. So the log's format is unchanged, and the number
+of shards can change at any restart. Later a replica may change shards in place: a backup by being handed over, a primary by a switchover to itself, which ends its term.
+
+**Two kinds of state.**
+
+| | Holds | Used by |
+|---|---|---|
+| A shard's own | Its replicas, log buffer, outbox, events and counts. Copies of the routes and relays, and of which peers are in trouble | Appending, acknowledging, confirming reads, sending and receiving for the layer above |
+| The node's, behind the lock | The directory, membership, the failure detector, health, the guards against old disks, the placement driver. The shards' summaries: promises, durable positions, loads, redo points | Timers, hellos, operators, and every message about epochs or members |
+
+Each operation of the second kind holds the lock from start to end. It first takes the *notices* that other shards have left for this one (an epoch was chosen or fully replicated, a peer connected), and last
+updates its summaries. A notice that waits is no more than a slow packet. The types keep the two apart: a payment's code is not given what is behind the lock.
+
+**One log.** A shard's write joins the node's queue, which numbers it, and one thread syncs whatever is queued. A shard that has logged something of the node's, such as the directory, queues its write before it frees the lock. So whatever
+another shard does on that knowledge is behind it on the disk. The log is trimmed to the least of the shards' redo points.
+
+**One link for each pair of nodes.** A frame is for a partition, for a shard, or for the node. Whichever thread reads the link deals the frames out, without decoding them. Frames between shards of one node take the same queues.
+An answer goes to the `Address` (a peer and a shard) that asked. The numbers of attempts, requests, slots and calls are drawn so that no two shards share one. Frames have no room for a shard before cluster version 4,
+so until then a node uses only its first.
+
+**The layer above** treats a shard as it treated a node. Each has its own clock, and stamps its own decisions. A pause for a cut goes to the node; each shard answers, and says how many there are. The catalog's trees are shared
+among shards, and its plans are not. Sessions, advisory locks and notifications are found through the node.
+
+**Limits.** The memory limit and `--max-connections` are the node's. Background work runs on one shard. A shard that is stuck must silence the whole node, or its partitions would never be failed over.
+
+**The simulators** give each shard its turns separately, and delay the queues between them. That reaches every order that threads can, since shards meet only in those queues and under the lock.
+
+## Built so far
+
+Nothing that a user can turn on.

@@ -1,0 +1,44 @@
+# The payment's path
+
+**This is a design. What has been built of it is listed at the end.**
+
+## The problem
+
+A payment changes two to eight rows, and takes 138,000 instructions and 73 µs of user time. No stage has over 9% of that, and [tuning](processor-time.md) has failed twice. Throw-away patches put a bound on each part alone:
+writing Kestrel's functions in Rust saved 6%, backups that apply nothing 4 to 6%, and bookkeeping that skips the trees 3 to 6%. So every stage must be rebuilt, and they must agree on what passes between them.
+
+## Counting
+
+Timings on a shared host vary by more than any one change gains. `make count` runs four real nodes in one thread, in lockstep on a virtual clock, from the client's socket to the bytes for the log and the peers.
+Allocations, messages and bytes repeat to within 1%, and hops and syncs exactly. What still varies is where a long statement of the set-up gives way, which goes by real time.
+
+| Option | Why not |
+|---|---|
+| Real processes under callgrind | They run 50 times slower, so timers fire and batches grow by chance |
+| The scale simulator | It has its own copy of the connection, and its random costs would be counted too |
+| One node without I/O | It has no backups and no messages, which are half of a cross-shard payment |
+
+To count hops, only the network takes a round; to count syncs, only the disk. Callgrind is told to zero and dump at two empty functions, since following the stack fails with fibers.
+
+## What the parts agree on
+
+**The handle.** `Txn` points at a pooled context, which holds the attempt and its branch here. Maps by attempt id are only for messages that arrive. State of a feature that plain payments do not use is behind that feature's box.
+Locking a key gives a row handle, which knows the lock's entry, the row and its buffered write. Reading, writing and unlocking go through that, and look nothing up. A lock that is free is had without a future.
+
+**The program.** A prepared statement or a function is compiled once for each schema and role, to a flat list of instructions over registers. Access by key is an instruction, and one other calls the general operators.
+Its rights and the definitions that it relies on are settled then, and checked once a run. The plan tree stays as it is, since 0.3 sends it. From cluster version 4 a statement or piece travels as a digest, and a
+receiver that lacks it says so.
+
+**The record,** from cluster version 4. It is still a `Batch`, so replication, checkpoints and an archive need not understand it.
+
+- Prepared branches, decisions and replies are in numbered slots, not in trees. New changes fill a slot and free one.
+- A prepared slot begins with the batch of its plain writes, and does not list the locks that those imply. Its commit is one change that applies that batch and frees the slot, and then the rows that escrow has added to.
+- A split, which follows the log by key, is given the expanded form.
+- The clock will be in the record's header, for the feed and the archive. That replaces the row of the ceiling.
+
+**The stream.** A run of records is encoded once, and those bytes go to the log and the wire. A backup applies what is below the commit point, in batches and without undo data, and the rest only if it must lead.
+
+**The hops.** A participant's backup votes straight to the coordinator, and the coordinator's backup answers the gateway. Whoever acts has heard from both replicas of one epoch. Answering once the prepares are durable would
+gain more, but the design has the decision durable first.
+
+## Built so far

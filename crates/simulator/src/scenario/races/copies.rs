@@ -3,15 +3,16 @@
 use shardline_transaction::PartitionId;
 use shardline_transaction::replication::CopyState;
 
-use super::{Cast, DROPS, OWN_SLOT, Race, Scenario, WAIT, at, touch_many_rows};
+use super::{Cast, DROPS, Race, Scenario, WAIT, at, touch_many_rows};
 use crate::Violation;
+use crate::check::AUDIT;
 use crate::rng::{millis, seconds};
 use crate::scenario::faults::Fault;
-use crate::workload::program::{Slot, Step, Table, Write};
+use crate::workload::program::{Step, Write};
 use crate::world::{Bait, Death, Effect, HostId};
 
 /// A slice is one record, and a turn does one slice. So this many outlast the turns of two failovers.
-const TAIL: Slot = 40;
+const TAIL: u32 = 40;
 
 impl Scenario {
     /// A learner is replaying records that the backup never got, when the backup takes over and
@@ -20,14 +21,14 @@ impl Scenario {
         let Cast { partition, primary, backup, arbiter: learner } = self.await_learner().await?;
         self.world().stall_disk(learner, true);
         self.block(&[primary], &[backup], DROPS);
-        self.grow_tail(partition, primary, OWN_SLOT).await;
+        self.grow_tail(partition, primary).await;
         self.world().stall_disk(learner, false);
         self.await_step_on(learner, "catch_up_yielded").await?;
         self.freeze(learner);
         self.world().stop(primary, Death::Kill);
-        self.grow_tail(partition, backup, OWN_SLOT + TAIL).await;
-        self.step_until_truncated(learner).await?;
         self.unblock(&[primary], &[backup]);
+        self.grow_tail(partition, backup).await;
+        self.step_until_truncated(learner).await?;
         self.world().start(primary);
         self.promote(partition, learner).await
     }
@@ -39,7 +40,7 @@ impl Scenario {
             self.await_learner().await?;
         self.block(&[learner], &[primary], Effect::Parks);
         self.block(&[primary], &[backup, learner], DROPS);
-        self.grow_tail(partition, primary, OWN_SLOT).await;
+        self.grow_tail(partition, primary).await;
         self.sleep(millis(100)).await;
         self.unblock(&[learner], &[primary]);
         self.step_once(primary).await?;
@@ -47,10 +48,12 @@ impl Scenario {
         self.fail_over(cast).await?;
         self.block(&[backup, learner], &[backup, learner], DROPS);
         self.refuse(backup, learner);
-        self.grow_tail(partition, backup, OWN_SLOT + TAIL).await;
+        self.grow_tail(partition, backup).await;
         self.unblock(&[primary], &[backup, learner]);
         self.step_until_truncated(primary).await?;
         self.unblock(&[backup, learner], &[backup, learner]);
+        // A failover keeps the learner's rows, which the balancer's move might send again.
+        self.bounce(primary).await;
         self.promote(partition, learner).await
     }
 
@@ -94,11 +97,17 @@ impl Scenario {
         None
     }
 
-    /// Sends writes that do not wait for each other, so that each is appended though none is durable.
-    async fn grow_tail(&self, partition: PartitionId, gateway: HostId, first: Slot) {
-        for slot in first..first + TAIL {
-            let write = at(partition, Step::Write(slot, Write::Add(0)));
-            _ = self.submit(gateway, partition, vec![write, Step::Sign(partition)]);
+    /// Sends writes all at once, each of which is appended though none may become durable.
+    /// Their clients soon give up, or a successor would redo just what a failover has dropped.
+    async fn grow_tail(&self, partition: PartitionId, gateway: HostId) {
+        for _ in 0..TAIL {
+            let write = at(partition, Step::Write(0, Write::Append));
+            let steps = vec![write, Step::Sign(partition)];
+            self.world().spawn(gateway, |mut session| {
+                Box::pin(
+                    async move { _ = session.whole(partition, steps, Some(millis(120))).await },
+                )
+            });
         }
         self.sleep(millis(50)).await;
     }
@@ -137,7 +146,7 @@ impl Scenario {
         if cast.backup == host {
             self.bounce(cast.primary).await;
         }
-        let scan = at(partition, Step::Scan(Table::Accounts, 0..Slot::MAX));
-        self.transact(host, partition, vec![scan], WAIT).await.map(drop)
+        let read = Step::Visit(vec![(partition, AUDIT.to_vec())]);
+        self.transact(host, partition, vec![read], WAIT).await.map(drop)
     }
 }

@@ -29,20 +29,32 @@ impl Scenario {
     /// The deposed primary has participants of its own, to which it may pass on a presumed abort:
     /// `refusal-confirmed`.
     pub(super) async fn depose_coordinator(&self) -> Option<()> {
-        let doubt = self.await_doubt("commit_by_last_agent", |it| !it.dependents.is_empty());
+        // Only a crowd makes rows hot.
+        let rush = || self.world().rush(20);
+        let doubt = self.await_doubt(rush, "commit_by_last_agent", |it| !it.dependents.is_empty());
         self.depose_in_doubt(doubt.await?).await
     }
 
     /// The deposed primary holds a snapshot that awaits the outcome: `pin-reconfirmed`.
     pub(super) async fn depose_participant(&self) -> Option<()> {
-        let decision = self.rng.pick(&["commit_across_partitions", "commit_by_last_agent"]);
-        let doubt @ Doubt { waiter, decider, .. } = &self.await_doubt(decision, |_| true).await?;
-        let read = Step::Visit(vec![(waiter.partition, AUDIT.to_vec())]);
+        // One at a time: a snapshot that also awaits other deciders' writers ends with the term.
+        let write = || {
+            if let Some([home, other]) = self.casts_apart() {
+                let [debit, credit] = [home, other].map(|cast| at(cast.partition, TOUCH));
+                let steps = vec![debit, credit, Step::Sign(home.partition)];
+                _ = self.submit(home.primary, home.partition, steps);
+            }
+        };
+        let leader_of_cuts = self.cast(PartitionId::SYSTEM, self.any_host())?.primary;
+        let suits = |doubt: &Doubt| doubt.decider.primary != leader_of_cuts;
+        let doubt = self.await_doubt(write, "commit_across_partitions", suits).await?;
+        let Doubt { waiter, decider, .. } = doubt;
+        let read = self.workload.repertoire.everywhere(&AUDIT);
         let report = vec![Step::Freeze, Step::Sleep(seconds(1)), read];
         _ = self.submit(decider.primary, decider.partition, report);
         self.await_step_on(decider.primary, "snapshot").await?;
         self.sleep(self.moment()).await;
-        self.depose_in_doubt(doubt.clone()).await
+        self.depose_in_doubt(doubt).await
     }
 
     /// The backup's answer to an old ReadIndex arrives after it has taken over, committed a write,
@@ -92,11 +104,12 @@ impl Scenario {
     /// Returns in the turn of a decision, having cut the link by which a waiter would hear of it.
     async fn await_doubt(
         &self,
+        provoke: impl Fn(),
         decision: &'static str,
         suits: impl Fn(&Doubt) -> bool,
     ) -> Option<Doubt> {
         for _ in 0..MOST_DECISIONS {
-            self.world().rush(20);
+            provoke();
             let host = self.await_step(decision).await?;
             let mut doubts = self.doubts_decided_on(host);
             doubts.retain(&suits);

@@ -23,7 +23,6 @@ use crate::workload::Repertoire;
 use crate::workload::program::{Slot, Step, Table, Write};
 use crate::world::{Bait, Effect, HostId, Parameters};
 
-const ROUNDS: u32 = 6;
 const DROPS: Effect = Effect::Loses(1.0);
 /// The first of the rows that the random clients never write.
 const OWN_SLOT: Slot = 100;
@@ -67,12 +66,30 @@ impl Race {
         };
         (plan.theme, plan.machines) = (Theme::Race(self), (0..nodes as usize).collect());
         (repertoire.partitions, repertoire.defined, parameters.onlookers) = (nodes, 1.0, 6);
-        repertoire.feed = rng.chance(if self == OvertakenRedefinition { 0.6 } else { 0.2 });
-        if matches!(
-            self,
-            ReadBetweenSlices | ForkUnderCatchUp | ForkUnderRewind | OldDisksDuringCopy
-        ) {
-            parameters.chunk_bytes = 40;
+        repertoire.feed = rng.chance(match self {
+            OvertakenRedefinition => 0.6,
+            // Their writes must not wait for the oracle.
+            ForkUnderCatchUp | ForkUnderRewind => 0.0,
+            _ => 0.2,
+        });
+        match self {
+            ReadBetweenSlices | OldDisksDuringCopy => parameters.chunk_bytes = 40,
+            // A small write is then one record, and a slice of catching up or rewinding too.
+            ForkUnderCatchUp | ForkUnderRewind => parameters.chunk_bytes = 200,
+            // So that a new node is given primaries.
+            BlocksDuringMoves => repertoire.partitions *= 3,
+            _ => {}
+        }
+    }
+
+    /// More of those that are cheap, and that miss unless the roles happen to fall well.
+    fn rounds(self) -> u32 {
+        use Race::*;
+        match self {
+            BlocksDuringMoves | ForgottenGateway => 1,
+            CommitBetweenPauses | OvertakenRedefinition => 24,
+            DeposedCoordinator => 12,
+            _ => 6,
         }
     }
 }
@@ -91,8 +108,7 @@ impl Scenario {
     pub(super) async fn run_race(&self, race: Race) -> Result<(), Violation> {
         // The random clients' locks would be in the way. A race that wants them starts a rush.
         self.workload.rest.set(seconds(10));
-        let is_long = matches!(race, Race::BlocksDuringMoves | Race::ForgottenGateway);
-        for _ in 0..if is_long { 1 } else { ROUNDS } {
+        for _ in 0..race.rounds() {
             tracing::info!("race: {race:?}");
             let ended = match race {
                 Race::DeposedCoordinator => self.depose_coordinator().await,

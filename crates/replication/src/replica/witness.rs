@@ -4,6 +4,8 @@
 //! state, recovery would serve that state as current. So the primary reports its durable position,
 //! off the commit path, and the arbiter fsyncs it. Recovery refuses a log that ends before it.
 
+use std::collections::BTreeSet;
+
 use super::Replica;
 use crate::context::Context;
 use crate::epoch::recovery::onlookers;
@@ -17,6 +19,7 @@ use crate::{Peer, RecordId, Time};
 pub(super) struct Witness {
     /// The latest position that a witness has fsynced.
     pub acknowledged: RecordId,
+    reported: RecordId,
     report_at: Time,
 }
 
@@ -42,12 +45,20 @@ impl Replica {
                 cx.tell(node, self.partition, Topic::Witness(leader.durable));
             }
 
-            // A recovery from the disks of the last fully replicated epoch must meet some witness.
+            let reported = std::mem::replace(&mut leader.witness.reported, leader.durable);
             let replicated = cx.replicated(self.partition);
             if replicated.number < leader.epoch.number {
-                let others = onlookers(replicated, cx.directory.active(), cx.config.onlookers);
-                let others = Vec::from_iter(others);
-                for &node in others.iter().filter(|_| !others.contains(&witness.node)) {
+                let around = |epoch| onlookers(epoch, cx.directory.active(), cx.config.onlookers);
+                // A recovery from the disks of the last fully replicated epoch must meet some witness.
+                let mut others = BTreeSet::from_iter(around(replicated));
+                if leader.witness.acknowledged < reported {
+                    // A silent arbiter is not replaced until the backup is complete, which may take
+                    // long. Those whom a recovery of this epoch would ask stand in for it.
+                    others.extend(around(leader.epoch));
+                } else if others.contains(&witness.node) {
+                    others.clear();
+                }
+                for node in others {
                     cx.tell(node, self.partition, Topic::Witness(leader.durable));
                 }
             }

@@ -276,10 +276,7 @@ impl Scenario {
         Ok(receipts)
     }
 
-    pub(super) async fn sign(
-        &self,
-        partition: PartitionId,
-    ) -> Result<(PartitionId, TxnId), Violation> {
+    async fn sign(&self, partition: PartitionId) -> Result<(PartitionId, TxnId), Violation> {
         let gateway = self.rng.pick(&self.world().running());
         let entry = self.must_commit(gateway, vec![Step::Sign(partition)]).await?;
         Ok((partition, self.workload.history.borrow().get(entry).job.id))

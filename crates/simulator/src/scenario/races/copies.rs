@@ -5,10 +5,10 @@ use shardline_transaction::replication::CopyState;
 
 use super::{Cast, DROPS, Race, Scenario, WAIT, at, touch_many_rows};
 use crate::Violation;
-use crate::check::AUDIT;
+use crate::check::{AUDIT, Entry, Outcome};
 use crate::rng::{millis, seconds};
 use crate::scenario::faults::Fault;
-use crate::workload::program::{Step, Write};
+use crate::workload::program::{Step, TxnId, Write};
 use crate::world::{Bait, Death, Effect, HostId};
 
 /// A slice is one record, and a turn does one slice. So this many outlast the turns of two failovers.
@@ -57,27 +57,52 @@ impl Scenario {
         self.promote(partition, learner).await
     }
 
-    /// Both replicas are put back to before a failover whose new backup never got all the rows. The
-    /// witness knows only a position in that epoch, and not the epoch itself: `stale-log`.
+    /// After a failover whose new backup never gets all the rows, both replicas' disks are put back by
+    /// over a second. The partition must be refused, or have the last write.
     pub(super) async fn put_disks_back_during_copy(&self) -> Result<(), Violation> {
-        let Some([Cast { partition, primary, backup, arbiter }]) = self.casts_apart() else {
-            return Ok(());
-        };
-        self.must_commit(primary, vec![touch_many_rows(partition), Step::Sign(partition)]).await?;
-        self.sleep(millis(200)).await;
-        let old = [backup, arbiter].map(|it| (it, self.world().hosts[it.0].disk.contents.clone()));
-        self.world().stop(primary, Death::Kill);
-        self.world().hosts[arbiter.0].disk.throttled = (self.now() + seconds(3), millis(250));
-        let receipt = self.sign(partition).await?;
-        self.keep_busy(seconds(1)).await;
-        self.cut_all_power();
-        old.into_iter().for_each(|(host, contents)| self.replace_disk(host, contents));
-        self.hosts_but(&[]).into_iter().for_each(|host| self.world().start(host));
-        self.keep_busy(seconds(2)).await;
-        if self.refusals(&[receipt]).await? > 0 {
+        // Other partitions' epochs from the last second may rightly go unseen.
+        self.world().ledger = None;
+        if let Some(receipt) = self.write_and_put_back().await
+            && self.refusals(&[receipt]).await? > 0
+        {
             self.count(Race::OldDisksDuringCopy.into());
         }
         Ok(())
+    }
+
+    /// The disks may be from before the failover, so that only a witnessed position tells of its
+    /// epoch: `stale-log`. Or they are from just after, when the new arbiter fails, which cannot be
+    /// replaced during the copy: `onlookers-stand-in` and `onlookers-in-full`.
+    async fn write_and_put_back(&self) -> Option<(PartitionId, TxnId)> {
+        let [Cast { partition, primary, backup, arbiter }] = self.casts_apart()?;
+        let commit = async |step| {
+            let steps = vec![step, Step::Sign(partition)];
+            let entry = self.transact(backup, partition, steps, 2 * WAIT).await?;
+            let history = self.workload.history.borrow();
+            let Entry { outcome, job, .. } = history.get(entry);
+            matches!(outcome, Outcome::Committed(_)).then_some((partition, job.id))
+        };
+        let disks =
+            || [backup, arbiter].map(|it| (it, self.world().hosts[it.0].disk.contents.clone()));
+        commit(touch_many_rows(partition)).await?;
+        self.sleep(millis(200)).await;
+        let mut old = disks();
+        self.world().stop(primary, Death::Kill);
+        self.world().hosts[arbiter.0].disk.throttled = (self.now() + 4 * WAIT, millis(250));
+        if self.rng.chance(0.6) {
+            commit(Step::Pause).await?;
+            old = disks();
+            let witness = self.cast(partition, backup)?.arbiter;
+            self.world().stop(witness, Death::PowerLoss);
+        }
+        let receipt = commit(Step::Pause).await?;
+        self.keep_busy(seconds(1)).await;
+        self.cut_all_power();
+        self.world().hosts[arbiter.0].disk.throttled = Default::default();
+        old.into_iter().for_each(|(host, contents)| self.replace_disk(host, contents));
+        self.hosts_but(&[]).into_iter().for_each(|host| self.world().start(host));
+        self.keep_busy(seconds(2)).await;
+        Some(receipt)
     }
 
     /// Empties a disk, and returns in the turn in which the balancer begins to move a partition back

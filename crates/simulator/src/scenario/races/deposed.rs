@@ -48,7 +48,7 @@ impl Scenario {
         let leader_of_cuts = self.cast(PartitionId::SYSTEM, self.any_host())?.primary;
         let suits = |doubt: &Doubt| doubt.decider.primary != leader_of_cuts;
         let doubt = self.await_doubt(write, "commit_across_partitions", suits).await?;
-        let Doubt { waiter, decider, .. } = doubt;
+        let decider = doubt.decider;
         let read = self.workload.repertoire.everywhere(&AUDIT);
         let report = vec![Step::Freeze, Step::Sleep(seconds(1)), read];
         _ = self.submit(decider.primary, decider.partition, report);

@@ -1,12 +1,12 @@
 # Earlier runs on separate machines
 
-These are of the code before last-agent commit, snapshot reads and flow control. [The benchmarks](../docs/benchmarks.md#separate-machines) have the present results.
+These are of the code before last-agent commit, snapshot reads and flow control. [The benchmarks](benchmarks-until-0.3.md#separate-machines) have the present results.
 
 **Kestrel held 88,000 a second on 80 machines. On 200 it served 219,100 of the 220,000 offered, but missed the target:** some busy households
 fell ever further behind, 462 transactions failed, and reads of the settlement row starved. That is one run of 24 s.
 [The journal](scale.md#200-machines-again) has the causes.
 
-The machines and the commands were [the same as now](../docs/benchmarks.md#separate-machines).
+The machines and the commands were [the same as now](benchmarks-until-0.3.md#separate-machines).
 Runs without a fault lasted 8 to 30 s. [`runs.csv`](../docs/results/separate-machines/runs.csv) lists them all, the failures too.
 
 ## 200 machines

@@ -57,4 +57,4 @@ Kestrel on simulated machines without CPU steal, while 13 nodes join 3 that have
 
 The worst second is the first. In three more seeds it had 26 to 29 ms, with one split and seven switchovers of a primary. So we put it down to moving partitions that each carry a quarter
 of the load, and not to splitting them. Splitting first and moving afterwards might avoid it, but would copy the rows twice; it was not tried.
-[Real processes](../docs/benchmarks.md#from-3-nodes-and-4-partitions-to-16-nodes) were measured on a busy host.
+[Real processes](benchmarks-until-0.3.md#from-3-nodes-and-4-partitions-to-16-nodes) were measured on a busy host.

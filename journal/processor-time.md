@@ -87,7 +87,7 @@ isolates a statement's panic, costs a little everywhere: the hot code grew from 
 | Those, for x86-64-v3 instead, with the same profile | 62.6; 64.8; 62.1 | 116; 97; 115 |
 
 The build now splits and inlines. We did not time the three changes of the second row apart, and the first was taken out again.
-With all that has been added since, a payment [still takes a fifth more user time](../docs/benchmarks.md#plain-kestrel) than at `ddbd910`.
+With all that has been added since, a payment [still takes a fifth more user time](benchmarks-until-0.3.md#plain-kestrel) than at `ddbd910`.
 
 ### A backup that applies in batches
 

@@ -74,7 +74,7 @@ A release build, on 32 cores that the full CI and these runs kept at a load of 1
 | Verdict | Promises |
 |---|---|
 | **Broken** in the rig | 65, and 54 but for the index being complete |
-| **Broken** by a case of the [known issues](../README.md#known-issues), though the rig held | 10 and 30 (a name that is hidden), 27 (a rehearsal's snapshot), 31 and 32 (two old disks of three), 42 (a drained node), 50 (a waiting scan), 63 (a lost slot does not show), 71, 73, 74 |
+| **Broken** by a case of the [known issues](../docs/known-issues.md), though the rig held | 10 and 30 (a name that is hidden), 27 (a rehearsal's snapshot), 31 and 32 (two old disks of three), 42 (a drained node), 50 (a waiting scan), 63 (a lost slot does not show), 71, 73, 74 |
 | **Unsure**, which is no pass | 34, 35, 36, 45, 49, 51, 52 |
 | What was run passes, but the known issues admit a remainder | 9, 26, 38, 39, 43, 44, 48, 58, 59, 66, 67 |
 | Held in the rig, and in their cases if they have any | 1–8, 11–23, 28, 29, 33, 37, 41, 46, 56, 60–62, 64, 68–70 |
@@ -127,7 +127,7 @@ No plan was run again for a better verdict.
 |---|---|
 | **Broken** in the rig | 39, and 54 but for the index being complete |
 | **Broken** by its case, and fixed since | 63, in that a big transaction that no slot reads was refused. The rig's `feed` held |
-| **Broken** by the [known issues](../README.md#known-issues), whose cases were not run here | 10 and 30 (an object that was missing), 31 and 32 (two old disks), 49 (a change in doubt), 59 (a restored trigger), 71, 73 |
+| **Broken** by the [known issues](../docs/known-issues.md), whose cases were not run here | 10 and 30 (an object that was missing), 31 and 32 (two old disks), 49 (a change in doubt), 59 (a restored trigger), 71, 73 |
 | **Unsure**, which is no pass | 34, 35, 36, 45, 46, 50, 51, 52 |
 | What was run passes, but the known issues admit a remainder | 38, 41, 43, 44, 48, 58 |
 | Held in the rig, and in their cases if they have any | 1–9, 11–23, 26–29, 33, 37, 56, 60–62, 64–66, 68–70 |
@@ -237,7 +237,7 @@ No plan was run again for a better verdict.
 | Verdict | Promises |
 |---|---|
 | **Broken** in the rig | 39; and 49 and 50, by one error each |
-| **Broken** by the [known issues](../README.md#known-issues), whose cases were not run here | 31, 32, 48, 54, 59, 71, 73 |
+| **Broken** by the [known issues](../docs/known-issues.md), whose cases were not run here | 31, 32, 48, 54, 59, 71, 73 |
 | **Unsure**, which is no pass | 34, 35, 36, 45, 46, 51, 52 |
 | What was run passes, but the known issues admit a remainder | 21, 27, 38, 41, 43, 44 |
 | Held in the rig, and in their cases if they have any | 1–20, 22, 23, 26, 28–30, 33, 37, 56, 60–66, 68–70 |
@@ -324,7 +324,7 @@ No plan was run again for a better verdict. The two later fixes of jobs that loo
 | Verdict | Promises |
 |---|---|
 | **Broken** in the rig's record | 34 |
-| **Broken** by a case of the [known issues](../README.md#known-issues) | 10 and 62 (a refused literal), 18 and 72 (what 0.2 leaves), 27 (a lone log and its seal), 31 and 32 (two old disks), 41 (a removed seed), 43 (a rehearsal's snapshot), 49 (a join with the catalog), 50 (an idle block, until finalizing), 54 (an index on a hot value), 59, 71, 73 |
+| **Broken** by a case of the [known issues](../docs/known-issues.md) | 10 and 62 (a refused literal), 18 and 72 (what 0.2 leaves), 27 (a lone log and its seal), 31 and 32 (two old disks), 41 (a removed seed), 43 (a rehearsal's snapshot), 49 (a join with the catalog), 50 (an idle block, until finalizing), 54 (an index on a hot value), 59, 71, 73 |
 | **Broken** by [seeds of the simulator](bugs/seeds-and-mutants-after-the-fixes.md#a-second-run) that were not run here, though the rig held | 39, 46 |
 | **Broken** in this build and fixed since, though its cases pass | 57 ([a last agent](bugs/a-last-agent-loops-on-a-forgotten-row.md) and [an old function](bugs/an-old-function-loops-on-new-rows.md) could loop) |
 | **Unsure**, which is no pass | 35, 52 |
@@ -370,7 +370,7 @@ No plan was run again for a better verdict. The fixes from 30264672 on were not 
 | **Broken** in the rig, on a crowded machine | 34, 39, 49; and 48, by failovers of healthy nodes |
 | **Unsure**, which is no pass | 35, 36, 38, 45, 50, 51, 52 |
 | Not judged | 25 and 42, which are tried by hand; 40, 53 and 75, which need idle or real machines; 72 and 74, whose `make` targets were not run |
-| Held in the rig or in their cases, but for the [known issues](../README.md#known-issues), whose cases were not run here | All the others |
+| Held in the rig or in their cases, but for the [known issues](../docs/known-issues.md), whose cases were not run here | All the others |
 
 - **34.** With all of a node's links but one cut, payments waited 3.8 s and a report 5.8 s, against controls of 0.64 and 1.1 s. Three healthy nodes had been failed over as slow in the two seconds before. On e3612c0 a report waited 3.0 s.
 - **39.** After the fifth second of a narrow link, payments waited 2.1 s and a report 4.2 s, against 0.32 and 0.61 s. On e3612c0 payments waited 2.4 s. As a lossy link recovered, the checker's load waited 4.5 s, against 0.99 s; that was not traced.
@@ -396,7 +396,7 @@ An optimised build. Beside the rig, probably twelve unloaded nodes of an earlier
 | Verdict | Promises |
 |---|---|
 | **Broken** in the rig's record | None |
-| **Broken** by the [known issues](../README.md#known-issues), whatever the rig found | 27, 31 and 32 (disks or a seal that are put back); 18 and 72 (what 0.2 leaves); 34, 39, 47 and 48 (crowded rows or machines, loss, ordered locks, many partitions); 38 (a loss soon after a needless failover); 41, 43, 49, 50, 54, 59, 71, 73 |
+| **Broken** by the [known issues](../docs/known-issues.md), whatever the rig found | 27, 31 and 32 (disks or a seal that are put back); 18 and 72 (what 0.2 leaves); 34, 39, 47 and 48 (crowded rows or machines, loss, ordered locks, many partitions); 38 (a loss soon after a needless failover); 41, 43, 49, 50, 54, 59, 71, 73 |
 | **Unsure**, which is no pass | 30, since a block that is rolled back may see rows newer than its catalog, which is known only from the code; 45, which held here, but not in every seed of the simulator |
 | Not judged | 25 and 42, which are tried by hand; 40, 53 and 75, which need a benchmark or real machines; 74 |
 | Held in the rig or in their cases | All the others |
@@ -442,7 +442,7 @@ Safety verdicts count in full; the waits need an idle machine. No plan was run a
 | **Broken** in the rig's record | 1, 14 and 15, by that payment, and with them 5, since a resend would find no key and pay again; 48, by failovers of nodes that were only short of CPU |
 | **Unsure**, which is no pass | 34, 35, 36, 39, 45, 46, 49 to 52, and 54 but for the index being complete |
 | Not judged | 25 and 42, which are tried by hand; 40, 53 and 75, which need idle or real machines; 72 and 74, whose `make` targets were not run |
-| Held in the rig or in their cases, but for the [known issues](../README.md#known-issues), whose cases were not run here | All the others |
+| Held in the rig or in their cases, but for the [known issues](../docs/known-issues.md), whose cases were not run here | All the others |
 
 - **1, 14 and 15.** A `hot` payment began 36 ms before five nodes were cut in halves for 2.6 s, and was acknowledged 0.58 s into the cut, just after the first failovers. At the close the wallet and the hot row include it,
   but `rig_payments` lacks its row, and with it version 8962 of that hot row. That gap is what `once` reports: nothing was applied twice. A power cut of all came 4 s after the cut healed, and other faults later.
@@ -489,7 +489,7 @@ The clock jumps ran beside its last two plans. The other rows ran before it, sid
 | Verdict | Promises |
 |---|---|
 | **Broken** in the rig's record | 34 |
-| **Broken** by the [known issues](../README.md#known-issues), whatever the rig found; their cases were not run here | 1, 5, 12, 14, 15, 18 and 72 (while a node runs 0.2); 27, 31 and 32 (disks or a seal that are put back); 38, 39, 41, 43, 45, 47 to 50, 54, 59, 67, 71, 73 |
+| **Broken** by the [known issues](../docs/known-issues.md), whatever the rig found; their cases were not run here | 1, 5, 12, 14, 15, 18 and 72 (while a node runs 0.2); 27, 31 and 32 (disks or a seal that are put back); 38, 39, 41, 43, 45, 47 to 50, 54, 59, 67, 71, 73 |
 | **Unsure**, which is no pass | 35, since those reports may have waited for the lost machine's locks |
 | Not judged | 25 and 42, which are tried by hand; 40, 53 and 75, which need a benchmark or real machines; 74 |
 | Held in the rig or in their cases | All the others |

@@ -49,7 +49,7 @@ payments filled them all. We had meant to free a place on word that its node was
 the gateway can see enough by itself: a place now lapses after a few times what the others are taking.
 
 **What is left.** The nodes that took over still run near their limit for half a second, so the others' p99 is up to three times the usual, not two
-([the figures](../docs/benchmarks.md#a-node-fails-at-half-of-the-peak)). Next we would try six or eight partners, with a pace that the cluster shares. We blamed a
+([the figures](benchmarks-until-0.3.md#a-node-fails-at-half-of-the-peak)). Next we would try six or eight partners, with a pace that the cluster shares. We blamed a
 spike after a kill on the floor under the pace, but raising that floor to 0.3 s changed nothing in three runs each.
 
 ## Copying rows

@@ -1,7 +1,7 @@
 # Holding the peak on 200 machines
 
 **The problem.** Kestrel's peak had [twice failed](earlier-machines.md#200-machines) on 200 machines, and we could afford them once more, for about twenty minutes. So it had to hold in
-[the simulator](scale-simulator.md) first. [The benchmarks](../docs/benchmarks.md#200-machines) have the results.
+[the simulator](scale-simulator.md) first. [The benchmarks](benchmarks-until-0.3.md#200-machines) have the results.
 
 ## In the simulator
 

@@ -1,7 +1,7 @@
 # Bugs
 
 Each page tells how a bug of release 0.2 (f939824) showed, what caused it, how it was fixed, which test shows it and what the fix cost.
-What is still open is in the README's [known issues](../../README.md#known-issues).
+What is still open is in the README's [known issues](../../docs/known-issues.md).
 
 ## What the fixes cost together
 

@@ -29,3 +29,7 @@ An error's schema follows its encoded reply, since `ErrorFields` is a released f
 
 One comparison for each message that is sent. A client that waits for BindComplete before it sends Execute gets the error at Execute.
 Until `cluster finalize`, errors have no schema field.
+
+## Attack
+
+Eight pipelines with a stale statement were compared with PostgreSQL's, message by message: after writes, in a block, after a commit and after a big row. They differ only where a Flush or a Parse comes between Bind and Execute, and the error then comes at Execute.

@@ -29,3 +29,7 @@ While a statement is bound, such an array's type says that it has lost a domain.
 ## Cost
 
 The first three are refused even if every value would have met the domain. A view or a check that calls such a function is still read, unchecked, since what is stored must open.
+
+## Attack
+
+Declared array variables, loops over such arrays, views, and recursive queries that build a path of a domain's values still give PostgreSQL's answers. Of the forms tried, only `CREATE TABLE AS SELECT array_agg(…)` is newly refused.

@@ -25,6 +25,10 @@ A `CALL`'s variable that differs only in its precision is rounded, as it is ther
 
 Two more casts and a comparison for each such value. A function that relied on the loss needs a cast, as does one that returns a long `numeric` as a float.
 
+## Attack
+
+`RETURN QUERY SELECT array_agg(ROW(1, 2.555))` still gave 2.56, and so did a row that was given as text. Both are now read with their fields' most exact types, before and after the conversion, and compared as `jsonb`.
+
 ## What is left
 
-Arrays of rows, and conversions to strings or JSON, are not checked. Nor is the change of zone between `timestamp` and `timestamptz`, which would fail only in the hour in which the clocks change.
+Conversions to strings or JSON are not checked. They lose trailing spaces, a repeated key's earlier values, and for `"char"` all but the first byte. Nor is the change of zone between `timestamp` and `timestamptz`, which would fail only in the hour in which the clocks change.

@@ -25,3 +25,7 @@ A cursor's conditions now always count among its uses of the zone, so a fetch in
 ## Cost
 
 Both are refused even where the rows would have been the same. A portal with a limit is not refused for the first, since drivers set limits on ordinary queries.
+
+## Attack
+
+Loops that lock in a `LATERAL` subquery, in a correlated subquery of `WHERE`, or in a select list's subquery over a variable still give PostgreSQL's rows. So does a locking cursor with `at < now()` from a function with its own zone.

@@ -968,3 +968,18 @@ fn an_array_of_a_domains_values_is_refused_where_it_could_escape_the_domain() {
         ],
     );
 }
+
+/// PostgreSQL refuses these, so they cannot be in `lossy_casts.slt`.
+#[test]
+fn an_array_of_rows_is_returned_as_another_type_if_nothing_is_lost() {
+    let cluster = Cluster::start(1);
+    let mut client = cluster.connect(0);
+    let setup = "CREATE TYPE mood AS ENUM ('calm'); CREATE DOMAIN fare AS int CHECK (VALUE > 0);
+        CREATE TYPE share AS (id int, amount numeric(6, 2));
+        CREATE TYPE note AS (m mood, f fare, j json, day date, code char(3), part share);
+        CREATE FUNCTION notes() RETURNS SETOF note[] LANGUAGE plpgsql AS $$ BEGIN RETURN QUERY
+        SELECT ARRAY[ROW('calm'::mood, 1, json '[]', date '2030-01-01', text 'a', ROW(1, 2.5)), NULL]; END $$";
+    client.batch_execute(setup).unwrap();
+    let notes: String = client.query_one("SELECT notes()::text", &[]).unwrap().get(0);
+    assert_eq!(notes, r#"{"(calm,1,[],2030-01-01,\"a  \",\"(1,2.50)\")",NULL}"#);
+}

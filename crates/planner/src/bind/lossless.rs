@@ -1,7 +1,7 @@
 //! Conversions where PostgreSQL allows no cast at all. Functions that were written for earlier
 //! releases may rely on one, so it fails only if it would change the value.
 
-use shardline_value::{Cast, Coercion, Column, Kind, Result, RowType, SqlError, Type};
+use shardline_value::{Cast, Coercion, Column, Kind, Layout, Result, RowType, SqlError, Type};
 
 use super::{Binder, Typed};
 use crate::error;
@@ -24,8 +24,25 @@ fn most_exact(ty: Type) -> Type {
     match ty.base() {
         Type::DATE => Type::TIMESTAMP,
         Type::INT2 | Type::INT4 | Type::INT8 => Type::NUMERIC,
+        // Its length only pads, or is an error.
+        base if scalar(base).is_string() => ty.without_domain(),
         base => base,
     }
+}
+
+/// The same for every field of a row, or of an array's rows.
+fn most_exact_layout(layout: &Layout) -> Layout {
+    match layout {
+        Layout::Row(fields, layouts) => {
+            Layout::Row(most_exact_fields(fields), layouts.iter().map(most_exact_layout).collect())
+        }
+        Layout::Array(element) => Layout::Array(Box::new(most_exact_layout(element))),
+        Layout::Builtin(_) | Layout::Enum(..) => layout.clone(),
+    }
+}
+
+fn most_exact_fields(fields: &RowType) -> RowType {
+    fields.iter().map(|it| Column { ty: most_exact(it.ty), name: it.name.clone() }).collect()
 }
 
 /// The type in which a value of the type `from` is compared with what becomes of it.
@@ -81,6 +98,9 @@ impl Binder<'_> {
 
     /// A condition that is false if converting `given` would change it.
     fn is_kept_by(&mut self, given: Typed, to: Type) -> Result<Option<Expr>> {
+        if scalar(to).kind() == Kind::Composite && !given.ty.is_row() && to != given.ty {
+            return self.are_rows_kept_by(given, to);
+        }
         let from = compared_as(given.ty, to);
         if to == from || to == from.base() || to == given.ty {
             return Ok(None);
@@ -106,14 +126,27 @@ impl Binder<'_> {
         Ok(Some(self.binary("=", before, after)?.expr).filter(|it| !it.waits()))
     }
 
+    /// For an array of rows, or a row's text, whose fields cannot be named one by one.
+    fn are_rows_kept_by(&mut self, given: Typed, to: Type) -> Result<Option<Expr>> {
+        let read = Op::Read(most_exact_layout(&self.database.schema.layout(to)?).into());
+        let texts = if to.element().is_some() { Type::TEXT.array() } else { Type::TEXT };
+        let converted = Typed::new(self.convert(given.clone(), to)?, to);
+        // As `jsonb`, 2.5 equals 2.50, and a field's type needs no equality of its own.
+        let [before, after] = [given, converted].map(|value| {
+            let text = Typed::new(self.cast(value, Type::TEXT, Coercion::Explicit)?, Type::TEXT);
+            let rows = Expr::Apply(read.clone(), vec![self.cast(text, texts, Coercion::Explicit)?]);
+            self.scalar_function("to_jsonb", vec![Typed::new(rows, to)])
+        });
+        Ok(Some(self.binary("=", before?, after?)?.expr).filter(|it| !it.waits()))
+    }
+
     fn are_fields_kept_by(&mut self, mut row: Typed, to: Type) -> Result<Option<Expr>> {
         let wanted = self.row_type(to)?.unwrap_or_default();
         let own = match self.row_type(row.ty)? {
             Some(own) => own,
             // A function's `record` has its types only as it runs.
             None => {
-                let exact = |it: &Column| Column { ty: most_exact(it.ty), name: it.name.clone() };
-                let own: RowType = wanted.iter().map(exact).collect();
+                let own = most_exact_fields(&wanted);
                 let layout = self.database.schema.row_layout(own.clone())?;
                 row.expr = Expr::Apply(Op::Read(layout.into()), vec![row.expr]);
                 own

@@ -30,17 +30,33 @@ Three rules keep workers apart:
 
 ## Test
 
-The last five tests of `sql/tests/engine/queues.rs`. In `skipping_goes_through_joins_views_and_offsets`, a row that had only been joined was expected to be skipped. It is now waited for, and skipped once it is locked `FOR SHARE`.
+Five tests of `sql/tests/engine/queues.rs`, from `workers_wait_side_by_side_for_rows_that_were_only_read` on. In `skipping_goes_through_joins_views_and_offsets`, a row that had only been joined was expected to be skipped. It is now waited for, and skipped once it is locked `FOR SHARE`.
 
 ## Cost
 
 Workers wait for an idle reader. A foreign key's check adds an entry to a map. `FOR SHARE` through an index takes one more round trip, and `FOR KEY SHARE` up to two. None of that was timed.
 
+## Attack
+
+Seventeen statements were each held open beside a worker, with and without an index, and compared with PostgreSQL. Three kinds of ordinary housekeeping still hid every job:
+
+| Statement | Fix |
+|---|---|
+| `UPDATE … WHERE state = 'new' AND tries > 5`, through an index on `state` | Rows that an index's range leads to are fetched by `Verb::Examine`, whose lock is no row lock. A locking clause then declares those that it keeps, in one more round trip. |
+| `DELETE … USING users`, or `WHERE NOT EXISTS (…)` | The scan of a write declares nothing, since what it writes counts anyway. `FOR UPDATE` is told from it by `Intent::Write`. |
+| Locking over 4,096 finished jobs in a partition | Where row locks cannot be listed, `SKIP LOCKED` now waits. `NOWAIT` still fails. The same goes for a commit whose writes are sealed. |
+
+Disowning the rejected rows afterwards would have saved the round trip, but left them hidden while the statement runs. The tests are the three that follow those above.
+
+A cluster with one, two and three nodes upgraded from 0.3 ran each locking clause and `LOCK TABLE` without a malformed plan. It skips a reader's rows until `cluster finalize`.
+
 ## What is left
+
+Of two blocks that have both read the queue, one gets no job: it cannot take one while the other's read stands.
 
 These still count as row locks, though PostgreSQL has none or a weaker one:
 
-- rows that a locking statement finds by key or index and then rejects, or sorts under a `LIMIT`;
-- all that a transaction has locked in a table, once it has declared 4,096 rows in that partition;
+- rows that a statement names by a unique key and then rejects, as `ON CONFLICT DO NOTHING` does;
+- rows that a locking clause without `SKIP LOCKED` joins, or sorts under a `LIMIT`;
 - a foreign key's lock, against `FOR NO KEY UPDATE`, and any write, against `FOR KEY SHARE`;
 - for `NOWAIT`, a read of a reference table.

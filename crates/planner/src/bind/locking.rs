@@ -157,7 +157,9 @@ fn lock_scans(plan: &mut Plan, table: Oid, mode: Mode, wait: Wait) {
             Mode::KeyShare if scan.intent == Intent::Read => scan.intent = Intent::KeyShare,
             Mode::KeyShare => {}
             Mode::Shared => scan.intent = Intent::Share,
-            Mode::Escrow | Mode::Exclusive => scan.mode = Mode::Exclusive,
+            Mode::Escrow | Mode::Exclusive => {
+                (scan.mode, scan.intent) = (Mode::Exclusive, Intent::Write)
+            }
         }
     }
     // A query of `WITH` may read the same table, and is never locked.

@@ -80,7 +80,7 @@ pub enum Intent {
     Read,
     /// It has asked to hold up every change, by `FOR SHARE`.
     Share,
-    /// It is going to write the row, so it locks it exclusively now.
+    /// It is going to write the row, so it locks it exclusively now. `FOR UPDATE` says so too.
     Write,
     /// It locks as `Read` does, for `FOR KEY SHARE`. Since cluster version 4.
     KeyShare,
@@ -111,14 +111,15 @@ impl Scan {
         Plan::leaf(Operator::Scan(Box::new(scan)), width)
     }
 
-    /// The lock that PostgreSQL would take on each row that it yields.
+    /// The lock that a locking clause takes on each row that it yields. The scan of an `UPDATE` or a
+    /// `DELETE` has none: a join may yet reject its rows, and those that are written count anyway.
     pub fn declared_lock(&self) -> Option<Mode> {
         match self.intent {
-            Intent::Table => None,
+            Intent::Read | Intent::Table => None,
             _ if self.mode != Mode::Shared => Some(self.mode),
             Intent::Share => Some(Mode::Shared),
             Intent::KeyShare => Some(Mode::KeyShare),
-            Intent::Read | Intent::Write => None,
+            Intent::Write => None,
         }
     }
 

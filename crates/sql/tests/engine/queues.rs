@@ -329,3 +329,50 @@ fn workers_that_have_read_the_queue_see_no_deadlock() {
         assert_eq!(reply(result).outcomes[1].rows.len(), 2);
     }
 }
+
+#[test]
+fn rows_that_a_sweep_rejects_are_waited_for() {
+    let stale = "queue = 1 AND state = 'new' AND rank + taken = 1";
+    for layout in LAYOUTS {
+        let node = jobs(layout);
+        for sweep in [
+            format!("DELETE FROM jobs WHERE {stale} RETURNING id"),
+            format!("UPDATE jobs SET state = 'late' WHERE {stale} RETURNING id"),
+            format!("SELECT id FROM jobs WHERE {stale} ORDER BY id FOR UPDATE"),
+            format!("SELECT id FROM jobs WHERE {stale} FOR SHARE"),
+            "DELETE FROM jobs j USING queues q WHERE q.id = rank + taken RETURNING j.id".into(),
+        ] {
+            let sweeper = open(&node, &sweep, "1");
+            open(&node, "SELECT FROM jobs WHERE id = 1 FOR UPDATE SKIP LOCKED", "SELECT 0");
+            let mut worker = node.node.client().begin(None);
+            assert_eq!(ask(&node, &mut worker, NEXT), "waits", "{layout}: {sweep}");
+            drop((worker, sweeper));
+        }
+    }
+}
+
+#[test]
+fn a_sweep_that_rejects_a_row_keeps_its_earlier_row_lock() {
+    let node = jobs(LAYOUTS[1]);
+    let mut holder = open(&node, "SELECT id FROM jobs WHERE id = 1 FOR UPDATE", "1");
+    let sweep = "DELETE FROM jobs WHERE state = 'new' AND taken > 0";
+    assert_eq!(ask(&node, &mut holder, sweep), "DELETE 0");
+    open(&node, "SELECT FROM jobs WHERE id = 1 FOR UPDATE SKIP LOCKED", "SELECT 0");
+}
+
+#[test]
+fn locking_many_finished_jobs_hides_no_new_one() {
+    let node = jobs(
+        "SELECT create_distributed_table('jobs', 'queue');
+         INSERT INTO jobs SELECT n, 1, 'done', n FROM generate_series(101, 5100) n",
+    );
+    let [mut pruner, mut worker] = [(); 2].map(|()| node.node.client().begin(None));
+    let lock = "SELECT count(*) FROM (SELECT id FROM jobs WHERE state = 'done' FOR UPDATE) done";
+    assert_eq!(render(&node.wait(node.step(&mut pruner, lock))), "5000\n");
+    let nowait = "SELECT FROM jobs WHERE queue = 1 AND id = 5100 FOR UPDATE NOWAIT";
+    assert!(render(&node.run(nowait)).starts_with("ERROR 55P03"));
+    let mut claim = Box::pin(node.step(&mut worker, NEXT));
+    assert!(node.wait_at_most(A_WHILE, &mut claim).is_none());
+    node.wait(pruner.commit()).unwrap();
+    assert_eq!(render(&node.wait(claim)), "1\n2\n");
+}

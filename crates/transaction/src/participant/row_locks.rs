@@ -4,9 +4,12 @@
 //! well, and a scan locks the rows that it rejects. `SKIP LOCKED` and `NOWAIT` must wait for those,
 //! and skip or fail only on a *row lock*:
 //!
-//! - a lock on one key in a mode that writes, unless a plain read took it in anticipation;
+//! - a lock on one key in a mode that writes, unless a read took it in anticipation;
 //! - a write, under whatever lock;
 //! - whatever else the engine has declared to be one.
+//!
+//! Where a branch's row locks cannot all be listed, `SKIP LOCKED` waits and `NOWAIT` fails, so that
+//! neither silently leaves out a row.
 //!
 //! This decides only between waiting and skipping, never what may be read, so it is not logged.
 
@@ -19,14 +22,15 @@ use super::primary::Primary;
 use crate::ids::{AttemptId, Key};
 use crate::locks::{LockMode, Target};
 
-/// Beyond this many, all of a branch's locks in a space count as row locks, which bounds the memory.
+/// Bounds the memory, since one range lock may stand for any number of rows.
 const MOST_DECLARED: usize = 4096;
 
 #[derive(Default)]
 pub(crate) struct RowLocks {
     declared: BTreeMap<Key, LockMode>,
     overflowed: BTreeSet<Space>,
-    anticipated: BTreeSet<Key>,
+    /// Each has its own entry in the lock table, so these need no bound.
+    pub anticipated: BTreeSet<Key>,
     /// The readers that this branch was waiting for when it gave way in a deadlock. All their locks
     /// count as row locks to it, or it would find that deadlock again at each row.
     pub gave_way_to: BTreeSet<AttemptId>,
@@ -34,6 +38,9 @@ pub(crate) struct RowLocks {
 
 impl RowLocks {
     pub fn declare(&mut self, key: Key, mode: LockMode) {
+        if mode == LockMode::Exclusive && self.anticipated.remove(&key) {
+            return;
+        }
         if self.declared.len() < MOST_DECLARED {
             self.declared.entry(key).and_modify(|held| *held = held.join(mode)).or_insert(mode);
         } else {
@@ -41,30 +48,19 @@ impl RowLocks {
         }
     }
 
-    pub fn set_anticipated(&mut self, key: Key, is_anticipated: bool) {
-        match is_anticipated && self.anticipated.len() < MOST_DECLARED {
-            true => self.anticipated.insert(key),
-            false => self.anticipated.remove(&key),
-        };
-    }
-
     fn conflict_with(&self, target: &Target, mode: LockMode) -> bool {
         let following = self.declared.range(target.start()..);
         let mut within = following.take_while(|(key, _)| target.contains(key));
-        self.overflowed.contains(&target.start().space())
-            || within.any(|(_, held)| held.conflicts_with(mode))
+        within.any(|(_, held)| held.conflicts_with(mode))
     }
 }
 
 impl Branch {
     /// Whether a lock that it holds or wants is a row lock, whatever it has written or declared.
     fn is_for_writing(&self, lock: Option<&Key>, mode: LockMode) -> bool {
-        !mode.access().is_read()
-            && match lock {
-                Some(key) => self.row_locks.as_ref().is_none_or(|it| !it.anticipated.contains(key)),
-                // Its writes can no longer be listed.
-                None => self.is_sealed(),
-            }
+        let is_anticipated =
+            |key| self.row_locks.as_ref().is_some_and(|it| it.anticipated.contains(key));
+        !mode.access().is_read() && lock.is_some_and(|key| !is_anticipated(key))
     }
 
     fn has_row_lock_against(&self, target: &Target, mode: LockMode) -> bool {
@@ -85,6 +81,18 @@ impl Primary {
                 || self.branches.get(&holder).is_none_or(|branch| {
                     branch.is_for_writing(key, held) || branch.has_row_lock_against(target, mode)
                 })
+        })
+    }
+
+    /// Whether a conflicting lock may stand for row locks that are not listed: its branch has declared
+    /// too many, or has sealed its writes.
+    pub fn may_hide_row_lock(&self, asker: AttemptId, target: &Target, mode: LockMode) -> bool {
+        let has_overflowed = |it: &RowLocks| it.overflowed.contains(&target.start().space());
+        self.locks.held_against(asker, target, mode).any(|(holder, _, held)| {
+            self.branches.get(&holder).is_some_and(|branch| {
+                !held.access().is_read() && branch.is_sealed()
+                    || branch.row_locks.as_deref().is_some_and(has_overflowed)
+            })
         })
     }
 

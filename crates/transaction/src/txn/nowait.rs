@@ -108,11 +108,20 @@ impl Txn {
         });
     }
 
-    /// Says whether the exclusive lock that it is about to ask for is only for a plain read.
-    pub fn set_anticipated(&self, space: Space, key: &[u8], is_anticipated: bool) {
+    /// Says that the exclusive lock that it is about to ask for is so far only for a read.
+    pub fn anticipate(&self, space: Space, key: &[u8]) {
+        if !self.is_exclusive(space, key) {
+            self.with_row_locks(|locks| {
+                locks.get_or_insert_default().anticipated.insert(Key::new(space, key));
+            });
+        }
+    }
+
+    /// Says that its exclusive lock on the key is a row lock after all.
+    pub fn end_anticipation(&self, space: Space, key: &[u8]) {
         self.with_row_locks(|locks| {
-            if is_anticipated || locks.is_some() {
-                locks.get_or_insert_default().set_anticipated(Key::new(space, key), is_anticipated)
+            if let Some(locks) = locks {
+                locks.anticipated.remove(&Key::new(space, key));
             }
         });
     }
@@ -196,7 +205,10 @@ impl Txn {
     pub(crate) async fn require_free(&self, target: &Target, mode: Mode) -> Result<(), Abort> {
         let awaits_readers = self.lock_timeout.is_nowait.get()
             && self.with_primary(|_, node| knows_row_locks(node))?;
-        let is_free = |it: &Primary| !it.is_taken(self.attempt, target, mode, awaits_readers);
+        let is_free = |it: &Primary| {
+            !it.is_taken(self.attempt, target, mode, awaits_readers)
+                && !it.may_hide_row_lock(self.attempt, target, mode.into())
+        };
         let holders = |it: &Primary| it.holders_of(self.attempt, target, mode);
         let is_free = self.outwait_commits(is_free, holders).await?
             && self.outwait_readers(target, mode, true).await?;

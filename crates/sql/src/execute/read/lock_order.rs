@@ -92,7 +92,8 @@ impl Run {
                 let place =
                     columns.iter().map(|it| it.map_or(Value::Null, |it| values[it].clone()));
                 let spot = Spot::of_key(self, &relation, &key);
-                rows.push((place.collect(), spot.access(Verb::Read(mode))));
+                let verb = self.fetch_verb(&relation.table, scan, mode);
+                rows.push((place.collect(), spot.access(verb)));
             }
         }
         if rows.len() < fewest {

@@ -3,6 +3,7 @@
 use std::time::Duration;
 
 use shardline_store::{Space, Tree};
+use shardline_transaction::replication::ClusterVersion;
 use shardline_transaction::{Mode, PartitionId, Span, Stretch, Txn};
 use shardline_value::{Result, SqlState, Value, key};
 
@@ -58,11 +59,17 @@ impl<'a> Reader<'a> {
         Ok(limit.and_then(|it| usize::try_from(it.as_int()?).ok()).unwrap_or(usize::MAX))
     }
 
+    /// Decodes a row, and says whether it meets the conditions.
     #[inline]
-    fn read(&mut self, key: &[u8], row: &[u8], sink: Sink) -> Result<bool> {
+    fn accepts(&mut self, key: &[u8], row: &[u8]) -> Result<bool> {
         shardline_fiber::step(row.len());
         self.relation.decode(key, row, |column| self.scan.wanted[column], &mut self.values);
-        if !self.frame.holds(&self.scan.conditions, &self.values)? {
+        self.frame.holds(&self.scan.conditions, &self.values)
+    }
+
+    #[inline]
+    fn read(&mut self, key: &[u8], row: &[u8], sink: Sink) -> Result<bool> {
+        if !self.accepts(key, row)? {
             return Ok(true);
         }
         if let Some((txn, mode)) = self.declares {
@@ -461,8 +468,8 @@ impl Run {
         if !is_key_enough && reader.scan.wait == Wait::Block {
             self.wait_before_fetches(relation, &keys, mode).await?;
         }
-        let fetches =
-            keys.iter().map(|key| Spot::of_key(self, relation, key).access(Verb::Read(mode)));
+        let verb = self.fetch_verb(&relation.table, reader.scan, mode);
+        let fetches = keys.iter().map(|key| Spot::of_key(self, relation, key).access(verb.clone()));
         let rows: Vec<Option<Vec<u8>>> = match is_key_enough {
             true => vec![Some(Vec::new()); keys.len()],
             false => self
@@ -473,20 +480,40 @@ impl Run {
                 .collect(),
         };
         // Those reads look like plain ones to their partitions.
-        if let Some(mode) = reader.scan.declared_lock().filter(|mode| mode.is_read())
-            && !relation.table.is_reference()
-        {
-            let lock =
-                |key: &Vec<u8>| Spot::of_key(self, relation, key).access(Verb::Require(mode));
-            self.exchange(keys.iter().map(lock).collect()).await?;
-        }
+        let declared = reader.scan.declared_lock().filter(|mode| {
+            (mode.is_read() || matches!(verb, Verb::Examine)) && !relation.table.is_reference()
+        });
+        let (mut row_locks, mut wants_more) = (Vec::new(), true);
         for (key, row) in keys.iter().zip(rows) {
-            if !row.map_or(Ok(true), |row| reader.read(key, &row, sink))? {
-                return Ok(false);
+            if row.map_or(Ok(false), |row| reader.accepts(key, &row))? {
+                let lock = |mode| Spot::of_key(self, relation, key).access(Verb::Require(mode));
+                row_locks.extend(declared.map(lock));
+                wants_more = sink(&reader.values)?;
+            }
+            if !wants_more {
+                break;
             }
             breathe!(self);
         }
-        Ok(true)
+        if !row_locks.is_empty() {
+            self.exchange(row_locks).await?;
+        }
+        Ok(wants_more)
+    }
+
+    /// How a scan fetches a row. One that a unique key names is seldom rejected, so its lock
+    /// counts as a row lock at once, which saves `FOR UPDATE` a round trip.
+    pub(super) fn fetch_verb(&self, table: &Table, scan: &Scan, mode: Mode) -> Verb {
+        let is_range = |it: &Index| !it.is_unique() || scan.prefix.len() < it.columns.len();
+        let may_reject = mode == Mode::Exclusive
+            && scan.wait == Wait::Block
+            && scan.index.is_some_and(|index| is_range(&table.indexes[index]))
+            && (!scan.conditions.is_empty() || scan.declared_lock().is_none())
+            && !table.is_reference();
+        match may_reject && self.txn.cluster_version() >= ClusterVersion::RELEASE_0_4 {
+            true => Verb::Examine,
+            false => Verb::Read(mode),
+        }
     }
 
     /// See [`FEWEST_AWAITED_FIRST`].

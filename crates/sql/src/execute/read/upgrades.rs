@@ -122,6 +122,23 @@ impl Run {
         }
     }
 
+    /// Reads a row under an exclusive lock that is not yet a row lock.
+    pub(crate) async fn examine(&self, space: Space, key: &[u8]) -> Result<Option<Row>, Abort> {
+        if self.open_statement.get().is_some() {
+            self.count_upgrades(space, key, Mode::Exclusive);
+        }
+        self.txn.anticipate(space, key);
+        self.txn.get(space, key, Mode::Exclusive).await
+    }
+
+    fn count_upgrades(&self, space: Space, from: &[u8], mode: Mode) {
+        let mut reads = self.engine.upgrades().reads.borrow_mut();
+        let reads = reads.entry(self.txn.id());
+        for read in reads.extract_if(.., |read| read.is_upgraded_by(space, from, mode)) {
+            read.history.upgrades.update(|count| count + 1);
+        }
+    }
+
     fn learn(
         &self,
         statement: u32,
@@ -130,18 +147,16 @@ impl Run {
         to: Option<&[u8]>,
         mode: Mode,
     ) -> Mode {
-        let upgrades = self.engine.upgrades();
-        let mut reads = upgrades.reads.borrow_mut();
-        let reads = reads.entry(self.txn.id());
         if !mode.is_read() {
-            for read in reads.extract_if(.., |read| read.is_upgraded_by(space, from, mode)) {
-                read.history.upgrades.update(|count| count + 1);
-            }
+            self.count_upgrades(space, from, mode);
             if to.is_none() {
-                self.txn.set_anticipated(space, from, false);
+                self.txn.end_anticipation(space, from);
             }
             return mode;
         }
+        let upgrades = self.engine.upgrades();
+        let mut reads = upgrades.reads.borrow_mut();
+        let reads = reads.entry(self.txn.id());
         let history = upgrades.histories.borrow_mut().entry((statement, space)).clone();
         let is_usually_upgraded = history.is_usually_upgraded();
         let is_same =
@@ -155,8 +170,8 @@ impl Run {
         if !is_usually_upgraded || !self.may_change(space) {
             return mode;
         }
-        if to.is_none() && !self.txn.is_exclusive(space, from) {
-            self.txn.set_anticipated(space, from, true);
+        if to.is_none() {
+            self.txn.anticipate(space, from);
         }
         Mode::Exclusive
     }

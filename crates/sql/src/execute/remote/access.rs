@@ -132,6 +132,9 @@ pub enum Verb {
     /// As `Insert`, in place of something that the transaction deletes, perhaps in another partition.
     /// A full node takes some. Since cluster version 4.
     Reinsert(#[serde(with = "serde_bytes")] Vec<u8>),
+    /// As `Read(Exclusive)`, for a row that may yet be rejected: it is no row lock until a `Require`
+    /// or a write follows. Since cluster version 4.
+    Examine,
 }
 
 #[derive(Clone, Debug, Deserialize, PartialEq, Serialize)]
@@ -385,6 +388,11 @@ impl Run {
                     let is_locked =
                         Box::pin(self.lock_if_unchanged((space, &key), mode, digest)).await?;
                     answers.push(if is_locked { Answer::Done } else { Answer::Failed });
+                    continue;
+                }
+                Verb::Examine => {
+                    let row = Box::pin(self.examine(space, &key)).await?;
+                    answers.push(Answer::rows(self.visible_row(space, &key, row).as_deref()));
                     continue;
                 }
                 Verb::Alone => {

@@ -9,7 +9,9 @@ Hold-downs live in the driver's memory, and partition 0 had just moved. The node
 That prolongs a hold-down, but does not start one. For one more tick it then judged itself degraded.
 
 ## Fix
-A node that is not yet healthy reports itself degraded to the driver for 4 s after it last was, which is the shortest hold-down. Its pongs are as before.
+A node that is not yet healthy reports itself degraded to a new driver for 4 s after it last reported so, which is the shortest hold-down. Its pongs are as before.
+
+The first fix told any driver so, and `so_it_is_over_a_tenth_of_a_megabit` failed. Two of three nodes had been slow together, which holds nobody down. The one that recovered last was then held down, and replicas moved for nothing.
 
 ## Test
 `the_feed_has_every_commit_once_in_a_serial_order` runs that seed, and fails without the fix.

@@ -12,6 +12,7 @@ use std::time::Duration;
 use crate::cluster::hold_down::FIRST_PERIOD;
 use crate::context::Context;
 use crate::message::{Message, NodeStats, Report};
+use crate::net::health::Health;
 use crate::timeouts::REFRESH;
 use crate::{NodeId, PartitionId, Replication, Time};
 
@@ -28,6 +29,23 @@ pub(crate) struct Reports {
     /// Those who have reported here lately: when, and the digest that each should have by now.
     reporters: BTreeMap<NodeId, (Time, u64)>,
     spread_at: Time,
+    /// When it last reported while it was degraded, and who was the placement driver then.
+    degraded: Option<(Time, NodeId)>,
+}
+
+impl Reports {
+    /// A node that has lately reported itself degraded tells a new placement driver so too, unless it
+    /// is healthy. That one would otherwise give it roles with no hold-down.
+    fn health_to_report(&mut self, cx: &Context) -> Health {
+        let health = cx.monitor.health();
+        if health == Health::Degraded {
+            self.degraded = Some((cx.now, driver(cx)));
+        }
+        let is_forgotten = self
+            .degraded
+            .is_some_and(|(at, told)| cx.now - at < FIRST_PERIOD && told != driver(cx));
+        if is_forgotten && health == Health::Marginal { Health::Degraded } else { health }
+    }
 }
 
 pub(crate) fn report_interval(cx: &Context) -> Duration {
@@ -92,7 +110,7 @@ impl Replication {
             digest: self.cx.directory.digest(),
             stats: NodeStats {
                 loads: loads.collect(),
-                health: self.cx.monitor.lingering_health(FIRST_PERIOD, self.cx.now),
+                health: self.reports.health_to_report(&self.cx),
             },
             passed_on: std::mem::take(&mut self.reports.to_pass_on),
         };

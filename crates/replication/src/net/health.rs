@@ -176,13 +176,6 @@ impl HealthMonitor {
         self.health
     }
 
-    /// For the placement driver. A node that was degraded within `span` and is not yet healthy still
-    /// says so, or a driver that has only just taken over would give it roles with no hold-down.
-    pub fn lingering_health(&self, span: Duration, now: Time) -> Health {
-        let lingers = self.degraded_at.is_some_and(|at| now - at < span);
-        if lingers && self.health == Health::Marginal { Health::Degraded } else { self.health }
-    }
-
     /// Whether it is healthy by a recent fsync: an idle node may share a slow disk without knowing.
     pub fn is_proven_healthy(&self, now: Time) -> bool {
         let (at, took) = self.last_sync;

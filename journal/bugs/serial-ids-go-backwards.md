@@ -43,3 +43,10 @@ The counts are medians for each transaction, over all nodes. There are 64 client
 
 In the nodes' own time, a hot row and then a draw fell from over 5 commits a round trip to 0.21. So that case of `a_hot_row_is_fast_wherever_it_is_touched_and_whatever_its_value_decides`
 now draws first, and the old order of statements has a test of its own, which checks the ids.
+
+## Attack
+Ten ways to lock an account, three to make the entry and three to send both were run on a cluster. [One class was wrong](an-addition-lets-a-ledger-interleave.md).
+
+Nine clients drew 220,000 numbers, singly and in bulk, beside `setval`, `ALTER SEQUENCE` and a `RESTART` that was rolled back. Meanwhile the nodes were killed and upgraded from 0.3 one by one, and
+paused at each stage. Then came `finalize`, a new node with its splits, a drain, a backup, and a kill of all. No number came twice, and none went back once all nodes ran 0.4.
+`last_value` was right, and so was the next number after a restore.

@@ -505,6 +505,8 @@ pub(crate) enum Op {
     /// For an interactive transaction's coordinator: it is not to commit with a later timestamp.
     /// Since cluster version 4.
     CommitBy(Timestamp),
+    /// Makes its escrow locks exclusive; see `counter::adders`. Since cluster version 4.
+    UpgradeEscrow(Option<Duration>),
 }
 
 #[derive(Clone, Debug, Deserialize, Serialize)]

@@ -8,6 +8,7 @@ use std::collections::BTreeSet;
 use shardline_value::{Type, Value, Volatility};
 
 use super::distribute::first_new_value;
+use super::ledger::LedgerUse;
 use super::locking::Touch;
 use super::{Expr, Op, Operator, Plan, Route, Slot};
 use crate::catalog::{BucketWidth, Database, Oid};
@@ -49,6 +50,7 @@ pub struct Footprint {
     /// The tables that it reads or writes, in functions too.
     pub tables: Vec<Oid>,
     pub session_use: SessionUse,
+    pub ledger_use: LedgerUse,
 }
 
 /// What its answers depend on that a `SET` can change.
@@ -182,6 +184,7 @@ impl Footprint {
                 self.needs_session |= builtin.needs_session();
                 self.writes |= builtin.writes();
                 self.reads_sequences |= builtin.reads_sequences();
+if *builtin == Builtin::NextValue { self.ledger_use.add_draw(); }
                 self.session_use.asks_role |= builtin.asks_role();
                 if *builtin == Builtin::CurrentSetting {
                     self.session_use.settings.insert(match &arguments[0] {
@@ -226,6 +229,9 @@ impl Footprint {
             Operator::Scan(scan) => {
                 self.add_table(scan.table);
                 let table = &database.schema.tables[&scan.table];
+                if !scan.lists_keys(table) && !scan.is_distant_point(table) {
+                    self.ledger_use.add_search(scan.table, false);
+                }
                 // `FOR UPDATE` must keep its locks, which a snapshot would not.
                 self.writes |= scan.locks_explicitly();
                 self.roams |= scan.locks_explicitly() && table.is_reference();
@@ -237,6 +243,9 @@ impl Footprint {
             Operator::Write(write) => {
                 for part in write.parts() {
                     self.add_table(part.table);
+                    if write.inserts() {
+                        self.ledger_use.add_insert(part.table);
+                    }
                     part.calling_checks(database)
                         .iter()
                         .for_each(|check| self.add_expr(database, check));
@@ -291,6 +300,7 @@ impl Footprint {
         }
         other.tables.iter().for_each(|&table| self.add_table(table));
         self.roams |= other.roams;
+        self.ledger_use.add_later(&other.ledger_use);
         self.needs_session |= other.needs_session;
         self.scatters |= other.scatters;
         self.writes |= other.writes;

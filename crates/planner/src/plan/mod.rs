@@ -21,6 +21,7 @@ mod expr;
 mod footprint;
 mod gather;
 mod join_order;
+mod ledger;
 mod locking;
 mod page;
 mod partitions;

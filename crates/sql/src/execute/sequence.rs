@@ -20,6 +20,7 @@ use super::{Flow, Run};
 use crate::access::Privilege;
 use crate::bail;
 use crate::catalog::{Definer, Oid, Sequence};
+use crate::plan::Footprint;
 use crate::session::{DrawnAhead, Sequences};
 
 /// A block is this many times smaller than all that the node has drawn, which bounds the gaps.
@@ -120,6 +121,13 @@ impl Run {
     pub async fn close_counter(&self, sequence: &Sequence) -> Flow<u64> {
         self.settle_counter(sequence).await?;
         Ok(self.txn.close_counter(sequence.counter).await?)
+    }
+
+    /// Before a statement or a function runs.
+    pub fn plan_draws(&self, footprint: &Footprint) {
+        if footprint.ledger_use.reads_after_draw() {
+            self.txn.expect_reads_after_draws();
+        }
     }
 
     /// Makes a sequence's counter stand where this job's draws have left it.

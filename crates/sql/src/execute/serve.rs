@@ -481,6 +481,7 @@ impl Run {
             self.txn.set_pipelined(planned.tag.is_write() && planned.columns.is_none());
         }
         if let Some(piece) = piece {
+            self.plan_draws(&planned.footprint);
             return Box::pin(self.copy_in(&planned, values, piece)).await.map(outcome);
         }
         let may_call = matches!(planned.tag, Tag::Other(_));
@@ -528,6 +529,7 @@ impl Run {
     ) -> Flow<Outcome> {
         self.require(&planned.needs)?;
         self.note_uses(&planned.needs);
+        self.plan_draws(&planned.footprint);
         let Some(plan) = &planned.plan else {
             let frame = self.frame(planned.arguments(values, &self.context())?);
             let environment =

@@ -80,6 +80,7 @@ pub(super) async fn interpret(
 ) -> Flow<Value> {
     shardline_fiber::step(ITEM_STEPS);
     frame.fill(&function.initial_values);
+    run.plan_draws(&function.footprint);
     run.rely_on(function.declared_by.iter().map(|&id| Definer::Object(id)));
     let is_outermost = run.awaits_procedure.take();
     // A function among the procedure's arguments comes before it.

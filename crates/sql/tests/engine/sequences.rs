@@ -205,3 +205,64 @@ fn a_statement_that_has_waited_uses_no_number_from_before() {
         assert_eq!(ask(&node, "SELECT n FROM b WHERE id = 2"), (earlier + 1).to_string(), "{wait}");
     }
 }
+
+const PLACE: &str = "(SELECT place + 1 FROM entries WHERE account = 1 ORDER BY id DESC LIMIT 1)";
+const ADD: &str = "UPDATE a SET n = n + 1 WHERE id = 1";
+/// Gives an entry the next place, after a sleep for its `delay`.
+const TRIGGER: &str =
+    "CREATE TRIGGER t BEFORE INSERT ON entries FOR EACH ROW EXECUTE FUNCTION place()";
+
+fn shop_with_ledger() -> TestNode {
+    let node = shop();
+    let setup = format!(
+        "CREATE TABLE entries (account int, id serial, delay int, place int, PRIMARY KEY (account, id));
+         INSERT INTO entries (account, place) VALUES (1, 0);
+         CREATE FUNCTION place() RETURNS trigger LANGUAGE plpgsql
+            AS 'BEGIN PERFORM pg_sleep(NEW.delay); NEW.place := {PLACE}; RETURN NEW; END'"
+    );
+    ask(&node, &setup);
+    node
+}
+
+#[test]
+fn an_addition_keeps_others_out_of_a_ledger_that_draws_and_then_reads() {
+    let by_trigger = "INSERT INTO entries (account, delay) VALUES (1, DELAY)";
+    let by_variable = format!(
+        "DO $$DECLARE own int := nextval('entries_id_seq'); BEGIN
+         PERFORM pg_sleep(DELAY); INSERT INTO entries VALUES (1, own, 0, {PLACE}); END$$"
+    );
+    let upsert = "INSERT INTO a VALUES (2, 0) ON CONFLICT (id) DO UPDATE SET n = a.n + 1";
+    for add in [ADD, "UPDATE a SET n = n WHERE id = 2", upsert] {
+        for enter in [by_trigger, &by_variable] {
+            let node = shop_with_ledger();
+            if enter == by_trigger {
+                ask(&node, TRIGGER);
+            }
+            let payment = |delay| format!("{add}; {}", enter.replace("DELAY", delay));
+            let mut first = submit(&node, &payment("1"));
+            assert!(node.wait_at_most(5 * A_WHILE, &mut first).is_none());
+            node.wait(open(&node, &payment("0")).commit()).unwrap();
+            assert_eq!(reply(node.wait(first)).error, None);
+            let places = "SELECT string_agg(place::text, ' ' ORDER BY id) FROM entries";
+            assert_eq!(ask(&node, places), "0 1 2", "{add}; {enter}");
+        }
+    }
+}
+
+#[test]
+fn only_such_a_ledger_makes_later_additions_queue() {
+    let plain = "INSERT INTO entries (account) VALUES (1)";
+    let reads_first = format!(
+        "DO $$DECLARE p int; BEGIN p := {PLACE}; INSERT INTO entries (account, place) VALUES (1, p); END$$"
+    );
+    for (enter, has_trigger) in [(plain, true), (plain, false), (&reads_first, false)] {
+        let node = shop_with_ledger();
+        if has_trigger {
+            ask(&node, TRIGGER);
+        }
+        node.wait(open(&node, &format!("{ADD}; {enter}")).commit()).unwrap();
+        let _holder = open(&node, ADD);
+        let mut next = submit(&node, ADD);
+        assert_eq!(node.wait_at_most(5 * A_WHILE, &mut next).is_none(), has_trigger, "{enter}");
+    }
+}

@@ -12,6 +12,7 @@ use std::ops::Range;
 
 use shardline_replication::ClusterVersion;
 
+use super::adders::Exclusion;
 use super::trips::Taken;
 use crate::ids::AttemptId;
 use crate::message::{Body, HotRows};
@@ -32,6 +33,7 @@ const MOST_PAUSES: u64 = 64;
 pub(crate) struct Progress {
     observations: Cell<u64>,
     pauses: Cell<u64>,
+    pub(super) exclusion: Exclusion,
 }
 
 impl Progress {
@@ -68,7 +70,7 @@ impl Txn {
         drawer: &mut Drawer,
         rows_left: u64,
     ) -> Result<u64, Abort> {
-        let Progress { observations, pauses } = &*self.progress;
+        let Progress { observations, pauses, .. } = &*self.progress;
         if observations.get() != drawer.observations || pauses.get() > drawer.pauses + MOST_PAUSES {
             Box::pin(self.give_back(counter, drawer)).await;
         }
@@ -119,7 +121,7 @@ impl Txn {
             })?;
             return Err(Abort::Diverged);
         }
-        Ok(())
+        self.upgrade_escrow_locks().await
     }
 
     /// Gives up the spare numbers. They leave no gap, unless somebody has drawn since.

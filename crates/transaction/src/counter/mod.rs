@@ -3,6 +3,7 @@
 //! A counter lives in one partition, whose primary puts all draws in one order ([`owner`]). Each node
 //! batches its requests ([`trips`]), and each job keeps its draws in step with its locks ([`draw`]).
 
+pub mod adders;
 pub mod draw;
 pub mod owner;
 pub mod trips;

@@ -11,6 +11,7 @@ use std::ops::Range;
 use shardline_replication::{Lsn, Replication, Time};
 use shardline_store::{Batch, Rows};
 
+use super::adders::UpgradedKeys;
 use crate::Abort;
 use crate::ids::{AttemptId, COUNTERS, Key, Row};
 use crate::participant::primary::Primary;
@@ -46,9 +47,12 @@ impl Stored {
     }
 }
 
-/// Those of a partition's counters that this term has lately given numbers from.
 #[derive(Default)]
-pub(crate) struct Counters(BTreeMap<u64, InUse>);
+pub(crate) struct Counters {
+    /// Those of a partition's counters that this term has lately given numbers from.
+    in_use: BTreeMap<u64, InUse>,
+    pub upgraded: UpgradedKeys,
+}
 
 struct InUse {
     next: u64,
@@ -63,7 +67,7 @@ struct InUse {
 impl Primary {
     /// How many numbers a counter has given. They can no longer be given back.
     pub(super) fn read_counter(&mut self, replication: &Replication, counter: u64) -> u64 {
-        match self.counters.0.get_mut(&counter) {
+        match self.counters.in_use.get_mut(&counter) {
             Some(in_use) => {
                 in_use.last_taker = None;
                 in_use.next
@@ -90,7 +94,7 @@ impl Primary {
         } else if stored.is_closed {
             return Err(Abort::StaleCatalog);
         }
-        let known = self.counters.0.get(&counter);
+        let known = self.counters.in_use.get(&counter);
         let (mut ceiling_record, given) =
             known.map(|it| (it.ceiling_record, it.given_since_idle)).unwrap_or_default();
         let next = first.saturating_add(count);
@@ -106,13 +110,13 @@ impl Primary {
             used_at: replication.now(),
             last_taker: Some(taker),
         };
-        self.counters.0.insert(counter, in_use);
+        self.counters.in_use.insert(counter, in_use);
         Ok((first, ceiling_record))
     }
 
     /// Takes back the end of what was last taken. A repeated or late message does nothing.
     pub fn take_back_numbers(&mut self, counter: u64, taker: AttemptId, unused: Range<u64>) {
-        if let Some(in_use) = self.counters.0.get_mut(&counter)
+        if let Some(in_use) = self.counters.in_use.get_mut(&counter)
             && (in_use.last_taker, in_use.next) == (Some(taker), unused.end)
         {
             (in_use.last_taker, in_use.next) = (None, unused.start.min(unused.end));
@@ -121,7 +125,7 @@ impl Primary {
 
     /// Lowers to their next numbers the ceilings of the idle counters, or of all before a move.
     pub fn lower_counter_ceilings(&mut self, replication: &mut Replication, is_moving: bool) {
-        let (now, mut counters) = (replication.now(), std::mem::take(&mut self.counters.0));
+        let (now, mut counters) = (replication.now(), std::mem::take(&mut self.counters.in_use));
         let due = counters.iter_mut().filter(|(_, it)| is_moving || now - it.used_at >= TIDY);
         for (&counter, in_use) in due {
             in_use.given_since_idle = 0;
@@ -131,7 +135,7 @@ impl Primary {
             }
         }
         counters.retain(|_, it| now - it.used_at < GIVE_UP);
-        self.counters.0 = counters;
+        self.counters.in_use = counters;
     }
 
     fn log_ceiling(&mut self, replication: &mut Replication, counter: u64, ceiling: u64) -> Lsn {

@@ -336,6 +336,7 @@ impl Txn {
             | Op::SaveSlices
             | Op::LockSchema(_)
             | Op::CloseCounter(_)
+            | Op::UpgradeEscrow(_)
             | Op::Import(_)
             | Op::InShare(_)
             | Op::Share(_)
@@ -408,6 +409,7 @@ impl Txn {
             Op::CloseCounter(counter) => {
                 return Ok(Box::pin(self.close_counter_here(counter)).await?);
             }
+            Op::UpgradeEscrow(timeout) => Box::pin(self.upgrade_escrow_here(timeout)).await?,
             Op::KeepSpaces(kept) => Box::pin(self.keep_spaces(kept)).await?,
             Op::Import(batch) => Box::pin(self.import_here(batch)).await?,
             Op::SetCatalog(change) => Box::pin(self.set_catalog(*change)).await?,

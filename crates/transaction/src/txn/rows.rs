@@ -43,7 +43,10 @@ impl Txn {
         let mut must_wait = |primary: &mut Primary, replication: &mut Replication| {
             if !primary.speculates(replication, self.attempt, &target, mode, timeout)? {
                 let hot_rows = primary.branch(self.attempt).policy.hot_rows;
-                if hot_rows == HotRows::SpeculateWithoutEscrow {
+                if hot_rows == HotRows::SpeculateWithoutEscrow
+                    || mode == Mode::Escrow
+                        && primary.counters.upgraded.contains(&key, replication.now())
+                {
                     mode = join(mode, Mode::Shared);
                 }
                 if primary.request_lock(

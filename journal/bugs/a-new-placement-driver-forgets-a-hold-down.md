@@ -18,6 +18,3 @@ The first fix told any driver so, and `so_it_is_over_a_tenth_of_a_megabit` faile
 
 ## Cost
 None under a driver that was already holding the node down. A node that has become healthy still escapes the rest of its hold-down when the driver changes.
-
-## Attack
-By reading only. The report feeds nothing but the hold-down, so it can cause no failover. It can newly start a hold-down of a node that was degraded only between two reports, or while most were slow.

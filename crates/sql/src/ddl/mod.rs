@@ -82,7 +82,7 @@ type Variables<'a> = Option<(&'a Environment, &'a Frame<'a>)>;
 /// Runs a statement that has no plan.
 pub fn run<'a>(run: &'a Run, text: &'a str, variables: Variables<'a>) -> Boxed<'a, Tag> {
     let statement = async move {
-        let (tree, is_alone) = (Tree::parse(text)?, run.may_leave_backfill.take());
+        let (tree, is_alone) = (Tree::parse(text)?, run.script.take_right_to_backfill());
         match tree.root() {
             Node::DoStmt(block) => return routine::run_block(run, block).await,
             Node::ConstraintsSetStmt(set) => return deferral::set_constraints(run, set).await,

@@ -250,10 +250,10 @@ impl Editor<'_> {
             self.pending.clear();
             self.set_validity(old.id, object, false);
             if kind == BackfillKind::Index {
-                self.schema.builders.insert(object, self.run.pid);
+                self.schema.builders.insert(object, self.run.session.pid());
             }
             let space = places(schema, old, object);
-            self.run.backfill.set(Some(Backfill { table: old.id, object, kind, space }));
+            self.run.script.leave_backfill(Backfill { table: old.id, object, kind, space });
         }
         Ok(())
     }

@@ -27,7 +27,7 @@ pub async fn run_block(run: &Run, block: &DoStmt) -> Flow<Tag> {
         bail!(FEATURE_NOT_SUPPORTED, "language \"sql\" does not support inline code execution");
     }
     let function = Rc::new(Function::compile(&run.database(), &routine)?);
-    if function.footprint.needs_session && run.awaits_procedure.get() {
+    if function.footprint.needs_session && run.calls.awaits_procedure() {
         run.go_to_session()?;
     }
     plpgsql::invoke(run, function, &run.frame(Vec::new())).await?;

@@ -212,7 +212,7 @@ impl Run {
             }
         }
         let is_back = |old: &Sequence| {
-            let sequences = &self.database.borrow().schema.sequences;
+            let sequences = &self.view.unscoped().schema.sequences;
             sequences.get(&old.id).is_some_and(|it| it.counter == old.counter)
         };
         self.pay_owed(|old| !commits || is_back(old)).await

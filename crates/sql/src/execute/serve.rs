@@ -12,20 +12,72 @@ use shardline_transaction::{Abort, Halt, Txn};
 use shardline_value::{Result, SqlError, Value, row};
 use smallvec::SmallVec;
 
+use super::remote::RemoteState;
 use super::remote::access::Answer;
+use super::session::SessionState;
+use super::validate::SchemaView;
+use super::write::WriteState;
 use super::{Bulk, Flow, Row, Run, Stop};
 use crate::bind::{Binder, Planned, without_domains};
 use crate::catalog::Definer;
 use crate::feed::Order;
 use crate::job::{self, CopyPiece, Header, Job, Step};
 use crate::parse::lexer::Lexer;
-use crate::{Assigned, Outcome, Reply, Sequences, SqlEngine, Tag, Unfetched, bail, ddl, error};
+use crate::plpgsql::Calls;
+use crate::{
+    Backfill, Notice, Outcome, Reply, Sequences, Severity, SqlEngine, Tag, Unfetched, bail, ddl,
+    error,
+};
 
-/// A loop that waits for a write to find nothing would never end if all its writes were assumed to
-/// find something. After this many, work is waited for again.
-const MOST_DEFERRALS: u32 = 64;
 /// The most memory that the rows of a reply may take, if it is to travel between nodes.
 const LARGEST_REPLY_BYTES: usize = 32 << 20;
+
+/// What the statements of a job are told of their script, and what they leave for its reply.
+#[derive(Default)]
+pub struct ScriptState {
+    /// Whether its statement is alone in its transaction, and its sender would do a `backfill`.
+    may_leave_backfill: Cell<bool>,
+    backfill: Cell<Option<Backfill>>,
+    /// Whether a timeout that is set now would be for later statements, and is not
+    /// [foreseen](SqlEngine::foresee) by the connection.
+    times_rest: Cell<bool>,
+    /// Whether it is a whole transaction that is expected to write nothing.
+    only_reads: Cell<bool>,
+    /// See [`crate::job::Header::open_statement`].
+    open_statement: Cell<Option<u32>>,
+    notices: RefCell<Vec<Notice>>,
+}
+
+impl ScriptState {
+    /// Only the first to ask can be alone in its transaction.
+    pub fn take_right_to_backfill(&self) -> bool {
+        self.may_leave_backfill.take()
+    }
+
+    pub fn leave_backfill(&self, backfill: Backfill) {
+        self.backfill.set(Some(backfill));
+    }
+
+    pub(super) fn times_rest(&self) -> bool {
+        self.times_rest.get()
+    }
+
+    pub(super) fn only_reads(&self) -> bool {
+        self.only_reads.get()
+    }
+
+    pub(super) fn open_statement(&self) -> Option<u32> {
+        self.open_statement.get()
+    }
+
+    pub(super) fn count_notices(&self) -> usize {
+        self.notices.borrow().len()
+    }
+
+    pub(super) fn truncate_notices(&self, count: usize) {
+        self.notices.borrow_mut().truncate(count);
+    }
+}
 
 pub async fn run_job(engine: SqlEngine, txn: Txn, bytes: Vec<u8>) -> Result<Vec<u8>, Halt> {
     let version = txn.cluster_version();
@@ -38,55 +90,36 @@ pub async fn run_job(engine: SqlEngine, txn: Txn, bytes: Vec<u8>) -> Result<Vec<
     txn.set_nowait(header.is_nowait);
     let database = engine.database(&txn.catalog(), current.database).map_err(fail)?;
     let pid = if let Job::Script { pid, .. } = job { pid } else { 0 };
+    let backend = txn.here().is_none().then(|| engine.sessions()?.find(pid)).flatten();
     let run = Run {
-        pid,
-        may_leave_backfill: Cell::new(matches!(job, Job::Script { may_leave_backfill: true, .. })),
-        backfill: Cell::default(),
-        awaits_procedure: Cell::default(),
-        atomic_depth: Cell::new(u32::from(!is_coordinator)),
-        backend: txn.here().is_none().then(|| engine.sessions()?.find(pid)).flatten(),
-        needs_gateway: Cell::default(),
-        times_rest: Cell::default(),
-        accounted_error: RefCell::default(),
-        is_finishing: Cell::default(),
-        only_reads: Cell::default(),
-        has_locked_in_order: Cell::default(),
-        open_statement: Cell::new(header.open_statement),
-        order: Cell::new(Order(header.order.unwrap_or_default(), 0)),
         here: txn.here(),
         modes: header.modes,
-        context: RefCell::new(header.context.into_owned()),
-        assigned: RefCell::new(Assigned { current, lasting: Vec::new() }),
-        acting: Cell::new(header.acting),
-        is_restricted: Cell::default(),
         map: txn.partition_map(),
-        database: RefCell::new(database),
-        latest: RefCell::default(),
-        deferrals_left: Cell::new(if is_coordinator { MOST_DEFERRALS } else { 0 }),
-        schema_changes: Cell::default(),
-        relied_on: RefCell::default(),
-        altered_at: RefCell::default(),
-        due_events: Cell::default(),
         is_ahead: Cell::default(),
         tables_read_ahead: RefCell::default(),
         has_fresh_rows: Cell::default(),
         opening: RefCell::default(),
-        callers_settings: RefCell::default(),
         recheck: Default::default(),
-        notices: RefCell::default(),
         cursors: RefCell::default(),
         sequences: RefCell::default(),
         draws: Default::default(),
-        locked_bounds: Cell::default(),
-        latest_write: Cell::default(),
-        references: RefCell::default(),
-        events: RefCell::default(),
-        deferred: RefCell::default(),
-        first_event: Cell::default(),
-        trigger_depth: Cell::default(),
-        demand: Cell::default(),
         scratch: Cell::default(),
-        work: Cell::default(),
+        session: SessionState::new(pid, backend, header.context.into_owned(), current),
+        script: ScriptState {
+            may_leave_backfill: Cell::new(matches!(
+                job,
+                Job::Script { may_leave_backfill: true, .. }
+            )),
+            open_statement: Cell::new(header.open_statement),
+            ..Default::default()
+        },
+        view: SchemaView::new(database, header.acting),
+        pacing: Default::default(),
+        reads: Default::default(),
+        writes: WriteState::new(Order(header.order.unwrap_or_default(), 0)),
+        remote: RemoteState::new(is_coordinator),
+        events: Default::default(),
+        calls: Calls::new(is_coordinator),
         is_coordinator,
         txn,
         engine,
@@ -110,13 +143,13 @@ pub async fn run_job(engine: SqlEngine, txn: Txn, bytes: Vec<u8>) -> Result<Vec<
             return Ok(job::encode(&Reply::default()));
         }
         Job::Script { steps, sequences, is_only_step, commits, .. } => {
-            if run.backend.as_ref().is_some_and(|backend| !backend.restart_step()) {
+            if run.session.backend().is_some_and(|backend| !backend.restart_step()) {
                 let message = "could not run the statement again, since it has released a lock";
                 return Err(fail(error!(SERIALIZATION_FAILURE, "{message}")));
             }
-            run.backend.iter().for_each(|backend| backend.note_attempt(run.txn.name()));
+            run.session.backend().iter().for_each(|backend| backend.note_attempt(run.txn.name()));
             let reply = run.script(steps, &sequences, is_only_step, commits).await;
-            if let (Err(Halt::Abort(why)), Some(backend)) = (&reply, &run.backend)
+            if let (Err(Halt::Abort(why)), Some(backend)) = (&reply, run.session.backend())
                 && *why != Abort::StaleCatalog
             {
                 // It may now wait for another transaction, which may want this step's locks.
@@ -148,7 +181,7 @@ pub async fn run_job(engine: SqlEngine, txn: Txn, bytes: Vec<u8>) -> Result<Vec<
         failed => failed,
     };
     let answer = answer.and_then(|mut reply| {
-        let mut events = run.events.take();
+        let mut events = run.events.take_queue();
         events.extend(run.take_deferred());
         if header.is_assumed && !events.is_empty() {
             return Err(misjudged());
@@ -213,7 +246,7 @@ impl Run {
         values: SmallVec<[Value; 4]>,
         must_find_one: bool,
     ) -> Flow<Vec<u8>> {
-        let piece = self.database.borrow().piece(bytes)?;
+        let piece = self.view.unscoped().piece(bytes)?;
         self.require(&piece.needs)?;
         let frame = self.frame(Vec::new());
         piece.variables.iter().zip(values).rev().for_each(|(&slot, value)| frame.set(slot, value));
@@ -245,7 +278,7 @@ impl Run {
         let travels = self.here.is_some();
         let mut size = ReplySize::up_to(if travels { LARGEST_REPLY_BYTES } else { usize::MAX });
         let is_whole = self.here.is_some() || is_only_step;
-        self.txn.note_rights(self.database.borrow().may_use_rows(self.session_role()));
+        self.txn.note_rights(self.view.unscoped().may_use_rows(self.session_role()));
         if is_whole {
             self.plan_reads(&steps)?;
         } else if self.modes.read_only && !self.modes.may_write_later {
@@ -264,13 +297,13 @@ impl Run {
         let (count, mut timeout) = (steps.len(), settings.statement_timeout);
         for (number, step) in steps.into_iter().map(Some).chain(end).enumerate() {
             let is_end = step.is_none();
-            self.times_rest.set(number + 1 < count);
+            self.script.times_rest.set(number + 1 < count);
             let statement_key = match step {
                 Some(Step::Statement { key, .. }) => Some(key),
                 _ => None,
             };
             let outcome = match step {
-                None if self.deferred.borrow().is_none() && !self.has_commit_actions() => {
+                None if self.events.deferred().is_none() && !self.has_commit_actions() => {
                     break;
                 }
                 None => guard_future(Box::pin(self.finish_deferred()).as_mut())
@@ -278,10 +311,11 @@ impl Run {
                     .unwrap_or_else(|failure| Err(Stop::Error(failure.into())))
                     .map(|()| outcome("COMMIT".into())),
                 Some(Step::Statement { key, shape, values, piece }) => {
-                    self.open_statement
+                    self.script
+                        .open_statement
                         .set((!is_whole).then(|| FxBuildHasher.hash_one(key) as u32));
-                    size.asked = self.backend.as_ref().and_then(|it| it.rows_asked_of(number));
-                    if let Some(backend) = &self.backend {
+                    size.asked = self.session.backend().and_then(|it| it.rows_asked_of(number));
+                    if let Some(backend) = self.session.backend() {
                         backend.procedure.begin_statement(number);
                     }
                     let statement = pin!(self.statement(
@@ -297,7 +331,7 @@ impl Run {
                         .unwrap_or_else(|failure| Err(Stop::Error(failure.into())))
                 }
                 Some(Step::Refused(key)) => {
-                    self.open_statement.set(Some(FxBuildHasher.hash_one(key) as u32));
+                    self.script.open_statement.set(Some(FxBuildHasher.hash_one(key) as u32));
                     // Whatever keeps it from being planned has been told to the client.
                     _ = guard(|| self.note_refusal(key));
                     Ok(outcome("".into()))
@@ -313,24 +347,28 @@ impl Run {
                     .unwrap_or_else(|failure| Err(Stop::Error(failure.into()))),
             };
             match outcome {
-                Ok(_) | Err(Stop::Error(_)) if size.is_exceeded() || self.needs_gateway.get() => {
+                Ok(_) | Err(Stop::Error(_))
+                    if size.is_exceeded() || self.session.needs_gateway() =>
+                {
                     return Err(needs_gateway());
                 }
-                Ok(_) if is_end => reply.notices = self.notices.take(),
+                Ok(_) if is_end => reply.notices = self.script.notices.take(),
                 Ok(outcome) => {
-                    if let (Some(_), Some(backend)) = (size.asked.take(), &self.backend) {
+                    if let (Some(_), Some(backend)) = (size.asked.take(), self.session.backend()) {
                         backend.unfetched.borrow_mut().insert(number, take(&mut size.unfetched));
                     }
                     if !outcome.rows.is_empty() {
                         shown_under.push((number, self.settings()));
                     }
-                    reply.outcomes.push(Outcome { notices: self.notices.take(), ..outcome });
-                    let now = self.assigned.borrow().current.statement_timeout;
+                    reply.outcomes.push(Outcome { notices: self.script.notices.take(), ..outcome });
+                    let now = self.session.assigned().current.statement_timeout;
                     if replace(&mut timeout, now) != now && number + 1 < count {
                         let time = now.map(|each| each * (count - number - 1) as u32);
-                        match &self.backend {
+                        match self.session.backend() {
                             Some(backend) => backend.limit_rest(number + 1, time),
-                            None if travels && self.times_rest.get() => return Err(needs_gateway()),
+                            None if travels && self.script.times_rest() => {
+                                return Err(needs_gateway());
+                            }
                             None => {}
                         }
                     }
@@ -342,16 +380,16 @@ impl Run {
                         self.rely_on_error(&error, None);
                     }
                     let error = self.database().schema.about_domain(error);
-                    (reply.error, reply.notices) = (Some(error), self.notices.take());
+                    (reply.error, reply.notices) = (Some(error), self.script.notices.take());
                     break;
                 }
             }
         }
-        if let Some(backend) = self.backend.as_ref().filter(|_| reply.error.is_none()) {
+        if let Some(backend) = self.session.backend().filter(|_| reply.error.is_none()) {
             backend.undo_locks_if_lost();
         }
         shown_under.retain(|(_, then)| !then.writes_values_as(&self.settings()));
-        match &self.backend {
+        match self.session.backend() {
             Some(backend) => *backend.shown_under.borrow_mut() = shown_under.into_iter().collect(),
             None if travels && !shown_under.is_empty() => return Err(needs_gateway()),
             None => {}
@@ -378,7 +416,7 @@ impl Run {
         reply.has_deferred_events =
             !is_whole && (self.suspend_deferred() || self.has_commit_actions());
         self.note_finality(true);
-        reply.backfill = self.backfill.take();
+        reply.backfill = self.script.backfill.take();
         if !is_whole && reply.error.is_none() {
             reply.cursors = self.cursors.borrow_mut().take_all();
             for cursor in &mut reply.cursors {
@@ -386,7 +424,7 @@ impl Run {
                 cursor.choose_rows(|it| it.check_settings(&self.settings()).is_ok());
                 cursor.unfetched.for_caller = None;
             }
-            if let Some(backend) = &self.backend {
+            if let Some(backend) = self.session.backend() {
                 let unfetched = reply.cursors.iter_mut().map(|cursor| take(&mut cursor.unfetched));
                 backend.left_of_cursors.replace(unfetched.collect());
             }
@@ -397,7 +435,7 @@ impl Run {
         // After an error, they are still needed to write the rows that came before it.
         let has_rows = || reply.outcomes.iter().any(|outcome| !outcome.rows.is_empty());
         if !Rc::ptr_eq(&settings, &self.settings()) && (reply.error.is_none() || has_rows()) {
-            reply.assigned = Some(self.assigned.borrow().clone());
+            reply.assigned = Some(self.session.assigned().clone());
         }
         if self.here.is_none() {
             self.txn.set_pipelined(reply.only_acknowledges() && !is_outdated);
@@ -424,7 +462,7 @@ impl Run {
             }
             is_wide |= planned.footprint.writes || planned.footprint.scatters;
         }
-        self.only_reads.set(true);
+        self.script.only_reads.set(true);
         self.txn.expect_read_only();
         if is_wide { self.txn.require_snapshot() } else { Ok(()) }
     }
@@ -448,13 +486,13 @@ impl Run {
             values.truncate(planned.parameters.len());
             planned = self.database().plan_text(&planned.text, &planned.parameters)?;
         }
-        self.times_rest.update(|it| it && planned.set_config_calls().is_none());
+        self.script.times_rest.update(|it| it && planned.set_config_calls().is_none());
         // It may give way to other work just after its lock has been granted.
-        if let Some(backend) = self.backend.as_ref().filter(|_| is_alone && planned.only_locks()) {
+        if let Some(backend) = self.session.backend().filter(|_| is_alone && planned.only_locks()) {
             backend.undo_locks_if_lost();
         }
         // A function's statements are not alone.
-        self.may_leave_backfill.update(|may| may && planned.plan.is_none());
+        self.script.may_leave_backfill.update(|may| may && planned.plan.is_none());
         if shape.is_some_and(|shape| !planned.shape.matches(shape)) {
             if piece.is_some() {
                 bail!(SERIALIZATION_FAILURE, "the table's columns have changed during the COPY");
@@ -465,7 +503,7 @@ impl Run {
             let frame = self.frame(planned.arguments(values.clone(), &self.context())?);
             Box::pin(self.stream_inline(&frame, checks, &mut |_: &[Value]| Ok(true))).await?;
         }
-        if let Some(backend) = &self.backend
+        if let Some(backend) = self.session.backend()
             && planned.footprint.writes
             && !self.modes.read_only
         {
@@ -485,8 +523,8 @@ impl Run {
             return Box::pin(self.copy_in(&planned, values, piece)).await.map(outcome);
         }
         let may_call = matches!(planned.tag, Tag::Other(_));
-        self.awaits_procedure.set(may_call);
-        let resumed = match self.backend.as_ref().filter(|_| may_call) {
+        self.calls.begin_statement(may_call);
+        let resumed = match self.session.backend().filter(|_| may_call) {
             Some(backend) => Box::pin(backend.procedure.resume(self)).await?,
             None => None,
         };
@@ -578,6 +616,16 @@ impl Run {
             rows: rows.take(),
             notices: Vec::new(),
         })
+    }
+
+    pub fn notify(&self, severity: Severity, report: SqlError) -> Result<()> {
+        self.script.notices.borrow_mut().push(Notice { severity, report });
+        Ok(())
+    }
+
+    /// Whether its statement is one of an open transaction's.
+    pub fn is_in_block(&self) -> bool {
+        self.script.open_statement().is_some()
     }
 }
 

@@ -1,16 +1,78 @@
 //! A job's session. The connection takes changes of its settings over from the reply.
 
-use std::cell::Ref;
+use std::cell::{Cell, Ref, RefCell};
 use std::rc::Rc;
 use std::time::Duration;
 
-use shardline_value::{Context, Result};
+use shardline_value::{Context, Result, Value};
 
-use super::{Flow, Run};
+use super::{Flow, Frame, Run};
 use crate::catalog::{DEFAULT_SEARCH_PATH, Routine};
 use crate::session::State;
 use crate::settings::{Assigned, Assignment, Settings};
 use crate::{Backend, Sessions, bail, refuse};
+
+/// What a job knows of the session that sent it.
+pub struct SessionState {
+    pid: u32,
+    /// Present in a script that runs on its session's node.
+    backend: Option<Rc<Backend>>,
+    needs_gateway: Cell<bool>,
+    context: RefCell<Context>,
+    assigned: RefCell<Assigned>,
+    /// Present while a function's `SET` clauses are in force: those outside the outermost.
+    callers_settings: RefCell<Option<Rc<crate::settings::Settings>>>,
+}
+
+impl SessionState {
+    #[inline]
+    pub(super) fn new(
+        pid: u32,
+        backend: Option<Rc<Backend>>,
+        context: Context,
+        current: Rc<Settings>,
+    ) -> SessionState {
+        SessionState {
+            pid,
+            backend,
+            needs_gateway: Cell::default(),
+            context: RefCell::new(context),
+            assigned: RefCell::new(Assigned { current, lasting: Vec::new() }),
+            callers_settings: RefCell::default(),
+        }
+    }
+
+    pub fn pid(&self) -> u32 {
+        self.pid
+    }
+
+    /// Unlike [`Run::backend`], this never moves the script to the session's node.
+    pub(super) fn backend(&self) -> Option<&Rc<Backend>> {
+        self.backend.as_ref()
+    }
+
+    pub(super) fn needs_gateway(&self) -> bool {
+        self.needs_gateway.get()
+    }
+
+    #[inline]
+    pub(super) fn assigned(&self) -> Ref<'_, Assigned> {
+        self.assigned.borrow()
+    }
+
+    /// Unlike [`Run::replace_settings`], this leaves the context and the lock timeout alone.
+    pub(super) fn swap_assigned(&self, assigned: Assigned) -> Assigned {
+        self.assigned.replace(assigned)
+    }
+
+    pub(super) fn callers_settings(&self) -> Option<Rc<Settings>> {
+        self.callers_settings.borrow().clone()
+    }
+
+    pub(super) fn frame(&self, variables: Vec<Value>) -> Frame<'_> {
+        Frame::new(&self.context, variables)
+    }
+}
 
 /// Holds a function's `SET` clauses in force for as long as it lives.
 pub struct Overridden<'a> {
@@ -24,7 +86,7 @@ pub struct Overridden<'a> {
 
 impl Drop for Overridden<'_> {
     fn drop(&mut self) {
-        let mut assigned = self.run.assigned.borrow().clone();
+        let mut assigned = self.run.session.assigned.borrow().clone();
         let has_own_path =
             self.lent_path.as_ref().is_some_and(|it| *it != assigned.current.search_path);
         for (name, _) in self.clauses.iter().filter(|it| !has_own_path || it.0 != "search_path") {
@@ -41,15 +103,15 @@ impl Drop for Overridden<'_> {
             assigned.current = self.before.current.clone();
         }
         self.run.replace_settings(assigned);
-        self.run.callers_settings.borrow_mut().take_if(|_| self.is_outermost);
+        self.run.session.callers_settings.borrow_mut().take_if(|_| self.is_outermost);
     }
 }
 
 impl Run {
     /// Away from the session's node this ends the script, which is then run there.
     pub fn backend(&self) -> Result<&Backend> {
-        let Some(backend) = &self.backend else {
-            self.needs_gateway.set(self.here.is_some());
+        let Some(backend) = &self.session.backend else {
+            self.session.needs_gateway.set(self.here.is_some());
             refuse!("using a session away from its node");
         };
         Ok(backend)
@@ -65,7 +127,7 @@ impl Run {
 
     /// Only a whole transaction runs away from its session, and its cursors end with it.
     pub fn session_has_cursor(&self, name: &str) -> bool {
-        self.backend.as_ref().is_some_and(|it| it.cursors.borrow_mut().get(name).is_ok())
+        self.session.backend.as_ref().is_some_and(|it| it.cursors.borrow_mut().get(name).is_ok())
     }
 
     pub fn sessions(&self) -> Result<Rc<Sessions>> {
@@ -74,7 +136,7 @@ impl Run {
     }
 
     pub async fn sleep(&self, span: Duration) -> Flow<()> {
-        let _sleeping = self.backend.as_ref().map(|backend| {
+        let _sleeping = self.session.backend.as_ref().map(|backend| {
             backend.release_unused();
             backend.report_wait(State::Sleeping)
         });
@@ -83,16 +145,16 @@ impl Run {
     }
 
     pub fn context(&self) -> Ref<'_, Context> {
-        self.context.borrow()
+        self.session.context.borrow()
     }
 
     pub fn set_now_to_statement_start(&self) {
-        let context = &mut *self.context.borrow_mut();
+        let context = &mut *self.session.context.borrow_mut();
         context.now = context.statement_start;
     }
 
     pub fn settings(&self) -> Rc<Settings> {
-        self.assigned.borrow().current.clone()
+        self.session.assigned.borrow().current.clone()
     }
 
     /// `None` stands for `DEFAULT`.
@@ -100,14 +162,14 @@ impl Run {
         let timeout = self.settings().statement_timeout;
         self.set_here(name, value, is_local)?;
         // Only the session's node can time the rest of the script.
-        if self.times_rest.get() && self.settings().statement_timeout != timeout {
+        if self.script.times_rest() && self.settings().statement_timeout != timeout {
             self.go_to_session()?;
         }
         Ok(())
     }
 
     fn set_here(&self, name: &str, value: Option<&str>, is_local: bool) -> Result<()> {
-        if self.acting.get().is_some()
+        if self.view.acting().is_some()
             && (Assignment::depends_on_roles(name) || name.eq_ignore_ascii_case(crate::RESTORING))
         {
             let message =
@@ -119,7 +181,7 @@ impl Run {
     }
 
     pub fn assign_setting(&self, assignment: Assignment, is_local: bool) -> Result<()> {
-        let mut assigned = self.assigned.borrow().clone();
+        let mut assigned = self.session.assigned.borrow().clone();
         Rc::make_mut(&mut assigned.current).apply(&assignment);
         assigned.current.check_size()?;
         if !is_local {
@@ -140,15 +202,15 @@ impl Run {
         // Most definers have only the path that they are given, and it is their callers' too.
         let is_in_force = || {
             matches!(clauses, [(_, path)] if path == DEFAULT_SEARCH_PATH)
-                && self.assigned.borrow().current.search_path.is_none()
-                && self.database.borrow().schema.routines[&routine.id].settings.is_empty()
+                && self.session.assigned.borrow().current.search_path.is_none()
+                && self.view.unscoped().schema.routines[&routine.id].settings.is_empty()
         };
         if clauses.is_empty() || is_in_force() {
             return Ok(None);
         }
         let mut overridden = self.override_with(clauses)?;
         if let Some(overridden) = overridden.as_mut().filter(|_| routine.is_definer) {
-            let database = self.database.borrow();
+            let database = self.view.unscoped();
             let mut written =
                 database.schema.routines.get(&routine.id).into_iter().flat_map(|it| &it.settings);
             let is_lent = written.all(|(name, _)| name != "search_path");
@@ -161,17 +223,17 @@ impl Run {
         &'a self,
         clauses: &'a [(String, String)],
     ) -> Result<Option<Box<Overridden<'a>>>> {
-        let before = self.assigned.borrow().clone();
-        let is_outermost = self.callers_settings.borrow().is_none();
-        self.callers_settings.borrow_mut().get_or_insert_with(|| self.settings());
+        let before = self.session.assigned.borrow().clone();
+        let is_outermost = self.session.callers_settings.borrow().is_none();
+        self.session.callers_settings.borrow_mut().get_or_insert_with(|| self.settings());
         let overridden = Overridden { run: self, clauses, before, is_outermost, lent_path: None };
         clauses.iter().try_for_each(|(name, value)| self.set_here(name, Some(value), true))?;
         Ok(Some(Box::new(overridden)))
     }
 
     pub(super) fn replace_settings(&self, assigned: Assigned) {
-        assigned.current.configure(&mut self.context.borrow_mut());
+        assigned.current.configure(&mut self.session.context.borrow_mut());
         self.txn.set_lock_timeout(assigned.current.lock_timeout);
-        self.assigned.replace(assigned);
+        self.session.assigned.replace(assigned);
     }
 }

@@ -97,8 +97,8 @@ impl Run {
     /// Until the result is dropped, what is called counts as unable to commit, if `is_atomic`.
     pub(super) fn enter(&self, is_atomic: bool) -> impl Drop {
         let step = u32::from(is_atomic);
-        self.atomic_depth.update(|depth| depth + step);
-        scopeguard::guard((), move |()| self.atomic_depth.update(|depth| depth - step))
+        self.calls.atomic_depth.update(|depth| depth + step);
+        scopeguard::guard((), move |()| self.calls.atomic_depth.update(|depth| depth - step))
     }
 }
 

@@ -82,9 +82,9 @@ pub(super) async fn interpret(
     frame.fill(&function.initial_values);
     run.plan_draws(&function.footprint);
     run.rely_on(function.declared_by.iter().map(|&id| Definer::Object(id)));
-    let is_outermost = run.awaits_procedure.take();
+    let is_outermost = run.calls.awaits_procedure.take();
     // A function among the procedure's arguments comes before it.
-    scopeguard::defer!(run.awaits_procedure.set(is_outermost));
+    scopeguard::defer!(run.calls.awaits_procedure.set(is_outermost));
     let _call = run.enter(!is_plain_procedure(&function.routine));
     let interpreter = Interpreter {
         run,
@@ -99,7 +99,7 @@ pub(super) async fn interpret(
         path: RefCell::default(),
         subtransactions: Cell::new(0),
         is_outermost,
-        is_atomic: run.atomic_depth.get() > 0,
+        is_atomic: run.calls.atomic_depth.get() > 0,
     };
     let routine = &function.routine;
     let start = (is_outermost && function.program.has_rollback).then(|| Box::new(run.attempt()));

@@ -119,7 +119,7 @@ pub async fn call(builtin: Builtin, run: &Run, arguments: &[Value]) -> Flow<Valu
             "".into()
         }
         Builtin::TransactionId => run.transaction_id().await?.into(),
-        Builtin::TriggerDepth => Value::Int(run.trigger_depth.get().into()),
+        Builtin::TriggerDepth => Value::Int(run.events.trigger_depth().into()),
         Builtin::Sleep => {
             if let Value::Float(seconds @ 0.0..) = arguments[0] {
                 run.txn.verify_assumptions().await?;

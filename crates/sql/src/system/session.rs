@@ -27,7 +27,7 @@ pub async fn call(function: Function, run: &Run, arguments: &[Value]) -> Flow<Va
         None => LockKey { database, number: first, kind: KeyKind::Number },
     };
     match function {
-        Function::Pid => return Ok(Value::Int(run.pid.into())),
+        Function::Pid => return Ok(Value::Int(run.session.pid().into())),
         Function::Signal { terminates } => {
             return Ok(signal(run, first, terminates, int(1).unwrap_or(0)).await?.into());
         }

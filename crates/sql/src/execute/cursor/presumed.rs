@@ -222,7 +222,7 @@ impl Run {
 
     /// If so, functions must run here, where their needs can be noted.
     pub(crate) fn opens_as_another(&self) -> bool {
-        self.acting.get().is_some() && self.opening.borrow().is_some()
+        self.view.acting().is_some() && self.opening.borrow().is_some()
     }
 
     #[inline]
@@ -255,7 +255,7 @@ impl Run {
     /// The time zone that a function's `SET` clause has replaced, if it is another.
     fn zone_of_caller(&self) -> Option<String> {
         let used = SessionUse { settings: [Some("TimeZone".into())].into(), ..Default::default() };
-        let caller = self.callers_settings.borrow().clone()?;
+        let caller = self.session.callers_settings()?;
         caller.differ_for(&used, &self.settings()).then(|| caller.get("timezone").into())
     }
 
@@ -280,7 +280,7 @@ impl Run {
         }
         let first = Unfetched { drawn, presumed: self.presumed_by(plan), ..Default::default() };
 
-        let (plan, notices) = (with_literals_read(frame, plan), self.notices.borrow().len());
+        let (plan, notices) = (with_literals_read(frame, plan), self.script.count_notices());
         let clauses = Vec::from_iter(zone.map(|zone| ("timezone".into(), zone)));
         let _zone = self.override_with(&clauses)?;
         let view_as =
@@ -289,7 +289,7 @@ impl Run {
         scopeguard::defer!(_ = view_as(outer));
         let (frame, mut rows) = (self.frame(variables), Buffer::default());
         let outcome = self.draw_ahead(&frame, &plan, 0, &mut |row| rows.keep(row)).await;
-        self.notices.borrow_mut().truncate(notices);
+        self.script.truncate_notices(notices);
         let drawn = match outcome {
             // The caller may never fetch. If it does, it is refused.
             Err(Stop::Error(error)) if !is_interruption(&error) => return Ok(first),

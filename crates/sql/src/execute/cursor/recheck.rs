@@ -37,7 +37,7 @@ impl Run {
 
     /// Comes before each statement of a script, whose writes would otherwise have the lowest id.
     pub(crate) fn follow_locking_cursors(&self) -> Flow<()> {
-        if self.backend.as_ref().is_some_and(|it| Rc::strong_count(&it.rechecks) > 1) {
+        if self.session.backend().is_some_and(|it| Rc::strong_count(&it.rechecks) > 1) {
             self.next_command()?;
         }
         Ok(())
@@ -51,7 +51,7 @@ impl Run {
             opening: self.next_command()?,
             first_fetch: Cell::default(),
             taken: RefCell::default(),
-            _count: self.backend.as_ref().map(|it| it.rechecks.clone()),
+            _count: self.session.backend().map(|it| it.rechecks.clone()),
         })))
     }
 

@@ -234,7 +234,7 @@ impl Run {
         sink: Sink<'_>,
     ) -> Flow<Unfetched> {
         let database = self.database();
-        let resumed = self.backend.as_ref().and_then(|it| it.resumed.borrow().clone());
+        let resumed = self.session.backend().and_then(|it| it.resumed.borrow().clone());
         if let Some(rest) = resumed.as_ref().filter(|it| matches!(*it.opener, Opener::Detached(_)))
         {
             return self.go_on(frame, rest.clone(), asked, sink).await;

@@ -82,19 +82,31 @@ impl EventLog {
 
 impl Run {
     pub(crate) fn with_deferred<T>(&self, act: impl FnOnce(&mut Deferred) -> T) -> T {
-        act(self.deferred.borrow_mut().get_or_insert_default())
+        act(Rc::make_mut(self.events.deferred.borrow_mut().get_or_insert_default()))
+    }
+
+    /// What the transaction has read since stays read.
+    pub(crate) fn roll_back_deferred(&self, saved: Option<Rc<Deferred>>) {
+        let undone = self.events.deferred.replace(saved).map(Rc::unwrap_or_clone);
+        if let Some(uses) = undone.and_then(|it| it.uses) {
+            self.with_deferred(|deferred| deferred.uses = Some(uses));
+        }
     }
 
     pub(crate) fn is_deferred(&self, constraint: Oid, deferral: Deferral) -> bool {
         let chosen = |it: &Deferred| it.named.get(&constraint).copied().or(it.all);
-        let chosen = self.deferred.borrow().as_ref().and_then(chosen);
+        let chosen = self.events.deferred.borrow().as_deref().and_then(chosen);
         deferral != Deferral::Never && chosen.unwrap_or(deferral == Deferral::InitiallyDeferred)
     }
 
     /// Whether `SET CONSTRAINTS` has been used, which other partitions do not know.
     #[inline]
     pub(crate) fn has_constraint_modes(&self) -> bool {
-        self.deferred.borrow().as_ref().is_some_and(|it| it.all.is_some() || !it.named.is_empty())
+        self.events
+            .deferred
+            .borrow()
+            .as_ref()
+            .is_some_and(|it| it.all.is_some() || !it.named.is_empty())
     }
 
     pub(crate) fn defer_event(&self, event: Event) -> Result<()> {
@@ -115,7 +127,8 @@ impl Run {
     }
 
     pub(crate) fn take_deferred(&self) -> Vec<Event> {
-        self.deferred.borrow_mut().as_mut().map_or_else(Vec::new, |deferred| deferred.log.take())
+        let mut deferred = self.events.deferred.borrow_mut();
+        deferred.as_mut().map_or_else(Vec::new, |it| Rc::make_mut(it).log.take())
     }
 
     /// `SET CONSTRAINTS`, for `ALL` if none is listed. The events that are due then are handled.
@@ -136,7 +149,7 @@ impl Run {
         // gets the rights which it would have had at the commit.
         let database = self.database();
         let schema = &database.schema;
-        let is_untrusted = |event: &Event| match (&event.cause, self.acting.get()) {
+        let is_untrusted = |event: &Event| match (&event.cause, self.view.acting()) {
             (Cause::Trigger { trigger, .. }, Some(role)) => (schema.triggers.get(trigger))
                 .is_some_and(|it| !schema.access.has_rights_of(schema.owner_of(it.routine), role)),
             _ => false,
@@ -148,10 +161,10 @@ impl Run {
     }
 
     async fn handle_deferred(&self, events: Vec<Event>, are_due: bool) -> Flow<()> {
-        let outer = self.due_events.get();
-        scopeguard::defer!(self.due_events.set(outer));
+        let outer = self.events.due.get();
+        scopeguard::defer!(self.events.due.set(outer));
         if are_due {
-            self.due_events.set(self.events.borrow().len() + events.len());
+            self.events.due.set(self.events.count() + events.len());
         }
         self.with_events(async || {
             events.into_iter().for_each(|event| self.queue(event.table, event.cause));
@@ -164,21 +177,22 @@ impl Run {
     pub(crate) async fn finish_deferred(&self) -> Flow<()> {
         self.check_no_right_lost()?;
         // What a trigger's statements defer waits for the next round, not only for their ends.
-        while self.deferred.borrow().as_ref().is_some_and(|deferred| deferred.log.count > 0) {
+        while self.events.deferred.borrow().as_ref().is_some_and(|deferred| deferred.log.count > 0)
+        {
             self.handle_log(true).await?;
             breathe!(self, 8);
         }
         if !self.has_commit_actions() {
             return Ok(());
         }
-        self.is_finishing.set(true);
+        self.events.is_finishing.set(true);
         ddl::before_commit(self).await
     }
 
     /// Whether a temporary table has an `ON COMMIT` clause.
     #[inline]
     pub(crate) fn has_commit_actions(&self) -> bool {
-        self.assigned.borrow().current.temporary.is_some()
+        self.session.assigned().current.temporary.is_some()
             && (!self.modes.read_only || self.modes.may_write_later)
             && self.database().schema.tables_with_commit_actions().next().is_some()
     }
@@ -186,7 +200,7 @@ impl Run {
     /// Takes up what the earlier steps of an interactive transaction have left.
     pub(crate) fn resume_deferred(&self) {
         let state = self.txn.engine_state();
-        self.deferred.replace(state.and_then(|state| state.downcast_ref().cloned()));
+        self.events.deferred.replace(state.and_then(|state| state.downcast().ok()));
         if let Some(uses) = self.txn.engine_reads().and_then(|it| it.downcast_ref().cloned()) {
             self.with_deferred(|deferred| deferred.uses = Some(uses));
         }
@@ -195,10 +209,12 @@ impl Run {
     /// Says whether the commit will have anything to handle.
     pub(crate) fn suspend_deferred(&self) -> bool {
         let must_validate = self.must_validate_commit();
-        let Some(mut deferred) = self.deferred.take() else { return false };
-        self.txn.set_engine_reads(deferred.uses.take().map(|uses| Rc::new(uses) as _));
+        let Some(mut deferred) = self.events.deferred.take() else { return false };
+        self.txn.set_engine_reads(
+            Rc::make_mut(&mut deferred).uses.take().map(|uses| Rc::new(uses) as _),
+        );
         let has_events = deferred.log.count > 0;
-        self.txn.set_engine_state(Rc::new(deferred));
+        self.txn.set_engine_state(deferred);
         has_events || must_validate
     }
 
@@ -206,9 +222,9 @@ impl Run {
     pub(crate) fn check_no_events(&self, new: &Schema) -> Result<()> {
         let has_rows = |event: &&Event| !matches!(event.cause, Cause::Fired { .. });
         let mut tables = Vec::from_iter(
-            self.events.borrow().iter().filter(has_rows).map(|it| (it.table, false)),
+            self.events.queue.borrow().iter().filter(has_rows).map(|it| (it.table, false)),
         );
-        if let Some(Deferred { log, .. }) = &*self.deferred.borrow() {
+        if let Some(Deferred { log, .. }) = self.events.deferred.borrow().as_deref() {
             tables.extend(log.events.borrow()[..log.count].iter().map(|it| (it.table, true)));
         }
         tables.sort_unstable();

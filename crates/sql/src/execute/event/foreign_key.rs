@@ -47,7 +47,7 @@ impl Run {
         key: &ForeignKey,
         row: &[Value],
     ) -> Result<Option<Spot>> {
-        let (database, frame) = (self.database.borrow().clone(), self.frame(Vec::new()));
+        let (database, frame) = (self.view.unscoped().clone(), self.frame(Vec::new()));
         for &leaf in &root.leaves {
             let leaf = database.relation(leaf)?;
             let values = key.parent_columns.iter().map(|&column| row[column].clone());
@@ -113,7 +113,7 @@ impl Run {
     }
 
     pub(crate) fn enforces(&self, table: &Table, end: KeyEnd) -> bool {
-        self.database.borrow().schema.enforces(table, end)
+        self.view.unscoped().schema.enforces(table, end)
     }
 
     /// A later part of the statement may remove a parent that was there. The new row is then an
@@ -173,7 +173,7 @@ impl Run {
 
     /// These must be handled row by row, since an action may mend a row's reference to an old key.
     pub(crate) fn has_actions_and_checks(&self, first: usize) -> bool {
-        let events = &self.events.borrow()[first..];
+        let events = &self.events.queue.borrow()[first..];
         events.iter().any(|it| matches!(it.cause, Cause::LostParent { .. }))
             && events.iter().any(|it| matches!(it.cause, Cause::MissingParent { .. }))
     }
@@ -186,7 +186,7 @@ impl Run {
     ) -> FxHashMap<usize, Vec<Event>> {
         let (database, mut taken) = (self.database(), FxHashMap::<_, Vec<_>>::default());
         let mut numbers = FxHashMap::default();
-        let mut events = self.events.borrow_mut().split_off(first);
+        let mut events = self.events.queue.borrow_mut().split_off(first);
         // A row's actions come before its checks.
         events.sort_by_key(|event| matches!(event.cause, Cause::MissingParent { .. }));
         for event in events {
@@ -194,7 +194,7 @@ impl Run {
                 Cause::LostParent { foreign_key, key, .. } => (*foreign_key, key, true),
                 Cause::MissingParent { foreign_key, key } => (*foreign_key, key, false),
                 _ => {
-                    self.events.borrow_mut().push(event);
+                    self.events.queue.borrow_mut().push(event);
                     continue;
                 }
             };

@@ -1,23 +1,67 @@
 //! What a write leaves to be done at the end of its statement, as PostgreSQL's queue of AFTER
 //! triggers does. The events of work that was sent to a partition come back with its reply.
 
+mod copy;
 pub(super) mod deferred;
 mod exclusion;
 mod foreign_key;
 mod partial_rows;
 mod trigger;
 
+use std::cell::{Cell, RefCell};
 use std::ops::Range;
 use std::rc::Rc;
 
 use serde::{Deserialize, Serialize};
 use shardline_value::{Result, SqlError, Value};
 
-use super::event::trigger::TransitionTables;
+use self::deferred::Deferred;
+use self::trigger::TransitionTables;
 use super::{Boxed, Flow, Frame, Row, Run, Sink, breathe};
 use crate::catalog::{Deferral, Oid, Operation, Reaction, Schema};
 use crate::job;
 use crate::plan::Plan;
+
+/// The events that a job has yet to handle.
+#[derive(Default)]
+pub struct Events {
+    /// Those of the statements that are running, the innermost's last.
+    queue: RefCell<Vec<Event>>,
+    /// Where the innermost statement's events start.
+    first: Cell<usize>,
+    /// So many of the first events are due, whatever their constraints say, since it is committing.
+    due: Cell<usize>,
+    /// How many triggers are running.
+    trigger_depth: Cell<u32>,
+    /// Made when it is first needed, and shared with savepoints until it changes.
+    deferred: RefCell<Option<Rc<Deferred>>>,
+    /// Whether it is carrying out `ON COMMIT` clauses, which `READ ONLY` does not forbid.
+    is_finishing: Cell<bool>,
+}
+
+impl Events {
+    #[inline]
+    pub(super) fn count(&self) -> usize {
+        self.queue.borrow().len()
+    }
+
+    pub(super) fn take_queue(&self) -> Vec<Event> {
+        self.queue.take()
+    }
+
+    #[inline]
+    pub(super) fn deferred(&self) -> Option<Rc<Deferred>> {
+        self.deferred.borrow().clone()
+    }
+
+    pub fn trigger_depth(&self) -> u32 {
+        self.trigger_depth.get()
+    }
+
+    pub(super) fn is_finishing(&self) -> bool {
+        self.is_finishing.get()
+    }
+}
 
 #[derive(Clone, Debug, Deserialize, Serialize)]
 pub struct Event {
@@ -89,7 +133,7 @@ impl Cause {
 
 impl Run {
     pub(super) fn queue(&self, table: Oid, cause: Cause) {
-        self.events.borrow_mut().push(Event { table, cause });
+        self.events.queue.borrow_mut().push(Event { table, cause });
     }
 
     /// Does a statement's work under a snapshot, and then handles its events. A stable trigger
@@ -101,21 +145,21 @@ impl Run {
 
     /// Does some work, and then handles the events that it has queued.
     pub async fn with_events<T>(&self, work: impl AsyncFnOnce() -> Flow<T>) -> Flow<T> {
-        let start = self.events.borrow().len();
-        let outer = self.first_event.replace(start);
+        let start = self.events.count();
+        let outer = self.events.first.replace(start);
         scopeguard::defer! {
-            self.events.borrow_mut().truncate(start);
-            self.first_event.set(outer);
+            self.events.queue.borrow_mut().truncate(start);
+            self.events.first.set(outer);
         }
         let result = work().await?;
-        if self.events.borrow().len() > start {
+        if self.events.count() > start {
             self.handle_events(start).await?;
         }
         Ok(result)
     }
 
     pub(super) fn has_event_in(&self, range: Range<usize>, cause: &Cause) -> bool {
-        self.events.borrow()[range].iter().any(|event| event.cause == *cause)
+        self.events.queue.borrow()[range].iter().any(|event| event.cause == *cause)
     }
 
     pub(super) async fn command(
@@ -138,14 +182,14 @@ impl Run {
     fn handle_events(&self, start: usize) -> Boxed<'_, ()> {
         Box::pin(async move {
             let mut tables = None;
-            let mut round = start..self.events.borrow().len();
+            let mut round = start..self.events.count();
             while !round.is_empty() {
                 for position in self.defer_or_list(round.clone()).await? {
-                    let event = self.events.borrow()[position].clone();
+                    let event = self.events.queue.borrow()[position].clone();
                     self.handle(event, position, &mut tables).await?;
                     breathe!(self, 8);
                 }
-                round = round.end..self.events.borrow().len();
+                round = round.end..self.events.count();
             }
             Ok(())
         })
@@ -156,11 +200,11 @@ impl Run {
     async fn defer_or_list(&self, positions: Range<usize>) -> Flow<Vec<usize>> {
         let (database, mut due) = (self.database(), Vec::new());
         for position in positions {
-            let deferral = self.events.borrow()[position].cause.deferral(&database.schema);
-            if position >= self.due_events.get()
+            let deferral = self.events.queue.borrow()[position].cause.deferral(&database.schema);
+            if position >= self.events.due.get()
                 && deferral.is_some_and(|(id, deferral)| self.is_deferred(id, deferral))
             {
-                let event = self.events.borrow()[position].clone();
+                let event = self.events.queue.borrow()[position].clone();
                 self.defer_event(event)?;
             } else {
                 due.push(position);
@@ -205,7 +249,7 @@ impl Run {
     /// Queues the events of a piece, and gives the rest of its reply.
     pub(super) fn take_events<'r>(&self, reply: &'r [u8]) -> Result<&'r [u8]> {
         let (rows, events) = Run::split_events(reply)?;
-        self.events.borrow_mut().extend(events);
+        self.events.queue.borrow_mut().extend(events);
         Ok(rows)
     }
 

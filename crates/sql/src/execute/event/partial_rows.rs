@@ -31,14 +31,14 @@ fn mark(schema: &Schema, event: &mut Event, columns: &[usize]) {
 
 impl Run {
     pub(crate) fn has_deferrable_trigger(&self, write: &Write) -> bool {
-        let is_deferrable = |id| self.database.borrow().schema.deferral_of(id) != Deferral::Never;
+        let is_deferrable = |id| self.view.unscoped().schema.deferral_of(id) != Deferral::Never;
         write.triggers.after.iter().any(|&(_, trigger)| is_deferrable(trigger))
     }
 
     /// Marks an addition's events, which are those from `first` on.
     pub(crate) fn mark_partial_rows(&self, write: &Write, first: usize) {
-        for event in &mut self.events.borrow_mut()[first..] {
-            mark(&self.database.borrow().schema, event, &write.triggers.columns_read);
+        for event in &mut self.events.queue.borrow_mut()[first..] {
+            mark(&self.view.unscoped().schema, event, &write.triggers.columns_read);
         }
     }
 

@@ -38,8 +38,8 @@ impl Run {
 
     /// Counts one more level of triggers for as long as the result lives.
     pub(crate) fn enter_trigger(&self) -> impl Drop {
-        self.trigger_depth.update(|depth| depth + 1);
-        scopeguard::guard((), |()| self.trigger_depth.update(|depth| depth - 1))
+        self.events.trigger_depth.update(|depth| depth + 1);
+        scopeguard::guard((), |()| self.events.trigger_depth.update(|depth| depth - 1))
     }
 
     async fn is_wanted(&self, firing: &Firing, width: usize, change: Change<'_>) -> Flow<bool> {
@@ -124,7 +124,7 @@ impl Run {
             for &(_, trigger) in write.triggers.after.iter().filter(|(its, _)| *its == operation) {
                 let firing = self.trigger(trigger)?;
                 if *firing.trigger.name > *FOREIGN_KEY_TRIGGERS {
-                    self.events.borrow_mut().append(&mut own);
+                    self.events.queue.borrow_mut().append(&mut own);
                 }
                 if self.is_wanted(&firing, relation.width(), change).await? {
                     self.queue(
@@ -133,7 +133,7 @@ impl Run {
                     );
                 }
             }
-            self.events.borrow_mut().append(&mut own);
+            self.events.queue.borrow_mut().append(&mut own);
             breathe!(self, 4);
         }
         Ok(())
@@ -158,7 +158,7 @@ impl Run {
     pub async fn before_statement(&self, triggers: &StatementTriggers) -> Flow<()> {
         for &(operation, trigger) in &triggers.before {
             let fired = Cause::Fired { trigger, operation };
-            let end = self.events.borrow().len();
+            let end = self.events.count();
             if self.has_event_in(self.events_around(end, triggers.relation, operation), &fired) {
                 continue;
             }
@@ -188,11 +188,11 @@ impl Run {
         if self.column_triggers(table).is_empty() {
             return;
         }
-        let around = self.events_around(self.events.borrow().len(), table, Operation::Update);
+        let around = self.events_around(self.events.count(), table, Operation::Update);
         let is_update = |it: &Event| {
             it.table == table && matches!(it.cause, Cause::LostParent { new: Some(_), .. })
         };
-        if self.events.borrow()[around].iter().any(is_update) {
+        if self.events.queue.borrow()[around].iter().any(is_update) {
             self.pass_over(table, Timing::Before);
         }
         self.pass_over(table, Timing::After);
@@ -226,7 +226,7 @@ impl Run {
         known: &mut TransitionTables,
     ) -> Flow<()> {
         let Cause::Trigger { trigger, operation, old, new } = &event.cause else { return Ok(()) };
-        if !self.database.borrow().schema.triggers.contains_key(trigger) {
+        if !self.view.unscoped().schema.triggers.contains_key(trigger) {
             return Ok(());
         }
         self.check_has_columns(&event.cause)?;
@@ -249,7 +249,7 @@ impl Run {
             });
             let (_, made) = known.get_or_insert_with(|| {
                 let range = around();
-                if range.end == self.events.borrow().len() {
+                if range.end == self.events.count() {
                     self.queue(event.table, Cause::Closed { operation: *operation });
                 }
                 (
@@ -265,7 +265,7 @@ impl Run {
 
     /// The part of the queue that counts as one statement for this operation on a table.
     fn events_around(&self, position: usize, table: Oid, operation: Operation) -> Range<usize> {
-        let (events, first) = (self.events.borrow(), self.first_event.get());
+        let (events, first) = (self.events.queue.borrow(), self.events.first.get());
         let closes = |it: &Event| it.table == table && it.cause == Cause::Closed { operation };
         let start = events[first..position].iter().rposition(closes).map_or(first, |at| first + at);
         start..events[position..].iter().position(closes).map_or(events.len(), |at| position + at)
@@ -277,7 +277,7 @@ impl Run {
         wanted: Operation,
         range: Range<usize>,
     ) -> [Value; 2] {
-        let events = self.events.borrow();
+        let events = self.events.queue.borrow();
         let events = events[range].iter().filter(|it| it.table == firing.trigger.relation);
         [0, 1].map(|side| {
             let rows = events.clone().filter_map(|event| match &event.cause {

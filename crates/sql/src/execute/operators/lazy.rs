@@ -52,7 +52,7 @@ impl LazyRows<'_> {
             let is_finished = poll_fn(|cx| {
                 let demand =
                     if self.rows.borrow().is_empty() { Demand::Unmet } else { Demand::Met };
-                let outer = (run.demand.replace(demand), run.txn.command());
+                let outer = (run.pacing.demand.replace(demand), run.txn.command());
                 // It may have been left in the middle of a function, which has a command of its own.
                 run.txn.set_command(self.command);
                 let outer_recheck = run.recheck.replace(self.recheck.take());
@@ -60,7 +60,7 @@ impl LazyRows<'_> {
                 self.recheck = run.recheck.replace(outer_recheck);
                 self.command = run.txn.command();
                 run.txn.set_command(outer.1);
-                match run.demand.replace(outer.0) {
+                match run.pacing.demand.replace(outer.0) {
                     Demand::Suspended => Poll::Ready(Ok(false)),
                     _ => poll.map_ok(|_| true),
                 }
@@ -154,7 +154,7 @@ impl Run {
         let kept = rows.clone();
         let producer = Box::pin(async move {
             let mut keep = |row: &[Value]| {
-                self.demand.set(Demand::Met);
+                self.pacing.demand.set(Demand::Met);
                 kept.borrow_mut().keep(row)
             };
             match &plan.operator {
@@ -290,14 +290,14 @@ impl Run {
 
     /// If so, every statement must begin here, where its writes can be noted.
     pub(crate) fn has_reads_ahead(&self) -> bool {
-        self.backend.as_ref().is_some_and(|backend| !backend.reads_ahead.borrow().is_empty())
+        self.session.backend().is_some_and(|backend| !backend.reads_ahead.borrow().is_empty())
             || self.has_unchecked_locks()
     }
 
     /// Comes before any statement. One without a plan may change any table.
     pub(crate) fn outdate_reads_ahead(&self, plan: Option<&Plan>) {
         plan.inspect(|plan| self.outdate_unchecked_locks(plan));
-        let Some(backend) = &self.backend else { return };
+        let Some(backend) = self.session.backend() else { return };
         let mut watched = backend.reads_ahead.borrow_mut();
         if watched.is_empty() {
             return;
@@ -313,10 +313,10 @@ impl Run {
 
     /// Comes before any effect: waits until the rows that have been made so far have been used.
     pub(crate) async fn await_demand(&self) {
-        poll_fn(|_| match self.demand.get() {
+        poll_fn(|_| match self.pacing.demand.get() {
             Demand::Unmet => Poll::Ready(()),
             Demand::Met | Demand::Suspended => {
-                self.demand.set(Demand::Suspended);
+                self.pacing.demand.set(Demand::Suspended);
                 Poll::Pending
             }
         })

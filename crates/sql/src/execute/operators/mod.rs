@@ -10,6 +10,8 @@ mod order;
 pub(super) mod page;
 mod window;
 
+use std::cell::Cell;
+
 use rustc_hash::{FxHashMap, FxHashSet};
 use shardline_transaction::Mode;
 use shardline_value::{Function, Interval, Result, SqlError, Value};
@@ -20,6 +22,17 @@ use crate::plan::{
     only_scan,
 };
 use crate::{bail, system};
+
+/// About how many rows a job handles between pauses.
+const ROWS_BETWEEN_PAUSES: usize = 1024;
+
+/// When a job's operators must give way: to other jobs, or to the reader of their rows.
+#[derive(Default)]
+pub struct Pacing {
+    /// The rows handled since the last pause.
+    work: Cell<usize>,
+    demand: Cell<lazy::Demand>,
+}
 
 /// How many rows of a set are made before those who pull them have a turn.
 const PULLED_ROWS: usize = 1024;
@@ -409,6 +422,23 @@ impl Run {
             frame.set(slot, fresh.into_value());
             input = &inputs[1];
         }
+    }
+
+    /// Counts the work of some rows, and says whether it is time to [`Run::pause`].
+    #[inline]
+    pub fn is_tired(&self, rows: usize) -> bool {
+        // Whatever the rows have allocated has been counted, and may have made a checkpoint due.
+        shardline_fiber::step(rows);
+        self.pacing.work.update(|work| work + rows);
+        self.pacing.work.get() >= ROWS_BETWEEN_PAUSES
+    }
+
+    pub fn pause(&self) -> Boxed<'_, ()> {
+        self.pacing.work.set(0);
+        Box::pin(async {
+            self.txn.verify_assumptions().await?;
+            Ok(self.txn.pause().await?)
+        })
     }
 }
 

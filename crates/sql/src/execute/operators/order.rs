@@ -39,13 +39,12 @@ impl Run {
         let is_locked = !order.is_partial
             && Box::pin(self.lock_in_sort_order(frame, &order.keys, input, end <= LARGEST_TOP))
                 .await?;
-        let outer = self.has_locked_in_order.get();
-        self.has_locked_in_order.set(outer || is_locked);
+        let outer = self.reads.enter_sort(is_locked);
         let rows = match end <= LARGEST_TOP {
             true => self.top(frame, input, &order.keys, end).await,
             false => self.collect(frame, input).await,
         };
-        self.has_locked_in_order.set(outer);
+        self.reads.leave_sort(outer);
         let mut rows = rows?;
         rows.rows = self.sort(std::mem::take(&mut rows.rows), &order.keys).await?;
         self.emit(rows.get(skipped..end.min(rows.len())).unwrap_or_default(), sink).await

@@ -152,7 +152,7 @@ impl Run {
     /// For a piece that locks listed rows in several partitions. Without an `ORDER BY`, PostgreSQL
     /// usually locks them in the order of its index.
     pub(crate) async fn lock_in_key_order(&self, frame: &Frame<'_>, piece: &Plan) -> Flow<()> {
-        if self.has_locked_in_order.get() {
+        if self.reads.has_locked_in_order.get() {
             return Ok(());
         }
         let mut may_stop = false;
@@ -305,7 +305,7 @@ impl Run {
             || !self.modes.read_only && self.may(relation.table.id, Privilege::AnyChange);
         let is_worth_pinning = || {
             let escrowed = relation.escrowed.borrow();
-            (self.open_statement.get().is_some() || !escrowed.is_empty())
+            (self.script.open_statement().is_some() || !escrowed.is_empty())
                 && !escrowed.iter().any(|&column| scan.wanted[column])
         };
         match scan.intent {
@@ -523,7 +523,7 @@ impl Run {
         keys: &[Vec<u8>],
         mode: Mode,
     ) -> Flow<()> {
-        if self.only_reads.get() || keys.len() < FEWEST_AWAITED_FIRST {
+        if self.script.only_reads() || keys.len() < FEWEST_AWAITED_FIRST {
             return Ok(());
         }
         for some in keys.chunks(MOST_ROWS_LOCKED_APART) {

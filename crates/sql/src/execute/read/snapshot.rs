@@ -48,7 +48,7 @@ pub struct Latest<'a> {
 
 impl Drop for Snapshot<'_> {
     fn drop(&mut self) {
-        self.run.references.borrow_mut().retain(|open| open.command != self.command);
+        self.run.reads.references.borrow_mut().retain(|open| open.command != self.command);
         self.run.txn.set_command(self.outer);
     }
 }
@@ -72,7 +72,7 @@ impl Run {
         }
         let (outer, command) = (self.txn.command(), self.txn.new_command()?);
         let (catalog, changed) = (self.txn.catalog(), IndexMap::default());
-        self.references.borrow_mut().push(References { command, catalog, changed });
+        self.reads.references.borrow_mut().push(References { command, catalog, changed });
         self.txn.set_command(command);
         Ok(Some(Snapshot { run: self, command, outer }))
     }
@@ -86,7 +86,7 @@ impl Run {
 
     fn with_references<T>(&self, act: impl FnOnce(&mut References) -> T) -> Option<T> {
         let command = self.txn.command();
-        self.references.borrow_mut().iter_mut().rfind(|open| open.command == command).map(act)
+        self.reads.references.borrow_mut().iter_mut().rfind(|open| open.command == command).map(act)
     }
 
     /// Locks parts of a reference table, or all of it if none are given. Returns the catalog with its
@@ -160,7 +160,7 @@ impl Run {
     }
 
     pub(crate) fn note_reference_change(&self, space: Space, key: &[u8]) {
-        for open in self.references.borrow_mut().iter_mut() {
+        for open in self.reads.references.borrow_mut().iter_mut() {
             open.changed.entry((space, key.to_vec())).or_insert(self.txn.command());
         }
     }
@@ -171,11 +171,11 @@ impl Run {
 
     /// How many keys each open snapshot has noted, for [`Run::forget_reference_changes`].
     pub(crate) fn count_reference_changes(&self) -> Vec<usize> {
-        self.references.borrow().iter().map(|open| open.changed.len()).collect()
+        self.reads.references.borrow().iter().map(|open| open.changed.len()).collect()
     }
 
     pub(crate) fn forget_reference_changes(&self, kept: &[usize]) {
-        let mut open = self.references.borrow_mut();
+        let mut open = self.reads.references.borrow_mut();
         open.iter_mut().zip(kept).for_each(|(open, &count)| open.changed.truncate(count));
     }
 

@@ -114,7 +114,7 @@ impl Run {
         to: Option<&[u8]>,
         mode: Mode,
     ) -> Mode {
-        match self.open_statement.get() {
+        match self.script.open_statement() {
             Some(statement) if !self.modes.read_only => {
                 self.learn(statement, space, from, to, mode)
             }
@@ -124,7 +124,7 @@ impl Run {
 
     /// Reads a row under an exclusive lock that is not yet a row lock.
     pub(crate) async fn examine(&self, space: Space, key: &[u8]) -> Result<Option<Row>, Abort> {
-        if self.open_statement.get().is_some() {
+        if self.script.open_statement().is_some() {
             self.count_upgrades(space, key, Mode::Exclusive);
         }
         self.txn.anticipate(space, key);

@@ -105,7 +105,7 @@ impl Run {
 
     /// A transaction that only reads is run again on a snapshot, rather than lock every partition.
     pub(crate) fn all_partitions(&self) -> Flow<Vec<PartitionId>> {
-        if self.only_reads.get() {
+        if self.script.only_reads() {
             self.txn.require_snapshot()?;
         }
         Ok(self.partitions().collect())
@@ -293,12 +293,12 @@ impl Run {
             count += 1;
             Ok(true)
         };
-        let events = self.events.borrow().len();
+        let events = self.events.count();
         let outcome = self.stream_inline(frame, plan, &mut tally).await;
         if let (Some(credit), Ok(_) | Err(Stop::Error(_))) = (credit, &outcome) {
             credit.record(
                 outcome.is_ok()
-                    && self.events.borrow().len() == events
+                    && self.events.count() == events
                     && (count == 1 || !is_count_needed),
             );
         }
@@ -333,7 +333,7 @@ impl Run {
         // Its names then mean what they do to its owner.
         let function =
             if confined.is_some() { self.database().function(routine)? } else { function };
-        let owner = || self.database.borrow().schema.access.owner_of(function.routine.id);
+        let owner = || self.view.unscoped().schema.access.owner_of(function.routine.id);
         let _acting = function.routine.is_definer.then(|| (self.act_as(owner()), self.look_away()));
         if function.routine.is_strict && arguments.iter().any(Value::is_null) {
             return Ok(Value::Null);
@@ -351,7 +351,7 @@ impl Run {
             Reach::One(place)
                 if self.is_coordinator
                     // Another partition would not know of the restriction.
-                    && !self.is_restricted.get()
+                    && !self.view.is_restricted()
                     && !self.is_ahead.get()
                     && !self.opens_as_another()
                     && !self.has_reads_ahead()
@@ -397,8 +397,7 @@ impl Run {
         must_find_one: bool,
     ) -> Result<Job<'a>> {
         self.check_plan_current(frame, input)?;
-        let parcel =
-            gather.parcel(&self.database.borrow().schema, input, self.txn.cluster_version());
+        let parcel = gather.parcel(&self.view.unscoped().schema, input, self.txn.cluster_version());
         let values = parcel.variables.iter().map(|&slot| frame.get(slot)).collect();
         Ok(Job::Piece { piece: &parcel.bytes, values, must_find_one })
     }
@@ -415,17 +414,17 @@ impl Run {
     /// prepares go with it, so that it costs no round trip of its own.
     fn send_write(&self, partition: PartitionId, job: &Job, finality: &Rc<Credit>) -> Result<Call> {
         self.note_finality(false);
-        let call = match finality.is_earned() && self.deferrals_left.get() > 0 {
+        let call = match finality.is_earned() && self.remote.deferrals_left.get() > 0 {
             true => self.txn.call_last(partition, self.encode(job, false)),
             false => self.send(partition, job)?,
         };
         // In a block, each step's last write would pass for the transaction's.
-        self.latest_write.set(self.here.map(|_| finality.clone()));
+        self.remote.latest_write.set(self.here.map(|_| finality.clone()));
         Ok(call)
     }
 
     pub(crate) fn note_finality(&self, was_last: bool) {
-        self.latest_write.take().inspect(|finality| finality.record(was_last));
+        self.remote.latest_write.take().inspect(|finality| finality.record(was_last));
     }
 
     /// Awaits all the calls, even after an error, so that none is running when that is caught.
@@ -454,18 +453,18 @@ impl Run {
     }
 
     pub(super) fn may_defer(&self, credit: &Credit) -> bool {
-        self.deferrals_left.get() > 0 && credit.is_good() && self.txn.may_defer()
+        self.remote.deferrals_left.get() > 0 && credit.is_good() && self.txn.may_defer()
     }
 
     pub(crate) fn defer(&self, partition: PartitionId, hash: Option<u64>, job: &Job) {
         self.note_finality(false);
-        self.deferrals_left.update(|left| left.saturating_sub(1));
+        self.remote.deferrals_left.update(|left| left.saturating_sub(1));
         self.txn.defer_by(partition, hash, self.encode(job, true));
     }
 
     fn encode(&self, job: &Job, is_assumed: bool) -> Vec<u8> {
         let (context, settings) = (Cow::Owned(self.context().fork()), self.settings());
-        let (settings, acting) = (settings.bytes(), self.acting.get());
+        let (settings, acting) = (settings.bytes(), self.view.acting());
         job::encode(&(
             Header {
                 context,
@@ -475,7 +474,7 @@ impl Run {
                 command: self.txn.command(),
                 is_assumed,
                 order: self.order_for_job(),
-                open_statement: self.open_statement.get(),
+                open_statement: self.script.open_statement(),
                 is_nowait: self.txn.lock_timeout() == Some(Duration::ZERO),
             },
             job,

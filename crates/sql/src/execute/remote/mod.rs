@@ -2,3 +2,36 @@
 
 pub(super) mod access;
 pub(super) mod gather;
+
+use std::cell::Cell;
+use std::rc::Rc;
+
+use crate::plan::Credit;
+
+/// A loop that waits for a write to find nothing would never end if all its writes were assumed to
+/// find something. After this many, work is waited for again.
+const MOST_DEFERRALS: u32 = 64;
+
+/// What decides whether a job waits for the work that it sends.
+pub struct RemoteState {
+    /// How much more work may be deferred. It is 0 wherever an error could be caught.
+    deferrals_left: Cell<u32>,
+    /// The finality of the write that was last waited for, until more work is sent.
+    latest_write: Cell<Option<Rc<Credit>>>,
+}
+
+impl RemoteState {
+    pub(super) fn new(is_coordinator: bool) -> RemoteState {
+        let deferrals_left = Cell::new(if is_coordinator { MOST_DEFERRALS } else { 0 });
+        RemoteState { deferrals_left, latest_write: Cell::default() }
+    }
+
+    /// Returns what to give [`RemoteState::resume_deferring`].
+    pub(super) fn stop_deferring(&self) -> u32 {
+        self.deferrals_left.take()
+    }
+
+    pub(super) fn resume_deferring(&self, deferrals_left: u32) {
+        self.deferrals_left.set(deferrals_left);
+    }
+}

@@ -188,7 +188,7 @@ impl Run {
         if self.with_uses(|uses| uses.catalogs.bytes > MOST_BYTES) {
             return;
         }
-        let (acting, settings) = (self.acting.get(), self.settings());
+        let (acting, settings) = (self.view.acting.get(), self.settings());
         let key = job::encode(&(&subject, acting, settings.bytes()));
         self.with_uses(|uses| {
             let CatalogReads { all, bytes } = &mut uses.catalogs;
@@ -241,14 +241,15 @@ impl Run {
         database: &Rc<Database>,
     ) -> Flow<Result<Vec<Row>, SqlState>> {
         let own = (
-            self.database.replace(database.clone()),
-            self.acting.replace(read.acting),
-            self.assigned.replace(Assigned { current: read.settings.clone(), lasting: Vec::new() }),
+            self.view.database.replace(database.clone()),
+            self.view.acting.replace(read.acting),
+            self.session
+                .swap_assigned(Assigned { current: read.settings.clone(), lasting: Vec::new() }),
         );
         let _restore = scopeguard::guard(own, |(database, acting, assigned)| {
-            self.database.replace(database);
-            self.acting.set(acting);
-            self.assigned.replace(assigned);
+            self.view.database.replace(database);
+            self.view.acting.set(acting);
+            self.session.swap_assigned(assigned);
         });
         let (plan, frame) = match &read.subject {
             Subject::Rows(plan, variables) => (plan, self.frame(variables.clone())),

@@ -28,17 +28,17 @@ impl Drop for Acting<'_> {
 
 impl Run {
     pub fn act_as(&self, role: Oid) -> Acting<'_> {
-        Acting { acting: &self.acting, before: self.acting.replace(Some(role)) }
+        Acting { acting: &self.view.acting, before: self.view.acting.replace(Some(role)) }
     }
 
     /// For running an owner's code on behalf of another role, as `REFRESH` does. That code must
     /// leave nothing in the session which would later run with the other's rights, or mislead it.
     pub fn restrict_to(&self, owner: Oid) -> impl Sized + use<'_> {
         let (was_restricted, settings) =
-            (self.is_restricted.replace(true), self.assigned.borrow().clone());
+            (self.view.is_restricted.replace(true), self.session.assigned().clone());
         let cursors = self.cursors.borrow().savepoint();
         scopeguard::guard(self.act_as(owner), move |_| {
-            self.is_restricted.set(was_restricted);
+            self.view.is_restricted.set(was_restricted);
             self.cursors.borrow_mut().roll_back_to(cursors);
             self.replace_settings(settings);
         })
@@ -47,7 +47,7 @@ impl Run {
     /// For a call in a sweep of expired rows. No client has chosen to trust the routine, so it gets
     /// no right that its owner lacks. Nor does it gain any, unless it is `SECURITY DEFINER`.
     pub fn confine(&self, routine: &Routine) -> Result<Option<impl Sized + use<'_>>> {
-        if !self.assigned.borrow().current.is_sweep {
+        if !self.session.assigned().current.is_sweep {
             return Ok(None);
         }
         let database = self.database();
@@ -72,7 +72,7 @@ impl Run {
 
     /// Its arguments can steer a function that runs with more rights than their author has.
     pub fn check_trusts_arguments(&self, trigger: &Trigger) -> Result<()> {
-        if !self.assigned.borrow().current.is_sweep || trigger.arguments.is_empty() {
+        if !self.session.assigned().current.is_sweep || trigger.arguments.is_empty() {
             return Ok(());
         }
         let schema = &self.database().schema;
@@ -91,7 +91,7 @@ impl Run {
     /// Whoever makes a trigger chooses what its `WHEN` calls. The previous release does not say who
     /// that was, so its conditions may only read.
     pub fn check_trusts_condition(&self, trigger: &Trigger, condition: &Expr) -> Result<()> {
-        if !self.assigned.borrow().current.is_sweep {
+        if !self.session.assigned().current.is_sweep {
             return Ok(());
         }
         let database = self.database();
@@ -134,7 +134,7 @@ impl Run {
 
     /// `action` completes "cannot".
     pub fn check_unrestricted(&self, action: &str) -> Result<()> {
-        if self.is_restricted.get() {
+        if self.view.is_restricted.get() {
             bail!(INSUFFICIENT_PRIVILEGE, "cannot {action} within security-restricted operation");
         }
         Ok(())
@@ -142,7 +142,7 @@ impl Run {
 
     /// Gives up borrowed rights for as long as it lives.
     pub(crate) fn act_as_session(&self) -> Acting<'_> {
-        Acting { acting: &self.acting, before: self.acting.take() }
+        Acting { acting: &self.view.acting, before: self.view.acting.take() }
     }
 
     /// A snapshot keeps its schema, but not the rights that have been revoked since. Nothing restarts
@@ -156,7 +156,9 @@ impl Run {
             None => self.txn.latest_catalog(),
         };
         if latest.version > self.txn.catalog().version {
-            self.latest.replace(Some(self.engine.database(&latest, self.settings().database)?));
+            self.view
+                .latest
+                .replace(Some(self.engine.database(&latest, self.settings().database)?));
             self.reload_schema()?;
         }
         Ok(())
@@ -173,7 +175,7 @@ impl Run {
     pub(crate) fn with_latest_rights(&self, database: Rc<Database>) -> Rc<Database> {
         let role = self.session_role();
         let is_superuser = |it: &Database| it.schema.access.is_superuser(role);
-        match &*self.latest.borrow() {
+        match &*self.view.latest.borrow() {
             Some(latest) if !(is_superuser(latest) && is_superuser(&database)) => {
                 database.with_rights_of(latest)
             }
@@ -188,18 +190,18 @@ impl Run {
 
     #[inline]
     pub fn current_role(&self) -> Oid {
-        self.acting.get().unwrap_or_else(|| self.session_role())
+        self.view.acting.get().unwrap_or_else(|| self.session_role())
     }
 
     /// The role whose rights the client's own statements have.
     #[inline]
     pub fn session_role(&self) -> Oid {
-        self.assigned.borrow().current.role().id
+        self.session.assigned().current.role().id
     }
 
     /// Fails if the role has been dropped.
     pub fn role_name(&self, role: Oid) -> Result<String> {
-        match self.database.borrow().schema.access.role(role) {
+        match self.view.database.borrow().schema.access.role(role) {
             Some((name, _)) => Ok(name.into()),
             None => bail!(UNDEFINED_OBJECT, "invalid role OID: {}", role.0),
         }
@@ -218,19 +220,19 @@ impl Run {
         }
         let rights = needs.iter().map(|&(object, _)| Definer::Right { object, role });
         self.rely_on(rights.chain([Definer::Object(role)]));
-        let database = self.database.borrow();
+        let database = self.view.database.borrow();
         let required = database.rights(role).require(&database.schema, needs);
         required.inspect_err(|error| self.note_refused_right(role, needs, error))
     }
 
     pub fn may(&self, object: Oid, privilege: Privilege) -> bool {
         let role = self.current_role();
-        role == SUPERUSER_ID || self.database.borrow().rights(role).has((object, privilege))
+        role == SUPERUSER_ID || self.view.database.borrow().rights(role).has((object, privilege))
     }
 
     /// `action` completes "permission denied to".
     pub fn require_superuser(&self, action: &str) -> Result<()> {
-        if !self.database.borrow().schema.access.is_superuser(self.current_role()) {
+        if !self.view.database.borrow().schema.access.is_superuser(self.current_role()) {
             bail!(INSUFFICIENT_PRIVILEGE, "permission denied to {action}");
         }
         Ok(())
@@ -240,7 +242,7 @@ impl Run {
     pub fn is_restoring(&self) -> bool {
         // Any role may set it, and then call a superuser's `SECURITY DEFINER` function.
         self.settings().is_restoring
-            && self.database.borrow().schema.access.is_superuser(self.session_role())
+            && self.view.database.borrow().schema.access.is_superuser(self.session_role())
             && self.require_superuser("").is_ok()
     }
 
@@ -250,7 +252,7 @@ impl Run {
         let role = self.current_role();
         self.rely_on([Definer::Object(sequence), Definer::Right { object: sequence, role }]);
         let may_insert = || {
-            let owner = self.database.borrow().schema.sequences.get(&sequence)?.owner;
+            let owner = self.view.database.borrow().schema.sequences.get(&sequence)?.owner;
             self.rely_on(owner.map(|(object, _)| Definer::Right { object, role }));
             self.rely_on(owner.map(|(table, _)| Definer::public_right(table)));
             owner.filter(|&(table, _)| self.may(table, Privilege::Insert))

@@ -78,7 +78,7 @@ impl Run {
     /// Whether only this session can use a table. Partitions need not hear of changes to it.
     pub fn is_private(&self, schema: &Schema, table: Oid) -> bool {
         let namespace = schema.tables.get(&table).map(|table| table.namespace);
-        namespace.and_then(|it| schema.temporaries.get(&it)) == Some(&self.pid)
+        namespace.and_then(|it| schema.temporaries.get(&it)) == Some(&self.session.pid())
     }
 
     /// Has the statement run again if one of these is redefined before it ends.
@@ -89,7 +89,7 @@ impl Run {
 
     #[inline]
     pub(super) fn rely_on_numbers(&self, numbers: impl IntoIterator<Item = u32>) {
-        let mut known = self.relied_on.borrow_mut();
+        let mut known = self.view.relied_on.borrow_mut();
         let count = known.len();
         for number in numbers {
             if !known.contains(&number) {
@@ -105,7 +105,7 @@ impl Run {
     }
 
     fn is_away_from_block(&self) -> bool {
-        self.open_statement.get().is_some() && self.here.is_some()
+        self.script.open_statement().is_some() && self.here.is_some()
     }
 
     /// What every statement of the session relies on, as its settings are now.
@@ -123,7 +123,7 @@ impl Run {
     /// That something is missing, or forbidden, is a fact about the schema like any other.
     pub fn rely_on_error(&self, error: &SqlError, statement: Option<&str>) {
         let is_same = |it: &SqlError| it.code == error.code && it.message == error.message;
-        if self.accounted_error.borrow().as_ref().is_some_and(is_same) {
+        if self.view.accounted_error.borrow().as_ref().is_some_and(is_same) {
             return;
         }
         // A setting is the session's, and audit triggers often catch the error for one that is unset.
@@ -133,7 +133,7 @@ impl Run {
         if error.code.as_str().starts_with("42") || error.code == SqlState::INVALID_SCHEMA_NAME {
             self.rely_on([Definer::Anything]);
             self.note_error(error, statement);
-        } else if self.open_statement.get().is_some() && may_precede_locks(error) {
+        } else if self.script.open_statement().is_some() && may_precede_locks(error) {
             // A change of the schema has no plan to say which types and tables it has gone by.
             let named = statement.map(|text| mentioned_in(&self.database().schema, text));
             self.rely_on(named.into_iter().flatten().map(Definer::Object));
@@ -143,13 +143,13 @@ impl Run {
 
     /// For an error that is about to be raised, and shows nothing of the schema that has not been noted.
     pub fn account_for(&self, error: &SqlError) {
-        self.accounted_error.replace(Some(error.clone()));
+        self.view.accounted_error.replace(Some(error.clone()));
     }
 
     /// The same error could next come of the schema.
     pub fn rely_on_caught_error(&self, error: &SqlError) {
         self.rely_on_error(error, None);
-        self.accounted_error.take();
+        self.view.accounted_error.take();
     }
 
     /// A statement that could not be planned has not said what it uses, whatever its error.

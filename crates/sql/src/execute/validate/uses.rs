@@ -95,14 +95,14 @@ impl Run {
     /// Whether it runs a statement of an open transaction, on the gateway.
     #[inline]
     pub(super) fn is_step(&self) -> bool {
-        self.open_statement.get().is_some() && self.here.is_none()
+        self.script.open_statement().is_some() && self.here.is_none()
     }
 
     /// Notes the objects that a statement names.
     #[inline]
     pub fn note_uses(&self, needs: &[Need]) {
         if self.is_step() {
-            let database = self.database.borrow().clone();
+            let database = self.view.database.borrow().clone();
             self.with_uses(|uses| {
                 uses.names.add_path(self.current_role(), self.settings().search_path.clone());
                 needs.iter().for_each(|&(id, _)| uses.add_object(self, &database.schema, id));
@@ -113,7 +113,7 @@ impl Run {
     /// At the end of a step: notes what its functions have used too, wherever they ran.
     pub(crate) fn note_relied_on(&self, commits: bool) {
         let numbers = BTreeSet::from_iter(self.txn.relied_on());
-        let database = self.database.borrow().clone();
+        let database = self.view.database.borrow().clone();
         let roles = database.schema.access.roles.values().map(|role| role.id);
         let roles =
             Vec::from_iter(roles.filter(|it| !self.modes.read_only && numbers.contains(&it.0)));
@@ -170,7 +170,7 @@ impl Run {
         if latest.version <= self.txn.committed_catalog().version {
             return Ok(false);
         }
-        let was = self.database.borrow().clone();
+        let was = self.view.database.borrow().clone();
         let latest = self.txn.with_own_changes(latest)?;
         let is = self.engine.merged_database(&latest, was.schema.database)?;
         Ok(is.stamp != was.stamp && self.is_outdated(&reads, &was, &is).await?)
@@ -189,7 +189,7 @@ impl Run {
             catalogs: CatalogReads::default(),
             rights: Rc::default(),
             has_lost_right: false,
-            database: self.database.borrow().clone(),
+            database: self.view.database.borrow().clone(),
             committed: self.txn.committed_catalog(),
         };
         self.with_deferred(|deferred| act(deferred.uses.get_or_insert_with(new)))
@@ -197,7 +197,7 @@ impl Run {
 
     /// Fails if another transaction has revoked a right that an earlier step has used.
     pub(crate) fn check_no_right_lost(&self) -> Result<()> {
-        let deferred = self.deferred.borrow();
+        let deferred = self.events.deferred();
         if deferred.as_ref().and_then(|it| it.uses.as_ref()).is_some_and(|it| it.has_lost_right) {
             bail!(
                 SERIALIZATION_FAILURE,
@@ -216,7 +216,7 @@ impl Run {
 
     /// Whether a last step must come before the commit. No partition can validate a catalog read.
     pub(crate) fn must_validate_commit(&self) -> bool {
-        let may_have_written = self.backend.as_ref().is_none_or(|it| it.may_have_written());
+        let may_have_written = self.session.backend().is_none_or(|it| it.may_have_written());
         self.with_uses(|uses| uses.has_lost_right || may_have_written && !uses.catalogs.is_empty())
     }
 
@@ -224,7 +224,7 @@ impl Run {
     pub(crate) async fn validate_uses(&self) -> Flow<()> {
         // One that is replaced during this step has it run again, and so comes here too.
         self.rely_on_numbers(self.with_uses(Uses::definers));
-        let now = self.database.borrow().clone();
+        let now = self.view.database.borrow().clone();
         let Some(mut used) =
             self.with_uses(|it| (it.database.stamp != now.stamp).then(|| it.clone()))
         else {

@@ -4,7 +4,6 @@
 //! batch everything old is removed before anything new is added, so keys need be unique only at its end.
 
 mod check;
-mod copy;
 mod delivery;
 mod escrow;
 mod outdated;
@@ -13,6 +12,9 @@ mod publish;
 mod update;
 mod upsert;
 
+use std::cell::Cell;
+
+use shardline_store::Space;
 use shardline_transaction::Mode;
 use shardline_transaction::replication::ClusterVersion;
 use shardline_value::{Result, SqlError, Value};
@@ -24,7 +26,22 @@ use super::{Buffer, Bulk, Flow, Frame, Row, Run, ShortRow, Sink, breathe};
 use crate::access::Privilege;
 use crate::catalog::{ForeignKey, Index, KeyEnd, Oid, Operation, Relation};
 use crate::error;
+use crate::feed::Order;
 use crate::plan::{Action, Credit, Expr, Plan, Write};
+
+/// What one write of a job leaves for the next.
+pub struct WriteState {
+    /// That of its latest event for the change feed.
+    order: Cell<Order>,
+    /// The space that [`Run::lock_bounds`] has last locked.
+    locked_bounds: Cell<Option<Space>>,
+}
+
+impl WriteState {
+    pub(super) fn new(order: Order) -> WriteState {
+        WriteState { order: Cell::new(order), locked_bounds: Cell::default() }
+    }
+}
 
 /// Rows before and after.
 pub(super) type Batch = Bulk<Vec<[Option<Row>; 2]>>;
@@ -211,7 +228,7 @@ impl Run {
         let changes =
             batch.iter().map(|[old, new]| Change { old: old.as_deref(), new: new.as_deref() });
         let changes = Vec::from_iter(changes);
-        let first = self.events.borrow().len();
+        let first = self.events.count();
         self.make_changes(frame, relation, &changes, &write.credit, are_moving).await?;
         self.queue_exclusions(relation, &changes);
         if write.is_row_by_row {
@@ -267,7 +284,7 @@ impl Run {
         let key_length = bytes.len();
         relation.append_row(&row, &mut bytes);
         self.check_size(bytes.len())?;
-        self.check_room().or_else(|full| match self.assigned.borrow().current.is_sweep {
+        self.check_room().or_else(|full| match self.session.assigned().current.is_sweep {
             true => self.check_room_to_replace(bytes.len()),
             false => Err(full),
         })?;
@@ -310,14 +327,14 @@ impl Run {
             Box::pin(self.check_stale_rows(frame, relation, changes, false)).await?;
         }
         let mut edits = self.edits_for(frame, relation, changes).await?;
-        let keeps_references = !self.assigned.borrow().current.is_replica;
+        let keeps_references = !self.session.assigned().current.is_replica;
         let is_checked = |key: &&ForeignKey| {
             keeps_references && self.enforces(&relation.table, KeyEnd::Child(key.id))
         };
         for key in relation.table.foreign_keys.iter().filter(is_checked) {
             self.require_parents(relation, key, changes, &mut edits).await?;
         }
-        let is_expiry = !are_moving && self.assigned.borrow().current.is_sweep;
+        let is_expiry = !are_moving && self.session.assigned().current.is_sweep;
         if !relation.published.is_empty() {
             // These cannot fail, so they need no purposes.
             edits.accesses.extend(Box::pin(self.events_for(relation, changes, is_expiry)).await?);
@@ -365,7 +382,7 @@ impl Run {
             relation.append_row(new, &mut stored);
             let spot = Spot::of_row(self, relation, new);
             self.check_size(spot.key.len() + stored.len())?;
-            let replaces = (change.old.is_some() || self.assigned.borrow().current.is_sweep)
+            let replaces = (change.old.is_some() || self.session.assigned().current.is_sweep)
                 && self.txn.cluster_version() >= ClusterVersion::RELEASE_0_4;
             let insert = if replaces { Verb::Reinsert } else { Verb::Insert };
             let verb = if change.alters(&table.key) { insert(stored) } else { Verb::Put(stored) };
@@ -454,7 +471,7 @@ impl Run {
         changes: &[Change<'a>],
         edits: &mut Edits<'a>,
     ) -> Flow<()> {
-        let parent = self.database.borrow().relation(key.parent)?;
+        let parent = self.view.unscoped().relation(key.parent)?;
         // A row that moves could otherwise slip past a validation that is under way.
         let is_due =
             |it: &&Change| it.alters(&key.columns) || !key.is_valid && it.alters(&child.table.key);

@@ -97,7 +97,7 @@ impl Run {
             Ok(answers.into_iter().flat_map(|it| it.into_rows()).next())
         };
         for &id in [root.table.id].iter().chain(&root.leaves) {
-            let relation = self.database.borrow().relation(id)?;
+            let relation = self.view.unscoped().relation(id)?;
             let index = relation.table.indexes.iter().find(|it| it.space == Some(spot.space));
             if let Some(index) = index.filter(|it| relation.is_outdated(it))
                 && let Some(key) = get(spot.clone()).await?

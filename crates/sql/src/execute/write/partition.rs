@@ -19,11 +19,11 @@ impl Run {
     /// Keeps the bounds of a table's family as they are, for a statement that has gone by them and
     /// may lock no row. Any change of them alters the root's own space, which is otherwise unused.
     pub(crate) async fn lock_bounds(&self, table: Oid) -> Flow<()> {
-        let database = self.database.borrow().clone();
+        let database = self.view.unscoped().clone();
         let root = database.schema.ancestry(database.schema.table(table)?).last();
-        if let Some(root) = root.filter(|it| self.locked_bounds.get() != Some(it.space)) {
+        if let Some(root) = root.filter(|it| self.writes.locked_bounds.get() != Some(it.space)) {
             self.txn.lock_reference_rows(root.space, &[&[]], Mode::Shared).await?;
-            self.locked_bounds.set(Some(root.space));
+            self.writes.locked_bounds.set(Some(root.space));
         }
         Ok(())
     }

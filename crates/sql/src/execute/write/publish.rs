@@ -17,13 +17,13 @@ use crate::{error, job};
 impl Run {
     /// For a job that is sent on: where its events come among the transaction's.
     pub(crate) fn order_for_job(&self) -> Option<CommandId> {
-        let may_publish = !self.database.borrow().schema.feed.publications.is_empty();
+        let may_publish = !self.view.unscoped().schema.feed.publications.is_empty();
         may_publish.then(|| self.txn.new_command().ok()).flatten()
     }
 
     /// Ends a job, so that what it has published costs no slot its place.
     pub(crate) async fn wait_for_outbox(&self) -> Flow<()> {
-        let has_feed = !self.database.borrow().schema.feed.history.is_empty();
+        let has_feed = !self.view.unscoped().schema.feed.history.is_empty();
         let room = match has_feed {
             true => Box::pin(self.txn.wait_for_outbox()).await?,
             false => Room::Enough,
@@ -84,12 +84,12 @@ impl Run {
     }
 
     fn encode_event(&self, event: &Event) -> Flow<Vec<u8>> {
-        let Order(command, number) = self.order.get();
-        self.order.set(match self.is_coordinator {
+        let Order(command, number) = self.writes.order.get();
+        self.writes.order.set(match self.is_coordinator {
             true => Order(self.txn.new_command()?, 0),
             false => Order(command, number + 1),
         });
-        Ok(job::encode(&(self.order.get(), event)))
+        Ok(job::encode(&(self.writes.order.get(), event)))
     }
 
     /// For an event that is no row's. It goes to the system partition, unless any will do.

@@ -83,7 +83,7 @@ impl Run {
             {
                 // No trigger reads the columns that have changed.
                 Tried::Done if write.triggers.queue_events() => {
-                    let first = self.events.borrow().len();
+                    let first = self.events.count();
                     Box::pin(self.after_update(write, relation, &row, &row)).await?;
                     self.mark_partial_rows(write, first);
                     return Ok(sink(&row)?);
@@ -129,7 +129,7 @@ impl Run {
         old: &[Value],
         new: &[Value],
     ) -> Flow<()> {
-        let first = self.events.borrow().len();
+        let first = self.events.count();
         self.after_rows(write, relation, &[Change { old: Some(old), new: Some(new) }], first).await
     }
 }

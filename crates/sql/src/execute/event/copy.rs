@@ -3,9 +3,9 @@
 
 use shardline_value::{Result, SqlError, Value};
 
+use super::deferred::Deferred;
+use super::{Cause, Event};
 use crate::bind::Planned;
-use crate::execute::event::deferred::Deferred;
-use crate::execute::event::{Cause, Event};
 use crate::execute::{Flow, Run};
 use crate::job::CopyPiece;
 use crate::plan::Operator;
@@ -26,9 +26,9 @@ impl Run {
             let fired = self.with_deferred(|it| {
                 it.unfinished.leading(|event| matches!(event.cause, Cause::Fired { .. }))
             });
-            let start = self.events.borrow().len();
+            let start = self.events.count();
             let own = start + fired.len();
-            self.events.borrow_mut().extend(fired);
+            self.events.queue.borrow_mut().extend(fired);
             let count = match plan.operator {
                 Operator::Command => {
                     let _snapshot = self.take_snapshot()?;
@@ -36,8 +36,8 @@ impl Run {
                 }
                 _ => self.perform(&frame, plan, true).await?,
             };
-            self.check_no_stable_readers(&self.events.borrow()[own..])?;
-            let mut events = self.events.borrow_mut();
+            self.check_no_stable_readers(&self.events.queue.borrow()[own..])?;
+            let mut events = self.events.queue.borrow_mut();
             self.with_deferred(|Deferred { unfinished, .. }| {
                 events.drain(own..).for_each(|event| unfinished.push(event));
                 events.truncate(start);

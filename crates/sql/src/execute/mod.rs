@@ -23,7 +23,7 @@ mod validate;
 mod wait;
 mod write;
 
-use std::cell::{Cell, RefCell};
+use std::cell::Cell;
 use std::pin::Pin;
 use std::rc::Rc;
 
@@ -44,7 +44,7 @@ pub use write::Change;
 use crate::catalog::{BucketWidth, Database};
 pub use crate::plan::{Row, ShortRow};
 use crate::plpgsql::Calls;
-use crate::{Assigned, Cursors, Sequences, SqlEngine, TransactionModes, bail};
+use crate::{Assigned, SqlEngine, TransactionModes, bail};
 
 fn nulls(width: usize) -> ShortRow {
     let mut row = ShortRow::from_buf([const { Value::Null }; 8]);
@@ -88,25 +88,12 @@ impl From<Abort> for Stop {
 pub struct Run {
     pub txn: Txn,
     pub modes: TransactionModes,
-    pub cursors: RefCell<Cursors>,
     pub engine: SqlEngine,
     here: Option<PartitionId>,
     /// That of the catalog which the job was planned for.
     pub map: PartitionMap,
     /// Whether it may call other partitions.
     is_coordinator: bool,
-    sequences: RefCell<Sequences>,
-    draws: sequence::Draws,
-    /// Whether it is working out rows that nobody has asked for yet. See [`Run::draw_ahead`].
-    is_ahead: Cell<bool>,
-    /// What volatile functions have read meanwhile.
-    tables_read_ahead: RefCell<std::collections::BTreeSet<crate::catalog::Oid>>,
-    /// Whether no row can have changed since the query at hand read it.
-    has_fresh_rows: Cell<bool>,
-    /// Present while a function opens a cursor. See [`Run::watch_opening`].
-    opening: RefCell<Option<cursor::presumed::Opening>>,
-    /// That of the query whose rows are being worked out.
-    recheck: RefCell<Option<Rc<cursor::recheck::Recheck>>>,
     /// Lent to each statement for its key and its row.
     scratch: Cell<Vec<u8>>,
 
@@ -119,6 +106,8 @@ pub struct Run {
     remote: remote::RemoteState,
     pub events: event::Events,
     pub calls: Calls,
+    pub cursors: cursor::CursorState,
+    draws: sequence::Draws,
 }
 
 /// The start of work whose errors will be caught. Nothing is deferred while it lives, since a
@@ -137,7 +126,7 @@ pub struct Attempt<'a> {
 impl Attempt<'_> {
     pub fn undo(self) -> Result<()> {
         self.run.txn.roll_back(&self.savepoint);
-        self.run.cursors.borrow_mut().roll_back_to(self.cursors);
+        self.run.cursors.roll_back_to(self.cursors);
         self.run.roll_back_deferred(self.deferred.clone());
         self.run.forget_reference_changes(&self.reference_changes);
         self.run.session.backend().iter().for_each(|backend| backend.undo_effects(self.effects));
@@ -185,7 +174,7 @@ impl Run {
         Attempt {
             run: self,
             savepoint: self.txn.savepoint(),
-            cursors: self.cursors.borrow().savepoint(),
+            cursors: self.cursors.savepoint(),
             deferred: self.events.deferred(),
             reference_changes: self.count_reference_changes(),
             assigned: self.session.assigned().clone(),

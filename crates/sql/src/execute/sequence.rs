@@ -8,7 +8,7 @@
 //! `setval` replaces the counter, and a rollback brings the old one back. So that one is moved past
 //! the new one's numbers, whenever those are shown without a commit.
 
-use std::cell::{Cell, RefCell};
+use std::cell::{Cell, RefCell, RefMut};
 use std::mem;
 use std::ops::Range;
 
@@ -59,6 +59,8 @@ struct Block {
 /// What one job has drawn.
 #[derive(Default)]
 pub struct Draws {
+    /// The session's, which go back to it with the reply.
+    last_numbers: RefCell<Sequences>,
     by_counter: RefCell<FxHashMap<u64, Draw>>,
     /// Of the batch that it is working through, the current row included.
     rows_left: Cell<usize>,
@@ -92,6 +94,10 @@ impl Draws {
 
     fn with<T>(&self, sequence: &Sequence, change: impl FnOnce(&mut Draw) -> T) -> T {
         change(self.by_counter.borrow_mut().entry(sequence.counter).or_default())
+    }
+
+    pub(super) fn last_numbers(&self) -> RefMut<'_, Sequences> {
+        self.last_numbers.borrow_mut()
     }
 }
 
@@ -260,7 +266,8 @@ impl Run {
             own.count += 1;
             (own.left.next(), own.count / DRAWN_FOR_EACH_RESERVED)
         });
-        let last = self.sequences.borrow().0.iter().find(|it| it.0 == sequence.id).map(|it| it.1);
+        let last =
+            self.draws.last_numbers.borrow().0.iter().find(|it| it.0 == sequence.id).map(|it| it.1);
         let is_behind = |count| {
             let next = sequence.number(count).ok().filter(|_| !sequence.cycles);
             last.zip(next).is_some_and(|(last, next)| !sequence.is_before(last, next))
@@ -298,7 +305,7 @@ impl Run {
     /// Drawn when the transaction first asks, and kept with the session, which no rollback changes.
     pub async fn transaction_id(&self) -> Flow<i64> {
         let began = (TRANSACTION_START, self.context().now);
-        if let [first, (TRANSACTION_ID, id), ..] = self.sequences.borrow().0[..]
+        if let [first, (TRANSACTION_ID, id), ..] = self.draws.last_numbers.borrow().0[..]
             && first == began
         {
             return Ok(id);
@@ -311,19 +318,19 @@ impl Run {
             }
         };
         self.txn.remember(TRANSACTION_COUNTER, id);
-        let drawn = &mut self.sequences.borrow_mut().0;
+        let drawn = &mut self.draws.last_numbers.borrow_mut().0;
         drawn.retain(|(id, _)| !is_of_transaction(*id));
         drawn.splice(0..0, [began, (TRANSACTION_ID, id)]);
         Ok(id)
     }
 
     pub fn remember(&self, sequence: &Sequence, number: i64) {
-        self.sequences.borrow_mut().remember(sequence.id, number);
+        self.draws.last_numbers.borrow_mut().remember(sequence.id, number);
     }
 
     /// Notes the numbers that are new since `known`, as drawn for the row of this count.
     pub(super) fn note_drawn(&self, known: &mut Sequences, rows: usize, drawn: &mut DrawnAhead) {
-        let now = self.sequences.borrow();
+        let now = self.draws.last_numbers.borrow();
         if *now != *known {
             let new = now.0.iter().filter(|it| !is_of_transaction(it.0) && !known.0.contains(it));
             drawn.numbers.extend(new.map(|&(id, number)| (rows, id, number)));
@@ -333,14 +340,14 @@ impl Run {
 
     /// Goes back to earlier numbers, but for the transaction's id.
     pub(super) fn forget_drawn_since(&self, before: Sequences) {
-        let now = &mut self.sequences.borrow_mut().0;
+        let now = &mut self.draws.last_numbers.borrow_mut().0;
         now.retain(|(id, _)| is_of_transaction(*id));
         now.extend(before.0.into_iter().filter(|(id, _)| !is_of_transaction(*id)));
     }
 
     /// The same for `setval`, which does not change which sequence `lastval` is about.
     pub fn remember_set(&self, sequence: &Sequence, number: i64) {
-        let sequences = &mut self.sequences.borrow_mut().0;
+        let sequences = &mut self.draws.last_numbers.borrow_mut().0;
         match sequences.iter_mut().find(|(known, _)| *known == sequence.id) {
             Some((_, last)) => *last = number,
             None => sequences.insert(sequences.len().saturating_sub(1), (sequence.id, number)),
@@ -351,7 +358,7 @@ impl Run {
     pub fn current_value(&self, wanted: Option<&Sequence>) -> Result<i64> {
         let database = self.database();
         let name = wanted.map(|sequence| &sequence.name);
-        let drawn = &self.sequences.borrow().0;
+        let drawn = &self.draws.last_numbers.borrow().0;
         let last = drawn.iter().rfind(|(id, _)| wanted.is_none_or(|wanted| wanted.id == *id));
         let last = last.filter(|(id, _)| database.schema.sequences.contains_key(id));
         if let Some(id) = wanted.map(|wanted| wanted.id).or(last.map(|(id, _)| *id)) {

@@ -95,14 +95,6 @@ pub async fn run_job(engine: SqlEngine, txn: Txn, bytes: Vec<u8>) -> Result<Vec<
         here: txn.here(),
         modes: header.modes,
         map: txn.partition_map(),
-        is_ahead: Cell::default(),
-        tables_read_ahead: RefCell::default(),
-        has_fresh_rows: Cell::default(),
-        opening: RefCell::default(),
-        recheck: Default::default(),
-        cursors: RefCell::default(),
-        sequences: RefCell::default(),
-        draws: Default::default(),
         scratch: Cell::default(),
         session: SessionState::new(pid, backend, header.context.into_owned(), current),
         script: ScriptState {
@@ -120,6 +112,8 @@ pub async fn run_job(engine: SqlEngine, txn: Txn, bytes: Vec<u8>) -> Result<Vec<
         remote: RemoteState::new(is_coordinator),
         events: Default::default(),
         calls: Calls::new(is_coordinator),
+        cursors: Default::default(),
+        draws: Default::default(),
         is_coordinator,
         txn,
         engine,
@@ -272,7 +266,7 @@ impl Run {
         commits: bool,
     ) -> Result<Vec<u8>, Halt> {
         let settings = self.settings();
-        self.sequences.replace(sequences.clone());
+        *self.draws.last_numbers() = sequences.clone();
         self.rely_on_scope();
         let mut reply = Reply::default();
         let travels = self.here.is_some();
@@ -418,7 +412,7 @@ impl Run {
         self.note_finality(true);
         reply.backfill = self.script.backfill.take();
         if !is_whole && reply.error.is_none() {
-            reply.cursors = self.cursors.borrow_mut().take_all();
+            reply.cursors = self.cursors.take_all();
             for cursor in &mut reply.cursors {
                 cursor.columns = without_domains(&cursor.columns).into();
                 cursor.choose_rows(|it| it.check_settings(&self.settings()).is_ok());
@@ -431,7 +425,8 @@ impl Run {
             // Only a reply that travels can be too big, and this one is a step's.
             reply.cursors.iter().flat_map(|it| &it.rows).for_each(|row| _ = size.add(row));
         }
-        reply.sequences = Some(self.sequences.take()).filter(|now| now != sequences);
+        reply.sequences =
+            Some(take(&mut *self.draws.last_numbers())).filter(|now| now != sequences);
         // After an error, they are still needed to write the rows that came before it.
         let has_rows = || reply.outcomes.iter().any(|outcome| !outcome.rows.is_empty());
         if !Rc::ptr_eq(&settings, &self.settings()) && (reply.error.is_none() || has_rows()) {

@@ -98,7 +98,7 @@ impl Run {
                 if builtin.writes() || builtin.follows_set() {
                     self.await_demand().await;
                 }
-                if builtin.leaves_a_trace() && self.is_ahead.get() {
+                if builtin.leaves_a_trace() && self.cursors.is_ahead() {
                     self.check_asked_for(None, false)?;
                 }
                 self.note_lookup(frame, *builtin, &arguments);

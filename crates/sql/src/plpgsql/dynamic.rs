@@ -259,7 +259,7 @@ impl Interpreter<'_> {
         };
         let (cursors, opens) = (&self.run.cursors, matches!(action, CursorAction::Open { .. }));
         if !opens
-            && cursors.borrow_mut().get(name).is_err()
+            && cursors.open().get(name).is_err()
             && self.run.backend()?.cursors.borrow().count() > 0
         {
             refuse!("using a cursor of an earlier statement in a function");
@@ -275,7 +275,7 @@ impl Interpreter<'_> {
                     CursorOptions { is_forward_only: *is_forward_only, ..Default::default() };
                 let mut cursor = Cursor::new(name, columns, options);
                 (cursor.rows, cursor.unfetched) = (rows, left);
-                cursors.borrow_mut().add(cursor).map_err(|_| in_use())?;
+                cursors.open().add(cursor).map_err(|_| in_use())?;
             }
             CursorAction::Fetch { direction, count, into } => {
                 let Some(count) = self.value(*count).await?.as_int() else {
@@ -283,7 +283,7 @@ impl Interpreter<'_> {
                 };
                 Box::pin(self.run.extend_cursor(name, *direction, count)).await?;
                 let (columns, first, count) = {
-                    let mut cursors = cursors.borrow_mut();
+                    let mut cursors = cursors.open();
                     let cursor = cursors.get(name)?;
                     let columns = cursor.columns.clone();
                     let mut rows = cursor.fetch(*direction, count)?.peekable();
@@ -296,7 +296,7 @@ impl Interpreter<'_> {
                 }
                 self.count(count as u64);
             }
-            CursorAction::Close => cursors.borrow_mut().close(name)?,
+            CursorAction::Close => cursors.open().close(name)?,
         }
         Ok(())
     }

@@ -46,7 +46,7 @@ impl Interpreter<'_> {
                 let name = cursor.filter(|_| !is_resuming).map(|it| self.frame.get(it));
                 if let Some(name) = name.as_ref().and_then(Value::as_str)
                     && (self.run.session_has_cursor(name)
-                        || self.run.cursors.borrow_mut().get(name).is_ok())
+                        || self.run.cursors.open().get(name).is_ok())
                 {
                     bail!(DUPLICATE_CURSOR, "cursor \"{name}\" already in use");
                 }

@@ -86,7 +86,9 @@ impl CursorTables {
 impl Run {
     fn visit_open_cursors(&self, mut visit: impl FnMut(&mut CursorTables)) {
         let mut visit = |it: &mut Unfetched| visit(&mut it.tables);
-        self.cursors.borrow_mut().unfetched().for_each(&mut visit);
+        if let Some(state) = self.cursors.0.get() {
+            state.open.borrow_mut().unfetched().for_each(&mut visit);
+        }
         if let Some(backend) = self.session.backend() {
             backend.cursors.borrow_mut().unfetched().for_each(&mut visit);
             backend.unfetched.borrow_mut().values_mut().for_each(visit);

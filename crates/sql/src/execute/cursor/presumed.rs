@@ -199,35 +199,41 @@ impl Run {
     /// While it lives, what functions take from their role is noted. A branch that they do not take
     /// then costs a cursor nothing.
     pub(super) fn watch_opening(&self) -> impl Sized + use<'_> {
-        let is_outermost = self.opening.borrow().is_none();
-        self.opening.borrow_mut().get_or_insert_default();
-        scopeguard::guard((), move |()| _ = self.opening.borrow_mut().take_if(|_| is_outermost))
+        let opening = &self.cursors.state().opening;
+        let is_outermost = opening.borrow().is_none();
+        opening.borrow_mut().get_or_insert_default();
+        scopeguard::guard((), move |()| _ = opening.borrow_mut().take_if(|_| is_outermost))
     }
 
     /// A `SECURITY DEFINER` function has its owner's rights whoever fetches, so it is not watched.
     pub(crate) fn look_away(&self) -> impl Sized + use<'_> {
-        scopeguard::guard(self.opening.take(), move |outer| _ = self.opening.replace(outer))
+        let outer = self.cursors.0.get().and_then(|it| it.opening.take());
+        scopeguard::guard(outer, move |outer| {
+            if let Some(state) = self.cursors.0.get() {
+                state.opening.replace(outer);
+            }
+        })
     }
 
     /// The role for which the system's views hide rows.
     pub fn viewer(&self) -> Oid {
-        self.opening.borrow_mut().iter_mut().for_each(|it| it.asks_viewer = true);
+        self.cursors.opening().iter_mut().for_each(|it| it.asks_viewer = true);
         self.opening_viewer()
     }
 
     fn opening_viewer(&self) -> Oid {
-        let other = self.opening.borrow().as_ref().and_then(|it| it.viewer);
+        let other = self.cursors.opening().and_then(|it| it.viewer);
         other.unwrap_or_else(|| self.current_role())
     }
 
     /// If so, functions must run here, where their needs can be noted.
     pub(crate) fn opens_as_another(&self) -> bool {
-        self.view.acting().is_some() && self.opening.borrow().is_some()
+        self.view.acting().is_some() && self.cursors.opening().is_some()
     }
 
     #[inline]
     pub fn note_needs(&self, needs: &[Need]) {
-        if let Some(Opening { taken, .. }) = &mut *self.opening.borrow_mut() {
+        if let Some(Opening { taken, .. }) = self.cursors.opening().as_deref_mut() {
             taken.needs.extend(needs);
         }
     }
@@ -235,7 +241,8 @@ impl Run {
     /// For a statement of a routine's `EXECUTE`.
     pub fn note_dynamic(&self, routine: &Routine, planned: &Planned) {
         let database = self.database();
-        let Some(Opening { taken, dynamic, .. }) = &mut *self.opening.borrow_mut() else { return };
+        let mut opening = self.cursors.opening();
+        let Some(Opening { taken, dynamic, .. }) = opening.as_deref_mut() else { return };
         // PostgreSQL may call it as it plans, with the opener's rights.
         if !routine.is_immutable {
             taken.needs.extend(planned.needs.iter());
@@ -247,7 +254,7 @@ impl Run {
     }
 
     pub(crate) fn note_question(&self, builtin: Builtin, arguments: &[Value]) {
-        if let Some(Opening { taken, .. }) = &mut *self.opening.borrow_mut() {
+        if let Some(Opening { taken, .. }) = self.cursors.opening().as_deref_mut() {
             taken.asks_role |= builtin.asks_current_role(arguments.len());
         }
     }
@@ -273,7 +280,7 @@ impl Run {
         let (mut footprint, own) = (Footprint::default(), self.session_role());
         footprint.add_plan(&self.database(), plan);
         let zone = self.zone_of_caller().filter(|_| footprint.reads_zone);
-        let is_asked = self.opening.borrow().as_ref().is_some_and(|it| it.asks_viewer);
+        let is_asked = self.cursors.opening().is_some_and(|it| it.asks_viewer);
         // Its plan does not show that dynamic SQL draws numbers.
         if drawn.has_effects || zone.is_none() && !(is_asked && self.opening_viewer() != own) {
             return Ok(Unfetched { drawn, presumed: self.presumed_by(plan), ..Default::default() });
@@ -284,7 +291,7 @@ impl Run {
         let clauses = Vec::from_iter(zone.map(|zone| ("timezone".into(), zone)));
         let _zone = self.override_with(&clauses)?;
         let view_as =
-            |role| self.opening.borrow_mut().as_mut().and_then(|it| replace(&mut it.viewer, role));
+            |role| self.cursors.opening().as_mut().and_then(|it| replace(&mut it.viewer, role));
         let outer = view_as(Some(own));
         scopeguard::defer!(_ = view_as(outer));
         let (frame, mut rows) = (self.frame(variables), Buffer::default());
@@ -313,7 +320,8 @@ impl Run {
         }
         let (mut reliance, mut viewer) = (Reliance::default(), None);
         reliance.add(&database, plan, &mut FxHashSet::default());
-        if let Some(Opening { taken, dynamic, asks_viewer, .. }) = &*self.opening.borrow() {
+        if let Some(Opening { taken, dynamic, asks_viewer, .. }) = self.cursors.opening().as_deref()
+        {
             reliance.asks_role = (reliance.asks_role || dynamic.asks_role) && taken.asks_role;
             reliance.needs.extend(&dynamic.needs);
             reliance.needs.retain(|need| taken.needs.contains(need));

@@ -66,7 +66,7 @@ impl Run {
     /// Takes an array of a pace and marks.
     pub async fn are_unchanged(&self, marks: &Value, is_limited: bool) -> Flow<bool> {
         let (Some([Value::Int(pace), marks @ ..]), Some(recheck)) =
-            (marks.as_array(), self.recheck.borrow().clone())
+            (marks.as_array(), self.cursors.recheck())
         else {
             refuse!("fetching locked rows in this way")
         };
@@ -79,8 +79,8 @@ impl Run {
                 continue;
             };
             let table = Oid(*table as u32);
-            if self.is_ahead.get() {
-                self.tables_read_ahead.borrow_mut().insert(table);
+            if self.cursors.is_ahead() {
+                self.cursors.state().tables_read_ahead.borrow_mut().insert(table);
             }
             let relation = self.database().relation(table)?;
             let (key, columns) = (&relation.table.key, &relation.table.columns);
@@ -91,7 +91,7 @@ impl Run {
             if has(Pace::ByFirstResult)
                 && !recheck.taken.borrow_mut().insert((table, relation.key(read)))
                 || has(Pace::AtFirstFetch) && recheck.first_fetch.get().is_none()
-                || self.has_fresh_rows.get()
+                || self.cursors.state().has_fresh_rows.get()
             {
                 continue;
             }

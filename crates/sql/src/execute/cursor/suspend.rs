@@ -246,11 +246,11 @@ impl Run {
             Some(resumed) => resumed.recheck.clone(),
             None => self.open_recheck(plan)?,
         };
-        let outer = self.recheck.replace(recheck);
-        scopeguard::defer!(_ = self.recheck.replace(outer));
+        let outer = self.cursors.swap_recheck(recheck);
+        scopeguard::defer!(_ = self.cursors.swap_recheck(outer));
         let is_fresh = resumed.is_none() && !calls_change_rows(&database, plan);
-        let outer = self.has_fresh_rows.replace(is_fresh);
-        scopeguard::defer!(self.has_fresh_rows.set(outer));
+        let outer = self.cursors.state().has_fresh_rows.replace(is_fresh);
+        scopeguard::defer!(self.cursors.state().has_fresh_rows.set(outer));
         let cut = |intake| Some((cut(&database, plan, planned.free_slot, intake)?, intake));
         // A window takes all of its input before it gives a row, but in PostgreSQL only what it needs.
         let is_eager =
@@ -345,8 +345,8 @@ impl Run {
         sink: Sink<'_>,
     ) -> Flow<Unfetched> {
         let (database, intake) = (self.database(), Intake::OneByOne);
-        let outer = self.recheck.replace(self.open_recheck(plan)?);
-        scopeguard::defer!(_ = self.recheck.replace(outer));
+        let outer = self.cursors.swap_recheck(self.open_recheck(plan)?);
+        scopeguard::defer!(_ = self.cursors.swap_recheck(outer));
         let _watch = self.watch_opening();
         let waits = plan.rechecks() || only_draws(&database, plan);
         let parts = waits.then(|| cut(&database, plan, slot, intake));
@@ -364,7 +364,7 @@ impl Run {
     /// Has a function's cursor work out the rows that a move needs.
     pub async fn extend_cursor(&self, name: &str, to: Direction, count: i64) -> Flow<()> {
         let (rest, lacking) = {
-            let mut cursors = self.cursors.borrow_mut();
+            let mut cursors = self.cursors.open();
             let cursor = cursors.get(name)?;
             cursor.choose_rows(|it| {
                 it.presumed.as_ref().is_none_or(|it| it.check_within(self).is_ok())
@@ -378,12 +378,12 @@ impl Run {
             let Some(rest) = cursor.unfetched.suspended.clone().filter(|_| lacking > 0) else {
                 return Ok(());
             };
-            cursor.unfetched.drawn.pass(&mut self.sequences.borrow_mut())?;
+            cursor.unfetched.drawn.pass(&mut self.draws.last_numbers())?;
             (rest, lacking)
         };
         let (frame, mut rows) = (self.frame(Vec::new()), Buffer::default());
         let unfetched = self.go_on(&frame, rest, lacking, &mut |row| rows.keep(row)).await?;
-        let mut cursors = self.cursors.borrow_mut();
+        let mut cursors = self.cursors.open();
         let cursor = cursors.get(name)?;
         cursor.rows.extend(rows.into_rows());
         cursor.go_on_with(unfetched);
@@ -398,13 +398,13 @@ impl Run {
         sink: Sink<'_>,
     ) -> Flow<Unfetched> {
         if rest.recheck.is_none() && rest.calls.rechecks() {
-            rest.recheck = self.recheck.borrow().clone();
+            rest.recheck = self.cursors.recheck();
         }
         if let Some(recheck) = rest.recheck.as_ref().filter(|_| asked > 0) {
             self.note_fetch(recheck)?;
         }
-        let outer = self.recheck.replace(rest.recheck.clone());
-        scopeguard::defer!(_ = self.recheck.replace(outer));
+        let outer = self.cursors.swap_recheck(rest.recheck.clone());
+        scopeguard::defer!(_ = self.cursors.swap_recheck(outer));
         let kept = std::mem::take(&mut rest.kept);
         let mut frame = match &*rest.opener {
             Opener::Client(_) => frame.fork(),
@@ -415,7 +415,7 @@ impl Run {
         while let Some(rows) = rest.next_input().filter(|_| asked > 0) {
             frame.set(rest.slot, pack(rows));
             if let Some(ahead) = &rest.ahead {
-                ahead.reach(rest.taken + 1, &mut self.sequences.borrow_mut())?;
+                ahead.reach(rest.taken + 1, &mut self.draws.last_numbers())?;
             }
             let (wanted, before) = (asked, rest.given);
             let mut count = |row: &[Value]| {

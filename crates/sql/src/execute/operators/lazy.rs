@@ -12,18 +12,14 @@ use std::rc::Rc;
 use std::task::Poll;
 
 use shardline_transaction::CommandId;
-use shardline_value::{Result, Value};
+use shardline_value::Value;
 
 use crate::execute::cursor::open_cursors::refuse_locks_at_each_fetch;
 use crate::execute::cursor::presumed::{expose_zoned_outputs, shows_zone};
 use crate::execute::cursor::recheck::Recheck;
 use crate::execute::read::snapshot::Snapshot;
 use crate::execute::{Boxed, Buffer, Flow, Frame, Row, Run, Sink};
-use crate::plan::{
-    Expr, Footprint, Generator, Op, Operator, Plan, Slot, tables_changed, tables_used,
-};
-use crate::session::ReadsAhead;
-use crate::{Cursor, DrawnAhead, refuse};
+use crate::plan::{Expr, Footprint, Generator, Op, Operator, Plan, Slot};
 
 /// The state of the innermost [`LazyRows`] that is being polled.
 #[derive(Clone, Copy, Default, PartialEq)]
@@ -55,9 +51,9 @@ impl LazyRows<'_> {
                 let outer = (run.pacing.demand.replace(demand), run.txn.command());
                 // It may have been left in the middle of a function, which has a command of its own.
                 run.txn.set_command(self.command);
-                let outer_recheck = run.recheck.replace(self.recheck.take());
+                let outer_recheck = run.cursors.swap_recheck(self.recheck.take());
                 let poll = producer.as_mut().poll(cx);
-                self.recheck = run.recheck.replace(outer_recheck);
+                self.recheck = run.cursors.swap_recheck(outer_recheck);
                 self.command = run.txn.command();
                 run.txn.set_command(outer.1);
                 match run.pacing.demand.replace(outer.0) {
@@ -167,7 +163,7 @@ impl Run {
                 _ => self.stream(&frame, plan, &mut keep).await,
             }
         });
-        let (command, recheck) = (self.txn.command(), self.recheck.borrow().clone());
+        let (command, recheck) = (self.txn.command(), self.cursors.recheck());
         LazyRows { run: self, producer: Some(producer), rows, command, recheck }
     }
 
@@ -206,109 +202,6 @@ impl Run {
             zoned: None,
             rechecks: plan.rechecks(),
         })
-    }
-
-    /// Runs all of a query of which only `asked` rows are wanted so far, as for a cursor. The others
-    /// may never be fetched, so a function that would write for them is refused.
-    async fn read_ahead(
-        &self,
-        frame: &Frame<'_>,
-        plan: &Plan,
-        mut asked: usize,
-        sink: Sink<'_>,
-    ) -> Flow<bool> {
-        let outer = self.is_ahead.get();
-        scopeguard::defer!(self.is_ahead.set(outer));
-        self.is_ahead.set(outer || asked == 0);
-        let mut count = |row: &[Value]| {
-            asked = asked.saturating_sub(1);
-            self.is_ahead.set(outer || asked == 0);
-            sink(row)
-        };
-        self.stream(frame, plan, &mut count).await
-    }
-
-    /// The same, but `currval` does not show the numbers that it draws for the other rows.
-    pub async fn draw_ahead(
-        &self,
-        frame: &Frame<'_>,
-        plan: &Plan,
-        asked: usize,
-        sink: Sink<'_>,
-    ) -> Flow<DrawnAhead> {
-        // PostgreSQL too runs a write to its end.
-        if plan.writes_anywhere() {
-            return self.stream(frame, plan, sink).await.map(|_| DrawnAhead::default());
-        }
-        let before = self.sequences.borrow().clone();
-        let (mut known, mut count, mut drawn) = (before.clone(), 0, DrawnAhead::default());
-        let mut note = |row: &[Value]| {
-            count += 1;
-            self.note_drawn(&mut known, count, &mut drawn);
-            sink(row)
-        };
-        let earlier = self.tables_read_ahead.take();
-        let outcome = self.read_ahead(frame, plan, asked, &mut note).await;
-        let tables = self.tables_read_ahead.replace(earlier);
-        outcome?;
-        if self.is_ahead.get() {
-            self.tables_read_ahead.borrow_mut().extend(tables);
-        } else if !tables.is_empty() {
-            let reads = Rc::new(ReadsAhead { tables, is_outdated: false.into() });
-            let mut watched = self.backend()?.reads_ahead.borrow_mut();
-            watched.retain(|it| it.strong_count() > 0);
-            watched.push(Rc::downgrade(&reads));
-            drawn.reads = Some(reads);
-        }
-        self.note_drawn(&mut known, count + 1, &mut drawn);
-        drawn.has_effects = !drawn.numbers.is_empty();
-        self.forget_drawn_since(before);
-        drawn.catch_up(asked, &mut self.sequences.borrow_mut());
-        Ok(drawn)
-    }
-
-    /// After a cursor has moved.
-    pub fn catch_up_with(&self, cursor: &mut Cursor) {
-        cursor.catch_up(&mut self.sequences.borrow_mut());
-    }
-
-    /// Comes before a function's statement. Without a plan it has some other effect.
-    #[inline]
-    pub fn check_asked_for(&self, plan: Option<&Plan>, is_stable: bool) -> Result<()> {
-        if !self.is_ahead.get() {
-            self.outdate_reads_ahead(plan);
-            return Ok(());
-        }
-        let Some(plan) = plan.filter(|plan| !plan.writes_anywhere()) else {
-            refuse!("a function that writes, for rows that have not been fetched yet,");
-        };
-        if !is_stable {
-            self.tables_read_ahead.borrow_mut().extend(tables_used(&self.database(), plan));
-        }
-        Ok(())
-    }
-
-    /// If so, every statement must begin here, where its writes can be noted.
-    pub(crate) fn has_reads_ahead(&self) -> bool {
-        self.session.backend().is_some_and(|backend| !backend.reads_ahead.borrow().is_empty())
-            || self.has_unchecked_locks()
-    }
-
-    /// Comes before any statement. One without a plan may change any table.
-    pub(crate) fn outdate_reads_ahead(&self, plan: Option<&Plan>) {
-        plan.inspect(|plan| self.outdate_unchecked_locks(plan));
-        let Some(backend) = self.session.backend() else { return };
-        let mut watched = backend.reads_ahead.borrow_mut();
-        if watched.is_empty() {
-            return;
-        }
-        let changed = plan.map(|plan| tables_changed(&self.database(), plan));
-        watched.retain(|reads| {
-            let Some(reads) = reads.upgrade() else { return false };
-            let is_hit = |changed: &Vec<_>| changed.iter().any(|it| reads.tables.contains(it));
-            reads.is_outdated.set(changed.as_ref().is_none_or(is_hit));
-            !reads.is_outdated.get()
-        });
     }
 
     /// Comes before any effect: waits until the rows that have been made so far have been used.

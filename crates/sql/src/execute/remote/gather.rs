@@ -352,7 +352,7 @@ impl Run {
                 if self.is_coordinator
                     // Another partition would not know of the restriction.
                     && !self.view.is_restricted()
-                    && !self.is_ahead.get()
+                    && !self.cursors.is_ahead()
                     && !self.opens_as_another()
                     && !self.has_reads_ahead()
                     && !self.has_older_references()

@@ -36,10 +36,10 @@ impl Run {
     pub fn restrict_to(&self, owner: Oid) -> impl Sized + use<'_> {
         let (was_restricted, settings) =
             (self.view.is_restricted.replace(true), self.session.assigned().clone());
-        let cursors = self.cursors.borrow().savepoint();
+        let cursors = self.cursors.savepoint();
         scopeguard::guard(self.act_as(owner), move |_| {
             self.view.is_restricted.set(was_restricted);
-            self.cursors.borrow_mut().roll_back_to(cursors);
+            self.cursors.roll_back_to(cursors);
             self.replace_settings(settings);
         })
     }

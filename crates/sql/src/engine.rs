@@ -14,8 +14,8 @@ use shardline_transaction::{
 use shardline_value::{Context, Result, SqlError, Type, Value, key, row};
 
 use crate::access::{DATABASE_ID, Privilege};
-use crate::cache::{self, Cache};
-use crate::catalog::{Database, KeyHash, KeyHashes, Load, Oid, SCHEMA_SPACE, Schema, Scope, Stamp};
+use crate::cache::{self, Cache, Database};
+use crate::catalog::{KeyHash, KeyHashes, Load, Oid, SCHEMA_SPACE, Schema, Scope, Stamp};
 use crate::execute::{self, Frame, SequenceBlocks, Upgrades};
 use crate::plan::{Expr, Slot, Stake};
 use crate::script::Entry;

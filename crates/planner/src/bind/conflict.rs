@@ -13,7 +13,8 @@ use super::scope::Name;
 use super::target::Target;
 use super::{Binder, Typed};
 use crate::bail;
-use crate::catalog::{Index, IndexKind, Relation};
+use crate::cache::Relation;
+use crate::catalog::{Index, IndexKind};
 use crate::plan::{Action, Comparison, Expr, Op, Plan, Scan, Write};
 
 impl Binder<'_> {

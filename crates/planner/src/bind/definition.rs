@@ -13,9 +13,9 @@ use shardline_value::{Cast, Coercion, Context, Result, Type, Value, quote_identi
 use super::scope::{self, Name};
 use super::{Binder, Typed};
 use crate::access::Privilege;
+use crate::cache::Database;
 use crate::catalog::{
-    Alias, Attribute, Binding, Database, Definition, EXPRESSION_PREFIX, Layout, Object, Oid,
-    Presence, Table,
+    Alias, Attribute, Binding, Definition, EXPRESSION_PREFIX, Layout, Object, Oid, Presence, Table,
 };
 use crate::parse::QualifiedName;
 use crate::parse::lexer::{Kind, Lexer};

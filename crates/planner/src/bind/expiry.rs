@@ -4,7 +4,8 @@ use shardline_value::{Result, Type};
 
 use super::target::Target;
 use super::{Binder, Typed};
-use crate::catalog::{Attribute, Database, Expiry, Table};
+use crate::cache::Database;
+use crate::catalog::{Attribute, Expiry, Table};
 use crate::plan::{Action, Expr, Plan, Slot, Write};
 use crate::{bail, refuse};
 

@@ -8,7 +8,8 @@ use shardline_value::{Result, Type};
 
 use super::{Binder, Precedence, Shape, Typed, Variable};
 use crate::access::Privilege;
-use crate::catalog::{Database, Definition, FunctionId, Language, Oid, Returns, Routine};
+use crate::cache::Database;
+use crate::catalog::{Definition, FunctionId, Language, Oid, Returns, Routine};
 use crate::parse::tree::Tree;
 use crate::plan::{Expr, Op, Slot, may_fail};
 

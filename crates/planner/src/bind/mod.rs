@@ -66,7 +66,8 @@ pub use types::unchecked_domain_array;
 use with::CommonTable;
 
 use crate::access::Need;
-use crate::catalog::{Attribute, Database, Oid, Presence};
+use crate::cache::Database;
+use crate::catalog::{Attribute, Oid, Presence};
 use crate::parse::tree;
 use crate::plan::{self, Expr, Op, Plan, Slot, Slots};
 use crate::{Column, bail, error};

@@ -7,7 +7,8 @@ use shardline_value::{Result, Type};
 use super::expression::all_of;
 use super::target::Target;
 use super::{Binder, Typed};
-use crate::catalog::{Database, PartitionBound, PartitionLevel, Presence, RangeEnd, Table};
+use crate::cache::Database;
+use crate::catalog::{PartitionBound, PartitionLevel, Presence, RangeEnd, Table};
 use crate::plan::{
     Action, Comparison, Expr, Leaf, Op, Operator, Plan, Scan, StatementTriggers, Write,
 };

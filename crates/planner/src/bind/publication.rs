@@ -3,7 +3,8 @@
 use shardline_value::{Result, Type};
 
 use super::{Binder, Typed};
-use crate::catalog::{Database, Definition, Table};
+use crate::cache::Database;
+use crate::catalog::{Definition, Table};
 use crate::plan::Expr;
 use crate::refuse;
 

@@ -13,7 +13,8 @@ use shardline_value::{Cast, Coercion, Context, Layout, Result, Type, Value};
 use super::target::Target;
 use super::{Binder, Rows, Typed, Variable, names_for};
 use crate::access::{Need, Privilege};
-use crate::catalog::{Database, Oid, Operation, Schema, Table};
+use crate::cache::Database;
+use crate::catalog::{Oid, Operation, Schema, Table};
 use crate::parse::lexer::{Kind, Lexer, Token};
 use crate::parse::tree::{self, Tree};
 use crate::plan::{

@@ -6,7 +6,8 @@ use super::row::record;
 use super::scope::Name;
 use super::target::Target;
 use super::{Binder, Rows, Shape, Typed};
-use crate::catalog::{Database, Definition, Oid, Operation, Table, Timing, Trigger};
+use crate::cache::Database;
+use crate::catalog::{Definition, Oid, Operation, Table, Timing, Trigger};
 use crate::plan::{Action, Expr, Op, Operator, Plan, RowTriggers, StatementTriggers, Write};
 use crate::plpgsql::Firing;
 

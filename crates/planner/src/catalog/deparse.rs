@@ -12,7 +12,8 @@ use shardline_value::{
 };
 
 use super::definition::{Alias, EXPRESSION_PREFIX};
-use super::{Binding, Database, Definition, Oid, PG_CATALOG, Routine, Schema, SearchPath, View};
+use super::{Binding, Definition, Oid, PG_CATALOG, Routine, Schema, SearchPath, View};
+use crate::cache::Database;
 use crate::parse::lexer::{Kind, Lexer, Token};
 use crate::parse::tree::Tree;
 use crate::system;

@@ -4,7 +4,6 @@
 
 mod bucket;
 mod cluster;
-mod database;
 mod definers;
 mod definition;
 mod deparse;
@@ -18,7 +17,6 @@ mod locks;
 mod namespace;
 mod partition;
 mod publication;
-mod relation;
 mod routine;
 mod rows;
 mod scope;
@@ -31,7 +29,6 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::rc::Rc;
 
 pub use bucket::{BucketWidth, Unit, ordinal, with_ordinal};
-pub use database::Database;
 pub use definers::Definer;
 pub use definition::*;
 pub use dependency::{Dependency, Object};
@@ -43,7 +40,6 @@ pub use locks::Locks;
 pub use namespace::*;
 pub use partition::*;
 pub use publication::*;
-pub use relation::Relation;
 pub use routine::{FunctionId, Language, Parameter, Returns, Routine, Support, UserAggregate};
 pub use rows::{Load, RowChange, SCHEMA_SPACE, SchemaRows};
 pub use scope::{DEFAULT_SEARCH_PATH, Scope, Temporary};

@@ -7,7 +7,7 @@ use shardline_store::Mode;
 use shardline_value::{Cast, Coercion, Numeric, Result, Type};
 
 use super::{Action, Comparison, Expr, Op, Operator, Plan, Scan, Slots, Subquery, SubqueryKind};
-use crate::catalog::{Database, Relation};
+use crate::cache::{Database, Relation};
 
 /// A plan for the rows of `scan` that also meet `conditions`.
 pub fn restricted(relation: &Relation, scan: &Scan, mut conditions: Vec<Expr>) -> Plan {

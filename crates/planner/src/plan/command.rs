@@ -9,7 +9,8 @@ use std::rc::Rc;
 
 use super::conditions::{is_indexed, is_tested_once};
 use super::{Comparison, Expr, Footprint, Op, Operator, Plan, Slot, Subquery, SubqueryKind};
-use crate::catalog::{Database, Oid, Schema};
+use crate::cache::Database;
+use crate::catalog::{Oid, Schema};
 use crate::plpgsql::Function;
 use crate::system::Builtin;
 

@@ -9,7 +9,8 @@ use shardline_value::Result;
 
 use super::command::Effects;
 use super::{Expr, Join, JoinKind, Op, Operator, Order, Plan, Slot, Slots};
-use crate::catalog::{Database, Schema};
+use crate::cache::Database;
+use crate::catalog::Schema;
 use crate::refuse;
 
 pub fn test_before_effects(database: &Database, slots: &mut Slots, plan: &mut Plan) -> Result<()> {

@@ -8,7 +8,8 @@ use super::{
     Action, Aggregation, Escrow, Expr, Gather, Generator, Join, JoinKind, Operator, Order, Plan,
     Route, Scan, SortKey, Stage, Write, only_draws,
 };
-use crate::catalog::{BucketWidth, Database, Table};
+use crate::cache::Database;
+use crate::catalog::{BucketWidth, Table};
 use crate::system;
 
 #[derive(Clone, Debug, PartialEq)]

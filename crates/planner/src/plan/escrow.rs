@@ -11,7 +11,7 @@
 use serde::{Deserialize, Serialize};
 
 use super::{Comparison, Expr, Op, Write};
-use crate::catalog::Relation;
+use crate::cache::Relation;
 
 #[derive(Clone, Debug, Deserialize, PartialEq, Serialize)]
 pub struct Escrow {

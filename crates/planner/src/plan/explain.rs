@@ -6,7 +6,8 @@ use shardline_store::Mode;
 use super::{
     Action, Expr, Intent, Op, Operator, Plan, Reach, Route, Scan, Slot, Slots, Stage, Wait, Write,
 };
-use crate::catalog::{Database, FunctionId};
+use crate::cache::Database;
+use crate::catalog::FunctionId;
 use crate::system;
 
 #[derive(Clone, Debug, Deserialize, PartialEq, Serialize)]

@@ -11,7 +11,8 @@ use super::distribute::first_new_value;
 use super::ledger::LedgerUse;
 use super::locking::Touch;
 use super::{Expr, Op, Operator, Plan, Route, Slot};
-use crate::catalog::{BucketWidth, Database, Oid};
+use crate::cache::Database;
+use crate::catalog::{BucketWidth, Oid};
 use crate::plpgsql::Function;
 use crate::system::Builtin;
 

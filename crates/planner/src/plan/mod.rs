@@ -63,7 +63,7 @@ pub use trigger::{RowTriggers, StatementTriggers};
 pub use window::{Edge, Window, WindowFunction};
 pub use write::*;
 
-use crate::catalog::Database;
+use crate::cache::Database;
 use crate::system::Builtin;
 
 pub type Row = Vec<Value>;

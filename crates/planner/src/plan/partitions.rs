@@ -5,7 +5,8 @@ use shardline_value::{Result, Value};
 
 use super::scan::{find_bounds, find_equal, find_list};
 use super::{Bound, Comparison, Expr, Op, Operator, Plan, Scan};
-use crate::catalog::{Database, PartitionBound, PartitionLevel, RangeEnd};
+use crate::cache::Database;
+use crate::catalog::{PartitionBound, PartitionLevel, RangeEnd};
 
 pub fn guard_partitions(database: &Database, plan: &mut Plan) -> Result<()> {
     for input in &mut plan.inputs {

@@ -8,7 +8,7 @@ use super::join_order::is_reorderable;
 use super::{
     Expr, Join, JoinKind, Op, Operator, Plan, Slot, Slots, SortKey, Subquery, SubqueryKind,
 };
-use crate::catalog::Database;
+use crate::cache::Database;
 
 /// A side of a join is planned twice, so bigger ones are left alone lest planning take for ever.
 const LARGEST_REPLANNED: usize = 16;

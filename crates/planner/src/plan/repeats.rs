@@ -1,7 +1,7 @@
 //! Subqueries that are run again, or written again.
 
 use super::{Expr, Op, Operator, Plan, Slot, Slots, only_reads};
-use crate::catalog::Database;
+use crate::cache::Database;
 
 /// What runs once although its query is run for each outer row, if it takes nothing from those rows.
 #[derive(Clone, Copy, PartialEq)]

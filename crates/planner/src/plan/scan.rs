@@ -4,7 +4,8 @@ use serde::{Deserialize, Serialize};
 use shardline_store::Mode;
 
 use super::{Bound, Comparison, Expr, Op, Operator, Plan, Route, SortKey, ValueRange};
-use crate::catalog::{BucketWidth, Oid, Relation, Table};
+use crate::cache::Relation;
+use crate::catalog::{BucketWidth, Oid, Table};
 
 /// The cost of reading a whole table, beside 0 for one key.
 const WHOLE_TABLE: usize = 1000;

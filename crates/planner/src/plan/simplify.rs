@@ -8,7 +8,7 @@ use shardline_value::{Cast, Coercion, Value};
 use super::command::calls_change_rows;
 use super::conditions::take_last;
 use super::{Expr, JoinKind, Op, Operator, Plan};
-use crate::catalog::Database;
+use crate::cache::Database;
 
 pub fn remove_fences(plan: &mut Plan) {
     plan.visit_plans_mut(&mut |plan| {

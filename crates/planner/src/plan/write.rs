@@ -3,7 +3,8 @@
 use serde::{Deserialize, Serialize};
 
 use super::{Credit, Escrow, Expr, RowTriggers};
-use crate::catalog::{Database, Deferral, ForeignKey, Oid, Operation, Schema, Table};
+use crate::cache::Database;
+use crate::catalog::{Deferral, ForeignKey, Oid, Operation, Schema, Table};
 
 /// Changes one row of a table for each input row, which starts with the table's columns: the new
 /// ones for an insert, else the old ones. It yields the input rows as they are after the change.

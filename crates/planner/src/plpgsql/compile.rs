@@ -16,7 +16,8 @@ use crate::bind::{
     Binder, Bound, Environment, Rows, Shape, Typed, Variable, numbered, record, result_mismatch,
     shape_digest, unchecked_domain_array,
 };
-use crate::catalog::{Database, Language, Oid, Returns, Routine, named_by};
+use crate::cache::Database;
+use crate::catalog::{Language, Oid, Returns, Routine, named_by};
 use crate::parse::QualifiedName;
 use crate::parse::lexer::Lexer;
 use crate::parse::tree::{self, Tree};

@@ -13,7 +13,8 @@ use super::constraint::Consequence;
 use super::deferral::deferral_of;
 
 use crate::bind::Binder;
-use crate::catalog::{Database, Object, Oid, ReplicaIdentity};
+use crate::cache::Database;
+use crate::catalog::{Object, Oid, ReplicaIdentity};
 use crate::execute::Flow;
 use crate::parse::lexer::Lexer;
 use crate::parse::tree;

@@ -7,8 +7,9 @@ use shardline_value::Result;
 
 use super::maintenance::{storage_kind, storage_option};
 use super::{Editor, provenance};
+use crate::cache::Database;
 use crate::catalog::hint::hinted_expression;
-use crate::catalog::{Database, Expiry, Oid};
+use crate::catalog::{Expiry, Oid};
 use crate::parse::lexer::Lexer;
 use crate::parse::tree::{self, Tree};
 use crate::{bail, bind, error, refuse};

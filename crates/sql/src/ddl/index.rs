@@ -12,9 +12,8 @@ use shardline_value::{Result, Type};
 use super::Editor;
 use super::constraint::{Consequence, column_named};
 use super::maintenance::{check_placement, storage_options};
-use crate::catalog::{
-    Attribute, Database, Deferral, ElementOptions, Index, IndexKind, Oid, Presence,
-};
+use crate::cache::Database;
+use crate::catalog::{Attribute, Deferral, ElementOptions, Index, IndexKind, Oid, Presence};
 use crate::parse::lexer::Lexer;
 use crate::parse::tree;
 use crate::plan::{Expr, Op};

@@ -263,7 +263,7 @@ impl Editor<'_> {
             let message = "exclusion constraints are not supported on partitioned tables";
             bail!(FEATURE_NOT_SUPPORTED, "{message}");
         }
-        let database = crate::catalog::Database::draft(&self.schema);
+        let database = crate::cache::Database::draft(&self.schema);
         let key = partitioning.key.iter().map(|part| {
             Binder::new(&database, Vec::new()).stored(part, Some(table), bind::PARTITION_KEY)
         });

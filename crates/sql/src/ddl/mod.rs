@@ -68,7 +68,8 @@ pub use trigger::{restore_author, restore_key};
 
 use crate::access::Privilege;
 use crate::bind::{Binder, Environment, Typed};
-use crate::catalog::{Database, Definition, Locks, Oid, Presence, Returns, Schema, Table};
+use crate::cache::Database;
+use crate::catalog::{Definition, Locks, Oid, Presence, Returns, Schema, Table};
 use crate::execute::{Boxed, Flow, Frame, Run, Stop};
 use crate::parse::tree::{self, Tree};
 use crate::{Severity, Tag, bail, error, refuse};

@@ -21,7 +21,8 @@ use shardline_value::{Result, Value};
 
 use super::Editor;
 use super::rewrite::about_old_rows;
-use crate::catalog::{Oid, Relation, Schema, Table};
+use crate::cache::Relation;
+use crate::catalog::{Oid, Schema, Table};
 use crate::execute::{AFTER_ALL, Buffer, Flow, Row, Run, breathe};
 use crate::parse::tree;
 use crate::system::Extent;

@@ -9,9 +9,9 @@ use super::Editor;
 use super::constraint::{Consequence, column_named};
 use super::index::element_texts;
 use crate::bind::{self, Binder, PARTITION_KEY};
+use crate::cache::Database;
 use crate::catalog::{
-    Database, KeyEnd, Oid, PartitionBound, PartitionOf, Partitioning, Presence, RangeEnd, Strategy,
-    Table,
+    KeyEnd, Oid, PartitionBound, PartitionOf, Partitioning, Presence, RangeEnd, Strategy, Table,
 };
 use crate::execute::Flow;
 use crate::parse::tree;

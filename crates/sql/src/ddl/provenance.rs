@@ -10,7 +10,8 @@ use std::collections::BTreeSet;
 use shardline_value::quote_literal;
 
 use crate::access::SUPERUSER;
-use crate::catalog::{Database, Oid, Reaction, Schema, Trigger};
+use crate::cache::Database;
+use crate::catalog::{Oid, Reaction, Schema, Trigger};
 use crate::plan::Expr;
 
 /// Those that a delete from the table may fire, and that expiry would take on trust.

@@ -6,7 +6,8 @@ use shardline_value::{Coercion, Result, SqlState, Type, Value, key, resolve_oper
 use super::Editor;
 use super::constraint::{Consequence, check_key_types, make_equal_keys};
 use crate::bind::{self, Binder, Typed};
-use crate::catalog::{BucketWidth, Database, Distribution, KeyEnd, Object, Oid, Unit};
+use crate::cache::Database;
+use crate::catalog::{BucketWidth, Distribution, KeyEnd, Object, Oid, Unit};
 use crate::parse::tree;
 use crate::plan::{Expr, Op};
 use crate::{bail, error};

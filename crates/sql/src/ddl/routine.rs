@@ -13,7 +13,8 @@ use shardline_value::{Coercion, Result, SqlState, Type};
 
 use super::Editor;
 use crate::bind::Binder;
-use crate::catalog::{Database, Definition, Language, Object, Oid, Parameter, Returns, Routine};
+use crate::cache::Database;
+use crate::catalog::{Definition, Language, Object, Oid, Parameter, Returns, Routine};
 use crate::execute::{Flow, Run};
 use crate::parse::lexer::Lexer;
 use crate::parse::{QualifiedName, tree};

@@ -41,7 +41,8 @@ use shardline_transaction::{Abort, PartitionId, PartitionMap, Savepoint, Txn};
 use shardline_value::{Result, SqlError, Value, key};
 pub use write::Change;
 
-use crate::catalog::{BucketWidth, Database};
+use crate::cache::Database;
+use crate::catalog::BucketWidth;
 pub use crate::plan::{Row, ShortRow};
 use crate::plpgsql::Calls;
 use crate::{Assigned, SqlEngine, TransactionModes, bail};

@@ -27,7 +27,8 @@ pub(crate) use sweeper::Progress;
 pub use sweeper::{ExpiryMetrics, Sweeps, sweep_for_ever};
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
-use crate::catalog::{Oid, Relation, Schema};
+use crate::cache::Relation;
+use crate::catalog::{Oid, Schema};
 use crate::execute::{Flow, Frame, Run, breathe};
 use crate::feed::{Written, position_after};
 use crate::plan::Expr;

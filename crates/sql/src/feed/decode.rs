@@ -7,7 +7,8 @@ use std::rc::Rc;
 use shardline_value::{Context, Lsn, Result, SqlError, Type};
 
 use super::outbox::{Selection, Share};
-use crate::catalog::{Database, Oid, Operation, Published, Relation, Table};
+use crate::cache::{Database, Relation};
+use crate::catalog::{Oid, Operation, Published, Table};
 use crate::execute::{Frame, Row};
 use crate::plan::{Expr, Op};
 use crate::system::{NameOf, layout_as_names, show_names};

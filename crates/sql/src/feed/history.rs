@@ -13,7 +13,8 @@ use shardline_value::Result;
 use super::merge::invalidated;
 use super::outbox::{Page, Selection};
 use super::{Event, Operation};
-use crate::catalog::{Database, Oid, RowChange, Schema, SchemaRows};
+use crate::cache::Database;
+use crate::catalog::{Oid, RowChange, Schema, SchemaRows};
 
 const PAGE_BYTES: usize = 1 << 20;
 const RETRY_INTERVAL: Duration = Duration::from_millis(20);

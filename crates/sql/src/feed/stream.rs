@@ -13,7 +13,8 @@ use super::merge::Merge;
 use super::outbox::Entry;
 use super::{Change, Event, FeedMessage, Stored, lsn};
 use crate::Settings;
-use crate::catalog::{Database, Oid, Operation, Schema};
+use crate::cache::Database;
+use crate::catalog::{Oid, Operation, Schema};
 
 /// A batch ends after about so many bytes of events.
 const BATCH_BYTES: usize = 64 << 10;

@@ -12,7 +12,8 @@ use super::definition;
 use super::pg_catalog::{object_in, tables_of_publication};
 use crate::Column;
 use crate::bind::names_for;
-use crate::catalog::{Database, Definer, Oid, Routine, Schema, Scope, named_by};
+use crate::cache::Database;
+use crate::catalog::{Definer, Oid, Routine, Schema, Scope, named_by};
 
 /// A function of its arguments and the schema. It gives NULL for an object that does not exist.
 pub struct Lookup {

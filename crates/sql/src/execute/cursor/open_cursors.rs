@@ -3,7 +3,8 @@
 use shardline_value::Result;
 
 use crate::bail;
-use crate::catalog::{Database, Oid};
+use crate::cache::Database;
+use crate::catalog::Oid;
 use crate::execute::{Run, Unfetched};
 use crate::plan::{Action, Clause, Expr, Op, Operator, Plan, tables_changed};
 

@@ -11,7 +11,8 @@ use shardline_value::{Result, SqlError, SqlState, Type, Value};
 
 use crate::access::Need;
 use crate::bind::Planned;
-use crate::catalog::{Database, FunctionId, Language, Oid, Routine};
+use crate::cache::Database;
+use crate::catalog::{FunctionId, Language, Oid, Routine};
 use crate::execute::{Buffer, Flow, Frame, Run, Sink, Stop, Unfetched};
 use crate::plan::{Expr, Footprint, Op, Operator, Plan, SessionUse};
 use crate::refuse;

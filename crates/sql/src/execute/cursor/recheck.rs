@@ -7,7 +7,8 @@ use std::rc::Rc;
 use shardline_transaction::{CommandId, Mode};
 use shardline_value::Value;
 
-use crate::catalog::{Oid, Relation};
+use crate::cache::Relation;
+use crate::catalog::Oid;
 use crate::execute::remote::access::{Answer, Spot, Verb};
 use crate::execute::{Flow, Run};
 use crate::plan::{Pace, Plan};

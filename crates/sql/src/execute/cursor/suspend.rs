@@ -15,7 +15,7 @@ use super::open_cursors::{CursorTables, refuse_locks_at_each_fetch};
 use super::presumed::Presumed;
 use super::recheck::Recheck;
 use crate::bind::Planned;
-use crate::catalog::Database;
+use crate::cache::Database;
 use crate::execute::frame::Kept;
 use crate::execute::{Buffer, Flow, Frame, Row, Run, Sink, breathe};
 use crate::plan::{

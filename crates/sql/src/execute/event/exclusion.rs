@@ -4,7 +4,8 @@ use shardline_value::Value;
 
 use super::Cause;
 use crate::bind::Binder;
-use crate::catalog::{Oid, Relation};
+use crate::cache::Relation;
+use crate::catalog::Oid;
 use crate::error;
 use crate::execute::{Change, Flow, Run};
 

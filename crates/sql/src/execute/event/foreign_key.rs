@@ -9,9 +9,8 @@ use shardline_transaction::Mode;
 use shardline_value::{Result, SqlError, Type, Value};
 
 use super::{Cause, Event};
-use crate::catalog::{
-    Deferral, Definer, ForeignKey, KeyEnd, Oid, Reaction, Relation, Schema, Table, Timing,
-};
+use crate::cache::Relation;
+use crate::catalog::{Deferral, Definer, ForeignKey, KeyEnd, Oid, Reaction, Schema, Table, Timing};
 use crate::execute::remote::access::{Answer, Spot, Verb};
 use crate::execute::{Change, Flow, Row, Run};
 use crate::parse::lexer::quote_name;

@@ -6,7 +6,8 @@ use std::rc::Rc;
 use shardline_value::{Result, SqlError, Value};
 
 use super::{Cause, Event};
-use crate::catalog::{Oid, Operation, Relation, Timing};
+use crate::cache::Relation;
+use crate::catalog::{Oid, Operation, Timing};
 use crate::execute::{Change, Flow, Frame, Row, Run, Sink, breathe};
 use crate::plan::{Plan, StatementTriggers, Write};
 use crate::plpgsql::Firing;

@@ -8,7 +8,7 @@ use std::collections::BTreeMap;
 use shardline_transaction::Mode;
 use shardline_value::{Value, key};
 
-use crate::catalog::Relation;
+use crate::cache::Relation;
 use crate::execute::remote::access::{Access, Place, Spot, Verb};
 use crate::execute::{Flow, Frame, Row, Run};
 use crate::plan::{Operator, Plan, Route, Scan, SortKey, Wait};

@@ -9,7 +9,8 @@ use shardline_value::{Result, SqlState, Value, key};
 
 use super::index_merge::IndexMerge;
 use crate::access::Privilege;
-use crate::catalog::{BucketWidth, Index, Relation, Table};
+use crate::cache::Relation;
+use crate::catalog::{BucketWidth, Index, Table};
 use crate::error;
 use crate::execute::remote::access::{Access, Place, Spot, Verb};
 use crate::execute::{Boxed, Flow, Frame, Run, ShortRow, Sink, Stop, breathe, nulls};

@@ -15,7 +15,7 @@ use shardline_transaction::{Mode, PartitionId};
 use shardline_value::{Result, Value};
 
 use super::scan::{KeyRange, after_key};
-use crate::catalog::Relation;
+use crate::cache::Relation;
 use crate::execute::remote::access::{Access, Answer, Place, Spot, Verb};
 use crate::execute::{Buffer, Flow, Frame, Row, Run, Sink, breathe, nulls};
 use crate::job;

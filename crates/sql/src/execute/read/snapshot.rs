@@ -18,7 +18,7 @@ use shardline_store::Space;
 use shardline_transaction::{Abort, Catalog, CommandId, Mode, Row, Span, Txn};
 use shardline_value::{SqlError, Value};
 
-use crate::catalog::Relation;
+use crate::cache::Relation;
 use crate::error;
 use crate::execute::remote::access::{Answer, Spot, Verb};
 use crate::execute::write::{Batch, affected_twice};

@@ -11,7 +11,8 @@ use shardline_store::{Batch, Space, Tree, changes};
 use shardline_transaction::{CommandId, Mode, PartitionId};
 use shardline_value::{Result, SqlError, Value};
 
-use crate::catalog::{Index, Relation, Table};
+use crate::cache::Relation;
+use crate::catalog::{Index, Table};
 use crate::error;
 use crate::execute::read::index_merge::FirstEntries;
 use crate::execute::read::scan::after_prefix;

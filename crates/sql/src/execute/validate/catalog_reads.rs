@@ -12,7 +12,8 @@ use shardline_value::{Result, SqlError, SqlState, Value};
 
 use super::names::bearers_in;
 use crate::access::Need;
-use crate::catalog::{Database, Definer, Oid, named_by};
+use crate::cache::Database;
+use crate::catalog::{Definer, Oid, named_by};
 use crate::execute::{Boxed, Flow, Frame, Row, Run, Sink, Stop};
 use crate::plan::{Expr, Op, Operator, Plan};
 use crate::system::{self, Builtin};

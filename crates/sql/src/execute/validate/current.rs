@@ -4,7 +4,8 @@ use std::rc::Rc;
 
 use shardline_value::{Result, Value};
 
-use crate::catalog::{Database, Oid, Relation, Scope};
+use crate::cache::{Database, Relation};
+use crate::catalog::{Oid, Scope};
 use crate::error;
 use crate::execute::{Frame, Run};
 use crate::plan::{Operator, Plan};

@@ -15,7 +15,8 @@ use shardline_value::SqlError;
 
 #[cfg(doc)]
 use super::Run;
-use crate::catalog::{Database, Oid};
+use crate::cache::Database;
+use crate::catalog::Oid;
 
 /// The schema as a job sees it, whose rights the job has, and what it has relied on.
 pub struct SchemaView {

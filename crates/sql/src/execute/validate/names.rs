@@ -6,7 +6,8 @@ use std::rc::Rc;
 use shardline_value::Value;
 
 use crate::access::Privilege;
-use crate::catalog::{DEFAULT_SEARCH_PATH, Database, Definer, Oid, Schema, TypeBody, names_in};
+use crate::cache::Database;
+use crate::catalog::{DEFAULT_SEARCH_PATH, Definer, Oid, Schema, TypeBody, names_in};
 use crate::execute::Row;
 use crate::system;
 

@@ -9,7 +9,8 @@ use std::rc::Rc;
 use shardline_value::Result;
 
 use crate::access::{Need, Privilege, SUPERUSER_ID};
-use crate::catalog::{CALLER, Database, Definer, Oid, Routine, Trigger};
+use crate::cache::Database;
+use crate::catalog::{CALLER, Definer, Oid, Routine, Trigger};
 use crate::execute::{Flow, Run};
 use crate::plan::{Expr, Footprint};
 use crate::{bail, error};

@@ -3,7 +3,8 @@
 use shardline_value::{Result, SqlError, Value};
 
 use crate::access::Privilege;
-use crate::catalog::{Check, Relation, Table};
+use crate::cache::Relation;
+use crate::catalog::{Check, Table};
 use crate::error;
 use crate::execute::{Boxed, Frame, Run};
 use crate::plan::{Expr, Op};

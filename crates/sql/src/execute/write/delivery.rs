@@ -8,7 +8,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use serde_bytes::ByteBuf;
 use shardline_transaction::PartitionId;
 
-use crate::catalog::Relation;
+use crate::cache::Relation;
 use crate::error;
 use crate::execute::remote::access::{Place, Spot};
 use crate::execute::{Change, Flow, Run};

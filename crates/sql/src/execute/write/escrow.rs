@@ -7,7 +7,8 @@ use shardline_transaction::{Claim, CommandId, Mode};
 use shardline_value::{Kind, Type, Value};
 use smallvec::SmallVec;
 
-use crate::catalog::{Operation, Relation};
+use crate::cache::Relation;
+use crate::catalog::Operation;
 use crate::execute::{Flow, Frame, Run, nulls};
 use crate::plan::{Comparison, Escrow, Expr, Limit, Scan, Step, Sum};
 

@@ -7,7 +7,8 @@ use shardline_transaction::Mode;
 use shardline_value::{SqlError, Value};
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
-use crate::catalog::{Index, IndexKind, Relation};
+use crate::cache::Relation;
+use crate::catalog::{Index, IndexKind};
 use crate::error;
 use crate::execute::read::scan::after_prefix;
 use crate::execute::remote::access::{Answer, Spot, Verb};

@@ -9,7 +9,8 @@ use shardline_transaction::Mode;
 use shardline_value::Value;
 
 use super::Batch;
-use crate::catalog::{Oid, Relation};
+use crate::cache::Relation;
+use crate::catalog::Oid;
 use crate::error;
 use crate::execute::remote::access::{Spot, Verb};
 use crate::execute::{Boxed, Buffer, Change, Flow, Frame, Row, Run, Sink, breathe};

@@ -7,7 +7,8 @@ use shardline_transaction::feed::Room;
 use shardline_transaction::{Claim, CommandId, PartitionId};
 use shardline_value::Value;
 
-use crate::catalog::{IndexKind, Oid, Operation, Relation, SCHEMA_SPACE, Schema};
+use crate::cache::Relation;
+use crate::catalog::{IndexKind, Oid, Operation, SCHEMA_SPACE, Schema};
 use crate::execute::remote::access::{Access, Place, ROWS_AN_ACCESS, Spot, Verb};
 use crate::execute::{Change, Flow, Run, breathe};
 use crate::feed::{self, Event, Order};

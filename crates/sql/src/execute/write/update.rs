@@ -7,7 +7,8 @@ use shardline_value::{Result, Value};
 use smallvec::SmallVec;
 
 use super::escrow::Tried;
-use crate::catalog::{Operation, Relation};
+use crate::cache::Relation;
+use crate::catalog::Operation;
 use crate::execute::read::scan::append_key;
 use crate::execute::remote::access::ROWS_AN_ACCESS;
 use crate::execute::{Change, Flow, Frame, Run, Sink, breathe, nulls};

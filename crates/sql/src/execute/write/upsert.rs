@@ -7,7 +7,8 @@ use shardline_value::{Result, SqlError, Value};
 
 use super::escrow::Tried;
 use super::{Batch, affected_twice};
-use crate::catalog::{Index, Relation};
+use crate::cache::Relation;
+use crate::catalog::Index;
 use crate::error;
 use crate::execute::remote::access::{ROWS_AN_ACCESS, Spot, Verb};
 use crate::execute::{Bulk, Change, Flow, Frame, Row, Run, breathe};

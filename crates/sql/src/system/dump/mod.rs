@@ -27,9 +27,10 @@ use crate::access::{
     SUPERUSER_ID,
 };
 use crate::bind::{Binder, EXPIRY};
+use crate::cache::Database;
 use crate::catalog::{
-    Attribute, Check, Database, Definition, Identity, KeyEnd, Language, Oid, Routine, Schema,
-    SearchPath, Sequence, Support, Table, Trigger, TriggerState, TypeBody, UserType, names_in,
+    Attribute, Check, Definition, Identity, KeyEnd, Language, Oid, Routine, Schema, SearchPath,
+    Sequence, Support, Table, Trigger, TriggerState, TypeBody, UserType, names_in,
 };
 use crate::execute::{Flow, Run};
 use crate::{bind, ddl};

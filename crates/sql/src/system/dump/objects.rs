@@ -14,9 +14,10 @@ use super::{
 };
 use crate::access::{Privilege, SUPERUSER_ID};
 use crate::bind;
+use crate::cache::Database;
 use crate::catalog::{
-    BucketWidth, Check, Database, Definition, Distribution, Index, IndexKind, Language, Object,
-    Oid, PartitionBound, Routine, Schema, Strategy, Table, TypeBody, View, named_by,
+    BucketWidth, Check, Definition, Distribution, Index, IndexKind, Language, Object, Oid,
+    PartitionBound, Routine, Schema, Strategy, Table, TypeBody, View, named_by,
 };
 use crate::system::NameOf;
 use crate::system::definition::{self, Constraint};

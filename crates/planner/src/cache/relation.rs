@@ -10,8 +10,9 @@ use std::collections::BTreeSet;
 
 use shardline_value::{Result, Type, Value, key, row};
 
-use super::{Check, Database, Definition, Index, Oid, Operation, PartitionLevel, Presence, Table};
+use super::Database;
 use crate::bind;
+use crate::catalog::{Check, Definition, Index, Oid, Operation, PartitionLevel, Presence, Table};
 use crate::plan::{Evaluator, Expr, Scan, Write};
 
 pub struct Relation {

@@ -10,10 +10,11 @@ use rustc_hash::FxHashMap;
 use shardline_fiber::{self as fiber, FiberId};
 use shardline_value::{Result, SqlError, Type};
 
-use super::{DEFAULT_SEARCH_PATH, FunctionId, Oid, Relation, Schema, Scope, Stamp, Table};
+use super::Relation;
 use crate::access::{Privilege, Rights};
 use crate::bind::{self, Planned};
 use crate::cache::{self, Cache, Memo};
+use crate::catalog::{DEFAULT_SEARCH_PATH, FunctionId, Oid, Schema, Scope, Stamp, Table};
 use crate::plan::{Piece, Row};
 use crate::plpgsql::Function;
 use crate::settings::Settings;
@@ -125,11 +126,9 @@ impl Database {
             access.owners.extend(owners.filter(|it| is_dropped(*it.0)));
             access.secured.extend(old.secured.iter().filter(|&&id| is_dropped(id)));
             let changed = (codec::encode(&access) != codec::encode(old)).then(|| {
-                Rc::new(Database::new(
-                    self.stamp,
-                    Schema { access, ..self.schema.clone() },
-                    self.schema_bytes,
-                ))
+                let mut schema = self.schema.clone();
+                schema.access = access;
+                Rc::new(Database::new(self.stamp, schema, self.schema_bytes))
             });
             self.with_later_rights.replace(Some((later.stamp, changed)));
         }

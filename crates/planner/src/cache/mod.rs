@@ -10,6 +10,9 @@
 //! Clients can make a node have any number of caches, by their search paths and by changes of schema.
 //! So all of them together keep to an [`allowance`], and beyond it the heaviest gives something up.
 
+mod database;
+mod relation;
+
 use std::cell::{Cell, RefCell};
 use std::hash::{BuildHasher, Hash};
 use std::mem::take;
@@ -19,6 +22,8 @@ use rustc_hash::{FxBuildHasher, FxHashMap, FxHashSet};
 use shardline_fiber::FiberId;
 use shardline_value::Result;
 
+pub use self::database::Database;
+pub use self::relation::Relation;
 use crate::plan::LARGEST_PLAN_BYTES;
 
 /// What the keys and values of a generation may take, as the statement's budget measures them.

@@ -4,7 +4,8 @@ At `bcdd59e6`, `.ci/run` took 35 minutes from a fresh clone on 32 idle cores. It
 times, and let Cargo run 66 test programs one after another. The aim was 15 minutes, and 8 for `make test`, with no check lost.
 
 **Every figure below is from one run on 32 cores with a load average of 40 to 150.** Trust the CPU times and the ratios, not the wall times.
-The whole has not yet been timed on an idle machine.
+The whole has not yet been timed on an idle machine. When the load reached 280, the checker's run with splits failed: partitions were still
+moving after the 90 s that it allows.
 
 ## What each change gains
 
@@ -19,8 +20,8 @@ The whole has not yet been timed on an idle machine.
 | `bindgen` and the macros are not optimised | The parser's build script starts after 150 s | 115 s, and 2.6 CPU-minutes less |
 | The parser's C files compile side by side | That script takes 102 s | 61 s |
 | Every test target names the whole workspace | `--package` changed `tokio`'s features, so the server was compiled again | Nothing is |
-| The checker's eight runs, four at a time | Not timed yet | |
-| Applications, the upgrade and known issues overlap | Not timed yet | |
+| The checker's eight runs, four at a time | 814 s, their sum | 271 s; the run with every fault takes 269 |
+| Applications, the upgrade and known issues overlap | 216 s, their sum | 120 s, the longest |
 
 ## No check was lost
 

@@ -13,6 +13,7 @@
 //! Like the layer below, nothing here does I/O, reads a clock or starts a thread. Transactions are
 //! futures, but the [`Node`] polls them itself in a fixed order, so a run can be replayed exactly.
 
+mod ages;
 mod catalog;
 mod coordinator;
 mod counter;
@@ -22,6 +23,7 @@ mod gateway;
 mod ids;
 mod last_agent;
 mod locks;
+mod memory;
 mod message;
 mod node;
 mod participant;

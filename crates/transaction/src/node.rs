@@ -12,9 +12,9 @@ use shardline_replication::{
     frames,
 };
 
-use crate::coordinator::attempt::Verdict;
 use crate::ids::{Age, AttemptId};
 use crate::last_agent::delegation::decide;
+use crate::last_agent::handover::Verdict;
 use crate::message::{Ack, Message, RequestId, ToPrimary};
 use crate::participant::primary::{Primary, Then};
 use crate::participant::work::serve;
@@ -62,7 +62,7 @@ impl Node {
 
     /// The waker is woken when a client has given the node something to do in another turn.
     pub fn set_waker(&self, waker: Waker) {
-        self.shared.state().driver = Some(waker);
+        self.shared.state().scheduler.set_driver(waker);
     }
 
     pub fn hello(&self) -> Hello {
@@ -198,11 +198,7 @@ impl Node {
             Message::WantCatalog { version, have } => {
                 state.on_want_catalog(from.node, version, &[have])
             }
-            Message::MemoryShort => {
-                let now = state.now();
-                state.short_backups.insert(from.node, now);
-                state.replication.hear_of_full(from.node);
-            }
+            Message::MemoryShort => state.on_memory_short(from.node),
             Message::Transfer(message) => state.on_transfer_message(from, message),
             Message::Catalog { version, base, changes, delta } => {
                 state.on_catalog(version, (base, changes), delta)
@@ -213,7 +209,7 @@ impl Node {
     fn handle_at_primary(&self, from: Peer, partition: PartitionId, message: ToPrimary) {
         let mut state = self.shared.state();
         if let ToPrimary::Abandon(attempt) | ToPrimary::Outcome { attempt, .. } = message {
-            state.snapshots.remove(&(partition, attempt));
+            state.cuts.branches.remove(&(partition, attempt));
         }
         let leads = state.primaries.contains_key(&partition);
         if !leads && !matches!(message, ToPrimary::Work(_)) {
@@ -344,7 +340,7 @@ impl Node {
     /// which may be `now`.
     pub fn turn(&self, now: Time) -> Time {
         // What the tasks do needs no further turn, so they need not wake the driver.
-        self.shared.state().is_turn_due.set(true);
+        self.shared.state().scheduler.begin_turn();
         self.run_timers(now);
         let next = loop {
             self.run_ready();
@@ -358,13 +354,13 @@ impl Node {
             }
         };
         let state = self.shared.state();
-        state.is_turn_due.set(false);
+        state.scheduler.end_turn();
         self.was_idle.set(state.is_idle());
         let poll_at = self.polled_at.get() + self.poll_every.get();
         let poll_at = if self.was_idle.get() { Time::NEVER } else { poll_at };
-        let next = next.min(state.next_alarm()).min(poll_at);
+        let next = next.min(state.scheduler.next_alarm()).min(poll_at);
         let has_more = self.tasks.borrow_mut().end_turn()
-            || !state.paused.is_empty()
+            || state.scheduler.has_paused_jobs()
             || state.transfers.is_loading();
         if has_more { now } else { next.max(now) }
     }
@@ -374,7 +370,7 @@ impl Node {
             self.shared.state().take_events();
             while self.tasks.borrow_mut().run_one() {}
             let mut state = self.shared.state();
-            if let Some(task) = state.spawned.pop() {
+            if let Some(task) = state.scheduler.take_spawned() {
                 self.tasks.borrow_mut().spawn(task);
                 continue;
             }
@@ -389,17 +385,14 @@ impl Node {
         let state = &mut *self.shared.state();
         state.replication.set_time(now);
         state.take_events();
-        state.ring_alarms();
+        state.scheduler.ring_alarms(state.replication.now());
         state.advance_transfers();
         // Clients start their waits outside a turn, by the time of the last one, which may be long ago.
         if self.was_idle.get() || now - self.polled_at.get() > FAILOVER {
             state.gateway.restart_waits(now);
             state.attempts.values_mut().for_each(|attempt| attempt.restart_waits(now));
         }
-        if let Some(waker) = state.paused.pop_front() {
-            state.resumed += 1;
-            waker.wake();
-        }
+        state.scheduler.resume_one();
         let due =
             |last: &Cell<Time>, period| now - last.get() >= period && last.replace(now) <= now;
         if due(&self.polled_at, self.poll_every.get()) {
@@ -417,7 +410,7 @@ impl Node {
             state.poll_pins();
             state.limit_pins();
             state.report_memory();
-            if state.sweep_outboxes() && !std::mem::replace(&mut state.is_dropping_events, true) {
+            if state.sweep_outboxes() && state.feed.begin_dropping() {
                 self.tasks.borrow_mut().spawn(Box::pin(self.shared.clone().drop_events()));
             }
             state.ask_for_floors();
@@ -474,26 +467,24 @@ impl Node {
     }
 
     pub fn set_memory_short(&self, short: bool) {
-        let mut state = self.shared.state();
-        state.memory_is_short = short;
-        state.replication.set_memory_short(short);
+        self.shared.state().set_memory_short(short);
     }
 
     /// How far the node is below its memory limit.
     pub fn set_memory_room(&self, bytes: usize) {
-        self.shared.state().memory_room = bytes;
+        self.shared.state().memory.set_room(bytes);
     }
 
     /// Keeps commit timestamps near the time of day, in microseconds since any fixed date. No answer
     /// depends on it. Call it right after a turn.
     pub fn set_wall_clock(&self, micros: u64) {
         let state = &mut *self.shared.state();
-        state.wall_offset = Some(micros.wrapping_sub(state.now().0));
+        state.feed.set_wall_clock(micros, state.replication.now());
     }
 
     /// How many bytes of events its primaries may hold for the feed's readers.
     pub fn set_event_limit(&self, bytes: usize) {
-        self.shared.state().event_limit = bytes;
+        self.shared.state().feed.set_event_limit(bytes);
     }
 
     /// The share of the time for which something other than its own work keeps it from running.

@@ -68,7 +68,7 @@ impl Primary {
             since = since.max(self.catalog.version.sequence);
         }
         let branch = self.branch(attempt);
-        (branch.definers, branch.catalog_sequence) = (definers, since);
+        (branch.plan.definers, branch.plan.sequence) = (definers, since);
     }
 
     pub fn has_altered(&self, space: Space, since: u64) -> bool {

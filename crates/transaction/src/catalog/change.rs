@@ -10,14 +10,12 @@ use shardline_store::{Batch, Change as BatchChange, Rows, Space, changes};
 
 use super::cache::Catalogs;
 use super::read::covering;
-use super::{
-    Catalog, CatalogVersion, Definers, EVERY_SPACE, FIRST_DEFINER, Pointer, SCHEMA, space_of,
-};
+use super::reliance::SchemaUse;
+use super::{Catalog, CatalogVersion, EVERY_SPACE, FIRST_DEFINER, Pointer, SCHEMA, space_of};
 use crate::feed::Timestamp;
 use crate::ids::{CATALOG, Key, Row};
 use crate::locks::Target;
 use crate::message::{Bytes, CatalogChange, HotRows, Op, Versions, encode};
-use crate::participant::branch::Branch;
 use crate::participant::writes::{Change, Writes};
 use crate::txn::everywhere::LockSet;
 use crate::{Abort, Mode, PartitionMap, Txn};
@@ -32,6 +30,12 @@ pub(crate) struct Draft {
     pub base: Rc<Catalog>,
     /// The same, with its own changes.
     pub current: Rc<Catalog>,
+    effects: Option<Box<Effects>>,
+}
+
+/// What the commit of a draft does, besides changing the catalog's rows.
+#[derive(Clone, Default)]
+struct Effects {
     altered: Vec<Space>,
     dropped: Vec<Space>,
     retired: Vec<Space>,
@@ -40,25 +44,36 @@ pub(crate) struct Draft {
     /// In how many partitions it has been locked for the commit.
     locked_in: u32,
     /// The last timestamp at which it may commit.
-    pub deadline: Option<Timestamp>,
+    deadline: Option<Timestamp>,
 }
 
 impl Draft {
     pub fn of(base: Rc<Catalog>) -> Draft {
-        let (altered, dropped, retired, discarded, locked_in, deadline) = Default::default();
-        let current = base.clone();
-        Draft { current, base, altered, dropped, retired, discarded, locked_in, deadline }
+        Draft { current: base.clone(), base, effects: None }
+    }
+
+    fn effects(&mut self) -> &mut Effects {
+        self.effects.get_or_insert_default()
+    }
+
+    pub fn deadline(&self) -> Option<Timestamp> {
+        self.effects.as_ref()?.deadline
+    }
+
+    pub fn set_deadline(&mut self, deadline: Option<Timestamp>) {
+        self.effects().deadline = deadline;
     }
 
     pub fn check_deadline(&self, commit: Timestamp) -> Result<(), Abort> {
-        if self.deadline.is_some_and(|it| commit > it) { Err(Abort::Overdue) } else { Ok(()) }
+        if self.deadline().is_some_and(|it| commit > it) { Err(Abort::Overdue) } else { Ok(()) }
     }
 
     pub fn is_changed(&self) -> bool {
         self.current.version != self.base.version
     }
 
-    pub fn versions(&self, must_be_latest: bool, definers: Definers) -> Versions {
+    pub fn versions(&self, schema: &SchemaUse) -> Versions {
+        let (must_be_latest, definers) = (schema.is_unchecked(), schema.definers().clone());
         let draft = self.is_changed().then_some(self.current.version);
         Versions { base: self.base.version, draft, must_be_latest, definers }
     }
@@ -80,7 +95,9 @@ impl Draft {
 
     /// What others must not be using when it commits.
     fn targets(&self, schema_space: Option<Space>) -> Vec<Target> {
-        let (mut changed, mut spaces) = (BTreeMap::<_, Vec<_>>::new(), self.altered.clone());
+        let effects = self.effects.as_deref();
+        let mut spaces = effects.map_or_else(Vec::new, |it| it.altered.clone());
+        let mut changed = BTreeMap::<_, Vec<_>>::new();
         for change in changes(self.delta()) {
             match change {
                 BatchChange::Put(space, ..) | BatchChange::Delete(space, _)
@@ -92,7 +109,7 @@ impl Draft {
             }
         }
         let keys = changed.iter().flat_map(|(&space, spans)| covering(space, spans));
-        spaces.retain(|space| !self.discarded.contains(space));
+        spaces.retain(|space| effects.is_none_or(|it| !it.discarded.contains(space)));
         spaces.sort_unstable();
         spaces.dedup();
         spaces
@@ -119,7 +136,7 @@ impl Txn {
     /// `dropped` spaces, which must not be used again.
     pub fn change_schema(&self, changes: Batch, dropped: &[Space]) -> Result<(), Abort> {
         self.change_reference_rows(changes)?;
-        self.with_attempt(|attempt, _| attempt.catalog.dropped.extend(dropped))?;
+        self.with_attempt(|attempt, _| attempt.catalog.effects().dropped.extend(dropped))?;
         self.retire_spaces(dropped.iter().copied())?;
         self.alter_spaces(dropped.iter().copied().chain([SCHEMA]))
     }
@@ -128,13 +145,13 @@ impl Txn {
     /// which the first call sets. A later commit fails with [`Abort::Overdue`].
     pub async fn commit_within(&self, span: Duration) -> Result<Timestamp, Abort> {
         let deadline = self.oracle_time().await?.plus(span);
-        self.with_attempt(|attempt, _| *attempt.catalog.deadline.get_or_insert(deadline))
+        self.with_attempt(|attempt, _| *attempt.catalog.effects().deadline.get_or_insert(deadline))
     }
 
     /// Drops a space that nobody reads, without waiting for those who have written to it. Each of
     /// them empties it again as it commits.
     pub fn discard_space(&self, space: Space) -> Result<(), Abort> {
-        self.with_attempt(|attempt, _| attempt.catalog.discarded.push(space))?;
+        self.with_attempt(|attempt, _| attempt.catalog.effects().discarded.push(space))?;
         self.change_schema(Batch::new(), &[space])
     }
 
@@ -143,7 +160,7 @@ impl Txn {
     pub fn alter_spaces(&self, spaces: impl IntoIterator<Item = Space>) -> Result<(), Abort> {
         let spaces = Vec::from_iter(spaces);
         self.with_attempt(|attempt, _| {
-            let altered = &mut attempt.catalog.altered;
+            let altered = &mut attempt.catalog.effects().altered;
             altered.extend(spaces);
             altered.sort_unstable();
             altered.dedup();
@@ -165,7 +182,7 @@ impl Txn {
     /// hint, which lets the partitions remember more changes.
     pub fn retire_spaces(&self, spaces: impl IntoIterator<Item = Space>) -> Result<(), Abort> {
         let spaces = Vec::from_iter(spaces);
-        self.with_attempt(|attempt, _| attempt.catalog.retired.extend(spaces))
+        self.with_attempt(|attempt, _| attempt.catalog.effects().retired.extend(spaces))
     }
 
     pub(super) fn stop_speculating(&self) -> Result<(), Abort> {
@@ -178,7 +195,7 @@ impl Txn {
         // A job that is still deferred would run under a catalog that it was not made for.
         self.with_attempt(|attempt, _| {
             attempt.policy.hot_rows = HotRows::Lock;
-            if attempt.deferred > 0 { Err(Abort::Mispredicted) } else { Ok(()) }
+            if attempt.deferred.has_assumed() { Err(Abort::Mispredicted) } else { Ok(()) }
         })?
     }
 
@@ -201,7 +218,7 @@ impl Txn {
     pub(crate) async fn lock_catalog_changes(&self) -> Result<(), Abort> {
         let mut altered = self.with_attempt(|attempt, replication| {
             replication.count("catalog_commit_begun");
-            attempt.catalog.altered.clone()
+            attempt.catalog.effects().altered.clone()
         })?;
         altered.retain(|&space| space != SCHEMA);
         self.wait_for_holders_of(&altered, self.lock_timeout.get()).await?;
@@ -214,7 +231,7 @@ impl Txn {
             let targets = self.with_attempt(|attempt, _| {
                 (attempt.policy.is_cheap_to_retry, attempt.policy.hot_rows) =
                     (false, HotRows::Lock);
-                attempt.catalog.locked_in = count;
+                attempt.catalog.effects().locked_in = count;
                 attempt.catalog.targets(schema_space)
             })?;
             let held = if targets.is_empty() { &[] } else { &altered[..] };
@@ -244,16 +261,18 @@ impl Txn {
         let system = self.shared.state().replication.route(PartitionId::SYSTEM).primary.node;
         self.rebase(self.shared.catalog(version, Some(system)).await?)?;
         let draft = self.with_attempt(|it, _| it.catalog.clone())?;
-        if draft.deadline.is_some() && self.cluster_version() < ClusterVersion::RELEASE_0_4 {
+        if draft.deadline().is_some() && self.cluster_version() < ClusterVersion::RELEASE_0_4 {
             // A block's coordinator cannot be told the deadline, so this is the last chance to check it.
             draft.check_deadline(self.oracle_time().await?).map_err(|_| Abort::StaleCatalog)?;
-            self.with_attempt(|it, _| it.catalog.deadline = None)?;
+            self.with_attempt(|it, _| it.catalog.set_deadline(None))?;
         }
         let schema_space = self.shared.state().engine.schema_space();
-        for split_off in (draft.locked_in..self.partition_count()).map(PartitionId) {
+        let locked_in = draft.effects.as_ref().map_or(0, |it| it.locked_in);
+        for split_off in (locked_in..self.partition_count()).map(PartitionId) {
             self.do_op(split_off, Op::Exclude(draft.targets(schema_space))).done().await?;
         }
-        let Draft { base, current, altered, dropped, retired, .. } = draft;
+        let Draft { base, current, effects } = draft;
+        let Effects { altered, dropped, retired, .. } = *effects.unwrap_or_default();
         let delta = current.delta.as_ref().map(|(_, delta)| Bytes(delta.to_vec()));
         let (base, version) = (Some(base.version), current.version);
         let change = CatalogChange { base, version, delta, altered, dropped, retired };
@@ -318,8 +337,9 @@ impl Txn {
             let (rows, is_system) =
                 (primary.rows(replication), primary.partition == PartitionId::SYSTEM);
             let is_bounded = base.is_some() && !altered.contains(&EVERY_SPACE);
-            let Branch { writes, alters, .. } = primary.branch(self.attempt);
-            *alters = is_bounded.then(|| [altered, retired].concat());
+            let branch = primary.branch(self.attempt);
+            branch.make_rare().change.alters = is_bounded.then(|| [altered, retired].concat());
+            let writes = &mut branch.writes;
             writes.set(Key::catalog_name(), Change::Put(Row::from_vec(encode(&pointer))));
             delta.iter().filter(|_| is_system).for_each(|delta| store(writes, rows, &delta.0));
             writes.dropped.extend(dropped);

@@ -76,8 +76,9 @@ impl Txn {
         let mut locks = SchemaLocks::default();
         self.with_attempt(|attempt, replication| {
             replication.count("definitions_held");
-            add_definers(&mut attempt.held_definers, &attempt.definers);
-            locks.hold(&attempt.definers)
+            let definers = attempt.schema.definers().clone();
+            add_definers(&mut attempt.schema.make_guards().held, &definers);
+            locks.hold(&definers)
         })?;
         self.ask_for_schema_locks(locks, false).await.map(drop)
     }
@@ -86,10 +87,11 @@ impl Txn {
     /// change, and a change that waits holds up its table's users.
     pub(crate) async fn release_definitions(&self) -> Result<(), Abort> {
         let spent = self.with_attempt(|attempt, _| {
-            let Some(kept) = &attempt.kept_definers else { return Vec::new() };
-            let held = std::mem::take(&mut attempt.held_definers);
+            let guards = attempt.schema.make_guards();
+            let Some(kept) = &guards.kept else { return Vec::new() };
+            let held = std::mem::take(&mut guards.held);
             let (needed, spent): (Vec<_>, _) = held.into_iter().partition(|it| kept.0.contains(it));
-            attempt.held_definers = needed.into();
+            guards.held = needed.into();
             spent
         })?;
         if spent.is_empty() {
@@ -98,7 +100,7 @@ impl Txn {
         match self.do_op(PartitionId::SYSTEM, Op::ReleaseDefinitions(spent)).await {
             // The step has been confirmed, and the next will find that for itself.
             Err(Halt::Abort(Abort::StaleCatalog)) => {
-                self.with_attempt(|attempt, _| attempt.stale_catalog = None)
+                self.with_attempt(|attempt, _| attempt.schema.clear_stale())
             }
             Err(Halt::Abort(abort)) => Err(abort),
             Ok(_) | Err(Halt::Error(_)) => Ok(()),
@@ -114,7 +116,7 @@ impl Txn {
             return Ok(());
         }
         let parts = altered.iter().map(|&space| (part_for(space), Mode::Escrow)).collect();
-        let priority = self.with_attempt(|attempt, _| attempt.schema_priority)?;
+        let priority = self.with_attempt(|attempt, _| attempt.schema.make_guards().priority)?;
         let locks = SchemaLocks { parts, priority };
         self.send_lock_request(LockRequest { locks, is_choice: false, timeout }).await.map(drop)
     }
@@ -143,7 +145,7 @@ impl Txn {
     /// would starve it.
     pub fn plan_again(&self, contended: SchemaLocks) -> Abort {
         let noted = self.with_attempt(|attempt, _| {
-            let locks = attempt.schema_locks.get_or_insert_default();
+            let locks = attempt.schema.make_guards().contended.get_or_insert_default();
             locks.priority = locks.priority.max(contended.priority);
             locks.parts.extend(contended.parts);
         });
@@ -151,7 +153,9 @@ impl Txn {
     }
 
     pub(crate) async fn lock_before_planning(&self, locks: &SchemaLocks) -> Result<(), Abort> {
-        self.with_attempt(|attempt, _| attempt.schema_locks = Some(Box::new(locks.clone())))?;
+        self.with_attempt(|attempt, _| {
+            attempt.schema.make_guards().contended = Some(Box::new(locks.clone()))
+        })?;
         self.ask_for_schema_locks(locks.clone(), false).await.map(drop)
     }
 
@@ -161,7 +165,10 @@ impl Txn {
         is_choice: bool,
     ) -> Result<(usize, Rc<Catalog>), Abort> {
         self.stop_speculating()?;
-        self.with_attempt(|it, _| it.schema_priority = it.schema_priority.max(locks.priority))?;
+        self.with_attempt(|attempt, _| {
+            let highest = &mut attempt.schema.make_guards().priority;
+            *highest = locks.priority.max(*highest);
+        })?;
         let (chosen, mut version) = self.ask_for_schema_locks(locks, is_choice).await?;
         for _ in 0..MOST_MISSES {
             let system = self.shared.state().replication.route(PartitionId::SYSTEM).primary.node;
@@ -198,12 +205,7 @@ impl Txn {
     /// In the system partition.
     pub(crate) async fn lock_schema_here(&self, request: LockRequest) -> Result<Vec<u8>, Abort> {
         let LockRequest { locks: SchemaLocks { parts, priority }, is_choice, timeout } = request;
-        self.with_branch(|branch| {
-            branch.is_demoted |= priority == SchemaPriority::Least && !parts.is_empty();
-            let highest = branch.schema_priority.max(priority);
-            branch.schema_priority =
-                if branch.is_demoted { SchemaPriority::Least } else { highest };
-        })?;
+        self.with_branch(|it| it.make_rare().change.note_request(priority, !parts.is_empty()))?;
         let parts = Vec::from_iter(parts.iter().map(|(part, mode)| (Key::schema(part), *mode)));
         let mut chosen = 0;
         if parts.iter().all(|(_, mode)| *mode == Mode::Escrow) {
@@ -232,9 +234,9 @@ impl Txn {
         let mark = self.with_primary(|primary, _| primary.locks.targets_of(self.attempt).len())?;
         let mut next = 0;
         while next < parts.len() {
-            self.with_branch(|branch| branch.gives_way = next > 0)?;
+            self.with_branch(|branch| branch.set_gives_way(next > 0))?;
             let locked = self.lock_one_of(&parts[next..=next], priority, timeout).await;
-            self.with_branch(|branch| branch.gives_way = false)?;
+            self.with_branch(|branch| branch.set_gives_way(false))?;
             match locked {
                 Ok(_) => next += 1,
                 Err(Abort::Deadlock) if next > 0 => {
@@ -296,7 +298,7 @@ impl Txn {
 impl Primary {
     pub(crate) fn release_definitions(&mut self, attempt: AttemptId, held: &[Space]) {
         // An exclusion names its locks by their places, which must not shift.
-        let exclusion = &mut self.branch(attempt).exclusion;
+        let exclusion = &mut self.branch(attempt).make_rare().change.exclusion;
         if exclusion.start == exclusion.end {
             *exclusion = 0..0;
         }
@@ -324,7 +326,7 @@ impl Primary {
             let sharers = self.locks.holders(key, LockMode::Shared).filter(|_| !mode.is_read());
             let victim = sharers.chain(self.locks.writer_of(key)).find(|&holder| {
                 let branch = &self.branches[&holder];
-                holder != waiter && !branch.is_prepared() && branch.schema_priority < priority
+                holder != waiter && !branch.is_prepared() && branch.schema_priority() < priority
             });
             let Some(victim) = victim else { return };
             replication.count("schema_lock_preempted");

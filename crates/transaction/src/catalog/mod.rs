@@ -20,10 +20,12 @@
 //! - An attempt that has been run again too often for any of this holds those changes off ([`locks`]).
 
 pub mod alterations;
+pub mod branch;
 pub mod cache;
 pub mod change;
 pub mod locks;
 pub mod read;
+pub mod reliance;
 pub mod repair;
 pub mod transfer;
 
@@ -51,7 +53,7 @@ fn space_of(definer: u32) -> Space {
     Space(FIRST_DEFINER | definer)
 }
 
-pub(crate) fn add_definers(to: &mut Definers, more: &[Space]) {
+fn add_definers(to: &mut Definers, more: &[Space]) {
     for definer in more {
         to.extend((!to.contains(definer)).then_some(*definer));
     }

@@ -123,22 +123,22 @@ impl Txn {
                 attempt.catalog = super::change::Draft::of(self.catalog.clone())
             })?;
         }
-        self.with_attempt(|attempt, _| attempt.has_one_schema = true)?;
-        self.with_branch(|branch| branch.catalog_sequence = self.catalog.version.sequence)
+        self.with_attempt(|attempt, _| attempt.schema.fix())?;
+        self.with_branch(|branch| branch.plan.sequence = self.catalog.version.sequence)
     }
 
     /// Says that this statement, or this piece of it, uses these definitions.
     pub fn rely_on(&self, definers: &[u32]) {
         let definers = Definers::from_iter(definers.iter().copied().map(space_of));
         if self.here().is_some() {
-            let _ = self.with_branch(|branch| add_definers(&mut branch.definers, &definers));
+            let _ = self.with_branch(|branch| branch.plan.rely_on(&definers));
         }
         let _ = self.with_attempt(|attempt, _| {
-            let known = attempt.definers.len();
-            add_definers(&mut attempt.definers, &definers);
             // What the step has read so far may be newer than the definition.
-            if attempt.definers.len() > known {
-                (attempt.last_confirmed, attempt.are_all_confirmed) = (None, false);
+            if attempt.schema.rely_on(&definers)
+                && let Some(rare) = attempt.rare_mut()
+            {
+                rare.confirmations.outdate();
             }
         });
     }
@@ -148,20 +148,24 @@ impl Txn {
     pub fn rely_until_commit(&self, definers: impl Iterator<Item = u32>) {
         let definers = definers.map(space_of).collect();
         let _ = self.with_attempt(|attempt, _| {
-            attempt.kept_definers = Some(Box::new((definers, attempt.catalog.base.version)));
+            attempt.schema.make_guards().kept = Some((definers, attempt.catalog.base.version));
         });
     }
 
     /// For a last step that relies on more than it needs to. See `Interactive::hold_catalog`.
     pub fn want_catalog_held(&self) {
-        let _ = self.with_attempt(|it, _| it.wants_catalog_held = it.kept_definers.is_some());
+        let _ = self.with_attempt(|attempt, _| {
+            let guards = attempt.schema.make_guards();
+            guards.wants_catalog_held = guards.kept.is_some();
+        });
     }
 
     /// Keeps changes of the catalog from preparing at the coordinator-to-be, and goes by its version.
     /// Returns that if it is a new one.
     pub(crate) async fn hold_catalog(&self) -> Result<Option<CatalogVersion>, Abort> {
         let (coordinator, base) = self.with_attempt(|it, node| {
-            let is_due = it.wants_catalog_held && !it.catalog.is_changed();
+            let is_due = it.schema.guards.as_ref().is_some_and(|it| it.wants_catalog_held)
+                && !it.catalog.is_changed();
             (is_due.then(|| it.pick_coordinator(node)).flatten(), it.catalog.base.version)
         })?;
         let Some(coordinator) = coordinator else { return Ok(None) };
@@ -177,7 +181,8 @@ impl Txn {
 
     /// Those of this step so far, with its pieces'.
     pub fn relied_on(&self) -> Vec<u32> {
-        let definers = self.with_attempt(|attempt, _| attempt.definers.clone()).unwrap_or_default();
+        let definers =
+            self.with_attempt(|attempt, _| attempt.schema.definers().clone()).unwrap_or_default();
         definers.iter().filter_map(|space| space.0.checked_sub(FIRST_DEFINER)).collect()
     }
 
@@ -185,18 +190,18 @@ impl Txn {
     /// definitions, so it must end before a redefinition is decided, or a snapshot could show that
     /// without it.
     pub(crate) fn check_definitions(&self) -> Result<(), Abort> {
-        let relied_on = self.with_attempt(|it, _| it.definers.clone()).unwrap_or_default();
+        let relied_on = self.with_attempt(|it, _| it.schema.definers().clone()).unwrap_or_default();
         let is_redefined = self.with_primary(|primary, _| {
             let branches = &primary.branches;
             let in_doubt = primary.schema_change_in_doubt().filter(|&(id, _)| id != self.attempt);
-            let since = branches[&self.attempt].catalog_sequence;
+            let since = branches[&self.attempt].plan.sequence;
             let mut definers = relied_on;
-            add_definers(&mut definers, &branches[&self.attempt].definers);
+            add_definers(&mut definers, &branches[&self.attempt].plan.definers);
             let will_redefine = |change: &Branch| match change.writes.get(&Key::catalog_name()) {
                 Some(Change::Put(row)) => {
-                    let concerns = |all: &Vec<_>| definers.iter().any(|it| all.contains(it));
+                    let concerns = |all: &[Space]| definers.iter().any(|it| all.contains(it));
                     Pointer::decode(row).has_redefined(&definers, since)
-                        && change.alters.as_ref().is_none_or(concerns)
+                        && change.alters().is_none_or(concerns)
                 }
                 Some(_) | None => false,
             };
@@ -237,7 +242,7 @@ impl Txn {
         sender: NodeId,
     ) -> Result<(), Abort> {
         let is_snapshot = self.with_branch(|branch| {
-            (branch.catalog_sequence, branch.definers) = (base.sequence, definers);
+            (branch.plan.sequence, branch.plan.definers) = (base.sequence, definers);
             matches!(branch.state, BranchState::Snapshot(_))
         })?;
         if !is_snapshot && (runs_jobs || must_be_latest) {
@@ -335,8 +340,9 @@ impl Txn {
         let targets = covering(space, spans);
         let ranges = targets.iter().filter(|it| matches!(it, Target::Range(_))).count();
         let so_far = self.with_attempt(|attempt, _| {
-            attempt.reference_ranges += ranges;
-            attempt.reference_ranges
+            let so_far = &mut attempt.schema.make_guards().reference_ranges;
+            *so_far += ranges;
+            *so_far
         });
         let here = || self.with_primary(|primary, _| primary.locks.range_count(self.attempt));
         let so_far = if self.leads { so_far } else { here() };
@@ -357,7 +363,7 @@ impl Txn {
         let key = target.start().clone();
         self.lock(target, mode, self.lock_timeout.get()).await?;
         let is_current = self.with_primary(|primary, _| {
-            let planned_for = primary.note_read(self.attempt, &key, false)?.catalog_sequence;
+            let planned_for = primary.note_read(self.attempt, &key, false)?.plan.sequence;
             Ok::<_, Abort>(primary.catalog.version.sequence <= planned_for)
         })??;
         if is_current {
@@ -402,7 +408,7 @@ impl Txn {
         let own = self.catalog();
         let base = match self.leads || self.rerun.is_some() {
             true => self.as_lead().with_attempt(|it, _| it.catalog.base.version.sequence)?,
-            false => self.with_branch(|branch| branch.catalog_sequence)?,
+            false => self.with_branch(|branch| branch.plan.sequence)?,
         };
         Ok(match own.delta.as_ref().filter(|_| own.version.sequence > base) {
             None => current,

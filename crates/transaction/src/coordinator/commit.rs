@@ -8,8 +8,8 @@
 use shardline_replication::{Barrier, PartitionId};
 use shardline_store::Batch;
 
-use super::attempt::Participant;
 use super::decision::Decision;
+use super::participants::Participant;
 use super::replies::record_reply;
 use crate::feed::Timestamp;
 use crate::feed::width::FEW_EVENTS;
@@ -39,7 +39,7 @@ impl Txn {
         request: RequestId,
     ) -> Result<Ending, Abort> {
         let (is_snapshot, changes_catalog) = self.with_attempt(|attempt, _| {
-            attempt.is_ending = true;
+            attempt.participants.are_ending = true;
             (attempt.is_snapshot(), attempt.catalog.is_changed())
         })?;
         if is_snapshot && changes_catalog {
@@ -67,7 +67,7 @@ impl Txn {
         if is_speculative || commits {
             let uses_shares = !is_speculative && self.use_shares();
             self.send_prepares(is_speculative)?;
-            self.until_answered(|attempt| is_speculative || attempt.has_speculated).await?;
+            self.until_answered(|attempt| is_speculative || attempt.has_speculated()).await?;
             if uses_shares && self.is_speculative()? {
                 return Err(Abort::Mispredicted);
             } else if self.is_speculative()?
@@ -97,17 +97,16 @@ impl Txn {
         !offers.is_empty()
             && attempts.get_mut(&self.attempt).is_some_and(|attempt| {
                 offers.redirect(attempt, replication);
-                !attempt.owners.is_empty()
+                !attempt.share_owners().is_empty()
             })
     }
 
     /// Has every participant prepare that has not, or has had more work since.
     fn send_prepares(&self, is_speculative: bool) -> Result<(), Abort> {
         self.with_attempt(|attempt, replication| {
-            let mut queued =
-                attempt.participants.values().flat_map(|participant| &participant.unsent);
-            let may_lock_more = attempt.unanswered > 0
-                || queued.any(|op| matches!(op, Op::Assumed(_) | Op::InShare(_)));
+            let queued = || attempt.participants.values().flat_map(|it| &it.unsent);
+            let may_lock_more = attempt.participants.unanswered() > 0
+                || queued().any(|op| matches!(op, Op::Assumed(_) | Op::InShare(_)));
             let early = is_speculative || may_lock_more;
             let prepare = Finish::Prepare { coordinator: self.partition(), early };
             attempt
@@ -127,8 +126,9 @@ impl Txn {
             self.all_answered().await?;
         }
         self.save_slices().await?;
-        let (others_publish, can_retry) =
-            self.with_attempt(|attempt, _| (attempt.others_publish, attempt.tries.is_some()))?;
+        let (others_publish, can_retry) = self.with_attempt(|attempt, _| {
+            (attempt.participants.have_published, attempt.tries.is_some())
+        })?;
         let publishes = others_publish || self.with_branch(|branch| branch.publishes())?;
         let mut stamp = None;
         if publishes {
@@ -137,15 +137,17 @@ impl Txn {
             stamp = Some(Box::pin(self.stamp_from_oracle(self.most_events()?, limit)).await?);
         } else if self.shared.state().cuts.member.is_paused() {
             let others = self.with_attempt(|it, _| {
-                Vec::from_iter(it.participants.keys().chain(&it.owners).copied())
+                Vec::from_iter(
+                    it.participants.partitions().chain(it.share_owners().iter().copied()),
+                )
             })?;
             Box::pin(self.shared.until_resumed([others, vec![self.partition()]].concat())).await;
         }
         // One that prepared may turn out to have written nothing. Its locks last until the
         // coordinator has confirmed, and then an abort frees them as well as a commit would.
         let (others_wrote, has_one_schema) = self.with_attempt(|attempt, _| {
-            assert_eq!(attempt.unanswered, 0, "a decision needs every vote");
-            (attempt.participants.values().any(|it| it.wrote), attempt.has_one_schema)
+            assert_eq!(attempt.participants.unanswered(), 0, "a decision needs every vote");
+            (attempt.participants.values().any(|it| it.wrote), attempt.schema.is_fixed())
         })?;
         if has_one_schema {
             self.check_definitions()?;
@@ -172,7 +174,7 @@ impl Txn {
         }
         let barrier = match prepares_too {
             true => {
-                primary.branch(self.attempt).floor = Some(Timestamp(stamp.timestamp.0 - 1));
+                primary.branch(self.attempt).floor.set(Timestamp(stamp.timestamp.0 - 1));
                 primary.prepare(&mut state.replication, self.attempt, here, batch)
             }
             false => {
@@ -202,11 +204,11 @@ impl Txn {
     /// Ends without writing, having confirmed all that was read. An error needs this as much as
     /// rows do: "duplicate key" from a deposed primary would tell a client that it had been charged.
     async fn release(&self) -> Result<Decided, Abort> {
-        if self.with_attempt(|attempt, _| attempt.has_one_schema)? {
+        if self.with_attempt(|attempt, _| attempt.schema.is_fixed())? {
             self.check_definitions()?;
         }
         let has_every_lock = self.with_attempt(|attempt, node| {
-            let is_done = attempt.unanswered == 0
+            let is_done = attempt.participants.unanswered() == 0
                 && attempt.participants.values().all(|participant| participant.unsent.is_empty());
             attempt.send_to(node, Finish::Release, |_, _| true);
             is_done
@@ -232,7 +234,7 @@ impl Txn {
         self.with_primary(|_, replication| replication.count("commit_without_writes"))?;
         // The participants have ended by themselves, but for any that prepared.
         self.with_attempt(|attempt, _| {
-            attempt.participants.retain(|_, it| it.is_prepared || it.registration.is_some());
+            attempt.participants.retain(|it| it.is_prepared || it.registration.is_some());
         })?;
         self.shared.state().discard(self.attempt);
         Ok(Decided { barrier, recorded: false })

@@ -11,10 +11,10 @@ use serde::{Deserialize, Serialize};
 use shardline_replication::{NodeId, PartitionId, Replication, Time};
 use shardline_store::Batch;
 
-use super::attempt::Verdict;
 use super::replies::{has_later_reply, record_reply};
 use crate::Abort;
 use crate::ids::{AttemptId, DECISIONS, SHARES};
+use crate::last_agent::handover::Verdict;
 use crate::message::{Ack, FinalWrites, Message, Outcome, ToCoordinator, ToPrimary, encode};
 use crate::participant::primary::{Primary, Then};
 use crate::snapshot::Stamp;

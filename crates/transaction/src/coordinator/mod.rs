@@ -1,10 +1,13 @@
 //! The side that runs a transaction: its attempts, their commit, and their retries.
 
+pub mod answers;
 pub mod attempt;
 pub mod commit;
 pub mod decision;
 pub mod flow_control;
+pub mod moves;
 pub mod overdue;
+pub mod participants;
 pub mod poller;
 pub mod replies;
 pub mod request;

@@ -8,8 +8,10 @@ use std::time::Duration;
 
 use shardline_replication::{NodeId, PartitionId, Peer, Replication, Time};
 
-use super::attempt::{Attempt, Participant, Phase, Verdict};
+use super::attempt::{Attempt, Phase};
+use super::participants::Participant;
 use crate::Abort;
+use crate::last_agent::handover::Verdict;
 use crate::message::{HotRows, Message, ToPrimary, Work};
 use crate::state::State;
 use crate::timeouts::{FAILOVER, GIVE_UP, POLL, TICK, TIDY, fan_out, work_timeout};
@@ -18,7 +20,7 @@ impl Attempt {
     /// This node has not run for a while, so the participants' silence means nothing.
     pub fn restart_waits(&mut self, now: Time) {
         let slack = fan_out(self.participants.len());
-        for participant in self.participants.values_mut() {
+        for (_, participant) in self.participants.iter_mut() {
             let wait = if participant.bounced.is_some() { Duration::ZERO } else { POLL + slack };
             (participant.heard_at, participant.poll_at) = (now, now + wait);
         }
@@ -27,11 +29,12 @@ impl Attempt {
     /// Asks after unanswered work, and returns a partition that has been given up on.
     fn poll(&mut self, replication: &mut Replication) -> Option<PartitionId> {
         let (now, slack) = (replication.now(), fan_out(self.participants.len()));
+        let answered_at = self.participants.answered_at;
         let due =
             self.participants.iter_mut().filter(|(_, it)| it.is_awaited() && it.poll_at <= now);
         for (&partition, participant) in due {
             // While a wide attempt's answers are still coming in, the rest are only further back.
-            if participant.bounced.is_none() && now - self.answered_at < slack {
+            if participant.bounced.is_none() && now - answered_at < slack {
                 continue;
             }
             let asks = participant.poller.should_ask(replication, partition);
@@ -157,7 +160,7 @@ impl State {
         let (now, mut lost) = (self.now(), Vec::new());
         for attempt in self.attempts.values_mut() {
             match attempt.phase {
-                Phase::Running if attempt.unanswered > 0 => {}
+                Phase::Running if attempt.participants.unanswered() > 0 => {}
                 // Its prepared branch does the asking.
                 Phase::Delegated(agent)
                     if now - attempt.participants[&agent].heard_at > GIVE_UP =>

@@ -10,8 +10,9 @@ use std::time::Duration;
 
 use shardline_replication::{Barrier, EpochNumber, PartitionId, Peer, Replication, Time};
 
-use super::attempt::{Attempt, Participant};
+use super::attempt::Attempt;
 use super::commit::{Decided, Ending};
+use super::participants::Participant;
 use super::replies::{Running, Saved};
 use super::retry::Retries;
 use crate::feed::order::MOST_STAMPS;
@@ -245,17 +246,17 @@ impl RequestContext {
         let (policy, now) = (retries.policy(), self.shared.state().now());
         let opened = self.with_primary(|primary, replication| {
             (retries.count == 0 || replication.accepts_work(self.here)).then(|| {
-                primary
-                    .branches
-                    .insert(id, Box::new(Branch { policy, ..Branch::new(self.age, now) }))
+                let mut branch = Box::new(Branch::new(self.age, now));
+                branch.policy = policy;
+                primary.branches.insert(id, branch)
             })
         });
         opened.flatten().ok_or(Abort::Lost(self.here))?;
         let mut attempt = Attempt::new(id, self.age, Some(self.here), txn.catalog.clone(), now);
-        (attempt.tries, attempt.policy, attempt.may_defer) =
-            (Some(retries.count), policy, retries.may_defer);
-        attempt.may_snapshot = retries.may_snapshot;
-        attempt.flow_control =
+        (attempt.tries, attempt.policy) = (Some(retries.count), policy);
+        attempt.deferred.allow(retries.may_defer);
+        attempt.snapshot.allow(retries.may_snapshot);
+        attempt.participants.flow_control =
             (!retries.has_room).then(|| self.shared.state().flow_control.clone());
         self.shared.state().attempts.insert(id, Box::new(attempt));
 
@@ -278,7 +279,9 @@ impl RequestContext {
             Ok(reply) => Ok(reply),
             Err(Halt::Abort(why)) => return Err(why),
             // A deferred job might have failed first, or led somewhere else.
-            Err(Halt::Error(_)) if txn.with_attempt(|attempt, _| attempt.deferred > 0)? => {
+            Err(Halt::Error(_))
+                if txn.with_attempt(|attempt, _| attempt.deferred.has_assumed())? =>
+            {
                 return Err(Abort::Mispredicted);
             }
             Err(Halt::Error(error)) => Err(error),
@@ -296,15 +299,17 @@ impl RequestContext {
         let mut steps_here = 0;
         for (partition, steps, unsent) in handoff.participants {
             if partition == self.here {
-                (steps_here, attempt.deferred_here) = (steps, unsent);
+                steps_here = steps;
+                unsent.into_iter().for_each(|op| attempt.deferred.push_here(op));
             } else {
-                attempt.participants.insert(partition, Participant::resumed(steps, unsent));
+                *attempt.participants.enlist(partition) = Participant::resumed(steps, unsent);
             }
         }
         // The branch here becomes the coordinator's own, unless a task has it. If it is gone, so are
         // its locks.
-        let whole =
-            txn.with_branch(|branch| branch.steps == steps_here && branch.sender.take().is_some());
+        let whole = txn.with_branch(|branch| {
+            branch.inbox.steps() == steps_here && branch.sender.take().is_some()
+        });
         if self.adopt(id)? || whole != Ok(true) {
             self.with_primary(|primary, replication| {
                 if primary.branches.get(&id).is_some_and(|branch| !branch.is_prepared()) {

@@ -121,7 +121,7 @@ impl Shared {
                 Abort::Overdue => "abort_by_deadline",
             });
             let (attempt, now) = (state.attempts.remove(&id), state.now());
-            let owners = attempt.iter().flat_map(|it| &it.owners);
+            let owners = attempt.iter().flat_map(|it| it.share_owners());
             owners
                 .filter(|_| why == Abort::Mispredicted)
                 .for_each(|&it| state.offers.decline(it, now));
@@ -148,7 +148,7 @@ impl Shared {
                     && Duration::from_micros(spent) > yielding_limit(&self.state().replication)
                 {
                     retries.cheap_retries = CHEAP_RETRIES;
-                } else if attempt.is_some_and(|it| it.has_speculated) {
+                } else if attempt.is_some_and(|it| it.has_speculated()) {
                     retries.cheap_retries = CHEAP_SPECULATIONS;
                 }
                 // Both take locks out of the job's order, which must not cost another transaction its own.
@@ -163,9 +163,9 @@ impl Shared {
                 }
             }
             Abort::NeedsSnapshot => {
-                let wanted = attempt.as_ref().and_then(|it| it.scope.clone());
+                let wanted = attempt.as_ref().and_then(|it| it.snapshot.scope().cloned());
                 let scope = attempt.and_then(|it| {
-                    let visited = it.participants.into_keys().chain([it.coordinator?]);
+                    let visited = it.participants.partitions().chain([it.coordinator?]);
                     Some(Scope::of(visited))
                 });
                 (retries.snapshot, retries.schema_locks) =
@@ -204,16 +204,17 @@ impl Shared {
             }
             Abort::StaleCatalog => {
                 retries.stale += 1;
-                retries.schema_locks = attempt.as_ref().and_then(|it| it.schema_locks.clone());
-                if let Some(attempt) = attempt.as_ref().filter(|it| !it.definers.is_empty())
+                retries.schema_locks = attempt.as_ref().and_then(|it| it.schema.contended());
+                if let Some(attempt) =
+                    attempt.as_ref().filter(|it| !it.schema.definers().is_empty())
                     && retries.stale >= HOLD_AFTER
                     && retries.snapshot.is_none()
                 {
                     self.state().replication.count("definitions_held");
-                    retries.schema_locks.get_or_insert_default().hold(&attempt.definers);
+                    retries.schema_locks.get_or_insert_default().hold(attempt.schema.definers());
                     retries.hot_rows = HotRows::Lock;
                 }
-                if let Some((version, node)) = attempt.and_then(|it| it.stale_catalog)
+                if let Some((version, node)) = attempt.and_then(|it| it.schema.stale())
                     && let Ok(catalog) =
                         self.catalog_within(2 + retries.stale, version, Some(node)).await
                 {

@@ -39,9 +39,9 @@ impl Shared {
         count: u64,
     ) -> Result<Taken, Abort> {
         let trip = {
-            let State { gateway, spawned, .. } = &mut *self.state();
+            let State { gateway, scheduler, .. } = &mut *self.state();
             let next = gateway.trips.0.entry(counter).or_insert_with(|| {
-                spawned.push(Box::pin(self.clone().send_trips(partition, counter)));
+                scheduler.spawn(Box::pin(self.clone().send_trips(partition, counter)));
                 Rc::default()
             });
             next.clone()

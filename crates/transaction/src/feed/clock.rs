@@ -82,7 +82,7 @@ impl Clock {
 
 impl State {
     fn physical_clock(&self) -> u64 {
-        self.wall_offset.map_or(self.age_clock(), |offset| self.now().0.wrapping_add(offset))
+        self.feed.wall_offset.map_or(self.age_clock(), |offset| self.now().0.wrapping_add(offset))
     }
 
     pub fn advance_clock(&self) {

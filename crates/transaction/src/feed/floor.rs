@@ -14,6 +14,39 @@ use crate::participant::primary::{Primary, Then};
 use crate::state::{State, tell};
 use crate::timeouts::{FAILOVER, TIDY};
 
+/// What a branch knows of its commit's timestamp.
+#[derive(Default)]
+pub(crate) struct Floor {
+    below: Option<Timestamp>,
+    /// See `order`.
+    has_asked_oracle: bool,
+}
+
+impl Floor {
+    /// Once it has prepared, or asked the oracle: a timestamp that its commit will be above.
+    pub fn get(&self) -> Option<Timestamp> {
+        self.below
+    }
+
+    pub fn set(&mut self, floor: Timestamp) {
+        self.below = Some(floor);
+    }
+
+    /// An earlier floor stays.
+    pub fn hold_at(&mut self, clock: Timestamp) {
+        self.below.get_or_insert(clock);
+    }
+
+    pub(super) fn ask_oracle(&mut self, clock: Timestamp) {
+        self.hold_at(clock);
+        self.has_asked_oracle = true;
+    }
+
+    pub fn has_asked_oracle(&self) -> bool {
+        self.has_asked_oracle
+    }
+}
+
 impl State {
     pub fn ask_for_floors(&mut self) {
         let (now, clock, replication) = (self.now(), self.clock.get(), &mut self.replication);
@@ -48,7 +81,7 @@ impl Primary {
         let Some(branch) = branch.filter(|_| !self.is_backed_up()) else { return };
         self.clock.observe(clock);
         // If it has prepared too, a last agent decides, and is asked in its turn.
-        let floor = branch.floor.map_or(clock, |own| own.min(clock));
+        let floor = branch.floor.get().map_or(clock, |own| own.min(clock));
         let answer = ToPrimary::Floor { attempt, decider: self.partition, floor };
         self.confirm(replication, Then::Send(from, Box::new(Message::For(participant, answer))));
     }

@@ -15,7 +15,7 @@
 //! The events that every reader needs are never dropped, and have a limit of their own ([`shared`]).
 
 pub(crate) mod clock;
-mod floor;
+pub(crate) mod floor;
 pub(crate) mod order;
 pub(crate) mod outbox;
 mod overflow;
@@ -27,9 +27,52 @@ pub use clock::Timestamp;
 pub use outbox::Room;
 pub use read::Filed;
 use serde::{Deserialize, Serialize};
+use shardline_replication::Time;
 pub use width::Width;
 
 use crate::Row;
+
+/// A node's part in the feed.
+pub(crate) struct Feed {
+    stamp_queue: order::StampQueue,
+    /// What to add to this node's own time to get the wall clock's, if it has been told.
+    wall_offset: Option<u64>,
+    /// How many bytes of events its primaries may hold.
+    event_limit: usize,
+    /// How many bytes of them small transactions have added since it held under twice that.
+    events_over_limit: usize,
+    is_dropping_events: bool,
+    /// It drops none before this; see `overflow`.
+    keeps_events_until: Time,
+}
+
+impl Default for Feed {
+    fn default() -> Feed {
+        Feed {
+            stamp_queue: order::StampQueue::default(),
+            wall_offset: None,
+            event_limit: 1 << 30,
+            events_over_limit: 0,
+            is_dropping_events: false,
+            keeps_events_until: Time::default(),
+        }
+    }
+}
+
+impl Feed {
+    pub fn set_wall_clock(&mut self, micros: u64, now: Time) {
+        self.wall_offset = Some(micros.wrapping_sub(now.0));
+    }
+
+    pub fn set_event_limit(&mut self, bytes: usize) {
+        self.event_limit = bytes;
+    }
+
+    /// Returns false if a task is dropping events already.
+    pub fn begin_dropping(&mut self) -> bool {
+        !std::mem::replace(&mut self.is_dropping_events, true)
+    }
+}
 
 /// An event's place in its partition's feed.
 #[derive(Clone, Copy, Debug, Default, Eq, Ord, PartialEq, PartialOrd, Deserialize, Serialize)]

@@ -49,7 +49,8 @@ impl Shared {
     async fn fetch_stamps(self) {
         loop {
             let (mut tickets, above) = {
-                let State { stamp_queue: queue, clock, replication, .. } = &mut *self.state();
+                let State { feed, clock, replication, .. } = &mut *self.state();
+                let queue = &mut feed.stamp_queue;
                 queue.waiting.retain(|it| it.strong_count() > 0);
                 if queue.waiting.is_empty() {
                     return queue.is_running = false;
@@ -66,7 +67,7 @@ impl Shared {
                 false => Body::Stamps { above, count: tickets.len() as u32 },
             };
             let Some(stamps) = self.ask_oracle(body).await else {
-                self.state().stamp_queue.waiting.append(&mut tickets);
+                self.state().feed.stamp_queue.waiting.append(&mut tickets);
                 self.sleep(TICK).await;
                 continue;
             };
@@ -99,14 +100,14 @@ impl Txn {
         let ticket = Rc::new(RefCell::new(Ticket { width, ..Ticket::default() }));
         self.with_primary(|primary, _| {
             let (clock, branch) = (primary.clock.get(), primary.branch(self.attempt));
-            branch.floor.get_or_insert(clock);
-            branch.has_asked_oracle = true;
+            branch.floor.ask_oracle(clock);
         })?;
         {
-            let State { stamp_queue: queue, spawned, .. } = &mut *self.shared.state();
+            let State { feed, scheduler, .. } = &mut *self.shared.state();
+            let queue = &mut feed.stamp_queue;
             queue.waiting.push(Rc::downgrade(&ticket));
             if !std::mem::replace(&mut queue.is_running, true) {
-                spawned.push(Box::pin(self.shared.clone().fetch_stamps()));
+                scheduler.spawn(Box::pin(self.shared.clone().fetch_stamps()));
             }
         }
         let stamp = self.shared.within(limit, |state, waker| {

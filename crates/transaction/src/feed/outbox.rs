@@ -181,7 +181,7 @@ impl Txn {
         let branches = state.primaries.values().filter_map(|it| it.branches.get(&self.attempt));
         let topics = branches.flat_map(|branch| &branch.writes.topic_bytes);
         let read = topics.filter(|(topic, _)| topic.is_none_or(&is_read));
-        read.map(|it| it.1).sum::<usize>() > state.event_limit / 2
+        read.map(|it| it.1).sum::<usize>() > state.feed.event_limit / 2
     }
 
     /// For the end of a job that may have published. Waits until this node has room for more events.
@@ -198,7 +198,7 @@ impl Txn {
         loop {
             {
                 let state = &mut *self.shared.state();
-                let (primaries, limit) = (state.primaries.values(), state.event_limit);
+                let (primaries, limit) = (state.primaries.values(), state.feed.event_limit);
                 let branches = primaries.clone().filter_map(|it| it.branches.get(&self.attempt));
                 let own: usize = branches.map(|branch| branch.writes.event_bytes()).sum();
                 let held: usize = primaries.map(|it| it.droppable_bytes(&state.replication)).sum();
@@ -207,14 +207,14 @@ impl Txn {
                 // Payments have room of their own, however far bulk writes have passed the limit.
                 let is_small = own <= limit / SMALL_SHARE;
                 if held <= limit.saturating_mul(2) {
-                    state.events_over_limit = 0;
+                    state.feed.events_over_limit = 0;
                 }
-                if is_small && state.events_over_limit <= limit {
-                    state.events_over_limit += new;
+                if is_small && state.feed.events_over_limit <= limit {
+                    state.feed.events_over_limit += new;
                     return Ok(Room::Enough);
                 } else if held <= limit {
                     return Ok(if fits { Room::Enough } else { Room::TooBig });
-                } else if (deadline..state.keeps_events_until).contains(&state.now()) {
+                } else if (deadline..state.feed.keeps_events_until).contains(&state.now()) {
                     return Ok(Room::Full);
                 }
             }
@@ -301,7 +301,7 @@ impl Primary {
 
     /// A branch that has yet to prepare will vote with the clock as it is then.
     pub(super) fn filed_through(&self) -> Timestamp {
-        let floors = self.branches.values().filter_map(|branch| branch.floor);
+        let floors = self.branches.values().filter_map(|branch| branch.floor.get());
         floors.fold(self.clock.get(), Ord::min)
     }
 
@@ -366,7 +366,7 @@ impl State {
             has_garbage |= oldest <= trimmed_in(rows);
             has_overdue |= oldest <= primary.outbox.overdue;
         }
-        let limit = self.event_limit / if self.memory_is_short { 16 } else { 1 };
-        total > limit && has_overdue && !has_garbage && self.now() >= self.keeps_events_until
+        let limit = self.feed.event_limit / if self.memory.is_short() { 16 } else { 1 };
+        total > limit && has_overdue && !has_garbage && self.now() >= self.feed.keeps_events_until
     }
 }

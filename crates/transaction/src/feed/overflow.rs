@@ -87,7 +87,7 @@ impl Txn {
 
 impl State {
     fn keep_events(&mut self) {
-        self.keeps_events_until = self.now() + FEED_GRACE;
+        self.feed.keeps_events_until = self.now() + FEED_GRACE;
     }
 
     /// Gives up on all the readers that are furthest behind in the fullest outbox.
@@ -115,7 +115,7 @@ impl Shared {
             Some(Ok(_)) => self.drop_heaviest().await,
             Some(Err(_)) | None => self.state().keep_events(),
         }
-        self.state().is_dropping_events = false;
+        self.state().feed.is_dropping_events = false;
     }
 
     async fn drop_heaviest(&self) {

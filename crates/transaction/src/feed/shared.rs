@@ -42,7 +42,7 @@ impl Txn {
             let row = Row::from_slice(&(size as u64).to_le_bytes());
             writes.set(Key::new(FEED, &key.concat()), Change::Put(row));
         })?;
-        let limit = self.shared.state().event_limit / 2;
+        let limit = self.shared.state().feed.event_limit / 2;
         self.with_primary(|primary, _| {
             let has_room = primary.outbox.shared_bytes <= limit;
             primary.outbox.shared_bytes += size;
@@ -53,7 +53,7 @@ impl Txn {
     /// For a writer that found no room, though no reader needs what is there. That is soon trimmed.
     pub async fn wait_for_shared_room(&self) -> Result<(), Abort> {
         let now = || self.shared.state().now();
-        let (deadline, limit) = (now() + GIVE_UP, self.shared.state().event_limit / 2);
+        let (deadline, limit) = (now() + GIVE_UP, self.shared.state().feed.event_limit / 2);
         while now() < deadline && self.with_primary(|it, _| it.outbox.shared_bytes > limit)? {
             self.shared.state().replication.count("waited_for_outbox");
             self.rest(POLL).await?;

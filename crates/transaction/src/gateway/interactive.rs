@@ -8,6 +8,7 @@ use std::rc::Rc;
 
 use shardline_replication::PartitionId;
 
+use super::confirmations::Confirmations;
 use crate::coordinator::attempt::{Attempt, Phase};
 use crate::coordinator::retry::{HOLD_AFTER, REPAIR_AFTER, Retries};
 use crate::ids::{Age, AttemptId};
@@ -74,7 +75,7 @@ impl Interactive {
     /// Says that its client is not idle, though it may need no step: it fetches from a cursor, say.
     pub fn note_activity(&self) {
         if let Some(txn) = &self.txn {
-            let _ = txn.with_attempt(|attempt, replication| attempt.served_at = replication.now());
+            let _ = txn.with_attempt(|attempt, node| attempt.standing.note_served(node.now()));
         }
     }
 
@@ -110,7 +111,7 @@ impl Interactive {
             let step = async {
                 txn.with_attempt(|attempt, _| {
                     (attempt.phase, attempt.policy.is_read_only) = (Phase::Running, false);
-                    attempt.may_snapshot = first && retries.may_snapshot;
+                    attempt.snapshot.allow(first && retries.may_snapshot);
                 })?;
                 if let Some(scope) = &retries.snapshot {
                     Box::pin(txn.begin_snapshot(scope)).await?;
@@ -118,7 +119,7 @@ impl Interactive {
                 txn.step(job.as_deref(), finish).await
             };
             let result = step.await;
-            if txn.with_attempt(|attempt, _| attempt.forfeits_age) == Ok(true) {
+            if txn.with_attempt(|attempt, _| attempt.forfeits_age()) == Ok(true) {
                 self.age = self.shared.state().new_age();
             }
             match result {
@@ -150,7 +151,7 @@ impl Interactive {
 
     /// What another transaction needs to read the same snapshot, for as long as this one has it.
     pub fn export_snapshot(&self) -> Option<Vec<u8>> {
-        self.txn.as_ref()?.with_attempt(|attempt, _| attempt.cut.as_deref().map(encode)).ok()?
+        self.txn.as_ref()?.with_attempt(|attempt, _| attempt.snapshot.cut().map(encode)).ok()?
     }
 
     /// In place of a first step.
@@ -200,7 +201,7 @@ impl Interactive {
         let is_due = txn.with_attempt(|attempt, _| {
             attempt.phase = Phase::Running;
             // Its last step has been validated, and a commit cannot be run again.
-            attempt.definers.clear();
+            attempt.schema.forget_definers();
             attempt.catalog.is_changed()
         });
         if is_due.map_err(Failure::Aborted)?
@@ -251,7 +252,7 @@ impl Interactive {
                 Halt::Error(error) => Failure::Error(error),
                 Halt::Abort(why) => Failure::Aborted(why),
             })?;
-            txn.with_attempt(|it, _| it.kept_definers.iter_mut().for_each(|it| it.1 = version))
+            txn.with_attempt(|it, _| it.schema.revalidate_kept(version))
                 .map_err(Failure::Aborted)?;
         }
         self.stepping = false;
@@ -315,7 +316,7 @@ impl Txn {
     /// the earlier ones still have their locks is left to the next step that tells more, or to the
     /// commit. It must be said before the step's work is sent, and can be taken back afterwards.
     pub fn set_pipelined(&self, is_pipelined: bool) {
-        let _ = self.with_attempt(|attempt, _| attempt.is_pipelined = is_pipelined);
+        let _ = self.with_attempt(|it, _| it.make_rare().confirmations.set_pipelined(is_pipelined));
     }
 
     /// See [`Client::settled_catalog`].
@@ -329,17 +330,18 @@ impl Txn {
         self.all_answered().await?;
         let witness = self.any_participant()?;
         let was_unchecked = self.with_attempt(|attempt, replication| {
-            let was_unchecked = std::mem::replace(&mut attempt.must_check_schema, true);
-            let is_stale = attempt.stale_catalog.is_some();
-            attempt.participants.entry(witness).or_default();
+            let was_unchecked = attempt.schema.is_unchecked();
+            attempt.schema.set_unchecked(true);
+            let is_stale = attempt.schema.stale().is_some();
+            attempt.participants.enlist(witness);
             attempt.send_to(replication, Finish::Confirm, |_, _| true);
             was_unchecked || is_stale
         })?;
         self.shared.state().nudge();
         self.all_answered().await?;
         let base = self.committed_catalog();
-        let Some((version, node)) = self.with_attempt(|it, _| it.stale_catalog)? else {
-            self.with_attempt(|it, _| it.are_all_confirmed = true)?;
+        let Some((version, node)) = self.with_attempt(|it, _| it.schema.stale())? else {
+            self.with_attempt(|it, _| it.make_rare().confirmations.note_complete())?;
             return Ok(base);
         };
         if was_unchecked || version.sequence <= base.version.sequence {
@@ -349,8 +351,9 @@ impl Txn {
         let latest = latest.map_err(|_| Abort::StaleCatalog)?;
         // The step may stand, if they still confirm it and its definers.
         self.with_attempt(|it, _| {
-            (it.stale_catalog, it.must_check_schema, it.last_confirmed) = (None, false, None);
-            it.has_unconfirmed_work = true;
+            it.schema.clear_stale();
+            it.schema.set_unchecked(false);
+            it.make_rare().confirmations.note_refusal();
         })?;
         Ok(latest)
     }
@@ -364,8 +367,8 @@ impl Txn {
     ) -> Result<Result<Vec<u8>, Vec<u8>>, Abort> {
         let savepoint = self.savepoint();
         let (is_snapshot, base) = self.with_attempt(|attempt, _| {
-            attempt.must_check_schema = true;
-            attempt.definers.clear();
+            attempt.schema.set_unchecked(true);
+            attempt.schema.forget_definers();
             (attempt.is_snapshot(), attempt.catalog.base.version)
         })?;
         let latest = self.shared.state().catalogs.latest.clone();
@@ -379,10 +382,10 @@ impl Txn {
                 return result;
             }
             self.all_answered().await?;
-            let reported = self.with_attempt(|attempt, _| attempt.stale_catalog)?;
+            let reported = self.with_attempt(|attempt, _| attempt.schema.stale())?;
             if result.is_ok() && reported.is_none() {
                 if finish != Finish::Release
-                    && self.with_attempt(|it, _| !it.held_definers.is_empty())?
+                    && self.with_attempt(|it, _| !it.schema.held().is_empty())?
                 {
                     Box::pin(self.release_definitions()).await?;
                 }
@@ -402,16 +405,16 @@ impl Txn {
                 None => Ok(self.shared.state().catalogs.latest.clone()),
             };
             self.with_attempt(|it, _| {
-                (it.stale_catalog, it.must_check_schema) =
-                    (None, reported.is_none() || catalog.is_err())
+                it.schema.clear_stale();
+                it.schema.set_unchecked(reported.is_none() || catalog.is_err());
             })?;
             if let Ok(catalog) = catalog {
                 self.shared.state().catalogs.latest = catalog.clone();
                 self.rebase(catalog)?;
             }
             let (relies, has_more) = self.with_attempt(|it, _| {
-                let is_held = |definer| it.held_definers.contains(definer);
-                (!it.definers.is_empty(), !it.definers.iter().all(is_held))
+                let is_held = |definer| it.schema.held().contains(definer);
+                (!it.schema.definers().is_empty(), !it.schema.definers().iter().all(is_held))
             })?;
             // A run is refused as it pauses, and so tells only of the definers that it has reached.
             if run >= HOLD_AFTER && has_more {
@@ -437,16 +440,13 @@ impl Txn {
         job: Option<&[u8]>,
         finish: Finish,
     ) -> Result<Result<Vec<u8>, Vec<u8>>, Abort> {
-        self.with_attempt(|it, _| {
-            (it.last_confirmed, it.is_pipelined, it.has_unconfirmed_work) = (None, false, false);
-            it.are_all_confirmed = false;
-        })?;
+        self.with_attempt(|it, _| it.make_rare().confirmations = Confirmations::default())?;
         let engine = self.shared.state().engine.clone();
         let result = match job {
             Some(job) => engine.run(self.clone(), job.to_vec()).await,
             None => Ok(Vec::new()),
         };
-        self.with_attempt(|attempt, _| attempt.replies.clear())?;
+        self.with_attempt(|attempt, _| attempt.participants.forget_replies())?;
         let result = match result {
             Ok(reply) => Ok(reply),
             Err(Halt::Error(error)) => Err(error),
@@ -455,18 +455,18 @@ impl Txn {
         // It has read the catalog, if nothing else, and any partition can vouch for that.
         let witness = self.any_participant()?;
         self.with_attempt(|attempt, replication| {
+            let confirmations = attempt.make_rare().confirmations;
             // Only a transaction that has written is validated by its commit.
-            let is_pipelined = attempt.is_pipelined
+            let is_pipelined = confirmations.is_pipelined()
                 && result.is_ok()
-                && !attempt.must_check_schema
-                && !attempt.has_unconfirmed_work
+                && !attempt.schema.is_unchecked()
+                && confirmations.cover_all_work()
                 && attempt.participants.values().any(|participant| participant.wrote);
             if is_pipelined {
                 replication.count("step_pipelined");
-            } else if !attempt.is_snapshot() && !attempt.are_all_confirmed {
-                attempt.participants.entry(witness).or_default();
-                let confirmed = attempt.last_confirmed;
-                attempt.send_to(replication, finish, |id, _| Some(id) != confirmed);
+            } else if !attempt.is_snapshot() && !confirmations.are_complete() {
+                attempt.participants.enlist(witness);
+                attempt.send_to(replication, finish, |id, _| confirmations.is_needed_from(id));
             }
         })?;
         Ok(result)

@@ -8,6 +8,7 @@ use std::task::{Context, Poll, Waker};
 use rustc_hash::{FxHashMap, FxHashSet};
 use shardline_replication::{PartitionId, Peer, Replication, Time};
 
+use super::rpc::Rpcs;
 use crate::coordinator::poller::Poller;
 use crate::coordinator::retry::Casualties;
 use crate::counter::trips::Trips;
@@ -26,6 +27,7 @@ pub(crate) struct Gateway {
     /// Interactive transactions that have been handed to their coordinators.
     pub committing: FxHashSet<AttemptId>,
     pub trips: Trips,
+    pub rpcs: Rpcs,
 }
 
 struct Pending {

@@ -25,7 +25,7 @@ pub struct Rpc {
 impl Rpc {
     pub async fn response(self, timeout: Duration) -> Option<Vec<u8>> {
         let response = self.shared.within(timeout, |state, waker| {
-            let (response, waiting) = state.rpcs.0.get_mut(&self.number)?;
+            let (response, waiting) = state.gateway.rpcs.0.get_mut(&self.number)?;
             *waiting = Some(waker.clone());
             response.take()
         });
@@ -35,7 +35,7 @@ impl Rpc {
 
 impl Drop for Rpc {
     fn drop(&mut self) {
-        self.shared.state().rpcs.0.remove(&self.number);
+        self.shared.state().gateway.rpcs.0.remove(&self.number);
     }
 }
 
@@ -84,7 +84,7 @@ impl Shared {
     pub fn expect_response(&self) -> Rpc {
         let state = &mut *self.state();
         let number = state.next_number();
-        state.rpcs.0.insert(number, Default::default());
+        state.gateway.rpcs.0.insert(number, Default::default());
         Rpc { shared: self.clone(), number }
     }
 
@@ -98,7 +98,7 @@ impl Shared {
 impl State {
     pub fn on_rpc_response(&mut self, to: Incarnation, number: u64, bytes: Vec<u8>) {
         if to == self.replication.me().incarnation
-            && let Some((response, waker)) = self.rpcs.0.get_mut(&number)
+            && let Some((response, waker)) = self.gateway.rpcs.0.get_mut(&number)
         {
             *response = Some(bytes);
             waker.take().into_iter().for_each(Waker::wake);

@@ -7,8 +7,9 @@ use shardline_replication::{Barrier, EpochNumber, Lsn, PartitionId, Peer, Time};
 use shardline_store::Batch;
 use smallvec::SmallVec;
 
+use super::handover::Verdict;
 use super::rerun::Finished;
-use crate::coordinator::attempt::{Phase, Verdict};
+use crate::coordinator::attempt::Phase;
 use crate::coordinator::commit::{Decided, Ending};
 use crate::coordinator::decision::Decision;
 use crate::coordinator::replies::record_reply;
@@ -51,7 +52,7 @@ impl Txn {
     async fn register_with(&self, partition: PartitionId) -> Result<(), Abort> {
         let (is_new, is_down) = self.with_attempt(|attempt, replication| {
             let is_new =
-                partition != self.partition() && !attempt.participants.contains_key(&partition);
+                partition != self.partition() && attempt.participants.get(&partition).is_none();
             (is_new, replication.is_primary_unreachable(partition))
         })?;
         if is_down {
@@ -68,7 +69,7 @@ impl Txn {
     }
 
     pub(crate) fn is_speculative(&self) -> Result<bool, Abort> {
-        Ok(self.with_attempt(|attempt, _| attempt.has_speculated)?
+        Ok(self.with_attempt(|attempt, _| attempt.has_speculated())?
             || self.with_branch(|it| it.is_speculative())?)
     }
 
@@ -154,7 +155,7 @@ impl Txn {
         let barrier = self.prepare(agent, batch)?;
         self.shared.state().replication.count("prepared_for_last_agent");
         // To ask the agent would erase the registration.
-        self.with_branch(|branch| branch.poll_at = Time(u64::MAX / 2))?;
+        self.with_branch(|branch| branch.watch.ask_at(Time(u64::MAX / 2)))?;
         Ok(barrier)
     }
 
@@ -176,7 +177,7 @@ impl Txn {
                 registration,
                 job: Bytes(job.to_vec()),
                 catalog: attempt.catalog.current.version,
-                memo: std::mem::take(&mut attempt.memo),
+                memo: std::mem::take(&mut attempt.make_rare().last_agent.memo),
                 request,
                 clock,
             })
@@ -230,19 +231,19 @@ impl Txn {
     async fn delegate(&self, agent: PartitionId, delegation: Delegation) -> Result<Ending, Abort> {
         let (here, id) = (self.partition(), self.attempt);
         let term = self.with_primary(|primary, node| {
-            primary.branch(id).poll_at = node.now() + POLL;
+            primary.branch(id).watch.ask_at(node.now() + POLL);
             primary.term
         })?;
         self.with_attempt(|attempt, replication| {
             replication.count("decision_delegated");
             attempt.phase = Phase::Delegated(agent);
-            attempt.participants.entry(agent).or_default().heard_at = replication.now();
+            attempt.participants.enlist(agent).heard_at = replication.now();
             tell(replication, agent, ToPrimary::Decide(Box::new(delegation)));
         })?;
         let verdict = self.shared.until(|state, waker| {
             let attempt = state.attempts.get_mut(&id).expect("only its task removes an attempt");
             attempt.waker = Some(waker.clone());
-            attempt.verdict.take()
+            attempt.make_rare().last_agent.verdict.take()
         });
         let verdict = match verdict.await {
             // The agent says the same of a commit that a successor has acknowledged.
@@ -303,7 +304,8 @@ impl State {
             return None;
         }
         let branch = primary.branch(it.attempt);
-        (branch.task, branch.since, branch.is_deciding) = (Some(task), now, true);
+        (branch.task, branch.since) = (Some(task), now);
+        branch.make_rare().last_agent.is_deciding = true;
         Some(task)
     }
 }

@@ -182,7 +182,8 @@ impl Txn {
                 );
             }
             let branch = primary.branch(self.attempt);
-            (branch.lent, branch.writes) = (lent, Writes::default());
+            branch.make_rare().last_agent.lent = lent;
+            branch.writes = Writes::default();
             Ok(batch)
         })?
     }

@@ -234,7 +234,9 @@ impl Txn {
         let now = self.shared.state().now();
         let mut attempt =
             Attempt::new(self.attempt, age, Some(delegation.coordinator), catalog, now);
-        attempt.memo = std::mem::take(&mut delegation.memo);
+        if !delegation.memo.is_empty() {
+            attempt.make_rare().last_agent.memo = std::mem::take(&mut delegation.memo);
+        }
         let rerun = Rerun::new(agent, attempt, shadows);
 
         let mut lead = self.at(delegation.coordinator);
@@ -339,15 +341,17 @@ impl Txn {
     /// Records a value that another run of this job could not work out again, such as a sequence's.
     pub fn remember(&self, name: u64, value: i64) {
         let _ = self.with_attempt(|attempt, _| {
-            if attempt.policy.hot_rows != HotRows::Lock && attempt.memo.len() < MOST_BYTES / 16 {
-                attempt.memo.push((name, value));
+            if attempt.policy.hot_rows != HotRows::Lock {
+                let memo = &mut attempt.make_rare().last_agent.memo;
+                memo.extend((memo.len() < MOST_BYTES / 16).then_some((name, value)));
             }
         });
     }
 
     /// In a last agent's run: the next value that the first run remembered under this name.
     pub fn recall(&self, name: u64) -> Option<i64> {
-        let memo = &mut self.rerun.as_ref()?.attempt.borrow_mut().memo;
+        let mut attempt = self.rerun.as_ref()?.attempt.borrow_mut();
+        let memo = &mut attempt.rare_mut()?.last_agent.memo;
         Some(memo.remove(memo.iter().position(|&(it, _)| it == name)?).1)
     }
 }

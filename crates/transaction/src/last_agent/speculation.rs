@@ -138,7 +138,7 @@ impl Primary {
     pub fn register(&mut self, replication: &mut Replication, attempt: AttemptId) -> Barrier {
         let (is_busy, branch) = (self.branches.len() >= BUSY, &self.branches[&attempt]);
         let barrier = match branch.state {
-            _ if is_busy || branch.writes.slices > 0 || !branch.lent.is_empty() => None,
+            _ if is_busy || branch.writes.slices > 0 || !branch.lent().is_empty() => None,
             BranchState::Active => Some(Barrier::default()),
             BranchState::Prepared(_) => {
                 replication.count("vote_withdrawn");
@@ -203,7 +203,7 @@ impl Primary {
                 }
             }
         }
-        let lent = self.branches[&attempt].lent.iter();
+        let lent = self.branches[&attempt].lent().iter();
         let loans = lent.filter_map(|key| Some((key.clone(), Loan::of(stored, key)?))).collect();
         let (catalog, rows) = (self.catalog.version, Bytes(rows.into_bytes()));
         Some(Bytes(encode(&ReadSet { catalog, locks, rows, loans })))

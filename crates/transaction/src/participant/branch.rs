@@ -1,25 +1,25 @@
 //! An attempt's part in one partition.
 
-use std::collections::VecDeque;
-use std::ops::Range;
 use std::task::Waker;
 
 use shardline_replication::{Lsn, PartitionId, Peer, Time};
-use shardline_store::Space;
 
 use super::bulk::LockWeight;
-use super::lock_wait::Wait;
+use super::lock_wait::{TentativeLocks, Wait};
+use super::orphans::Watch;
 use super::row_locks::RowLocks;
+use super::work::Inbox;
 use super::writes::Writes;
-use crate::SchemaPriority;
-use crate::catalog::Definers;
-use crate::coordinator::poller::Poller;
-use crate::feed::Timestamp;
-use crate::ids::{Age, Key};
+use crate::catalog::branch::ChangeState;
+use crate::catalog::reliance::PlannedFor;
+use crate::feed::floor::Floor;
+use crate::ids::Age;
+use crate::last_agent::handover::AgentRole;
 use crate::last_agent::speculation::Speculation;
-use crate::message::{Policy, Work};
-use crate::share::offer::Offer;
+use crate::message::Policy;
+use crate::share::offer::InShare;
 use crate::snapshot::pin::SharedPin;
+use crate::txn::long_runs::LongRunReport;
 
 /// A participant's state in two-phase commit. A branch that has ended is simply gone.
 pub(crate) enum BranchState {
@@ -40,66 +40,36 @@ pub(crate) struct Branch {
     pub state: BranchState,
     pub age: Age,
     pub policy: Policy,
-    /// The sequence number of the catalog that its work was planned for.
-    pub catalog_sequence: u64,
-    pub definers: Definers,
-    /// If it changes the catalog: the spaces that this alters, unless that may be any.
-    pub alters: Option<Vec<Space>>,
-    /// Its slices are saved, and only the catalog's part of the commit is still to come; see `bulk`.
-    pub awaits_catalog: bool,
-    /// Which of its locks, in their order, are only for that part.
-    pub exclusion: Range<usize>,
+    pub plan: PlannedFor,
     pub writes: Writes,
-    /// The length of the long keys that it has asked to lock.
-    pub long_key_bytes: usize,
     pub lock_weight: LockWeight,
-    pub row_locks: Option<Box<RowLocks>>,
     /// The last record that it may have read.
     pub seen: Lsn,
-    /// Once it has prepared, or asked the oracle: a timestamp that its commit will be above.
-    pub floor: Option<Timestamp>,
-    /// The keys that it has prepared to lend.
-    pub lent: Vec<Key>,
-    /// Whether it is at a last agent that has been handed the decision.
-    pub is_deciding: bool,
-    /// See `feed::order`.
-    pub has_asked_oracle: bool,
-    /// That of the share in which it has run, for its coordinator.
-    pub offer: Option<Box<Offer>>,
-    /// How many events it has published there, which are not among its own.
-    pub events_in_shares: u32,
-    pub schema_priority: SchemaPriority,
-    /// It has locked something with [`SchemaPriority::Least`].
-    pub is_demoted: bool,
-
+    pub floor: Floor,
     /// The node that sends it work. None at the attempt's coordinator, and after a failover.
     pub sender: Option<Peer>,
-    /// How many participants its attempt has.
-    pub breadth: u32,
-    pub steps: u32,
-    /// Work that has not been answered; a task is running the first.
-    pub queue: VecDeque<Work>,
-    /// That task's number, while there is one. A task that outlives its branch must not take up a
-    /// later branch of the same attempt, which a new term or a repeated message can make.
+    pub inbox: Inbox,
+    /// The number of the task that works on it, while there is one. A task that outlives its branch must
+    /// not take up a later branch of the same attempt, which a new term or a repeated message can make.
     pub task: Option<u64>,
-    /// For each op so far, how many writes came before it.
-    pub marks: Vec<usize>,
-    /// How many locks came before those that `Op::Unlock` frees.
-    pub lock_mark: Option<usize>,
-    /// Whether it would give back its latest locks if its wait were part of a deadlock.
-    pub gives_way: bool,
-    /// How many locks it has, while it waits for one that it will not keep.
-    pub instant_mark: Option<usize>,
     pub wait: Option<Box<Wait>>,
     pub waker: Option<Waker>,
-
     pub began_at: Time,
-    /// When it last got work or prepared, and when it next asks why nothing has followed.
+    /// When it last got work or prepared.
     pub since: Time,
-    pub poll_at: Time,
-    pub poller: Poller,
-    /// When it last told its attempt that its job is a long one; see `txn::long_runs`.
-    pub reported_at: Time,
+    pub watch: Watch,
+    pub row_locks: Option<Box<RowLocks>>,
+    rare: Option<Box<Rare>>,
+}
+
+/// The state of the features that a plain payment does not use.
+#[derive(Default)]
+pub(crate) struct Rare {
+    pub change: ChangeState,
+    pub last_agent: AgentRole,
+    pub share: InShare,
+    pub tentative: TentativeLocks,
+    pub long_run: LongRunReport,
 }
 
 impl Branch {
@@ -108,41 +78,35 @@ impl Branch {
             state: BranchState::Active,
             age,
             policy: Policy::default(),
-            catalog_sequence: 0,
-            definers: Definers::new(),
-            alters: None,
-            awaits_catalog: false,
-            exclusion: 0..0,
+            plan: PlannedFor::default(),
             writes: Writes::default(),
-            long_key_bytes: 0,
             lock_weight: LockWeight::default(),
-            row_locks: None,
             seen: Lsn::default(),
-            floor: None,
-            lent: Vec::new(),
-            is_deciding: false,
-            has_asked_oracle: false,
-            offer: None,
-            events_in_shares: 0,
-            schema_priority: SchemaPriority::default(),
-            is_demoted: false,
+            floor: Floor::default(),
             sender: None,
-            breadth: 0,
-            steps: 0,
-            queue: VecDeque::new(),
+            inbox: Inbox::default(),
             task: None,
-            marks: Vec::new(),
-            lock_mark: None,
-            gives_way: false,
-            instant_mark: None,
             wait: None,
             waker: None,
             began_at: now,
             since: now,
-            poll_at: now,
-            poller: Poller::default(),
-            reported_at: now,
+            watch: Watch::new(now),
+            row_locks: None,
+            rare: None,
         }
+    }
+
+    /// None if it has used none of those features.
+    pub fn rare(&self) -> Option<&Rare> {
+        self.rare.as_deref()
+    }
+
+    pub fn rare_mut(&mut self) -> Option<&mut Rare> {
+        self.rare.as_deref_mut()
+    }
+
+    pub fn make_rare(&mut self) -> &mut Rare {
+        self.rare.get_or_insert_default()
     }
 
     /// The partition whose decision it waits for, once it has prepared.
@@ -159,7 +123,7 @@ impl Branch {
 
     /// Whether its commit, if it comes, may have a stamp already.
     pub fn may_be_decided(&self) -> bool {
-        self.is_prepared() || self.has_asked_oracle
+        self.is_prepared() || self.floor.has_asked_oracle()
     }
 
     pub fn pin(&self) -> Option<SharedPin> {
@@ -168,11 +132,11 @@ impl Branch {
 
     /// No fewer than it has published. Those that were rolled back count too.
     pub fn event_count(&self) -> u32 {
-        self.writes.event_count.saturating_add(self.events_in_shares)
+        self.writes.event_count.saturating_add(self.events_in_shares())
     }
 
     pub fn publishes(&self) -> bool {
-        self.writes.published.is_some() || self.events_in_shares > 0
+        self.writes.published.is_some() || self.events_in_shares() > 0
     }
 
     pub fn is_speculative(&self) -> bool {
@@ -183,8 +147,8 @@ impl Branch {
     /// rows have gone into slices, or on loan.
     pub fn is_sealed(&self) -> bool {
         self.is_prepared() && self.sender.is_none()
-            || self.writes.slices > 0 && !self.awaits_catalog
-            || !self.lent.is_empty()
+            || self.writes.slices > 0 && !self.awaits_catalog()
+            || !self.lent().is_empty()
     }
 
     pub fn wake(&mut self) {

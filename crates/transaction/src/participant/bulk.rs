@@ -70,6 +70,8 @@ impl Writes {
 #[derive(Default)]
 pub(crate) struct LockWeight {
     all: usize,
+    /// The length of the long keys that it has asked to lock.
+    pub(super) long_keys: usize,
     /// That of the locks taken since they outgrew the limit.
     excess: FxHashMap<Space, usize>,
     /// Whether it has also asked for more ranges at once than a turn takes.
@@ -183,7 +185,7 @@ impl Shared {
                     _ => return true,
                 }
                 is_mine = true;
-                branch.poll_at = state.replication.now() + POLL;
+                branch.watch.ask_at(state.replication.now() + POLL);
                 primary.apply_catalog(&mut state.replication, attempt, stamp);
                 primary.apply_slice(&mut state.replication, attempt, stamp)
             };
@@ -216,7 +218,7 @@ impl Primary {
         }
         let mut batch = writes.take_catalog();
         self.show_pins(attempt, stamp, || [Effect::Batch(batch.as_bytes().to_vec())]);
-        let exclusion = std::mem::take(&mut self.branch(attempt).exclusion);
+        let exclusion = self.branch(attempt).make_rare().change.take_exclusion();
         let mut granted = self.locks.release_among(attempt, exclusion);
         granted
             .extend(self.locks.release_keys(attempt, &[Key::catalog_name(), Key::schema_commit()]));
@@ -224,8 +226,10 @@ impl Primary {
         self.clock.observe(stamp.timestamp);
         self.append(replication, batch, true);
         self.key_times.write(&Key::catalog_name(), self.tip);
-        let (pointer, altered) =
-            (Pointer::stored_in(self.rows(replication)), self.branch(attempt).alters.take());
+        let (pointer, altered) = (
+            Pointer::stored_in(self.rows(replication)),
+            self.branch(attempt).make_rare().change.take_alters(),
+        );
         self.follow_pointer(pointer, altered.as_deref());
         self.wake_all(granted);
         replication.count("catalog_applied_before_slices");

@@ -23,7 +23,7 @@
 
 use std::time::Duration;
 
-use shardline_replication::{NodeId, PartitionId, Replication};
+use shardline_replication::{NodeId, PartitionId, Replication, Time};
 
 use super::branch::Branch;
 use crate::coordinator::attempt::Phase;
@@ -40,6 +40,20 @@ pub(super) const FAN_OUT: usize = 8;
 /// probes, which is enough, since every cycle has an oldest; and each one's only this often.
 const WIDE_PROBE_PERIOD: Duration = POLL.saturating_mul(4);
 pub(crate) const MOST_PROBES_REMEMBERED: usize = 1024;
+
+/// Whose probes a wide attempt has lately passed on, and when.
+#[derive(Default)]
+pub(crate) struct WideProbes(Vec<(AttemptId, Time)>);
+
+impl WideProbes {
+    /// Returns whether this one's is due to be passed on.
+    fn admit(&mut self, of: AttemptId, now: Time) -> bool {
+        self.0.retain(|&(_, at)| now - at < WIDE_PROBE_PERIOD);
+        let is_due = self.0.iter().all(|&(by, _)| by != of);
+        self.0.extend(is_due.then_some((of, now)));
+        is_due
+    }
+}
 
 impl Branch {
     /// The node that knows where its attempt may be waiting.
@@ -167,14 +181,12 @@ impl State {
         let now = self.now();
         let Some(attempt) = self.attempts.get_mut(&id) else { return };
         let awaited: Vec<PartitionId> = match attempt.phase {
-            Phase::Running if attempt.unanswered > FAN_OUT => {
-                attempt.probed_by.retain(|&(_, at)| now - at < WIDE_PROBE_PERIOD);
+            Phase::Running if attempt.participants.unanswered() > FAN_OUT => {
                 // Its own come back from each of its waits, and one for each victim is enough.
                 let is_own = probe.initiator.attempt == id;
                 let other = if is_own { probe.victim.owner } else { probe.initiator }.attempt;
                 let is_due = (is_own || probe.initiator < Owner { age: attempt.age, attempt: id })
-                    && attempt.probed_by.iter().all(|&(by, _)| by != other);
-                attempt.probed_by.extend(is_due.then_some((other, now)));
+                    && attempt.make_rare().probes.admit(other, now);
                 attempt.awaited().take_while(|_| is_due).collect()
             }
             Phase::Running => attempt.awaited().collect(),

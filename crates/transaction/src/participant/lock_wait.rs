@@ -12,7 +12,7 @@ use rustc_hash::FxHashSet;
 use shardline_replication::{Replication, Time};
 use shardline_store::Space;
 
-use super::branch::BranchState;
+use super::branch::{Branch, BranchState};
 use super::deadlock::FAN_OUT;
 use super::primary::Primary;
 use crate::ids::{AttemptId, Key};
@@ -44,6 +44,36 @@ enum Queueing {
     Yielding { holders: FxHashSet<AttemptId>, since: Time, span: Duration },
 }
 
+/// The locks that a branch may give back before it ends. It has read nothing under them.
+#[derive(Default)]
+pub(crate) struct TentativeLocks {
+    /// How many locks came before those that `Op::Unlock` frees.
+    lock_mark: Option<usize>,
+    /// How many locks it has, while it waits for one that it will not keep.
+    instant_mark: Option<usize>,
+    gives_way: bool,
+}
+
+impl Branch {
+    pub(super) fn take_lock_mark(&mut self) -> Option<usize> {
+        self.rare_mut()?.tentative.lock_mark.take()
+    }
+
+    pub(super) fn take_instant_mark(&mut self) -> Option<usize> {
+        self.rare_mut()?.tentative.instant_mark.take()
+    }
+
+    /// Whether it would give back its latest locks if its wait were part of a deadlock.
+    fn gives_way(&self) -> bool {
+        self.rare().is_some_and(|it| it.tentative.gives_way)
+    }
+
+    /// Returns whether it did so far.
+    pub fn set_gives_way(&mut self, gives_way: bool) -> bool {
+        std::mem::replace(&mut self.make_rare().tentative.gives_way, gives_way)
+    }
+}
+
 impl Primary {
     /// Returns whether the branch has to wait. A bulky one locks whole spaces, but for the one with
     /// the schema's number: the engine's own rows are there, which the branch's session may need.
@@ -61,7 +91,7 @@ impl Primary {
         }
         let (owner, key) = (Owner { age: branch.age, attempt }, target.start().clone());
         if key.bytes().len() > ENTRY_BYTES {
-            branch.long_key_bytes += key.bytes().len();
+            branch.lock_weight.long_keys += key.bytes().len();
         }
         if branch.lock_weight.is_outgrown_in(key.space(), replication.config())
             && !matches!(mode, LockMode::Lent(_))
@@ -87,12 +117,26 @@ impl Primary {
         Ok(grant == Grant::Queued)
     }
 
+    /// Frees what the branch's last op has locked.
+    pub fn undo_lock_op(&mut self, attempt: AttemptId) {
+        if let Some(mark) = self.branch(attempt).take_lock_mark() {
+            self.branch(attempt).make_rare().change.cut_exclusion(mark);
+            self.unlock_after(attempt, mark);
+        }
+    }
+
+    /// Says that what the branch's last op has locked is only for its change of the catalog.
+    pub fn note_exclusion(&mut self, attempt: AttemptId) {
+        let (end, rare) = (self.locks.targets_of(attempt).len(), self.branch(attempt).make_rare());
+        rare.change.set_exclusion(rare.tentative.lock_mark.unwrap_or(end)..end);
+    }
+
     /// Roughly the memory that a branch's locks and writes take.
     pub fn bytes_held_by(&self, attempt: AttemptId) -> usize {
         let Some(branch) = self.branches.get(&attempt) else { return 0 };
         let entries = self.locks.targets_of(attempt).len() + branch.writes.mark();
         // The lock table has each key twice, and a write has it once more.
-        ENTRY_BYTES * entries + 3 * branch.long_key_bytes + branch.writes.bytes()
+        ENTRY_BYTES * entries + 3 * branch.lock_weight.long_keys + branch.writes.bytes()
     }
 
     /// How long a queued branch waits before it is run again on a snapshot, if it only reads. With
@@ -246,16 +290,16 @@ impl Txn {
     ) -> Result<(), Abort> {
         let (mark, limit) = self.with_primary(|primary, replication| {
             let mark = primary.locks.targets_of(self.attempt).len();
-            primary.branch(self.attempt).lock_mark = Some(mark);
+            primary.branch(self.attempt).make_rare().tentative.lock_mark = Some(mark);
             (mark, commit_time(replication))
         })?;
         let (mut next, mut limit) = (0, limit);
         while let Some(target) = targets.get(next) {
             self.pace_ranges(&targets, next).await?;
-            self.with_branch(|branch| branch.gives_way = gives_way || next > 0)?;
+            self.with_branch(|branch| branch.set_gives_way(gives_way || next > 0))?;
             let locked = self.lock(target.clone(), mode, (next > 0).then_some(limit).or(timeout));
             let locked = locked.await;
-            self.with_branch(|branch| branch.gives_way = false)?;
+            self.with_branch(|branch| branch.set_gives_way(false))?;
             match locked {
                 Ok(()) => next += 1,
                 Err(Abort::LockTimeout | Abort::Deadlock) if next > 0 => {
@@ -304,11 +348,11 @@ impl Txn {
     ) -> Result<(), Abort> {
         let mark = self.with_primary(|primary, _| {
             let mark = primary.locks.targets_of(self.attempt).len();
-            *primary.branch(self.attempt).instant_mark.insert(mark)
+            *primary.branch(self.attempt).make_rare().tentative.instant_mark.insert(mark)
         })?;
         let locked = self.lock_unless(target, mode.into(), timeout, leaves).await;
         self.with_primary(|primary, _| {
-            primary.branch(self.attempt).instant_mark = None;
+            primary.branch(self.attempt).make_rare().tentative.instant_mark = None;
             primary.unlock_after(self.attempt, mark);
         })?;
         locked
@@ -387,7 +431,7 @@ impl Txn {
             replication.count("lock_wait");
             let (partition, since) = (primary.partition, replication.now());
             let (branch, span) = (primary.branch(self.attempt), commit_time(replication));
-            let age = if branch.gives_way { branch.age.after_all() } else { branch.age };
+            let age = if branch.gives_way() { branch.age.after_all() } else { branch.age };
             let owner = Owner { age, attempt: self.attempt };
             let is_cheap_to_retry = branch.policy.is_cheap_to_retry;
             branch.wait = Some(Box::new(Wait {

@@ -3,10 +3,11 @@
 
 use std::time::Duration;
 
-use shardline_replication::Replication;
+use shardline_replication::{Replication, Time};
 
 use super::branch::Branch;
 use super::primary::Primary;
+use crate::coordinator::poller::Poller;
 use crate::message::{Message, ToCoordinator, ToPrimary};
 use crate::state::tell;
 use crate::timeouts::{FAILOVER, POLL, TIDY, fan_out};
@@ -15,9 +16,35 @@ use crate::timeouts::{FAILOVER, POLL, TIDY, fan_out};
 /// start pings, and those of a few wide attempts can swamp a big cluster that is already slow.
 const UNHURRIED: u32 = 20;
 
+/// When a branch next asks why nothing has followed.
+pub(crate) struct Watch {
+    poll_at: Time,
+    poller: Poller,
+    breadth: u32,
+}
+
+impl Watch {
+    pub fn new(now: Time) -> Watch {
+        Watch { poll_at: now, poller: Poller::default(), breadth: 0 }
+    }
+
+    pub fn ask_at(&mut self, time: Time) {
+        self.poll_at = time;
+    }
+
+    pub fn note_work(&mut self, breadth: u32, now: Time) {
+        (self.poll_at, self.breadth) = (now + TIDY, breadth);
+    }
+
+    /// How many participants its attempt has.
+    pub fn breadth(&self) -> usize {
+        self.breadth as usize
+    }
+}
+
 impl Branch {
     pub fn poll_delay(&self, holds_others_up: bool) -> Duration {
-        fan_out(self.breadth as usize) * if holds_others_up { 1 } else { UNHURRIED }
+        fan_out(self.watch.breadth()) * if holds_others_up { 1 } else { UNHURRIED }
     }
 }
 
@@ -27,15 +54,15 @@ impl Primary {
         let is_contended = self.locks.has_waiters();
         for (&attempt, branch) in &mut self.branches {
             let (waited, delay) = (now - branch.since, branch.poll_delay(is_contended));
-            let is_due = branch.poll_at + delay <= now;
+            let is_due = branch.watch.poll_at + delay <= now;
             let is_idle = || match is_contended && branch.task.is_none() {
                 true => waited >= POLL / 2 + delay,
                 false => waited >= TIDY + delay,
             };
             match (branch.prepared_for(), branch.sender) {
                 (Some(decider), _) if is_due => {
-                    branch.poll_at = now + POLL;
-                    if branch.poller.should_ask(replication, decider) {
+                    branch.watch.poll_at = now + POLL;
+                    if branch.watch.poller.should_ask(replication, decider) {
                         let question = ToPrimary::Ask { attempt, participant: self.partition };
                         tell(replication, decider, question);
                     }
@@ -46,13 +73,13 @@ impl Primary {
                     {
                         orphans.push(attempt);
                     } else if is_due {
-                        branch.poll_at = now + waited.min(FAILOVER);
+                        branch.watch.poll_at = now + waited.min(FAILOVER);
                         let question = ToCoordinator::IsRunning;
                         replication
                             .send(sender.node, &Message::About(attempt, self.partition, question));
                     } else if is_contended {
                         // Word of its end may have been lost, and others are paying for that.
-                        branch.poll_at = branch.poll_at.min(now + POLL);
+                        branch.watch.poll_at = branch.watch.poll_at.min(now + POLL);
                     }
                 }
                 _ => {}

@@ -23,8 +23,8 @@ use super::branch::{Branch, BranchState};
 use super::key_times::KeyTimes;
 use super::switchover::WaitingMove;
 use super::writes::Writes;
+use crate::catalog::Pointer;
 use crate::catalog::alterations::Alterations;
-use crate::catalog::{Pointer, add_definers};
 use crate::coordinator::decision::Decisions;
 use crate::coordinator::replies::Slots;
 use crate::counter::owner::Counters;
@@ -114,14 +114,17 @@ impl Primary {
             let attempt = AttemptId::from_key(key);
             let Prepared::<Writes, Target> { decider, age, floor, writes, locks: held } =
                 postcard::from_bytes(row).expect("a prepared branch is as it was written");
-            let (state, floor) = (BranchState::Prepared(decider), Some(floor));
-            let mut branch = Branch { state, floor, writes, ..Branch::new(age, replication.now()) };
+            let mut branch = Branch::new(age, replication.now());
+            (branch.state, branch.writes) = (BranchState::Prepared(decider), writes);
+            branch.floor.set(floor);
             for (target, mode, claims) in held {
                 let key = target.start().clone();
                 let grant = locks.acquire(Owner { attempt, age }, target, mode);
                 assert_ne!(grant, Grant::Queued, "prepared branches never conflict");
                 locks.restore_claims(attempt, &key, &claims);
-                branch.lent.extend(matches!(mode, LockMode::Lent(_)).then_some(key));
+                if matches!(mode, LockMode::Lent(_)) {
+                    branch.restore_loan(key);
+                }
             }
             branches.insert(attempt, Box::new(branch));
         }
@@ -172,11 +175,11 @@ impl Primary {
     ) -> Result<&mut Branch, Abort> {
         let written_at = if is_range { self.tip } else { self.key_times.written_at(key) };
         let branch = self.branches.get_mut(&attempt).expect("a reader has a branch");
-        if self.catalog.has_altered(key.space(), branch.catalog_sequence)
-            && self.alterations.may_include(&[key.space()], branch.catalog_sequence)
+        if self.catalog.has_altered(key.space(), branch.plan.sequence())
+            && self.alterations.may_include(&[key.space()], branch.plan.sequence())
         {
             // So that a later attempt can hold off the changes of this space too.
-            add_definers(&mut branch.definers, &[key.space()]);
+            branch.plan.rely_on(&[key.space()]);
             return Err(Abort::StaleCatalog);
         }
         branch.seen = branch.seen.max(written_at);
@@ -241,7 +244,7 @@ impl Primary {
         mut batch: Batch,
     ) -> Barrier {
         let (clock, branch) = (self.clock.get(), self.branch(attempt));
-        branch.floor.get_or_insert(clock);
+        branch.floor.hold_at(clock);
         assert!(matches!(branch.state, BranchState::Active | BranchState::Prepared(_)));
         (branch.state, branch.since) = (BranchState::Prepared(decider), replication.now());
         self.record_prepared(attempt, &mut batch);
@@ -250,7 +253,8 @@ impl Primary {
 
     pub(super) fn record_prepared(&self, attempt: AttemptId, batch: &mut Batch) {
         let branch @ &Branch { age, ref writes, .. } = &*self.branches[&attempt];
-        let (decider, floor) = branch.prepared_for().zip(branch.floor).expect("it has prepared");
+        let (decider, floor) =
+            branch.prepared_for().zip(branch.floor.get()).expect("it has prepared");
         let prepared = Prepared { decider, age, floor, writes, locks: self.held_locks(attempt) };
         batch.put(PREPARED, &attempt.key(), &encode(&prepared));
     }
@@ -265,10 +269,14 @@ impl Primary {
     ) {
         let is_waiting =
             |it: &Branch| matches!(it.state, BranchState::Prepared(by) if by == decider);
-        if !self.branches.get(&attempt).is_some_and(|it| is_waiting(it) && it.floor < Some(floor)) {
+        if !self
+            .branches
+            .get(&attempt)
+            .is_some_and(|it| is_waiting(it) && it.floor.get() < Some(floor))
+        {
             return;
         }
-        self.branch(attempt).floor = Some(floor);
+        self.branch(attempt).floor.set(floor);
         let row = self.rows(replication).get(PREPARED, &attempt.key()).expect("it has prepared");
         // The writes and locks stay as they were logged.
         let (logged, rest) = postcard::take_from_bytes::<(PartitionId, Age, Timestamp)>(row)
@@ -307,7 +315,7 @@ impl Primary {
             self.key_times.write(key, self.tip);
             if *key == Key::catalog_name() {
                 let pointer = Pointer::stored_in(self.rows(replication));
-                self.follow_pointer(pointer, branch.alters.as_deref());
+                self.follow_pointer(pointer, branch.alters());
             }
         }
         barrier
@@ -358,7 +366,7 @@ impl Primary {
         }
         if branch.is_prepared() {
             batch.delete(PREPARED, &attempt.key());
-            self.end_loans(replication, &branch.lent, batch);
+            self.end_loans(replication, branch.lent(), batch);
         }
         Some(branch)
     }
@@ -374,21 +382,6 @@ impl Primary {
         self.wake_all(granted);
     }
 
-    /// Frees what the branch's last op has locked.
-    pub fn undo_lock_op(&mut self, attempt: AttemptId) {
-        if let Some(mark) = self.branch(attempt).lock_mark.take() {
-            let exclusion = &mut self.branch(attempt).exclusion;
-            *exclusion = exclusion.start.min(mark)..exclusion.end.min(mark);
-            self.unlock_after(attempt, mark);
-        }
-    }
-
-    /// Says that what the branch's last op has locked is only for its change of the catalog.
-    pub fn note_exclusion(&mut self, attempt: AttemptId) {
-        let (end, branch) = (self.locks.targets_of(attempt).len(), self.branch(attempt));
-        branch.exclusion = branch.lock_mark.unwrap_or(end)..end;
-    }
-
     pub fn lift_barriers(&mut self, attempt: AttemptId) {
         let granted = self.locks.lift_barriers(attempt);
         self.wake_all(granted);
@@ -400,7 +393,7 @@ impl Primary {
         while let Some(attempt) = granted.pop_front() {
             let branch = self.branch(attempt);
             branch.wake();
-            if let Some(mark) = branch.instant_mark.take() {
+            if let Some(mark) = branch.take_instant_mark() {
                 granted.extend(self.locks.release_after(attempt, mark));
             }
         }

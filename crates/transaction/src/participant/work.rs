@@ -1,6 +1,7 @@
 //! A partition's side of an attempt that is run from elsewhere: it does the work that it is sent,
 //! in order, and then confirms, releases or prepares as it is told.
 
+use std::collections::VecDeque;
 use std::time::Duration;
 
 use shardline_replication::{ClusterVersion, Lsn, NodeId, PartitionId, Peer};
@@ -16,6 +17,22 @@ use crate::message::{
 use crate::state::{Shared, State};
 use crate::timeouts::{POLL, TIDY};
 use crate::{Abort, Halt, Mode, Txn};
+
+/// The work that a branch has been sent.
+#[derive(Default)]
+pub(crate) struct Inbox {
+    steps: u32,
+    /// What its task has yet to begin.
+    queue: VecDeque<Work>,
+    /// For each op so far, how many writes came before it.
+    marks: Vec<usize>,
+}
+
+impl Inbox {
+    pub fn steps(&self) -> u32 {
+        self.steps
+    }
+}
 
 fn lost(attempt: AttemptId, partition: PartitionId, step: u32) -> Message<'static> {
     refusal(attempt, partition, step, Abort::Lost(partition))
@@ -90,11 +107,11 @@ impl State {
         let branch = match work.cut {
             // Between its steps it has nothing to remember.
             Some(cut) => self.cuts.member.pin(cut, partition).map(|pin| {
-                let (state, steps) = (BranchState::Snapshot(pin.clone()), work.step);
-                self.snapshots.entry((partition, attempt)).or_insert_with(|| Branch {
-                    state,
-                    steps,
-                    ..new()
+                self.cuts.branches.entry((partition, attempt)).or_insert_with(|| {
+                    let mut branch = new();
+                    branch.state = BranchState::Snapshot(pin.clone());
+                    branch.inbox.steps = work.step;
+                    branch
                 })
             }),
             None => self
@@ -107,15 +124,15 @@ impl State {
                 })
                 .map(Box::as_mut),
         };
-        let Some(branch) = branch.filter(|b| b.steps == work.step && !b.is_sealed()) else {
+        let Some(branch) = branch.filter(|b| b.inbox.steps == work.step && !b.is_sealed()) else {
             self.replication.count("locks_lost");
             self.send(from.node, &lost(attempt, partition, work.step));
             return None;
         };
-        (branch.sender, branch.since, branch.poll_at) = (Some(from), now, now + TIDY);
-        (branch.policy, branch.breadth) = (work.policy, work.breadth);
-        branch.steps += 1;
-        branch.queue.push_back(work);
+        (branch.sender, branch.since, branch.policy) = (Some(from), now, work.policy);
+        branch.watch.note_work(work.breadth, now);
+        branch.inbox.steps += 1;
+        branch.inbox.queue.push_back(work);
         let is_new = *branch.task.get_or_insert(task) == task;
         if !self.primaries.contains_key(&partition) {
             self.replication.count("snapshot_read_after_move");
@@ -135,11 +152,11 @@ impl State {
             && let Some(branch) = primary.branches.get_mut(&id).filter(|b| b.task.is_some())
         {
             // Confirmed, so that a partition which can commit nothing does not keep anyone hoping.
-            branch.poll_at = now + TIDY;
+            branch.watch.ask_at(now + TIDY);
             let barrier = self.replication.read_index(partition, Lsn::default());
             primary.after(barrier, Then::Send(from, Box::new(working)));
         } else if let Some(branch) =
-            self.snapshots.get(&(partition, id)).filter(|it| it.task.is_some())
+            self.cuts.branches.get(&(partition, id)).filter(|it| it.task.is_some())
         {
             // For the same reason.
             if branch.pin().is_some_and(|pin| pin.borrow().is_confirmed()) {
@@ -165,7 +182,7 @@ pub(crate) async fn serve(shared: Shared, partition: PartitionId, attempt: Attem
     txn.task = Some(task);
     let next = |txn: &Txn| {
         txn.with_branch(|branch| {
-            let work = branch.queue.pop_front();
+            let work = branch.inbox.queue.pop_front();
             branch.task.take_if(|_| work.is_none());
             work.zip(branch.sender)
         })
@@ -190,7 +207,7 @@ pub(crate) async fn serve(shared: Shared, partition: PartitionId, attempt: Attem
         };
         state.answer_work(sender.node, hot_rows, &Message::About(attempt, partition, answer));
         if is_over {
-            state.snapshots.remove(&(partition, attempt));
+            state.cuts.branches.remove(&(partition, attempt));
             // A branch that has prepared takes no more work, but only its coordinator can end it.
             let _ = txn.in_state(&mut state, |primary, replication| {
                 let branch = primary.branch(attempt);
@@ -201,8 +218,13 @@ pub(crate) async fn serve(shared: Shared, partition: PartitionId, attempt: Attem
             });
             return;
         }
-        if state.snapshots.get(&(partition, attempt)).is_some_and(|it| it.queue.is_empty()) {
-            state.snapshots.remove(&(partition, attempt));
+        if state
+            .cuts
+            .branches
+            .get(&(partition, attempt))
+            .is_some_and(|it| it.inbox.queue.is_empty())
+        {
+            state.cuts.branches.remove(&(partition, attempt));
         }
     }
 }
@@ -221,7 +243,12 @@ impl Txn {
             result = Err(abort.into());
         }
         let state = self.with_branch(|it| {
-            (!it.writes.is_empty(), it.is_prepared(), it.is_speculative(), it.definers.clone())
+            (
+                !it.writes.is_empty(),
+                it.is_prepared(),
+                it.is_speculative(),
+                it.plan.definers().clone(),
+            )
         });
         let (wrote, is_prepared, is_speculative, definers) = state.unwrap_or_default();
         if !matches!(result, Err(Halt::Abort(_))) && self.is_redefined() {
@@ -287,8 +314,8 @@ impl Txn {
     pub(crate) fn is_redefined(&self) -> bool {
         let is_redefined = self.with_primary(|primary, _| {
             let branch = &primary.branches[&self.attempt];
-            !branch.definers.is_empty()
-                && primary.has_redefined(&branch.definers, branch.catalog_sequence)
+            !branch.plan.definers().is_empty()
+                && primary.has_redefined(branch.plan.definers(), branch.plan.sequence())
         });
         is_redefined == Ok(true)
     }
@@ -308,9 +335,11 @@ impl Txn {
         };
         for op in ops {
             self.with_branch(|branch| {
-                branch.marks.push(branch.writes.mark());
+                branch.inbox.marks.push(branch.writes.mark());
                 // `Op::Unlock` undoes only the op just before it, and only if that has run.
-                branch.lock_mark.take_if(|_| !matches!(op, Op::Unlock | Op::Drain(_)));
+                if !matches!(op, Op::Unlock | Op::Drain(_)) {
+                    branch.take_lock_mark();
+                }
             })?;
             match (&reply, op) {
                 (Err(halt), _) if halt.ends_branch() => break,
@@ -358,7 +387,7 @@ impl Txn {
             }
             Op::Share(wanted) => return Ok(Box::pin(self.grant_share(wanted.0, &wanted.1)).await?),
             Op::RollBack(ops) => self.with_branch(|branch| {
-                if let Some(&mark) = branch.marks.get(ops as usize) {
+                if let Some(&mark) = branch.inbox.marks.get(ops as usize) {
                     branch.writes.roll_back(mark);
                 }
             })?,
@@ -380,13 +409,13 @@ impl Txn {
             Op::Await(request) => Box::pin(self.await_each(request.0, request.1)).await?,
             Op::RelyOn(kept) => {
                 self.with_primary(|primary, _| primary.rely_on(self.attempt, kept.0, kept.1))?;
-                self.as_lead().with_attempt(|attempt, _| attempt.has_one_schema = true)?;
+                self.as_lead().with_attempt(|attempt, _| attempt.schema.fix())?;
             }
             Op::CommitBy(deadline) => {
-                self.as_lead().with_attempt(|it, _| it.catalog.deadline = Some(deadline))?;
+                self.as_lead().with_attempt(|it, _| it.catalog.set_deadline(Some(deadline)))?;
             }
             Op::SaveSlices => {
-                self.with_branch(|branch| branch.awaits_catalog = true)?;
+                self.with_branch(|branch| branch.make_rare().change.await_catalog())?;
                 Box::pin(self.save_slices()).await?;
             }
             Op::Unlock => {
@@ -455,7 +484,7 @@ impl Txn {
     ) -> Result<shardline_replication::Barrier, Abort> {
         self.with_primary(|primary, replication| {
             let branch = primary.branch(self.attempt);
-            branch.poll_at = replication.now() + POLL;
+            branch.watch.ask_at(replication.now() + POLL);
             let may_prepare =
                 matches!(branch.state, BranchState::Active | BranchState::Prepared(_));
             may_prepare.then(|| primary.prepare(replication, self.attempt, decider, batch))

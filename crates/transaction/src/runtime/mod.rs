@@ -1,2 +1,3 @@
 mod ready;
+pub mod scheduler;
 pub mod tasks;

@@ -140,7 +140,7 @@ impl Txn {
                     replication.count("run_in_share");
                     let branch = primary.branch(self.attempt);
                     branch.writes.set(entry, Change::Put(Row::from_vec(writes)));
-                    branch.offer = share.offer.clone();
+                    branch.make_rare().share.offer = share.offer.clone();
                 });
             }
             self.with_primary(|primary, _| primary.unlock_after(self.attempt, mark))?;
@@ -171,7 +171,7 @@ impl Txn {
             }
         }
         let events = copy.with_writes(|writes| writes.event_count)?;
-        self.with_branch(|branch| branch.events_in_shares += events)?;
+        self.with_branch(|branch| branch.make_rare().share.events += events)?;
         copy.with_writes(|writes| Some(encode(writes)))
     }
 
@@ -203,7 +203,7 @@ impl Txn {
             let Ok(Some((usable, renews))) = found else { return Some(None) };
             if renews {
                 let renewal = self.shared.clone().renew_share(self.partition(), counter.clone());
-                state.spawned.push(Box::pin(renewal));
+                state.scheduler.spawn(Box::pin(renewal));
             }
             usable.map(Some)
         });
@@ -263,7 +263,8 @@ impl Shared {
             (demand, room)
         };
         let row = txn.take_share(&counter, &room).await.ok();
-        let offer = txn.with_attempt(|attempt, _| attempt.offer.take()).ok().flatten();
+        let offer =
+            txn.with_attempt(|attempt, _| attempt.rare_mut()?.shares.offer.take()).ok().flatten();
         let state = &mut *self.state();
         let share = txn.in_state(state, |primary, replication| {
             let (row, took, mut batch) = (row?, replication.now() - began, Batch::new());

@@ -8,6 +8,7 @@ use crate::coordinator::attempt::Attempt;
 use crate::ids::{AttemptId, Key};
 use crate::locks::LockMode;
 use crate::message::Op;
+use crate::participant::branch::Branch;
 use crate::participant::primary::Primary;
 use crate::timeouts::{FAILOVER, GIVE_UP};
 use crate::{PartitionMap, Txn};
@@ -23,6 +24,42 @@ pub(crate) struct Offer {
     /// That by which the key is distributed, which is all that a coordinator knows of a job.
     hash: u64,
     shares: u32,
+}
+
+/// An attempt's part.
+#[derive(Default)]
+pub(crate) struct ShareUse {
+    owners: Vec<PartitionId>,
+    /// If it is a share: what came with its owner's vote.
+    pub(super) offer: Option<Box<Offer>>,
+}
+
+impl ShareUse {
+    pub fn keep_offer(&mut self, offer: Box<Offer>) {
+        self.offer = Some(offer);
+    }
+}
+
+impl Attempt {
+    /// The partitions whose counters it adds to by way of shares.
+    pub fn share_owners(&self) -> &[PartitionId] {
+        self.rare().map_or(&[], |it| &it.shares.owners)
+    }
+}
+
+/// The part of a branch that has run jobs in a share.
+#[derive(Default)]
+pub(crate) struct InShare {
+    /// The share's, for the attempt's coordinator.
+    pub(super) offer: Option<Box<Offer>>,
+    pub(super) events: u32,
+}
+
+impl Branch {
+    /// How many it has published there. They are not among its own writes.
+    pub fn events_in_shares(&self) -> u32 {
+        self.rare().map_or(0, |it| it.share.events)
+    }
 }
 
 /// By owner, each with when it lapses. None while they are declined.
@@ -72,7 +109,7 @@ impl Offers {
             {
                 replication.count("sent_to_share");
                 attempt.participants.remove(owner);
-                attempt.owners.push(*owner);
+                attempt.make_rare().shares.owners.push(*owner);
                 attempt.queue(holder, Op::InShare(Box::new((*owner, key.clone(), jobs))));
             }
         }
@@ -99,7 +136,8 @@ impl Txn {
     /// For a branch that has just voted.
     pub(crate) fn offer(&self) -> Option<Box<Offer>> {
         let found = self.with_primary(|primary, replication| {
-            let passed_on = primary.branch(self.attempt).offer.take();
+            let passed_on =
+                primary.branch(self.attempt).rare_mut().and_then(|it| it.share.offer.take());
             (passed_on, primary.overloaded_counter(replication, self.attempt))
         });
         let (key, shares) = match found.ok()? {

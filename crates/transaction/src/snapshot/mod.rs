@@ -27,12 +27,14 @@ pub mod reader;
 
 use std::time::Duration;
 
+use rustc_hash::FxHashMap;
 use serde::{Deserialize, Serialize};
 use shardline_replication::{EpochNumber, Incarnation, NodeId, PartitionId, Peer};
 
 use crate::feed::Timestamp;
 use crate::ids::AttemptId;
 use crate::message::Message;
+use crate::participant::branch::Branch;
 use crate::state::State;
 
 /// A node's part in snapshots, in each of its three roles.
@@ -41,6 +43,8 @@ pub(crate) struct Cuts {
     pub leader: leader::Leader,
     pub member: pause::Member,
     pub reader: reader::Reader,
+    /// The branches that read snapshots, while they have work. They need no primary.
+    pub branches: FxHashMap<(PartitionId, AttemptId), Branch>,
 }
 
 #[derive(Clone, Copy, Debug, Eq, Hash, PartialEq, Deserialize, Serialize)]

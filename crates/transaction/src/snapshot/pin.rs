@@ -224,7 +224,10 @@ impl Primary {
         attempt: AttemptId,
         stamp: Stamp,
     ) -> Vec<Weak<RefCell<Pin>>> {
-        let own = self.branches.get(&attempt).filter(|it| it.has_asked_oracle && !it.is_prepared());
+        let own = self
+            .branches
+            .get(&attempt)
+            .filter(|it| it.floor.has_asked_oracle() && !it.is_prepared());
         let Some(branch) = own else { return Vec::new() };
         self.show_pins(attempt, stamp, || branch.writes.effects());
         let pins = self.live_pins().filter(|pin| pin.borrow().awaits(attempt));

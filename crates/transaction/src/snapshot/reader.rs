@@ -46,6 +46,35 @@ impl Cut {
     }
 }
 
+/// An attempt's part.
+#[derive(Default)]
+pub(crate) struct SnapshotUse {
+    cut: Option<Rc<Cut>>,
+    /// Whether it can be run again on a snapshot.
+    is_allowed: bool,
+    /// What that is to cover, if not the partitions that it has visited.
+    scope: Option<Box<Scope>>,
+}
+
+impl SnapshotUse {
+    /// If it reads a snapshot.
+    pub fn cut(&self) -> Option<&Cut> {
+        self.cut.as_deref()
+    }
+
+    pub fn release(&mut self) {
+        self.cut = None;
+    }
+
+    pub fn allow(&mut self, is_allowed: bool) {
+        self.is_allowed = is_allowed;
+    }
+
+    pub fn scope(&self) -> Option<&Scope> {
+        self.scope.as_deref()
+    }
+}
+
 impl Reader {
     pub fn on_ready(&mut self, id: CutId, numbers: &[u64], pins: Vec<(Peer, Vec<PartitionId>)>) {
         if self.cuts.iter().any(|cut| cut.id == id) {
@@ -78,7 +107,7 @@ impl State {
         };
         if is_leaving && let Some((&partition, _)) = cut.pins.iter().find(|it| *it.1 == from) {
             let readers =
-                self.attempts.values().filter(|it| it.cut.as_ref().is_some_and(|it| it.id == id));
+                self.attempts.values().filter(|it| it.snapshot.cut().is_some_and(|it| it.id == id));
             for attempt in Vec::from_iter(readers.map(|it| it.id)) {
                 self.on_holding_up_move(attempt, partition);
             }
@@ -90,8 +119,8 @@ impl State {
         let Some(branch) = self.primaries[&here].branches.get(&attempt) else { return };
         // A deposed primary may say so too, since no other could decide without this branch.
         let own = self.attempts.get(&attempt).filter(|it| it.coordinator == Some(here));
-        let is_decider = branch.is_deciding || own.is_some_and(|it| it.phase == Phase::Running);
-        if is_decider && !branch.has_asked_oracle {
+        let is_decider = branch.is_deciding() || own.is_some_and(|it| it.phase == Phase::Running);
+        if is_decider && !branch.floor.has_asked_oracle() {
             self.replication.count("writer_undecided_at_cut");
             self.send_cut(node, CutMessage::Undecided { cut, partition, attempt });
         } else if let Some(decider) = branch.prepared_for().filter(|_| hops < MOST_HOPS) {
@@ -132,7 +161,7 @@ impl State {
 impl Txn {
     /// Only the attempt's own job can tell.
     pub fn reads_snapshot(&self) -> bool {
-        self.leads && self.with_attempt(|attempt, _| attempt.cut.is_some()) == Ok(true)
+        self.leads && self.with_attempt(|attempt, _| attempt.is_snapshot()) == Ok(true)
     }
 
     /// The latest that this node has seen, whichever the job was planned for.
@@ -144,37 +173,34 @@ impl Txn {
     /// hot row, it is then run again on a snapshot. If it does write, it is run again with locks.
     pub fn expect_read_only(&self) {
         let is_free = self.with_attempt(|attempt, _| {
-            attempt.policy.is_read_only = attempt.may_snapshot;
-            attempt.may_snapshot
+            attempt.policy.is_read_only = attempt.snapshot.is_allowed;
+            attempt.snapshot.is_allowed
         });
         if is_free == Ok(true) && self.here().is_some() {
             let _ = self.with_branch(|branch| branch.policy.is_read_only = true);
         }
     }
 
-    /// Says whether its role may use any lasting rows. If it never may, a move does not wait long for it.
-    pub fn note_rights(&self, has_any: bool) {
-        let _ = self.with_attempt(|it, _| it.has_rights = it.has_rights.max(Some(has_any)));
-    }
-
     /// For a long or wide read: has the transaction run again on a snapshot of every partition,
     /// unless its client has seen results already.
     pub fn require_snapshot(&self) -> Result<(), Abort> {
         self.with_attempt(|attempt, _| {
-            attempt.scope.get_or_insert(Scope::All);
-            if attempt.may_snapshot { Err(Abort::NeedsSnapshot) } else { Ok(()) }
+            attempt.snapshot.scope.get_or_insert_with(|| Box::new(Scope::All));
+            if attempt.snapshot.is_allowed { Err(Abort::NeedsSnapshot) } else { Ok(()) }
         })?
     }
 
     /// Like `require_snapshot`, for one that has just the commits up to the timestamp returned. None
     /// if it is too late for that.
     pub async fn snapshot_timestamp(&self) -> Result<Option<Timestamp>, Abort> {
-        let has_one = self.with_attempt(|attempt, _| match attempt.may_snapshot {
+        let has_one = self.with_attempt(|attempt, _| match attempt.snapshot.is_allowed {
             true => {
-                attempt.scope = Some(Scope::Timestamped);
+                attempt.snapshot.scope = Some(Box::new(Scope::Timestamped));
                 Err(Abort::NeedsSnapshot)
             }
-            false => Ok(attempt.is_snapshot() && attempt.scope == Some(Scope::Timestamped)),
+            false => {
+                Ok(attempt.is_snapshot() && attempt.snapshot.scope() == Some(&Scope::Timestamped))
+            }
         })??;
         let all = (0..if has_one { self.partition_count() } else { 0 }).map(PartitionId);
         let calls = Vec::from_iter(all.map(|it| (it, self.do_op(it, Op::TimestampOfCut))));
@@ -229,8 +255,9 @@ impl Txn {
         let pin = self.shared.state().cuts.member.pin(cut.id, partition).cloned();
         self.with_attempt(|attempt, replication| {
             replication.count("snapshot");
-            attempt.scope = Some(scope.clone());
-            (attempt.cut, attempt.may_snapshot, attempt.may_defer) = (Some(cut), false, false);
+            let (cut, scope) = (Some(cut), Some(Box::new(scope.clone())));
+            attempt.snapshot = SnapshotUse { cut, is_allowed: false, scope };
+            attempt.deferred.allow(false);
         })?;
         if self.here().is_some() {
             let pin = pin.ok_or(Abort::Lost(partition))?;

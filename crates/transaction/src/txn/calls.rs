@@ -9,9 +9,6 @@ use crate::coordinator::attempt::Attempt;
 use crate::message::{Bytes, Finish, Op};
 use crate::{Abort, Halt, Task, Txn};
 
-/// Deferred jobs are checked after this many, or a loop that ends on a failure would never end.
-const MANY_DEFERRED: usize = 1000;
-
 /// The result of [`Txn::call`].
 pub struct Call(Called);
 
@@ -37,12 +34,12 @@ impl Future for Call {
         match &mut self.get_mut().0 {
             Called::Here(task) => task.as_mut().poll(cx),
             Called::There(txn, partition, step) => txn.with_attempt(|attempt, _| {
-                if !attempt.is_answered(*partition, *step) {
+                let Some(reply) = attempt.participants.take_reply(*partition, *step) else {
                     attempt.waker = Some(cx.waker().clone());
                     return Poll::Pending;
-                }
+                };
                 txn.note_observation();
-                Poll::Ready(attempt.replies.remove(&(*partition, *step)).expect("awaited once"))
+                Poll::Ready(reply)
             })?,
         }
     }
@@ -98,10 +95,11 @@ impl Txn {
             // A pipelined step confirms only those that it sends work to.
             let confirms = attempt.coordinator.is_none()
                 && !attempt.is_snapshot()
-                && (attempt.participants.len() == 1 || attempt.is_pipelined);
+                && (attempt.participants.len() == 1
+                    || attempt.make_rare().confirmations.is_pipelined());
             let finish = finish.unwrap_or(if confirms { Finish::Confirm } else { Finish::Nothing });
             let step = attempt.send(replication, partition, finish);
-            attempt.replies.insert((partition, step), Ok(Vec::new()));
+            attempt.participants.expect_reply(partition, step);
             step
         });
         self.shared.state().nudge();
@@ -110,69 +108,13 @@ impl Txn {
 
     /// For an interactive transaction that needs some partition, and is best off with no new one.
     pub(crate) fn any_participant(&self) -> Result<PartitionId, Abort> {
-        let known = self.with_attempt(|attempt, _| attempt.participants.keys().next().copied())?;
+        let known = self.with_attempt(|attempt, _| attempt.participants.partitions().next())?;
         Ok(known.unwrap_or_else(|| self.shared.state().nearby()))
     }
 
     /// Whether it would be a deadlock's victim before others, as it is for its first few.
     pub fn is_cheap_to_retry(&self) -> bool {
         self.with_attempt(|attempt, _| attempt.policy.is_cheap_to_retry).unwrap_or(false)
-    }
-
-    /// Whether `defer` is allowed: in a whole transaction's job, until an assumption has failed.
-    pub fn may_defer(&self) -> bool {
-        self.with_attempt(|attempt, _| attempt.may_defer).unwrap_or(false)
-    }
-
-    /// Queues a job that is assumed to succeed, to ride with the next call to its partition or with
-    /// the prepare. If it returns an error, or the transaction does, all is run again without deferring.
-    pub fn defer(&self, partition: PartitionId, job: Vec<u8>) {
-        self.defer_by(partition, None, job);
-    }
-
-    /// The same, for a job whose keys all have this hash. If it only adds to a very busy row, it may
-    /// be run in a share of that.
-    pub fn defer_by(&self, partition: PartitionId, hash: Option<u64>, job: Vec<u8>) {
-        self.note_observation();
-        let too_many = self.with_attempt(|attempt, _| {
-            assert!(attempt.may_defer, "a job was deferred without leave");
-            attempt.deferred += 1;
-            let earlier = attempt.participants.get(&partition).map_or(hash, |it| it.only_hash);
-            attempt.queue(partition, Op::Assumed(Bytes(job)));
-            if let Some(participant) = attempt.participants.get_mut(&partition) {
-                participant.only_hash = hash.filter(|_| earlier == hash);
-            }
-            attempt.deferred > MANY_DEFERRED
-        });
-        if too_many == Ok(true) {
-            self.shared.state().abort(self.attempt, Abort::Mispredicted);
-        }
-    }
-
-    /// Waits for the deferred jobs, so that no long work is done on a wrong assumption.
-    pub async fn verify_assumptions(&self) -> Result<(), Abort> {
-        if !self.leads || self.with_attempt(|attempt, _| attempt.deferred == 0)? {
-            return Ok(());
-        }
-        self.with_attempt(|attempt, replication| {
-            attempt.send_to(replication, Finish::Nothing, |_, it| !it.unsent.is_empty());
-        })?;
-        self.shared.state().nudge();
-        self.run_deferred_here().await?;
-        self.all_answered().await
-    }
-
-    /// Runs the ops that were deferred for the coordinator, before anything else reads its rows.
-    pub(crate) async fn run_deferred_here(&self) -> Result<(), Abort> {
-        if !self.leads {
-            return Ok(());
-        }
-        for op in self.with_attempt(|attempt, _| std::mem::take(&mut attempt.deferred_here))? {
-            if let Err(Halt::Abort(abort)) = Box::pin(self.piece().apply(op)).await {
-                return Err(abort);
-            }
-        }
-        Ok(())
     }
 
     pub(crate) async fn all_answered(&self) -> Result<(), Abort> {
@@ -188,7 +130,10 @@ impl Txn {
             let Some(attempt) = state.attempts.get_mut(&self.attempt) else {
                 return Some(Err(Abort::Canceled));
             };
-            if attempt.check_alive().is_ok() && attempt.unanswered > 0 && !is_enough(attempt) {
+            if attempt.check_alive().is_ok()
+                && attempt.participants.unanswered() > 0
+                && !is_enough(attempt)
+            {
                 attempt.waker = Some(waker.clone());
                 return None;
             }

@@ -9,7 +9,7 @@ use rustc_hash::FxHashSet;
 use serde::{Deserialize, Serialize};
 use shardline_replication::{NodeId, PartitionId, Replication};
 
-use crate::coordinator::attempt::Phase;
+use crate::coordinator::attempt::{Attempt, Phase};
 use crate::ids::AttemptId;
 use crate::locks::Owner;
 use crate::message::{Message, RequestId, ToCoordinator, ToPrimary, Trace};
@@ -46,8 +46,22 @@ impl TxnName {
     }
 }
 
+/// An attempt's part.
 #[derive(Default)]
-pub(crate) struct EngineWait {
+pub(crate) struct EngineLocks {
+    wait: Option<Box<EngineWait>>,
+    has_given_way: bool,
+}
+
+impl Attempt {
+    /// Whether its transaction is to go to the back of the queues when it is tried again.
+    pub fn forfeits_age(&self) -> bool {
+        self.rare().is_some_and(|it| it.engine_locks.has_given_way)
+    }
+}
+
+#[derive(Default)]
+struct EngineWait {
     holders: Vec<TxnName>,
     /// The traces that it has passed on since it sent its own.
     passed: FxHashSet<(AttemptId, u64)>,
@@ -64,7 +78,7 @@ impl Txn {
     }
 
     pub fn wait_for_engine_lock(&self) -> EngineWaiter<'_> {
-        let _ = self.with_attempt(|attempt, _| attempt.engine_wait = Some(Box::default()));
+        let _ = self.with_attempt(|it, _| it.make_rare().engine_locks.wait = Some(Box::default()));
         EngineWaiter(self)
     }
 }
@@ -83,9 +97,10 @@ impl EngineWaiter<'_> {
         let number = self.0.shared.state().next_number();
         let is_deadlocked = self.0.with_attempt(|attempt, replication| {
             let initiator = Owner { age: attempt.age, attempt: attempt.id };
-            let wait = attempt.engine_wait.get_or_insert_default();
+            let has_locks = !attempt.participants.is_empty();
+            let wait = attempt.make_rare().engine_locks.wait.get_or_insert_default();
             // One that holds no lock is in no such cycle.
-            for holder in holders.iter().filter(|_| !attempt.participants.is_empty()) {
+            for holder in holders.iter().filter(|_| has_locks) {
                 holder.send_trace(replication, Trace { initiator, number });
             }
             wait.passed.clear();
@@ -98,14 +113,14 @@ impl EngineWaiter<'_> {
 
     /// With its old age it would get its rows again before the holder, and such waiters could take turns.
     fn give_way(&self) -> Abort {
-        let _ = self.0.with_attempt(|attempt, _| attempt.forfeits_age = true);
+        let _ = self.0.with_attempt(|it, _| it.make_rare().engine_locks.has_given_way = true);
         Abort::Deadlock
     }
 }
 
 impl Drop for EngineWaiter<'_> {
     fn drop(&mut self) {
-        let _ = self.0.with_attempt(|attempt, _| attempt.engine_wait = None);
+        let _ = self.0.with_attempt(|it, _| it.make_rare().engine_locks.wait = None);
     }
 }
 
@@ -124,7 +139,8 @@ impl State {
     pub fn forward_trace(&mut self, id: AttemptId, trace: Trace) {
         let Some(attempt) = self.attempts.get_mut(&id) else { return };
         let Trace { initiator, number } = trace;
-        if let Some(wait) = &mut attempt.engine_wait {
+        let owner = Owner { age: attempt.age, attempt: id };
+        if let Some(wait) = attempt.rare_mut().and_then(|it| it.engine_locks.wait.as_mut()) {
             // Until it has named a holder, that is left over from a wait in a queue.
             if initiator.attempt == id && wait.holders.is_empty() {
                 return;
@@ -134,7 +150,7 @@ impl State {
                 return;
             }
             // Only the youngest of a cycle's such waiters gives way.
-            if initiator > (Owner { age: attempt.age, attempt: id })
+            if initiator > owner
                 && wait.passed.len() < MOST_PROBES_REMEMBERED
                 && wait.passed.insert((initiator.attempt, number))
             {

@@ -8,7 +8,7 @@
 
 use std::time::Duration;
 
-use shardline_replication::Replication;
+use shardline_replication::{Replication, Time};
 
 use crate::coordinator::attempt::Phase;
 use crate::ids::AttemptId;
@@ -21,6 +21,17 @@ use crate::{Abort, Txn};
 fn long_run(replication: &Replication) -> Duration {
     2 * commit_time(replication)
 }
+
+/// An attempt's part.
+#[derive(Default)]
+pub(crate) struct LongRun {
+    /// When its reads are next checked.
+    check_at: Time,
+}
+
+/// A branch's part: when it last told its attempt that its job is a long one.
+#[derive(Default)]
+pub(crate) struct LongRunReport(Option<Time>);
 
 impl Txn {
     pub(super) fn note_long_run(&self) -> Result<(), Abort> {
@@ -45,10 +56,10 @@ impl Txn {
         if branch.is_speculative() {
             return Err(Abort::Diverged);
         }
-        let period =
-            ((now - branch.since) / 2).min(FAILOVER / 2) + fan_out(branch.breadth as usize);
-        if let Some(sender) = branch.sender.filter(|_| now - branch.reported_at > period) {
-            branch.reported_at = now;
+        let period = ((now - branch.since) / 2).min(FAILOVER / 2) + fan_out(branch.watch.breadth());
+        let reported_at = branch.rare().and_then(|it| it.long_run.0).unwrap_or(branch.began_at);
+        if let Some(sender) = branch.sender.filter(|_| now - reported_at > period) {
+            branch.make_rare().long_run.0 = Some(now);
             state.send(sender.node, &Message::About(self.attempt, here, ToCoordinator::RunsLong));
         }
         Ok(())
@@ -62,16 +73,16 @@ impl State {
         if attempt.phase != Phase::Running
             || attempt.is_snapshot()
             || now - attempt.started_at <= limit
-            || now < attempt.check_at
+            || attempt.rare().is_some_and(|it| now < it.long_run.check_at)
         {
             return;
         }
-        attempt.check_at = now + limit;
+        attempt.make_rare().long_run.check_at = now + limit;
         let own = attempt.coordinator.and_then(|it| self.primaries.get(&it)?.branches.get(&id));
-        if attempt.has_speculated || own.is_some_and(|it| it.is_speculative()) {
+        if attempt.has_speculated() || own.is_some_and(|it| it.is_speculative()) {
             self.replication.count("long_speculation_ended");
             self.abort(id, Abort::Diverged);
-        } else if !attempt.is_ending {
+        } else if !attempt.participants.are_ending() {
             let silence = FAILOVER / 2 + fan_out(attempt.participants.len());
             attempt.send_to(&mut self.replication, Finish::Confirm, |_, it| {
                 it.steps > 0 && !it.is_awaited() && !it.is_prepared && now - it.heard_at > silence

@@ -2,6 +2,7 @@
 
 pub mod calls;
 pub mod commands;
+pub mod deferred;
 pub mod engine_locks;
 pub mod everywhere;
 pub mod long_runs;
@@ -231,39 +232,6 @@ impl Txn {
             span -= nap;
         }
         Ok(())
-    }
-
-    /// Whether the node, or this partition's backup, is at its memory limit, so that the job should
-    /// not add rows.
-    pub fn memory_is_short(&self) -> bool {
-        let (here, state) = (self.here(), self.shared.state());
-        state.memory_is_short || here.is_some_and(|partition| state.is_backup_short(partition))
-    }
-
-    /// Notes that a row grows though memory is short, and says by how much they all have.
-    pub fn count_growth(&self, bytes: usize) -> usize {
-        let state = &mut *self.shared.state();
-        state.growth_while_short += bytes;
-        state.growth_while_short
-    }
-
-    /// What the big transactions on this node hold until they end, if this is one of them here.
-    pub fn bytes_held_by_big_transactions(&self) -> usize {
-        let (here, state) = (self.here(), self.shared.state());
-        let own = here.and_then(|partition| state.primaries.get(&partition));
-        let is_big = |bytes: &usize| *bytes > 64 << 10;
-        if !own.is_some_and(|primary| is_big(&primary.bytes_held_by(self.attempt))) {
-            return 0;
-        }
-        let branches = state.primaries.values().flat_map(|primary| {
-            primary.branches.keys().map(|&attempt| primary.bytes_held_by(attempt))
-        });
-        branches.filter(is_big).sum()
-    }
-
-    /// How far the node is below its memory limit.
-    pub fn memory_room(&self) -> usize {
-        self.shared.state().memory_room
     }
 
     /// For system views: this node's status, the directory, and what is going on in `here()`.

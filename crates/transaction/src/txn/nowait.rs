@@ -5,7 +5,6 @@
 //! Locks that linger so must not count as held, so they are given a commit's time to go.
 
 use std::cell::Cell;
-use std::mem::take;
 use std::time::Duration;
 
 use shardline_replication::{ClusterVersion, Replication};
@@ -177,12 +176,12 @@ impl Txn {
         }
         let readers = self.with_primary(|primary, _| {
             let branch = primary.branch(self.attempt);
-            branch.gives_way = may_give_way && !branch.policy.is_cheap_to_retry;
+            branch.set_gives_way(may_give_way && !branch.policy.is_cheap_to_retry);
             Vec::from_iter(primary.locks.holders_blocking(self.attempt))
         })?;
         let timeout = self.lock_timeout.limit.get();
         let waited = Box::pin(self.wait_for_lock(timeout, Primary::waits_for_row_lock)).await;
-        self.with_branch(|branch| match (take(&mut branch.gives_way), waited) {
+        self.with_branch(|branch| match (branch.set_gives_way(false), waited) {
             (true, Err(Abort::Deadlock)) => {
                 branch.row_locks.get_or_insert_default().gave_way_to.extend(readers);
                 Ok(false)

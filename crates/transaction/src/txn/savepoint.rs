@@ -1,10 +1,8 @@
 //! Going back to an earlier point of a transaction. Locks are kept.
 
-use std::any::Any;
-use std::rc::Rc;
-
 use shardline_replication::PartitionId;
 
+use super::commands::EngineState;
 use crate::catalog::change::Draft;
 use crate::message::Op;
 use crate::{Abort, Txn};
@@ -12,12 +10,11 @@ use crate::{Abort, Txn};
 #[derive(Clone, Default)]
 pub struct Savepoint {
     writes_here: usize,
-    deferred_here: usize,
+    has_deferred_here: bool,
     /// How many ops each participant had been given. In a last agent's run, how many writes.
     marks: Vec<(PartitionId, u32)>,
     catalog: Option<Draft>,
-    engine_state: Option<Rc<dyn Any>>,
-    engine_reads: Option<Rc<dyn Any>>,
+    engine: EngineState,
 }
 
 impl Savepoint {
@@ -35,11 +32,11 @@ impl Txn {
             savepoint.writes_here = self.with_writes(|writes| writes.mark()).unwrap_or(0);
         }
         let _ = self.with_attempt(|attempt, _| {
-            savepoint.deferred_here = attempt.deferred_here.len();
+            savepoint.has_deferred_here = attempt.deferred.has_ops_here();
             savepoint.marks = attempt.participants.iter().map(|(&id, p)| (id, p.ops)).collect();
             savepoint.catalog = attempt.catalog.is_changed().then(|| attempt.catalog.clone());
-            savepoint.engine_state = attempt.engine_state.clone();
-            savepoint.engine_reads = attempt.engine_reads.clone();
+            savepoint.engine =
+                attempt.rare().map(|it| it.commands.engine.clone()).unwrap_or_default();
         });
         for partition in self.rerun_partitions() {
             let mark = self.at(partition).with_writes(|writes| writes.mark() as u32);
@@ -65,9 +62,10 @@ impl Txn {
             }
             let base = attempt.catalog.base.clone();
             attempt.catalog = savepoint.catalog.clone().unwrap_or_else(|| Draft::of(base.clone()));
-            attempt.engine_state = savepoint.engine_state.clone();
-            attempt.engine_reads = savepoint.engine_reads.clone();
-            (base, savepoint.deferred_here > 0 || !attempt.deferred_here.is_empty())
+            if let Some(rare) = attempt.rare_mut() {
+                rare.commands.engine = savepoint.engine.clone();
+            }
+            (base, savepoint.has_deferred_here || attempt.deferred.has_ops_here())
         }) else {
             return;
         };

@@ -1,0 +1,54 @@
+//! Giving transactions their ages.
+
+use shardline_replication::NodeId;
+
+use crate::ids::Age;
+use crate::message::Message;
+use crate::state::State;
+use crate::timeouts::TIDY;
+
+/// Ages run on this node's clock, moved up to the latest age that it has seen. So all nodes
+/// stay close without trusting a wall clock, and a jump cannot starve anyone.
+#[derive(Default)]
+pub(crate) struct Ages {
+    offset: Option<u64>,
+    last: u64,
+}
+
+impl State {
+    /// The time by which ages go.
+    pub fn age_clock(&self) -> u64 {
+        self.now().0.saturating_add(self.ages.offset.unwrap_or(0))
+    }
+
+    pub fn new_age(&mut self) -> Age {
+        let tie = self.replication.me().incarnation.0 as u32;
+        if self.ages.offset.is_none() && self.primaries.is_empty() {
+            return Age { micros: Age::UNDATED + self.next_number(), tie };
+        }
+        self.ages.last = self.age_clock().max(self.ages.last + 1);
+        Age { micros: self.ages.last, tie }
+    }
+
+    /// For a transaction that holds no locks.
+    pub fn date(&mut self, age: Age) -> Age {
+        if age.is_dated() { age } else { self.new_age() }
+    }
+
+    /// A gateway that leads no partition sees no ages but its own. If its clock lags, its
+    /// transactions would win every conflict, so it is told.
+    pub fn compare_ages(&mut self, from: NodeId, age: Age) {
+        self.observe(age);
+        let lag = self.age_clock().saturating_sub(age.micros);
+        if (!age.is_dated() || lag > TIDY.as_micros() as u64) && from != self.replication.me().node
+        {
+            self.send(from, &Message::LatestAge(Age { micros: self.age_clock(), ..age }));
+        }
+    }
+
+    pub fn observe(&mut self, age: Age) {
+        if age.is_dated() {
+            self.ages.offset = self.ages.offset.max(Some(age.micros.saturating_sub(self.now().0)));
+        }
+    }
+}

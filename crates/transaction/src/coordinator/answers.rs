@@ -1,0 +1,142 @@
+//! What participants tell an attempt.
+
+use std::time::Duration;
+
+use shardline_replication::{PartitionId, Peer, Time};
+
+use super::attempt::Attempt;
+use crate::ids::AttemptId;
+use crate::last_agent::handover::Verdict;
+use crate::message::{Done, Message, Report, ToCoordinator, ToPrimary};
+use crate::state::State;
+use crate::timeouts::queueing_threshold;
+use crate::{Abort, Halt};
+
+impl Attempt {
+    fn on_done(
+        &mut self,
+        from: Peer,
+        partition: PartitionId,
+        done: Done,
+        now: Time,
+    ) -> Result<(), Abort> {
+        let Done { step, result, wrote, vote, report, definers, .. } = done;
+        self.schema.rely_on(&definers);
+        let participant = self.participants.get_mut(&partition);
+        let Some(participant) = participant.filter(|it| step >= it.answered) else { return Ok(()) };
+        participant.read_set = None;
+        let mut is_news = false;
+        match report {
+            Report::Nothing => {}
+            Report::Bulky => participant.is_bulky = true,
+            Report::Catalog(version) => self.schema.report_stale(version, from.node),
+            Report::ReadSet(read_set) => participant.read_set = Some(read_set),
+            Report::Speculative(registration) => {
+                participant.registration = Some(registration);
+                is_news = self.note_speculation();
+            }
+        }
+        match result {
+            // An interactive transaction runs just the step again.
+            Err(Halt::Abort(Abort::StaleCatalog)) if self.coordinator.is_none() => {}
+            Err(Halt::Abort(Abort::LockTimeout))
+                if self.participants.replies.contains_key(&(partition, step)) => {}
+            Err(Halt::Abort(why)) => return Err(why),
+            Ok(_) | Err(Halt::Error(_)) => self.schema.set_unchecked(false),
+        }
+        let participant = self.participants.enlist(partition);
+        if step != participant.answered || step >= participant.steps {
+            return Err(Abort::Lost(partition));
+        }
+        (participant.answered, participant.wrote, participant.heard_at) = (step + 1, wrote, now);
+        participant.is_prepared |= vote.is_some();
+        self.participants.unanswered -= 1;
+        self.participants.answered_at = now;
+        if let Some(reply) = self.participants.replies.get_mut(&(partition, step)) {
+            (*reply, is_news) = (result.map(|reply| reply.0), true);
+        }
+        if is_news || self.participants.unanswered == 0 {
+            self.wake();
+        }
+        Ok(())
+    }
+}
+
+impl State {
+    pub fn on_coordinator_message(
+        &mut self,
+        from: Peer,
+        id: AttemptId,
+        partition: PartitionId,
+        message: ToCoordinator,
+    ) {
+        let (now, abandon) = (self.now(), Message::For(partition, ToPrimary::Abandon(id)));
+        let Some(attempt) = self.attempts.get_mut(&id).filter(|it| it.check_alive().is_ok()) else {
+            if matches!(message, ToCoordinator::IsRunning | ToCoordinator::HoldsUpShare)
+                && !self.gateway.is_committing(id)
+            {
+                self.send(from.node, &abandon);
+            }
+            return;
+        };
+        attempt.participants.have_published |= matches!(message, ToCoordinator::Published(_));
+        match (message, attempt.participants.get_mut(&partition)) {
+            (ToCoordinator::Probe(probe), _) => self.forward_probe(id, probe),
+            (ToCoordinator::Trace(trace), _) => self.forward_trace(id, trace),
+            (ToCoordinator::RunsLong, _) => self.check_long_run(id),
+            (ToCoordinator::Part(part), _) => self.on_part(from, id, partition, part),
+            (ToCoordinator::AfterParts { length, done, publishes }, _) => {
+                self.on_last_part(from, (id, partition), (length, done), publishes);
+            }
+            (ToCoordinator::PublishedMany { events, length, done }, participant) => {
+                participant.into_iter().for_each(|it| it.events = it.events.max(events));
+                let answer = match (length, *done) {
+                    (Some(length), done) => {
+                        ToCoordinator::AfterParts { length, done, publishes: true }
+                    }
+                    (None, done) => ToCoordinator::Published(done),
+                };
+                self.on_coordinator_message(from, id, partition, answer);
+            }
+            (ToCoordinator::HoldsUpMove, _) => self.on_holding_up_move(id, partition),
+            (ToCoordinator::HoldsUpShare, _) => self.abort(id, Abort::Mispredicted),
+            (ToCoordinator::IsRunning, _) | (_, None) => {}
+            // Only an interactive transaction waits out a move, with its other locks held.
+            (ToCoordinator::Working, Some(it))
+                if it.bounced.is_some() && attempt.tries.is_some() => {}
+            (ToCoordinator::Working, Some(participant)) => participant.heard_at = now,
+            (ToCoordinator::Bounced(work), Some(participant)) => participant.hold(work, now),
+            (ToCoordinator::Declined(halt), _) => attempt.conclude(Verdict::Declined(halt)),
+            (
+                ToCoordinator::Done(Done { result: Err(Halt::Abort(why)), .. }),
+                Some(participant),
+            ) if why == Abort::Lost(partition) && participant.stale_answers > 0 => {
+                participant.stale_answers -= 1;
+            }
+            (
+                ToCoordinator::Done(mut done) | ToCoordinator::Published(mut done),
+                Some(participant),
+            ) => {
+                done.vote.into_iter().for_each(|clock| self.clock.observe(clock));
+                if done.step == 0 && participant.steps == 1 && participant.sent_to == Some(from) {
+                    let queued = (now - participant.heard_at)
+                        .saturating_sub(Duration::from_micros(done.micros.into()));
+                    let is_late = queued > queueing_threshold(&self.replication);
+                    self.flow_control.borrow_mut().on_reply(partition, attempt.age, is_late, now);
+                }
+                if let Some(offer) = done.offer.take() {
+                    self.offers.accept((*offer).clone(), now);
+                    attempt.make_rare().shares.keep_offer(offer);
+                }
+                if let Err(why) = attempt.on_done(from, partition, done, now) {
+                    return self.abort(id, why);
+                }
+                if let Some(participant) = attempt.participants.get_mut(&partition) {
+                    for work in std::mem::take(&mut participant.later) {
+                        participant.deliver(&mut self.replication, partition, work);
+                    }
+                }
+            }
+        }
+    }
+}

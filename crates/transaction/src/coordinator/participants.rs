@@ -1,0 +1,262 @@
+//! The partitions that an attempt has work for: what it has sent them, and what it has yet to.
+
+use std::cell::RefCell;
+use std::collections::BTreeMap;
+use std::ops::Index;
+use std::rc::Rc;
+
+use shardline_replication::{PartitionId, Peer, Replication, Time};
+
+use super::attempt::{Attempt, Phase};
+use super::flow_control::FlowControl;
+use super::poller::Poller;
+use crate::message::{Bytes, Finish, Message, Op, Outcome, Registration, ToPrimary, Work};
+use crate::participant::work::refusal;
+use crate::state::tell;
+use crate::timeouts::{POLL, TIDY, fan_out};
+use crate::{Abort, Halt};
+
+/// In the order of their partitions. The coordinator is not among them.
+#[derive(Default)]
+pub(crate) struct Participants {
+    all: BTreeMap<PartitionId, Participant>,
+    /// By partition and step, for the calls that the job has yet to await.
+    pub(super) replies: BTreeMap<(PartitionId, u32), Result<Vec<u8>, Halt>>,
+    /// If the attempt may be held back.
+    pub(super) flow_control: Option<Rc<RefCell<FlowControl>>>,
+    pub(super) unanswered: usize,
+    pub(super) answered_at: Time,
+    pub(super) have_published: bool,
+    /// Whether the job has returned, so that only the commit sends them anything.
+    pub(super) are_ending: bool,
+}
+
+impl Participants {
+    pub fn len(&self) -> usize {
+        self.all.len()
+    }
+
+    pub fn is_empty(&self) -> bool {
+        self.all.is_empty()
+    }
+
+    pub fn get(&self, partition: &PartitionId) -> Option<&Participant> {
+        self.all.get(partition)
+    }
+
+    pub fn get_mut(&mut self, partition: &PartitionId) -> Option<&mut Participant> {
+        self.all.get_mut(partition)
+    }
+
+    /// Adds it, if it is new.
+    pub fn enlist(&mut self, partition: PartitionId) -> &mut Participant {
+        self.all.entry(partition).or_default()
+    }
+
+    pub fn remove(&mut self, partition: &PartitionId) {
+        self.all.remove(partition);
+    }
+
+    pub fn retain(&mut self, keep: impl Fn(&Participant) -> bool) {
+        self.all.retain(|_, it| keep(it));
+    }
+
+    pub fn iter(&self) -> impl Iterator<Item = (&PartitionId, &Participant)> {
+        self.all.iter()
+    }
+
+    pub fn iter_mut(&mut self) -> impl Iterator<Item = (&PartitionId, &mut Participant)> {
+        self.all.iter_mut()
+    }
+
+    pub fn partitions(&self) -> impl Iterator<Item = PartitionId> {
+        self.iter().map(|(&partition, _)| partition)
+    }
+
+    pub fn values(&self) -> impl Iterator<Item = &Participant> {
+        self.iter().map(|(_, participant)| participant)
+    }
+
+    /// How many steps of work are under way.
+    pub fn unanswered(&self) -> usize {
+        self.unanswered
+    }
+
+    pub fn are_ending(&self) -> bool {
+        self.are_ending
+    }
+
+    pub fn expect_reply(&mut self, partition: PartitionId, step: u32) {
+        self.replies.insert((partition, step), Ok(Vec::new()));
+    }
+
+    /// None until it has come.
+    pub fn take_reply(
+        &mut self,
+        partition: PartitionId,
+        step: u32,
+    ) -> Option<Result<Vec<u8>, Halt>> {
+        self.get(&partition).filter(|it| it.answered > step)?;
+        Some(self.replies.remove(&(partition, step)).expect("awaited once"))
+    }
+
+    pub fn forget_replies(&mut self) {
+        self.replies.clear();
+    }
+}
+
+impl Index<&PartitionId> for Participants {
+    type Output = Participant;
+
+    fn index(&self, partition: &PartitionId) -> &Participant {
+        self.get(partition).expect("it is a participant")
+    }
+}
+
+#[derive(Default)]
+pub(crate) struct Participant {
+    pub steps: u32,
+    pub answered: u32,
+    /// How many ops it has been given, those that are still `unsent` included.
+    pub ops: u32,
+    pub unsent: Vec<Op>,
+    /// The hash that all of them were deferred by, if there is one.
+    pub only_hash: Option<u64>,
+    pub wrote: bool,
+    /// Whether it may have prepared, and whether its last step was to prepare early.
+    pub is_prepared: bool,
+    pub is_ready: bool,
+    /// Whether it has declined that, for being bulky.
+    pub is_bulky: bool,
+    /// How many events it has said that it has published. It says nothing of a few.
+    pub events: u32,
+    pub registration: Option<Registration>,
+    pub read_set: Option<Bytes>,
+    /// What has come of its next reply, if that is a big one.
+    pub reply_parts: Vec<u8>,
+    /// Who was sent its latest work.
+    pub sent_to: Option<Peer>,
+    /// Who has its pin, if the attempt reads a snapshot.
+    pub(super) snapshot_at: Option<Peer>,
+    pub(super) bounced: Option<Box<Work>>,
+    /// An interactive transaction's work that waits for the answer to its first, which may bounce.
+    pub(super) later: Vec<Work>,
+    /// How often its latest work has been asked after, and how many answers may yet come to questions
+    /// about work that has since bounced.
+    pub(super) questions: u32,
+    pub(super) stale_answers: u32,
+    /// By flow control, so that it is sent nothing at all.
+    is_held_back: bool,
+    pub heard_at: Time,
+    pub(super) poll_at: Time,
+    pub(super) poller: Poller,
+}
+
+impl Participant {
+    /// One that an interactive transaction's gateway has handed on.
+    pub fn resumed(steps: u32, unsent: Vec<Op>) -> Participant {
+        Participant { steps, answered: steps, unsent, ..Participant::default() }
+    }
+
+    pub fn is_awaited(&self) -> bool {
+        self.answered < self.steps
+    }
+
+    pub(super) fn tell(&self, node: &mut Replication, partition: PartitionId, message: ToPrimary) {
+        match self.snapshot_at {
+            Some(peer) => node.send(peer.node, &Message::For(partition, message)),
+            None => tell(node, partition, message),
+        }
+    }
+}
+
+impl Attempt {
+    pub fn awaited(&self) -> impl Iterator<Item = PartitionId> {
+        self.participants.iter().filter(|(_, it)| it.is_awaited()).map(|(&id, _)| id)
+    }
+
+    /// Tells the participants that this attempt will not commit. Only a coordinator's word binds
+    /// those that have prepared.
+    pub fn abandon(&self, replication: &mut Replication) {
+        let has_branch =
+            |it: &Participant| if self.is_snapshot() { it.is_awaited() } else { it.steps > 0 };
+        for (&partition, participant) in
+            self.participants.iter().filter(|(_, it)| has_branch(it) && !it.is_held_back)
+        {
+            let message = match self.coordinator {
+                Some(coordinator) => {
+                    ToPrimary::Outcome { attempt: self.id, coordinator, outcome: Outcome::Abort }
+                }
+                None => ToPrimary::Abandon(self.id),
+            };
+            participant.tell(replication, partition, message);
+        }
+    }
+
+    /// Gives a partition an op, to be sent with its next work.
+    pub fn queue(&mut self, partition: PartitionId, op: Op) {
+        if Some(partition) == self.coordinator {
+            return self.deferred.push_here(op);
+        }
+        let participant = self.participants.enlist(partition);
+        participant.ops += 1;
+        (participant.is_ready, participant.only_hash) = (false, None);
+        participant.unsent.push(op);
+    }
+
+    /// Sends a partition its queued ops, and returns the number of that step.
+    pub fn send(&mut self, node: &mut Replication, partition: PartitionId, finish: Finish) -> u32 {
+        assert_eq!(self.phase, Phase::Running, "only a running attempt sends work");
+        self.policy.is_degraded =
+            self.tries.is_none() && (node.is_degraded() || node.extra_delay(partition) > TIDY);
+        let (catalog, breadth) = (self.catalog.versions(&self.schema), self.participants.len());
+        let Participants { all, unanswered, flow_control, .. } = &mut self.participants;
+        let participant = all.entry(partition).or_default();
+        let (step, ops) = (participant.steps, std::mem::take(&mut participant.unsent));
+        let is_alone = *unanswered == (step - participant.answered) as usize;
+        participant.snapshot_at = self.snapshot.cut().and_then(|cut| cut.holder_of(partition));
+        *unanswered += 1;
+        participant.poller = Poller::default();
+        participant.steps = step.saturating_add(1);
+        participant.is_ready = matches!(finish, Finish::Prepare { early: true, .. });
+        participant.is_prepared |= participant.is_ready;
+        (participant.heard_at, participant.poll_at) =
+            (node.now(), node.now() + POLL + fan_out(breadth));
+        let (attempt, age, policy, breadth) = (self.id, self.age, self.policy, breadth as u32);
+        let cut = self.snapshot.cut().map(|cut| cut.id);
+        let work = Work { attempt, age, step, catalog, cut, policy, breadth, ops, finish };
+        let flow_control = flow_control.as_ref().filter(|_| step == 0);
+        let awaits_first = match cut {
+            Some(_) => participant.bounced.is_some() || !participant.later.is_empty(),
+            None => self.tries.is_none() && step > 0 && participant.answered == 0,
+        };
+        if flow_control.is_some_and(|it| !it.borrow_mut().admits(partition, age, node.now())) {
+            participant.is_held_back = true;
+            node.send(
+                node.me().node,
+                &refusal(attempt, partition, step, Abort::Overloaded(partition)),
+            );
+        } else if awaits_first {
+            participant.later.push(work);
+        } else if !participant.is_held_back {
+            participant.deliver(node, partition, work);
+        }
+        if self.coordinator.is_none() {
+            self.make_rare().confirmations.note_sent(partition, finish, is_alone);
+        }
+        step
+    }
+
+    /// Sends work to each of the participants that `chosen` picks.
+    pub fn send_to(
+        &mut self,
+        replication: &mut Replication,
+        finish: Finish,
+        chosen: impl Fn(PartitionId, &Participant) -> bool,
+    ) {
+        let all = self.participants.iter().filter(|&(&id, participant)| chosen(id, participant));
+        for partition in all.map(|(&id, _)| id).collect::<Vec<_>>() {
+            self.send(replication, partition, finish);
+        }
+    }
+}

@@ -1,0 +1,65 @@
+//! What an attempt and its branches keep for a last agent's commit.
+
+use crate::Halt;
+use crate::coordinator::attempt::{Attempt, Phase};
+use crate::ids::Key;
+use crate::participant::branch::Branch;
+
+/// How a delegated attempt has ended.
+pub(crate) enum Verdict {
+    Committed(Vec<u8>),
+    Declined(Halt),
+    Unknown,
+}
+
+/// An attempt's part.
+#[derive(Default)]
+pub(crate) struct Handover {
+    has_speculated: bool,
+    /// See `Txn::remember`.
+    pub(super) memo: Vec<(u64, i64)>,
+    pub(super) verdict: Option<Verdict>,
+}
+
+impl Attempt {
+    /// Whether any participant has said that it speculates.
+    pub fn has_speculated(&self) -> bool {
+        self.rare().is_some_and(|it| it.last_agent.has_speculated)
+    }
+
+    /// Returns whether this participant is the first.
+    pub fn note_speculation(&mut self) -> bool {
+        !std::mem::replace(&mut self.make_rare().last_agent.has_speculated, true)
+    }
+
+    pub fn conclude(&mut self, verdict: Verdict) {
+        if matches!(self.phase, Phase::Delegated(_)) {
+            self.make_rare().last_agent.verdict.get_or_insert(verdict);
+            self.wake();
+        }
+    }
+}
+
+/// A branch's part.
+#[derive(Default)]
+pub(crate) struct AgentRole {
+    pub(super) lent: Vec<Key>,
+    pub(super) is_deciding: bool,
+}
+
+impl Branch {
+    /// The keys that it has prepared to lend.
+    pub fn lent(&self) -> &[Key] {
+        self.rare().map_or(&[], |it| &it.last_agent.lent)
+    }
+
+    /// For a new primary.
+    pub fn restore_loan(&mut self, key: Key) {
+        self.make_rare().last_agent.lent.push(key);
+    }
+
+    /// Whether it is at a last agent that has been handed the decision.
+    pub fn is_deciding(&self) -> bool {
+        self.rare().is_some_and(|it| it.last_agent.is_deciding)
+    }
+}

@@ -1,0 +1,93 @@
+//! What tasks and clients ask of the node's next turns: to start a task, or to wake one later.
+
+use std::cell::Cell;
+use std::collections::{BTreeMap, VecDeque};
+use std::task::Waker;
+
+use shardline_replication::Time;
+
+use crate::Task;
+
+#[derive(Default)]
+pub(crate) struct Scheduler {
+    /// Tasks that the node has yet to take up.
+    spawned: Vec<Task<()>>,
+    driver: Option<Waker>,
+    /// Whether a turn is under way, or the driver has been woken for one.
+    is_turn_due: Cell<bool>,
+    /// Long jobs that have stepped aside. One goes on each turn.
+    paused: VecDeque<Waker>,
+    /// How many have gone on, in all.
+    resumed: u64,
+    alarms: BTreeMap<(Time, u64), Waker>,
+    numbers: u64,
+}
+
+impl Scheduler {
+    pub fn next_number(&mut self) -> u64 {
+        self.numbers += 1;
+        self.numbers
+    }
+
+    pub fn spawn(&mut self, task: Task<()>) {
+        self.spawned.push(task);
+    }
+
+    pub fn take_spawned(&mut self) -> Option<Task<()>> {
+        self.spawned.pop()
+    }
+
+    pub fn set_driver(&mut self, waker: Waker) {
+        self.driver = Some(waker);
+    }
+
+    pub fn nudge(&self) {
+        if let Some(driver) = self.driver.as_ref().filter(|_| !self.is_turn_due.replace(true)) {
+            driver.wake_by_ref();
+        }
+    }
+
+    pub fn begin_turn(&self) {
+        self.is_turn_due.set(true);
+    }
+
+    pub fn end_turn(&self) {
+        self.is_turn_due.set(false);
+    }
+
+    /// Returns the job's place among all that have ever paused.
+    pub fn pause(&mut self, waker: &Waker) -> u64 {
+        self.paused.push_back(waker.clone());
+        self.resumed + self.paused.len() as u64
+    }
+
+    pub fn has_resumed(&self, place: u64) -> bool {
+        self.resumed >= place
+    }
+
+    pub fn has_paused_jobs(&self) -> bool {
+        !self.paused.is_empty()
+    }
+
+    pub fn resume_one(&mut self) {
+        if let Some(waker) = self.paused.pop_front() {
+            self.resumed += 1;
+            waker.wake();
+        }
+    }
+
+    pub fn set_alarm(&mut self, at: Time, waker: &Waker) {
+        let number = self.next_number();
+        self.alarms.insert((at, number), waker.clone());
+    }
+
+    pub fn ring_alarms(&mut self, now: Time) {
+        while self.next_alarm() <= now {
+            self.alarms.pop_first().expect("an alarm is due").1.wake();
+        }
+    }
+
+    pub fn next_alarm(&self) -> Time {
+        self.alarms.first_key_value().map_or(Time::NEVER, |((at, _), _)| *at)
+    }
+}

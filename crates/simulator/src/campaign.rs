@@ -75,6 +75,8 @@ pub struct Campaign {
     pub counts: Counts,
     pub waits: Waits,
     pub simulated: Duration,
+    /// Of every packet and write, and its time. A change that only restructures code leaves it the same.
+    pub fingerprint: u64,
 }
 
 impl Campaign {
@@ -104,6 +106,7 @@ impl Campaign {
 
     fn add(&mut self, seed: u64, run: Run) {
         self.seeds += 1;
+        self.fingerprint = self.fingerprint.wrapping_add(run.fingerprint);
         self.simulated += run.simulated;
         self.counts.add_all(run.counts.0);
         run.waits.into_iter().for_each(|(trouble, wait)| self.waits.add(trouble, wait, seed));

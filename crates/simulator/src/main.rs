@@ -123,6 +123,7 @@ fn summarize(campaign: &Campaign, counts: bool, began: Instant) -> Result<(), St
     for (seed, violation) in &campaign.failures {
         println!("seed {seed}: {}", violation.to_string().lines().next().unwrap_or_default());
     }
+    println!("fingerprint {:016x}", campaign.fingerprint);
     let (hours, took) = (campaign.simulated.as_secs_f64() / 3600.0, began.elapsed());
     println!("{} seeds, {hours:.1} simulated hours, in {took:.1?}", campaign.seeds);
     match campaign.failures.len() {

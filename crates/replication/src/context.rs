@@ -1,181 +1,155 @@
-//! What all of a node's replicas share: its name, clock, log, outbox and view of the cluster.
+//! The state that all of a node's replicas share, and the view of it that a holder of its lock gets.
 
-use std::collections::{BTreeSet, VecDeque};
+use std::collections::BTreeSet;
+use std::ops::{Deref, DerefMut};
 use std::time::Duration;
-
-use rustc_hash::FxHashMap;
 
 use crate::cluster::accepted_loss::AcceptedLoss;
 use crate::cluster::directory::{Delta, Directory};
 use crate::cluster::member::Member;
+use crate::cluster::membership::Membership;
 use crate::cluster::quarantine::Quarantine;
 use crate::epoch::stale_disk::StaleDiskGuard;
-use crate::log::{Entry, Log};
+use crate::log::Entry;
 use crate::message::{Message, Topic};
 use crate::net::failure_detector::FailureDetector;
 use crate::net::health::{Health, HealthMonitor};
-use crate::net::packet::{Kind, Outbox, encode};
-use crate::net::relay::Relays;
+use crate::shard::{Local, Outlet};
 use crate::{
-    Config, Epoch, Event, Incarnation, LogicalTime, MemberState, NodeId, PartitionId, Peer, Time,
-    WriteNumber, roles_needed,
+    Config, Epoch, Incarnation, MemberState, NodeId, PartitionId, Peer, Time, roles_needed,
 };
 
-/// More than Ethernet's usual MTU.
-const LARGE_PACKET_BYTES: usize = 1600;
-
-pub(crate) struct Context {
-    pub config: Config,
-    pub me: Peer,
-    pub now: Time,
-    pub rng: fastrand::Rng,
-    pub log: Log,
-    pub outbox: Outbox,
+/// The node's view of the cluster, of its peers and of its own disk.
+pub(crate) struct Common {
     pub detector: FailureDetector,
     pub monitor: HealthMonitor,
-    pub relays: Relays,
     pub directory: Directory,
-    /// For each partition, the latest epoch known to be chosen. The node acts in no other.
-    pub routes: Vec<Epoch>,
+    pub membership: Membership,
     pub stale_disk: StaleDiskGuard,
     pub quarantine: Option<Quarantine>,
     pub loss: AcceptedLoss,
     /// See [`crate::Replay::unlinked`].
     pub unlinked: BTreeSet<Incarnation>,
-    /// Whether another node has been seen to list this incarnation.
-    pub is_acknowledged: bool,
-    /// Reads and writes per second, over all the partitions of which it is primary.
-    pub load: u32,
-    pub memory_is_short: bool,
-    pub logical_time: LogicalTime,
-    /// For each node, the logical time of its last message for the layer above, and when that
-    /// arrived.
-    pub heard: FxHashMap<NodeId, (Incarnation, LogicalTime, Time)>,
-    pub events: VecDeque<Event>,
-    pub counts: FxHashMap<&'static str, u64>,
-    /// Acknowledgements that wait for an fsync, each with the write that it depends on.
-    gated: VecDeque<(WriteNumber, NodeId, Message<'static>)>,
 }
 
-impl Context {
-    pub fn new(config: Config, directory: Directory, log: Log, now: Time) -> Context {
-        let (node, fresh) = (config.profile.id(), config.incarnation);
-        let last = directory.members().get(&node).map_or(fresh, |member| member.incarnation);
-        let me = Peer { node, incarnation: fresh.on_log_of(last) };
-        let mut outbox = Outbox::new(me.node, log.version());
-        outbox.cluster = directory.cluster();
-        Context {
-            quarantine: outbox.cluster.is_some().then(Quarantine::default),
-            stale_disk: StaleDiskGuard::new(&config, &directory, now),
-            rng: fastrand::Rng::with_seed(config.incarnation.0),
-            routes: directory.replicated().to_vec(),
-            loss: AcceptedLoss::default(),
-            unlinked: BTreeSet::new(),
-            is_acknowledged: false,
-            load: 0,
-            memory_is_short: false,
-            logical_time: LogicalTime::default(),
-            heard: FxHashMap::default(),
+/// [`Common`], and through `Deref` one shard's [`Local`].
+pub(crate) struct Context<'a, L = &'a mut Local> {
+    pub local: L,
+    pub detector: &'a mut FailureDetector,
+    pub monitor: &'a mut HealthMonitor,
+    pub directory: &'a mut Directory,
+    pub membership: &'a mut Membership,
+    pub stale_disk: &'a mut StaleDiskGuard,
+    pub quarantine: &'a mut Option<Quarantine>,
+    pub loss: &'a mut AcceptedLoss,
+    pub unlinked: &'a BTreeSet<Incarnation>,
+}
+
+/// Either kind of reference, for code that only reads.
+pub(crate) trait LocalRef: Deref<Target = Local> {}
+
+impl<L: Deref<Target = Local>> LocalRef for L {}
+
+impl Common {
+    pub fn new(config: &Config, directory: Directory, now: Time) -> Common {
+        Common {
             detector: FailureDetector::new(config.cpu_queue),
             monitor: HealthMonitor::default(),
-            relays: Relays::default(),
-            events: VecDeque::new(),
-            counts: FxHashMap::default(),
-            gated: VecDeque::new(),
-            config,
-            me,
-            now,
-            log,
-            outbox,
+            membership: Membership::default(),
+            stale_disk: StaleDiskGuard::new(config, &directory, now),
+            quarantine: directory.cluster().is_some().then(Quarantine::default),
+            loss: AcceptedLoss::default(),
+            unlinked: BTreeSet::new(),
             directory,
         }
     }
 
-    /// Advances the logical clock past every event on this node so far.
-    pub fn next_logical_time(&mut self) -> LogicalTime {
-        self.logical_time.0 += 1;
-        self.logical_time
+    pub fn with<L>(&mut self, local: L) -> Context<'_, L> {
+        let Common {
+            detector,
+            monitor,
+            directory,
+            membership,
+            stale_disk,
+            quarantine,
+            loss,
+            unlinked,
+        } = self;
+        Context {
+            local,
+            detector,
+            monitor,
+            directory,
+            membership,
+            stale_disk,
+            quarantine,
+            loss,
+            unlinked,
+        }
     }
+}
 
-    /// Records a message for the layer above. Returns whether it is the first of its packet.
-    pub fn hear(&mut self, from: Peer, sent: LogicalTime) -> bool {
-        let last = self.heard.insert(from.node, (from.incarnation, sent, self.now));
-        last.is_none_or(|(_, logical_time, _)| logical_time != sent)
+impl<L: LocalRef> Deref for Context<'_, L> {
+    type Target = Local;
+
+    fn deref(&self) -> &Local {
+        &self.local
     }
+}
 
-    pub fn count(&mut self, what: &'static str) {
-        *self.counts.entry(what).or_default() += 1;
+impl DerefMut for Context<'_> {
+    fn deref_mut(&mut self) -> &mut Local {
+        self.local
     }
+}
 
-    /// The way to a partition that is newer than this node's directory leads to the placement driver.
-    #[inline]
-    pub fn route(&self, partition: PartitionId) -> Epoch {
-        let unknown = || Epoch::unborn(self.routes[PartitionId::SYSTEM.index()].placement());
-        self.routes.get(partition.index()).copied().unwrap_or_else(unknown)
+impl<L: LocalRef> Context<'_, L> {
+    /// Whether a partition has all the roles that the cluster can give it, its replicas apart. Only
+    /// then may its move wait for memory.
+    pub fn is_redundant(&self, epoch: Epoch) -> bool {
+        let roles = roles_needed(self.directory.members().values());
+        let is_apart = |backup: Peer| self.directory.are_apart(epoch.primary.node, backup.node);
+        (roles < 2 || epoch.backup.is_some_and(is_apart)) && (roles < 3 || epoch.arbiter.is_some())
     }
 
     pub fn replicated(&self, partition: PartitionId) -> Epoch {
         self.directory.replicated()[partition.index()]
     }
+}
+
+impl Context<'_> {
+    pub fn outlet(&mut self) -> Outlet<'_> {
+        Outlet::new(self.local, self.quarantine.as_mut().map(|it| it.gate(self.directory)))
+    }
 
     pub fn send(&mut self, to: NodeId, message: &Message) {
-        if self.withholds(to, message) {
-            return;
-        }
-        // Snapshot chunks are not latency-critical, and would congest the relay's links too.
-        let is_urgent = matches!(message, Message::About(_, it) if !matches!(it, Topic::Chunk(_)));
-        match self.faster_relay(to).filter(|_| is_urgent) {
-            Some(via) => self.relay(via, to, false, message),
-            None => self.outbox.push(to, Kind::Replication, |packet| {
-                encode(message, packet);
-                // A node whose large packets are dropped must not win a failover with small ones.
-                if matches!(message, Message::About(_, Topic::Propose { .. })) {
-                    packet.resize(packet.len().max(LARGE_PACKET_BYTES), 0);
-                }
-            }),
-        }
+        self.outlet().send(to, message);
     }
 
     pub fn tell(&mut self, to: NodeId, partition: PartitionId, topic: Topic) {
-        self.send(to, &Message::About(partition, topic));
+        self.outlet().tell(to, partition, topic);
     }
 
-    /// Sends once everything that has been appended to the log so far is fsynced.
     pub fn tell_when_synced(&mut self, to: NodeId, partition: PartitionId, topic: Topic<'static>) {
-        self.gated.push_back((self.log.horizon(), to, Message::About(partition, topic)));
-        self.release_gated();
-    }
-
-    pub fn release_gated(&mut self) {
-        let synced = self.log.synced();
-        while let Some((_, to, message)) = self.gated.pop_front_if(|(write, ..)| *write <= synced) {
-            self.send(to, &message);
-        }
+        self.outlet().tell_when_synced(to, partition, topic);
     }
 
     /// Tells a node which epoch this one knows to be chosen.
     pub fn redirect(&mut self, to: NodeId, partition: PartitionId) {
-        match self.routes.get(partition.index()) {
-            Some(&epoch) => self.tell(to, partition, Topic::Chosen(Box::new(epoch))),
+        if partition.index() < self.routes.len() {
+            self.outlet().tell_route(to, partition);
+        } else {
             // It is this node that has to catch up.
-            None => self.send(to, &Message::Digest(self.directory.digest())),
+            self.send(to, &Message::Digest(self.directory.digest()));
         }
-    }
-
-    /// Tells the placement driver and some others, this node among them, of a change to the
-    /// directory.
-    pub fn announce(&mut self, delta: Delta, others: impl Iterator<Item = NodeId>) {
-        let driver = self.route(PartitionId::SYSTEM).primary.node;
-        let message = Message::Delta(delta);
-        others.chain([driver]).for_each(|node| self.send(node, &message));
     }
 
     /// Whether another node's directory is the same as this one's.
     pub fn agrees_with(&mut self, node: NodeId, digest: u64) -> bool {
         let agrees = digest == self.directory.digest();
         if agrees {
-            self.is_acknowledged |= node != self.me.node;
-            self.stale_disk.on_agreement(&self.directory, node);
+            self.membership.is_acknowledged |= node != self.me.node;
+            self.stale_disk.on_agreement(self.directory, node);
         }
         agrees
     }
@@ -183,12 +157,14 @@ impl Context {
     pub fn merge_delta(&mut self, delta: Delta) -> Delta {
         let new = self.directory.merge(delta);
         if !new.members.is_empty() || !new.replicated.is_empty() && !self.stale_disk.has_witness {
-            self.stale_disk.review(&self.directory);
+            self.stale_disk.review(self.directory);
         }
-        for (_, epoch) in new.replicated.iter().filter(|it| it.1.peers().any(|it| it == self.me)) {
-            self.quarantine = None;
+        for (_, epoch) in
+            new.replicated.iter().filter(|it| it.1.peers().any(|it| it == self.local.me))
+        {
+            *self.quarantine = None;
             // A node may never compare directories with one on another machine.
-            epoch.nodes().for_each(|node| self.stale_disk.on_agreement(&self.directory, node));
+            epoch.nodes().for_each(|node| self.stale_disk.on_agreement(self.directory, node));
         }
         if !new.is_empty() {
             self.log.append(&Entry::Directory(new.clone()));
@@ -263,14 +239,6 @@ impl Context {
             && beside.iter().all(|&other| self.directory.are_apart(node, other))
     }
 
-    /// Whether a partition has all the roles that the cluster can give it, its replicas apart. Only
-    /// then may its move wait for memory.
-    pub fn is_redundant(&self, epoch: Epoch) -> bool {
-        let roles = roles_needed(self.directory.members().values());
-        let is_apart = |backup: Peer| self.directory.are_apart(epoch.primary.node, backup.node);
-        (roles < 2 || epoch.backup.is_some_and(is_apart)) && (roles < 3 || epoch.arbiter.is_some())
-    }
-
     /// A live node on none of these nodes' machines. If none is known, it starts looking for one.
     pub fn spare(&mut self, beside: &[NodeId]) -> Option<Peer> {
         let known = self.detector.all_live(self.now).filter(|peer| self.suits(peer.node, beside));
@@ -289,12 +257,6 @@ impl Context {
         for node in members.filter(|&node| self.suits(node, beside)).take(3).collect::<Vec<_>>() {
             self.detector.watch(node, self.now);
         }
-    }
-
-    /// The part of an fsync's latency that queueing behind other nodes on the disk does not
-    /// explain.
-    pub fn excess_wait(&self, wait: Duration) -> Duration {
-        wait.saturating_sub(self.config.disk_queue)
     }
 
     /// Updates this node's health, on a tick that fired `late`.

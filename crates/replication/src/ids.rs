@@ -35,6 +35,8 @@ ids! {
     /// bits are drawn only once for each log, and so tell whether two starts had the same one.
     Incarnation(u64) = "{:x}";
     PartitionId(u32) = "{}";
+    /// One of a node's shards, from 0. It means nothing beyond one incarnation.
+    ShardId(u16) = "{}";
     /// Counts a partition's epochs from 1.
     EpochNumber(u64) = "{}";
     /// The log sequence number: counts a partition's records from 1, across epochs.
@@ -75,6 +77,12 @@ impl PartitionId {
 
     pub fn index(self) -> usize {
         self.0 as usize
+    }
+}
+
+impl ShardId {
+    pub fn index(self) -> usize {
+        self.0.into()
     }
 }
 

@@ -19,6 +19,7 @@
 //! - `replica`: log shipping, failover, switchover and recovery of one partition.
 //! - `net`: packets, failure detection, relaying and aggregation.
 //! - `cluster`: the directory, membership, rebalancing and the cluster version.
+//! - `shard`: which state belongs to one thread, and which to the whole node.
 //!
 //! Nothing here does I/O, reads a clock or starts a thread. Time, packets and fsync completions are
 //! passed in; packets and log writes are polled out. A *turn* is one iteration of the caller's
@@ -26,6 +27,7 @@
 
 mod cluster;
 mod context;
+mod control;
 mod epoch;
 mod ids;
 mod io;
@@ -34,6 +36,7 @@ mod message;
 mod net;
 mod replica;
 mod replication;
+mod shard;
 mod status;
 pub mod timeouts;
 

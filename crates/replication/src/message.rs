@@ -196,3 +196,16 @@ pub(crate) enum Topic<'a> {
     /// Since cluster version 4. An operator has accepted the loss of these nodes' data.
     LossOrdered(BTreeSet<NodeId>),
 }
+
+impl Topic<'_> {
+    /// Whether it is one of those that each commit or read sends.
+    pub fn is_shipping(&self) -> bool {
+        matches!(
+            self,
+            Topic::Append { .. }
+                | Topic::Synced { .. }
+                | Topic::ReadIndex { .. }
+                | Topic::ReadIndexAck { .. }
+        )
+    }
+}

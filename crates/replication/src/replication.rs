@@ -1,48 +1,51 @@
-//! The facade over all of a node's replicas: the event loop feeds it, and transactions use it.
+//! The facade over a shard's replicas: the event loop feeds it, and transactions use it.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::sync::{Mutex, MutexGuard};
 
 use shardline_store::{Batch, Rows};
 
-use crate::cluster::membership::Membership;
-use crate::cluster::placement_driver::PlacementDriver;
-use crate::cluster::reports::Reports;
-use crate::context::Context;
+use crate::context::{Common, Context};
+use crate::control::{Control, NodeState};
 use crate::log::Log;
-use crate::log::checkpoint::Checkpointer;
+use crate::log::checkpoint::{Checkpointer, log_directory};
 use crate::log::history::History;
 use crate::log::replay::{Recovered, Replay};
 use crate::message::{Message, Topic};
 use crate::net::aggregation::Aggregation;
-use crate::net::health::Health;
 use crate::net::packet::{Frame, Kind};
 use crate::net::routing::Routing;
 use crate::replica::transfer::Transfers;
 use crate::replica::{Leader, Replica, Replicas};
-use crate::timeouts::{FAILOVER, HEARTBEAT, LATE, SUSPICION, TICK};
+use crate::shard::notices::Notice;
+use crate::shard::{Local, Outlet};
+use crate::timeouts::SUSPICION;
 use crate::{
     Barrier, ClusterVersion, Config, Epoch, EpochNumber, EpochState, Event, LogWrite, Lsn,
-    Malformed, MemberState, NodeId, Packet, PartitionId, Peer, Placement, Status, Time,
+    Malformed, MemberState, NodeId, Packet, PartitionId, Peer, Placement, ShardId, Status, Time,
     WriteNumber,
 };
 
+const UNPOISONED: &str = "a panic under the node's lock ends the process";
+
 pub struct Replication {
-    pub(crate) cx: Context,
-    pub(crate) replicas: Replicas,
-    pub(crate) membership: Membership,
+    pub(crate) local: Local,
+    replicas: Replicas,
     pub(crate) routing: Routing,
-    pub(crate) reports: Reports,
     pub(crate) aggregation: Aggregation,
-    pub(crate) driver: Option<PlacementDriver>,
     transfers: Transfers,
     checkpointer: Checkpointer,
     /// Partitions with records or reads from this turn.
     dirty: Vec<PartitionId>,
     /// Those whose rows have come, and are being brought up to date.
     catching_up: BTreeSet<PartitionId>,
-    pub(crate) warned_at: Time,
-    ticked_at: Time,
-    pub(crate) tick_at: Time,
+    node: Mutex<NodeState>,
+}
+
+fn lock(node: &Mutex<NodeState>) -> MutexGuard<'_, NodeState> {
+    let mut node = node.lock().expect(UNPOISONED);
+    node.lock_count += 1;
+    node
 }
 
 impl Replication {
@@ -54,106 +57,113 @@ impl Replication {
         config.is_copy &= version >= ClusterVersion::RELEASE_0_3;
         config.is_put_back &= config.is_copy && directory.cluster().is_some() && !has_just_forked;
         votes.insert(directory.fork_id());
-        let mut node = Replication {
-            cx: Context::new(config, directory, Log::continuing(end, version), now),
-            replicas: Replicas::default(),
-            membership: Membership::default(),
-            routing: Routing::default(),
-            reports: Reports::default(),
-            aggregation: Aggregation::default(),
-            driver: None,
-            transfers: Transfers::default(),
-            checkpointer: Checkpointer::new(directory_redo),
-            dirty: Vec::new(),
-            catching_up: BTreeSet::new(),
-            warned_at: now,
-            ticked_at: now,
-            tick_at: now,
-        };
+        let log = Log::continuing(end, version);
+        let mut local = Local::new(config, ShardId(0), &directory, log, now);
+        let mut node = NodeState::new(Common::new(&local.config, directory, now), 1, now);
+        node.common.membership.forks.own = votes;
+        node.common.unlinked = unlinked;
+        let mut replicas = Replicas::default();
         for (partition, recovered) in partitions {
             let recovered = recovered.expect("every share has been joined");
             let (redo_point, Recovered { epoch_state, history, .. }) =
                 (recovered.redo_point(), recovered);
-            let Some(route) = node.cx.routes.get_mut(partition.index()) else { continue };
+            let Some(route) = local.routes.get_mut(partition.index()) else { continue };
             let mut epoch_state = epoch_state.unwrap_or(EpochState::new(*route));
             epoch_state.advance_to(*route);
             *route = epoch_state.established;
-            let mut replica = Replica::new(partition, epoch_state, &node.cx);
+            let mut replica = Replica::new(partition, epoch_state, &local);
             (replica.history, replica.redo_point) = (history, redo_point);
-            node.replicas.insert(partition, replica);
+            node.summaries.replicas.insert(partition, replica.summary());
+            replicas.insert(partition, replica);
         }
-        node.membership.forks.own = votes;
-        node.cx.unlinked = unlinked;
-        node.take_up_roles();
-        node.register();
-        node
+        let mut shard = Replication {
+            local,
+            replicas,
+            routing: Routing::default(),
+            aggregation: Aggregation::default(),
+            transfers: Transfers::default(),
+            checkpointer: Checkpointer::new(directory_redo),
+            dirty: Vec::new(),
+            catching_up: BTreeSet::new(),
+            node: Mutex::new(node),
+        };
+        shard.control(|node| {
+            node.take_up_roles();
+            node.register();
+        });
+        shard
     }
 
-    /// Makes a replica wherever the directory gives this node a role. Only the incarnations that
-    /// its first epoch names start with empty rows; any other has to get them from its partner.
-    pub(crate) fn take_up_roles(&mut self) {
-        (0..self.partition_count()).for_each(|partition| self.take_up_role(PartitionId(partition)));
+    pub(crate) fn node(&self) -> MutexGuard<'_, NodeState> {
+        lock(&self.node)
     }
 
-    /// Only when this incarnation first hears of the partition.
-    pub(crate) fn take_up_role(&mut self, partition: PartitionId) {
-        let epoch = self.cx.route(partition);
-        if epoch.has_copy_on(self.cx.me.node) {
-            let (replica, cx) = self.replica(partition);
-            if epoch.number == EpochNumber(1) && epoch.copies().any(|peer| peer == cx.me) {
-                if epoch.is_birth() {
-                    cx.count("partition_born");
-                }
-                replica.open_empty_copy(cx, epoch.inherits);
-                replica.enter(cx);
-            }
-        }
+    /// How often the node's lock has been taken, not counting these calls.
+    pub fn lock_count(&self) -> u64 {
+        self.node.lock().expect(UNPOISONED).lock_count
     }
 
-    /// Makes a replica of each partition that has nobody else left to start its recovery.
-    pub(crate) fn adopt_orphans(&mut self) {
-        if self.cx.directory.members().values().any(|member| member.state.is_lost()) {
-            for partition in (0..self.partition_count()).map(PartitionId) {
-                if self.cx.must_recover(&self.cx.route(partition)) {
-                    self.replica(partition);
-                }
-            }
-        }
+    /// Answers a question under the node's lock.
+    pub(crate) fn inspect<T>(&self, ask: impl FnOnce(&Context<&Local>) -> T) -> T {
+        ask(&self.node().common.with(&self.local))
     }
 
-    pub(crate) fn replica(&mut self, partition: PartitionId) -> (&mut Replica, &mut Context) {
-        let cx = &mut self.cx;
-        let new = || Replica::new(partition, EpochState::new(cx.replicated(partition)), cx);
-        (self.replicas.entry(partition).or_insert_with(new), cx)
+    /// Takes this shard's notices and runs an operation, all under the node's lock.
+    pub(crate) fn control<T>(&mut self, work: impl FnOnce(&mut Control) -> T) -> T {
+        self.consult(|node| {
+            node.take_notices();
+            work(node)
+        })
     }
 
-    /// Learns of a chosen epoch.
-    pub(crate) fn learn(&mut self, partition: PartitionId, epoch: Epoch) {
-        let known = self.cx.route(partition);
-        if epoch.number <= known.number {
-            return;
-        }
-        tracing::debug!(%partition, ?epoch, "epoch chosen");
-        self.cx.routes[partition.index()] = epoch;
-        if self.replicas.contains_key(&partition) || epoch.nodes().any(|n| n == self.cx.me.node) {
-            let (replica, cx) = self.replica(partition);
-            replica.enter(cx);
-            self.tick_soon();
-        }
-        self.answer_askers(partition);
-        if epoch.primary != known.primary {
-            self.aggregation.on_primary_change(&self.cx, known.primary.node, epoch.primary.node);
-            self.routing.suspect_loss(epoch.primary.node, self.cx.now + 2 * LATE);
-            self.cx.events.push_back(Event::Rerouted(partition));
+    /// The same, but the notices wait. One may end a term, which a transaction that has only sent a
+    /// message or asked about a peer does not expect.
+    pub(crate) fn consult<T>(&mut self, work: impl FnOnce(&mut Control) -> T) -> T {
+        let Replication {
+            local,
+            replicas,
+            routing,
+            aggregation,
+            transfers,
+            checkpointer,
+            catching_up,
+            ..
+        } = self;
+        let NodeState { common, reports, driver, warned_at, notices, summaries, .. } =
+            &mut *lock(&self.node);
+        local.disk_samples.drain_into(&mut common.monitor);
+        let result = work(&mut Control {
+            cx: common.with(local),
+            reports,
+            driver,
+            warned_at,
+            notices,
+            summaries,
+            replicas,
+            routing,
+            aggregation,
+            transfers,
+            checkpointer,
+            catching_up,
+        });
+        local.cache.refresh(common);
+        result
+    }
+
+    /// Runs log shipping. That takes the lock only in quarantine, when each message must be cleared.
+    pub(crate) fn ship<T>(&mut self, work: impl FnOnce(&mut Replicas, &mut Outlet) -> T) -> T {
+        match self.local.cache.is_quarantined {
+            true => self.consult(|node| work(node.replicas, &mut node.cx.outlet())),
+            false => work(&mut self.replicas, &mut Outlet::new(&mut self.local, None)),
         }
     }
 
     pub fn set_time(&mut self, now: Time) {
-        self.cx.now = self.cx.now.max(now);
+        self.local.now = self.local.now.max(now);
         // This node was paused or starved.
-        if self.cx.now - self.ticked_at > SUSPICION {
-            self.cx.detector.reset_all(self.cx.now);
-            self.ticked_at = self.cx.now;
+        if self.local.now - self.local.ticked_at > SUSPICION {
+            self.consult(|node| node.cx.detector.reset_all(node.cx.now));
+            self.local.ticked_at = self.local.now;
         }
     }
 
@@ -163,31 +173,32 @@ impl Replication {
         from: Peer,
         frame: Frame<'a>,
     ) -> Result<Option<(Peer, &'a [u8])>, Malformed> {
-        let ours = self.cx.directory.cluster();
+        let ours = self.local.outbox.cluster;
         let same_cluster = ours.is_some() && frame.cluster == ours;
-        let release = &self.cx.config.profile.release;
+        let release = &self.local.config.profile.release;
         if frame.version > self.version() {
             if frame.version > release.latest {
                 return Err(Malformed);
             } else if same_cluster {
-                self.adopt_version(frame.version);
+                self.control(|node| node.adopt_version(frame.version));
             }
         }
-        if self.awaits_raise() && from != self.cx.me {
+        if self.awaits_raise() && from != self.local.me {
             return Ok(None);
         }
-        self.cx.monitor.has_worked |= frame.kind != Kind::Replication;
+        self.local.disk_samples.has_worked |= frame.kind != Kind::Replication;
         match frame.kind {
             Kind::Replication => {}
             _ if !same_cluster => return Ok(None),
             Kind::Upper => {
-                if self.cx.hear(from, frame.sent) {
+                if self.local.hear(from, frame.sent) {
                     self.aggregation.on_direct(from.node);
                 }
                 return Ok(Some((from, frame.body)));
             }
             Kind::Relayed => {
-                let Some((envelope, body)) = self.cx.on_relayed(from.node, frame.body)? else {
+                let relayed = self.consult(|node| node.cx.on_relayed(from.node, frame.body))?;
+                let Some((envelope, body)) = relayed else {
                     return Ok(None);
                 };
                 return match envelope.is_upper {
@@ -197,273 +208,184 @@ impl Replication {
                 };
             }
             Kind::Aggregated => {
-                return self.aggregation.on_aggregated(&mut self.cx, from.node, frame.body);
+                return self.consult(|node| {
+                    node.aggregation.on_aggregated(&mut node.cx, from.node, frame.body)
+                });
             }
         }
         let message = postcard::from_bytes(frame.body).map_err(|_| Malformed)?;
         match message {
-            _ if ours.zip(frame.cluster).is_some_and(|(ours, theirs)| ours != theirs) => {}
-            Message::Ping { sent, health } => {
-                self.cx.detector.set_health(from.node, health);
-                self.on_ping(from.node, sent);
-                if ours.is_none() && frame.cluster.is_some() {
-                    self.sponsor(from.node);
-                }
+            Message::About(partition, topic)
+                if same_cluster
+                    && topic.is_shipping()
+                    && !self.local.cache.is_quarantined
+                    && self.replicas.contains_key(&partition) =>
+            {
+                self.on_shipping(from, partition, topic)
             }
-            Message::Pong { sent, disk_stall, health } => {
-                self.on_pong(from, sent, disk_stall, health)
-            }
-            Message::ProbeDisk { stall } => self.on_probe_disk(stall),
-            Message::Lossy => self.on_lossy(from.node),
-            Message::Delta(delta)
-                if !delta.replicated.is_empty() && self.cx.awaits_comparison(from.node) => {}
-            Message::About(..) if self.cx.awaits_comparison(from.node) => {}
-            _ if self.brings_foreign_loss(&message) => {}
-            Message::Delta(delta) => {
-                if delta.cluster.is_some() && ours.is_none() {
-                    self.adopt_version(frame.version);
-                }
-                self.on_delta(delta);
-            }
-            _ if ours.is_none() && frame.cluster.is_some() => self.sponsor(from.node),
-            Message::Summary { summary, wants_summary } if ours.is_some() => {
-                self.on_summary(from.node, &summary, wants_summary);
-            }
-            Message::Digest(digest) if same_cluster => self.on_digest(from.node, digest),
-            Message::Report(report) if same_cluster => self.on_report(from.node, report),
-            Message::PathProbe(path_probe) => self.cx.on_path_probe(from.node, path_probe),
-            Message::NoPathTo { node, owed } => {
-                if self.aggregation.on_no_path(&mut self.cx, from.node, node, owed) {
-                    self.routing.suspect_loss(node, self.cx.now + 2 * LATE);
-                }
-            }
-            Message::WantReport if same_cluster => self.report_to(from.node),
-            Message::Invitation { aggregator, rate } if same_cluster => {
-                self.aggregation.on_invitation(&self.cx, from.node, aggregator, rate);
-                self.tick_soon();
-            }
-            Message::About(partition, topic) if same_cluster => {
-                self.on_topic(from, partition, topic)
-            }
-            Message::Copy(fork) if same_cluster => self.on_copy(from.node, fork),
-            Message::Original if same_cluster => self.on_original(),
-            Message::Compare(progress) if same_cluster => self.on_compare(from, &progress),
-            Message::Compared(comparison) if same_cluster => {
-                self.on_compared(from.node, comparison)
-            }
-            Message::Summary { .. }
-            | Message::Compare(_)
-            | Message::Compared(_)
-            | Message::Copy(_)
-            | Message::Original
-            | Message::Digest(_)
-            | Message::Report(_)
-            | Message::WantReport
-            | Message::Invitation { .. }
-            | Message::About(..) => {}
+            message => self.control(|node| node.on_message(from, frame, message)),
         }
         Ok(None)
     }
 
-    fn on_topic(&mut self, from: Peer, partition: PartitionId, topic: Topic) {
-        tracing::trace!(from = %from.node, %partition, ?topic);
-        if partition.0 >= self.partition_count() {
-            return self.cx.redirect(from.node, partition);
-        }
-        if let Topic::Chosen(epoch)
-        | Topic::Lead { epoch, .. }
-        | Topic::Propose { parent: epoch, .. } = &topic
-        {
-            self.learn(partition, **epoch);
-        }
-        match topic {
-            Topic::Chosen(_) => {}
-            Topic::Locate { known, primary, owed } => {
-                self.on_locate(from.node, partition, known, primary, owed)
-            }
-            Topic::WillRelay { epoch } => self.on_will_relay(from.node, partition, epoch),
-            Topic::WantSnapshot { base } => {
-                self.transfers.on_want(partition, from.node, base, self.cx.now)
-            }
-            Topic::ChunkSynced { snapshot, index, load } => {
-                self.transfers.on_synced(&self.cx, snapshot, index, load)
-            }
-            topic => {
-                match &topic {
-                    Topic::Move(_) => self.tick_soon(),
-                    Topic::Chunk(chunk) if chunk.last => _ = self.catching_up.insert(partition),
-                    _ => {}
-                }
-                let (replica, cx) = self.replica(partition);
-                replica.handle(cx, from, topic);
-            }
+    fn on_shipping(&mut self, from: Peer, partition: PartitionId, topic: Topic) {
+        let is_switching = self.ship(|replicas, cx| {
+            replicas.get_mut(&partition).is_some_and(|it| it.handle_shipping(cx, from, topic))
+        });
+        if is_switching {
+            self.control(|node| node.with_replica(partition, Replica::drive_switchover));
         }
     }
 
     pub fn link_broken(&mut self, node: NodeId) {
-        self.cx.detector.on_broken(node, self.cx.now);
-        self.aggregation.on_broken(node);
-        self.routing.suspect_loss(node, self.cx.now + FAILOVER);
-        self.tick_soon();
+        self.control(|it| {
+            it.cx.detector.on_broken(node, it.cx.now);
+            it.notify(Notice::LinkBroken(node));
+        });
     }
 
     pub fn synced(&mut self, write: WriteNumber) {
-        self.cx.monitor.on_sync(self.cx.excess_wait(self.cx.log.wait(self.cx.now)), self.cx.now);
-        self.cx.log.set_synced(write);
-        self.cx.release_gated();
+        let local = &mut self.local;
+        local.disk_samples.on_sync(local.excess_wait(local.log.wait(local.now)), local.now);
+        local.log.set_synced(write);
+        self.ship(|_, cx| cx.release_gated());
     }
 
     /// Takes how many segments the transport has sent to a node since the last call, and how many of
     /// those were retransmissions.
     pub fn on_segments(&mut self, to: NodeId, sent: u32, resent: u32) {
-        if let Some(member) = self.cx.directory.members().get(&to)
-            && self.cx.monitor.on_segments(&member.profile.machine, sent, resent, self.cx.now)
-        {
-            self.cx.send(to, &Message::Lossy);
-        }
+        self.consult(|Control { cx, .. }| {
+            if let Some(member) = cx.directory.members().get(&to)
+                && cx.monitor.on_segments(&member.profile.machine, sent, resent, cx.now)
+            {
+                cx.send(to, &Message::Lossy);
+            }
+        });
     }
 
     pub fn set_cpu_steal(&mut self, share: f32) {
-        self.cx.monitor.cpu_steal = share.clamp(0.0, 1.0);
+        self.node().common.monitor.cpu_steal = share.clamp(0.0, 1.0);
     }
 
     /// How many machines have an active node.
     pub fn machine_count(&self) -> usize {
-        crate::active_machines(self.cx.directory.members().values())
+        crate::active_machines(self.node().common.directory.members().values())
     }
 
     /// Whether this node has found itself degraded, and has not yet recovered.
     pub fn is_degraded(&self) -> bool {
-        self.cx.monitor.is_degraded(self.cx.now)
+        !self.is_healthy() && self.node().common.monitor.is_degraded(self.local.now)
     }
 
     pub fn is_healthy(&self) -> bool {
-        self.cx.monitor.health() == Health::Healthy
-    }
-
-    pub(crate) fn tick_soon(&mut self) {
-        self.tick_at = self.tick_at.min(self.cx.now.max(self.ticked_at + TICK));
+        self.local.cache.is_healthy
     }
 
     /// Sends and logs what this turn has appended, runs the timers, and returns when to call again.
     pub fn turn(&mut self) -> Time {
         if self.awaits_raise() {
-            return self.try_to_raise();
+            return self.control(|node| node.try_to_raise());
         }
-        self.dirty.sort_unstable();
-        self.dirty.dedup();
-        for partition in self.dirty.drain(..) {
-            if let Some(replica) = self.replicas.get_mut(&partition) {
-                replica.flush(&mut self.cx);
-            }
+        self.flush();
+        if self.local.now >= self.local.tick_at {
+            self.control(|node| node.tick());
         }
-        if self.cx.now >= self.tick_at {
-            self.tick();
+        let more_rows = self.move_rows();
+        if self.local.cache.is_quarantined {
+            self.control(|node| node.ask_for_comparisons());
         }
-        self.catching_up.retain(|partition| {
-            self.replicas.get_mut(partition).is_some_and(|replica| replica.catch_up(&mut self.cx))
-        });
-        let history_of = |partition| self.replicas.get(&partition)?.history.as_ref();
-        let more_rows =
-            self.transfers.turn(&mut self.cx, history_of) || !self.catching_up.is_empty();
-        self.ask_for_comparisons();
-        let chunk_at = self.checkpointer.turn(&mut self.cx, &mut self.replicas);
-        let batch_at = self.aggregation.turn(&mut self.cx);
-        if more_rows { self.cx.now } else { self.tick_at.min(chunk_at).min(batch_at) }
+        let log_directory =
+            |local: &mut Local| log_directory(&mut lock(&self.node).common.with(local));
+        let chunk_at = self.checkpointer.turn(&mut self.local, &mut self.replicas, &log_directory);
+        let batch_at = self.aggregation.turn(&mut self.local);
+        if more_rows { self.local.now } else { self.local.tick_at.min(chunk_at).min(batch_at) }
     }
 
-    fn tick(&mut self) {
-        let now = self.cx.now;
-        self.cx.check_health(now - self.tick_at);
-        let mut busy = false;
-        self.replicas.retain(|_, replica| {
-            busy |= replica.tick(&mut self.cx);
-            !replica.is_obsolete(&self.cx)
+    fn flush(&mut self) {
+        let mut dirty = std::mem::take(&mut self.dirty);
+        dirty.sort_unstable();
+        dirty.dedup();
+        self.ship(|replicas, cx| {
+            for partition in dirty.drain(..) {
+                if let Some(replica) = replicas.get_mut(&partition) {
+                    replica.flush(cx);
+                }
+            }
         });
-        if self.term(PartitionId::SYSTEM).is_some() {
-            busy |= self
-                .driver
-                .get_or_insert_with(|| PlacementDriver::new(&self.cx))
-                .tick(&mut self.cx);
-        } else {
-            self.driver = None;
+        self.dirty = dirty;
+    }
+
+    /// Does a slice of each snapshot that is coming or going. Returns whether more could be done at once.
+    fn move_rows(&mut self) -> bool {
+        if !self.catching_up.is_empty() {
+            let mut behind = std::mem::take(&mut self.catching_up);
+            self.ship(|replicas, cx| {
+                behind.retain(|id| replicas.get_mut(id).is_some_and(|it| it.catch_up(cx)))
+            });
+            self.catching_up = behind;
         }
-        self.gossip();
-        self.warn_of_stall();
-        self.routing.expire(now);
-        self.cx.relays.retain(|_, relay| now < relay.until);
-        self.aggregation.tick(&mut self.cx);
-        // Only the old writes tell a restart which incarnations are unlinked, and its recovery needs that.
-        let needs_old_writes =
-            self.has_legacy_writes() && self.cx.quarantine.is_some() && !self.replicas.is_empty();
-        if self.cx.directory.cluster().is_some() && !needs_old_writes {
-            self.checkpointer.consider(&mut self.cx, &self.replicas);
-        }
-        let heard_at = |node| self.cx.heard.get(&node).map_or(Time(0), |&(.., at)| at);
-        for node in self.cx.detector.tick(now, heard_at) {
-            self.cx.send(node, &Message::Ping { sent: now, health: self.cx.monitor.health() });
-            self.cx.consider_path_probe(node);
-        }
-        let beat = HEARTBEAT.as_micros() as u64;
-        let hurried = busy || self.cx.detector.is_decision_near(now);
-        self.tick_at = if hurried { now + TICK } else { Time((now.0 / beat + 1) * beat) };
-        self.ticked_at = now;
+        let is_sending = !self.transfers.is_idle()
+            && self.control(|node| {
+                let history_of = |partition| node.replicas.get(&partition)?.history.as_ref();
+                node.transfers.turn(&mut node.cx, history_of)
+            });
+        is_sending || !self.catching_up.is_empty()
     }
 
     pub fn poll_event(&mut self) -> Option<Event> {
-        self.cx.events.pop_front()
+        self.local.events.pop_front()
     }
 
     /// Whether there are events or own packets to poll.
     pub fn has_pending(&self) -> bool {
-        !self.cx.events.is_empty() || self.cx.outbox.has_own_packet()
+        !self.local.events.is_empty() || self.local.outbox.has_own_packet()
     }
 
     pub fn poll_packet(&mut self) -> Option<Packet> {
         // A new member that got a role and crashed before its first fsync would count as a lost disk.
-        if self.membership.joined_in > self.cx.log.synced() {
+        if self.local.cache.joined_in > self.local.log.synced() {
             return None;
         }
-        let sent = self.cx.next_logical_time();
-        self.cx.outbox.poll_packet(sent)
+        let sent = self.local.next_logical_time();
+        self.local.outbox.poll_packet(sent)
     }
 
     /// What the node has sent to itself, to be received like any other packet.
     pub fn poll_own_packet(&mut self) -> Option<Vec<u8>> {
-        self.cx.outbox.poll_own_packet()
+        self.local.outbox.poll_own_packet()
     }
 
     pub fn poll_write(&mut self) -> Option<LogWrite> {
         if self.awaits_raise() {
             return None;
         }
-        self.cx.log.poll_write(self.cx.now)
+        self.local.log.poll_write(self.local.now)
     }
 
     /// The write that must be fsynced for all that has been logged so far to be on the disk.
     pub fn log_horizon(&self) -> WriteNumber {
-        self.cx.log.horizon()
+        self.local.log.horizon()
     }
 
     pub fn config(&self) -> &Config {
-        &self.cx.config
+        &self.local.config
     }
 
     pub fn me(&self) -> Peer {
-        self.cx.me
+        self.local.me
     }
 
     pub fn now(&self) -> Time {
-        self.cx.now
+        self.local.now
     }
 
     /// The members that are expected to be running, in the same order on every node.
     pub fn present_nodes(&self) -> impl Iterator<Item = NodeId> {
-        self.cx.directory.present()
+        Vec::from_iter(self.node().common.directory.present()).into_iter()
     }
 
     pub fn partition_count(&self) -> u32 {
-        self.cx.routes.len() as u32
+        self.local.routes.len() as u32
     }
 
     /// If this node is the partition's primary, the first epoch of its term and the latest.
@@ -511,82 +433,85 @@ impl Replication {
 
     /// Whether a transaction may start on this node in this partition.
     pub fn accepts_work(&self, partition: PartitionId) -> bool {
-        self.replicas.get(&partition).is_some_and(|replica| !replica.rejects_work(&self.cx))
+        // A primary that has lost both its backup and its arbiter can commit nothing.
+        let is_able = |it: &Replica| {
+            !it.is_recovering() || self.inspect(|cx| it.expects_to_serve(cx).is_some())
+        };
+        self.replicas.get(&partition).is_some_and(|replica| replica.is_open() && is_able(replica))
     }
 
     /// Lets the role move now, since no transaction would be aborted by it.
     pub fn end_quiescing(&mut self, partition: PartitionId) {
-        let (replica, cx) = self.replica(partition);
-        replica.end_quiescing(cx);
+        self.consult(|node| node.with_replica(partition, Replica::end_quiescing));
     }
 
     /// Postpones the switchover, for a transaction that is worth waiting for.
     pub fn postpone_switchover(&mut self, partition: PartitionId) {
-        let (replica, cx) = self.replica(partition);
-        replica.postpone_switchover(cx);
+        self.consult(|node| node.with_replica(partition, Replica::postpone_switchover));
     }
 
     /// Tries to start another epoch within this term.
     pub fn renew_epoch(&mut self, partition: PartitionId) {
-        let (replica, cx) = self.replica(partition);
-        replica.renew_epoch(cx);
+        self.consult(|node| node.with_replica(partition, Replica::renew_epoch));
     }
 
     /// Whether this node is being drained, and so may soon be stopped.
     pub fn is_leaving(&self) -> bool {
-        self.cx.directory.state_of(self.cx.me.node) != MemberState::Active
+        self.node().common.directory.state_of(self.local.me.node) != MemberState::Active
     }
 
     /// Whether the directory lists this incarnation, as a member that has not left.
     pub fn is_current_member(&self, peer: Peer) -> bool {
-        let member = self.cx.directory.members().get(&peer.node);
-        member.is_some_and(|member| member.incarnation == peer.incarnation && member.is_present())
+        self.local.cache.members.get(&peer.node) == Some(&Some(peer.incarnation))
     }
 
     /// While this node is at its memory limit, it takes no rows for a move.
     pub fn set_memory_short(&mut self, short: bool) {
-        self.cx.memory_is_short = short;
+        self.local.memory_is_short = short;
     }
 
     /// Tells the placement driver, if it is here, that a node is at its memory limit.
     pub fn hear_of_full(&mut self, node: NodeId) {
-        if let Some(driver) = &mut self.driver {
-            driver.hear_of_full(&self.cx, node);
-        }
+        self.consult(|Control { cx, driver, .. }| {
+            if let Some(driver) = driver {
+                driver.hear_of_full(cx, node);
+            }
+        });
     }
 
     pub fn random(&mut self) -> u64 {
-        self.cx.rng.u64(..)
+        self.local.rng.u64(..)
     }
 
     pub fn count(&mut self, what: &'static str) {
-        self.cx.count(what);
+        self.local.count(what);
     }
 
     pub fn counts(&self) -> BTreeMap<&'static str, u64> {
-        self.cx.counts.iter().map(|(&what, &count)| (what, count)).collect()
+        self.local.counts.iter().map(|(&what, &count)| (what, count)).collect()
     }
 
     pub fn placements(&self) -> Vec<Placement> {
-        self.cx.routes.iter().map(Epoch::placement).collect()
+        self.local.routes.iter().map(Epoch::placement).collect()
     }
 
     pub fn status(&self) -> Status {
-        let cx = &self.cx;
+        let node = &mut *self.node();
+        let cx = &node.common.with(&self.local);
         let status = |r: &Replica| r.status(cx, self.transfers.sent_bytes(r.partition));
         let mut copies: Vec<_> = self.replicas.values().filter_map(status).collect();
         copies.sort_by_key(|copy| copy.partition);
         let synced =
-            cx.directory.cluster().is_some() && self.membership.changed_in <= cx.log.synced();
+            cx.directory.cluster().is_some() && cx.membership.changed_in <= cx.log.synced();
         Status {
             profile: cx.config.profile.clone(),
             cluster: cx.directory.cluster(),
             version: self.version(),
             partition_count: self.partition_count(),
-            members: self.members(),
-            directory_digest: (synced && !self.awaits_place()).then(|| cx.directory.digest()),
+            members: cx.members(),
+            directory_digest: (synced && !cx.awaits_place()).then(|| cx.directory.digest()),
             copies,
-            moves_wanted: self.driver.as_ref().and_then(|driver| driver.moves_wanted(cx)),
+            moves_wanted: node.driver.as_ref().and_then(|driver| driver.moves_wanted(cx)),
         }
     }
 }

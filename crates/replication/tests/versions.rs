@@ -10,6 +10,8 @@ mod raises;
 mod rehearsals;
 #[path = "versions/reverts.rs"]
 mod reverts;
+#[path = "versions/shards.rs"]
+mod shards;
 #[path = "versions/slow_links.rs"]
 mod slow_links;
 
@@ -299,7 +301,7 @@ fn a_rival_that_did_not_answer_has_no_second_claim() {
     cluster.run(Duration::from_secs(1));
 
     let replacement = &mut cluster.processes[2];
-    let rival = replacement.node.rival().unwrap().clone();
+    let rival = replacement.node.rival().unwrap();
     replacement.node.outlast(rival);
     replacement.receive(member, &listing.bytes).unwrap();
     assert_eq!(replacement.node.rival(), None);

@@ -116,7 +116,7 @@ impl Node {
 
     /// See [`Replication::running_predecessor`].
     pub fn running_predecessor(&self) -> Option<Profile> {
-        self.shared.state().replication.running_predecessor().cloned()
+        self.shared.state().replication.running_predecessor()
     }
 
     /// See [`Replication::has_legacy_writes`].
@@ -136,7 +136,7 @@ impl Node {
 
     /// Another incarnation that is listed under this node's name. If it answers, this one must stop.
     pub fn rival(&self) -> Option<Member> {
-        self.shared.state().replication.rival().cloned()
+        self.shared.state().replication.rival()
     }
 
     pub fn outlast(&self, rival: Member) {

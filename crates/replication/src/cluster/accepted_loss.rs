@@ -12,9 +12,10 @@
 use std::collections::BTreeSet;
 
 use crate::context::Context;
+use crate::control::Control;
 use crate::epoch::recovery::spans_a_loss;
 use crate::message::{Message, Topic};
-use crate::replica::Replica;
+use crate::shard::summaries::ReplicaSummary;
 use crate::{ClusterVersion, EpochNumber, MemberState, NodeId, PartitionId, RecordId, Replication};
 
 #[derive(Default)]
@@ -26,7 +27,7 @@ pub(crate) struct AcceptedLoss {
     pub must_stop: bool,
 }
 
-impl Context {
+impl Context<'_> {
     /// A member's state as recovery must take it: without the order, its data is not given up.
     pub fn state_for_recovery(&self, node: NodeId) -> MemberState {
         match self.directory.state_of(node) {
@@ -46,23 +47,25 @@ impl Context {
 impl Replication {
     /// Whether a peer has gone on from an accepted loss in which this node had no part.
     pub fn is_left_behind(&self) -> bool {
-        self.cx.loss.is_left_behind
+        self.node().common.loss.is_left_behind
     }
+}
 
+impl Control<'_> {
     /// Whether an epoch follows a loss in which this node had no part.
     fn is_past_foreign_loss(&self, partition: PartitionId, number: EpochNumber) -> bool {
         let Some(route) = self.cx.routes.get(partition.index()) else { return false };
-        let promised = self.replicas.get(&partition).map(|it| it.epoch_state.highest());
+        let promised = self.summary_of(partition).map(|it| it.epoch_state.highest());
         // One that joined while the epoch was being chosen was not asked, and has nothing to lose.
-        let is_blank = |it: &Replica| it.known_durable() == RecordId::default();
-        let is_newcomer = || self.cx.quarantine.is_none() && self.replicas.values().all(is_blank);
+        let is_blank = |it: ReplicaSummary| it.known_durable == RecordId::default();
+        let is_newcomer = || self.cx.quarantine.is_none() && self.all_summaries().all(is_blank);
         spans_a_loss(route.number.max(promised.unwrap_or_default()), number)
             && self.cx.loss.ordered.is_empty()
             && !is_newcomer()
     }
 
     /// Whether any of a peer's epochs follows such a loss. If so, this node is left behind.
-    pub(crate) fn meets_foreign_loss(
+    pub fn meets_foreign_loss(
         &mut self,
         epochs: impl IntoIterator<Item = (PartitionId, EpochNumber)>,
     ) -> bool {
@@ -75,7 +78,7 @@ impl Replication {
     }
 
     /// Whether a message would take this node past such a loss, and so must be dropped.
-    pub(crate) fn brings_foreign_loss(&mut self, message: &Message) -> bool {
+    pub fn brings_foreign_loss(&mut self, message: &Message) -> bool {
         let meets = match *message {
             Message::Delta(ref delta) => {
                 self.meets_foreign_loss(delta.replicated.iter().map(|it| (it.0, it.1.number)))
@@ -102,11 +105,11 @@ impl Replication {
     }
 
     /// An order that has been carried out must not excuse a later rehearsal.
-    pub(crate) fn expire_loss_orders(&mut self) {
-        let Context { loss, directory, routes, .. } = &mut self.cx;
+    pub fn expire_loss_orders(&mut self) {
+        let promises = Vec::from_iter(self.all_summaries().flat_map(|it| it.epoch_state.promises));
+        let Context { loss, directory, local, .. } = &mut self.cx;
         loss.ordered.retain(|&node| {
-            let promises = self.replicas.values().flat_map(|it| &it.epoch_state.promises);
-            let mut epochs = routes.iter().chain(directory.replicated()).chain(promises);
+            let mut epochs = local.routes.iter().chain(directory.replicated()).chain(&promises);
             directory.state_of(node) == MemberState::LostWithData
                 && epochs.any(|epoch| epoch.nodes().any(|named| named == node))
         });

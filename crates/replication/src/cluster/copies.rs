@@ -12,6 +12,8 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
+use crate::context::{Context, LocalRef};
+use crate::control::Control;
 use crate::log::Entry;
 use crate::message::Message;
 use crate::{ClusterId, NodeId, Replication, Time};
@@ -31,83 +33,95 @@ pub(crate) struct Forks {
 impl Replication {
     /// Whether it has yet to find out which cluster its copied directory belongs to.
     pub fn is_copy(&self) -> bool {
-        self.cx.stale_disk.is_copy
+        self.node().common.stale_disk.is_copy
     }
 
     /// Whether its log has been put back, and some epoch has yet to recover from that.
     pub fn is_put_back(&self) -> bool {
-        let (me, mut named) = (self.cx.me, self.cx.routes.iter().flat_map(|epoch| epoch.peers()));
-        self.cx.config.is_put_back && named.any(|peer| peer.node == me.node && peer != me)
+        self.inspect(|cx| cx.is_put_back())
     }
 
     /// Whether one of its replicas goes on without an arbiter, though there are more than two members.
     pub fn lacks_witness(&self) -> bool {
-        let cx = &self.cx;
-        let is_failed = |arbiter| cx.detector.is_failed(arbiter, Time(0), cx.now);
-        let mut own = cx.routes.iter().filter(|epoch| epoch.copies().any(|peer| peer == cx.me));
-        cx.directory.present().nth(2).is_some()
+        let common = &self.node().common;
+        let is_failed = |arbiter| common.detector.is_failed(arbiter, Time(0), self.local.now);
+        let mut own = self
+            .local
+            .routes
+            .iter()
+            .filter(|epoch| epoch.copies().any(|peer| peer == self.local.me));
+        common.directory.present().nth(2).is_some()
             && own.any(|epoch| epoch.backup.is_some() && epoch.arbiter.is_none_or(is_failed))
     }
 
     /// Says that the disk is marked as this node's own, so that it will not start as a copy again.
     pub fn on_place_recorded(&mut self) {
-        self.cx.config.is_copy = false;
+        self.node().common.stale_disk.is_unmarked = false;
+    }
+}
+
+impl<L: LocalRef> Context<'_, L> {
+    pub fn is_put_back(&self) -> bool {
+        let (me, mut named) = (self.me, self.routes.iter().flat_map(|epoch| epoch.peers()));
+        self.stale_disk.is_put_back && named.any(|peer| peer.node == me.node && peer != me)
     }
 
     /// Whether every epoch has recovered from its being put back, but a restart would count it as
     /// a lost disk once more. Until that ends, the cluster cannot lose another.
-    pub(crate) fn awaits_place(&self) -> bool {
-        self.cx.config.is_copy && self.cx.config.is_put_back && !self.is_put_back()
+    pub fn awaits_place(&self) -> bool {
+        self.stale_disk.is_unmarked && self.stale_disk.is_put_back && !self.is_put_back()
     }
+}
 
+impl Control<'_> {
     /// A log that no epoch names proves nothing: it may have been begun empty, among copies.
     fn is_original(&self) -> bool {
         let me = self.cx.me;
         let mut named = self.cx.routes.iter().flat_map(|epoch| epoch.peers());
         let is_named =
             named.any(|it| it.node == me.node && it.incarnation.shares_log_with(me.incarnation));
-        self.membership.forks.has_met_original || is_named && !self.is_copy()
+        self.cx.membership.forks.has_met_original || is_named && !self.cx.stale_disk.is_copy
     }
 
     /// For good, or two nodes without a role would keep each other in doubt.
-    pub(crate) fn on_original(&mut self) {
+    pub fn on_original(&mut self) {
         self.cx.stale_disk.is_copy = false;
-        self.membership.forks.has_met_original = true;
+        self.cx.membership.forks.has_met_original = true;
     }
 
-    pub(crate) fn seek_original(&mut self) {
-        if !self.is_copy()
-            || self.membership.changed_in > self.cx.log.synced()
-            || !std::mem::take(&mut self.membership.forks.is_vote_due)
+    pub fn seek_original(&mut self) {
+        if !self.cx.stale_disk.is_copy
+            || self.cx.membership.changed_in > self.cx.log.synced()
+            || !std::mem::take(&mut self.cx.membership.forks.is_vote_due)
         {
             return;
         }
         let (fork, me) = (self.cx.directory.fork_id(), self.cx.me.node);
-        self.membership.forks.own.insert(fork);
+        self.cx.membership.forks.own.insert(fork);
         let others = Vec::from_iter(self.cx.directory.present().filter(|&node| node != me));
         others.iter().for_each(|&node| self.cx.send(node, &Message::Copy(fork)));
-        if others.iter().all(|node| self.membership.forks.others.get(node) == Some(&fork))
+        if others.iter().all(|node| self.cx.membership.forks.others.get(node) == Some(&fork))
             && self.cx.stale_disk.knows_all_members(self.cx.now)
         {
             self.fork(fork);
         }
     }
 
-    pub(crate) fn on_copy(&mut self, from: NodeId, fork: ClusterId) {
+    pub fn on_copy(&mut self, from: NodeId, fork: ClusterId) {
         if self.is_original() {
             self.cx.send(from, &Message::Original);
         } else {
             self.cx.stale_disk.is_copy = true;
-            self.membership.forks.others.insert(from, fork);
+            self.cx.membership.forks.others.insert(from, fork);
         }
     }
 
     /// A disk from before a fork has no vote for it. It follows once most of the others have forked,
     /// and its quarantine then shows whether it is merely old.
-    pub(crate) fn follow_fork(&mut self, from: NodeId, cluster: ClusterId) {
+    pub fn follow_fork(&mut self, from: NodeId, cluster: ClusterId) {
         self.fork(cluster);
         if self.cx.directory.is_parent_of(cluster) && !self.is_original() {
-            let (me, taken) = (self.cx.me.node, &mut self.membership.forks.taken);
+            let (me, taken) = (self.cx.me.node, &mut self.cx.membership.forks.taken);
             taken.insert(from, cluster);
             let others = self.cx.directory.present().filter(|&node| node != me);
             let forked = others.clone().filter(|node| taken.get(node) == Some(&cluster));
@@ -120,21 +134,21 @@ impl Replication {
 
     /// Does so only if this node has voted for the id. Another may have been first.
     fn fork(&mut self, cluster: ClusterId) {
-        if self.membership.forks.own.contains(&cluster) && !self.is_original() {
+        if self.cx.membership.forks.own.contains(&cluster) && !self.is_original() {
             tracing::warn!(%cluster, "every data directory is a copy, so this is now a new cluster");
             self.cx.count("cluster_forked");
             // In the new cluster these are the originals.
-            self.cx.config.is_put_back = false;
+            self.cx.stale_disk.is_put_back = false;
             self.take_id(cluster);
         }
     }
 
     fn take_id(&mut self, cluster: ClusterId) {
         self.cx.stale_disk.is_copy = false;
-        self.membership.forks = Forks::default();
+        self.cx.membership.forks = Forks::default();
         self.cx.directory.set_cluster(cluster);
         self.cx.outbox.cluster = Some(cluster);
         self.cx.log.append(&Entry::Fork(cluster));
-        self.membership.changed_in = self.cx.log.horizon();
+        self.cx.membership.changed_in = self.cx.log.horizon();
     }
 }

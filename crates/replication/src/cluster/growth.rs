@@ -40,32 +40,31 @@ impl Epoch {
 impl Replication {
     /// How many partitions the cluster began with.
     pub fn founding_partitions(&self) -> u32 {
-        self.cx.directory.founding().partitions
+        self.local.cache.founding_partitions
     }
 
     /// Whether the partitions are too few for the nodes that have been added, or too large.
     pub fn wants_more_partitions(&self, usual_bytes: usize) -> bool {
-        let (Some(most_bytes), directory) = (self.cx.config.split_bytes, &self.cx.directory) else {
-            return false;
-        };
+        let Some(most_bytes) = self.local.config.split_bytes else { return false };
+        let directory = &self.node().common.directory;
         let nodes = directory.members().values().filter(|member| member.is_active()).count();
         let are_few = nodes > directory.founding().nodes as usize
-            && self.cx.routes.len() < PARTITIONS_PER_NODE * nodes;
-        (are_few || usual_bytes > most_bytes) && 2 * self.cx.routes.len() <= MOST_PARTITIONS
+            && self.local.routes.len() < PARTITIONS_PER_NODE * nodes;
+        (are_few || usual_bytes > most_bytes) && 2 * self.local.routes.len() <= MOST_PARTITIONS
     }
 
     /// Where as many partitions again could start: each beside one that there is. None while any of
     /// those nodes is leaving.
     pub fn placements_for_doubling(&self) -> Option<Vec<Placement>> {
-        let mut nodes = self.cx.routes.iter().flat_map(Epoch::nodes);
-        nodes
-            .all(|node| self.cx.directory.state_of(node) == MemberState::Active)
-            .then(|| self.placements())
+        let directory = &self.node().common.directory;
+        let mut nodes = self.local.routes.iter().flat_map(Epoch::nodes);
+        nodes.all(|node| directory.state_of(node) == MemberState::Active).then(|| self.placements())
     }
 
     /// The incarnations that are to start those partitions.
     pub fn founders_for_doubling(&self) -> Vec<Peer> {
-        let present = self.cx.directory.members().iter().filter(|(_, member)| member.is_present());
+        let directory = &self.node().common.directory;
+        let present = directory.members().iter().filter(|(_, member)| member.is_present());
         let peers = present.map(|(&node, member)| Peer { node, incarnation: member.incarnation });
         peers.collect()
     }
@@ -88,13 +87,14 @@ impl Replication {
             ..unborn
         });
         let replicated = (first.0..).map(PartitionId).zip(epochs).collect();
-        self.on_delta(Delta { replicated, ..Delta::default() });
+        self.control(|node| node.on_delta(Delta { replicated, ..Delta::default() }));
     }
 
     /// On the placement driver's node: whether a partition is whole, and where it is wanted.
     pub fn is_at_rest(&self, partition: PartitionId) -> bool {
-        let epoch = self.cx.replicated(partition);
-        let wanted = self.driver.as_ref().and_then(|driver| driver.wanted(partition));
+        let node = self.node();
+        let epoch = node.common.directory.replicated()[partition.index()];
+        let wanted = node.driver.as_ref().and_then(|driver| driver.wanted(partition));
         epoch.number > EpochNumber::default() && wanted == Some(epoch.placement())
     }
 }

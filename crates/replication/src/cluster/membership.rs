@@ -8,14 +8,18 @@
 //! that one stops when it has reached its *rival*. Only the caller can dial an address to find out.
 
 use std::collections::BTreeMap;
+use std::sync::Arc;
 
 use crate::cluster::copies::Forks;
 use crate::cluster::directory::{Delta, Founding, Summary};
+use crate::context::{Context, LocalRef};
+use crate::control::Control;
 use crate::message::Message;
 use crate::net::packet::{Kind, Outbox, encode};
+use crate::shard::notices::Notice;
 use crate::timeouts::REFRESH;
 use crate::{
-    ClusterId, Epoch, EpochNumber, Event, Hello, Host, Lsn, Member, MemberState, NodeId, Packet,
+    ClusterId, Epoch, EpochNumber, Hello, Host, Lsn, Member, MemberState, NodeId, Packet,
     PartitionId, Peer, Profile, RecordId, Refusal, Replication, Time, WriteNumber, active_machines,
     first_placements, roles_needed,
 };
@@ -39,6 +43,8 @@ pub(crate) struct Membership {
     rival: Option<Member>,
     /// The last that did not answer. It has lost the name, even if it wakes.
     outlasted: Option<Member>,
+    /// Whether another node has been seen to list this incarnation.
+    pub is_acknowledged: bool,
     pub forks: Forks,
     /// The write that holds the directory's latest change.
     pub changed_in: WriteNumber,
@@ -48,16 +54,95 @@ pub(crate) struct Membership {
 
 impl Replication {
     pub fn hello(&self) -> Hello {
-        let (profile, cluster) = (self.cx.config.profile.clone(), self.cx.directory.cluster());
-        Hello { profile, incarnation: self.cx.me.incarnation, cluster, version: self.version() }
+        self.inspect(|cx| cx.hello())
     }
 
+    pub fn on_hello(&mut self, hello: Hello) -> Result<(), Refusal> {
+        self.control(|node| node.on_hello(hello))
+    }
+
+    /// Takes note of who answered at an address to join.
+    pub fn identify_seed(&mut self, address: &str, profile: &Profile) {
+        self.control(|node| node.identify_seed(address, profile))
+    }
+
+    /// The addresses that this node waits to hear from, before it believes its disk.
+    pub fn awaited_seeds(&self) -> Vec<String> {
+        self.node().common.stale_disk.unknown_seeds().to_vec()
+    }
+
+    pub fn address_of(&self, node: NodeId) -> Option<String> {
+        let common = &self.node().common;
+        let hellos = common.membership.hellos.get(&node).map(|hello| &hello.profile);
+        let listed = common.directory.members().get(&node).map(|member| &member.profile);
+        listed.or(hellos).map(|profile| profile.peer_address.clone())
+    }
+
+    /// A route can name a node that has joined so lately that packets to it would be dropped.
+    pub fn has_address_of(&self, node: NodeId) -> bool {
+        self.local.cache.members.contains_key(&node)
+            || self.node().common.membership.hellos.contains_key(&node)
+    }
+
+    /// If another process answers to this node's name at that member's address, this one must stop.
+    pub fn rival(&self) -> Option<Member> {
+        self.inspect(|cx| cx.membership.rival.clone().filter(|rival| Some(rival) > cx.beaten()))
+    }
+
+    /// A packet that tells a process who is listed under its name.
+    pub fn listing_for(&mut self, node: NodeId) -> Option<Packet> {
+        self.control(|it| it.listing_for(node))
+    }
+
+    /// The rival does not answer, so this incarnation takes the name.
+    pub fn outlast(&mut self, rival: Member) {
+        self.control(|node| node.outlast(rival))
+    }
+
+    pub fn bootstrap(&mut self, partitions: u32) -> Result<(), Refusal> {
+        self.control(|node| node.bootstrap(partitions))
+    }
+
+    pub fn set_member_state(&mut self, node: NodeId, state: MemberState) -> Result<(), Refusal> {
+        self.control(|it| it.set_member_state(node, state))
+    }
+}
+
+impl<L: LocalRef> Context<'_, L> {
+    pub fn hello(&self) -> Hello {
+        let (profile, cluster) = (self.config.profile.clone(), self.directory.cluster());
+        Hello { profile, incarnation: self.me.incarnation, cluster, version: self.version() }
+    }
+
+    /// No entry up to this one has a claim to this node's name.
+    fn beaten(&self) -> Option<&Member> {
+        let own = self.directory.members().get(&self.me.node);
+        own.filter(|_| self.membership.is_acknowledged).max(self.membership.outlasted.as_ref())
+    }
+
+    /// The members, or before there is a cluster, those who would be.
+    pub fn members(&self) -> Vec<Member> {
+        if self.directory.cluster().is_some() {
+            return self.directory.members().values().cloned().collect();
+        }
+        let free = self.membership.hellos.values().filter(|hello| hello.cluster.is_none());
+        let member = |Hello { profile, incarnation, .. }| Member {
+            version: 1,
+            state: MemberState::Active,
+            incarnation,
+            profile,
+        };
+        free.cloned().chain([self.hello()]).map(member).collect()
+    }
+}
+
+impl Control<'_> {
     pub fn on_hello(&mut self, hello: Hello) -> Result<(), Refusal> {
         let node = hello.profile.id();
         hello.cluster.into_iter().for_each(|cluster| self.follow_fork(node, cluster));
         let clusters = (self.cx.directory.cluster(), hello.cluster);
         // One that awaits a raise is judged by the version that it will have.
-        let own = self.version().max(self.cx.config.profile.release.oldest);
+        let own = self.cx.version().max(self.cx.config.profile.release.oldest);
         let other = hello.version.max(hello.profile.release.oldest);
         let version = match clusters {
             (Some(ours), Some(theirs)) if ours != theirs => return Err(Refusal::OtherCluster),
@@ -69,7 +154,7 @@ impl Replication {
         self.cx.config.profile.release.check(version)?;
         hello.profile.release.check(version)?;
         if let (Some(_), Some(_)) = clusters {
-            if !self.awaits_raise() {
+            if !self.cx.awaits_raise() {
                 // A cluster that is running is never raised for a newcomer's sake.
                 hello.profile.release.check(own.max(hello.version))?;
             }
@@ -85,85 +170,39 @@ impl Replication {
             _ => {}
         }
         self.compare_at_once(node);
-        self.replicas.values_mut().for_each(|it| it.on_connection(&mut self.cx, hello.peer()));
+        self.notify(Notice::Connected(hello.peer()));
         if node != self.cx.me.node {
-            self.membership.hellos.insert(node, hello);
+            self.cx.membership.hellos.insert(node, hello);
         }
         Ok(())
     }
 
-    /// Takes note of who answered at an address to join.
     pub fn identify_seed(&mut self, address: &str, profile: &Profile) {
         self.cx.stale_disk.rename(address, &profile.peer_address);
-        self.cx.stale_disk.review(&self.cx.directory);
+        self.cx.stale_disk.review(self.cx.directory);
     }
 
-    /// The addresses that this node waits to hear from, before it believes its disk.
-    pub fn awaited_seeds(&self) -> Vec<String> {
-        self.cx.stale_disk.unknown_seeds().to_vec()
-    }
-
-    pub fn address_of(&self, node: NodeId) -> Option<String> {
-        let hellos = self.membership.hellos.get(&node).map(|hello| &hello.profile);
-        let listed = self.cx.directory.members().get(&node).map(|member| &member.profile);
-        listed.or(hellos).map(|profile| profile.peer_address.clone())
-    }
-
-    /// A packet that tells a process who is listed under its name.
     pub fn listing_for(&mut self, node: NodeId) -> Option<Packet> {
         let members = vec![self.cx.directory.members().get(&node)?.clone()];
         let message = Message::Delta(Delta { members, ..Delta::default() });
-        let mut outbox = Outbox::new(self.cx.me.node, self.version());
+        let mut outbox = Outbox::new(self.cx.me.node, self.cx.version());
         outbox.cluster = self.cx.directory.cluster();
         outbox.push(node, Kind::Replication, |bytes| encode(&message, bytes));
         outbox.poll_packet(self.cx.next_logical_time())
     }
 
-    /// If another process answers to this node's name at that member's address, this one must stop.
-    pub fn rival(&self) -> Option<&Member> {
-        self.membership.rival.as_ref().filter(|&rival| Some(rival) > self.beaten())
-    }
-
-    /// No entry up to this one has a claim to this node's name.
-    fn beaten(&self) -> Option<&Member> {
-        let own = self.cx.directory.members().get(&self.cx.me.node);
-        own.filter(|_| self.cx.is_acknowledged).max(self.membership.outlasted.as_ref())
-    }
-
-    /// The rival does not answer, so this incarnation takes the name.
     pub fn outlast(&mut self, rival: Member) {
-        if self.membership.rival.take_if(|latest| *latest == rival).is_some() {
-            self.membership.outlasted = Some(rival.clone());
+        if self.cx.membership.rival.take_if(|latest| *latest == rival).is_some() {
+            self.cx.membership.outlasted = Some(rival.clone());
             self.merge(Delta { members: vec![rival], ..Delta::default() });
         }
     }
 
-    /// A route can name a node that has joined so lately that packets to it would be dropped.
-    pub fn has_address_of(&self, node: NodeId) -> bool {
-        self.cx.directory.members().contains_key(&node)
-            || self.membership.hellos.contains_key(&node)
-    }
-
-    /// The members, or before there is a cluster, those who would be.
-    pub(crate) fn members(&self) -> Vec<Member> {
-        if self.cx.directory.cluster().is_some() {
-            return self.cx.directory.members().values().cloned().collect();
-        }
-        let free = self.membership.hellos.values().filter(|hello| hello.cluster.is_none());
-        let member = |Hello { profile, incarnation, .. }| Member {
-            version: 1,
-            state: MemberState::Active,
-            incarnation,
-            profile,
-        };
-        free.cloned().chain([self.hello()]).map(member).collect()
-    }
-
     pub fn bootstrap(&mut self, partitions: u32) -> Result<(), Refusal> {
-        if self.cx.directory.cluster().is_some() || !self.membership.sponsors.is_empty() {
+        if self.cx.directory.cluster().is_some() || !self.cx.membership.sponsors.is_empty() {
             return Err(Refusal::AlreadyBootstrapped);
         }
-        let members = self.members();
+        let members = self.cx.members();
         let releases = || members.iter().map(|member| &member.profile.release);
         let version = releases().map(|it| it.latest).min().expect("this node is a member");
         releases().try_for_each(|release| release.check(version))?;
@@ -236,34 +275,34 @@ impl Replication {
 
     fn publish(&mut self, member: Member) {
         let delta = Delta { members: vec![member], ..Delta::default() };
-        self.cx.announce(delta.clone(), std::iter::empty());
+        self.cx.outlet().announce(delta.clone(), std::iter::empty());
         self.on_delta(delta);
     }
 
     /// Enters this incarnation in the directory, if it is not there.
-    pub(crate) fn register(&mut self) {
+    pub fn register(&mut self) {
         let (me, profile) = (self.cx.me, self.cx.config.profile.clone());
         let listed = self.cx.directory.members().get(&me.node);
         if self.cx.directory.cluster().is_some()
             && listed.is_none_or(|member| member.incarnation != me.incarnation)
         {
             // Beside a rival, the first entry must lose.
-            let first = u64::from(self.membership.rival.is_none());
+            let first = u64::from(self.cx.membership.rival.is_none());
             let version = listed.map_or(first, |member| member.version.saturating_add(1));
             let (state, incarnation) = (MemberState::Active, me.incarnation);
             self.publish(Member { version, state, incarnation, profile });
         }
     }
 
-    pub(crate) fn on_delta(&mut self, mut delta: Delta) {
-        let (me, profile) = (self.cx.me, &self.cx.config.profile);
-        let beaten = self.beaten().cloned();
+    pub fn on_delta(&mut self, mut delta: Delta) {
+        let (me, profile) = (self.cx.me, &self.cx.local.config.profile);
+        let beaten = self.cx.beaten().cloned();
         delta.members.retain(|member| {
             let is_rival = member.profile.name == profile.name
                 && member.incarnation != me.incarnation
                 && Some(member) > beaten.as_ref();
-            if is_rival && Some(member) > self.membership.rival.as_ref() {
-                self.membership.rival = Some(member.clone());
+            if is_rival && Some(member) > self.cx.membership.rival.as_ref() {
+                self.cx.membership.rival = Some(member.clone());
             }
             // One at this very address is almost always an earlier start, so there is no waiting.
             !is_rival || member.profile.peer_address == profile.peer_address
@@ -276,48 +315,32 @@ impl Replication {
         if new.is_empty() {
             return;
         }
-        self.membership.changed_in = self.cx.log.horizon();
-        if new.cluster.is_some() {
-            if !self.cx.directory.members().contains_key(&self.cx.me.node) {
-                self.membership.joined_in = self.cx.log.horizon();
-            }
-            self.cx.outbox.cluster = new.cluster;
-            self.cx.routes = self.cx.directory.replicated().to_vec();
-            self.take_up_roles();
+        self.cx.membership.changed_in = self.cx.log.horizon();
+        if new.cluster.is_some() && !self.cx.directory.members().contains_key(&self.cx.me.node) {
+            self.cx.membership.joined_in = self.cx.log.horizon();
         }
-        for (partition, epoch) in new.replicated {
-            if partition.index() == self.cx.routes.len() {
-                self.cx.routes.push(epoch);
-                self.cx.events.push_back(Event::Rerouted(partition));
-                self.take_up_role(partition);
-            }
-            if let Some(replica) = self.replicas.get_mut(&partition) {
-                replica.epoch_state.advance_to(epoch);
-            }
-            self.learn(partition, epoch);
-        }
+        self.notify(Notice::Merged(Arc::new(new)));
         self.register();
-        self.tick_soon();
     }
 
     /// Remembers a member that this node, which has no cluster, can ask for the directory.
-    pub(crate) fn sponsor(&mut self, node: NodeId) {
-        self.membership.sponsors.retain(|&other| other != node);
-        self.membership.sponsors.push(node);
+    pub fn sponsor(&mut self, node: NodeId) {
+        self.cx.membership.sponsors.retain(|&other| other != node);
+        self.cx.membership.sponsors.push(node);
         self.ask_to_join();
     }
 
     fn ask_to_join(&mut self) {
-        let Membership { sponsors, asked_at, .. } = &mut self.membership;
-        if asked_at.is_none_or(|at| self.cx.now - at >= REFRESH) && !sponsors.is_empty() {
-            *asked_at = Some(self.cx.now);
+        let Membership { sponsors, asked_at, .. } = &mut self.cx.membership;
+        if asked_at.is_none_or(|at| self.cx.local.now - at >= REFRESH) && !sponsors.is_empty() {
+            *asked_at = Some(self.cx.local.now);
             sponsors.rotate_right(1);
-            let summary = Summary::default();
-            self.cx.send(sponsors[0], &Message::Summary { summary, wants_summary: false });
+            let (sponsor, summary) = (sponsors[0], Summary::default());
+            self.cx.send(sponsor, &Message::Summary { summary, wants_summary: false });
         }
     }
 
-    pub(crate) fn on_digest(&mut self, from: NodeId, digest: u64) {
+    pub fn on_digest(&mut self, from: NodeId, digest: u64) {
         self.on_parent_reply(from);
         if !self.cx.agrees_with(from, digest) {
             let summary = self.cx.directory.summary();
@@ -325,12 +348,12 @@ impl Replication {
         }
     }
 
-    pub(crate) fn on_summary(&mut self, from: NodeId, theirs: &Summary, wants_summary: bool) {
-        if self.membership.items_sent > ITEMS_PER_TICK {
+    pub fn on_summary(&mut self, from: NodeId, theirs: &Summary, wants_summary: bool) {
+        if self.cx.membership.items_sent > ITEMS_PER_TICK {
             return;
         }
         let delta = self.cx.directory.delta_for(theirs);
-        self.membership.items_sent += delta.replicated.len() + delta.members.len();
+        self.cx.membership.items_sent += delta.replicated.len() + delta.members.len();
         if !delta.is_empty() {
             self.cx.send(from, &Message::Delta(delta));
         }
@@ -340,8 +363,8 @@ impl Replication {
         }
     }
 
-    pub(crate) fn gossip(&mut self) {
-        self.membership.items_sent = 0;
+    pub fn gossip(&mut self) {
+        self.cx.membership.items_sent = 0;
         if self.cx.directory.cluster().is_none() {
             return self.ask_to_join();
         }
@@ -349,7 +372,7 @@ impl Replication {
         if self.report_if_due() {
             self.adopt_orphans();
             self.expire_loss_orders();
-            self.membership.forks.is_vote_due = true;
+            self.cx.membership.forks.is_vote_due = true;
             if self.driver.is_some() {
                 self.call_off_drain();
             }

@@ -8,7 +8,7 @@ use std::time::Duration;
 
 use crate::cluster::hold_down::HoldDown;
 use crate::cluster::reports::report_interval;
-use crate::context::Context;
+use crate::context::{Context, LocalRef};
 use crate::message::{Loads, Message, NodeStats, Topic};
 use crate::timeouts::{ABSENCE, REFRESH};
 use crate::{Epoch, Host, NodeId, PartitionId, Peer, Placement, Shard, Time, plan, roles_needed};
@@ -56,7 +56,7 @@ fn nodes(placement: &Placement) -> impl Iterator<Item = NodeId> + use<> {
     [placement.primary].into_iter().chain(placement.backup).chain(placement.arbiter)
 }
 
-fn active_peers(cx: &Context) -> impl Iterator<Item = Peer> {
+fn active_peers(cx: &Context<impl LocalRef>) -> impl Iterator<Item = Peer> {
     let active = cx.directory.members().iter().filter(|(_, member)| member.is_active());
     active.map(|(&node, member)| Peer { node, incarnation: member.incarnation })
 }
@@ -84,7 +84,7 @@ impl PlacementDriver {
 
     pub fn hear_of(&mut self, cx: &Context, node: NodeId, NodeStats { loads, health }: NodeStats) {
         // A node on hold-down is planned for like one that has stopped.
-        self.hold_down.on_report(node, health, &cx.directory, cx.now);
+        self.hold_down.on_report(node, health, cx.directory, cx.now);
         if self.hold_down.holds(node, cx.now) {
             return;
         }
@@ -121,12 +121,12 @@ impl PlacementDriver {
         active.map(|(&node, _)| node).filter(is_host).collect()
     }
 
-    fn misplaced(&self, cx: &Context) -> impl Iterator<Item = PartitionId> {
+    fn misplaced(&self, cx: &Context<impl LocalRef>) -> impl Iterator<Item = PartitionId> {
         let pairs = cx.directory.replicated().iter().zip(&self.wanted).zip(0..);
         pairs.filter(|((epoch, to), _)| epoch.placement() != **to).map(|(_, id)| PartitionId(id))
     }
 
-    fn waits_for_room(&self, cx: &Context, partition: PartitionId) -> bool {
+    fn waits_for_room(&self, cx: &Context<impl LocalRef>, partition: PartitionId) -> bool {
         let (route, wanted) = (cx.route(partition), self.wanted[partition.index()]);
         let is_full = |node| self.full_at.contains_key(&node) && !route.has_copy_on(node);
         (is_full(wanted.primary) || wanted.backup.is_some_and(is_full)) && cx.is_redundant(route)
@@ -136,7 +136,7 @@ impl PlacementDriver {
         self.wanted.get(partition.index()).copied().filter(|_| self.planned_at.is_some())
     }
 
-    pub fn moves_wanted(&self, cx: &Context) -> Option<u32> {
+    pub fn moves_wanted(&self, cx: &Context<impl LocalRef>) -> Option<u32> {
         // A node that has only just started is about to report, and the plan will then change.
         let is_away = |peer: &Peer| {
             self.left_out.get(peer).is_some_and(|&since| cx.now - since > 4 * report_interval(cx))

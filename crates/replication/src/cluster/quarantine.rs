@@ -12,11 +12,12 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use serde::{Deserialize, Serialize};
 
-use crate::cluster::directory::Delta;
+use crate::cluster::directory::{Delta, Directory};
 use crate::context::Context;
+use crate::control::Control;
 use crate::epoch::recovery::{onlookers, spans_a_loss};
 use crate::message::Message;
-use crate::replica::Replica;
+use crate::shard::Local;
 use crate::timeouts::HEARTBEAT;
 use crate::{EpochNumber, Incarnation, NodeId, PartitionId, Peer, Progress, Replication, Time};
 
@@ -47,68 +48,89 @@ pub(crate) struct Comparison {
     progress: Progresses,
 }
 
-impl Context {
-    /// The other members that the recoveries of this node's partitions would hear from.
-    fn neighbours(&self) -> BTreeSet<NodeId> {
-        let (me, system) = (self.me.node, self.route(PartitionId::SYSTEM));
-        let own = self.routes.iter().filter(|epoch| epoch.nodes().any(|node| node == me));
-        let named = own.chain([&system]).flat_map(|&epoch| {
-            epoch.nodes().chain(onlookers(epoch, self.directory.active(), self.config.onlookers))
-        });
-        named.filter(|&node| node != me && self.directory.state_of(node).is_present()).collect()
+/// Decides which messages may leave a node in quarantine.
+pub(crate) struct Gate<'a> {
+    quarantine: &'a mut Quarantine,
+    directory: &'a Directory,
+}
+
+/// The other members that the recoveries of this node's partitions would hear from.
+fn neighbours(local: &Local, directory: &Directory) -> BTreeSet<NodeId> {
+    let (me, system) = (local.me.node, local.route(PartitionId::SYSTEM));
+    let own = local.routes.iter().filter(|epoch| epoch.nodes().any(|node| node == me));
+    let named = own.chain([&system]).flat_map(|&epoch| {
+        epoch.nodes().chain(onlookers(epoch, directory.active(), local.config.onlookers))
+    });
+    named.filter(|&node| node != me && directory.state_of(node).is_present()).collect()
+}
+
+impl Quarantine {
+    pub fn gate<'a>(&'a mut self, directory: &'a Directory) -> Gate<'a> {
+        Gate { quarantine: self, directory }
     }
 
-    /// Whether a peer has yet to agree. If so, it will be asked.
-    pub fn awaits_comparison(&mut self, node: NodeId) -> bool {
-        let Some(quarantine) = &mut self.quarantine else { return false };
-        let awaits = node != self.me.node && quarantine.agrees.get(&node) != Some(&true);
-        quarantine.wanted.extend(awaits.then_some(node));
+    fn awaits(&mut self, peer: NodeId) -> bool {
+        let awaits = self.agrees.get(&peer) != Some(&true);
+        self.wanted.extend(awaits.then_some(peer));
         awaits
     }
+}
 
+impl Gate<'_> {
     /// Whether a message may not be sent yet. Like a lost one, it is sent again later.
-    pub fn withholds(&mut self, to: NodeId, message: &Message) -> bool {
-        let Some(quarantine) = self.quarantine.as_mut().filter(|_| to != self.me.node) else {
+    pub fn withholds(&mut self, local: &Local, to: NodeId, message: &Message) -> bool {
+        if to == local.me.node {
             return false;
-        };
-        let is_corroborated = quarantine.is_corroborated;
+        }
+        let Gate { quarantine, directory } = self;
         let excused = match message {
             Message::Delta(Delta { cluster: Some(_), .. }) => {
                 quarantine.empty.insert(to);
                 quarantine.empty.clone()
             }
             Message::Delta(_) | Message::About(..) => {
-                if self.awaits_comparison(to) {
+                if quarantine.awaits(to) {
                     return true;
                 }
                 BTreeSet::new()
             }
             _ => return false,
         };
-        if is_corroborated {
+        if quarantine.is_corroborated {
             return false;
         }
-        let mut needed = &self.neighbours() - &excused;
-        needed.retain(|&node| self.awaits_comparison(node));
+        let mut needed = &neighbours(local, directory) - &excused;
+        needed.retain(|&node| quarantine.awaits(node));
         !needed.is_empty()
+    }
+}
+
+impl Context<'_> {
+    /// Whether a peer has yet to agree. If so, it will be asked.
+    pub fn awaits_comparison(&mut self, node: NodeId) -> bool {
+        node != self.me.node && self.quarantine.as_mut().is_some_and(|it| it.awaits(node))
     }
 }
 
 impl Replication {
     /// Whether this node's log is not from the history of the others, so that it must stop.
     pub fn is_from_another_history(&self) -> bool {
-        self.cx.loss.must_stop || self.cx.quarantine.as_ref().is_some_and(|it| it.is_outvoted)
+        let common = &self.node().common;
+        common.loss.must_stop || common.quarantine.as_ref().is_some_and(|it| it.is_outvoted)
     }
+}
 
-    pub(crate) fn progress_of(&self, partition: PartitionId) -> Progress {
-        let durable = self.replicas.get(&partition).map(Replica::known_durable);
+impl Control<'_> {
+    pub fn progress_of(&self, partition: PartitionId) -> Progress {
+        let durable = self.summary_of(partition).map(|it| it.known_durable);
         Progress::new(self.cx.replicated(partition), durable.unwrap_or_default())
     }
 
     fn progress(&self) -> Progresses {
         let has_had_loss = |&it: &_| spans_a_loss(EpochNumber(0), self.cx.replicated(it).number);
-        let others = (0..self.partition_count()).map(PartitionId).filter(has_had_loss);
-        let partitions = self.replicas.keys().copied().chain([PartitionId::SYSTEM]).chain(others);
+        let others = self.cx.partitions().filter(has_had_loss);
+        let partitions =
+            self.summaries.replicas.keys().copied().chain([PartitionId::SYSTEM]).chain(others);
         partitions.map(|partition| (partition, self.progress_of(partition))).collect()
     }
 
@@ -119,9 +141,9 @@ impl Replication {
             })
     }
 
-    pub(crate) fn ask_for_comparisons(&mut self) {
+    pub fn ask_for_comparisons(&mut self) {
         let Some(Quarantine { wanted, asked_at, .. }) = &mut self.cx.quarantine else { return };
-        let (mut due, now) = (std::mem::take(wanted), self.cx.now);
+        let (mut due, now) = (std::mem::take(wanted), self.cx.local.now);
         due.retain(|node| asked_at.get(node).is_none_or(|&at| now - at >= HEARTBEAT));
         asked_at.extend(due.iter().map(|&node| (node, now)));
         for node in due {
@@ -130,7 +152,7 @@ impl Replication {
     }
 
     /// What was sent before a connection may be lost.
-    pub(crate) fn compare_at_once(&mut self, node: NodeId) {
+    pub fn compare_at_once(&mut self, node: NodeId) {
         if self.cx.awaits_comparison(node)
             && let Some(quarantine) = &mut self.cx.quarantine
         {
@@ -138,20 +160,20 @@ impl Replication {
         }
     }
 
-    pub(crate) fn on_compare(&mut self, from: Peer, theirs: &Progresses) {
-        let is_serving = self.replicas.values().any(|replica| replica.leader.is_some());
+    pub fn on_compare(&mut self, from: Peer, theirs: &Progresses) {
+        let is_serving = self.all_summaries().any(|replica| replica.leads);
         let (to, fits, progress) = (from.incarnation, self.fits(theirs), self.progress());
         self.cx.send(from.node, &Message::Compared(Comparison { to, fits, is_serving, progress }));
     }
 
-    pub(crate) fn on_compared(&mut self, from: NodeId, comparison: Comparison) {
+    pub fn on_compared(&mut self, from: NodeId, comparison: Comparison) {
         let Comparison { to, fits, is_serving, progress } = comparison;
         let agrees = fits && self.fits(&progress);
         let is_as_far = progress.iter().any(|(partition, theirs)| {
             let own = self.cx.directory.replicated().get(partition.index());
             own.is_none_or(|own| own.number <= theirs.replicated.number)
         });
-        let (cx, neighbours) = (&self.cx, self.cx.neighbours());
+        let (cx, neighbours) = (&self.cx, neighbours(&self.cx, self.cx.directory));
         let peer = cx.directory.members().get(&from).map(|member| member.profile.name.clone());
         let is_meant = to == cx.me.incarnation;
         let Some(quarantine) = self.cx.quarantine.as_mut().filter(|_| is_meant) else { return };

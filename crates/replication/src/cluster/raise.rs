@@ -11,69 +11,86 @@
 
 use std::collections::BTreeSet;
 
+use crate::context::{Context, LocalRef};
+use crate::control::Control;
 use crate::message::Message;
+use crate::shard::Local;
 use crate::timeouts::REFRESH;
 use crate::{Epoch, Hello, Member, Profile, Refusal, Replication, Time};
 
+impl Local {
+    pub fn awaits_raise(&self) -> bool {
+        self.version() < self.config.profile.release.oldest
+    }
+}
+
 impl Replication {
     pub fn awaits_raise(&self) -> bool {
-        self.version() < self.cx.config.profile.release.oldest
+        self.local.awaits_raise()
     }
 
     /// A member that runs the cluster at a version which this node cannot join, so that it must stop.
-    pub fn running_predecessor(&self) -> Option<&Profile> {
-        self.membership.predecessor.as_ref()
-    }
-
-    /// The members, and the addresses to join, that may still be running an old release.
-    pub fn awaited_for_raise(&self) -> Vec<String> {
-        if !self.awaits_raise() {
-            return Vec::new();
-        }
-        let (cx, hellos) = (&self.cx, &self.membership.hellos);
-        // A drained node has no role, and may be switched off.
-        let named = BTreeSet::from_iter(cx.routes.iter().flat_map(Epoch::nodes));
-        let is_awaited = |member: &&Member| {
-            let node = member.profile.id();
-            let is_needed = member.is_active() || member.is_present() && named.contains(&node);
-            is_needed && node != cx.me.node && !hellos.contains_key(&node)
-        };
-        let members = cx.directory.members().values().filter(is_awaited);
-        let has_greeted =
-            |seed: &String| hellos.values().any(|it| it.profile.peer_address == *seed);
-        let seeds = cx.stale_disk.unknown_seeds().iter().filter(|seed| !has_greeted(seed));
-        members.map(|member| &member.profile.name).chain(seeds).cloned().collect()
+    pub fn running_predecessor(&self) -> Option<Profile> {
+        self.node().common.membership.predecessor.clone()
     }
 
     /// Whether the log that this node started from has writes from before cluster version 3.
     pub fn has_legacy_writes(&self) -> bool {
-        !self.cx.unlinked.is_empty()
+        !self.node().common.unlinked.is_empty()
     }
 
+    /// The members, and the addresses to join, that may still be running an old release.
+    pub fn awaited_for_raise(&self) -> Vec<String> {
+        self.inspect(|cx| cx.awaited_for_raise())
+    }
+}
+
+impl<L: LocalRef> Context<'_, L> {
+    pub fn awaited_for_raise(&self) -> Vec<String> {
+        if !self.awaits_raise() {
+            return Vec::new();
+        }
+        let hellos = &self.membership.hellos;
+        // A drained node has no role, and may be switched off.
+        let named = BTreeSet::from_iter(self.routes.iter().flat_map(Epoch::nodes));
+        let is_awaited = |member: &&Member| {
+            let node = member.profile.id();
+            let is_needed = member.is_active() || member.is_present() && named.contains(&node);
+            is_needed && node != self.me.node && !hellos.contains_key(&node)
+        };
+        let members = self.directory.members().values().filter(is_awaited);
+        let has_greeted =
+            |seed: &String| hellos.values().any(|it| it.profile.peer_address == *seed);
+        let seeds = self.stale_disk.unknown_seeds().iter().filter(|seed| !has_greeted(seed));
+        members.map(|member| &member.profile.name).chain(seeds).cloned().collect()
+    }
+}
+
+impl Control<'_> {
     /// Refuses a member that is serving at the version which this node waits to leave.
-    pub(crate) fn check_for_predecessor(&mut self, hello: &Hello) -> Result<(), Refusal> {
+    pub fn check_for_predecessor(&mut self, hello: &Hello) -> Result<(), Refusal> {
         let is_running = hello.cluster.is_some() && hello.version >= hello.profile.release.oldest;
-        let own = &self.cx.config.profile.release;
-        if self.awaits_raise() && is_running && hello.version < own.oldest {
-            self.membership.predecessor = Some(hello.profile.clone());
+        let own = &self.cx.local.config.profile.release;
+        if self.cx.awaits_raise() && is_running && hello.version < own.oldest {
+            self.cx.membership.predecessor = Some(hello.profile.clone());
             own.check(hello.version)?;
         }
         Ok(())
     }
 
     /// The whole turn of a node that waits. Returns when the next is due.
-    pub(crate) fn try_to_raise(&mut self) -> Time {
+    pub fn try_to_raise(&mut self) -> Time {
         let now = self.cx.now;
-        if self.running_predecessor().is_none() && self.awaited_for_raise().is_empty() {
+        if self.cx.membership.predecessor.is_none() && self.cx.awaited_for_raise().is_empty() {
             self.adopt_version(self.cx.config.profile.release.oldest);
-        } else if now >= self.tick_at {
+        } else if now >= self.cx.tick_at {
             // A ping makes the transport connect, and a raised member's pong carries its version.
             let others = self.cx.directory.present().filter(|&node| node != self.cx.me.node);
             for node in Vec::from_iter(others) {
                 self.cx.send(node, &Message::Ping { sent: now, health: self.cx.monitor.health() });
             }
-            self.tick_at = now + REFRESH;
+            self.cx.tick_at = now + REFRESH;
         }
-        self.tick_at
+        self.cx.tick_at
     }
 }

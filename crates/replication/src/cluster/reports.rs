@@ -10,11 +10,13 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use crate::cluster::hold_down::FIRST_PERIOD;
-use crate::context::Context;
+use crate::context::{Context, LocalRef};
+use crate::control::Control;
 use crate::message::{Message, NodeStats, Report};
 use crate::net::health::Health;
+use crate::shard::notices::Notice;
 use crate::timeouts::REFRESH;
-use crate::{NodeId, PartitionId, Replication, Time};
+use crate::{NodeId, PartitionId, Time};
 
 /// Keeps what a collector or the placement driver hears in a second the same at any size.
 const INTERVAL_PER_REPORTER: Duration = Duration::from_millis(60);
@@ -48,7 +50,7 @@ impl Reports {
     }
 }
 
-pub(crate) fn report_interval(cx: &Context) -> Duration {
+pub(crate) fn report_interval(cx: &Context<impl LocalRef>) -> Duration {
     (INTERVAL_PER_REPORTER * cx.directory.members().len().isqrt() as u32).max(REFRESH)
 }
 
@@ -72,19 +74,15 @@ fn parent(cx: &Context) -> NodeId {
     }
 }
 
-impl Replication {
+impl Control<'_> {
     /// Reports if it is time to, and returns whether it was.
-    pub(crate) fn report_if_due(&mut self) -> bool {
+    pub fn report_if_due(&mut self) -> bool {
         let (now, interval) = (self.cx.now, report_interval(&self.cx));
         let elapsed = now - self.reports.sent_at;
         if elapsed < interval {
             return false;
         }
-        self.cx.load = 0;
-        for leader in self.replicas.values_mut().filter_map(|replica| replica.leader.as_mut()) {
-            leader.load.sample(elapsed);
-            self.cx.load = self.cx.load.saturating_add(leader.load.rate);
-        }
+        self.notify(Notice::SampleLoads(elapsed));
         let parent = parent(&self.cx);
         (self.reports.sent_at, self.reports.parent) = (now, Some(parent));
         self.report_to(parent);
@@ -102,14 +100,11 @@ impl Replication {
         true
     }
 
-    pub(crate) fn report_to(&mut self, node: NodeId) {
-        let loads = self.replicas.iter().filter_map(|(&partition, replica)| {
-            Some((partition, replica.leader.as_ref()?.load.rate)).filter(|&(_, rate)| rate > 0)
-        });
+    pub fn report_to(&mut self, node: NodeId) {
         let report = Report {
             digest: self.cx.directory.digest(),
             stats: NodeStats {
-                loads: loads.collect(),
+                loads: self.all_loads(),
                 health: self.reports.health_to_report(&self.cx),
             },
             passed_on: std::mem::take(&mut self.reports.to_pass_on),
@@ -117,7 +112,7 @@ impl Replication {
         self.cx.send(node, &Message::Report(report));
     }
 
-    pub(crate) fn on_report(&mut self, from: NodeId, Report { digest, stats, passed_on }: Report) {
+    pub fn on_report(&mut self, from: NodeId, Report { digest, stats, passed_on }: Report) {
         let (cx, reports) = (&mut self.cx, &mut self.reports);
         if let Some(driver) = &mut self.driver {
             for (node, stats) in passed_on.into_iter().chain([(from, stats)]) {
@@ -134,14 +129,14 @@ impl Replication {
         bring_up_to_date(cx, from, digest);
     }
 
-    pub(crate) fn on_parent_reply(&mut self, from: NodeId) {
+    pub fn on_parent_reply(&mut self, from: NodeId) {
         if self.reports.parent == Some(from) {
             self.reports.answered_at = self.cx.now;
         }
     }
 
     /// Where reports are infrequent, pushes deltas without waiting for them.
-    pub(crate) fn push_deltas(&mut self) {
+    pub fn push_deltas(&mut self) {
         let (cx, reports) = (&mut self.cx, &mut self.reports);
         if report_interval(cx) < 2 * REFRESH || cx.now - reports.spread_at < 2 * REFRESH {
             return;

@@ -15,6 +15,7 @@ use std::fmt;
 
 use serde::{Deserialize, Serialize};
 
+use crate::control::Control;
 use crate::{Refusal, Replication};
 
 #[derive(Clone, Copy, Debug, Eq, Ord, PartialEq, PartialOrd, Deserialize, Serialize)]
@@ -86,19 +87,25 @@ pub enum Unsupported {
 impl Replication {
     /// Which formats may be used. It never falls, and is below the release's oldest only before a raise.
     pub fn version(&self) -> ClusterVersion {
-        self.cx.outbox.version
-    }
-
-    /// A member whose release cannot run at a version.
-    fn member_behind(&self, version: ClusterVersion) -> Option<&crate::Profile> {
-        let present = self.cx.directory.members().values().filter(|member| member.is_present());
-        present.map(|it| &it.profile).find(|it| it.release.latest < version)
+        self.local.version()
     }
 
     /// Raises the cluster's version to this release's.
     ///
     /// The directory may not yet show that a member has just gone back. That member is then refused
     /// by the others, which is no worse than its being down.
+    pub fn finalize(&mut self) -> Result<(), Refusal> {
+        self.control(|node| node.finalize())
+    }
+}
+
+impl Control<'_> {
+    /// A member whose release cannot run at a version.
+    fn member_behind(&self, version: ClusterVersion) -> Option<&crate::Profile> {
+        let present = self.cx.directory.members().values().filter(|member| member.is_present());
+        present.map(|it| &it.profile).find(|it| it.release.latest < version)
+    }
+
     pub fn finalize(&mut self) -> Result<(), Refusal> {
         self.cx.directory.cluster().ok_or(Refusal::NotBootstrapped)?;
         let latest = self.cx.config.profile.release.latest;
@@ -111,14 +118,17 @@ impl Replication {
     }
 
     /// The caller has checked that this release is not too old for it.
-    pub(crate) fn adopt_version(&mut self, version: ClusterVersion) {
+    pub fn adopt_version(&mut self, version: ClusterVersion) {
         let oldest = self.cx.config.profile.release.oldest;
-        if version > self.version() && version >= oldest && self.running_predecessor().is_none() {
+        if version > self.cx.version()
+            && version >= oldest
+            && self.cx.membership.predecessor.is_none()
+        {
             tracing::info!(%version, "adopted the cluster's version");
             self.cx.outbox.version = version;
             self.cx.log.set_version(version);
-            self.membership.changed_in = self.cx.log.horizon();
-            self.tick_soon();
+            self.cx.membership.changed_in = self.cx.log.horizon();
+            self.cx.tick_soon();
         }
     }
 }

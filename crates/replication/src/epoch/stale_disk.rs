@@ -18,6 +18,10 @@ pub(crate) struct StaleDiskGuard {
     pub has_witness: bool,
     /// See [`crate::cluster::copies`].
     pub is_copy: bool,
+    /// Whether the next start would take the log for a copy.
+    pub is_unmarked: bool,
+    /// See [`Config::is_put_back`].
+    pub is_put_back: bool,
     until: Time,
     /// The addresses to join that are not known to be members'.
     unknown_seeds: Vec<String>,
@@ -30,8 +34,16 @@ impl StaleDiskGuard {
         let until = now + FAILURE;
         let remembered = directory.members().keys().copied().collect();
         let (has_witness, is_copy) = (false, config.is_copy && directory.cluster().is_some());
-        let mut stale_disk =
-            StaleDiskGuard { machine, remembered, has_witness, is_copy, until, unknown_seeds };
+        let mut stale_disk = StaleDiskGuard {
+            machine,
+            remembered,
+            has_witness,
+            is_copy,
+            is_unmarked: config.is_copy,
+            is_put_back: config.is_put_back,
+            until,
+            unknown_seeds,
+        };
         stale_disk.review(directory);
         stale_disk
     }

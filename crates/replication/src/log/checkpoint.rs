@@ -15,6 +15,7 @@ use crate::log::snapshot::SnapshotReader;
 use crate::log::{Entry, RedoPoint};
 use crate::replica::Replicas;
 use crate::replica::transfer::slice_bytes;
+use crate::shard::Local;
 use crate::timeouts::TICK;
 use crate::{PartitionId, Time};
 
@@ -80,8 +81,14 @@ impl Checkpointer {
         self.rows.is_none() && self.due.is_empty()
     }
 
-    /// Writes a chunk if one is due, and returns when the next will be.
-    pub fn turn(&mut self, cx: &mut Context, replicas: &mut Replicas) -> Time {
+    /// Writes a chunk if one is due, and returns when the next will be. Only `log_directory` needs
+    /// the node's lock.
+    pub fn turn(
+        &mut self,
+        cx: &mut Local,
+        replicas: &mut Replicas,
+        log_directory: &impl Fn(&mut Local),
+    ) -> Time {
         if self.is_idle() {
             return Time::NEVER;
         }
@@ -94,7 +101,7 @@ impl Checkpointer {
         let owed = (start - self.wrote_at_bytes).clamp(piece / 2, MAX_CHUNKS_PER_TURN * 4 * piece);
         // It gives way to a slow fsync.
         if cx.log.stall(cx.now) < 4 * TICK || cx.now - self.wrote_at > 4 * TICK {
-            while cx.log.bytes() - start < owed && self.step(cx, replicas) {}
+            while cx.log.bytes() - start < owed && self.step(cx, replicas, log_directory) {}
             *cx.counts.entry("checkpoint_bytes").or_default() += cx.log.bytes() - start;
             cx.log.exempt_padding();
             (self.wrote_at, self.wrote_at_bytes) = (cx.now, cx.log.bytes());
@@ -103,8 +110,13 @@ impl Checkpointer {
     }
 
     /// Logs the next chunk, and returns false if there is none for now.
-    fn step(&mut self, cx: &mut Context, replicas: &mut Replicas) -> bool {
-        if self.rows.is_none() && !self.begin_next(cx, replicas) {
+    fn step(
+        &mut self,
+        cx: &mut Local,
+        replicas: &mut Replicas,
+        log_directory: &impl Fn(&mut Local),
+    ) -> bool {
+        if self.rows.is_none() && !self.begin_next(cx, replicas, log_directory) {
             return false;
         }
         if let Some((partition, redo_point, reader)) = &mut self.rows {
@@ -121,13 +133,17 @@ impl Checkpointer {
     }
 
     /// Logs the next subject's metadata, and returns false if nothing is due.
-    fn begin_next(&mut self, cx: &mut Context, replicas: &mut Replicas) -> bool {
+    fn begin_next(
+        &mut self,
+        cx: &mut Local,
+        replicas: &mut Replicas,
+        log_directory: &impl Fn(&mut Local),
+    ) -> bool {
         let redo_point = cx.log.redo_point();
         match self.due.pop() {
             None => return false,
             Some(Subject::Directory) => {
-                cx.log.append(&Entry::Directory(cx.directory.whole()));
-                cx.log.append(&Entry::Ancestors(cx.directory.ancestors.clone()));
+                log_directory(cx);
                 self.directory = redo_point;
             }
             Some(Subject::Replica(partition)) => {
@@ -141,4 +157,9 @@ impl Checkpointer {
         }
         true
     }
+}
+
+pub(crate) fn log_directory(cx: &mut Context) {
+    cx.local.log.append(&Entry::Directory(cx.directory.whole()));
+    cx.local.log.append(&Entry::Ancestors(cx.directory.ancestors.clone()));
 }

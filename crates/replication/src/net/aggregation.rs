@@ -20,6 +20,7 @@ use crate::context::Context;
 use crate::message::Message;
 use crate::net::health::Health;
 use crate::net::packet::{Kind, encode};
+use crate::shard::Local;
 use crate::timeouts::{EXPIRY, FAILOVER, REFRESH};
 use crate::{LogicalTime, Malformed, NodeId, Peer, Time};
 
@@ -112,6 +113,10 @@ impl Aggregation {
         }
     }
 
+    pub fn has_path_to(&self, node: NodeId) -> bool {
+        self.paths.contains_key(&node)
+    }
+
     /// Sends a message through an aggregator, and returns false if it is to go straight instead.
     pub fn send(&mut self, cx: &mut Context, to: NodeId, message: &impl Serialize) -> bool {
         let Some(&Path { aggregator, is_inward, .. }) = self.paths.get(&to) else { return false };
@@ -190,7 +195,7 @@ impl Aggregation {
     }
 
     /// Sends what has been gathered for long enough, and returns when more will have been.
-    pub fn turn(&mut self, cx: &mut Context) -> Time {
+    pub fn turn(&mut self, cx: &mut Local) -> Time {
         let mut next = Time::NEVER;
         for (&to, (due, bodies)) in self.batches.iter_mut().filter(|(_, (_, b))| !b.is_empty()) {
             if *due <= cx.now || cx.outbox.has_packet_for(to) {

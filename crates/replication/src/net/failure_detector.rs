@@ -28,6 +28,8 @@ pub(crate) struct FailureDetector {
     limiter: ProbeLimiter,
     /// How many nodes were watched at the last tick only because they were being waited for.
     probes: usize,
+    /// Rises whenever `untroubled_until` or `median_rtt` may have changed.
+    revision: u64,
 }
 
 #[derive(Default)]
@@ -61,9 +63,30 @@ impl FailureDetector {
         FailureDetector { cpu_allowance, ..FailureDetector::default() }
     }
 
+    fn link(&mut self, node: NodeId, now: Time) -> &mut Link {
+        self.links.entry(node).or_insert_with(|| {
+            self.revision += 1;
+            Link { watched_since: now, ..Link::default() }
+        })
+    }
+
+    pub fn revision(&self) -> u64 {
+        self.revision
+    }
+
+    /// For each watched node, a time before which it is not suspected, overdue, stalled or allowed any
+    /// extra delay, unless the revision changes.
+    pub fn untroubled_until(&self) -> impl Iterator<Item = (NodeId, Time)> {
+        self.links.iter().map(|(&node, link)| {
+            let is_troubled =
+                link.broken.is_some() || link.disk_stalled || !link.extra_delay.is_zero();
+            let late_at = link.awaited_since.map_or(Time::NEVER, |since| since + LATE);
+            (node, if is_troubled { Time(0) } else { late_at.min(link.alive_at() + SUSPICION) })
+        })
+    }
+
     pub fn watch(&mut self, node: NodeId, now: Time) {
-        let link = self.links.entry(node).or_insert(Link { watched_since: now, ..Link::default() });
-        link.watched_until = now + EXPIRY;
+        self.link(node, now).watched_until = now + EXPIRY;
     }
 
     /// Watches a node for as long as it is asked about, subject to the rate limit. When many are
@@ -78,8 +101,7 @@ impl FailureDetector {
     }
 
     fn begin_probe(&mut self, node: NodeId, now: Time) {
-        let link = self.links.entry(node).or_insert(Link { watched_since: now, ..Link::default() });
-        link.probed_at = Some(now);
+        self.link(node, now).probed_at = Some(now);
     }
 
     pub fn median_rtt(&self) -> Duration {
@@ -98,6 +120,7 @@ impl FailureDetector {
 
     /// Returns the nodes to ping now.
     pub fn tick(&mut self, now: Time, heard_at: impl Fn(NodeId) -> Time) -> Vec<NodeId> {
+        self.revision += 1;
         for node in self.limiter.tick(now, heard_at) {
             self.begin_probe(node, now);
         }
@@ -132,6 +155,7 @@ impl FailureDetector {
 
     /// This node has not run for a while, so its peers' silence means nothing.
     pub fn reset_all(&mut self, now: Time) {
+        self.revision += 1;
         for link in self.links.values_mut() {
             let Link { watched_until, probed_at, .. } = *link;
             *link = Link { watched_since: now, watched_until, probed_at, ..Link::default() };
@@ -146,6 +170,7 @@ impl FailureDetector {
         own_stall: Duration,
         now: Time,
     ) {
+        self.revision += 1;
         let Some(link) = self.links.get_mut(&from.node) else { return };
         if link.pong.is_none_or(|(_, latest)| latest <= sent) {
             (link.pong, link.rtt) = (Some((from.incarnation, sent)), now - sent);
@@ -171,6 +196,7 @@ impl FailureDetector {
     }
 
     pub fn set_extra_delay(&mut self, node: NodeId, extra_delay: Duration) {
+        self.revision += 1;
         self.links.entry(node).and_modify(|link| link.extra_delay = extra_delay);
     }
 
@@ -209,6 +235,7 @@ impl FailureDetector {
     }
 
     pub fn on_broken(&mut self, node: NodeId, now: Time) {
+        self.revision += 1;
         if let Some(link) = self.links.get_mut(&node) {
             link.broken = Some(link.broken.map_or((now, false), |(since, _)| (since, true)));
         }
@@ -272,6 +299,12 @@ impl FailureDetector {
         })
     }
 
+    pub fn is_in_trouble(&self, node: NodeId, now: Time) -> bool {
+        self.is_suspected(node, now)
+            || self.is_disk_stalled(node)
+            || self.overdue(node, now).is_some()
+    }
+
     /// How long a node's pong has been outstanding, if that is unusual. Too little evidence for a
     /// failover, but enough to ask other nodes about it.
     pub fn overdue(&self, node: NodeId, now: Time) -> Option<Duration> {
@@ -309,6 +342,10 @@ impl FailureDetector {
 
 impl Link {
     fn silence(&self, now: Time) -> Duration {
-        now - self.pong.map_or(self.watched_since, |(_, sent)| sent.max(self.watched_since))
+        now - self.alive_at()
+    }
+
+    fn alive_at(&self) -> Time {
+        self.pong.map_or(self.watched_since, |(_, sent)| sent.max(self.watched_since))
     }
 }

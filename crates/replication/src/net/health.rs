@@ -69,7 +69,7 @@ pub(crate) struct HealthMonitor {
     is_only_lossy: bool,
     degraded_at: Option<Time>,
     /// Whether it has had a part in any transaction since the latest fsync.
-    pub has_worked: bool,
+    has_worked: bool,
     syncs: Average,
     /// When the latest fsync ended and how long it took, and the same of the slowest recent one.
     last_sync: (Time, Duration),
@@ -82,6 +82,27 @@ pub(crate) struct HealthMonitor {
     /// The current fraction of CPU steal, and its moving average per second.
     pub cpu_steal: f32,
     stolen: Average,
+}
+
+/// What a shard has seen since it last held the node's lock.
+#[derive(Default)]
+pub(crate) struct DiskSamples {
+    /// How long each fsync's oldest write had waited, and when it ended.
+    syncs: Vec<(Duration, Time)>,
+    /// Whether it has had a part in any transaction since the last of them.
+    pub has_worked: bool,
+}
+
+impl DiskSamples {
+    pub fn on_sync(&mut self, waited: Duration, now: Time) {
+        self.syncs.push((waited, now));
+        self.has_worked = false;
+    }
+
+    pub fn drain_into(&mut self, monitor: &mut HealthMonitor) {
+        self.syncs.drain(..).for_each(|(waited, at)| monitor.on_sync(waited, at));
+        monitor.has_worked |= std::mem::take(&mut self.has_worked);
+    }
 }
 
 struct Path {

@@ -6,33 +6,34 @@
 use std::ops::RangeInclusive;
 use std::time::Duration;
 
+use crate::control::Control;
 use crate::message::Message;
 use crate::net::health::Health;
 use crate::timeouts::HEARTBEAT;
-use crate::{NodeId, Peer, Replication, Time};
+use crate::{NodeId, Peer, Time};
 
 /// While its oldest write has waited this long, a node warns the others on its machine.
 const SUSPICIOUS_STALL: RangeInclusive<Duration> =
     Duration::from_millis(200)..=Duration::from_millis(450);
 
-impl Replication {
-    pub(crate) fn on_ping(&mut self, from: NodeId, sent: Time) {
+impl Control<'_> {
+    pub fn on_ping(&mut self, from: NodeId, sent: Time) {
         let cx = &mut self.cx;
         let (disk_stall, health) = (cx.excess_wait(cx.log.stall(cx.now)), cx.monitor.health());
         cx.send(from, &Message::Pong { sent, disk_stall, health });
     }
 
-    pub(crate) fn on_pong(&mut self, from: Peer, sent: Time, disk_stall: Duration, health: Health) {
-        let cx = &mut self.cx;
+    pub fn on_pong(&mut self, from: Peer, sent: Time, disk_stall: Duration, health: Health) {
+        let (now, cx) = (self.cx.now, &mut self.cx);
         let machine = cx.directory.members().get(&from.node).map(|it| &it.profile.machine);
         let machine = machine.filter(|&machine| *machine != cx.config.profile.machine);
         let extra_delay =
-            machine.map(|machine| cx.monitor.on_rtt(from.node, machine, cx.now - sent, cx.now));
+            machine.map(|machine| cx.monitor.on_rtt(from.node, machine, now - sent, now));
         cx.detector.set_health(from.node, health);
         cx.detector.set_extra_delay(from.node, extra_delay.unwrap_or_default());
         if disk_stall > *SUSPICIOUS_STALL.start() {
             // It may be this node's disk too, under another machine's name.
-            cx.log.probe_disk();
+            cx.local.log.probe_disk();
         }
         let own_stall = cx.log.stall(cx.now).max(cx.monitor.worst_sync());
         if let Some(machine) = machine {
@@ -41,26 +42,27 @@ impl Replication {
         cx.detector.on_pong(from, sent.min(cx.now), disk_stall, own_stall, cx.now);
         cx.on_direct_pong(from.node);
         if self.cx.detector.is_disk_in_doubt(from.node) {
-            self.tick_soon();
+            self.cx.tick_soon();
         }
     }
 
-    pub(crate) fn on_lossy(&mut self, from: NodeId) {
+    pub fn on_lossy(&mut self, from: NodeId) {
         if let Some(member) = self.cx.directory.members().get(&from) {
             self.cx.monitor.on_complaint(&member.profile.machine, self.cx.now);
         }
     }
 
-    pub(crate) fn on_probe_disk(&mut self, stall: Duration) {
+    pub fn on_probe_disk(&mut self, stall: Duration) {
         let stall = stall.min(*SUSPICIOUS_STALL.end()).as_micros() as u64;
-        self.cx.log.suspect_disk(Time(self.cx.now.0.saturating_sub(stall)));
+        let since = Time(self.cx.now.0.saturating_sub(stall));
+        self.cx.log.suspect_disk(since);
     }
 
-    pub(crate) fn warn_of_stall(&mut self) {
-        let (me, cx) = (self.me().node, &mut self.cx);
+    pub fn warn_of_stall(&mut self) {
+        let (me, cx) = (self.cx.me.node, &mut self.cx);
         let stall = cx.log.wait(cx.now);
-        if SUSPICIOUS_STALL.contains(&stall) && cx.now - self.warned_at > HEARTBEAT {
-            self.warned_at = cx.now;
+        if SUSPICIOUS_STALL.contains(&stall) && cx.now - *self.warned_at > HEARTBEAT {
+            *self.warned_at = cx.now;
             let others = cx.directory.members().iter().filter(|&(&node, member)| {
                 node != me
                     && member.is_present()

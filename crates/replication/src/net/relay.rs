@@ -14,6 +14,7 @@ use crate::context::Context;
 use crate::message::Message;
 use crate::net::health::Health;
 use crate::net::packet::{Envelope, Kind, encode};
+use crate::shard::Local;
 use crate::timeouts::{EXPIRY, FAILURE};
 use crate::{Malformed, NodeId, Time};
 
@@ -38,7 +39,7 @@ pub(crate) struct PathProbe {
     is_back: bool,
 }
 
-impl Context {
+impl Local {
     /// For a node that seems unreachable directly. The first hop is always direct, so `via` must
     /// not need a relay itself.
     pub fn start_relaying(&mut self, to: NodeId, via: NodeId) {
@@ -62,7 +63,9 @@ impl Context {
         let envelope = Envelope { from: self.me, to, is_upper };
         self.outbox.push(via, Kind::Relayed, |bytes| encode(&(envelope, message), bytes));
     }
+}
 
+impl Context<'_> {
     /// Passes a relayed message on, or returns it if it is for this node.
     pub fn on_relayed<'a>(
         &mut self,

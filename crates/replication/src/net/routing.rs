@@ -7,8 +7,11 @@ use std::time::Duration;
 use rustc_hash::FxHashMap;
 use serde::Serialize;
 
+use crate::control::Control;
 use crate::message::{Message, Topic};
+use crate::net::failure_detector::FailureDetector;
 use crate::net::packet::{Kind, encode};
+use crate::shard::Local;
 use crate::timeouts::{EXPIRY, HEARTBEAT, REFRESH, TICK};
 use crate::{Epoch, EpochNumber, NodeId, PartitionId, Peer, Replication, Time};
 
@@ -30,6 +33,11 @@ impl Routing {
         *known = until.max(*known);
     }
 
+    fn suspects_loss(&self, local: &Local, node: NodeId) -> bool {
+        self.loss_suspected_until.get(&node).is_some_and(|&until| local.now < until)
+            || local.relays.contains_key(&node)
+    }
+
     pub fn expire(&mut self, now: Time) {
         self.asked_at.retain(|_, at| now - *at < EXPIRY);
         self.askers.retain(|_, (_, at)| now - *at < REFRESH);
@@ -41,67 +49,70 @@ impl Replication {
     /// The latest epoch known to be chosen.
     #[inline]
     pub fn route(&self, partition: PartitionId) -> Epoch {
-        self.cx.route(partition)
+        self.local.route(partition)
     }
 
     /// Sends a message of the layer above, at most once.
     pub fn send(&mut self, to: NodeId, message: &impl Serialize) {
-        match self.cx.relays.get(&to).copied() {
-            Some(relay) => self.cx.relay(relay.via, to, true, message),
-            None if self.aggregation.send(&mut self.cx, to, message) => {}
-            None => self.cx.outbox.push(to, Kind::Upper, |bytes| encode(message, bytes)),
+        match self.local.relays.get(&to).copied() {
+            Some(relay) => self.local.relay(relay.via, to, true, message),
+            None if self.aggregation.has_path_to(to)
+                && self.consult(|node| node.aggregation.send(&mut node.cx, to, message)) => {}
+            None => self.local.outbox.push(to, Kind::Upper, |bytes| encode(message, bytes)),
         }
     }
 
     /// The same by no aggregator, which may not know a new primary yet, and lets messages be overtaken.
     pub fn send_unaggregated(&mut self, to: NodeId, message: &impl Serialize) {
-        match self.cx.relays.contains_key(&to) {
+        match self.local.relays.contains_key(&to) {
             true => self.send(to, message),
-            false => self.cx.outbox.push(to, Kind::Upper, |bytes| encode(message, bytes)),
+            false => self.local.outbox.push(to, Kind::Upper, |bytes| encode(message, bytes)),
         }
     }
 
     /// Whether a message to this node would ride in a packet that is going anyway.
     pub fn has_packet_for(&self, to: NodeId) -> bool {
-        self.cx.outbox.has_packet_for(to)
+        self.local.outbox.has_packet_for(to)
     }
 
     /// Whether a peer that was heard from at `since` is considered failed. Asking starts a watch on
     /// it.
     pub fn is_failed(&mut self, peer: Peer, since: Time) -> bool {
-        self.cx.probe(peer.node) != Some(peer) && self.is_known_failed(peer, since)
+        self.consult(|Control { cx, .. }| {
+            cx.probe(peer.node) != Some(peer) && cx.detector.is_failed(peer, since, cx.now)
+        })
     }
 
     /// The same, going only by a watch that is already kept.
     pub fn is_known_failed(&self, peer: Peer, since: Time) -> bool {
-        self.cx.detector.is_failed(peer, since, self.cx.now)
+        self.node().common.detector.is_failed(peer, since, self.local.now)
     }
 
     /// Whether no path reaches a node, and its partitions would be failed over. Call repeatedly, since
     /// that is what probes it.
     pub fn is_gone(&mut self, node: NodeId) -> bool {
         self.probe(node);
-        let member = self.cx.directory.members().get(&node);
-        let peer = member.map(|member| Peer { node, incarnation: member.incarnation });
+        let listed = self.node().common.directory.members().get(&node).map(|it| it.incarnation);
+        let peer = listed.map(|incarnation| Peer { node, incarnation });
         self.is_unreachable(node) && peer.is_some_and(|peer| self.is_known_failed(peer, Time(0)))
     }
 
     /// Starts a short watch on a node that is late.
     pub fn probe(&mut self, node: NodeId) {
-        self.probe_soon(node);
+        self.consult(|it| it.probe_soon(node));
     }
 
     /// Tells a node that sent to the wrong primary what this one knows.
     pub fn redirect(&mut self, to: NodeId, partition: PartitionId) {
-        self.cx.redirect(to, partition);
+        self.consult(|node| node.cx.redirect(to, partition));
     }
 
     /// The same for a former primary, by any path that reaches it.
     pub fn tell_of_successor(&mut self, to: NodeId, partition: PartitionId) {
         let chosen = Message::About(partition, Topic::Chosen(Box::new(self.route(partition))));
-        match self.cx.relays.get(&to).copied() {
-            Some(relay) => self.cx.relay(relay.via, to, false, &chosen),
-            None => self.cx.send(to, &chosen),
+        match self.local.relays.get(&to).copied() {
+            Some(relay) => self.local.relay(relay.via, to, false, &chosen),
+            None => self.ship(|_, cx| cx.send(to, &chosen)),
         }
     }
 
@@ -112,14 +123,16 @@ impl Replication {
 
     /// Whether a watched node is unreachable by any path, even if its own messages still arrive.
     pub fn is_unreachable(&self, node: NodeId) -> bool {
-        self.cx.detector.is_suspected(node, self.cx.now) && !self.cx.relays.contains_key(&node)
+        self.trouble(node, |it| it.is_suspected(node, self.local.now))
+            && !self.local.relays.contains_key(&node)
     }
 
     /// The names of a partition's nodes that do not answer.
     pub fn silent_nodes(&self, partition: PartitionId) -> Vec<String> {
+        let common = &self.node().common;
         let silent = self.route(partition).nodes();
-        let silent = silent.filter(|&node| self.cx.detector.is_suspected(node, self.cx.now));
-        let members = silent.filter_map(|node| self.cx.directory.members().get(&node));
+        let silent = silent.filter(|&node| common.detector.is_suspected(node, self.local.now));
+        let members = silent.filter_map(|node| common.directory.members().get(&node));
         members.map(|member| member.profile.name.clone()).collect()
     }
 
@@ -131,16 +144,13 @@ impl Replication {
 
     /// The same, for a node.
     pub fn is_suspect(&self, node: NodeId) -> bool {
-        self.routing.loss_suspected_until.get(&node).is_some_and(|&until| self.cx.now < until)
-            || self.cx.relays.contains_key(&node)
-            || self.cx.detector.is_suspected(node, self.cx.now)
-            || self.cx.detector.is_disk_stalled(node)
-            || self.cx.detector.overdue(node, self.cx.now).is_some()
+        self.routing.suspects_loss(&self.local, node)
+            || self.trouble(node, |it| it.is_in_trouble(node, self.local.now))
     }
 
     /// How long to wait for an overdue reply before polling.
     pub fn retry_delay(&self) -> Duration {
-        (RTTS_PER_REPLY * self.cx.detector.median_rtt()).min(REFRESH)
+        (RTTS_PER_REPLY * self.local.cache.median_rtt).min(REFRESH)
     }
 
     /// Whether a partition's primary has an overdue pong. Polls would only queue behind it, or be
@@ -150,22 +160,41 @@ impl Replication {
     }
 
     fn is_late(&self, node: NodeId) -> bool {
-        self.cx.detector.overdue(node, self.cx.now).is_some() && !self.cx.relays.contains_key(&node)
+        self.trouble(node, |it| it.overdue(node, self.local.now)).is_some()
+            && !self.local.relays.contains_key(&node)
     }
 
     /// How much longer than usual a partition's answers may take, because the path there is
     /// congested.
     pub fn extra_delay(&self, partition: PartitionId) -> Duration {
-        let primary = self.route(partition).primary.node;
-        self.cx
-            .detector
-            .extra_delay(self.cx.relays.get(&primary).map_or(primary, |relay| relay.via))
+        let node = first_hop(&self.local, partition);
+        self.trouble(node, |it| it.extra_delay(node))
     }
 
     /// Called while a reply from a partition is overdue: looks for a new primary, or a relay.
     /// Returns false if the probe is rate-limited; see `probe_limiter`.
     pub fn rediscover(&mut self, partition: PartitionId) -> bool {
-        let primary = self.route(partition).primary.node;
+        self.consult(|node| node.rediscover(partition))
+    }
+
+    /// Asks the failure detector a question whose answer for an untroubled node is the default.
+    fn trouble<T: Default>(&self, node: NodeId, ask: impl FnOnce(&FailureDetector) -> T) -> T {
+        match self.local.cache.may_be_in_trouble(node, self.local.now) {
+            true => ask(&self.node().common.detector),
+            false => T::default(),
+        }
+    }
+}
+
+/// A partition's primary, or the relay to it.
+fn first_hop(local: &Local, partition: PartitionId) -> NodeId {
+    let primary = local.route(partition).primary.node;
+    local.relays.get(&primary).map_or(primary, |relay| relay.via)
+}
+
+impl Control<'_> {
+    pub fn rediscover(&mut self, partition: PartitionId) -> bool {
+        let primary = self.cx.route(partition).primary.node;
         self.probe_soon(primary);
         let is_watched =
             primary == self.cx.me.node || self.cx.detector.watched_since(primary).is_some();
@@ -184,15 +213,19 @@ impl Replication {
         let since = self.cx.detector.watched_since(epoch.primary.node).unwrap_or_default();
         let pause = match owed {
             Some(owed) => (owed / 4).clamp(4 * TICK, HEARTBEAT),
-            None if self.may_have_lost_messages(partition) => 4 * TICK,
+            None if self.routing.suspects_loss(&self.cx, epoch.primary.node)
+                || self.cx.detector.is_in_trouble(epoch.primary.node, now) =>
+            {
+                4 * TICK
+            }
             None if now - since < REFRESH => return,
             None => REFRESH,
         };
-        if now - asked_at < pause + self.extra_delay(partition) {
+        if now - asked_at < pause + self.cx.detector.extra_delay(first_hop(&self.cx, partition)) {
             return;
         }
         self.routing.asked_at.insert(partition, now);
-        self.tick_soon();
+        self.cx.tick_soon();
         let cx = &mut self.cx;
         let driver = cx.route(PartitionId::SYSTEM).primary.node;
         let me = cx.me.node;
@@ -214,7 +247,7 @@ impl Replication {
         }
     }
 
-    pub(crate) fn on_locate(
+    pub fn on_locate(
         &mut self,
         from: NodeId,
         partition: PartitionId,
@@ -251,7 +284,7 @@ impl Replication {
     }
 
     /// A partition has a new epoch.
-    pub(crate) fn answer_askers(&mut self, partition: PartitionId) {
+    pub fn answer_askers(&mut self, partition: PartitionId) {
         for node in self.routing.askers.remove(&partition).unwrap_or_default().0 {
             self.cx.redirect(node, partition);
         }
@@ -260,17 +293,12 @@ impl Replication {
     /// As `Context::probe`, but if it starts a watch, the first ping does not wait for the beat.
     fn probe_soon(&mut self, node: NodeId) -> Option<Peer> {
         if node != self.cx.me.node && self.cx.detector.watched_since(node).is_none() {
-            self.tick_soon();
+            self.cx.tick_soon();
         }
         self.cx.probe(node)
     }
 
-    pub(crate) fn on_will_relay(
-        &mut self,
-        via: NodeId,
-        partition: PartitionId,
-        epoch: EpochNumber,
-    ) {
+    pub fn on_will_relay(&mut self, via: NodeId, partition: PartitionId, epoch: EpochNumber) {
         let (route, now) = (self.cx.route(partition), self.cx.now);
         let needed = self.cx.detector.overdue(route.primary.node, now).is_some();
         // A relay doubles the packets, which is no cure for a jam.

@@ -2,9 +2,10 @@
 //! entering a chosen epoch.
 
 use super::Replica;
-use crate::context::Context;
+use crate::context::{Context, LocalRef};
 use crate::message::Topic;
 use crate::net::health::Health;
+use crate::shard::Local;
 use crate::timeouts::{EXPIRY, HEARTBEAT};
 use crate::{Epoch, EpochNumber, Peer, Time};
 
@@ -34,17 +35,17 @@ impl Replica {
         }
     }
 
-    fn may_propose(&self, cx: &Context) -> bool {
+    fn may_propose(&self, cx: &Local) -> bool {
         let epoch = cx.route(self.partition);
         self.epoch_state.may_propose(cx.me, &epoch)
             && self.history.as_ref().is_some_and(|history| history.covers(epoch.inherits))
     }
 
-    pub(super) fn is_failed(&self, cx: &Context, peer: Peer) -> bool {
+    pub(super) fn is_failed(&self, cx: &Context<impl LocalRef>, peer: Peer) -> bool {
         cx.detector.is_failed(peer, self.entered_at, cx.now)
     }
 
-    pub(super) fn lost_partner(&self, cx: &Context) -> Option<Peer> {
+    pub(super) fn lost_partner(&self, cx: &Context<impl LocalRef>) -> Option<Peer> {
         cx.route(self.partition).copies().find(|&peer| peer != cx.me && self.is_failed(cx, peer))
     }
 
@@ -65,7 +66,7 @@ impl Replica {
 
     /// The arbiter, unless it would bring both replicas onto this machine. It is on this machine only
     /// in a cluster that has grown from one.
-    fn successor_to(&self, cx: &Context, partner: Peer) -> Option<Peer> {
+    fn successor_to(&self, cx: &Context<impl LocalRef>, partner: Peer) -> Option<Peer> {
         let is_here = |peer: Peer| {
             let member = cx.directory.members().get(&peer.node);
             member.map(|it| it.profile.machine == cx.config.profile.machine)
@@ -75,7 +76,7 @@ impl Replica {
     }
 
     /// The epoch in which this node serves, or soon will, without the help of a recovery.
-    pub(super) fn expects_to_serve(&self, cx: &Context) -> Option<EpochNumber> {
+    pub fn expects_to_serve(&self, cx: &Context<impl LocalRef>) -> Option<EpochNumber> {
         if let Some(proposal) = &self.proposal {
             return (cx.now - proposal.made_at < EXPIRY).then_some(proposal.epoch.number);
         }

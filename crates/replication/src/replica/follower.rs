@@ -16,6 +16,7 @@ use crate::log::snapshot::{Chunk, SnapshotReceiver};
 use crate::log::{Entry, RecordBatch};
 use crate::message::Topic;
 use crate::replica::transfer::{CANCEL, THROTTLE_LOAD, slice_bytes};
+use crate::shard::Outlet;
 use crate::timeouts::{EXPIRY, FAILURE, HEARTBEAT};
 use crate::{Epoch, EpochNumber, NodeId, Peer, RecordId};
 
@@ -83,7 +84,7 @@ impl Replica {
 
     pub(super) fn on_append(
         &mut self,
-        cx: &mut Context,
+        cx: &mut Outlet,
         from: Peer,
         epoch: EpochNumber,
         run: RecordBatch,
@@ -129,7 +130,7 @@ impl Replica {
         }
     }
 
-    fn acknowledge(&self, cx: &mut Context) {
+    fn acknowledge(&self, cx: &mut Outlet) {
         if let Some((Following { epoch, matched, .. }, history)) =
             self.following.zip(self.history.as_ref())
             && self.epoch_state.permits(epoch.number)
@@ -142,16 +143,16 @@ impl Replica {
 
     pub(super) fn on_read_index(
         &mut self,
-        cx: &mut Context,
+        cx: &mut Outlet,
         from: Peer,
         epoch: EpochNumber,
         round: u64,
     ) {
         if self.stream(from, epoch).is_some() {
-            cx.monitor.has_worked = true;
+            cx.disk_samples.has_worked = true;
             cx.tell(from.node, self.partition, Topic::ReadIndexAck { epoch, round });
         } else {
-            cx.redirect(from.node, self.partition);
+            cx.tell_route(from.node, self.partition);
         }
     }
 
@@ -246,7 +247,7 @@ impl Replica {
     }
 
     /// Applies a slice of the records that came while the rows did. Returns whether there are more.
-    pub fn catch_up(&mut self, cx: &mut Context) -> bool {
+    pub fn catch_up(&mut self, cx: &mut Outlet) -> bool {
         let Some(history) = self.history.as_mut().filter(|_| self.receiver.is_catching_up()) else {
             return false;
         };

@@ -23,11 +23,12 @@ pub(crate) use primary::Leader;
 use rustc_hash::FxHashMap;
 use shardline_store::Rows;
 
-use crate::context::Context;
+use crate::context::{Context, LocalRef};
 use crate::log::history::History;
 use crate::log::snapshot::{SnapshotReader, SnapshotReceiver};
 use crate::log::{Entry, RecordBatch, RedoPoint};
 use crate::message::Topic;
+use crate::shard::{Local, Outlet};
 use crate::timeouts::{ABSENCE, HEARTBEAT};
 use crate::{
     CopyState, CopyStatus, DiskState, Epoch, EpochState, NodeId, PartitionId, Peer, RecordId, Time,
@@ -60,7 +61,7 @@ pub(crate) struct Replica {
 }
 
 impl Replica {
-    pub fn new(partition: PartitionId, epoch_state: EpochState, cx: &Context) -> Replica {
+    pub fn new(partition: PartitionId, epoch_state: EpochState, cx: &Local) -> Replica {
         let now = cx.now;
         Replica {
             partition,
@@ -82,19 +83,37 @@ impl Replica {
         }
     }
 
+    /// Handles a message of which [`Topic::is_shipping`] holds. Returns whether a switchover waits to be driven on.
+    pub fn handle_shipping(&mut self, cx: &mut Outlet, from: Peer, topic: Topic) -> bool {
+        match topic {
+            Topic::Append { epoch, run } => self.on_append(cx, from, epoch, run),
+            Topic::Synced { epoch, record_id, complete } => {
+                return self.on_synced(cx, from, epoch, record_id, complete);
+            }
+            Topic::ReadIndex { epoch, round } => self.on_read_index(cx, from, epoch, round),
+            Topic::ReadIndexAck { epoch, round } => self.on_read_index_ack(cx, from, epoch, round),
+            _ => unreachable!("any other topic needs the node's state"),
+        }
+        false
+    }
+
     pub fn handle(&mut self, cx: &mut Context, from: Peer, topic: Topic) {
         match topic {
             Topic::Lead { epoch, to, epoch_history, commit_point } if to == cx.me.incarnation => {
                 self.on_lead(cx, from, *epoch, &epoch_history, commit_point);
             }
-            Topic::Follow { epoch, shared } => self.on_follow(cx, from, epoch, shared),
-            Topic::Append { epoch, run } => self.on_append(cx, from, epoch, run),
-            Topic::Gap { epoch } => self.on_gap(cx, from, epoch),
-            Topic::Synced { epoch, record_id, complete } => {
-                self.on_synced(cx, from, epoch, record_id, complete);
+            Topic::Follow { epoch, shared } => {
+                self.on_follow(&mut cx.outlet(), from, epoch, shared)
             }
-            Topic::ReadIndex { epoch, round } => self.on_read_index(cx, from, epoch, round),
-            Topic::ReadIndexAck { epoch, round } => self.on_read_index_ack(cx, from, epoch, round),
+            Topic::Gap { epoch } => self.on_gap(&mut cx.outlet(), from, epoch),
+            Topic::Append { .. }
+            | Topic::Synced { .. }
+            | Topic::ReadIndex { .. }
+            | Topic::ReadIndexAck { .. } => {
+                if self.handle_shipping(&mut cx.outlet(), from, topic) {
+                    self.drive_switchover(cx);
+                }
+            }
             Topic::Witness(durable) => self.on_witness(cx, from, durable),
             Topic::Witnessed(durable) => self.on_witnessed(from, durable),
             Topic::Chunk(chunk) => self.on_chunk(cx, from, chunk),
@@ -133,14 +152,14 @@ impl Replica {
     pub fn tick(&mut self, cx: &mut Context) -> bool {
         let epoch = cx.route(self.partition);
         if epoch.copies().any(|peer| peer == cx.me) {
-            for node in epoch.nodes().filter(|&node| node != cx.me.node) {
+            for node in epoch.nodes().filter(|&node| node != cx.local.me.node) {
                 cx.detector.watch(node, cx.now);
             }
         }
         self.reannounce(cx);
         self.consider_failover(cx);
         self.repeat_proposal(cx);
-        self.flush(cx);
+        self.flush(&mut cx.outlet());
         self.report_to_witness(cx);
         self.drive_switchover(cx);
         self.request_snapshot(cx);
@@ -192,7 +211,7 @@ impl Replica {
         self.history.is_none() && self.recovery.is_none() && !is_witness && self.is_superseded(cx)
     }
 
-    fn drop_copy(&mut self, cx: &mut Context) {
+    fn drop_copy(&mut self, cx: &mut Local) {
         (self.history, self.following) = (None, None);
         self.receiver = SnapshotReceiver::default();
         cx.log.append(&Entry::Drop(self.partition));
@@ -220,7 +239,7 @@ impl Replica {
         self.history = Some(History::new(base, Some(Rows::default())));
     }
 
-    fn log_epoch_state(&self, cx: &mut Context) {
+    fn log_epoch_state(&self, cx: &mut Local) {
         cx.log.append(&Entry::EpochState(self.partition, Box::new(self.epoch_state.clone())));
     }
 
@@ -242,7 +261,7 @@ impl Replica {
     }
 
     /// Logs all but the rows again, for a checkpoint, and returns the rows to be logged after it.
-    pub fn checkpoint(&self, cx: &mut Context) -> Option<SnapshotReader> {
+    pub fn checkpoint(&self, cx: &mut Local) -> Option<SnapshotReader> {
         self.log_epoch_state(cx);
         let history = self.history.as_ref()?;
         let commit_point = history.commit_point();
@@ -256,13 +275,16 @@ impl Replica {
         Some(SnapshotReader::new(cx.rng.u64(..), history.pin(commit_point)?))
     }
 
-    /// Whether a primary is about to hand over, or has lost both its backup and its arbiter.
-    pub fn rejects_work(&self, cx: &Context) -> bool {
-        self.leader.as_ref().is_none_or(Leader::is_quiescing)
-            || self.recovery.is_some() && self.expects_to_serve(cx).is_none()
+    /// Whether it is a primary that is not about to hand over.
+    pub fn is_open(&self) -> bool {
+        self.leader.as_ref().is_some_and(|leader| !leader.is_quiescing())
     }
 
-    pub fn status(&self, cx: &Context, sent_bytes: u64) -> Option<CopyStatus> {
+    pub fn is_recovering(&self) -> bool {
+        self.recovery.is_some()
+    }
+
+    pub fn status(&self, cx: &Context<impl LocalRef>, sent_bytes: u64) -> Option<CopyStatus> {
         let epoch = cx.route(self.partition);
         let state = if let Some(leader) = self.leader.as_ref().filter(|_| self.recovery.is_none()) {
             leader.state(cx, self.partition, sent_bytes)

@@ -13,10 +13,11 @@ use super::switchover::Switchover;
 use super::transfer::LEAST_CHUNK_BYTES;
 use super::witness::Witness;
 use crate::cluster::directory::Delta;
-use crate::context::Context;
+use crate::context::{Context, LocalRef};
 use crate::log::history::History;
 use crate::log::{Entry, RecordBatch};
 use crate::message::Topic;
+use crate::shard::{Local, Outlet};
 use crate::timeouts::ABSENCE;
 use crate::timeouts::HEARTBEAT;
 use crate::{CopyState, Epoch, EpochNumber, Event, Lsn, PartitionId, Peer, RecordId, Time};
@@ -131,13 +132,7 @@ impl Follower {
         self.complete && self.synced.lsn.0 + 100 >= durable.lsn.0
     }
 
-    fn flush(
-        &mut self,
-        cx: &mut Context,
-        partition: PartitionId,
-        epoch: &Epoch,
-        history: &History,
-    ) {
+    fn flush(&mut self, cx: &mut Outlet, partition: PartitionId, epoch: &Epoch, history: &History) {
         let waiting = self.sent.is_none() || !self.in_flight.is_empty() || !self.complete;
         if waiting && cx.now >= self.retry_at {
             // Whatever was lost, starting over finds it: the follower says what it has.
@@ -157,7 +152,7 @@ impl Follower {
 
     fn send_records(
         &mut self,
-        cx: &mut Context,
+        cx: &mut Outlet,
         id: PartitionId,
         epoch: EpochNumber,
         history: &History,
@@ -217,7 +212,7 @@ impl Leader {
         self.followers().find(|follower| current && follower.peer == peer)
     }
 
-    fn send_read_index(&mut self, cx: &mut Context, partition: PartitionId) {
+    fn send_read_index(&mut self, cx: &mut Outlet, partition: PartitionId) {
         let due = self.round_wanted > self.round_sent || cx.now - self.round_sent_at >= HEARTBEAT;
         if self.round_confirmed == self.round_wanted || !due || !self.has_begun() {
             return;
@@ -232,7 +227,12 @@ impl Leader {
         }
     }
 
-    pub(super) fn state(&self, cx: &Context, partition: PartitionId, sent_bytes: u64) -> CopyState {
+    pub(super) fn state(
+        &self,
+        cx: &Context<impl LocalRef>,
+        partition: PartitionId,
+        sent_bytes: u64,
+    ) -> CopyState {
         let is_current = |peer: Peer| {
             cx.directory.members().get(&peer.node).map(|m| m.incarnation) == Some(peer.incarnation)
         };
@@ -289,10 +289,10 @@ impl Replica {
         // Two disks may hold an older record while a third holds a divergent one of a later epoch,
         // which would win a recovery.
         history.apply_pending(Vec::new());
-        self.flush(cx);
+        self.flush(&mut cx.outlet());
     }
 
-    pub(super) fn depose(&mut self, cx: &mut Context) {
+    pub(super) fn depose(&mut self, cx: &mut Local) {
         if let Some((_, history)) = self.leader.take().zip(self.history.as_mut()) {
             history.truncate(history.tip().lsn);
             cx.events.push_back(Event::Deposed(self.partition));
@@ -301,7 +301,7 @@ impl Replica {
 
     /// Sequences, logs and sends the pending records, and starts a ReadIndex round for waiting
     /// reads.
-    pub fn flush(&mut self, cx: &mut Context) {
+    pub fn flush(&mut self, cx: &mut Outlet) {
         let Some((leader, history)) = self.leader.as_mut().zip(self.history.as_mut()) else {
             return;
         };
@@ -331,7 +331,7 @@ impl Replica {
 
     pub(super) fn on_follow(
         &mut self,
-        cx: &mut Context,
+        cx: &mut Outlet,
         from: Peer,
         epoch: EpochNumber,
         shared: RecordId,
@@ -351,7 +351,7 @@ impl Replica {
 
     /// A follower that has a record of this epoch which the primary lacks shows that the primary's
     /// machine was put back to a snapshot, memory and all. It goes on as with an empty disk.
-    fn check_for_revert(&mut self, cx: &mut Context, followed: RecordId) {
+    fn check_for_revert(&mut self, cx: &mut Local, followed: RecordId) {
         if let Some((leader, history)) = self.leader.as_ref().zip(self.history.as_ref())
             && followed.epoch == leader.epoch.number
             && followed.lsn > history.tip().lsn
@@ -361,7 +361,7 @@ impl Replica {
     }
 
     /// So does one that has another record under the same id.
-    pub(super) fn on_holds(&mut self, cx: &mut Context, record_id: RecordId, checksum: u64) {
+    pub(super) fn on_holds(&mut self, cx: &mut Local, record_id: RecordId, checksum: u64) {
         if let Some(history) = self.history.as_ref().filter(|_| self.leader.is_some())
             && record_id.lsn > history.commit_point().lsn
             && history.contains(record_id)
@@ -372,13 +372,13 @@ impl Replica {
         }
     }
 
-    fn give_up_reverted(&mut self, cx: &mut Context) {
+    fn give_up_reverted(&mut self, cx: &mut Local) {
         tracing::error!(partition = %self.partition, "this node's memory is older than its backup's");
         self.depose(cx);
         self.drop_copy(cx);
     }
 
-    pub(super) fn on_gap(&mut self, cx: &mut Context, from: Peer, epoch: EpochNumber) {
+    pub(super) fn on_gap(&mut self, cx: &mut Outlet, from: Peer, epoch: EpochNumber) {
         let follower = self.leader.as_mut().and_then(|leader| leader.follower(from, epoch));
         if let Some(follower) = follower.filter(|follower| follower.sent.is_some()) {
             cx.count("stream_repaired");
@@ -387,20 +387,21 @@ impl Replica {
         }
     }
 
+    /// Returns whether a switchover is under way, which may now be able to go on.
     pub(super) fn on_synced(
         &mut self,
-        cx: &mut Context,
+        cx: &mut Outlet,
         from: Peer,
         epoch: EpochNumber,
         record_id: RecordId,
         complete: bool,
-    ) {
+    ) -> bool {
         self.check_for_revert(cx, record_id);
         let Some((leader, history)) = self.leader.as_mut().zip(self.history.as_mut()) else {
-            return;
+            return false;
         };
         if record_id.lsn > history.tip().lsn {
-            return;
+            return false;
         }
         let mut behind = false;
         if from == cx.me {
@@ -433,7 +434,7 @@ impl Replica {
                 let learnt = leader.learner.as_ref().map(|learner| learner.synced.lsn);
                 history.forget_through(learnt.unwrap_or(leader.durable.lsn));
             }
-            if cx.replicated(self.partition).number < leader.epoch.number {
+            if cx.cache.replicated[self.partition.index()] < leader.epoch.number {
                 let replicated = vec![(self.partition, leader.epoch)];
                 cx.announce(Delta { replicated, ..Delta::default() }, leader.epoch.nodes());
             }
@@ -442,14 +443,12 @@ impl Replica {
         if behind || begins {
             self.flush(cx);
         }
-        if switching {
-            self.drive_switchover(cx);
-        }
+        switching
     }
 
     pub(super) fn on_read_index_ack(
         &mut self,
-        cx: &mut Context,
+        cx: &mut Local,
         from: Peer,
         epoch: EpochNumber,
         round: u64,

@@ -161,7 +161,7 @@ impl Replica {
         }
     }
 
-    pub(super) fn drive_switchover(&mut self, cx: &mut Context) {
+    pub fn drive_switchover(&mut self, cx: &mut Context) {
         let lost_arbiter =
             cx.route(self.partition).arbiter.filter(|&peer| self.is_failed(cx, peer));
         let Some(leader) = self.leader.as_mut().filter(|leader| leader.has_begun()) else { return };
@@ -202,7 +202,7 @@ impl Replica {
 
     fn advance_step(&mut self, cx: &mut Context) {
         // Whatever the last transactions appended is sequenced before the log is frozen.
-        self.flush(cx);
+        self.flush(&mut cx.outlet());
         let Some((leader, history)) = self.leader.as_mut().zip(self.history.as_ref()) else {
             return;
         };
@@ -215,7 +215,7 @@ impl Replica {
         let learner = leader.learner.as_ref().filter(|learner| Some(learner.peer) == roles.backup);
         if leader.durable == history.tip() && learner.is_none_or(|l| l.synced == history.tip()) {
             let Roles { primary, backup, arbiter } = *roles;
-            cx.count(match learner {
+            cx.local.count(match learner {
                 Some(_) => "switchover_to_learner",
                 None if primary != cx.me => "switchover_to_backup",
                 None => "switchover_to_arbiter",
@@ -224,7 +224,7 @@ impl Replica {
         } else if cx.now > until {
             cx.count("switchover_postponed");
             (switchover.step, switchover.backoff_until) = (None, cx.now + 2 * FAILURE);
-            self.flush(cx);
+            self.flush(&mut cx.outlet());
         }
     }
 }

@@ -16,6 +16,7 @@ use crate::context::Context;
 use crate::log::history::History;
 use crate::log::snapshot::{Chunk, SnapshotReader};
 use crate::message::Topic;
+use crate::shard::Local;
 use crate::timeouts::{EXPIRY, FAILURE, HEARTBEAT, TICK};
 use crate::{NodeId, PartitionId, RecordId, Time};
 
@@ -33,7 +34,7 @@ const MAX_CONCURRENT: usize = 2;
 const WINDOW_CHUNKS: usize = 8;
 
 /// An amount of background work per turn that barely affects transaction latency.
-pub(crate) fn slice_bytes(cx: &Context) -> usize {
+pub(crate) fn slice_bytes(cx: &Local) -> usize {
     cx.config.chunk_bytes / 4
 }
 
@@ -110,6 +111,10 @@ impl Transfers {
             }
             !finished
         });
+    }
+
+    pub fn is_idle(&self) -> bool {
+        self.waiting.is_empty() && self.active.is_empty()
     }
 
     pub fn sent_bytes(&self, partition: PartitionId) -> u64 {

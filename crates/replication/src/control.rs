@@ -1,0 +1,240 @@
+//! What a shard does under the node's lock: the timers, and every message about epochs or members.
+
+use std::collections::{BTreeSet, VecDeque};
+
+use crate::cluster::placement_driver::PlacementDriver;
+use crate::cluster::reports::Reports;
+use crate::context::{Common, Context};
+use crate::log::checkpoint::Checkpointer;
+use crate::message::{Message, Topic};
+use crate::net::aggregation::Aggregation;
+use crate::net::routing::Routing;
+use crate::replica::transfer::Transfers;
+use crate::replica::{Replica, Replicas};
+use crate::shard::notices::Notice;
+use crate::shard::summaries::Summaries;
+use crate::timeouts::{HEARTBEAT, LATE, TICK};
+use crate::{Epoch, EpochState, Frame, PartitionId, Peer, Time};
+
+/// All that is behind the node's lock.
+pub(crate) struct NodeState {
+    pub common: Common,
+    pub reports: Reports,
+    pub driver: Option<PlacementDriver>,
+    /// When the other nodes on its machine were last told that the disk has stalled.
+    pub warned_at: Time,
+    /// Those that each shard has yet to take.
+    pub notices: Vec<VecDeque<Notice>>,
+    pub summaries: Summaries,
+    pub lock_count: u64,
+}
+
+impl NodeState {
+    pub fn new(common: Common, shards: usize, now: Time) -> NodeState {
+        NodeState {
+            common,
+            reports: Reports::default(),
+            driver: None,
+            warned_at: now,
+            notices: vec![VecDeque::new(); shards],
+            summaries: Summaries::new(shards),
+            lock_count: 0,
+        }
+    }
+}
+
+/// The node's state and one shard's, for the length of one operation.
+pub(crate) struct Control<'a> {
+    pub cx: Context<'a>,
+
+    pub reports: &'a mut Reports,
+    pub driver: &'a mut Option<PlacementDriver>,
+    pub warned_at: &'a mut Time,
+    pub notices: &'a mut [VecDeque<Notice>],
+    pub summaries: &'a mut Summaries,
+
+    pub replicas: &'a mut Replicas,
+    pub routing: &'a mut Routing,
+    pub aggregation: &'a mut Aggregation,
+    pub transfers: &'a mut Transfers,
+    pub checkpointer: &'a mut Checkpointer,
+    pub catching_up: &'a mut BTreeSet<PartitionId>,
+}
+
+impl Control<'_> {
+    /// Works on a replica, which is made if there is none, and then summarizes it.
+    pub fn with_replica<T>(
+        &mut self,
+        partition: PartitionId,
+        work: impl FnOnce(&mut Replica, &mut Context) -> T,
+    ) -> T {
+        let cx = &mut self.cx;
+        let new = || Replica::new(partition, EpochState::new(cx.replicated(partition)), cx);
+        let replica = self.replicas.entry(partition).or_insert_with(new);
+        let result = work(replica, cx);
+        self.summaries.replicas.insert(partition, replica.summary());
+        result
+    }
+
+    /// Learns of a chosen epoch.
+    fn learn(&mut self, partition: PartitionId, epoch: Epoch) {
+        if epoch.number > self.cx.route(partition).number {
+            self.notify(Notice::Chosen(partition, epoch));
+        }
+    }
+
+    /// Makes a replica of each partition that has nobody else left to start its recovery.
+    pub fn adopt_orphans(&mut self) {
+        if self.cx.directory.members().values().any(|member| member.state.is_lost()) {
+            for partition in self.cx.partitions() {
+                if self.cx.must_recover(&self.cx.route(partition)) {
+                    self.with_replica(partition, |_, _| {});
+                }
+            }
+        }
+    }
+
+    pub fn on_message(&mut self, from: Peer, frame: Frame, message: Message) {
+        let ours = self.cx.directory.cluster();
+        let same_cluster = ours.is_some() && frame.cluster == ours;
+        match message {
+            _ if ours.zip(frame.cluster).is_some_and(|(ours, theirs)| ours != theirs) => {}
+            Message::Ping { sent, health } => {
+                self.cx.detector.set_health(from.node, health);
+                self.on_ping(from.node, sent);
+                if ours.is_none() && frame.cluster.is_some() {
+                    self.sponsor(from.node);
+                }
+            }
+            Message::Pong { sent, disk_stall, health } => {
+                self.on_pong(from, sent, disk_stall, health)
+            }
+            Message::ProbeDisk { stall } => self.on_probe_disk(stall),
+            Message::Lossy => self.on_lossy(from.node),
+            Message::Delta(delta)
+                if !delta.replicated.is_empty() && self.cx.awaits_comparison(from.node) => {}
+            Message::About(..) if self.cx.awaits_comparison(from.node) => {}
+            _ if self.brings_foreign_loss(&message) => {}
+            Message::Delta(delta) => {
+                if delta.cluster.is_some() && ours.is_none() {
+                    self.adopt_version(frame.version);
+                }
+                self.on_delta(delta);
+            }
+            _ if ours.is_none() && frame.cluster.is_some() => self.sponsor(from.node),
+            Message::Summary { summary, wants_summary } if ours.is_some() => {
+                self.on_summary(from.node, &summary, wants_summary);
+            }
+            Message::Digest(digest) if same_cluster => self.on_digest(from.node, digest),
+            Message::Report(report) if same_cluster => self.on_report(from.node, report),
+            Message::PathProbe(path_probe) => self.cx.on_path_probe(from.node, path_probe),
+            Message::NoPathTo { node, owed } => {
+                if self.aggregation.on_no_path(&mut self.cx, from.node, node, owed) {
+                    self.routing.suspect_loss(node, self.cx.now + 2 * LATE);
+                }
+            }
+            Message::WantReport if same_cluster => self.report_to(from.node),
+            Message::Invitation { aggregator, rate } if same_cluster => {
+                self.aggregation.on_invitation(&self.cx, from.node, aggregator, rate);
+                self.cx.tick_soon();
+            }
+            Message::About(partition, topic) if same_cluster => {
+                self.on_topic(from, partition, topic)
+            }
+            Message::Copy(fork) if same_cluster => self.on_copy(from.node, fork),
+            Message::Original if same_cluster => self.on_original(),
+            Message::Compare(progress) if same_cluster => self.on_compare(from, &progress),
+            Message::Compared(comparison) if same_cluster => {
+                self.on_compared(from.node, comparison)
+            }
+            Message::Summary { .. }
+            | Message::Compare(_)
+            | Message::Compared(_)
+            | Message::Copy(_)
+            | Message::Original
+            | Message::Digest(_)
+            | Message::Report(_)
+            | Message::WantReport
+            | Message::Invitation { .. }
+            | Message::About(..) => {}
+        }
+    }
+
+    fn on_topic(&mut self, from: Peer, partition: PartitionId, topic: Topic) {
+        tracing::trace!(from = %from.node, %partition, ?topic);
+        if partition.index() >= self.cx.routes.len() {
+            return self.cx.redirect(from.node, partition);
+        }
+        if let Topic::Chosen(epoch)
+        | Topic::Lead { epoch, .. }
+        | Topic::Propose { parent: epoch, .. } = &topic
+        {
+            self.learn(partition, **epoch);
+        }
+        match topic {
+            Topic::Chosen(_) => {}
+            Topic::Locate { known, primary, owed } => {
+                self.on_locate(from.node, partition, known, primary, owed)
+            }
+            Topic::WillRelay { epoch } => self.on_will_relay(from.node, partition, epoch),
+            Topic::WantSnapshot { base } => {
+                self.transfers.on_want(partition, from.node, base, self.cx.now)
+            }
+            Topic::ChunkSynced { snapshot, index, load } => {
+                self.transfers.on_synced(&self.cx, snapshot, index, load)
+            }
+            topic => {
+                match &topic {
+                    Topic::Move(_) => self.cx.tick_soon(),
+                    Topic::Chunk(chunk) if chunk.last => _ = self.catching_up.insert(partition),
+                    _ => {}
+                }
+                self.with_replica(partition, |replica, cx| replica.handle(cx, from, topic));
+            }
+        }
+    }
+
+    pub fn tick(&mut self) {
+        let now = self.cx.now;
+        self.cx.check_health(now - self.cx.tick_at);
+        let mut busy = false;
+        self.replicas.retain(|&partition, replica| {
+            busy |= replica.tick(&mut self.cx);
+            let stays = !replica.is_obsolete(&self.cx);
+            match stays {
+                true => self.summaries.replicas.insert(partition, replica.summary()),
+                false => self.summaries.replicas.remove(&partition),
+            };
+            stays
+        });
+        if self.summary_of(PartitionId::SYSTEM).is_some_and(|system| system.leads) {
+            busy |= self
+                .driver
+                .get_or_insert_with(|| PlacementDriver::new(&self.cx))
+                .tick(&mut self.cx);
+        } else {
+            *self.driver = None;
+        }
+        self.gossip();
+        self.warn_of_stall();
+        self.routing.expire(now);
+        self.cx.relays.retain(|_, relay| now < relay.until);
+        self.aggregation.tick(&mut self.cx);
+        // Only the old writes tell a restart which incarnations are unlinked, and its recovery needs that.
+        let needs_old_writes = !self.cx.unlinked.is_empty()
+            && self.cx.quarantine.is_some()
+            && !self.summaries.replicas.is_empty();
+        if self.cx.directory.cluster().is_some() && !needs_old_writes {
+            self.checkpointer.consider(&mut self.cx, self.replicas);
+        }
+        let heard_at = |node| self.cx.local.heard.get(&node).map_or(Time(0), |&(.., at)| at);
+        for node in self.cx.detector.tick(now, heard_at) {
+            self.cx.send(node, &Message::Ping { sent: now, health: self.cx.monitor.health() });
+            self.cx.consider_path_probe(node);
+        }
+        let beat = HEARTBEAT.as_micros() as u64;
+        let hurried = busy || self.cx.detector.is_decision_near(now);
+        self.cx.tick_at = if hurried { now + TICK } else { Time((now.0 / beat + 1) * beat) };
+        self.cx.ticked_at = now;
+    }
+}

@@ -1,0 +1,144 @@
+//! A *shard* is the part of a node that one thread runs: some of its replicas, and what they need to
+//! ship records. The rest of the node is behind a lock, which a commit among healthy peers never takes.
+//!
+//! | Code that is given | Can use |
+//! |---|---|
+//! | [`Local`] | The shard's clock, log, routes and events, and its [`cache`] of the node's state |
+//! | [`Outlet`] | That, and it can send this layer's messages |
+//! | [`crate::context::Context`] | That, and the node's state. It holds the lock |
+//! | [`crate::control::Control`] | That, and all the shard's replicas |
+//!
+//! Code that acts for the whole node never walks the replicas. It tells them of a change by
+//! [`notices`], and reads their [`summaries`].
+
+pub(crate) mod cache;
+pub(crate) mod notices;
+mod outlet;
+pub(crate) mod summaries;
+
+use std::collections::VecDeque;
+use std::time::Duration;
+
+pub(crate) use outlet::Outlet;
+use rustc_hash::FxHashMap;
+
+use crate::cluster::directory::Directory;
+use crate::log::Log;
+use crate::message::Message;
+use crate::net::health::DiskSamples;
+use crate::net::packet::Outbox;
+use crate::net::relay::Relays;
+use crate::shard::cache::NodeCache;
+use crate::timeouts::TICK;
+use crate::{
+    ClusterVersion, Config, Epoch, Event, Incarnation, LogicalTime, NodeId, PartitionId, Peer,
+    ShardId, Time, WriteNumber,
+};
+
+/// What all of a shard's replicas share, and no other shard sees.
+pub(crate) struct Local {
+    pub config: Config,
+    pub me: Peer,
+    pub shard: ShardId,
+    pub now: Time,
+    pub rng: fastrand::Rng,
+    pub log: Log,
+    pub outbox: Outbox,
+    pub relays: Relays,
+    /// For each partition, the latest epoch known to be chosen. The shard acts in no other.
+    pub routes: Vec<Epoch>,
+    pub cache: NodeCache,
+    pub disk_samples: DiskSamples,
+    /// Reads and writes per second, over all the partitions of which it is primary.
+    pub load: u32,
+    pub memory_is_short: bool,
+    pub logical_time: LogicalTime,
+    /// For each node, the logical time of its last message for the layer above, and when that
+    /// arrived.
+    pub heard: FxHashMap<NodeId, (Incarnation, LogicalTime, Time)>,
+    pub events: VecDeque<Event>,
+    pub counts: FxHashMap<&'static str, u64>,
+    pub ticked_at: Time,
+    pub tick_at: Time,
+    /// Acknowledgements that wait for an fsync, each with the write that it depends on.
+    gated: VecDeque<(WriteNumber, NodeId, Message<'static>)>,
+}
+
+impl Local {
+    pub fn new(
+        config: Config,
+        shard: ShardId,
+        directory: &Directory,
+        log: Log,
+        now: Time,
+    ) -> Local {
+        let (node, fresh) = (config.profile.id(), config.incarnation);
+        let last = directory.members().get(&node).map_or(fresh, |member| member.incarnation);
+        let me = Peer { node, incarnation: fresh.on_log_of(last) };
+        let mut outbox = Outbox::new(me.node, log.version());
+        outbox.cluster = directory.cluster();
+        Local {
+            rng: fastrand::Rng::with_seed(config.incarnation.0),
+            routes: directory.replicated().to_vec(),
+            cache: NodeCache::new(directory),
+            disk_samples: DiskSamples::default(),
+            load: 0,
+            memory_is_short: false,
+            logical_time: LogicalTime::default(),
+            heard: FxHashMap::default(),
+            relays: Relays::default(),
+            events: VecDeque::new(),
+            counts: FxHashMap::default(),
+            ticked_at: now,
+            tick_at: now,
+            gated: VecDeque::new(),
+            config,
+            me,
+            shard,
+            now,
+            log,
+            outbox,
+        }
+    }
+
+    pub fn version(&self) -> ClusterVersion {
+        self.outbox.version
+    }
+
+    pub fn partitions(&self) -> impl Iterator<Item = PartitionId> + use<> {
+        (0..self.routes.len() as u32).map(PartitionId)
+    }
+
+    pub fn tick_soon(&mut self) {
+        self.tick_at = self.tick_at.min(self.now.max(self.ticked_at + TICK));
+    }
+
+    /// Advances the logical clock past every event on this node so far.
+    pub fn next_logical_time(&mut self) -> LogicalTime {
+        self.logical_time.0 += 1;
+        self.logical_time
+    }
+
+    /// Records a message for the layer above. Returns whether it is the first of its packet.
+    pub fn hear(&mut self, from: Peer, sent: LogicalTime) -> bool {
+        let last = self.heard.insert(from.node, (from.incarnation, sent, self.now));
+        last.is_none_or(|(_, logical_time, _)| logical_time != sent)
+    }
+
+    pub fn count(&mut self, what: &'static str) {
+        *self.counts.entry(what).or_default() += 1;
+    }
+
+    /// The way to a partition that is newer than this node's directory leads to the placement driver.
+    #[inline]
+    pub fn route(&self, partition: PartitionId) -> Epoch {
+        let unknown = || Epoch::unborn(self.routes[PartitionId::SYSTEM.index()].placement());
+        self.routes.get(partition.index()).copied().unwrap_or_else(unknown)
+    }
+
+    /// The part of an fsync's latency that queueing behind other nodes on the disk does not
+    /// explain.
+    pub fn excess_wait(&self, wait: Duration) -> Duration {
+        wait.saturating_sub(self.config.disk_queue)
+    }
+}

@@ -1,0 +1,112 @@
+//! How a change to the node's state reaches the routes and replicas of each shard.
+//!
+//! A shard takes its notices in order, before it does anything about epochs or members. Until then it
+//! is as if the packet that brought the news were still on its way.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use crate::cluster::directory::Delta;
+use crate::control::Control;
+use crate::replica::Replica;
+use crate::timeouts::{FAILOVER, LATE};
+use crate::{Epoch, EpochNumber, Event, NodeId, PartitionId, Peer};
+
+#[derive(Clone)]
+pub(crate) enum Notice {
+    Chosen(PartitionId, Epoch),
+    /// What was new to the directory.
+    Merged(Arc<Delta>),
+    Connected(Peer),
+    LinkBroken(NodeId),
+    /// A report is due, this long after the last.
+    SampleLoads(Duration),
+}
+
+impl Control<'_> {
+    /// Leaves a notice for every shard. This one takes it at once.
+    pub fn notify(&mut self, notice: Notice) {
+        self.notices.iter_mut().for_each(|queue| queue.push_back(notice.clone()));
+        self.take_notices();
+    }
+
+    pub fn take_notices(&mut self) {
+        while let Some(notice) = self.notices[self.cx.shard.index()].pop_front() {
+            match notice {
+                Notice::Chosen(partition, epoch) => self.reroute(partition, epoch),
+                Notice::Merged(new) => self.on_merged(&new),
+                Notice::Connected(peer) => {
+                    self.replicas.values_mut().for_each(|it| it.on_connection(&mut self.cx, peer));
+                }
+                Notice::LinkBroken(node) => {
+                    self.aggregation.on_broken(node);
+                    self.routing.suspect_loss(node, self.cx.now + FAILOVER);
+                    self.cx.tick_soon();
+                }
+                Notice::SampleLoads(elapsed) => self.sample_loads(elapsed),
+            }
+        }
+    }
+
+    fn on_merged(&mut self, new: &Delta) {
+        self.cx.cache.merge(new);
+        if new.cluster.is_some() {
+            self.cx.outbox.cluster = new.cluster;
+            self.cx.routes = new.replicated.iter().map(|&(_, epoch)| epoch).collect();
+            self.take_up_roles();
+        }
+        for &(partition, epoch) in &new.replicated {
+            if partition.index() == self.cx.routes.len() {
+                self.cx.routes.push(epoch);
+                self.cx.events.push_back(Event::Rerouted(partition));
+                self.take_up_role(partition);
+            }
+            if self.replicas.contains_key(&partition) {
+                self.with_replica(partition, |replica, _| replica.epoch_state.advance_to(epoch));
+            }
+            self.reroute(partition, epoch);
+        }
+        self.cx.tick_soon();
+    }
+
+    fn reroute(&mut self, partition: PartitionId, epoch: Epoch) {
+        let known = self.cx.route(partition);
+        if epoch.number <= known.number {
+            return;
+        }
+        tracing::debug!(%partition, ?epoch, "epoch chosen");
+        self.cx.routes[partition.index()] = epoch;
+        if self.replicas.contains_key(&partition) || epoch.nodes().any(|n| n == self.cx.me.node) {
+            self.with_replica(partition, Replica::enter);
+            self.cx.tick_soon();
+        }
+        self.answer_askers(partition);
+        if epoch.primary != known.primary {
+            self.aggregation.on_primary_change(&self.cx, known.primary.node, epoch.primary.node);
+            self.routing.suspect_loss(epoch.primary.node, self.cx.now + 2 * LATE);
+            self.cx.events.push_back(Event::Rerouted(partition));
+        }
+    }
+
+    /// Makes a replica wherever the directory gives this node a role. Only the incarnations that
+    /// its first epoch names start with empty rows; any other has to get them from its partner.
+    pub fn take_up_roles(&mut self) {
+        self.cx.partitions().for_each(|partition| self.take_up_role(partition));
+    }
+
+    /// Only when this incarnation first hears of the partition.
+    pub fn take_up_role(&mut self, partition: PartitionId) {
+        let epoch = self.cx.route(partition);
+        if epoch.has_copy_on(self.cx.me.node) {
+            self.with_replica(partition, |replica, cx| {
+                if epoch.number == EpochNumber(1) && epoch.copies().any(|peer| peer == cx.me) {
+                    if epoch.is_birth() {
+                        cx.count("partition_born");
+                    }
+                    replica.open_empty_copy(cx, epoch.inherits);
+                    replica.enter(cx);
+                }
+            });
+        }
+    }
+}

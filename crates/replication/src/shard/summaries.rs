@@ -1,0 +1,74 @@
+//! What the node knows of its replicas without asking their shards.
+//!
+//! A promise is made only under the lock, and is summarized before that is freed. What log shipping
+//! changes, such as a durable position, is summarized at each tick.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use crate::control::Control;
+use crate::message::Loads;
+use crate::replica::Replica;
+use crate::{EpochState, PartitionId, RecordId};
+
+pub(crate) struct Summaries {
+    pub replicas: BTreeMap<PartitionId, ReplicaSummary>,
+    /// Those of each shard's primaries.
+    loads: Vec<Loads>,
+}
+
+#[derive(Clone)]
+pub(crate) struct ReplicaSummary {
+    pub epoch_state: EpochState,
+    pub known_durable: RecordId,
+    pub leads: bool,
+}
+
+impl Summaries {
+    pub fn new(shards: usize) -> Summaries {
+        Summaries { replicas: BTreeMap::new(), loads: vec![Loads::new(); shards] }
+    }
+}
+
+impl Replica {
+    pub fn summary(&self) -> ReplicaSummary {
+        ReplicaSummary {
+            epoch_state: self.epoch_state.clone(),
+            known_durable: self.known_durable(),
+            leads: self.leader.is_some(),
+        }
+    }
+}
+
+impl Control<'_> {
+    /// Of the node's replica, if it has one. That of this shard's own is never stale.
+    pub fn summary_of(&self, partition: PartitionId) -> Option<ReplicaSummary> {
+        let own = self.replicas.get(&partition).map(Replica::summary);
+        own.or_else(|| self.summaries.replicas.get(&partition).cloned())
+    }
+
+    pub fn all_summaries(&self) -> impl Iterator<Item = ReplicaSummary> {
+        self.summaries.replicas.keys().filter_map(|&partition| self.summary_of(partition))
+    }
+
+    pub fn all_loads(&mut self) -> Loads {
+        self.summarize_loads();
+        self.summaries.loads.concat()
+    }
+
+    pub(super) fn sample_loads(&mut self, elapsed: Duration) {
+        self.cx.load = 0;
+        for leader in self.replicas.values_mut().filter_map(|replica| replica.leader.as_mut()) {
+            leader.load.sample(elapsed);
+            self.cx.load = self.cx.load.saturating_add(leader.load.rate);
+        }
+        self.summarize_loads();
+    }
+
+    fn summarize_loads(&mut self) {
+        let loads = self.replicas.iter().filter_map(|(&partition, replica)| {
+            Some((partition, replica.leader.as_ref()?.load.rate)).filter(|&(_, rate)| rate > 0)
+        });
+        self.summaries.loads[self.cx.shard.index()] = loads.collect();
+    }
+}

@@ -324,11 +324,14 @@ impl Replication {
             });
             self.catching_up = behind;
         }
-        let is_sending = !self.transfers.is_idle()
-            && self.control(|node| {
-                let history_of = |partition| node.replicas.get(&partition)?.history.as_ref();
-                node.transfers.turn(&mut node.cx, history_of)
-            });
+        let mut is_sending = false;
+        if !self.transfers.is_idle() {
+            self.consult(|node| node.transfers.watch_receivers(&mut node.cx));
+            let mut transfers = std::mem::take(&mut self.transfers);
+            is_sending = self
+                .ship(|replicas, cx| transfers.turn(cx, |id| replicas.get(&id)?.history.as_ref()));
+            self.transfers = transfers;
+        }
         is_sending || !self.catching_up.is_empty()
     }
 

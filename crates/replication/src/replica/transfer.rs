@@ -16,7 +16,7 @@ use crate::context::Context;
 use crate::log::history::History;
 use crate::log::snapshot::{Chunk, SnapshotReader};
 use crate::message::Topic;
-use crate::shard::Local;
+use crate::shard::{Local, Outlet};
 use crate::timeouts::{EXPIRY, FAILURE, HEARTBEAT, TICK};
 use crate::{NodeId, PartitionId, RecordId, Time};
 
@@ -62,6 +62,8 @@ struct Transfer {
     load: u32,
     progress_at: Time,
     resend_at: Time,
+    /// Whether a ping that followed the last chunk has been answered.
+    has_drained: bool,
 }
 
 struct Sent {
@@ -121,10 +123,21 @@ impl Transfers {
         self.active.iter().filter(|t| t.want.partition == partition).map(|t| t.sent_bytes).sum()
     }
 
+    /// Comes before each `turn`, which then reads rows without the node's lock.
+    pub fn watch_receivers(&mut self, cx: &mut Context) {
+        for transfer in self.active.iter_mut().filter(|it| matches!(it.source, Source::Reading(_)))
+        {
+            let to = transfer.want.to;
+            cx.detector.watch(to, cx.now);
+            let is_overtaken = |last: &Sent| cx.detector.answered_since(to, last.last_at).is_some();
+            transfer.has_drained = transfer.unsynced.back().is_some_and(is_overtaken);
+        }
+    }
+
     /// Does a little of each transfer. Returns whether more could be done at once.
     pub fn turn<'a>(
         &mut self,
-        cx: &mut Context,
+        cx: &mut Outlet,
         history_of: impl Fn(PartitionId) -> Option<&'a History>,
     ) -> bool {
         // The busiest first, since both ends keep all that it writes until they are done.
@@ -144,6 +157,7 @@ impl Transfers {
                 load: u32::MAX,
                 progress_at: cx.now,
                 resend_at: cx.now + 2 * HEARTBEAT,
+                has_drained: false,
             }));
         }
         let (mut more, share) = (false, WINDOW_CHUNKS / self.active.len().max(1));
@@ -158,7 +172,7 @@ impl Transfers {
 
 impl Transfer {
     /// Returns whether it made progress, or None if it never will.
-    fn step(&mut self, cx: &mut Context, history: Option<&History>, chunks: usize) -> Option<bool> {
+    fn step(&mut self, cx: &mut Outlet, history: Option<&History>, chunks: usize) -> Option<bool> {
         let reader = match &mut self.source {
             Source::Reading(reader) => reader,
             Source::Rewinding(pinned) => {
@@ -181,10 +195,7 @@ impl Transfer {
         let least = slice_bytes(cx).min(self.link_bytes.max(LEAST_CHUNK_BYTES));
         let bytes = window.clamp(least, cx.config.chunk_bytes);
         let mut first = self.unsynced.len();
-        cx.detector.watch(self.want.to, cx.now);
-        let has_drained =
-            |last: &Sent| cx.detector.answered_since(self.want.to, last.last_at).is_some();
-        if cx.now >= self.resend_at && self.unsynced.back().is_some_and(has_drained) {
+        if cx.now >= self.resend_at && self.has_drained {
             (first, self.resend_at) = (0, cx.now + 2 * HEARTBEAT);
         }
         let queued: usize = self.unsynced.iter().map(|sent| sent.chunk.rows.len()).sum();

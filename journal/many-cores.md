@@ -47,6 +47,19 @@ among shards, and its plans are not. Sessions, advisory locks and notifications 
 
 **The simulators** give each shard its turns separately, and delay the queues between them. That reaches every order that threads can, since shards meet only in those queues and under the lock.
 
+## Where the design was wrong
+
+| It said | But | So |
+|---|---|---|
+| Every operation under the lock first takes its notices | A notice can end a term. A transaction that had only asked whether a peer is alive would then append to a partition that it no longer leads | `consult` takes the lock and leaves the notices. `control` takes them too, and is for the event loop, after which the layer above drains its events |
+| A payment's code is never given the node's state | A node serves while it is in quarantine, and each of its messages must then be cleared. A copy of the verdicts would be a second opinion | Log shipping is given an `Outlet`, which has the quarantine's gate while there is one. Only then does it take the lock. The flag only ever falls, so a stale one is safe |
+| A shard has a copy of which peers are in trouble | Trouble also comes by the mere passing of time, with no operation to update the copy | The copy is the time until which each watched peer is certainly untroubled. After that, the question goes to the detector |
+
 ## Built so far
 
 Nothing that a user can turn on.
+
+**The two kinds of state are apart** (`crates/replication/src/shard/mod.rs` lists the types). For 1,000 seeds and 100 races, the simulator sent and wrote the same bytes at the same times as before:
+`shardline-simulator run` prints a fingerprint of them. A test counts the lock's uses during commits and reads, and finds none.
+
+A request still takes the lock when its peer's pong is 30 ms late, when it arrives by a relay, when it passes an aggregator, and when its partition is switching over or recovering.

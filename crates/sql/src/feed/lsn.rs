@@ -79,10 +79,12 @@ mod tests {
 
     #[test]
     fn a_transaction_is_sent_again_from_any_of_its_rows_but_not_from_its_end() {
-        for tie in [0, 1, BLOCK - 1] {
+        // The highest ties are widths, and the least of those has room for two numbers fewer.
+        let ties = [0, 1, BLOCK - 18, BLOCK - 17, BLOCK - 2].map(|tie| (tie, 3 * BLOCK));
+        for (tie, last) in ties.into_iter().chain([(BLOCK - 1, 3 * BLOCK - 2)]) {
             let commit = Timestamp(1000 * BLOCK + tie);
             assert_eq!(timestamp_before(position_after(commit)), commit);
-            let rows = Vec::from_iter((0..3 * BLOCK).map(|number| of_row(commit, number)));
+            let rows = Vec::from_iter((0..=last).map(|number| of_row(commit, number)));
             assert!(
                 rows.iter().chain([&of_commit(commit)]).all(|&it| timestamp_before(it) < commit)
             );

@@ -4,7 +4,7 @@
 
 use std::collections::BTreeMap;
 
-use shardline_transaction::feed::{Position, Timestamp};
+use shardline_transaction::feed::{Position, Timestamp, Width};
 
 use super::model::Model;
 use super::order::check_order;
@@ -52,12 +52,12 @@ pub fn check_feed(history: &History, audit: EntryId, consumer: &Consumer) -> Res
     events.sort_by_key(|&(position, ..)| position);
     let commit_of = |position: Position| (position.timestamp, position.transaction);
     let mut last_to_begin: Option<&Entry> = None;
-    let mut fed = Vec::new();
+    let (mut fed, mut previous) = (Vec::new(), Timestamp::default());
     for events in events.chunk_by(|one, other| commit_of(one.0) == commit_of(other.0)) {
         check_snapshots_before(&mut model, events[0].0.timestamp)?;
         let ids = Vec::from_iter(events.iter().filter_map(|(.., event)| match event {
             Published::Receipt(id) => Some(*id),
-            Published::Write { .. } => None,
+            Published::Write { .. } | Published::Filler | Published::Deadline(_) => None,
         }));
         let (&[id], Some(receipt)) = (&ids[..], ids.first().and_then(|id| receipts.remove(id)))
         else {
@@ -65,6 +65,8 @@ pub fn check_feed(history: &History, audit: EntryId, consumer: &Consumer) -> Res
         };
         let entry = entries[&id];
         fed.push(id);
+        check_timestamp(previous, events).map_err(|flaw| format!("{flaw}: {entry}"))?;
+        previous = events[0].0.timestamp;
         let acknowledged = entry.ended.filter(|_| matches!(entry.outcome, Outcome::Committed(_)));
         match last_to_begin {
             Some(other) if acknowledged.is_some_and(|at| at < other.began) => {
@@ -101,6 +103,21 @@ pub fn check_feed(history: &History, audit: EntryId, consumer: &Consumer) -> Res
     check_snapshots_before(&mut model, Timestamp(u64::MAX))?;
     receipts.keys().next().map_or(Ok(()), |id| Err(format!("the feed lacks {}", entries[id])))?;
     check_order(claims, &fed).map_err(|at| format!("a reader contradicts the feed's order:{at}"))
+}
+
+/// Readers number a commit's events within the microseconds that it has to itself.
+fn check_timestamp(previous: Timestamp, events: &[(Position, Published)]) -> Result<(), &str> {
+    let commit = events[0].0.timestamp;
+    let width = Width::of(commit);
+    if events.len() as u64 > width.most_events() {
+        Err("a commit has more events than numbers")
+    } else if previous.micros() + width.micros() > commit.micros() {
+        Err("a commit's numbers overlap the previous one's")
+    } else if events.iter().any(|it| matches!(it.1, Published::Deadline(last) if commit > last)) {
+        Err("a commit is past its deadline")
+    } else {
+        Ok(())
+    }
 }
 
 /// No event tells of that.

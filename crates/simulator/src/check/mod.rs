@@ -72,6 +72,11 @@ fn check_outcome(entry: &Entry, receipt: Option<&Receipt>) -> Result<(), String>
         (Outcome::Committed(_), None) if entry.signs() => "an acknowledged transaction was lost",
         (Outcome::Refused(_) | Outcome::Observed(_), Some(_)) => "a refused transaction was saved",
         (_, Some(_)) if !entry.signs() => "a block that never asked to commit was saved",
+        (Outcome::Refused(Failure::Aborted(Abort::Overdue)), None)
+            if entry.job.steps.iter().any(|it| matches!(it, Step::CommitWithin(..))) =>
+        {
+            return Ok(());
+        }
         (Outcome::Refused(Failure::Aborted(abort)), None)
             if entry.kind == Kind::Whole && *abort != Abort::Canceled =>
         {

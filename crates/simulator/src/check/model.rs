@@ -161,6 +161,8 @@ impl Run<'_> {
             | Step::Post { .. }
             | Step::LockLedger
             | Step::Enter(_)
+            | Step::Publish(..)
+            | Step::CommitWithin(..)
             | Step::Reserve(_) => {}
             Step::Sign(_) | Step::FileReceipt(_) | Step::CollectReceipts | Step::DropTables => {}
         }

@@ -19,6 +19,9 @@ pub enum Published {
         before: Option<Row>,
         after: Option<Row>,
     },
+    Filler,
+    /// The last timestamp that its transaction may commit with.
+    Deadline(Timestamp),
 }
 
 #[derive(Clone, Debug, Deserialize, Serialize)]

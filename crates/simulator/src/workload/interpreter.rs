@@ -225,6 +225,11 @@ impl Run {
                 let receipts = receipts.map(|(id, row)| (decode(&id[from.len()..]), decode(row)));
                 self.report.receipts.extend(receipts);
             }
+            &Step::Publish(event, count) => (0..count).for_each(|_| self.publish(event)),
+            &Step::CommitWithin(span, partition) => {
+                let deadline = Published::Deadline(self.txn.commit_within(span).await?);
+                self.visit(&[(partition, vec![Step::Publish(deadline, 1)])]).await?;
+            }
             Step::DropTables => self.alter(true, &self.spaces()).await?,
         }
         Ok(())

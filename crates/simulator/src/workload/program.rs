@@ -10,7 +10,7 @@ use serde::{Deserialize, Serialize};
 use shardline_transaction::PartitionId;
 use shardline_transaction::feed::{Position, Timestamp};
 
-use super::feed::Page;
+use super::feed::{Page, Published};
 use crate::check::Moment;
 
 /// An account without a row has this balance. Money only moves, so it is also the average.
@@ -148,6 +148,12 @@ pub enum Step {
     },
     LockLedger,
     Enter(u64),
+
+    // The steps below put bounds on a commit's timestamp.
+    /// Publishes so many copies of an event.
+    Publish(Published, u32),
+    /// After an `Alter`: sets a deadline, and publishes it in a partition.
+    CommitWithin(Duration, PartitionId),
 }
 
 #[derive(Clone, Copy, Debug, Deserialize, Serialize)]

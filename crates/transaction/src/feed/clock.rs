@@ -35,7 +35,7 @@ impl Timestamp {
         Timestamp(micros.min(u64::MAX >> (PARTITION_BITS + 1)) << PARTITION_BITS)
     }
 
-    pub(crate) fn micros(self) -> u64 {
+    pub fn micros(self) -> u64 {
         self.0 >> PARTITION_BITS
     }
 

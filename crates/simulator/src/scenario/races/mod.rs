@@ -10,6 +10,7 @@ mod copies;
 mod cuts;
 mod deposed;
 mod gateways;
+mod stamps;
 
 use shardline_transaction::PartitionId;
 use strum::VariantArray;
@@ -46,6 +47,7 @@ pub enum Race {
     BlocksDuringMoves,
     ForgottenGateway,
     DeposedCounter,
+    DelayedStamps,
 }
 
 impl Race {
@@ -68,6 +70,7 @@ impl Race {
         (repertoire.partitions, repertoire.defined, parameters.onlookers) = (nodes, 1.0, 6);
         repertoire.feed = rng.chance(match self {
             OvertakenRedefinition => 0.6,
+            DelayedStamps => 1.0,
             // Their writes must not wait for the oracle.
             ForkUnderCatchUp | ForkUnderRewind => 0.0,
             _ => 0.2,
@@ -76,6 +79,8 @@ impl Race {
             ReadBetweenSlices | OldDisksDuringCopy => parameters.chunk_bytes = 40,
             // A small write is then one record, and a slice of catching up or rewinding too.
             ForkUnderCatchUp | ForkUnderRewind => parameters.chunk_bytes = 200,
+            // Thousands of events would otherwise take as many round trips.
+            DelayedStamps => parameters.chunk_bytes = 64 << 10,
             // So that a new node is given primaries.
             BlocksDuringMoves => repertoire.partitions *= 3,
             _ => {}
@@ -89,6 +94,7 @@ impl Race {
             BlocksDuringMoves | ForgottenGateway => 1,
             CommitBetweenPauses | OvertakenRedefinition => 24,
             DeposedCoordinator => 12,
+            DelayedStamps => 2,
             _ => 6,
         }
     }
@@ -114,6 +120,7 @@ impl Scenario {
                 Race::DeposedCoordinator => self.depose_coordinator().await,
                 Race::DeposedParticipant => self.depose_participant().await,
                 Race::DeposedCounter => self.depose_counter().await,
+                Race::DelayedStamps => self.delay_stamps().await,
                 Race::LateConfirmation => self.confirm_late().await,
                 Race::CommitBetweenPauses => self.commit_between_pauses().await,
                 Race::DeciderMissesCut => self.decide_after_missing_cut().await,

@@ -26,6 +26,19 @@ An update that is not made in place reads the cluster version. A full node may k
 A `DELETE` holds its rows until it ends, so on a full node it must go in batches of a few megabytes. The allowance is renewed only when the node has had room again.
 A trigger that inserts rows still fails a client's `DELETE` there.
 
-A sweep of a published table still takes a full node past its limit, as in 0.3, probably because each deleted row stays in an outbox until the next trim.
-With a limit of 128 MiB and rows of 4 KB that all expired at once, the worst of three nodes peaked at 198 MB (204 in 0.3), and at 130 without a publication; one run each, in a development build.
-Pacing sweeps by the outboxes' size has not been tried.
+## Attack
+A sweep of a published table took a full node far past its limit, as in 0.3, because each deleted row stays in an outbox until the next trim.
+Now it waits after each transaction, for a second at most, while the node's events take over a quarter of its free memory and a sixteenth of `--max-feed-bytes`.
+Three nodes with a limit of 128 MiB expired 18,000 rows of 4 KB, in a development build on a busy machine, three times each:
+
+| | Worst node's peak, MiB | Seconds |
+|---|---|---|
+| Before | 180, 186, 217 | 9 to 12 |
+| Waiting only once the node is full (one run) | 150 | 12 |
+| **Waiting by free memory** | 142, 142, 143 | 24 to 25 |
+
+So it still passes the limit, by less. The wait is bounded so that other writers' events cannot stop expiry.
+`a_node_with_little_memory_has_room_for_events_only_after_a_trim` tests the threshold; no test holds the sweeper to it.
+
+Updates of an indexed column use up the 8 MiB even if no row grows, since the old entry is in another partition's batch. A `DELETE` with `SET NULL` is then refused again.
+Crediting deletes was not tried: one that rolls back would renew the allowance without end.

@@ -42,6 +42,11 @@ impl Memory {
 }
 
 impl State {
+    /// Zero if this node or the partition's backup is short of memory.
+    pub fn memory_room_for(&self, partition: PartitionId) -> usize {
+        if self.memory.is_short || self.is_backup_short(partition) { 0 } else { self.memory.room }
+    }
+
     pub fn set_memory_short(&mut self, is_short: bool) {
         self.memory.is_short = is_short;
         self.replication.set_memory_short(is_short);

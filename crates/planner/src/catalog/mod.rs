@@ -287,6 +287,27 @@ impl Schema {
         keys.filter(move |(_, key)| key.parent == parent || key.parent == root)
     }
 
+    /// The tables whose rows change when one of a table's is deleted.
+    pub fn cascade_targets(&self, parent: &Table) -> impl Iterator<Item = Oid> {
+        let keys = self.references_to(parent.id);
+        keys.filter(|(_, it)| !matches!(it.on_delete, Reaction::NoAction | Reaction::Restrict))
+            .flat_map(|(child, _)| self.family(child.id))
+    }
+
+    /// A table, and those whose rows its deletes can cascade to.
+    pub fn cascades_from<'a>(&'a self, table: &'a Table) -> Vec<&'a Table> {
+        let (mut reached, mut next) = (vec![table], 0);
+        while let Some(&parent) = reached.get(next) {
+            for id in self.cascade_targets(parent) {
+                if reached.iter().all(|it| it.id != id) {
+                    reached.extend(self.tables.get(&id));
+                }
+            }
+            next += 1;
+        }
+        reached
+    }
+
     pub fn key_ends(&self, table: &Table) -> BTreeSet<KeyEnd> {
         let own = table.foreign_keys.iter().map(|key| KeyEnd::Child(key.id));
         own.chain(self.references_to(table.id).map(|(_, key)| KeyEnd::Parent(key.id))).collect()

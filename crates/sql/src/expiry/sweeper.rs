@@ -21,7 +21,7 @@ use shardline_value::{Context, Lsn, Result, SqlError};
 use super::clock::ClusterTime;
 use super::{Candidate, ExpiryStep, Found, PauseCause, Work};
 use crate::access::{DATABASE_ID, Role};
-use crate::catalog::{CALLER, DEFAULT_SEARCH_PATH, Oid, Reaction, Schema, Table};
+use crate::catalog::{CALLER, DEFAULT_SEARCH_PATH, Oid, Schema};
 use crate::feed::{Written, timestamp_before};
 use crate::session::Slots;
 use crate::settings::RESTORING;
@@ -30,6 +30,9 @@ use crate::{Identity, Reply, Script, Session, Settings, SqlEngine, error};
 /// From the start of one sweep to that of the next, unless it takes longer or the work changes.
 const PERIOD: Duration = Duration::from_secs(15);
 const IDLE_POLL: Duration = Duration::from_secs(1);
+/// How often, and how many times, a sweep on a full node looks whether the outboxes have been trimmed.
+const TRIM_POLL: Duration = Duration::from_millis(100);
+const MOST_TRIM_POLLS: u32 = 10;
 const PARTITIONS_AT_ONCE: usize = 4;
 /// The multiple starts at this, and halves again and again until it is 1.
 const FIRST_REST: f64 = 16.0;
@@ -87,6 +90,7 @@ struct Expiring {
     table: Oid,
     expiry: Oid,
     settings: Rc<Settings>,
+    is_published: bool,
     /// The least position of the slots that may read it, if there are any.
     delivered: Option<Lsn>,
     /// Why none of its rows may be deleted, if so.
@@ -193,27 +197,6 @@ async fn earliest_time(
     backups.all(has_answered).then(|| clocks.iter().map(|&(_, time)| time).fold(own, i64::min))
 }
 
-/// The tables whose rows change when one of a table's is deleted.
-fn children_of(schema: &Schema, parent: &Table) -> impl Iterator<Item = Oid> {
-    let keys = schema.references_to(parent.id);
-    keys.filter(|(_, it)| !matches!(it.on_delete, Reaction::NoAction | Reaction::Restrict))
-        .flat_map(|(child, _)| schema.family(child.id))
-}
-
-/// A table, and those whose rows its deletes can cascade to.
-fn cascades_from<'a>(schema: &'a Schema, table: &'a Table) -> Vec<&'a Table> {
-    let (mut reached, mut next) = (vec![table], 0);
-    while let Some(&parent) = reached.get(next) {
-        for id in children_of(schema, parent) {
-            if reached.iter().all(|it| it.id != id) {
-                reached.extend(schema.tables.get(&id));
-            }
-        }
-        next += 1;
-    }
-    reached
-}
-
 async fn find_delivered(
     engine: &SqlEngine,
     client: &Client,
@@ -225,7 +208,7 @@ async fn find_delivered(
     for expiring in tables {
         let database = guard(|| engine.database(&catalog, expiring.settings.database))??;
         let (schema, table) = (&database.schema, database.schema.table(expiring.table)?);
-        let reached = cascades_from(schema, table);
+        let reached = schema.cascades_from(table);
         expiring.pause = reached.iter().find_map(|table| {
             let lost = slots.iter().find(|slot| slot.is_lost && slot.may_deliver(schema, table));
             let stored = || Some(pauses.iter().find(|it| it.covers(schema, table))?.cause.clone());
@@ -236,7 +219,7 @@ async fn find_delivered(
         expiring.delivered = readers.map(|it| it.position.unwrap_or_default()).min();
         let is_reached = |id| reached.iter().any(|it| it.id == id);
         let may_come_back = schema.triggers.values().any(|it| is_reached(it.relation))
-            || reached.iter().any(|it| children_of(schema, it).any(|id| id == table.id));
+            || reached.iter().any(|it| schema.cascade_targets(it).any(|id| id == table.id));
         if expiring.delivered.is_some() && !may_come_back {
             Rc::make_mut(&mut expiring.settings).mark_as_sweep(Some(table.id));
         }
@@ -261,6 +244,10 @@ fn expiring_tables(engine: &SqlEngine, client: &Client) -> Result<Vec<Expiring>>
                     table: table.id,
                     expiry: expiry.id,
                     settings: settings.into(),
+                    is_published: schema
+                        .cascades_from(table)
+                        .iter()
+                        .any(|it| schema.is_published(it)),
                     delivered: None,
                     pause: None,
                 });
@@ -350,6 +337,7 @@ impl Sweep<'_> {
                     self.sweeps
                         .totals
                         .update(|it| ExpiryMetrics { deleted: it.deleted + count, ..it });
+                    self.wait_for_trim().await;
                 }
                 Err(error) if rows.len() == 1 => {
                     self.fail(1, error);
@@ -359,6 +347,17 @@ impl Sweep<'_> {
             }
         }
         Some(())
+    }
+
+    /// A published delete takes memory until its event is trimmed. The wait has a limit, since other
+    /// writers can keep the outboxes full.
+    async fn wait_for_trim(&self) {
+        for _ in 0..MOST_TRIM_POLLS {
+            if !self.expiring.is_published || self.client.has_room_for_events(self.partition) {
+                break;
+            }
+            self.client.rest(TRIM_POLL).await;
+        }
     }
 
     async fn try_to_delete(&mut self, mut rows: Vec<Candidate>) -> Option<Result<u64>> {

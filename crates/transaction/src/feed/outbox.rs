@@ -3,7 +3,7 @@
 use std::collections::VecDeque;
 
 use serde::{Deserialize, Serialize};
-use shardline_replication::{Replication, Time};
+use shardline_replication::{PartitionId, Replication, Time};
 use shardline_store::{Batch, Rows, Space};
 
 use super::Timestamp;
@@ -22,6 +22,8 @@ const TRIMMED: &[u8] = b"trimmed";
 const SWEPT_AT_ONCE: usize = 8192;
 /// A transaction is small if so many like it would fit in a node's limit.
 const SMALL_SHARE: usize = 64;
+/// A node that is short of memory divides its limit by this.
+const SHARE_WHEN_FULL: usize = 16;
 
 #[derive(Default)]
 pub(crate) struct Outbox {
@@ -348,6 +350,13 @@ impl Primary {
 }
 
 impl State {
+    pub fn has_room_for_events(&self, partition: PartitionId) -> bool {
+        let held = self.primaries.values().map(|it| it.droppable_bytes(&self.replication));
+        // Its backup replicas hold as much again, and freed rows' memory is not reused at once.
+        let room = self.memory_room_for(partition) / 4;
+        held.sum::<usize>() <= room.max(self.feed.event_limit / SHARE_WHEN_FULL)
+    }
+
     /// Returns whether the node is over its limit, and has events that are old enough to drop.
     pub fn sweep_outboxes(&mut self) -> bool {
         let replication = &mut self.replication;
@@ -366,7 +375,8 @@ impl State {
             has_garbage |= oldest <= trimmed_in(rows);
             has_overdue |= oldest <= primary.outbox.overdue;
         }
-        let limit = self.feed.event_limit / if self.memory.is_short() { 16 } else { 1 };
+        let limit =
+            self.feed.event_limit / if self.memory.is_short() { SHARE_WHEN_FULL } else { 1 };
         total > limit && has_overdue && !has_garbage && self.now() >= self.feed.keeps_events_until
     }
 }

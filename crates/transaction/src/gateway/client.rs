@@ -64,6 +64,11 @@ impl Client {
         self.0.state().replication.route(partition).backup.map(|peer| peer.node)
     }
 
+    /// False if this node holds many events for the memory that it, or the partition's backup, has left.
+    pub fn has_room_for_events(&self, partition: PartitionId) -> bool {
+        self.0.state().has_room_for_events(partition)
+    }
+
     /// The latest catalog that this node has seen. Good for choosing a coordinator, but it may be stale.
     pub fn catalog(&self) -> Rc<Catalog> {
         self.0.state().catalogs.latest.clone()

@@ -159,3 +159,22 @@ fn nothing_is_filed_below_a_search_of_the_outbox_after_a_failover() {
     cluster.transact(partition, publisher(cluster, b"row"));
     assert!(fed_at(cluster, partition) > Timestamp(through));
 }
+
+#[test]
+fn a_node_with_little_memory_has_room_for_events_only_after_a_trim() {
+    let cluster = &mut Cluster::start();
+    let partition = cluster.partition_on(1);
+    let has_room = |cluster: &Cluster| cluster.client(1).has_room_for_events(partition);
+    cluster.nodes[1].set_event_limit(8000);
+    cluster.transact(partition, publisher(cluster, &[0; 1000]));
+    assert!(has_room(cluster));
+    cluster.nodes[1].set_memory_room(2000);
+    assert!(!has_room(cluster));
+    let trim = cluster.job(async |txn| {
+        txn.trim_events(txn.tick())?;
+        Ok(Vec::new())
+    });
+    cluster.transact(partition, trim);
+    cluster.run(millis(3000));
+    assert!(has_room(cluster));
+}

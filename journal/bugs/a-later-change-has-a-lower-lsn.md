@@ -28,3 +28,8 @@ A commit from before cluster version 4 has no exponent, and keeps its old number
 
 ## Cost
 A payment sends what it did, and counts its events. A transaction of a million rows moves the oracle's clock on by 128 microseconds. Past 2^30 rows in one transaction, the rest share the last LSN.
+
+## Attack
+The simulator now checks every commit in the feed: its events fit its width, and its microseconds are its own. The race `DelayedStamps` sends commits with one event too many for a microsecond, and catches three mutants.
+The counts through shares and last agents were only read, and no hole was found.
+A unit test numbered 12,287 rows under the highest tie, which now means a width with room for 12,286. It now tries the ties on both sides of the widths.

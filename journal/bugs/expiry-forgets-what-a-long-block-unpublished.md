@@ -25,3 +25,6 @@ The coordinator compares the commit's timestamp with it, and aborts with `40001`
 
 ## Cost
 One trip to partition 0 for a statement that unpublishes a table, and one comparison for each commit. A clock that jumps ahead by an hour fails such a block, once.
+
+## Attack
+In the simulator's race `DelayedStamps`, whole transactions and blocks publish their deadline, and the feed's check compares it with their timestamp. None passed it; both mutants, `commit-deadline` and `deadline-handed-over`, did.

@@ -22,7 +22,7 @@ Only the last was built.
 A pause names tables and a cause (`sql/src/expiry/pause.rs`). It is written in the transaction that changes the slot, and sweeps read the slots first and the pauses second, so there is no gap.
 - A dropped slot leaves one if it is lost, or if the outboxes have a write of its tables after its position. A search that takes over 5 seconds counts as finding one.
 - A slot that is made with a snapshot begins one, which ends when a slot of that name is read. PostgreSQL's tablesync slots are known by their names.
-  They always end with undelivered changes, which the main slot sends, so a finished one pauses for only 10 seconds more. That covers the start of the next table's.
+  They always end with undelivered changes, which the main slot sends, so a finished one leaves none.
 - A table that returns to a slot's publication gets one, and a backup makes one for each table that had a slot or a pause.
 
 ## Test
@@ -32,6 +32,20 @@ In `server/tests/feed.rs`, `what_a_lost_slot_has_missed_does_not_expire_until_ex
 ## Cost
 Each node's sweep reads the slots and the pauses from partition 0, even if nothing is published. Dropping a slot takes a snapshot and a read of each outbox. Payments do nothing more.
 
+## Attack
+The first fix left four ways to lose rows. Each now has a test that failed on it. An *archive's publication* is one that does not send expiry's deletes; a mirror loses nothing by an early delete.
+
+| Hole | Fix |
+|---|---|
+| Nothing held a table before its copy began, but a timer of 10 seconds after the previous table's. With no free worker, PostgreSQL got no rows | The first read of a subscription's main slot pauses its archive's tables, and each tablesync slot's first read ends that for the table that its connection copied. The timer is gone |
+| Rows expired while the publication was dropped | Dropping an archive's publication that has a slot pauses its tables |
+| `pg_dump` restores the expiry before the rows, and no slot | The expiry's hint says if the table is archived, and a restore then pauses it |
+| Before version 4 a lost slot's drop could leave no pause | It is refused while the slot holds a table that expires |
+
+A subscription is known by the three settings that its workers ask for at login. Its commands would not do: `pg_recvlogical` makes a slot in the same way, and copies nothing.
+A copy that is not recognised leaves the pause, so mistakes cost memory and no rows. So does `copy_data = false`, which the publisher cannot see.
+
 ## What is left
-Nothing here can tell that a subscriber wants a table but has not begun to copy it, as when it has no free worker or has not refreshed. `shardline_pause_expiry` is for that.
+`ADD TABLE` does not know which slots are subscriptions', so nothing pauses the table until `REFRESH`. PostgreSQL 14 does not ask for those settings.
+A tablesync worker does not name its main slot, so one subscription's `REFRESH` can end another's wait for that table, if both name the same publications.
 There are no pauses until `cluster finalize`, since a node of 0.3 would sweep regardless.

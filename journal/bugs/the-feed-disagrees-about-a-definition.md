@@ -44,3 +44,6 @@ The simulator's race `OvertakenRedefinition` catches the mutants `redefinition-s
 
 With a publication, a transaction that uses the changed definition, and ends in the change's own partition during that one round trip to the oracle, is run again. A block that commits just then gets `40001`, as it would a moment later.
 If the oracle is slow, transactions that start in that partition wait for it, as those in all other partitions did already. No message or format has changed.
+
+## Attack
+Reading the change found no hole. The mutants `redefinition-stamped` and `schema-stamped` are caught, and 600 seeds of the races pass.

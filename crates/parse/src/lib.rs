@@ -21,7 +21,7 @@ use lexer::{Kind, Lexer};
 pub use literals::lift_literals;
 pub use name::{PG_TEMP, QualifiedName, names_in};
 use pg_raw_parse::Node;
-pub use replication::{ReplicationCommand, SlotSnapshot};
+pub use replication::{ReplicationCommand, SlotSnapshot, copied_table};
 use shardline_value::{Result, Type, Value, bail, codec, error, refuse};
 use tree::Tree;
 pub use tree::boolean;

@@ -7,7 +7,9 @@ use std::rc::Rc;
 use std::task::Poll;
 use std::time::Duration;
 
-use shardline_sql::{Cursors, Registration, Scopes, Sequences, Settings, State, Statement};
+use shardline_sql::{
+    Cursors, Registration, Scopes, Sequences, Settings, State, Statement, Subscriber,
+};
 use shardline_transaction::{Age, Interactive};
 use shardline_value::{SqlError, SqlState};
 
@@ -46,6 +48,7 @@ pub struct Connection<'a> {
     pub inherited_age: Option<Age>,
     /// Whether it also takes the commands of replication.
     is_replication: bool,
+    pub subscriber: Option<Box<Subscriber>>,
     /// The transaction that keeps the snapshot of its new slot.
     pub exported: Option<Box<Interactive>>,
     /// After an error in the extended protocol, all up to the next Sync is ignored.
@@ -79,7 +82,7 @@ impl<'a> Connection<'a> {
         frontend: &'a Frontend,
         link: &'a mut Link,
         alarm: &'a Alarm,
-        Login { settings, is_replication }: Login,
+        Login { settings, is_replication, subscriber }: Login,
         addresses: [SocketAddr; 2],
     ) -> Connection<'a> {
         let settings = frontend.engine.share_settings(settings);
@@ -100,6 +103,7 @@ impl<'a> Connection<'a> {
             transaction: Transaction::default(),
             inherited_age: None,
             is_replication,
+            subscriber,
             exported: None,
             skipping: false,
             flush_wanted: true,

@@ -12,7 +12,7 @@ use bytes::Bytes;
 use ring::hmac;
 use shardline_sql::{
     Assignment, DATABASE, Identity, MOST_SESSIONS, REPLICATION_ROLE, Role, SUPERUSER, Scopes,
-    Settings, Verifier, boolean,
+    Settings, Subscriber, Verifier, boolean,
 };
 use shardline_transaction::Catalog;
 use shardline_value::{Context, SqlError, SqlState, utf8};
@@ -38,6 +38,7 @@ pub struct Login {
     pub settings: Rc<Settings>,
     /// With `replication=database`.
     pub is_replication: bool,
+    pub subscriber: Option<Box<Subscriber>>,
 }
 
 pub async fn log_in(
@@ -109,7 +110,8 @@ impl Startup<'_> {
         parameters.iter().try_for_each(|(name, value)| set(name, value, false))?;
         self.link.output.authentication(Authentication::Ok, "");
         stale.iter().for_each(|error| self.link.output.notice("WARNING", error));
-        Ok(Login { settings: scopes.current, is_replication })
+        let subscriber = Subscriber::recognize(&parameters).map(Box::new);
+        Ok(Login { settings: scopes.current, is_replication, subscriber })
     }
 
     /// Answers special requests until the startup message comes.

@@ -7,7 +7,7 @@ use std::process::{Command, Stdio};
 
 use shardline_oracle::Reference;
 
-use crate::harness::{self, Cluster, Payments, succeed};
+use crate::harness::{self, Cluster, Payments, eventually, succeed};
 
 /// PostgreSQL must be able to restore this too.
 const EXPIRY: &str = "ALTER TABLE trips SET (ttl_expiration_expression =
@@ -287,4 +287,28 @@ fn a_prepared_statement_tells_which_columns_it_repeats() {
         });
         assert_eq!(Vec::from_iter(origins).join(" "), expected, "{sql}");
     }
+}
+
+#[test]
+fn a_dump_pauses_the_expiry_that_could_delete_an_archives_rows() {
+    let clusters = [(); 2].map(|()| Cluster::start_with(1, &["--partitions", "2"]));
+    let [source, target] = clusters.each_ref().map(Database::of_cluster);
+    source.ask(
+        "CREATE TABLE plain (at date) WITH (ttl_expiration_expression = 'at');
+        CREATE TABLE parent (id int PRIMARY KEY, at date) WITH (ttl_expiration_expression = 'at');
+        CREATE TABLE child (id int PRIMARY KEY REFERENCES parent ON DELETE CASCADE);
+        CREATE PUBLICATION archive FOR TABLE child WITH (publish_expiry = false);
+        SELECT shardline_pause_expiry('plain'), shardline_pause_expiry('parent');
+        INSERT INTO plain VALUES ('2020-01-01'); INSERT INTO parent VALUES (1, '2020-01-01');
+        INSERT INTO child VALUES (1)",
+    );
+    source.copy_to(&target, "custom");
+    let count = |rows: &str| target.ask(&format!("SELECT count(*) FROM {rows}")).trim().to_owned();
+    eventually("the others expire", || count("plain") == "0");
+    eventually("the view says why", || {
+        count("shardline_expiry WHERE error LIKE '%parent%restore%'") != "0"
+    });
+    assert_eq!(count("child"), "1");
+    target.ask("SELECT shardline_resume_expiry('parent'); ALTER TABLE plain RESET (ttl)");
+    eventually("expiry goes on", || count("child") == "0");
 }

@@ -1306,6 +1306,30 @@ fn a_publication_that_is_made_again_pauses_the_expiry_of_what_it_missed() {
 }
 
 #[test]
+fn dropping_an_archives_publication_before_its_slot_pauses_expiry() {
+    const CREATE: &str = "CREATE PUBLICATION p FOR TABLE t WITH (publish_expiry = false)";
+    let (_cluster, mut client) = expiring_cluster(1);
+    create_slot(&mut client, "p");
+    let replace = format!("DROP PUBLICATION p; {CREATE}");
+    for step in [&replace, &replace, "INSERT INTO t VALUES (now())"] {
+        client.batch_execute(step).unwrap();
+    }
+    await_expiry(&mut client);
+    for step in [
+        "DROP PUBLICATION p",
+        "INSERT INTO t VALUES (now())",
+        "SELECT pg_drop_replication_slot('p')",
+    ] {
+        client.batch_execute(step).unwrap();
+    }
+    assert_paused(&mut client, "publication \"p\" was dropped");
+    for step in [CREATE, "DROP PUBLICATION p", "INSERT INTO t VALUES (now())"] {
+        client.batch_execute(step).unwrap();
+    }
+    await_expiry(&mut client);
+}
+
+#[test]
 fn a_restore_pauses_the_expiry_of_tables_that_had_a_slot() {
     let (source, mut client) = expiring_cluster(1);
     let (target, dir) =

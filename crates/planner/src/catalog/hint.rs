@@ -1,7 +1,7 @@
 //! How the catalog shows the options that PostgreSQL lacks: as comments, which `pg_dump` copies out
 //! and a restore reads back.
 
-use super::{BucketWidth, Distribution, Publication, Schema};
+use super::{BucketWidth, Distribution, Publication, Schema, Table};
 
 pub const DISTRIBUTION: &str = "n_distinct=0 /* shardline: ";
 pub const REFERENCE: &str = "reference table";
@@ -20,10 +20,17 @@ pub fn distribution_hint(distribution: Distribution) -> String {
 
 const EXPIRY: &str = "n_distinct_inherited=0 /* shardline: ttl_expiration_expression ";
 const EXPIRY_END: &str = " */";
+/// Follows that comment if expiry can delete rows that an archive is to get.
+pub const ARCHIVED: &str = " /* shardline: archived */";
 
-/// Without slashes, the expression can neither end the comment nor begin another.
-pub fn expiry_hint(expression: &str) -> String {
-    format!("{EXPIRY}{}{EXPIRY_END}", expression.replace('%', "%25").replace('/', "%2F"))
+pub fn expiry_hint(schema: &Schema, table: &Table) -> Option<String> {
+    let expression = table.expiry.as_ref()?.expression.expression(schema);
+    // Without slashes, the expression can neither end the comment nor begin another.
+    let expression = expression.replace('%', "%25").replace('/', "%2F");
+    let reached = schema.cascades_from(table).into_iter();
+    let mut published = reached.flat_map(|it| schema.publications_of(it));
+    let archived = if published.any(|it| it.publication.is_archive()) { ARCHIVED } else { "" };
+    Some(format!("{EXPIRY}{expression}{EXPIRY_END}{archived}"))
 }
 
 pub fn hinted_expression(statement: &str) -> Option<String> {

@@ -63,6 +63,13 @@ pub struct Published<'a> {
     pub member: Option<&'a Member>,
 }
 
+impl Publication {
+    /// Whether its consumers keep the rows that expire here.
+    pub fn is_archive(&self) -> bool {
+        !self.has_expiry || !self.operations.contains(&Operation::Delete)
+    }
+}
+
 impl Table {
     /// As in PostgreSQL 15, generated columns are left for the subscriber to work out.
     pub fn published_columns(&self, member: Option<&Member>) -> Vec<usize> {

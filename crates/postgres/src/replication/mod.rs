@@ -18,6 +18,7 @@ impl Connection<'_> {
     /// Returns whether the text was such a command.
     pub async fn replication_command(&mut self, text: &str) -> Handled<bool> {
         self.unexport_snapshot();
+        self.subscriber.iter_mut().for_each(|it| it.note_query(text));
         let Some(command) = ReplicationCommand::parse(text)? else { return Ok(false) };
         let (client, engine) = (&self.frontend.client, &self.frontend.engine);
         let catalog = self.fresh_catalog().await?;

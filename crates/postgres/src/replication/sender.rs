@@ -50,11 +50,11 @@ impl Connection<'_> {
         is_binary: bool,
     ) -> Handled {
         let (client, settings) = (&self.frontend.client, &self.settings.current);
-        let backend = &*self.backend;
+        let (backend, subscriber) = (&*self.backend, self.subscriber.as_deref());
         let start = async {
             let mut slot = backend.hold_slot(slot, false, settings).await?;
-            let position =
-                slot.claim(Some(&publications)).await.map_err(SqlError::from)?.max(wanted);
+            let claimed = slot.claim(Some(&publications), subscriber).await;
+            let position = claimed.map_err(SqlError::from)?.max(wanted);
             let now = take_snapshot(&mut client.begin(None)).await?;
             slot.read_since = Some(now);
             // It could only be another cluster's, and reading from there would set the clocks forward.

@@ -188,6 +188,47 @@ fn the_documented_recipe_catches_up_an_archive_whose_slot_was_lost() {
 
 #[test]
 #[ignore = "run by make test-applications"]
+fn expiry_waits_for_a_subscription_that_has_no_worker_to_copy_with() {
+    const TABLES: &str = r#"CREATE SCHEMA "a.b";
+        CREATE TABLE "a.b"."Odd" (id int PRIMARY KEY, "from" date);
+        CREATE TABLE whole (id int PRIMARY KEY, at date) PARTITION BY RANGE (id);
+        CREATE TABLE part PARTITION OF whole DEFAULT"#;
+    let postgres = Reference::start().unwrap().expect("PostgreSQL is not installed");
+    let cluster = Cluster::start_with(1, &["--partitions", "2"]);
+    let (ours, theirs) = (&mut cluster.connect(0), &mut postgres.connect().unwrap());
+    let publish = r#"CREATE PUBLICATION archive FOR TABLE whole, "a.b"."Odd" WHERE (id > 0)
+        WITH (publish_expiry = false); ALTER USER reader SUPERUSER"#;
+    ours.batch_execute(&format!("{TABLES}; {ROLE}; {publish}")).unwrap();
+    let subscribe = recipe_step(3).replace('…', &publisher(&cluster, &[0]));
+    let no_workers = "ALTER SYSTEM SET max_sync_workers_per_subscription = 0";
+    for step in [TABLES, no_workers, "SELECT pg_reload_conf()", &subscribe] {
+        theirs.batch_execute(step).unwrap();
+    }
+    let insert =
+        r#"INSERT INTO whole VALUES (1, '2020-01-01'); INSERT INTO "a.b"."Odd" TABLE whole"#;
+    ours.batch_execute(insert).unwrap();
+    let sweep = r#"ALTER TABLE part SET (ttl_expiration_expression = 'at');
+        ALTER TABLE "a.b"."Odd" SET (ttl_expiration_expression = '"from"'); COMMIT; SELECT pg_sleep(2)"#;
+    for _ in 0..3 {
+        ours.batch_execute(sweep).unwrap();
+        let now = ask(ours, "SELECT pg_current_wal_lsn()::text");
+        let passed = format!(
+            "SELECT bool_and(confirmed_flush_lsn > '{now}')::text FROM pg_replication_slots"
+        );
+        eventually("the main slot has acknowledged the rows", || ask(ours, &passed) == "true");
+    }
+    let count = r#"SELECT count(*)::text FROM (TABLE whole UNION ALL TABLE "a.b"."Odd") rows"#;
+    assert_eq!([ask(ours, count), ask(theirs, count)], ["2", "0"]);
+    for step in ["ALTER SYSTEM RESET max_sync_workers_per_subscription", "SELECT pg_reload_conf()"]
+    {
+        theirs.batch_execute(step).unwrap();
+    }
+    eventually("expiry goes on by itself", || ask(ours, count) == "0");
+    assert_eq!(ask(theirs, count), "2");
+}
+
+#[test]
+#[ignore = "run by make test-applications"]
 fn pg_recvlogical_receives() {
     let cluster = Cluster::start(3);
     let client = &mut cluster.connect(0);

@@ -7,7 +7,7 @@ mod harness;
 use std::io::Write;
 use std::path::{Path, PathBuf};
 
-use harness::{Cluster, Payments, Record, eventually, fail, succeed};
+use harness::{Cluster, Payments, Record, ask, eventually, fail, succeed};
 use postgres::SimpleQueryMessage;
 use postgres::error::SqlState;
 use rustix::process::Signal;
@@ -226,6 +226,30 @@ fn a_loaded_cluster_rolls_forward_and_back_and_is_finalized() {
     }
     assert_eq!(test.versions(), [latest; 4]);
     test.check();
+}
+
+#[test]
+#[ignore = "run by make test-upgrade"]
+fn a_lost_slot_that_holds_expiry_is_not_dropped_until_it_can_leave_a_pause() {
+    let flags = ["--partitions", "2", "--", "--max-feed-bytes", "200KiB"];
+    let cluster = Cluster::start_by(&previous_release(), 1, &flags);
+    cluster.run(&["stop"]);
+    cluster.run(&["start"]);
+    let client = &mut cluster.connect(0);
+    let schema = "CREATE TABLE t (at timestamptz PRIMARY KEY, memo text)
+        WITH (ttl_expiration_expression = 'at'); CREATE PUBLICATION p FOR TABLE t";
+    client.batch_execute(schema).unwrap();
+    client.batch_execute("SELECT pg_create_logical_replication_slot('s', 'pgoutput')").unwrap();
+    eventually("the slot is lost", || {
+        client.batch_execute("INSERT INTO t VALUES (now(), repeat('x', 5000))").unwrap();
+        ask(client, "SELECT wal_status FROM pg_replication_slots") == "lost"
+    });
+    let drop = "SELECT pg_drop_replication_slot('s')";
+    if cluster.run(&["status"]).contains("cluster finalize") {
+        assert_eq!(ask(client, drop), "55000");
+        cluster.run(&["finalize"]);
+    }
+    client.batch_execute(drop).unwrap();
 }
 
 /// `PREVIOUS_RELEASE` may name any earlier release for this.

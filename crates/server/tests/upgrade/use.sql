@@ -2,6 +2,7 @@
 BEGIN;
 INSERT INTO trips SELECT id, '2024-01-15', 5 FROM riders WHERE mood = 'glad' AND extra->>'n' LIKE '1%';
 DELETE FROM riders WHERE lower(email) = '7@example.com' RETURNING city;
+UPDATE riders SET email = 'new.' || email WHERE id % 3 = 0;
 UPDATE cities SET name = upper(name) WHERE id = 1;
 SELECT * FROM riders ORDER BY id;
 SELECT * FROM takings ORDER BY name;

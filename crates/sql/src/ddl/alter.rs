@@ -181,7 +181,8 @@ impl Editor<'_> {
                 Err(error) => self.object(error, command.missing_ok)?,
             },
             (Command::AT_SetOptions | Command::AT_ResetOptions, options) => {
-                self.set_column_options(id, column?, options)?
+                self.set_column_options(id, column?, options)?;
+                self.follow_expiry_hint(id).await?
             }
             (Command::AT_ReplicaIdentity, Node::ReplicaIdentityStmt(set)) => {
                 self.set_replica_identity(id, set)?

@@ -63,7 +63,6 @@ impl Editor<'_> {
                 refuse!("the column option {}", tree::option_name(option));
             }
         }
-        self.follow_expiry_hint(table)?;
         let hint = self.text.split_once(DISTRIBUTION).and_then(|(_, rest)| rest.split_once(" */"));
         let distribution = match hint.map_or("", |(hint, _)| hint) {
             REFERENCE => Distribution::Reference,

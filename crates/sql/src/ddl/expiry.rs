@@ -8,8 +8,10 @@ use shardline_value::Result;
 use super::maintenance::{storage_kind, storage_option};
 use super::{Editor, provenance};
 use crate::cache::Database;
-use crate::catalog::hint::hinted_expression;
+use crate::catalog::hint::{ARCHIVED, hinted_expression};
 use crate::catalog::{Expiry, Oid};
+use crate::execute::Flow;
+use crate::expiry::set_paused;
 use crate::parse::lexer::Lexer;
 use crate::parse::tree::{self, Tree};
 use crate::{bail, bind, error, refuse};
@@ -39,8 +41,14 @@ impl Editor<'_> {
         Ok(())
     }
 
-    pub(super) fn follow_expiry_hint(&mut self, id: Oid) -> Result<()> {
-        hinted_expression(self.text).map_or(Ok(()), |text| self.set_expiry(id, &text))
+    pub(super) async fn follow_expiry_hint(&mut self, id: Oid) -> Flow<()> {
+        let Some(text) = hinted_expression(self.text) else { return Ok(()) };
+        self.set_expiry(id, &text)?;
+        // A dump has no slots, and does not say which rows the archive lacks.
+        if self.text.contains(ARCHIVED) {
+            Box::pin(set_paused(self.run, id, true)).await?;
+        }
+        Ok(())
     }
 
     fn set_expiry(&mut self, id: Oid, text: &str) -> Result<()> {

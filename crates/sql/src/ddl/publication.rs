@@ -20,7 +20,7 @@ use crate::catalog::{
     Member, Object, Oid, Operation, Publication, ReplicaIdentity, Table, names_in,
 };
 use crate::execute::Flow;
-use crate::expiry::pause_republished;
+use crate::expiry::{pause_republished, pause_unpublished};
 use crate::feed::position_after;
 use crate::parse::lexer::Lexer;
 use crate::parse::tree;
@@ -89,6 +89,7 @@ impl Editor<'_> {
             false => position_after(Box::pin(self.run.txn.commit_within(TIME_TO_COMMIT)).await?),
         };
         self.schema.note_departures(left.into_iter().map(|it| (it, end)));
+        Box::pin(pause_unpublished(self.run, &self.schema)).await?;
         Box::pin(pause_republished(self.run, &self.schema)).await
     }
 

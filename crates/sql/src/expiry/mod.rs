@@ -17,7 +17,9 @@ mod sweeper;
 use std::cell::RefCell;
 
 pub use clock::compare_clocks_for_ever;
-pub(crate) use pause::{Pause, PauseCause, PauseEdit, held_tables, pause_republished, set_paused};
+pub(crate) use pause::{
+    Pause, PauseCause, PauseEdit, held_tables, pause_republished, pause_unpublished, set_paused,
+};
 use serde::{Deserialize, Serialize};
 use serde_bytes::ByteBuf;
 use shardline_transaction::Mode;

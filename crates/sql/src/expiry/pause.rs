@@ -5,15 +5,16 @@
 //! slots, so one transaction can drop a slot and leave a pause in its place.
 
 use std::collections::BTreeSet;
+use std::rc::Rc;
 
 use serde::{Deserialize, Serialize};
 use shardline_transaction::replication::ClusterVersion;
 use shardline_value::SqlError;
 
-use crate::catalog::{Oid, Schema, Table};
+use crate::catalog::{Oid, Publication, Schema, Table};
 use crate::execute::{Flow, Run};
 use crate::session::Slots;
-use crate::{bail, error, refuse};
+use crate::{Sessions, bail, error, refuse};
 
 /// A database has at most one for each cause. Since cluster version 4.
 #[derive(Clone, Debug, Deserialize, Serialize)]
@@ -33,12 +34,14 @@ pub enum PauseCause {
     Undelivered(String),
     /// This slot was made with a snapshot to copy from. It ends when a slot of that name is read.
     Copying(String),
-    /// This slot has copied one table of a subscription, whose next may have no slot yet. It ends soon.
-    Copied(String),
+    /// The subscription with this main slot has yet to copy the tables.
+    Uncopied(String),
     /// The tables have come back into this publication.
     Republished(String),
     /// By `shardline_pause_expiry`.
     Requested,
+    /// This publication of an archive was dropped while it had a slot.
+    Unpublished(String),
 }
 
 /// Since cluster version 4.
@@ -78,7 +81,13 @@ impl PauseCause {
                 "the first copy through replication slot \"{slot}\" has not finished; \
                  if it has been given up, call shardline_resume_expiry"
             ),
-            PauseCause::Copied(_) => "a subscription may still be copying its tables".into(),
+            PauseCause::Uncopied(slot) => format!(
+                "the subscription of replication slot \"{slot}\" has not copied it; \
+                 if it needs no copy, call shardline_resume_expiry"
+            ),
+            PauseCause::Unpublished(name) => {
+                format!("publication \"{name}\" was dropped while it had a slot; {RESUME}")
+            }
             PauseCause::Republished(name) => {
                 format!(
                     "slots were sent nothing while it was out of publication \"{name}\"; {RESUME}"
@@ -134,24 +143,55 @@ pub async fn pause_republished(run: &Run, schema: &Schema) -> Flow<()> {
             |old| before.schema.publications_of(old).any(|it| it.publication.id == publication.id);
         (!before.schema.tables.get(id).is_some_and(was_in)).then_some((table, name))
     }));
-    let can_pause = run.txn.cluster_version() >= ClusterVersion::RELEASE_0_4;
-    let Some(sessions) = run.engine.sessions().filter(|_| can_pause && !returned.is_empty()) else {
+    let Some(sessions) = sessions_with_pauses(run).filter(|_| !returned.is_empty()) else {
         return Ok(());
     };
     let committed = run.engine.database(&run.txn.committed_catalog(), schema.database)?;
-    let (slots, mut edits) = (Slots::new(&sessions, None).list().await?, Vec::new());
+    let (slots, pauses) = Slots::new(&sessions, None).list_with_pauses().await?;
+    let mut edits = Vec::new();
     for (table, name) in returned {
         // One that leaves and comes back in a single transaction misses nothing.
         let is_in =
             |old| committed.schema.publications_of(old).any(|it| it.publication.name == *name);
-        if !committed.schema.tables.get(&table.id).is_none_or(is_in)
-            && slots.iter().any(|slot| !slot.is_transient() && slot.may_read(schema, table))
+        let pause = |cause| Pause { database: schema.database, cause, tables: [table.id].into() };
+        if committed.schema.tables.get(&table.id).is_none_or(is_in) {
+            edits.push(PauseEdit::Remove(pause(PauseCause::Unpublished(name.clone()))));
+        } else if slots.iter().any(|slot| !slot.is_transient() && slot.may_read(schema, table))
+            || pauses.iter().any(|it| {
+                it.cause == PauseCause::Unpublished(name.clone()) && it.covers(schema, table)
+            })
         {
-            let (cause, tables) = (PauseCause::Republished(name.clone()), [table.id].into());
-            edits.push(PauseEdit::Add(Pause { database: schema.database, cause, tables }));
+            edits.push(PauseEdit::Add(pause(PauseCause::Republished(name.clone()))));
         }
     }
     Slots::new(&sessions, Some(&run.txn)).edit_pauses(edits).await
+}
+
+/// For a change of schema. The slots of a dropped publication go on, and acknowledge what they are not sent.
+pub async fn pause_unpublished(run: &Run, schema: &Schema) -> Flow<()> {
+    let database = run.database();
+    let before = &database.schema;
+    let archives = before.feed.publications.values().filter(|it| it.is_archive());
+    let dropped =
+        Vec::from_iter(archives.filter(|it| !schema.feed.publications.contains_key(&it.id)));
+    let Some(sessions) = sessions_with_pauses(run).filter(|_| !dropped.is_empty()) else {
+        return Ok(());
+    };
+    let slots = Slots::new(&sessions, None).list().await?;
+    let is_read = |publication: &&Publication| {
+        slots.iter().any(|it| !it.is_transient() && it.may_follow(before, &publication.name))
+    };
+    let edits = dropped.into_iter().filter(is_read).map(|publication| {
+        let cause = PauseCause::Unpublished(publication.name.clone());
+        PauseEdit::Add(Pause::of(before, cause, |it| {
+            before.published_by(publication, it).is_some()
+        }))
+    });
+    Slots::new(&sessions, Some(&run.txn)).edit_pauses(edits.collect()).await
+}
+
+fn sessions_with_pauses(run: &Run) -> Option<Rc<Sessions>> {
+    run.engine.sessions().filter(|_| run.txn.cluster_version() >= ClusterVersion::RELEASE_0_4)
 }
 
 /// The tables that a restore must pause: it brings back no slot, and so nothing else would keep their
@@ -159,9 +199,10 @@ pub async fn pause_republished(run: &Run, schema: &Schema) -> Flow<()> {
 pub async fn held_tables(run: &Run) -> Flow<Vec<Oid>> {
     let database = run.database();
     let schema = &database.schema;
-    let is_needed = schema.tables.values().any(|it| it.expiry.is_some())
-        && run.txn.cluster_version() >= ClusterVersion::RELEASE_0_4;
-    let Some(sessions) = run.engine.sessions().filter(|_| is_needed) else { return Ok(Vec::new()) };
+    let is_needed = schema.tables.values().any(|it| it.expiry.is_some());
+    let Some(sessions) = sessions_with_pauses(run).filter(|_| is_needed) else {
+        return Ok(Vec::new());
+    };
     let (slots, pauses) = Slots::new(&sessions, None).list_with_pauses().await?;
     let is_held = |table: &&Table| {
         pauses.iter().any(|it| it.covers(schema, table))

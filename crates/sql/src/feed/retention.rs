@@ -4,7 +4,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::pin::pin;
 use std::rc::Rc;
-use std::time::{Duration, Instant};
+use std::time::Duration;
 
 use futures_util::future::select;
 use futures_util::{StreamExt, stream};
@@ -18,15 +18,13 @@ use super::outbox::Losses;
 use super::{Operation, lsn};
 use crate::access::DATABASE_ID;
 use crate::catalog::{Oid, Schema};
-use crate::expiry::{PauseCause, PauseEdit};
+use crate::expiry::PauseEdit;
 use crate::session::{Slot, Slots};
 use crate::{Sessions, SqlEngine, error};
 
 const PERIOD: Duration = Duration::from_secs(2);
 /// While there is no slot. Such a round takes a snapshot, which holds up commits for an instant.
 const IDLE_PERIOD: Duration = Duration::from_secs(6);
-/// How long a subscription may take to begin its next table's copy. PostgreSQL retries every 5 seconds.
-const BETWEEN_COPIES: Duration = Duration::from_secs(10);
 const PARTITIONS_AT_ONCE: usize = 64;
 
 /// Of the whole cluster, on the node that trims. Elsewhere they are zero.
@@ -40,7 +38,6 @@ pub struct FeedMetrics {
 
 /// Run it on a fiber.
 pub async fn retain_for_ever(engine: SqlEngine, client: Client) {
-    let mut copied_at = BTreeMap::new();
     loop {
         let has_slots = engine.feed_metrics().get().slots > 0;
         client.rest(if has_slots { PERIOD } else { IDLE_PERIOD }).await;
@@ -49,7 +46,7 @@ pub async fn retain_for_ever(engine: SqlEngine, client: Client) {
             // What fails is tried again in the next round.
             Some(sessions) => {
                 _ = retain(&engine, &client, &sessions).await;
-                _ = end_pauses(&engine, &client, &sessions, &mut copied_at).await;
+                _ = end_pauses(&engine, &client, &sessions).await;
             }
             None => engine.feed_metrics().set(FeedMetrics::default()),
         }
@@ -101,30 +98,18 @@ async fn retain(engine: &SqlEngine, client: &Client, sessions: &Rc<Sessions>) ->
     Ok(())
 }
 
-/// Removes the pauses that have run out, and those of tables that are gone. `copied_at` has when this
-/// node first saw each of the former kind, since another's clock may be wrong.
-async fn end_pauses(
-    engine: &SqlEngine,
-    client: &Client,
-    sessions: &Rc<Sessions>,
-    copied_at: &mut BTreeMap<PauseCause, Instant>,
-) -> Result<()> {
+/// Removes the pauses of tables that are gone.
+async fn end_pauses(engine: &SqlEngine, client: &Client, sessions: &Rc<Sessions>) -> Result<()> {
     let (slots, mut edits) = (Slots::new(sessions, None), Vec::new());
     let (pauses, catalog) = (slots.pauses().await?, client.catalog());
     let first = guard(|| engine.database(&catalog, DATABASE_ID))??;
-    copied_at.retain(|cause, _| pauses.iter().any(|it| it.cause == *cause));
     for mut pause in pauses {
-        let has_run_out = matches!(pause.cause, PauseCause::Copied(_))
-            && copied_at.entry(pause.cause.clone()).or_insert_with(Instant::now).elapsed()
-                > BETWEEN_COPIES;
-        if !has_run_out {
-            pause.tables.retain(|&id| !first.schema.is_newer(id));
-            if first.schema.is_newer(pause.database) {
-                continue;
-            } else if first.schema.access.databases.values().any(|&it| it == pause.database) {
-                let database = guard(|| engine.database(&catalog, pause.database))??;
-                pause.tables.retain(|id| !database.schema.tables.contains_key(id));
-            }
+        pause.tables.retain(|&id| !first.schema.is_newer(id));
+        if first.schema.is_newer(pause.database) {
+            continue;
+        } else if first.schema.access.databases.values().any(|&it| it == pause.database) {
+            let database = guard(|| engine.database(&catalog, pause.database))??;
+            pause.tables.retain(|id| !database.schema.tables.contains_key(id));
         }
         edits.extend((!pause.tables.is_empty()).then_some(PauseEdit::Remove(pause)));
     }

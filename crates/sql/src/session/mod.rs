@@ -27,7 +27,7 @@ pub use registry::{MOST_SESSIONS, Registration, Sessions};
 pub(crate) use rows::Operation;
 use serde::{Deserialize, Serialize};
 use shardline_value::{Context, Result, SqlError};
-pub use slots::HeldSlot;
+pub use slots::{HeldSlot, Subscriber};
 pub(crate) use slots::{PLUGIN, Slot, Slots};
 
 use crate::catalog::Oid;

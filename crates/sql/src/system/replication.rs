@@ -33,7 +33,7 @@ pub async fn call(function: Function, run: &Run, arguments: &[Value]) -> Flow<Va
         Function::DropSlot => hold().await?.remove().await.map(|()| "".into())?,
         Function::AdvanceSlot => {
             let (slot, wanted) = (hold().await?, text(1).parse::<Lsn>()?);
-            let position = slot.claim(None).await?.max(wanted.min(now().await?));
+            let position = slot.claim(None, None).await?.max(wanted.min(now().await?));
             slot.advance(position).await.map(|()| row(position))?
         }
     })

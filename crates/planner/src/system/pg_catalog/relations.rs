@@ -153,7 +153,7 @@ fn hints(schema: &Schema, table: &Table) -> Option<(usize, Vec<String>)> {
     };
     let is_chosen = table.distribution != Distribution::Default;
     let mut hints = Vec::from_iter(is_chosen.then(|| distribution_hint(table.distribution)));
-    hints.extend(table.expiry.iter().map(|it| expiry_hint(&it.expression.expression(schema))));
+    hints.extend(expiry_hint(schema, table));
     (!hints.is_empty()).then_some((position, hints))
 }
 

@@ -5,6 +5,7 @@
 //! or node is gone. The row names its latest holder, which fences off any earlier one.
 
 mod pauses;
+mod subscriber;
 
 use std::rc::Rc;
 
@@ -13,6 +14,7 @@ use serde::{Deserialize, Serialize};
 use shardline_transaction::Txn;
 use shardline_transaction::replication::ClusterVersion;
 use shardline_value::{Lsn, Result, SqlError};
+pub use subscriber::Subscriber;
 use xxhash_rust::xxh3::xxh3_64;
 
 use super::queue::Entry;
@@ -66,9 +68,11 @@ impl Slot {
 
     /// Whether a change that is made now may be for it.
     pub fn may_read(&self, schema: &Schema, table: &Table) -> bool {
-        let is_read = may_mean(schema, self.last_read());
-        self.database == schema.database
-            && schema.publications_of(table).any(|it| is_read(&it.publication.name))
+        schema.publications_of(table).any(|it| self.may_follow(schema, &it.publication.name))
+    }
+
+    pub fn may_follow(&self, schema: &Schema, publication: &String) -> bool {
+        self.database == schema.database && may_mean(schema, self.last_read())(publication)
     }
 
     /// Whether a table has been in one of its publications at any time since its position. One that
@@ -282,6 +286,11 @@ impl HeldSlot<'_> {
     }
 
     pub async fn remove(&self) -> Flow<()> {
+        if !self.slots.has_pauses()
+            && let Some(slot) = self.slots.find(&self.name).await?
+        {
+            Box::pin(pauses::check_drop_without_pause(self.slots, &slot)).await?;
+        }
         if self
             .edit_with(|_| Ok(None), async |slot| pauses::on_drop(self.slots, slot).await)
             .await?
@@ -293,7 +302,11 @@ impl HeldSlot<'_> {
     }
 
     /// Takes it over for reading. Returns its position.
-    pub async fn claim(&self, publications: Option<&[String]>) -> Flow<Lsn> {
+    pub async fn claim(
+        &self,
+        publications: Option<&[String]>,
+        subscriber: Option<&Subscriber>,
+    ) -> Flow<Lsn> {
         let claim = |slot: &Slot| {
             if slot.database != self.backend.database {
                 bail!(
@@ -306,8 +319,9 @@ impl HeldSlot<'_> {
                 publications.map(|it| slot.read_with(it)).or(slot.publications.clone());
             Ok(Some(Slot { holder: self.holder, publications, ..usable(slot)? }))
         };
-        let claimed = self.edit_with(claim, async |slot| pauses::on_read(self.slots, slot).await);
-        Ok(claimed.await?.position.unwrap_or_default())
+        let names = publications.unwrap_or_default();
+        let pauses = async |slot: &Slot| pauses::on_read(self.slots, slot, names, subscriber).await;
+        Ok(self.edit_with(claim, pauses).await?.position.unwrap_or_default())
     }
 
     /// For one that it has made or claimed. A position never goes back.

@@ -2,13 +2,15 @@
 //!
 //! PostgreSQL copies each table of a subscription through a *tablesync* slot of its own, which it drops
 //! and makes again whenever the copy fails. Meanwhile the subscription's main slot acknowledges that
-//! table's changes without applying them, so only the tablesync slots tell that rows are missing.
+//! table's changes without applying them, as it does for a table whose copy has yet to begin.
+
+use std::collections::BTreeSet;
 
 use shardline_fiber::guard;
 use shardline_value::SqlError;
 
-use super::{Slot, Slots};
-use crate::catalog::Schema;
+use super::{Slot, Slots, Subscriber};
+use crate::catalog::{Schema, Table};
 use crate::execute::Flow;
 use crate::expiry::{Pause, PauseCause, PauseEdit};
 use crate::{error, feed};
@@ -40,16 +42,66 @@ pub async fn on_copy(slots: Slots<'_>, slot: &Slot) -> Flow<Vec<PauseEdit>> {
     Ok(vec![PauseEdit::Add(pause_for(slots, slot, PauseCause::Copying).await?)])
 }
 
-/// A consumer reads changes only once it has its copy.
-pub async fn on_read(slots: Slots<'_>, slot: &Slot) -> Flow<Vec<PauseEdit>> {
-    let (cause, mut edits) = (PauseCause::Copying(slot.name.clone()), Vec::new());
-    let is_own = |it: &Pause| it.database == slot.database && it.cause == cause;
-    if let Some(pause) = slots.pauses().await?.into_iter().find(is_own) {
-        let next = Pause { cause: PauseCause::Copied(slot.name.clone()), ..pause.clone() };
-        edits.extend(slot.is_tablesync().then_some(PauseEdit::Add(next)));
-        edits.push(PauseEdit::Remove(pause));
+/// A consumer reads changes only once it has its copy. A subscription's main slot is the exception:
+/// it is first read before any table is copied.
+pub async fn on_read(
+    slots: Slots<'_>,
+    slot: &Slot,
+    publications: &[String],
+    subscriber: Option<&Subscriber>,
+) -> Flow<Vec<PauseEdit>> {
+    let mut pauses = slots.pauses().await?;
+    pauses.retain(|it| it.database == slot.database);
+    let own = pauses.iter().find(|it| it.cause == PauseCause::Copying(slot.name.clone()));
+    let mut edits = Vec::from_iter(own.cloned().map(PauseEdit::Remove));
+    let Some(subscriber) = subscriber.filter(|_| slot.last_read().is_none()) else {
+        return Ok(edits);
+    };
+    let schema = schema_of(slots, slot).await?;
+    if !slot.is_tablesync() {
+        edits.push(PauseEdit::Add(awaited_tables(&schema, slot, publications)));
+    } else if let Some(table) = subscriber.copied(&schema) {
+        // A worker does not name its main slot. If several await the table, each copy ends one pause.
+        let mut mains = slots.list().await?;
+        mains.retain(|it| it.last_read() == Some(publications));
+        let causes = Vec::from_iter(mains.into_iter().map(|it| PauseCause::Uncopied(it.name)));
+        let tables = BTreeSet::from_iter(schema.family(table.id));
+        let awaits = |it: &Pause| causes.contains(&it.cause) && !it.tables.is_disjoint(&tables);
+        let pause = pauses.into_iter().find(awaits);
+        edits.extend(pause.map(|pause| PauseEdit::Remove(Pause { tables, ..pause })));
     }
     Ok(edits)
+}
+
+/// Those that a new subscription will copy, and whose expired rows it would keep.
+fn awaited_tables(schema: &Schema, slot: &Slot, publications: &[String]) -> Pause {
+    let all = schema.tables.values().flat_map(|table| schema.publications_of(table));
+    let tables = all
+        .filter(|it| it.publication.is_archive() && publications.contains(&it.publication.name))
+        .filter(|it| it.publication.is_via_root || it.shown_as.partitioning.is_none())
+        .map(|it| it.shown_as.id)
+        .collect();
+    Pause { database: slot.database, cause: PauseCause::Uncopied(slot.name.clone()), tables }
+}
+
+/// Before cluster version 4, a lost slot is all that can keep what it has missed from expiring.
+pub async fn check_drop_without_pause(slots: Slots<'_>, slot: &Slot) -> Flow<()> {
+    if !slot.is_lost || slot.is_transient() || slot.is_tablesync() {
+        return Ok(());
+    }
+    let schema = schema_of(slots, slot).await?;
+    let is_held = |table: &&Table| {
+        table.expiry.is_some()
+            && schema.cascades_from(table).iter().any(|it| slot.may_deliver(&schema, it))
+    };
+    let Some(Table { name, .. }) = schema.tables.values().find(is_held) else { return Ok(()) };
+    Err(error!(
+        OBJECT_NOT_IN_PREREQUISITE_STATE,
+        "cannot drop lost replication slot \"{}\" yet", slot.name
+    )
+    .with_detail(format!("Expiry of table \"{name}\" would delete rows that it has missed."))
+    .with_hint("Finalize the upgrade first, or reset the table's ttl_expiration_expression.")
+    .into())
 }
 
 pub async fn on_drop(slots: Slots<'_>, slot: &Slot) -> Flow<Vec<PauseEdit>> {
@@ -58,7 +110,7 @@ pub async fn on_drop(slots: Slots<'_>, slot: &Slot) -> Flow<Vec<PauseEdit>> {
         (_, true, None) => PauseCause::Copying,
         (true, ..) => PauseCause::Lost,
         // The main slot delivers the rest of its changes.
-        (false, true, Some(_)) => PauseCause::Copied,
+        (false, true, Some(_)) => return Ok(Vec::new()),
         (false, false, _) => PauseCause::Undelivered,
     };
     let pause = pause_for(slots, slot, cause).await?;
@@ -69,9 +121,13 @@ pub async fn on_drop(slots: Slots<'_>, slot: &Slot) -> Flow<Vec<PauseEdit>> {
 }
 
 async fn pause_for(slots: Slots<'_>, slot: &Slot, cause: fn(String) -> PauseCause) -> Flow<Pause> {
+    let schema = schema_of(slots, slot).await?;
+    Ok(Pause::of(&schema, cause(slot.name.clone()), |table| slot.may_deliver(&schema, table)))
+}
+
+async fn schema_of(slots: Slots<'_>, slot: &Slot) -> Flow<Schema> {
     let catalog = slots.sessions.client.fresh_catalog().await;
     let catalog =
         catalog.map_err(|_| error!(SERIALIZATION_FAILURE, "could not read the schema"))?;
-    let schema = guard(|| Schema::load(&catalog.rows, slot.database)).map_err(SqlError::from)??;
-    Ok(Pause::of(&schema, cause(slot.name.clone()), |table| slot.may_deliver(&schema, table)))
+    Ok(guard(|| Schema::load(&catalog.rows, slot.database)).map_err(SqlError::from)??)
 }

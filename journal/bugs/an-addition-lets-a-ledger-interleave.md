@@ -9,7 +9,7 @@ The addition takes an escrow lock, as even `SET n = n` does. So one payment coul
 A ledger that reads before it draws is safe, since the read locks its range. A plain subquery in `VALUES` is read first.
 
 ## Options
-Only the last was built.
+The last was built first. The third backs it up, for the tables that could hold the numbers.
 
 | Option | Verdict |
 |---|---|
@@ -19,7 +19,7 @@ Only the last was built.
 | **Upgrade before the draw, if the statement goes on to search a table that it inserts into** | Other payments are as before. |
 
 ## Fix
-The planner recognizes such a statement, with its functions and triggers. Its draws first have every branch make its escrow locks exclusive, by the new op `UpgradeEscrow`.
+The planner recognizes such a statement, with its functions and triggers. Its draws first have every branch make its escrow locks exclusive.
 Two holders that both upgrade deadlock. So the row's primary gives later additions an exclusive lock at once, until no such ledger has used the row for 10 s.
 
 ## Tests
@@ -37,5 +37,24 @@ One run of 4 s each, with 24 clients and three nodes of a dev build on a crowded
 
 Nothing tells a fee's row from an account's, so they queue for both, as in PostgreSQL.
 
+## Attack
+Planning missed a search in a later statement or in `EXECUTE`, and nothing was upgraded before `cluster finalize`. By reading, it also missed a draw in a call's
+arguments, a loop that searches above its draw, and a number stored by `UPDATE`. It sent upgrades for transactions that add to nothing.
+
+So a transaction now notes, as it runs, what it draws after an addition and what it then searches. If it writes that table, or the sequence numbers it, the locks are upgraded
+before the step answers. The lock table marks each escrow holder that has had company, and such a one aborts. Its retry finds the row taking exclusive locks.
+The planner's foresight stays, since it lets a block with a ledger's trigger wait where it would get `40001`.
+
+| Before `cluster finalize` | Verdict |
+|---|---|
+| No escrow | Every hot payment would queue throughout an upgrade. |
+| Retry with `SpeculateWithoutEscrow` | Not open to a block, or to one that has drawn after a hot row. |
+| **Send the upgrade as `Op::Lock` of no targets** | 0.3 ignores it, and its draws are unordered anyway. No new op is needed. |
+
+The tests are `a_block_that_has_drawn_beside_another_addition_cannot_search_but_its_retry_can`, `a_whole_ledger_whose_search_is_not_foreseen_is_run_again`,
+`a_block_that_is_no_ledger_shares_its_row_to_the_end`, and the checker's tills that are locked by an addition.
+In one run of 25 s under faults, the checker found 371 faults of order among 4,775 entries before, and none among 4,462 after.
+A block that adds to a count, inserts and lists now gets `40001` when it first meets another, and queues from then on.
+
 ## What is left
-The search is not foreseen if it is in a later statement of the client's than the draw, or in `EXECUTE`. Nothing is upgraded before `cluster finalize`.
+Those that never search after their draws may still commit in another order than they drew. That includes a ledger that keeps its latest place in a second row, and reads that by key.

@@ -3,6 +3,8 @@
 //! An entry locks its *till*, finds the till's latest entry by the highest id, and takes the place
 //! after that one's. If ids went back, two entries would get the same place.
 
+use std::time::UNIX_EPOCH;
+
 use serde::{Deserialize, Serialize};
 
 use crate::client;
@@ -10,8 +12,9 @@ use crate::history::Outcome;
 use crate::wire::Connection;
 
 pub(crate) const SCHEMA: [&str; 4] = [
-    "CREATE TABLE tills (id bigint PRIMARY KEY, is_open boolean NOT NULL DEFAULT true)",
-    "INSERT INTO tills SELECT generate_series(0, 3)",
+    "CREATE TABLE tills (id bigint PRIMARY KEY, is_open boolean NOT NULL DEFAULT true,
+     takings bigint NOT NULL DEFAULT 0)",
+    "INSERT INTO tills SELECT generate_series(0, 67)",
     "CREATE TABLE till_entries (till bigint, id bigserial, place bigint, PRIMARY KEY (till, id))",
     "CREATE FUNCTION enter_in_till(wanted bigint, by_update boolean) RETURNS text LANGUAGE plpgsql AS $$
      DECLARE latest bigint; entry bigint;
@@ -28,6 +31,10 @@ pub(crate) const SCHEMA: [&str; 4] = [
 /// Only functions use this one, so that it turns hot.
 const HOT_TILL: i64 = 0;
 const LAST_TILL: i64 = 3;
+/// The tills after that are locked only by an addition. Each has a short turn, and then rests until
+/// its additions take escrow locks again.
+const ADDED_TILLS: u128 = 64;
+const TURN_MS: u128 = 250;
 
 /// Some sequences are drawn from many times in one statement.
 pub(crate) fn draw_sql(sequence: i64) -> String {
@@ -49,22 +56,52 @@ impl Entry {
         Entry { till: fastrand::i64(HOT_TILL + 1..=LAST_TILL), in_block: fastrand::bool() }
     }
 
+    pub(crate) fn by_addition() -> Entry {
+        let turn = UNIX_EPOCH.elapsed().unwrap_or_default().as_millis() / TURN_MS;
+        Entry { till: LAST_TILL + 1 + (turn % ADDED_TILLS) as i64, in_block: fastrand::bool() }
+    }
+
+    /// Draws its id first, and reads in a later statement.
+    fn send_addition(self, connection: &mut Connection) -> Result<String, Outcome> {
+        let Entry { till, in_block } = self;
+        let add = format!("UPDATE tills SET takings = takings + 1 WHERE id = {till}");
+        let draw = "SELECT WHERE nextval('till_entries_id_seq') IS NULL";
+        let enter = format!(
+            "INSERT INTO till_entries VALUES ({till}, currval('till_entries_id_seq'), {}) \
+             RETURNING id || ',' || place",
+            next_place(till)
+        );
+        if !in_block {
+            return client::message(connection, &format!("{add}; {draw}; {enter}"));
+        }
+        client::transact(connection, true, |open| {
+            open.query(&add)?;
+            open.query(draw)?;
+            Ok(open.query(&enter)?.concat().concat())
+        })
+    }
+
     pub(crate) fn send(self, connection: &mut Connection) -> Result<String, Outcome> {
         let Entry { till, in_block } = self;
-        if !in_block {
+        if till > LAST_TILL {
+            return self.send_addition(connection);
+        } else if !in_block {
             let call = format!("SELECT enter_in_till({till}, {})", fastrand::bool());
             return client::message(connection, &call);
         }
         client::transact(connection, true, |open| {
             open.query(&format!("SELECT FROM tills WHERE id = {till} FOR UPDATE"))?;
-            let latest = format!(
-                "SELECT place FROM till_entries WHERE till = {till} ORDER BY id DESC LIMIT 1"
-            );
             let entered = open.query(&format!(
-                "INSERT INTO till_entries (till, place) VALUES ({till}, coalesce(({latest}), 0) + 1) \
-                 RETURNING id, place"
+                "INSERT INTO till_entries (till, place) VALUES ({till}, {}) RETURNING id, place",
+                next_place(till)
             ))?;
             Ok(entered.concat().concat())
         })
     }
+}
+
+fn next_place(till: i64) -> String {
+    format!(
+        "coalesce((SELECT place FROM till_entries WHERE till = {till} ORDER BY id DESC LIMIT 1), 0) + 1"
+    )
 }

@@ -467,6 +467,7 @@ pub(crate) enum Op {
     /// Undoes the writes of all but the first so many ops.
     RollBack(u32),
     /// Takes all these locks within a timeout, and replies with the version of the partition's catalog.
+    /// With none, it may be a `counter::adders::Upgrade`.
     Lock(Vec<Target>, Mode, Option<Duration>),
     /// Locks exclusively without reading, and so whatever the catalog has become. Replies as `Lock` does.
     Exclude(Vec<Target>),
@@ -505,8 +506,6 @@ pub(crate) enum Op {
     /// For an interactive transaction's coordinator: it is not to commit with a later timestamp.
     /// Since cluster version 4.
     CommitBy(Timestamp),
-    /// Makes its escrow locks exclusive; see `counter::adders`. Since cluster version 4.
-    UpgradeEscrow(Option<Duration>),
 }
 
 #[derive(Clone, Debug, Deserialize, Serialize)]

@@ -258,6 +258,7 @@ impl Recorder {
         if self.has(Beside::Sequences) {
             tasks.push(Task::new(BETWEEN_DRAWS_MS, || Act::Enter(Entry::cold())));
             tasks.extend((0..2).map(|_| Task::on_beat(3, || Act::Enter(Entry::HOT))));
+            tasks.extend((0..2).map(|_| Task::on_beat(2, || Act::Enter(Entry::by_addition()))));
         }
         if self.has(Beside::Copy) {
             let copy = || Act::Deliver(Delivery::copied(deliveries.fetch_add(1, Relaxed)));

@@ -10,7 +10,7 @@ use shardline_value::{Type, Value, Volatility};
 use super::distribute::first_new_value;
 use super::ledger::LedgerUse;
 use super::locking::Touch;
-use super::{Expr, Op, Operator, Plan, Route, Slot};
+use super::{Action, Expr, Op, Operator, Plan, Route, Slot};
 use crate::cache::Database;
 use crate::catalog::{BucketWidth, Oid};
 use crate::plpgsql::Function;
@@ -185,7 +185,9 @@ impl Footprint {
                 self.needs_session |= builtin.needs_session();
                 self.writes |= builtin.writes();
                 self.reads_sequences |= builtin.reads_sequences();
-if *builtin == Builtin::NextValue { self.ledger_use.add_draw(); }
+                if *builtin == Builtin::NextValue {
+                    self.ledger_use.add_draw();
+                }
                 self.session_use.asks_role |= builtin.asks_role();
                 if *builtin == Builtin::CurrentSetting {
                     self.session_use.settings.insert(match &arguments[0] {
@@ -230,7 +232,7 @@ if *builtin == Builtin::NextValue { self.ledger_use.add_draw(); }
             Operator::Scan(scan) => {
                 self.add_table(scan.table);
                 let table = &database.schema.tables[&scan.table];
-                if !scan.lists_keys(table) && !scan.is_distant_point(table) {
+                if scan.searches(table) {
                     self.ledger_use.add_search(scan.table, false);
                 }
                 // `FOR UPDATE` must keep its locks, which a snapshot would not.
@@ -244,8 +246,9 @@ if *builtin == Builtin::NextValue { self.ledger_use.add_draw(); }
             Operator::Write(write) => {
                 for part in write.parts() {
                     self.add_table(part.table);
-                    if write.inserts() {
-                        self.ledger_use.add_insert(part.table);
+                    self.ledger_use.adds |= part.escrow.is_some();
+                    if part.inserts() || part.escrow.is_none() && part.action != Action::Delete {
+                        self.ledger_use.add_write(part.table);
                     }
                     part.calling_checks(database)
                         .iter()

@@ -1,31 +1,39 @@
-//! Recognizes work that draws a number, and then searches a table that it inserts into.
+//! Recognizes work that draws a number, and then searches a table that it writes.
 //!
 //! A ledger's trigger does so to find the entry before its own, and relies on the account's lock to
-//! have kept out those who draw later. An escrow lock would not.
+//! have kept out those who draw later. An escrow lock would not. What is not foreseen here is
+//! caught as it runs, at the price of a retry.
 
 use crate::catalog::Oid;
 
 /// It is built up in the order in which the work is done.
 #[derive(Clone, Debug, Default)]
 pub struct LedgerUse {
+    /// Whether it may take an escrow lock.
+    pub adds: bool,
     draws: bool,
-    inserted: Vec<Oid>,
+    /// The tables that it may store a number in.
+    pub written: Vec<Oid>,
     /// Each with whether that may come after a draw.
     searched: Vec<(Oid, bool)>,
 }
 
 impl LedgerUse {
     pub fn reads_after_draw(&self) -> bool {
-        self.searched.iter().any(|(table, is_late)| *is_late && self.inserted.contains(table))
+        self.searched.iter().any(|(table, is_late)| *is_late && self.written.contains(table))
+    }
+
+    pub fn searched(&self) -> impl Iterator<Item = Oid> {
+        self.searched.iter().map(|&(table, _)| table)
     }
 
     pub(super) fn add_draw(&mut self) {
         self.draws = true;
     }
 
-    pub(super) fn add_insert(&mut self, table: Oid) {
-        if !self.inserted.contains(&table) {
-            self.inserted.push(table);
+    pub(super) fn add_write(&mut self, table: Oid) {
+        if !self.written.contains(&table) {
+            self.written.push(table);
         }
     }
 
@@ -37,8 +45,9 @@ impl LedgerUse {
     }
 
     pub(super) fn add_later(&mut self, later: &LedgerUse) {
-        later.inserted.iter().for_each(|&table| self.add_insert(table));
+        later.written.iter().for_each(|&table| self.add_write(table));
         later.searched.iter().for_each(|&(table, is_late)| self.add_search(table, is_late));
         self.draws |= later.draws;
+        self.adds |= later.adds;
     }
 }

@@ -156,6 +156,14 @@ impl Scan {
         })
     }
 
+    /// Whether it finds rows otherwise than by whole unique keys.
+    pub fn searches(&self, table: &Table) -> bool {
+        match self.index.map(|index| &table.indexes[index]) {
+            Some(index) => !index.is_unique() || self.prefix.len() < index.columns.len(),
+            None => !self.lists_keys(table),
+        }
+    }
+
     pub(super) fn has_one_prefix(&self) -> bool {
         self.prefix.iter().all(|part| matches!(part, KeyPart::Is(_)))
     }

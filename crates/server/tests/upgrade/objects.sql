@@ -29,6 +29,7 @@ CREATE TABLE trips (rider bigint REFERENCES riders ON DELETE CASCADE, day date, 
 CREATE TABLE early_trips PARTITION OF trips FOR VALUES FROM (MINVALUE) TO ('2024-01-10');
 CREATE TABLE later_trips PARTITION OF trips DEFAULT;
 CREATE TABLE tickets (id int PRIMARY KEY, until timestamptz) WITH (ttl_expiration_expression = 'until');
+CREATE TABLE tolls (id int PRIMARY KEY, taken int NOT NULL);
 CREATE FUNCTION count_trip() RETURNS trigger LANGUAGE plpgsql SET search_path FROM CURRENT AS $$
 BEGIN
     UPDATE riders SET trips = trips + 1 WHERE id = NEW.rider;
@@ -48,3 +49,4 @@ SELECT n || '@Example.com', n % 2, n / 4.0, ROW('x', n)::pair, ARRAY['a', n::tex
   FROM generate_series(1, 40) n;
 INSERT INTO trips SELECT id, date '2024-01-01' + (id % 20)::int, 100 + id % 7 FROM riders;
 INSERT INTO tickets VALUES (1, '2999-01-01 00:00+00');
+INSERT INTO tolls VALUES (1, 0);

@@ -17,4 +17,8 @@ SELECT id FROM riders WHERE city = 0 ORDER BY id FOR UPDATE NOWAIT;
 SELECT id FROM riders ORDER BY id LIMIT 5 FOR SHARE SKIP LOCKED;
 SELECT * FROM tickets;
 SELECT obj_description('riders'::regclass), has_table_privilege('takings', 'SELECT');
+-- A search after a draw makes the addition's escrow lock exclusive.
+UPDATE tolls SET taken = taken + 1 WHERE id = 1;
+SELECT nextval('riders_id_seq') > 0;
+SELECT max(id) FROM riders;
 ROLLBACK;

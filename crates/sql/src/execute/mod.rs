@@ -12,6 +12,7 @@
 mod cursor;
 mod event;
 mod frame;
+mod ledger;
 mod memory;
 mod operators;
 mod read;

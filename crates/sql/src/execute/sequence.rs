@@ -20,7 +20,6 @@ use super::{Flow, Run};
 use crate::access::Privilege;
 use crate::bail;
 use crate::catalog::{Definer, Oid, Sequence};
-use crate::plan::Footprint;
 use crate::session::{DrawnAhead, Sequences};
 
 /// A block is this many times smaller than all that the node has drawn, which bounds the gaps.
@@ -129,13 +128,6 @@ impl Run {
         Ok(self.txn.close_counter(sequence.counter).await?)
     }
 
-    /// Before a statement or a function runs.
-    pub fn plan_draws(&self, footprint: &Footprint) {
-        if footprint.ledger_use.reads_after_draw() {
-            self.txn.expect_reads_after_draws();
-        }
-    }
-
     /// Makes a sequence's counter stand where this job's draws have left it.
     async fn settle_counter(&self, sequence: &Sequence) -> Flow<()> {
         let mut drawer = self.draws.with(sequence, |own| mem::take(&mut own.ordered));
@@ -235,6 +227,7 @@ impl Run {
         self.check_writable("nextval()")?;
         self.require_on_sequence(sequence.id, &[Privilege::Usage, Privilege::Update])?;
         if let Some(number) = self.txn.recall(sequence.counter) {
+            self.note_draw(sequence);
             self.remember(sequence, number);
             return Ok(number);
         }
@@ -244,6 +237,7 @@ impl Run {
             _ => self.draw_from_block(sequence).await?,
         })?;
         self.draws.with(sequence, |own| own.last = Some(number));
+        self.note_draw(sequence);
         self.owe(sequence, number);
         self.txn.remember(sequence.counter, number);
         self.remember(sequence, number);
@@ -318,6 +312,7 @@ impl Run {
             }
         };
         self.txn.remember(TRANSACTION_COUNTER, id);
+        self.txn.note_draw(TRANSACTION_ID.0);
         let drawn = &mut self.draws.last_numbers.borrow_mut().0;
         drawn.retain(|(id, _)| !is_of_transaction(*id));
         drawn.splice(0..0, [began, (TRANSACTION_ID, id)]);

@@ -392,6 +392,7 @@ impl Run {
         {
             return Err(abort.into());
         }
+        self.txn.validate_searches().await?;
         let mut is_outdated = false;
         if !is_whole {
             self.note_relied_on(commits);

@@ -66,6 +66,7 @@ impl Interpreter<'_> {
                         else {
                             return Err(has_no_rows().into());
                         };
+                        self.run.plan_draws(&dynamic.0.footprint);
                         let plan = dynamic.0.fetched.as_ref().unwrap_or(plan);
                         portal = Some(
                             self.run.open_portal(&dynamic.1, plan, &function.footprint).await?,

@@ -3,7 +3,7 @@
 use std::collections::BTreeSet;
 
 use shardline_sql::Sequences;
-use shardline_transaction::PartitionId;
+use shardline_transaction::{Abort, Failure, PartitionId};
 
 use crate::catalog_changes::{A_WHILE, ask, open, shop, value};
 use crate::clients::submit;
@@ -264,5 +264,84 @@ fn only_such_a_ledger_makes_later_additions_queue() {
         let _holder = open(&node, ADD);
         let mut next = submit(&node, ADD);
         assert_eq!(node.wait_at_most(5 * A_WHILE, &mut next).is_none(), has_trigger, "{enter}");
+    }
+}
+
+const PLACES: &str = "SELECT string_agg(place::text, ' ' ORDER BY id) FROM entries";
+const DRAW: &str = "SELECT nextval('entries_id_seq')";
+
+/// Whether a block gets through a step, after another has added to its row.
+fn survives_overlap(node: &TestNode, before: &str, step: &str) -> bool {
+    let mut block = open(node, before);
+    ask(node, ADD);
+    match node.wait(block.step(node.script(step).unwrap().encode())) {
+        Ok(_) => node.wait(block.commit()).is_ok(),
+        Err(Failure::Aborted(Abort::Diverged)) => false,
+        Err(failure) => panic!("{step}: {failure:?}"),
+    }
+}
+
+#[test]
+fn a_block_that_has_drawn_beside_another_addition_cannot_search_but_its_retry_can() {
+    let search = format!("SELECT {PLACE}");
+    let unowned = "SELECT nextval('numbers')";
+    for (draw, step) in [
+        (DRAW, &search[..]),
+        (DRAW, "SELECT max(id) FROM entries"),
+        (DRAW, "SELECT max(id) FROM entries WHERE account IN (1, 2, 3)"),
+        (DRAW, "SELECT latest(1)"),
+        (DRAW, "SELECT 1 / (max(id) - max(id)) FROM entries"),
+        (DRAW, "SELECT n FROM a WHERE id = 1 FOR UPDATE; SELECT max(id) FROM entries"),
+        (unowned, "SELECT max(id) FROM tickets"),
+        (unowned, "SELECT max(n) FROM b; UPDATE b SET n = 1 WHERE id = 1"),
+        ("INSERT INTO b VALUES (nextval('numbers') + 1)", "SELECT max(id) FROM b"),
+    ] {
+        let node = shop_with_ledger();
+        ask(
+            &node,
+            "CREATE TABLE tickets (id int DEFAULT nextval('numbers')) PARTITION BY RANGE (id);
+             CREATE TABLE all_tickets PARTITION OF tickets DEFAULT;
+             CREATE FUNCTION latest(wanted int) RETURNS int LANGUAGE plpgsql
+                AS 'BEGIN RETURN (SELECT max(id) FROM entries WHERE account = wanted); END'",
+        );
+        let before = format!("{ADD}; {draw}");
+        assert!(!survives_overlap(&node, &before, step), "{step}");
+        let mut retry = open(&node, &before);
+        let mut other = submit(&node, ADD);
+        assert!(node.wait_at_most(5 * A_WHILE, &mut other).is_none(), "{step}");
+        let answer = node.wait(node.step(&mut retry, step));
+        assert_eq!(answer.error.is_some(), step.contains('/'), "{step}");
+    }
+}
+
+#[test]
+fn a_block_that_is_no_ledger_shares_its_row_to_the_end() {
+    let payment = format!("{ADD}; INSERT INTO entries (account) VALUES (1)");
+    for (before, step) in [
+        (&payment, "SELECT * FROM entries WHERE account = 1 AND id = 2"),
+        (&payment, "SELECT max(n) FROM b"),
+        (&format!("{DRAW}; {ADD}"), "SELECT max(id) FROM entries"),
+        (&format!("{ADD}; SELECT {PLACE}"), "INSERT INTO entries (account) VALUES (1)"),
+    ] {
+        assert!(survives_overlap(&shop_with_ledger(), before, step), "{before}; {step}");
+    }
+}
+
+#[test]
+fn a_whole_ledger_whose_search_is_not_foreseen_is_run_again() {
+    let enter = format!("INSERT INTO entries VALUES (1, currval('entries_id_seq'), 0, {PLACE})");
+    for payment in [
+        format!("{ADD}; {DRAW}; SELECT pg_sleep(DELAY); {enter}"),
+        format!(
+            "DO $$DECLARE one int; BEGIN FOR one IN EXECUTE '{ADD} RETURNING 1' LOOP END LOOP;
+             EXECUTE $q${DRAW}$q$; PERFORM pg_sleep(DELAY); EXECUTE $q${enter}$q$; END$$"
+        ),
+    ] {
+        let node = shop_with_ledger();
+        let mut first = submit(&node, &payment.replace("DELAY", "1"));
+        assert!(node.wait_at_most(5 * A_WHILE, &mut first).is_none());
+        ask(&node, &payment.replace("DELAY", "0"));
+        assert_eq!(reply(node.wait(first)).error, None);
+        assert_eq!(ask(&node, PLACES), "0 1 2", "{payment}");
     }
 }

@@ -1,15 +1,20 @@
 //! Exclusive locks in place of escrow locks, for a ledger that draws an entry's id and then reads.
 //!
 //! Transactions that add to one account hold its lock together, so one may draw, and then read the
-//! entry of another that drew later. In PostgreSQL the `UPDATE` keeps them apart. So such a job
-//! upgrades its escrow locks before it draws. Two that both upgrade are a deadlock, so for a while
-//! afterwards an addition to the same row takes an exclusive lock at once.
+//! entry of another that drew later. In PostgreSQL the `UPDATE` keeps them apart. So one that adds,
+//! draws and then searches a table that could hold such numbers must have had its rows to itself since
+//! the draw. If the search is foreseen, it upgrades its escrow locks before it draws. Otherwise it does
+//! so before it answers, and aborts if it has shared one of them.
+//!
+//! For a while afterwards an addition to such a row takes an exclusive lock at once, so that a retry
+//! neither aborts again nor deadlocks with another upgrade.
 
 use std::cell::{Cell, RefCell};
 use std::time::Duration;
 
 use rustc_hash::FxHashMap;
-use shardline_replication::{ClusterVersion, PartitionId, Time};
+use shardline_replication::{PartitionId, Time};
+use smallvec::SmallVec;
 
 use crate::ids::{AttemptId, Key};
 use crate::locks::{LockMode, Target};
@@ -28,10 +33,10 @@ impl UpgradedKeys {
         self.0.get(key).is_some_and(|&at| now - at < REMEMBERED_FOR)
     }
 
-    fn note(&mut self, key: &Key, mode: LockMode, now: Time) {
+    fn note(&mut self, key: &Key, was_escrow: bool, now: Time) {
         if let Some(at) = self.0.get_mut(key) {
             *at = now;
-        } else if mode == LockMode::Escrow {
+        } else if was_escrow {
             if self.0.len() >= MOST_REMEMBERED {
                 let mut times = Vec::from_iter(self.0.values().copied());
                 let median = *times.select_nth_unstable(MOST_REMEMBERED / 2).1;
@@ -42,28 +47,121 @@ impl UpgradedKeys {
     }
 }
 
-/// A job's part.
+/// It is sent as an `Op::Lock` of nothing, in a mode that no such op has otherwise. Release 0.3 ignores
+/// that, so ledgers are in order as soon as draws are, without a wait for the cluster version.
+#[derive(Clone, Copy, Eq, PartialEq)]
+pub(crate) enum Upgrade {
+    BeforeDraw,
+    AfterDraw,
+}
+
+impl Upgrade {
+    pub fn of(targets: &[Target], mode: Mode) -> Option<Upgrade> {
+        let all = [Upgrade::BeforeDraw, Upgrade::AfterDraw];
+        all.into_iter().find(|it| targets.is_empty() && it.mode() == mode)
+    }
+
+    fn mode(self) -> Mode {
+        match self {
+            Upgrade::BeforeDraw => Mode::KeyShare,
+            Upgrade::AfterDraw => Mode::Escrow,
+        }
+    }
+}
+
+/// The engine's ids of tables or sequences.
+#[derive(Default)]
+struct Ids(RefCell<SmallVec<[u32; 8]>>);
+
+impl Ids {
+    fn insert(&self, id: u32) {
+        if !self.contains(id) {
+            self.0.borrow_mut().push(id);
+        }
+    }
+
+    fn contains(&self, id: u32) -> bool {
+        self.0.borrow().contains(&id)
+    }
+}
+
+/// An attempt's part. Like its locks and draws, it outlasts a rollback to a savepoint.
 #[derive(Default)]
 pub(super) struct Exclusion {
-    is_wanted: Cell<bool>,
+    may_add: Cell<bool>,
+    is_foreseen: Cell<bool>,
+    written: Ids,
+    /// The sequences that it has drawn from under locks that it has yet to upgrade.
+    drawn: Ids,
+    /// What it has searched since, and whether one of those takes its numbers from such a sequence.
+    searched: Ids,
+    has_searched_numbered: Cell<bool>,
     /// How many ops each participant had been given by its last upgrade.
     done: RefCell<FxHashMap<PartitionId, (AttemptId, u32)>>,
 }
 
 impl Txn {
+    /// Says that the job may take escrow locks, here or in a job that it sends on.
+    pub fn expect_additions(&self) {
+        self.progress.exclusion.may_add.set(true);
+    }
+
+    /// Says that the job may store a number in this table.
+    pub fn expect_numbers_in(&self, table: u32) {
+        self.progress.exclusion.written.insert(table);
+    }
+
     /// Says that the job may draw a number, and then read the rows that others have numbered.
     pub fn expect_reads_after_draws(&self) {
         // Any spare numbers were taken without an upgrade.
-        if !self.progress.exclusion.is_wanted.replace(true) {
+        if !self.progress.exclusion.is_foreseen.replace(true) {
             self.note_observation();
         }
     }
 
-    pub(super) async fn upgrade_escrow_locks(&self) -> Result<(), Abort> {
-        let Exclusion { is_wanted, done } = &self.progress.exclusion;
-        if !is_wanted.get() || self.cluster_version() < ClusterVersion::RELEASE_0_4 {
+    /// After an ordered draw.
+    pub fn note_draw(&self, sequence: u32) {
+        let Exclusion { may_add, is_foreseen, drawn, .. } = &self.progress.exclusion;
+        if may_add.get() && !is_foreseen.get() {
+            drawn.insert(sequence);
+        }
+    }
+
+    /// Whether [`Txn::note_search`] must be called.
+    pub fn has_drawn_in_escrow(&self) -> bool {
+        !self.progress.exclusion.drawn.0.borrow().is_empty()
+    }
+
+    /// For a read that is not by a unique key. `uses` says whether a sequence numbers the table's rows.
+    pub fn note_search(&self, table: u32, uses: impl Fn(u32) -> bool) {
+        let Exclusion { drawn, searched, has_searched_numbered, .. } = &self.progress.exclusion;
+        searched.insert(table);
+        has_searched_numbered.update(|has| has || drawn.0.borrow().iter().any(|&it| uses(it)));
+    }
+
+    /// Before a job's answer, be that an error.
+    pub async fn validate_searches(&self) -> Result<(), Abort> {
+        let Exclusion { written, searched, has_searched_numbered, .. } = &self.progress.exclusion;
+        if !has_searched_numbered.get()
+            && !searched.0.borrow().iter().any(|&it| written.contains(it))
+        {
             return Ok(());
         }
+        Box::pin(self.hold_earlier_locks()).await?;
+        // The attempt would outlive a timeout, and with it what the job has made of its search.
+        Box::pin(self.upgrade_escrow_locks())
+            .await
+            .map_err(|why| if why == Abort::LockTimeout { Abort::Diverged } else { why })
+    }
+
+    pub(super) async fn upgrade_before_draw(&self) -> Result<(), Abort> {
+        let Exclusion { may_add, is_foreseen, .. } = &self.progress.exclusion;
+        if may_add.get() && is_foreseen.get() { self.upgrade_escrow_locks().await } else { Ok(()) }
+    }
+
+    async fn upgrade_escrow_locks(&self) -> Result<(), Abort> {
+        let Exclusion { drawn, searched, has_searched_numbered, done, .. } =
+            &self.progress.exclusion;
         let due = self.with_attempt(|attempt, _| {
             let all = attempt.participants.iter().map(|(&partition, it)| (partition, it.ops));
             Vec::from_iter(
@@ -71,7 +169,11 @@ impl Txn {
             )
         })?;
         let partitions = self.here().into_iter().chain(due.iter().map(|it| it.0));
-        let upgrade = |partition| self.do_op(partition, Op::UpgradeEscrow(self.lock_timeout()));
+        let kind =
+            if self.has_drawn_in_escrow() { Upgrade::AfterDraw } else { Upgrade::BeforeDraw };
+        let upgrade = |partition| {
+            self.do_op(partition, Op::Lock(Vec::new(), kind.mode(), self.lock_timeout()))
+        };
         let mut result = Ok(());
         // All are awaited, since the job may catch a timeout and go on.
         for call in Vec::from_iter(partitions.map(upgrade)) {
@@ -79,26 +181,44 @@ impl Txn {
         }
         result?;
         done.borrow_mut().extend(due.into_iter().map(|(it, ops)| (it, (self.attempt, ops + 1))));
+        drawn.0.take();
+        searched.0.take();
+        has_searched_numbered.set(false);
         Ok(())
     }
 
-    pub(crate) async fn upgrade_escrow_here(&self, timeout: Option<Duration>) -> Result<(), Abort> {
+    pub(crate) async fn upgrade_escrow_here(
+        &self,
+        kind: Upgrade,
+        timeout: Option<Duration>,
+    ) -> Result<(), Abort> {
         let schema = self.shared.state().engine.schema_space();
-        let shared_keys = self.with_primary(|primary, replication| {
-            let mut shared_keys = Vec::new();
+        let keys = self.with_primary(|primary, replication| {
+            let mut keys = Vec::new();
             for (target, mode) in primary.locks.held_by(self.attempt) {
                 if let (Target::Key(key), LockMode::Escrow | LockMode::Exclusive) = (target, mode)
                     && key.space() >= FIRST_ENGINE_SPACE
                     && Some(key.space()) != schema
                 {
-                    primary.counters.upgraded.note(key, mode, replication.now());
-                    shared_keys.extend((mode == LockMode::Escrow).then(|| target.clone()));
+                    let is_due =
+                        mode == LockMode::Escrow || primary.locks.has_overlapped(self.attempt, key);
+                    primary.counters.upgraded.note(key, is_due, replication.now());
+                    keys.extend(is_due.then(|| key.clone()));
                 }
             }
-            shared_keys
+            keys
         })?;
-        for key in shared_keys {
-            self.lock(key, Mode::Exclusive, timeout).await?;
+        let require_alone = |key: &Key| {
+            let has_overlapped =
+                self.with_primary(|it, _| it.locks.has_overlapped(self.attempt, key))?;
+            if has_overlapped && kind == Upgrade::AfterDraw { Err(Abort::Diverged) } else { Ok(()) }
+        };
+        keys.iter().try_for_each(require_alone)?;
+        for key in &keys {
+            self.lock(Target::Key(key.clone()), Mode::Exclusive, timeout).await?;
+            // An addition that was already queued may have been let in meanwhile.
+            require_alone(key)?;
+            self.with_primary(|primary, _| primary.locks.forget_overlap(self.attempt, key))?;
         }
         Ok(())
     }

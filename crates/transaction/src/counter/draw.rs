@@ -91,6 +91,7 @@ impl Txn {
         rows_left: u64,
     ) -> Result<u64, Abort> {
         self.hold_earlier_locks().await?;
+        self.upgrade_before_draw().await?;
         drawer.observations = self.progress.observations.get();
         let count = match drawer.rows_left == rows_left + 1 {
             true => rows_left.min(drawer.in_a_row * EXPECTED_FOR_EACH_DRAWN),
@@ -111,7 +112,7 @@ impl Txn {
         Ok(first)
     }
 
-    async fn hold_earlier_locks(&self) -> Result<(), Abort> {
+    pub(super) async fn hold_earlier_locks(&self) -> Result<(), Abort> {
         self.verify_assumptions().await?;
         // A last agent's own run has its locks.
         if self.here().is_some() && self.rerun.is_none() && self.is_speculative()? {
@@ -121,7 +122,7 @@ impl Txn {
             })?;
             return Err(Abort::Diverged);
         }
-        self.upgrade_escrow_locks().await
+        Ok(())
     }
 
     /// Gives up the spare numbers. They leave no gap, unless somebody has drawn since.

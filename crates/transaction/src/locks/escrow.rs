@@ -49,6 +49,19 @@ impl LockTable {
         holder.into_iter().flat_map(|holder| holder.claims.iter().copied())
     }
 
+    /// Whether another has held an escrow lock on the key together with this owner.
+    pub fn has_overlapped(&self, attempt: AttemptId, key: &Key) -> bool {
+        let holder = self.keys.of(key).get(key).and_then(|queue| queue.holders.get(attempt));
+        holder.is_some_and(|holder| holder.has_overlapped)
+    }
+
+    pub fn forget_overlap(&mut self, attempt: AttemptId, key: &Key) {
+        let queue = self.keys.of_mut(key).get_mut(key);
+        if let Some(holder) = queue.and_then(|queue| queue.holders.get_mut(attempt)) {
+            holder.has_overlapped = false;
+        }
+    }
+
     /// Puts back claims that an earlier primary admitted, once their lock is back.
     pub fn restore_claims(&mut self, attempt: AttemptId, key: &Key, claims: &[Claim]) {
         if let Some(queue) = self.keys.of_mut(key).get_mut(key) {

@@ -17,6 +17,8 @@ const FIRST_KEY_SHARE_PLACE: u64 = 1 << 62;
 pub(super) struct Holder {
     pub request: Request,
     pub claims: Vec<Claim>,
+    /// Whether it has held an escrow lock at the same time as another.
+    pub has_overlapped: bool,
 }
 
 #[derive(Default)]
@@ -78,12 +80,17 @@ impl Holders {
     pub fn grant(&mut self, request: Request) -> bool {
         let earlier = self.remove(request.owner.attempt);
         let is_new = earlier.is_none();
-        let mut holder =
-            Holder { request, claims: earlier.map(|it| it.claims).unwrap_or_default() };
+        let (claims, has_overlapped) =
+            earlier.map(|it| (it.claims, it.has_overlapped)).unwrap_or_default();
+        let mut holder = Holder { request, claims, has_overlapped };
         let Some(first) = &mut self.first else {
             self.first = Some(holder);
             return is_new;
         };
+        // Any other such holders have already met the first.
+        if (first.request.mode, request.mode) == (LockMode::Escrow, LockMode::Escrow) {
+            (first.has_overlapped, holder.has_overlapped) = (true, true);
+        }
         if first.is_key_sharer() && !holder.is_key_sharer() {
             std::mem::swap(first, &mut holder);
         }

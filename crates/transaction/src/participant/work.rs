@@ -9,6 +9,7 @@ use shardline_store::Batch;
 
 use super::branch::{Branch, BranchState};
 use super::primary::Then;
+use crate::counter::adders::Upgrade;
 use crate::feed::width::FEW_EVENTS;
 use crate::ids::AttemptId;
 use crate::message::{
@@ -365,7 +366,6 @@ impl Txn {
             | Op::SaveSlices
             | Op::LockSchema(_)
             | Op::CloseCounter(_)
-            | Op::UpgradeEscrow(_)
             | Op::Import(_)
             | Op::InShare(_)
             | Op::Share(_)
@@ -392,6 +392,9 @@ impl Txn {
                 }
             })?,
             Op::Lock(targets, mode, timeout) => {
+                if let Some(kind) = Upgrade::of(&targets, mode) {
+                    Box::pin(self.upgrade_escrow_here(kind, timeout)).await?;
+                }
                 Box::pin(self.lock_all(targets.clone(), mode, timeout, false)).await?;
                 self.note_reads(&targets)?;
                 return Ok(self.with_primary(|primary, _| encode(&primary.catalog.version))?);
@@ -438,7 +441,6 @@ impl Txn {
             Op::CloseCounter(counter) => {
                 return Ok(Box::pin(self.close_counter_here(counter)).await?);
             }
-            Op::UpgradeEscrow(timeout) => Box::pin(self.upgrade_escrow_here(timeout)).await?,
             Op::KeepSpaces(kept) => Box::pin(self.keep_spaces(kept)).await?,
             Op::Import(batch) => Box::pin(self.import_here(batch)).await?,
             Op::SetCatalog(change) => Box::pin(self.set_catalog(*change)).await?,

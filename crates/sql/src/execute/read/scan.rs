@@ -601,6 +601,7 @@ impl Run {
         table: &Table,
         is_wanted: impl Fn(PartitionId) -> bool,
     ) -> Result<Vec<KeyRange>> {
+        self.note_scan(scan, table);
         let index = scan.index.map(|index| &table.indexes[index]);
         let routing =
             index.map_or(table.distribution_column(), |index| table.routing_column(index));

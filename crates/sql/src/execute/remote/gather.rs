@@ -177,6 +177,7 @@ impl Run {
             self.lock_in_key_order(frame, input).await?;
         }
         let includes_here = self.here.is_some_and(|here| shares.remove(&here).is_some());
+        self.note_sent_piece(input);
         let parcel = gather.parcel(&self.database().schema, input, self.txn.cluster_version());
         check_scatter(parcel.bytes.len(), shares.len())?;
         let calls = shares.into_iter().map(|(partition, mut share)| {
@@ -366,6 +367,7 @@ impl Run {
         let Some(partition) = partition.filter(|&partition| Some(partition) != self.here) else {
             return plpgsql::invoke(self, function.clone(), &frame).await;
         };
+        self.note_sent_work(&function.footprint);
         let job = Job::Call { function: routine, arguments: frame.into_variables() };
         if !is_result_needed && !function.footprint.reads_clock && self.may_defer(&function.credit)
         {
@@ -397,6 +399,7 @@ impl Run {
         must_find_one: bool,
     ) -> Result<Job<'a>> {
         self.check_plan_current(frame, input)?;
+        self.note_sent_piece(input);
         let parcel = gather.parcel(&self.view.unscoped().schema, input, self.txn.cluster_version());
         let values = parcel.variables.iter().map(|&slot| frame.get(slot)).collect();
         Ok(Job::Piece { piece: &parcel.bytes, values, must_find_one })

@@ -1,9 +1,12 @@
 //! One client's connection, from startup to close.
 //!
-//! A connection is a task on the node's thread. It logs the client in (`startup`), then reads
-//! messages (`connection`, `extended`, `copy`), gathers their statements (`batch`) and runs them
-//! as jobs of the transaction layer. What a statement means is the SQL crate's business; only those
-//! about the session and its transactions are carried out here (`control`).
+//! A connection is a task on the node's thread. Once `startup` has logged the client in, each of
+//! these layers uses only those after it:
+//!
+//! - `connection` reads messages, and recovers from errors.
+//! - `command` carries out each message. What a query means is the SQL crate's business.
+//! - `pipeline` queues statements in a `batch`, runs them by `dispatch`, and writes their `answers`.
+//! - `session` is the state that lasts between messages.
 //!
 //! ReadyForQuery outside a block, with no error before it, means that the transaction committed.
 //! 08007 means that nobody here knows. Every other error means that it did not, and never will.
@@ -13,97 +16,37 @@
 
 mod admission;
 mod alarm;
-mod backfill;
+mod answers;
 mod batch;
-mod commit;
+mod command;
 mod connection;
-mod control;
-mod copy;
-mod cursors;
-mod extended;
+mod dispatch;
+mod frontend;
 mod link;
 mod metrics;
-mod procedure;
+mod pipeline;
 mod refusal;
 mod replication;
 mod results;
 mod retained;
 mod scram;
+mod session;
 mod startup;
-mod transaction;
+mod stop;
+mod watch;
 mod wire;
 
-use std::cell::RefCell;
 use std::pin::Pin;
 use std::rc::Rc;
-use std::sync::Arc;
 
-use admission::{Admission, RowQueues};
 use alarm::Alarm;
 use connection::Connection;
+pub use frontend::{Frontend, Options};
 use link::Link;
 pub use metrics::{Histogram, Metrics};
 pub use retained::{retained_excess, set_room_for_connections};
-use shardline_sql::{Sessions, SqlEngine};
-use shardline_transaction::Client;
 use tokio::net::TcpStream;
-use tokio::task::spawn_local;
 use wire::Closed;
-
-/// How many of its clients' transactions a node works on at once. The rest wait their turn.
-const RUNNING_MAX: usize = 256;
-
-/// What an operator chooses about client connections.
-#[derive(Clone)]
-pub struct Options {
-    /// With this, a client that is not on loopback must use TLS.
-    pub tls: Option<Arc<rustls::ServerConfig>>,
-    /// Lets the built-in superuser in without a password from anywhere, and makes TLS optional.
-    pub insecure: bool,
-    pub max_connections: usize,
-}
-
-impl Default for Options {
-    fn default() -> Options {
-        Options { tls: None, insecure: false, max_connections: 10_000 }
-    }
-}
-
-/// What all the client connections of one node share.
-pub struct Frontend {
-    client: Client,
-    engine: SqlEngine,
-    options: Options,
-    admission: Admission,
-    row_queues: RowQueues,
-    sessions: Rc<Sessions>,
-    statements: extended::SharedStatements,
-    metrics: RefCell<Metrics>,
-}
-
-impl Frontend {
-    pub fn new(client: Client, engine: SqlEngine, options: Options) -> Frontend {
-        Frontend {
-            sessions: Sessions::start(&engine, client.clone(), |task| _ = spawn_local(task)),
-            client,
-            engine,
-            admission: Admission::new(RUNNING_MAX),
-            row_queues: RowQueues::default(),
-            statements: Default::default(),
-            options,
-            metrics: RefCell::default(),
-        }
-    }
-
-    pub fn metrics(&self) -> Metrics {
-        Metrics {
-            connections: self.sessions.count() as u64,
-            running: self.admission.running(),
-            waiting: self.admission.waiting(),
-            ..self.metrics.borrow().clone()
-        }
-    }
-}
 
 /// Serves one client until it leaves. Spawn it on the node's thread. If `too_late` ends before the
 /// client has logged in, the connection is closed.

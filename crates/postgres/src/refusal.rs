@@ -8,7 +8,7 @@ use shardline_transaction::{Abort, Failure};
 use shardline_value::{SqlError, SqlState};
 
 use crate::admission::WAIT_MAX;
-use crate::link::Interruption;
+use crate::watch::Interruption;
 
 const RETRY: &str = "Nothing was written. Run the transaction again from its start.";
 

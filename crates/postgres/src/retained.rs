@@ -16,6 +16,8 @@ const SHARED_BYTES: usize = 16 << 20;
 const OWN_BYTES: usize = 1 << 20;
 /// Never refused, so that payments go on whatever other clients keep.
 pub const SLIGHT_BYTES: usize = 16 << 10;
+/// The most prepared statements, portals or savepoints that one connection may have.
+const NAMES_MAX: usize = 50_000;
 
 thread_local! {
     static TOTAL: Cell<usize> = const { Cell::new(0) };
@@ -123,6 +125,14 @@ pub fn check_room_for_rows() -> Result<()> {
         return Ok(());
     }
     Err(no_room())
+}
+
+pub fn check_room(count: usize, what: &str) -> Result<()> {
+    if count < NAMES_MAX {
+        return Ok(());
+    }
+    let message = format!("a connection cannot have more than {NAMES_MAX} {what}");
+    Err(SqlError::new(SqlState::PROGRAM_LIMIT_EXCEEDED, message))
 }
 
 pub fn no_room() -> SqlError {

@@ -17,10 +17,11 @@ use shardline_sql::{
 use shardline_transaction::Catalog;
 use shardline_value::{Context, SqlError, SqlState, utf8};
 
+use crate::frontend::Frontend;
 use crate::link::{Link, within};
+use crate::refusal;
 use crate::scram::{Challenge, MECHANISM};
 use crate::wire::{Authentication, Closed, Fields, violation};
-use crate::{Frontend, refusal};
 
 const LOGIN_TIME_MAX: Duration = Duration::from_secs(30);
 /// A node that leads no partition may not have heard of a new database.

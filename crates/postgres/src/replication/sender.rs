@@ -9,15 +9,17 @@ use std::time::Duration;
 
 use bytes::{Buf, BufMut};
 use futures_util::{Stream, StreamExt, stream};
-use shardline_sql::{FeedBatch, FeedStream, HeldSlot};
+use shardline_sql::{FeedBatch, FeedStream, HeldSlot, Subscriber};
 use shardline_value::{Lsn, Result, SqlError, SqlState};
 use tokio::time::{Instant, MissedTickBehavior, interval, sleep};
 
 use super::pgoutput::Encoder;
-use super::{take_snapshot, wait, watch};
-use crate::connection::{Connection, Handled, Stop};
-use crate::link::{Interruption, Link, unless_terminated};
+use super::snapshot::{take_snapshot, wait, watch};
+use crate::link::{Link, unless_terminated};
+use crate::pipeline::Pipeline;
 use crate::refusal;
+use crate::stop::{Handled, Stop};
+use crate::watch::Interruption;
 use crate::wire::{Closed, Direction, Format, Message, Signal, violation};
 
 /// How often an acknowledged position is saved, and an idle consumer told how far the feed is.
@@ -41,80 +43,79 @@ struct Sender<'a> {
     timeout: Option<Duration>,
 }
 
-impl Connection<'_> {
-    pub(super) async fn stream_changes(
-        &mut self,
-        slot: &str,
-        wanted: Lsn,
-        publications: Vec<String>,
-        is_binary: bool,
-    ) -> Handled {
-        let (client, settings) = (&self.frontend.client, &self.settings.current);
-        let (backend, subscriber) = (&*self.backend, self.subscriber.as_deref());
-        let start = async {
-            let mut slot = backend.hold_slot(slot, false, settings).await?;
-            let claimed = slot.claim(Some(&publications), subscriber).await;
-            let position = claimed.map_err(SqlError::from)?.max(wanted);
-            let now = take_snapshot(&mut client.begin(None)).await?;
-            slot.read_since = Some(now);
-            // It could only be another cluster's, and reading from there would set the clocks forward.
-            if wanted > now {
-                let message = format!("requested starting point {wanted} is ahead of this cluster");
-                return Err(SqlError::new(SqlState::INVALID_PARAMETER_VALUE, message));
-            }
-            let catalog = client.fresh_catalog().await.map_err(refusal::failed)?;
-            let feed = FeedStream::new(client, &catalog, settings, publications, position).await?;
-            Ok((slot, position, feed))
-        };
-        let (slot, position, feed) = wait(&mut watch(self.link, backend, settings), start).await?;
-        let engine = &self.frontend.engine;
-        let next_batch = async |feed: &mut FeedStream| {
-            let batch = feed.next_batch().await?;
-            // The role may have lost its right before these changes were made.
-            if !batch.messages.is_empty() {
-                let catalog = client.recent_catalog().await.map_err(refusal::failed)?;
-                engine.require_replication(&catalog, settings)?;
-            }
-            Ok(batch)
-        };
-        let batches = stream::unfold(feed, |mut feed| async {
-            let batch = next_batch(&mut feed).await;
-            Some((batch, feed))
-        });
-
-        self.link.output.copy_response(Direction::Both, Format::Text, 0);
-        let acknowledged = Cell::default();
-        let mut sender = Sender {
-            encoder: Encoder::new(self.display_context(), is_binary),
-            link: self.link,
-            written: 0,
-            position,
-            acknowledged: &acknowledged,
-            heard_at: Instant::now(),
-            timeout: settings.wal_sender_timeout,
-        };
-        // A cancel wakes whatever waits for a termination.
-        let canceled =
-            poll_fn(|_| if backend.take_cancel() { Poll::Ready(()) } else { Poll::Pending });
-        let ended = {
-            let both = async {
-                tokio::select! {
-                    ended = sender.run(batches) => ended,
-                    error = save_positions(&slot, &acknowledged) => Err(error.into()),
-                    () = canceled => Err(refusal::interrupted(Interruption::Canceled).into()),
-                }
-            };
-            let ended = unless_terminated(&self.backend, pin!(both)).await;
-            ended.unwrap_or_else(|why| Err(Closed::Fatal(why).into()))
-        };
-        sender.link.output.forget(sender.written);
-        // A consumer that starts again at once must not be sent what it has acknowledged.
-        let saved = slot.advance(acknowledged.get()).await;
-        if let Err(Stop::Error(error)) = &ended {
-            slot.note_failure(error).await;
+pub async fn stream_changes(
+    pipeline: &mut Pipeline<'_>,
+    subscriber: Option<&Subscriber>,
+    slot: &str,
+    wanted: Lsn,
+    publications: Vec<String>,
+    is_binary: bool,
+) -> Handled {
+    let (client, settings) =
+        (&pipeline.session.frontend.client, &pipeline.session.settings.current);
+    let backend = &*pipeline.session.backend;
+    let start = async {
+        let mut slot = backend.hold_slot(slot, false, settings).await?;
+        let claimed = slot.claim(Some(&publications), subscriber).await;
+        let position = claimed.map_err(SqlError::from)?.max(wanted);
+        let now = take_snapshot(&mut client.begin(None)).await?;
+        slot.read_since = Some(now);
+        // It could only be another cluster's, and reading from there would set the clocks forward.
+        if wanted > now {
+            let message = format!("requested starting point {wanted} is ahead of this cluster");
+            return Err(SqlError::new(SqlState::INVALID_PARAMETER_VALUE, message));
         }
-        ended.and(saved.map_err(|stop| SqlError::from(stop).into()))
+        let catalog = client.fresh_catalog().await.map_err(refusal::failed)?;
+        let feed = FeedStream::new(client, &catalog, settings, publications, position).await?;
+        Ok((slot, position, feed))
+    };
+    let (slot, position, feed) = wait(&mut watch(pipeline.link, backend, settings), start).await?;
+    let engine = &pipeline.session.frontend.engine;
+    let next_batch = async |feed: &mut FeedStream| {
+        let batch = feed.next_batch().await?;
+        // The role may have lost its right before these changes were made.
+        if !batch.messages.is_empty() {
+            let catalog = client.recent_catalog().await.map_err(refusal::failed)?;
+            engine.require_replication(&catalog, settings)?;
+        }
+        Ok(batch)
+    };
+    let batches = stream::unfold(feed, |mut feed| async {
+        let batch = next_batch(&mut feed).await;
+        Some((batch, feed))
+    });
+
+    pipeline.link.output.copy_response(Direction::Both, Format::Text, 0);
+    let acknowledged = Cell::default();
+    let mut sender = Sender {
+        encoder: Encoder::new(pipeline.session.display_context(), is_binary),
+        link: pipeline.link,
+        written: 0,
+        position,
+        acknowledged: &acknowledged,
+        heard_at: Instant::now(),
+        timeout: settings.wal_sender_timeout,
+    };
+    // A cancel wakes whatever waits for a termination.
+    let canceled = poll_fn(|_| if backend.take_cancel() { Poll::Ready(()) } else { Poll::Pending });
+    let ended = {
+        let both = async {
+            tokio::select! {
+                ended = sender.run(batches) => ended,
+                error = save_positions(&slot, &acknowledged) => Err(error.into()),
+                () = canceled => Err(refusal::interrupted(Interruption::Canceled).into()),
+            }
+        };
+        let ended = unless_terminated(&pipeline.session.backend, pin!(both)).await;
+        ended.unwrap_or_else(|why| Err(Closed::Fatal(why).into()))
+    };
+    sender.link.output.forget(sender.written);
+    // A consumer that starts again at once must not be sent what it has acknowledged.
+    let saved = slot.advance(acknowledged.get()).await;
+    if let Err(Stop::Error(error)) = &ended {
+        slot.note_failure(error).await;
     }
+    ended.and(saved.map_err(|stop| SqlError::from(stop).into()))
 }
 
 /// Returns why the slot can no longer be used.
@@ -163,7 +164,7 @@ impl Sender<'_> {
     }
 
     fn poll_send(&mut self, cx: &mut Context<'_>) -> Poll<Handled> {
-        let Link { socket, output } = self.link;
+        let Link { socket, output, .. } = self.link;
         std::task::ready!(socket.poll_send(cx, output.bytes(), &mut self.written))
             .map_err(Closed::from)?;
         output.clear();

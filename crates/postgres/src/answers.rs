@@ -1,0 +1,252 @@
+//! Turns what statements gave into messages, and sends them.
+
+use std::mem::{replace, swap, take};
+use std::pin::pin;
+use std::rc::Rc;
+
+use shardline_sql::{Column, Notice, Outcome, Reply, Suspended, Tag, Unfetched};
+use shardline_value::copy::Options;
+use shardline_value::{ErrorFields, SqlError, SqlState, Value};
+
+use crate::batch::Batch;
+use crate::link::{Link, unless_terminated};
+use crate::results::{Ending, Remainder, Shape, Sink};
+use crate::session::Session;
+use crate::session::transaction::CommitState;
+use crate::stop::Handled;
+use crate::wire::{Closed, Direction, Format, Mark, Output, Signal, tuple};
+
+/// Output is sent before the client asks for it once there is this much.
+const OUTPUT_HELD_MAX: usize = 64 << 10;
+
+/// The signature of COPY's binary format, no flags, and no extension.
+pub const BINARY_HEADER: &[u8] = b"PGCOPY\n\xFF\r\n\0\0\0\0\0\0\0\0\0";
+pub const BINARY_TRAILER: &[u8] = b"\xFF\xFF";
+
+/// A session while it writes to its client.
+pub struct Answers<'s, 'a> {
+    session: &'s mut Session<'a>,
+    link: &'s mut Link,
+}
+
+impl<'s, 'a> Answers<'s, 'a> {
+    pub fn new(session: &'s mut Session<'a>, link: &'s mut Link) -> Self {
+        Answers { session, link }
+    }
+
+    /// Slips each statement's answer into the output, and stops at the one that failed.
+    pub async fn write_reply(&mut self, batch: &mut Batch, reply: Reply) -> Handled {
+        let (mut waiting, mut rest) = (take(&mut batch.waiting), take(&mut batch.spare));
+        swap(&mut rest, &mut self.link.output);
+        let mut outcomes = reply.outcomes.into_iter();
+        let (mut copied, mut end) = (Mark::default(), rest.mark());
+        let mut unfetched = self.session.backend.unfetched.take();
+        let mut shown_under = self.session.backend.shown_under.take();
+        for (position, statement) in waiting.drain(..).enumerate() {
+            let Some(outcome) = outcomes.next() else {
+                // PostgreSQL finds a stale statement at Bind, and postgres.js recovers only from that.
+                let is_stale = reply.error.as_ref().is_some_and(SqlError::is_result_type_changed);
+                end = if is_stale { statement.start } else { statement.mark };
+                self.session.statements.undo_changes(statement.statement_changes);
+                self.session.portals.roll_back_to(statement.portals);
+                self.session.transaction.status = statement.status;
+                if !self.session.transaction.is_outcome_unknown() {
+                    self.session.transaction.commit = CommitState::NotRequested;
+                }
+                break;
+            };
+            self.link.output.copy(&rest, copied, statement.mark);
+            copied = statement.mark;
+            let left = unfetched.remove(&position).unwrap_or_default();
+            let own = shown_under.remove(&position);
+            let last = own.map(|own| replace(&mut self.session.settings.current, own));
+            let written = self.write_outcome(statement.sink, outcome, left).await;
+            last.into_iter().for_each(|last| self.session.settings.current = last);
+            written?;
+        }
+        self.link.output.copy(&rest, copied, end);
+        self.write_notices(&reply.notices);
+        self.session.statements.keep_changes();
+        rest.clear();
+        (batch.waiting, batch.spare) = (waiting, rest);
+
+        reply.error.map_or(Ok(()), |error| Err(error.into()))
+    }
+
+    async fn write_outcome(
+        &mut self,
+        sink: Sink,
+        outcome: Outcome,
+        mut unfetched: Unfetched,
+    ) -> Handled {
+        self.write_notices(&outcome.notices);
+        let count = outcome.tag.count();
+        if let Some(Suspended { rows, charge: charge @ None, .. }) = &mut unfetched.suspended {
+            *charge = Some(self.session.retained.charge_rows(rows));
+        }
+        let remainder =
+            Remainder { unfetched, ..Remainder::new(outcome.rows, Ending::Tag(outcome.tag)) };
+        match sink {
+            Sink::Rows(shape) => self.write_rows(shape, outcome.columns, remainder).await?,
+            Sink::CopyOut(options) => {
+                let columns = outcome.columns.unwrap_or_default();
+                self.copy_out(options.as_deref(), &columns, remainder.rows).await?;
+            }
+            Sink::CopyIn(earlier) => self.link.output.complete(Tag::Copy(earlier + count)),
+            Sink::Pending(pending) => {
+                let charge = Some(self.session.retained.charge_rows(remainder.rows.as_slice()));
+                *pending.borrow_mut() = Some(Remainder { charge, ..remainder });
+            }
+            Sink::Declared(name) => {
+                let cursor = self.session.cursors.get(&name)?;
+                (cursor.rows, cursor.unfetched) = (remainder.rows.collect(), remainder.unfetched);
+                cursor.charges.push(self.session.retained.charge_rows(&cursor.rows));
+                self.link.output.complete("DECLARE CURSOR");
+            }
+        }
+        Ok(())
+    }
+
+    /// `columns` is needed only if the shape has none. The transaction may have committed by now, so
+    /// nothing may be refused here.
+    pub async fn write_rows(
+        &mut self,
+        shape: Shape,
+        columns: Option<Rc<[Column]>>,
+        mut remainder: Remainder,
+    ) -> Handled {
+        if let (None, Some(columns)) = (&shape.described, &columns) {
+            self.link.output.row_description(columns, &[], &shape.formats);
+        }
+        let limit = shape.limit.as_ref().map_or(usize::MAX, |(limit, _)| *limit);
+        let count = remainder.rows.len().min(limit);
+        remainder.asked = remainder.asked.saturating_add(limit);
+        remainder.unfetched.drawn.catch_up(remainder.asked, &mut self.session.sequences);
+        if let Some(columns) = shape.described.or(columns) {
+            let context = self.session.display_context();
+            for row in remainder.rows.by_ref().take(limit) {
+                self.write_guarded(|output| {
+                    output.data_row(&row, &columns, &shape.formats, &context)
+                })?;
+                self.spill().await?;
+            }
+        }
+        let output = &mut self.link.output;
+        match &remainder.ending {
+            _ if count == limit => output.signal(Signal::PortalSuspended),
+            Ending::Tag(tag) if shape.limit.is_some() => {
+                output.complete(tag.with_count(count as u64));
+            }
+            Ending::Tag(tag) => output.complete(tag),
+            Ending::Fetch => output.complete(format_args!("FETCH {count}")),
+            Ending::Show => output.complete("SHOW"),
+        }
+        if let Some((_, pending)) = shape.limit {
+            if remainder.charge.is_none() && remainder.rows.len() > 0 {
+                remainder.charge =
+                    Some(self.session.retained.charge_rows(remainder.rows.as_slice()));
+            }
+            *pending.borrow_mut() = Some(remainder);
+        }
+        Ok(())
+    }
+
+    /// With no options, the format is binary.
+    async fn copy_out(
+        &mut self,
+        options: Option<&Options>,
+        columns: &[Column],
+        rows: impl ExactSizeIterator<Item = Vec<Value>>,
+    ) -> Handled {
+        let (context, count) = (self.session.display_context(), rows.len());
+        let format = if options.is_some() { Format::Text } else { Format::Binary };
+        self.link.output.copy_response(Direction::Out, format, columns.len());
+        if let Some(options) = options.filter(|options| options.header) {
+            let names: Vec<Value> =
+                columns.iter().map(|column| column.name.as_str().into()).collect();
+            self.link.output.copy_data(|data| options.write_row(&names, &context, data));
+        }
+        // Clients expect the binary header in one message with whatever follows it.
+        let mut header = BINARY_HEADER;
+        for row in rows {
+            self.write_guarded(|output| {
+                output.copy_data(|data| match options {
+                    Some(options) => options.write_row(&row, &context, data),
+                    None => {
+                        data.extend(take(&mut header));
+                        tuple(data, &row, columns, |_| Format::Binary, &context);
+                    }
+                })
+            })?;
+            self.spill().await?;
+        }
+        if options.is_none() {
+            self.link.output.copy_data(|data| data.extend([header, BINARY_TRAILER].concat()));
+        }
+        self.link.output.signal(Signal::CopyDone);
+        self.link.output.complete(Tag::Copy(count as u64));
+        Ok(())
+    }
+
+    /// Writes values, whose text may be far bigger than they are. The transaction may have committed
+    /// by now, so a failure must not look like a refusal.
+    fn write_guarded(&mut self, write: impl FnOnce(&mut Output)) -> Result<(), Closed> {
+        let output = &mut self.link.output;
+        let mark = output.mark();
+        shardline_fiber::guard(|| write(output)).map_err(|failure| {
+            output.truncate(mark);
+            let message = format!("could not send the result: {}", SqlError::from(failure).message);
+            SqlError::new(SqlState::TRANSACTION_RESOLUTION_UNKNOWN, message).into()
+        })
+    }
+
+    fn write_notices(&mut self, notices: &[Notice]) {
+        for notice in notices {
+            shardline_fiber::step(size_of::<ErrorFields>() + notice.report.message.len());
+            self.notify(notice.severity.as_str(), &notice.report);
+        }
+    }
+
+    pub fn warn(&mut self, code: SqlState, message: impl Into<String>) {
+        self.notify("WARNING", &SqlError::new(code, message.into()));
+    }
+
+    fn notify(&mut self, severity: &str, report: &SqlError) {
+        if self.session.settings.current.wants(severity) {
+            self.link.output.notice(severity, report);
+        }
+    }
+
+    pub fn write_notifications(&mut self) {
+        // The rest stay shared with other listeners until the client has taken these.
+        while self.session.takes_notifications()
+            && self.link.output.bytes().len() < 4 * OUTPUT_HELD_MAX
+            && let Some(notification) = self.session.backend.next_notification()
+        {
+            self.link.output.notification(&notification);
+        }
+    }
+
+    pub async fn flush(&mut self) -> Result<(), Closed> {
+        self.link.flush_wanted = false;
+        self.send().await
+    }
+
+    /// A client that does not take its output cannot be told why it is closed.
+    async fn send(&mut self) -> Result<(), Closed> {
+        self.session.note_activity();
+        let idle_timeout = self.session.idle_timeout();
+        unless_terminated(&self.session.backend, pin!(self.link.flush(idle_timeout)))
+            .await
+            .unwrap_or(Err(Closed::Gone))
+    }
+
+    /// Sends the output if there is much of it, and then gives the node's other work a turn.
+    pub async fn spill(&mut self) -> Result<(), Closed> {
+        if self.link.output.bytes().len() >= OUTPUT_HELD_MAX {
+            self.send().await?;
+            tokio::task::yield_now().await;
+        }
+        Ok(())
+    }
+}

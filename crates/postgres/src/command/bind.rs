@@ -1,0 +1,150 @@
+//! Bind: reading parameters into a portal.
+//!
+//! Preparing takes no lock, so the schema may change before the statement runs. Within the
+//! transaction that prepared it, a parameter whose type was inferred therefore travels as the text
+//! that the client sent, and is typed and read where the statement runs.
+
+use std::rc::Rc;
+
+use shardline_fiber::guard;
+use shardline_sql::Statement;
+use shardline_value::{Context, Result, SqlError, Type, Value, array, utf8};
+
+use crate::pipeline::Pipeline;
+use crate::retained::{SLIGHT_BYTES, size_of_values};
+use crate::session::portals::{Portal, PortalState, duplicate_cursor};
+use crate::session::statements::Parsed;
+use crate::stop::Handled;
+use crate::wire::{Bind, Format, Signal, violation};
+
+/// Whether a waiting statement may change the settings under which a parameter is read.
+pub fn must_run_batch_to_read(pipeline: &mut Pipeline, bind: &Bind) -> bool {
+    let depends = |(number, ty): (usize, &Type)| {
+        ty.depends_on_settings() && bind.parameter_formats.of(number) == Format::Text
+    };
+    !pipeline.batch.is_empty()
+        && pipeline.session.statements.get(bind.statement).is_ok_and(|parsed| {
+            bind.parameter_formats.fits(parsed.parameters.len())
+                && parsed.parameters.iter().enumerate().any(depends)
+        })
+        && pipeline.batch.settings_use(&pipeline.session).may_change
+}
+
+/// After a Bind has failed. A parameter may have the type of a column.
+pub async fn note_failed_bind(
+    pipeline: &mut Pipeline<'_>,
+    statement: &str,
+    error: &SqlError,
+) -> Handled {
+    let prepared =
+        pipeline.session.statements.get(statement).ok().and_then(|it| it.prepared.clone());
+    match prepared {
+        Some(it) => pipeline.note_unread_value(it.query(), it.parameters(), error).await,
+        None => Ok(()),
+    }
+}
+
+pub fn bind(pipeline: &mut Pipeline, bind: Bind) -> Result<()> {
+    let (parsed, prepared_in, _) = pipeline.session.statements.entry(bind.statement)?;
+    let is_new =
+        bind.statement.is_empty() || *prepared_in == pipeline.session.statements.transaction;
+    let mut parsed = parsed.clone();
+    // A prepared `FETCH` may by now mean another cursor of the same name.
+    if let Some(Statement::Cursor(command)) = &parsed.statement {
+        parsed = Rc::new(Parsed {
+            columns: pipeline.session.fetched_columns(command),
+            ..(*parsed).clone()
+        });
+    }
+    if let Some(statement) = &parsed.statement {
+        pipeline.session.transaction.allow(statement)?;
+    }
+    if pipeline.session.is_cursor(bind.portal) {
+        return Err(duplicate_cursor(bind.portal));
+    }
+    let (given, needed) = (bind.parameters.len(), parsed.parameters.len());
+    if given != needed {
+        return Err(violation(format!(
+            "bind message supplies {given} parameters, but prepared statement \"{}\" \
+                 requires {needed}",
+            bind.statement
+        )));
+    }
+    if !bind.parameter_formats.fits(given)
+        || parsed.columns.as_ref().is_some_and(|all| !bind.result_formats.fits(all.len()))
+    {
+        return Err(violation("bind message has the wrong number of formats"));
+    }
+    let context = pipeline.session.context();
+    let mut values = Vec::with_capacity(given);
+    // Together they may be many times the size of their message.
+    guard(|| -> Result<()> {
+        for (number, (&bytes, &ty)) in bind.parameters.iter().zip(&parsed.parameters).enumerate() {
+            let format = bind.parameter_formats.of(number);
+            let rebased = bytes
+                .filter(|_| format == Format::Binary && ty.element().is_some())
+                .and_then(array::rebased)
+                .filter(|_| may_rebase(pipeline, &parsed, number));
+            let value = decode(rebased.as_deref().or(bytes), format, ty, &context);
+            values.push(value.map_err(|e| e.with_context(format!("parameter ${}", number + 1)))?);
+        }
+        Ok(())
+    })??;
+    // A named portal may run much later, under other settings than it was bound with.
+    let can_wait = || !parsed.parameters.iter().any(|ty| ty.depends_on_settings());
+    let is_unread = is_new
+        && (bind.portal.is_empty() || can_wait())
+        && restore_text(&parsed, &bind, &mut values)?;
+    let bytes = size_of_values(&values);
+    let charge = if bind.portal.is_empty() {
+        (bytes > SLIGHT_BYTES).then(|| pipeline.session.retained.charge(bytes))
+    } else {
+        pipeline.session.retained.check_room()?;
+        // It keeps its statement too, which may have no name and so no charge.
+        Some(pipeline.session.retained.charge(bind.portal.len() + bytes + parsed.size()))
+    };
+    let portal = Portal {
+        parsed,
+        formats: bind.result_formats,
+        state: if is_unread { PortalState::Unread(values) } else { PortalState::Bound(values) },
+        number: pipeline.session.portals.savepoint(),
+        charge,
+    };
+    pipeline.session.portals.add(bind.portal, portal)?;
+    pipeline.link.output.signal(Signal::BindComplete);
+    Ok(())
+}
+
+/// Whether an array parameter may be taken to start at 1, since its statement cannot tell. Older
+/// releases of pgjdbc start every binary array at 0.
+fn may_rebase(pipeline: &Pipeline, parsed: &Parsed, parameter: usize) -> bool {
+    parsed
+        .prepared
+        .as_ref()
+        .is_some_and(|it| pipeline.session.ignores_bounds(it.query(), parameter))
+}
+
+pub fn decode(bytes: Option<&[u8]>, format: Format, ty: Type, cx: &Context) -> Result<Value> {
+    match (bytes, format) {
+        (None, _) => Ok(Value::Null),
+        (Some(bytes), Format::Text) => Value::from_text(utf8(bytes)?, ty, cx),
+        (Some(bytes), Format::Binary) => Value::from_binary(bytes, ty, cx),
+    }
+}
+
+/// Puts back the text of a query's parameters whose types were inferred, and says whether it did.
+/// A client that sends one in binary has made a value of the type that it was told.
+fn restore_text(parsed: &Parsed, bind: &Bind, values: &mut [Value]) -> Result<bool> {
+    let (Some(Statement::Query(_)), Some(prepared)) = (&parsed.statement, &parsed.prepared) else {
+        return Ok(false);
+    };
+    let given = || prepared.inferred().filter_map(|at| Some((at, bind.parameters[at]?)));
+    let is_text = |(at, _)| bind.parameter_formats.of(at) == Format::Text;
+    if given().next().is_none() || !given().all(is_text) {
+        return Ok(false);
+    }
+    for (at, bytes) in given() {
+        values[at] = utf8(bytes)?.into();
+    }
+    Ok(true)
+}

@@ -1,0 +1,191 @@
+//! Describe, Execute and Close.
+
+use std::mem::replace;
+
+use shardline_sql::{Control, Prepared, Statement, Tag};
+use shardline_value::{Result, SqlError, Value};
+
+use super::control::control_command;
+use super::copy::copy_command;
+use super::cursors::cursor_command;
+use super::suspend::{resume, start_portals_before};
+use crate::dispatch::Then;
+use crate::pipeline::Pipeline;
+use crate::results::{Pending, Shape};
+use crate::retained::check_room_for_rows;
+use crate::session::portals::{PortalState, cannot_run};
+use crate::session::statements::Parsed;
+use crate::stop::Handled;
+use crate::wire::{Formats, Signal, Status, Target};
+
+pub fn describe(pipeline: &mut Pipeline, target: Target) -> Result<()> {
+    let output = &mut pipeline.link.output;
+    let (parsed, formats) = match target {
+        Target::Statement(name) => {
+            let parsed = pipeline.session.statements.get(name)?;
+            output.parameter_description(&parsed.parameters);
+            (parsed, &Formats::TEXT)
+        }
+        Target::Portal(name)
+            if !name.is_empty()
+                && let Ok(cursor) = pipeline.session.cursors.get(name) =>
+        {
+            output.row_description(&cursor.columns, &[], &Formats::TEXT);
+            return Ok(());
+        }
+        Target::Portal(name) => {
+            let portal = pipeline.session.portals.get(name)?;
+            (&portal.parsed, &portal.formats)
+        }
+    };
+    let origins = parsed.prepared.as_ref().map_or(&[][..], Prepared::origins);
+    match &parsed.columns {
+        Some(columns) => output.row_description(columns, origins, formats),
+        None => output.signal(Signal::NoData),
+    }
+    Ok(())
+}
+
+pub async fn execute_at_once(
+    pipeline: &mut Pipeline<'_>,
+    name: &str,
+    limit: Option<usize>,
+) -> Handled {
+    pipeline.run_batch(Then::Continue).await?;
+    let mut handled = execute(pipeline, name, limit).await;
+    if handled.is_ok() {
+        handled = pipeline.run_batch(Then::Continue).await;
+    }
+    if let (Err(_), Ok(portal)) = (&handled, pipeline.session.portals.get(name)) {
+        portal.state = PortalState::Failed;
+    }
+    handled
+}
+
+pub async fn execute(pipeline: &mut Pipeline<'_>, name: &str, limit: Option<usize>) -> Handled {
+    let portal = pipeline.session.portals.get(name)?;
+    let parsed = portal.parsed.clone();
+    let Some(statement) = &parsed.statement else {
+        pipeline.link.output.signal(Signal::EmptyQuery);
+        return Ok(());
+    };
+    pipeline.session.backend.report_query(&parsed.text);
+    pipeline.session.transaction.allow(statement)?;
+    pipeline.session.transaction.allow_lock(statement)?;
+
+    let state = replace(&mut portal.state, PortalState::Finished);
+    // The batch takes over its values.
+    portal.charge.take_if(|_| name.is_empty());
+    let wanted = limit.unwrap_or(usize::MAX);
+    let limit = match &state {
+        PortalState::Fetching(pending) => Some((wanted, pending.clone())),
+        PortalState::Bound(_) | PortalState::Unread(_) if parsed.columns.is_some() => {
+            limit.map(|limit| (limit, Pending::default()))
+        }
+        _ => None,
+    };
+    if let Some((_, pending)) = &limit {
+        portal.state = PortalState::Fetching(pending.clone());
+    }
+    let shape = Shape { described: parsed.columns.clone(), formats: portal.formats.clone(), limit };
+
+    pipeline.session.portals.unstarted.remove(name);
+    if matches!(state, PortalState::Bound(_) | PortalState::Unread(_))
+        && pipeline.session.portals.has_unstarted()
+    {
+        Box::pin(start_portals_before(pipeline, statement)).await?;
+    }
+    if !pipeline.batch.is_empty()
+        && let Some(prepared) = &parsed.prepared
+        && pipeline.batch.must_run_before(&pipeline.session, prepared.query())
+    {
+        Box::pin(pipeline.run_batch(Then::Continue)).await?;
+    }
+    // It may be suspended, and keep all the rows of its source.
+    if shape.limit.is_some() && parsed.prepared.as_ref().is_some_and(|it| it.calls_for_each_row) {
+        check_room_for_rows()?;
+    }
+    match (state, statement) {
+        (PortalState::Unread(values), _) => {
+            call_to_limit(pipeline, &parsed.query().uninferred(), values, shape)
+        }
+        (PortalState::Bound(values), Statement::Query(_)) => {
+            call_to_limit(pipeline, parsed.query(), values, shape)
+        }
+        (PortalState::Bound(_), Statement::Copy(copy)) => copy_command(pipeline, copy).await?,
+        (PortalState::Bound(values), Statement::Cursor(command)) => {
+            let bound = parsed.prepared.clone().map(|prepared| (prepared, values));
+            Box::pin(cursor_command(pipeline, command, bound, shape)).await?;
+        }
+        (PortalState::Bound(_), Statement::Control(control)) => {
+            Box::pin(control_command(pipeline, control, shape)).await?;
+        }
+        (PortalState::Fetching(pending), _) => {
+            pipeline.run_batch(Then::Continue).await?;
+            let mut remainder = pending.take().ok_or_else(|| cannot_run(name))?;
+            if remainder.rows.len() > 0 || remainder.unfetched.suspended.is_some() {
+                remainder.unfetched.check_settings(&pipeline.session.settings.current)?;
+            }
+            let lacking = wanted.saturating_sub(remainder.rows.len());
+            if let Some(suspended) = remainder.unfetched.suspended.take_if(|_| lacking > 0) {
+                remainder.unfetched.drawn.pass(&mut pipeline.session.sequences)?;
+                let more = Box::pin(resume(pipeline, suspended, lacking)).await?;
+                remainder.rows = Vec::from_iter(remainder.rows.chain(more.rows)).into_iter();
+                (remainder.unfetched, remainder.charge) = (more.unfetched, None);
+            }
+            if remainder.rows.len() > 0 {
+                remainder.unfetched.drawn.check_current()?;
+            }
+            pipeline.answers().write_rows(shape, None, remainder).await?;
+        }
+        (PortalState::Finished, _) if parsed.columns.is_some() => {
+            let tag = tag_without_rows(pipeline, &parsed);
+            pipeline.link.output.complete(tag);
+        }
+        (PortalState::Failing(error), _) => {
+            pipeline.session.portals.get(name)?.state = PortalState::Failed;
+            Err(error)?
+        }
+        (PortalState::Overtaken, _) => {
+            pipeline.session.portals.get(name)?.state = PortalState::Failed;
+            let what = "a write between the Bind and the Execute of a SELECT that has effects";
+            Err(SqlError::unsupported(what))?
+        }
+        (PortalState::Finished | PortalState::Failed, _) => Err(cannot_run(name))?,
+    }
+    Ok(())
+}
+
+/// What a portal says if it is executed again after its last row.
+fn tag_without_rows(pipeline: &Pipeline, parsed: &Parsed) -> Tag {
+    let prepared = match &parsed.statement {
+        Some(Statement::Cursor(_)) => return "FETCH 0".into(),
+        Some(Statement::Control(Control::Show(_))) => return "SHOW".into(),
+        Some(Statement::Control(Control::Execute { name, .. })) => {
+            pipeline.session.statements.get(name).ok().and_then(|it| it.prepared.as_ref())
+        }
+        _ => parsed.prepared.as_ref(),
+    };
+    prepared.map_or(Tag::Select(0), |it| it.tag.clone())
+}
+
+/// The same for a portal's own query, which stops at the limit. That of an `EXECUTE` does not.
+fn call_to_limit(pipeline: &mut Pipeline, prepared: &Prepared, values: Vec<Value>, shape: Shape) {
+    let limit = shape.limit.as_ref().map(|(limit, _)| *limit);
+    pipeline.call(prepared, values, shape);
+    let may_see_set = prepared.uses_session && pipeline.session.transaction.status != Status::Idle;
+    if let Some(limit) = limit.filter(|_| prepared.calls_for_each_row || may_see_set) {
+        pipeline.batch.ask_for(limit);
+    }
+}
+
+pub fn close(pipeline: &mut Pipeline, target: Target) {
+    match target {
+        Target::Statement(name) => pipeline.session.statements.remove(name),
+        Target::Portal(name) if pipeline.session.is_cursor(name) => {
+            _ = pipeline.session.cursors.close(name)
+        }
+        Target::Portal(name) => pipeline.session.portals.remove(name),
+    }
+    pipeline.link.output.signal(Signal::CloseComplete);
+}

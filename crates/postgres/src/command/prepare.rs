@@ -1,0 +1,155 @@
+//! Parse and PREPARE: finding the types of a statement's parameters and result.
+
+use std::rc::Rc;
+
+use shardline_sql::{Backend, Control, CursorCommand, Prepared, Query, Statement};
+use shardline_value::{Result, SqlError, SqlState, Type};
+
+use crate::dispatch::Then;
+use crate::pipeline::Pipeline;
+use crate::session::statements::Parsed;
+use crate::stop::Handled;
+use crate::wire::Signal;
+
+pub async fn parse(
+    pipeline: &mut Pipeline<'_>,
+    name: &str,
+    text: &str,
+    type_oids: &[u32],
+) -> Handled {
+    // Were it left when its successor fails to parse, it could be run by mistake.
+    if name.is_empty() {
+        pipeline.session.statements.remove(name);
+    }
+    let mut statements = pipeline.session.timed(|| pipeline.session.frontend.engine.parse(text))?;
+    let statement = statements.pop();
+    if !statements.is_empty() {
+        let message = "cannot insert multiple commands into a prepared statement";
+        return Err(SqlError::new(SqlState::SYNTAX_ERROR, message).into());
+    }
+    let declared = type_oids.iter().map(|&oid| declared_type(oid)).collect::<Result<_>>()?;
+    // Its types are kept, so they must not come from before what a waiting statement may change.
+    let is_kept = !name.is_empty() || matches!(statement, Some(Statement::Cursor(_)));
+    if is_kept && pipeline.batch.settings_use(&pipeline.session).may_change {
+        pipeline.run_batch(Then::Continue).await?;
+    }
+    let length = text.len();
+    let text = text[..text.floor_char_boundary(Backend::LONGEST_QUERY)].into();
+    let parsed = Parsed { text, length, ..analyze(pipeline, statement, declared).await? };
+    let parsed = if name.is_empty() {
+        Rc::new(parsed)
+    } else {
+        pipeline.session.frontend.statements.share(parsed)
+    };
+    pipeline.session.statements.add(name, parsed, &pipeline.session.retained)?;
+    pipeline.link.output.signal(Signal::ParseComplete);
+    Ok(())
+}
+
+/// Finds the types of a statement's parameters and result.
+pub async fn analyze(
+    pipeline: &mut Pipeline<'_>,
+    statement: Option<Statement>,
+    declared: Vec<Type>,
+) -> Handled<Parsed> {
+    let mut parsed = Parsed {
+        statement,
+        text: String::new(),
+        length: 0,
+        prepared: None,
+        parameters: declared,
+        columns: None,
+    };
+    let Some(statement) = &parsed.statement else { return Ok(parsed) };
+    pipeline.session.transaction.allow(statement)?;
+    match statement {
+        Statement::Query(query) => {
+            let mut prepared = prepare(pipeline, query, &parsed.parameters).await?;
+            if prepared.time_zone().is_some()
+                && pipeline.batch.settings_use(&pipeline.session).may_change
+            {
+                pipeline.run_batch(Then::Continue).await?;
+                prepared = prepare(pipeline, query, &parsed.parameters).await?;
+            }
+            parsed.parameters = prepared.parameters().to_vec();
+            parsed.columns = prepared.columns().cloned();
+            parsed.prepared = Some(prepared);
+        }
+        Statement::Cursor(CursorCommand::Declare { query, .. }) => {
+            let prepared = prepare(pipeline, query, &parsed.parameters).await?;
+            parsed.parameters = prepared.parameters().to_vec();
+            parsed.prepared = Some(prepared);
+        }
+        Statement::Cursor(command) => {
+            pipeline.run_batch(Then::Continue).await?;
+            parsed.columns = pipeline.session.fetched_columns(command);
+        }
+        Statement::Control(Control::Show(name)) => {
+            parsed.columns = Some(pipeline.session.show_columns(name));
+        }
+        Statement::Control(Control::Execute { name, .. }) => {
+            parsed.columns = pipeline.session.statements.get(name)?.columns.clone();
+        }
+        Statement::Control(_) | Statement::Copy(_) => {}
+    }
+    Ok(parsed)
+}
+
+pub async fn prepare(
+    pipeline: &mut Pipeline<'_>,
+    query: &Query,
+    declared: &[Type],
+) -> Handled<Prepared> {
+    if pipeline.batch.changes_schema || pipeline.batch.settings_use(&pipeline.session).changes {
+        pipeline.run_batch(Then::Continue).await?;
+    }
+    let engine = &pipeline.session.frontend.engine;
+    // A statement has its types checked where it runs. So only an error, or types that the client
+    // waits to be told, need a round trip to be sure of. Some clients block a thread meanwhile.
+    if matches!(pipeline.link.socket.next_tag(), Some(b'B' | b'S'))
+        && let Some(catalog) = pipeline.session.settled_catalog()
+    {
+        match pipeline
+            .session
+            .timed(|| engine.prepare(&catalog, &pipeline.session.settings.current, query, declared))
+        {
+            Err(error) if error.code != SqlState::QUERY_CANCELED => {}
+            result => return Ok(result?),
+        }
+    }
+    loop {
+        let catalog = pipeline.dispatch().current_catalog().await?;
+        match pipeline
+            .session
+            .timed(|| engine.prepare(&catalog, &pipeline.session.settings.current, query, declared))
+        {
+            // A waiting statement may make what it lacks.
+            Err(error) if error.code != SqlState::QUERY_CANCELED && !pipeline.batch.is_empty() => {
+                pipeline.run_batch(Then::Continue).await?
+            }
+            Err(error)
+                if error.code != SqlState::QUERY_CANCELED
+                    && pipeline.session.transaction.has_savepoints() =>
+            {
+                Box::pin(pipeline.note_refusal(query, declared)).await?;
+                // The answer must be that of the catalog which the block has now read.
+                let catalog = pipeline.session.transaction.catalog().unwrap_or(catalog);
+                let settings = &pipeline.session.settings.current;
+                return Ok(pipeline
+                    .session
+                    .timed(|| engine.prepare(&catalog, settings, query, declared))?);
+            }
+            result => return Ok(result?),
+        }
+    }
+}
+
+fn declared_type(oid: u32) -> Result<Type> {
+    const FIRST_USER_OID: u32 = 16384;
+    let ty = match oid {
+        0 => Some(Type::UNKNOWN),
+        FIRST_USER_OID.. => Some(Type::unresolved(oid)),
+        _ => Type::from_oid(oid),
+    };
+    ty.ok_or_else(|| SqlError::unsupported(format!("a parameter of the type with OID {oid}")))
+}

@@ -1,0 +1,63 @@
+//! The simple protocol: one message of text, with any number of statements.
+
+use shardline_sql::Statement;
+
+use super::control::{commit, control_command, sync};
+use super::copy::copy_command;
+use super::cursors::cursor_command;
+use super::suspend::start_portals_before;
+use crate::dispatch::Then;
+use crate::pipeline::Pipeline;
+use crate::results::{Shape, Sink};
+use crate::stop::Handled;
+use crate::wire::{Mark, Signal, Status};
+
+pub async fn run_query(pipeline: &mut Pipeline<'_>, text: &str) -> Handled {
+    let statements =
+        pipeline.session.timed(|| pipeline.session.frontend.engine.parse_simple(text))?;
+    if statements.is_empty() {
+        pipeline.link.output.signal(Signal::EmptyQuery);
+    }
+    for statement in &statements {
+        pipeline.make_room().await?;
+        pipeline.session.transaction.allow(statement)?;
+        pipeline.session.transaction.has_several = statements.len() > 1;
+        pipeline.session.transaction.allow_lock(statement)?;
+        if pipeline.session.portals.has_unstarted() {
+            Box::pin(start_portals_before(pipeline, statement)).await?;
+        }
+        match statement {
+            Statement::Query(query) => {
+                if pipeline.batch.must_run_before(&pipeline.session, query) {
+                    Box::pin(pipeline.run_batch(Then::Continue)).await?;
+                }
+                pipeline.defer(Sink::Rows(Shape::SIMPLE)).push(query);
+                pipeline.batch.changes_schema |= query.is_ddl();
+            }
+            Statement::Copy(copy) => copy_command(pipeline, copy).await?,
+            Statement::Cursor(command) => {
+                Box::pin(cursor_command(pipeline, command, None, Shape::SIMPLE)).await?
+            }
+            Statement::Control(control) => {
+                Box::pin(control_command(pipeline, control, Shape::SIMPLE)).await?
+            }
+        }
+    }
+    let is_answered_first =
+        pipeline.batch.is_empty() || pipeline.session.cursors.held_and_suspended().is_some();
+    let commits =
+        pipeline.session.transaction.status == Status::Idle && pipeline.session.transaction.has_run;
+    if commits && is_answered_first && !statements.is_empty() {
+        return Box::pin(commit_before_last_tag(pipeline)).await;
+    }
+    sync(pipeline).await
+}
+
+/// A client may take a message's last tag for proof that it has committed.
+async fn commit_before_last_tag(pipeline: &mut Pipeline<'_>) -> Handled {
+    pipeline.run_batch(Then::Continue).await?;
+    let tag = pipeline.link.output.take_last_tag();
+    commit(pipeline).await?;
+    pipeline.link.output.copy(&tag, Mark::default(), tag.mark());
+    Ok(())
+}

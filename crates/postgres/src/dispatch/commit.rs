@@ -1,0 +1,101 @@
+//! The commit of a transaction that has run on this node.
+//!
+//! Nothing can have committed until the transaction is handed to its coordinator, so every wait up
+//! to then can be interrupted. From then on the client is told the outcome, whatever it asks for.
+
+use std::pin::pin;
+use std::time::Duration;
+
+use shardline_sql::Script;
+use shardline_transaction::{Abort, Failure, Interactive, PartitionId, Request};
+use shardline_value::{Result, SqlError};
+
+use crate::refusal;
+use crate::session::Session;
+use crate::session::transaction::CommitState;
+use crate::watch::{Peer, Watch};
+
+/// Added to `lock_timeout` for a wait that also has round trips, which that must not count.
+pub const ROUND_TRIPS: Duration = Duration::from_millis(500);
+
+pub async fn finish_block(
+    session: &mut Session<'_>,
+    peer: &mut dyn Peer,
+    mut block: Interactive,
+) -> Result<()> {
+    let draft = block.catalog().filter(|_| session.transaction.has_deferred_events);
+    let validation = draft.map(|it| (it.version, Script::new(session.for_job())));
+    let (backend, settings) = (&*session.backend, &session.settings.current);
+    let mut watch = Watch::new(peer, backend, settings.statement_timeout);
+    let lock_timeout = settings.lock_timeout;
+    let longer = lock_timeout.map(|limit| limit + ROUND_TRIPS);
+    let transaction = &mut session.transaction;
+    transaction.commit = CommitState::Requested;
+    let mut failed = |failure: Failure| {
+        transaction.commit = CommitState::after(&failure);
+        refusal::failed(failure)
+    };
+
+    // It subscribes in another transaction, which must not have to wait for the commit's locks.
+    let mut work = None;
+    if backend.has_commit_work() {
+        work = Some(wait(&mut watch, longer, backend.begin_commit()).await??);
+    }
+    wait(&mut watch, None, block.save_for_commit()).await?.map_err(&mut failed)?;
+    wait(&mut watch, lock_timeout, block.lock_for_commit()).await?.map_err(&mut failed)?;
+    if let Some(work) = work.as_mut().filter(|work| !work.is_read_only())
+        && let Some(job) = work.last_job()
+    {
+        let reply = wait(&mut watch, longer, block.step(job)).await?;
+        work.finished(&reply.map_err(&mut failed)?)?;
+    }
+    if let Some((_, script)) = &validation {
+        let held = wait(&mut watch, longer, block.hold_catalog(script.encode())).await?;
+        held.map_err(&mut failed)?;
+    }
+    // Two changes of the schema could each have read that the other's object is absent.
+    if let Some((draft, script)) = validation
+        && wait(&mut watch, longer, block.lock_out_changes(draft)).await?.map_err(&mut failed)?
+    {
+        wait(&mut watch, longer, block.step(script.encode())).await?.map_err(&mut failed)?;
+    }
+    wait(&mut watch, longer, block.publish_changes()).await?.map_err(&mut failed)?;
+
+    block.commit().await.map_err(&mut failed)?;
+    let Some(mut work) = work else { return Ok(()) };
+    // With no writes, its notifications are all that it commits. So they go last, and only once.
+    if work.is_read_only()
+        && let Some(job) = work.last_job()
+    {
+        let request = session.frontend.client.submit(PartitionId::SYSTEM, job);
+        let reply = outcome_of(request, watch.limit(longer)).await?;
+        work.finished(&reply.map_err(failed)?)?;
+    }
+    // This waits only for the session's own notifications, and cannot undo the commit.
+    _ = wait(&mut watch, longer, work.committed()).await;
+    Ok(())
+}
+
+async fn wait<F: Future>(
+    watch: &mut Watch<'_>,
+    lock_timeout: Option<Duration>,
+    future: F,
+) -> Result<F::Output> {
+    watch.limit(lock_timeout).over(pin!(future)).await.map_err(refusal::interrupted)
+}
+
+/// Awaits a whole transaction. An interruption is an error only if it has kept that from committing.
+pub async fn outcome_of(
+    mut request: Request,
+    watch: &mut Watch<'_>,
+) -> Result<Result<Vec<u8>, Failure>, SqlError> {
+    let interruption = match watch.over(&mut request).await {
+        Ok(result) => return Ok(result),
+        Err(interruption) => interruption,
+    };
+    request.cancel();
+    match request.await {
+        Err(Failure::Aborted(Abort::Canceled)) => Err(refusal::interrupted(interruption)),
+        result => Ok(result),
+    }
+}

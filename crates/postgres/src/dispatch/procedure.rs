@@ -1,0 +1,53 @@
+//! The later transactions of a `CALL` or a `DO` that commits as it goes.
+
+use std::mem::take;
+use std::time::Instant;
+
+use shardline_sql::{Reply, Script};
+use shardline_value::{ErrorFields, SqlError, SqlState};
+
+use super::script::{Dispatch, Then};
+use crate::refusal;
+
+/// The notices wait for the statement's answer, outside any one transaction's budget.
+const NOTICE_BYTES_MAX: usize = 16 << 20;
+
+/// `reply` is that of the first transaction.
+pub async fn finish_procedure(
+    dispatch: &mut Dispatch<'_, '_>,
+    script: &mut Script,
+    mut reply: Reply,
+) -> Reply {
+    let (start, limit) = (Instant::now(), dispatch.session.settings.current.statement_timeout);
+    let (mut notices, mut bytes) = (Vec::new(), 0);
+    loop {
+        let raised = reply.outcomes.iter_mut().flat_map(|it| take(&mut it.notices));
+        for notice in raised.chain(take(&mut reply.notices)) {
+            bytes += size_of::<ErrorFields>() + notice.report.to_string().len();
+            notices.push(notice);
+        }
+        if !dispatch.session.backend.procedure.is_suspended() {
+            break;
+        }
+        dispatch.session.adopt_session(&mut reply);
+        dispatch.session.begin_next();
+        reply = if limit.is_some_and(|limit| start.elapsed() > limit) {
+            let message = "canceling statement due to statement timeout";
+            SqlError::new(SqlState::QUERY_CANCELED, message).into()
+        } else if bytes > NOTICE_BYTES_MAX {
+            let message = "the procedure has raised too many notices";
+            SqlError::new(SqlState::PROGRAM_LIMIT_EXCEEDED, message).into()
+        } else {
+            script.session = dispatch.session.for_job();
+            dispatch.run_transaction(script, Then::Commit).await
+        };
+        dispatch.session.backend.procedure.goes_on(reply.error.is_none());
+    }
+    let is_unknown = dispatch.session.transaction.is_outcome_unknown();
+    reply.error = reply.error.map(|error| refusal::of_later_part(error, is_unknown));
+    match reply.outcomes.first_mut().filter(|_| reply.error.is_none()) {
+        Some(outcome) => outcome.notices = notices,
+        None => reply.notices = notices,
+    }
+    reply
+}

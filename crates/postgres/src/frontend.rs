@@ -1,0 +1,68 @@
+//! What the client connections of one node share.
+
+use std::cell::RefCell;
+use std::rc::Rc;
+use std::sync::Arc;
+
+use shardline_sql::{Sessions, SqlEngine};
+use shardline_transaction::Client;
+use tokio::task::spawn_local;
+
+use crate::admission::{Admission, RowQueues};
+use crate::metrics::Metrics;
+use crate::session::statements::SharedStatements;
+
+/// How many of its clients' transactions a node works on at once. The rest wait their turn.
+const RUNNING_MAX: usize = 256;
+
+/// What an operator chooses about client connections.
+#[derive(Clone)]
+pub struct Options {
+    /// With this, a client that is not on loopback must use TLS.
+    pub tls: Option<Arc<rustls::ServerConfig>>,
+    /// Lets the built-in superuser in without a password from anywhere, and makes TLS optional.
+    pub insecure: bool,
+    pub max_connections: usize,
+}
+
+impl Default for Options {
+    fn default() -> Options {
+        Options { tls: None, insecure: false, max_connections: 10_000 }
+    }
+}
+
+/// What all the client connections of one node share.
+pub struct Frontend {
+    pub client: Client,
+    pub engine: SqlEngine,
+    pub options: Options,
+    pub admission: Admission,
+    pub row_queues: RowQueues,
+    pub sessions: Rc<Sessions>,
+    pub statements: SharedStatements,
+    pub metrics: RefCell<Metrics>,
+}
+
+impl Frontend {
+    pub fn new(client: Client, engine: SqlEngine, options: Options) -> Frontend {
+        Frontend {
+            sessions: Sessions::start(&engine, client.clone(), |task| _ = spawn_local(task)),
+            client,
+            engine,
+            admission: Admission::new(RUNNING_MAX),
+            row_queues: RowQueues::default(),
+            statements: Default::default(),
+            options,
+            metrics: RefCell::default(),
+        }
+    }
+
+    pub fn metrics(&self) -> Metrics {
+        Metrics {
+            connections: self.sessions.count() as u64,
+            running: self.admission.running(),
+            waiting: self.admission.waiting(),
+            ..self.metrics.borrow().clone()
+        }
+    }
+}

@@ -1,0 +1,147 @@
+//! Prepared statements.
+//!
+//! A statement's types are fixed when it is prepared, by a catalog that has every change committed
+//! before then. If its result would later have other columns, running it is an error.
+
+use std::cell::RefCell;
+use std::rc::Rc;
+
+use hashbrown::HashMap;
+use shardline_sql::{Column, Prepared, Statement};
+use shardline_value::{Result, SqlError, SqlState, Text, Type};
+
+use crate::retained::{Charge, Retained, SLIGHT_BYTES, check_room};
+
+/// A statement as Parse or PREPARE leaves it.
+#[derive(Clone)]
+pub struct Parsed {
+    /// None if its text was empty.
+    pub statement: Option<Statement>,
+    /// As the client sent it.
+    pub text: String,
+    /// Of all that text, of which only the start is kept here.
+    pub length: usize,
+    /// Present for a query, and for the declaration of a cursor.
+    pub prepared: Option<Prepared>,
+    pub parameters: Vec<Type>,
+    pub columns: Option<Rc<[Column]>>,
+}
+
+/// With the number of the transaction that prepared it, and a charge if it has a name or is big.
+type Entry = (Rc<Parsed>, u64, Option<Rc<Charge>>);
+
+/// A connection's prepared statements. The unnamed one is under the empty name.
+#[derive(Default)]
+pub struct Statements {
+    /// Short names lie in the map itself, which spares each Bind a cache miss.
+    by_name: HashMap<Text, Entry>,
+    /// What each name meant before it was changed, while earlier statements may yet fail.
+    changes: Vec<(Text, Option<Entry>)>,
+    /// The number of the present transaction.
+    pub transaction: u64,
+}
+
+/// The latest that each text was prepared as. The connections of a pool all prepare the same
+/// statements, and one copy of each stays in the CPU cache where a copy for each would not.
+#[derive(Default)]
+pub struct SharedStatements(RefCell<HashMap<String, Rc<Parsed>>>);
+
+impl Parsed {
+    /// About how many bytes it takes.
+    pub fn size(&self) -> usize {
+        let columns = self.columns.iter().flat_map(|columns| columns.iter());
+        let columns = columns.map(|column| size_of::<Column>() + column.name.len()).sum::<usize>();
+        let query = self.prepared.as_ref().map_or(2 * self.length, Prepared::size);
+        size_of::<Parsed>() + self.text.len() + size_of_val(&self.parameters[..]) + columns + query
+    }
+
+    pub fn query(&self) -> &Prepared {
+        self.prepared.as_ref().expect("every query is prepared when it is parsed")
+    }
+}
+
+impl SharedStatements {
+    const MOST: usize = 512;
+    const LARGEST_BYTES: usize = 8 << 10;
+
+    pub fn share(&self, parsed: Parsed) -> Rc<Parsed> {
+        let is_query = matches!(parsed.statement, Some(Statement::Query(_)));
+        let is_whole = parsed.length == parsed.text.len();
+        if !is_query || !is_whole || parsed.size() > SharedStatements::LARGEST_BYTES {
+            return Rc::new(parsed);
+        }
+        let mut by_text = self.0.borrow_mut();
+        if let Some(known) = by_text.get(&parsed.text).filter(|it| it.prepared == parsed.prepared) {
+            return known.clone();
+        } else if by_text.len() >= SharedStatements::MOST {
+            by_text.clear();
+        }
+        let parsed = Rc::new(parsed);
+        by_text.insert(parsed.text.clone(), parsed.clone());
+        parsed
+    }
+}
+
+impl Statements {
+    pub fn get(&self, name: &str) -> Result<&Rc<Parsed>> {
+        self.entry(name).map(|(parsed, ..)| parsed)
+    }
+
+    pub fn entry(&self, name: &str) -> Result<&Entry> {
+        self.by_name.get(name).ok_or_else(|| {
+            let message = match name {
+                "" => "unnamed prepared statement does not exist".to_owned(),
+                _ => format!("prepared statement \"{name}\" does not exist"),
+            };
+            SqlError::new(SqlState::INVALID_SQL_STATEMENT_NAME, message)
+        })
+    }
+
+    pub fn add(&mut self, name: &str, parsed: Rc<Parsed>, retained: &Retained) -> Result<()> {
+        if !name.is_empty() && self.by_name.contains_key(name) {
+            let message = format!("prepared statement \"{name}\" already exists");
+            return Err(SqlError::new(SqlState::DUPLICATE_PREPARED_STATEMENT, message));
+        }
+        check_room(self.by_name.len(), "prepared statements")?;
+        let mut charge = None;
+        if !name.is_empty() {
+            retained.check_room()?;
+        }
+        if !name.is_empty() || parsed.size() > SLIGHT_BYTES {
+            charge = Some(retained.charge(name.len() + parsed.size()));
+        }
+        let before = self.by_name.insert(name.into(), (parsed, self.transaction, charge));
+        self.changes.push((name.into(), before));
+        Ok(())
+    }
+
+    pub fn remove(&mut self, name: &str) {
+        self.changes.extend(self.by_name.remove_entry(name).map(|(name, old)| (name, Some(old))));
+    }
+
+    pub fn remove_named(&mut self) {
+        self.by_name.retain(|name, _| name.is_empty());
+    }
+
+    pub fn end_transaction(&mut self) {
+        self.transaction += 1;
+    }
+
+    pub fn changes(&self) -> usize {
+        self.changes.len()
+    }
+
+    pub fn keep_changes(&mut self) {
+        self.changes.clear();
+    }
+
+    /// Goes back to when `changes` gave this count.
+    pub fn undo_changes(&mut self, count: usize) {
+        for (name, before) in self.changes.drain(count..).rev() {
+            match before {
+                Some(parsed) => self.by_name.insert(name, parsed),
+                None => self.by_name.remove(&name),
+            };
+        }
+    }
+}

@@ -1,0 +1,84 @@
+//! What stops a running statement: a cancel request, a timeout, or its client hanging up.
+
+use std::future::poll_fn;
+use std::pin::Pin;
+use std::task::{Context, Poll};
+use std::time::Duration;
+
+use shardline_sql::Backend;
+use tokio::time::{Sleep, sleep};
+
+/// A client may send its last statement and hang up. Only one that runs on is stopped.
+const HANG_UP_GRACE: Duration = Duration::from_secs(1);
+
+/// The client, as far as a running statement is concerned with it.
+pub trait Peer {
+    /// Ready once it has hung up.
+    fn poll_ended(&mut self, cx: &mut Context<'_>) -> Poll<()>;
+}
+
+/// Why a statement is stopped before its end.
+#[derive(Clone, Copy)]
+pub enum Interruption {
+    Canceled,
+    TimedOut,
+    LockTimedOut,
+    HungUp,
+}
+
+/// Looks out for interruptions while statements run.
+pub struct Watch<'a> {
+    peer: &'a mut dyn Peer,
+    backend: &'a Backend,
+    deadline: Option<Pin<Box<Sleep>>>,
+    /// The position of the first statement that the deadline is for.
+    first_timed: usize,
+    lock_deadline: Option<Pin<Box<Sleep>>>,
+    grace: Option<Pin<Box<Sleep>>>,
+}
+
+impl<'a> Watch<'a> {
+    pub fn new(peer: &'a mut dyn Peer, backend: &'a Backend, limit: Option<Duration>) -> Self {
+        let deadline = limit.map(|limit| Box::pin(sleep(limit)));
+        backend.new_limit.set(None);
+        Watch { peer, backend, deadline, first_timed: 0, lock_deadline: None, grace: None }
+    }
+
+    /// Also limits what it watches from now on, as a wait for a lock.
+    pub fn limit(&mut self, lock_timeout: Option<Duration>) -> &mut Self {
+        self.lock_deadline = lock_timeout.map(|limit| Box::pin(sleep(limit)));
+        self
+    }
+
+    /// Awaits a future, or gives it up at an interruption.
+    pub fn over<F: Future + Unpin>(
+        &mut self,
+        mut future: F,
+    ) -> impl Future<Output = Result<F::Output, Interruption>> {
+        poll_fn(move |cx| match Pin::new(&mut future).poll(cx) {
+            Poll::Ready(output) => Poll::Ready(Ok(output)),
+            Poll::Pending => self.poll_interruption(cx).map(Err),
+        })
+    }
+
+    fn poll_interruption(&mut self, cx: &mut Context<'_>) -> Poll<Interruption> {
+        if self.backend.poll_termination(cx).is_ready() || self.backend.take_cancel() {
+            return Poll::Ready(Interruption::Canceled);
+        }
+        // A script that is run again gets no more time for that.
+        if let Some(limit) = self.backend.new_limit.take().filter(|it| it.first > self.first_timed)
+        {
+            self.deadline = limit.time.map(|time| Box::pin(sleep(time)));
+            self.first_timed = limit.first;
+        }
+        if self.deadline.as_mut().is_some_and(|deadline| deadline.as_mut().poll(cx).is_ready()) {
+            return Poll::Ready(Interruption::TimedOut);
+        }
+        if self.lock_deadline.as_mut().is_some_and(|it| it.as_mut().poll(cx).is_ready()) {
+            return Poll::Ready(Interruption::LockTimedOut);
+        }
+        std::task::ready!(self.peer.poll_ended(cx));
+        let grace = self.grace.get_or_insert_with(|| Box::pin(sleep(HANG_UP_GRACE)));
+        grace.as_mut().poll(cx).map(|()| Interruption::HungUp)
+    }
+}

@@ -45,3 +45,8 @@ The simulator's seeds from 200,000,000,000 raise a cluster that lost power under
 - If a node's first partition recovers, a checkpoint drops its old writes, and it restarts while another partition has still not recovered, that one can be refused as above. Its rows stay on disk.
 - A waiting node learns no addresses from its peers. If all have changed, some node must be joined by every other.
 - A `cluster forget` is not durable until the raise. After a restart the node says again whom it waits for.
+
+## Attack
+
+Clusters of 011d0dc2 and f939824 were killed under payments with a hot row, changes of the schema and a node being added, which splits partitions. In one run each they were then opened with four more kills,
+an old copy of one directory, an empty one, a forgotten node, and a version 2 directory put back after `cluster finalize`. Payments and balances were exact, and so was the slot in the three runs that had one.

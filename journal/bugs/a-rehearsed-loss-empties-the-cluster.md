@@ -42,3 +42,25 @@ After a real loss, any directory from before it stops its node until it is empti
 
 **What is left.** A rehearsal's disk that is started without `--join`, and reaches nobody, serves its own clients as a cluster of one. When it then meets the real nodes, they may be the ones to stop.
 They keep their rows, and their message names both possibilities.
+
+## Attack
+
+`versions/random_losses.rs` draws clusters of two to six nodes. One scenario rehearses either kind of `forget`, with joins, restarts, writes and added partitions, and puts one
+of its disks into the running or stopped cluster. The other accepts a real loss while nodes stop, start and join.
+
+| Found | Fix |
+|---|---|
+| A rehearsal of a plain `forget` overwrote good rows if its first epoch was chosen but never fully replicated, since only replicated epochs were compared | Chosen epochs are compared too, and the first one without a lost node is remembered |
+| A good node with no role in the rehearsed partitions vouched for the disk, and took on its epochs | A reply covers the partitions in the question. A peer that has missed a skip for a lost node does not corroborate |
+| The disk told a running cluster that its good nodes were lost. Once it was emptied, the cluster did not start | A node in quarantine lists a peer that agrees and serves as active again |
+| A loss that a rehearsal had only chosen stopped good nodes | Only a fully replicated one stops a node. Any other is refused and logged |
+| Nodes that joined, or returned empty, during a real loss stopped | A process that began empty follows a skip in a partition of which it has no record, and has seen no other epoch. Allowing that after a restart too let a node with no role adopt a rehearsal (simulator seed 5500000054) |
+
+Of 1,001 rehearsals, 6 lost rows and 46 left the cluster stalled. Now 1 and 1 of 2,000 do. A node stopped in 30 of 900 real losses, and now does in 43 of 2,000. No message or record has a new format.
+
+**Still open.** The two ignored tests show these, except the last.
+
+- Seed 255 loses rows: five nodes, a plain `forget`, and the disk's node restarts just as the rehearsal recovers and writes. Probably it never learns the epoch in which the histories parted. That was not traced.
+- In seeds 376, 505 and 1139 a good node that the rehearsal had given up stops, and keeps its log.
+- A node that joins or returns empty during the outage can still stop, mostly if it then restarts. It must be emptied.
+- Nodes that are given up while running, and regain contact just as the order is carried out, may drop their rows. Excusing only the promise, and not the chosen epoch, did not help.

@@ -144,9 +144,7 @@ impl Control<'_> {
             Message::Copy(fork) if same_cluster => self.on_copy(from.node, fork),
             Message::Original if same_cluster => self.on_original(),
             Message::Compare(progress) if same_cluster => self.on_compare(from, &progress),
-            Message::Compared(comparison) if same_cluster => {
-                self.on_compared(from.node, comparison)
-            }
+            Message::Compared(comparison) if same_cluster => self.on_compared(from, comparison),
             Message::Summary { .. }
             | Message::Compare(_)
             | Message::Compared(_)

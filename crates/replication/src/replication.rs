@@ -65,9 +65,12 @@ impl Replication {
         let mut replicas = Replicas::default();
         for (partition, recovered) in partitions {
             let recovered = recovered.expect("every share has been joined");
-            let (redo_point, Recovered { epoch_state, history, .. }) =
+            let (redo_point, Recovered { epoch_state, history, first_without_lost, .. }) =
                 (recovered.redo_point(), recovered);
             let Some(route) = local.routes.get_mut(partition.index()) else { continue };
+            first_without_lost
+                .into_iter()
+                .for_each(|it| node.common.directory.remember(partition, it));
             let mut epoch_state = epoch_state.unwrap_or(EpochState::new(*route));
             epoch_state.advance_to(*route);
             *route = epoch_state.established;

@@ -6,6 +6,8 @@ mod accepted_losses;
 mod forks;
 #[path = "versions/raises.rs"]
 mod raises;
+#[path = "versions/random_losses.rs"]
+mod random_losses;
 #[path = "versions/rehearsals.rs"]
 mod rehearsals;
 #[path = "versions/reverts.rs"]

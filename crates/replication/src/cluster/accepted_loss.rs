@@ -22,6 +22,8 @@ use crate::{ClusterVersion, EpochNumber, MemberState, NodeId, PartitionId, Recor
 pub(crate) struct AcceptedLoss {
     /// The nodes whose data an operator has given up, for as long as some epoch names them.
     pub ordered: BTreeSet<NodeId>,
+    /// Whether this process began empty, in a cluster that had no role for it.
+    pub has_joined: bool,
     is_left_behind: bool,
     /// Whether both histories are being served. In quarantine, the comparisons decide who stops.
     pub must_stop: bool,
@@ -56,9 +58,15 @@ impl Control<'_> {
     fn is_past_foreign_loss(&self, partition: PartitionId, number: EpochNumber) -> bool {
         let Some(route) = self.cx.routes.get(partition.index()) else { return false };
         let promised = self.summary_of(partition).map(|it| it.epoch_state.highest());
-        // One that joined while the epoch was being chosen was not asked, and has nothing to lose.
+        // One that joined before the epoch was fully replicated was given an earlier one, and may
+        // not have been asked. It has nothing to lose there, whatever else it has taken on since.
         let is_blank = |it: ReplicaSummary| it.known_durable == RecordId::default();
-        let is_newcomer = || self.cx.quarantine.is_none() && self.all_summaries().all(is_blank);
+        let is_newcomer = || {
+            self.cx.loss.has_joined
+                && self.summary_of(partition).is_none_or(is_blank)
+                && !self.cx.directory.has_seen_change(partition)
+                || self.cx.quarantine.is_none() && self.all_summaries().all(is_blank)
+        };
         spans_a_loss(route.number.max(promised.unwrap_or_default()), number)
             && self.cx.loss.ordered.is_empty()
             && !is_newcomer()
@@ -72,7 +80,12 @@ impl Control<'_> {
         let meets = epochs.into_iter().any(|(id, number)| self.is_past_foreign_loss(id, number));
         if meets {
             self.cx.count("foreign_loss_refused");
-            self.cx.loss.is_left_behind = true;
+            if !std::mem::replace(&mut self.cx.loss.is_left_behind, true) {
+                tracing::error!(
+                    "a peer has accepted a loss of data in which this node had no part, so this node \
+                     does not follow it. If that was a rehearsal, empty the disk that came from it"
+                );
+            }
         }
         meets
     }
@@ -100,7 +113,9 @@ impl Control<'_> {
             },
             _ => false,
         };
-        self.cx.loss.must_stop |= meets && self.cx.quarantine.is_none();
+        // A peer that has only a chosen epoch passes the comparison, and may be serving nothing.
+        let is_replicated = matches!(message, Message::Delta(_));
+        self.cx.loss.must_stop |= meets && is_replicated && self.cx.quarantine.is_none();
         meets
     }
 

@@ -151,7 +151,29 @@ impl Directory {
         &self.replicated
     }
 
-    /// Every fully replicated epoch that this node remembers.
+    /// Keeps the first epoch without a lost node, which is where a rehearsal leaves the real history.
+    /// Its new backup needs a snapshot, so it may be replaced before it is fully replicated.
+    pub fn remember(&mut self, partition: PartitionId, epoch: Epoch) {
+        let ancestor = (partition, epoch.into());
+        if epoch != self.replicated[partition.index()] && !self.ancestors.contains(&ancestor) {
+            self.add_ancestor(ancestor);
+        }
+    }
+
+    fn add_ancestor(&mut self, ancestor: (PartitionId, Ancestor)) {
+        if self.ancestors.len() >= ANCESTORS_REMEMBERED {
+            self.ancestors.pop_front();
+        }
+        self.ancestors.push_back(ancestor);
+    }
+
+    /// Whether this node has seen a partition get to its fully replicated epoch from an earlier one.
+    pub fn has_seen_change(&self, partition: PartitionId) -> bool {
+        let latest = self.replicated[partition.index()].number;
+        self.ancestors.iter().any(|&(id, epoch)| id == partition && epoch.number < latest)
+    }
+
+    /// Every epoch that this directory remembers.
     pub fn ancestry(&self) -> impl Iterator<Item = (PartitionId, Ancestor)> {
         let latest = (0..).map(PartitionId).zip(self.replicated.iter().map(|&epoch| epoch.into()));
         self.ancestors.iter().copied().chain(latest)
@@ -216,10 +238,7 @@ impl Directory {
         let known = self.replicated.get_mut(partition.index());
         let Some(known) = known.filter(|known| known.number < epoch.number) else { return false };
         let old = std::mem::replace(known, epoch);
-        if self.ancestors.len() >= ANCESTORS_REMEMBERED {
-            self.ancestors.pop_front();
-        }
-        self.ancestors.push_back((partition, old.into()));
+        self.add_ancestor((partition, old.into()));
         self.digest = (self.digest.wrapping_sub(fingerprint((partition, old.number))))
             .wrapping_add(fingerprint((partition, epoch.number)));
         true

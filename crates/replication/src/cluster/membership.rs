@@ -273,6 +273,18 @@ impl Control<'_> {
         }
     }
 
+    /// A process that serves is not lost, whatever this node's disk says. Left to spread, a
+    /// rehearsal's `forget` would move every partition off the good nodes.
+    pub(crate) fn reinstate(&mut self, serving: Peer) {
+        if let Some(member) = self.cx.directory.members().get(&serving.node)
+            && member.incarnation == serving.incarnation
+            && self.cx.state_for_recovery(serving.node) == MemberState::Lost
+        {
+            let (version, state) = (member.version + 1, MemberState::Active);
+            self.publish(Member { version, state, ..member.clone() });
+        }
+    }
+
     fn publish(&mut self, member: Member) {
         let delta = Delta { members: vec![member], ..Delta::default() };
         self.cx.outlet().announce(delta.clone(), std::iter::empty());
@@ -316,6 +328,10 @@ impl Control<'_> {
             return;
         }
         self.cx.membership.changed_in = self.cx.log.horizon();
+        if new.cluster.is_some() {
+            self.cx.loss.has_joined =
+                new.replicated.iter().flat_map(|it| it.1.peers()).all(|peer| peer != self.cx.me);
+        }
         if new.cluster.is_some() && !self.cx.directory.members().contains_key(&self.cx.me.node) {
             self.cx.membership.joined_in = self.cx.log.horizon();
         }

@@ -15,14 +15,14 @@ use serde::{Deserialize, Serialize};
 use crate::cluster::directory::{Delta, Directory};
 use crate::context::Context;
 use crate::control::Control;
-use crate::epoch::recovery::{onlookers, spans_a_loss};
+use crate::epoch::recovery::{onlookers, spans_a_lost_node};
 use crate::message::Message;
 use crate::shard::Local;
 use crate::timeouts::HEARTBEAT;
 use crate::{EpochNumber, Incarnation, NodeId, PartitionId, Peer, Progress, Replication, Time};
 
-/// Of each partition in which a node has a role or that has had an accepted loss, and of the system
-/// partition. Since cluster version 3.
+/// Of each partition in which a node has a role or that has gone on without a lost node, of the
+/// system partition, and in a reply of those in the question. Since cluster version 3.
 pub(crate) type Progresses = BTreeMap<PartitionId, Progress>;
 
 #[derive(Default)]
@@ -126,19 +126,27 @@ impl Control<'_> {
         Progress::new(self.cx.replicated(partition), durable.unwrap_or_default())
     }
 
-    fn progress(&self) -> Progresses {
-        let has_had_loss = |&it: &_| spans_a_loss(EpochNumber(0), self.cx.replicated(it).number);
-        let others = self.cx.partitions().filter(has_had_loss);
+    fn progress(&self, asked: &Progresses) -> Progresses {
+        let others = self.cx.partitions().filter(|&it| {
+            asked.contains_key(&it) || spans_a_lost_node(EpochNumber(0), self.cx.route(it).number)
+        });
         let partitions =
             self.summaries.replicas.keys().copied().chain([PartitionId::SYSTEM]).chain(others);
         partitions.map(|partition| (partition, self.progress_of(partition))).collect()
     }
 
     fn fits(&mut self, theirs: &Progresses) -> bool {
-        !self.meets_foreign_loss(theirs.iter().map(|(&id, it)| (id, it.replicated.number)))
-            && !self.cx.directory.ancestry().any(|(partition, epoch)| {
-                theirs.get(&partition).is_some_and(|progress| progress.rules_out(epoch))
-            })
+        if self.meets_foreign_loss(theirs.iter().map(|(&id, it)| (id, it.replicated.number))) {
+            return false;
+        }
+        // An epoch has records, which win a recovery, before it is fully replicated.
+        let chosen = (0..).map(PartitionId).zip(self.cx.routes.iter().map(|&epoch| epoch.into()));
+        let is_ruled_out = self.cx.directory.ancestry().chain(chosen).any(|(partition, epoch)| {
+            theirs.get(&partition).is_some_and(|progress| progress.rules_out(epoch))
+        });
+        // The peer is not told of the partitions in which this node has no role.
+        let mut known = theirs.iter().filter(|(id, _)| id.index() < self.cx.routes.len());
+        !is_ruled_out && !known.any(|(&id, it)| self.progress_of(id).rules_out(it.replicated))
     }
 
     pub fn ask_for_comparisons(&mut self) {
@@ -147,7 +155,7 @@ impl Control<'_> {
         due.retain(|node| asked_at.get(node).is_none_or(|&at| now - at >= HEARTBEAT));
         asked_at.extend(due.iter().map(|&node| (node, now)));
         for node in due {
-            self.cx.send(node, &Message::Compare(self.progress()));
+            self.cx.send(node, &Message::Compare(self.progress(&Progresses::new())));
         }
     }
 
@@ -162,17 +170,27 @@ impl Control<'_> {
 
     pub fn on_compare(&mut self, from: Peer, theirs: &Progresses) {
         let is_serving = self.all_summaries().any(|replica| replica.leads);
-        let (to, fits, progress) = (from.incarnation, self.fits(theirs), self.progress());
+        let (to, fits, progress) = (from.incarnation, self.fits(theirs), self.progress(theirs));
         self.cx.send(from.node, &Message::Compared(Comparison { to, fits, is_serving, progress }));
     }
 
-    pub fn on_compared(&mut self, from: NodeId, comparison: Comparison) {
+    pub fn on_compared(&mut self, sender: Peer, comparison: Comparison) {
         let Comparison { to, fits, is_serving, progress } = comparison;
         let agrees = fits && self.fits(&progress);
+        let from = sender.node;
+        if agrees && is_serving {
+            self.reinstate(sender);
+        }
         let is_as_far = progress.iter().any(|(partition, theirs)| {
             let own = self.cx.directory.replicated().get(partition.index());
             own.is_none_or(|own| own.number <= theirs.replicated.number)
         });
+        // One that has no role in the partitions which a rehearsal recovered is as far in the rest.
+        let has_missed_a_loss = progress.iter().any(|(partition, theirs)| {
+            let own = self.cx.routes.get(partition.index());
+            own.is_some_and(|own| spans_a_lost_node(theirs.replicated.number, own.number))
+        });
+        let is_as_far = is_as_far && !has_missed_a_loss;
         let (cx, neighbours) = (&self.cx, neighbours(&self.cx, self.cx.directory));
         let peer = cx.directory.members().get(&from).map(|member| member.profile.name.clone());
         let is_meant = to == cx.me.incarnation;

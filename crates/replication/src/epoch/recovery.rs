@@ -65,6 +65,11 @@ pub(crate) fn spans_a_loss(earlier: EpochNumber, later: EpochNumber) -> bool {
     later.0.saturating_sub(earlier.0) >= NUMBERS_SKIPPED_FOR_A_LOSS / 2
 }
 
+/// Whether they were skipped for a lost node, with or without its data.
+pub(crate) fn spans_a_lost_node(earlier: EpochNumber, later: EpochNumber) -> bool {
+    later.0.saturating_sub(earlier.0) >= NUMBERS_SKIPPED_FOR_THE_LOST / 2
+}
+
 /// The nodes outside an epoch that its recovery asks whether it had a successor: those that follow
 /// its primary among the `active` members, which are in order. Each learns of every fully
 /// replicated epoch from the directory, and until then either the new arbiter is among them or they

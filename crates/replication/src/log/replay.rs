@@ -9,6 +9,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use crate::cluster::directory::Directory;
+use crate::epoch::recovery::spans_a_lost_node;
 use crate::log::history::History;
 use crate::log::snapshot::SnapshotReceiver;
 use crate::log::{Entry, RedoPoint};
@@ -41,6 +42,8 @@ pub struct Replay {
 pub(crate) struct Recovered {
     pub epoch_state: Option<EpochState>,
     pub history: Option<History>,
+    /// See [`Directory::remember`].
+    pub first_without_lost: Vec<Epoch>,
     receiver: SnapshotReceiver,
     epoch_state_redo: RedoPoint,
     /// Where the latest snapshot began, and where the latest whole one did.
@@ -162,6 +165,10 @@ impl Recovered {
         match entry {
             Entry::Directory(_) | Entry::Fork(_) | Entry::Ancestors(_) => {}
             Entry::EpochState(_, epoch_state) => {
+                let known = self.epoch_state.as_ref().map(|it| it.established.number);
+                if known.is_some_and(|it| spans_a_lost_node(it, epoch_state.established.number)) {
+                    self.first_without_lost.push(epoch_state.established);
+                }
                 (self.epoch_state, self.epoch_state_redo) = (Some(*epoch_state), at);
             }
             Entry::Open(_, base) => self.replace(Some(History::new(base, None)), at),

@@ -8,6 +8,7 @@ use std::time::Duration;
 
 use crate::cluster::directory::Delta;
 use crate::control::Control;
+use crate::epoch::recovery::spans_a_lost_node;
 use crate::replica::Replica;
 use crate::timeouts::{FAILOVER, LATE};
 use crate::{Epoch, EpochNumber, Event, NodeId, PartitionId, Peer};
@@ -75,6 +76,9 @@ impl Control<'_> {
             return;
         }
         tracing::debug!(%partition, ?epoch, "epoch chosen");
+        if spans_a_lost_node(known.number, epoch.number) {
+            self.cx.directory.remember(partition, epoch);
+        }
         self.cx.routes[partition.index()] = epoch;
         if self.replicas.contains_key(&partition) || epoch.nodes().any(|n| n == self.cx.me.node) {
             self.with_replica(partition, Replica::enter);

@@ -16,9 +16,13 @@ impl Cluster {
     }
 
     fn give_up(&mut self, lost: &[usize], told: &[usize]) {
+        self.forget(lost, told, MemberState::LostWithData);
+    }
+
+    fn forget(&mut self, lost: &[usize], told: &[usize], state: MemberState) {
         for (&lost, &told) in lost.iter().flat_map(|lost| told.iter().map(move |it| (lost, it))) {
             let id = self.processes[lost].node.me().node;
-            self.processes[told].node.set_member_state(id, MemberState::LostWithData).unwrap();
+            self.processes[told].node.set_member_state(id, state).unwrap();
         }
     }
 
@@ -137,5 +141,30 @@ fn the_order_lasts_as_long_as_some_node_that_has_it_runs() {
         cluster.run_without_all(&lost, STEPS);
         assert!(cluster.is_served_by(&kept), "{told} was told");
         assert_eq!(cluster.outvoted(), []);
+    }
+}
+
+/// Its last epochs are chosen, but not yet fully replicated.
+#[test]
+fn a_rehearsal_that_ends_within_a_recovery_overwrites_nothing() {
+    for state in [MemberState::Lost, MemberState::LostWithData] {
+        for (stray, steps) in (0..3).flat_map(|rank| (35..75).map(move |steps| (rank, steps))) {
+            let mut cluster = Cluster::of(&[RELEASE; 3]);
+            let mut logs = cluster.begin_rehearsal();
+            let lost = [(stray + 1) % 3];
+            cluster.forget(&lost, &cluster.others(&lost), state);
+            cluster.run_without_all(&lost, steps);
+            logs[stray] = cluster.logs().swap_remove(stray);
+
+            cluster.start_from(logs);
+            cluster.run(Duration::from_secs(5));
+            assert!(
+                !cluster.outvoted().contains(&((stray + 2) % 3)),
+                "{state:?}, {stray}, {steps}"
+            );
+            if state == MemberState::Lost {
+                cluster.assert_cured_by_emptying(stray);
+            }
+        }
     }
 }

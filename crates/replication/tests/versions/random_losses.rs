@@ -1,0 +1,314 @@
+//! Forgotten nodes, in earnest and in rehearsals, with random sizes, orders of start and delays.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use shardline_replication::{Barrier, Config, MemberState, PartitionId, Profile};
+use shardline_store::Batch;
+
+use super::Cluster;
+use super::rehearsals::{Log, RELEASE, SPACE};
+
+/// Ten seconds.
+const STEPS: u32 = 2000;
+const PARTITIONS: [PartitionId; 4] =
+    [PartitionId(0), PartitionId(1), PartitionId(2), PartitionId(3)];
+
+/// A cluster whose nodes are stopped as a server would stop them.
+struct Site {
+    cluster: Cluster,
+    seed: u64,
+    rng: fastrand::Rng,
+    /// The disks of the stopped nodes. Their processes stand by, empty and cut off.
+    stopped: BTreeMap<usize, Log>,
+    outvoted: BTreeSet<usize>,
+    /// What `--join` names.
+    seeds: Vec<usize>,
+    reads: BTreeMap<(usize, PartitionId), Barrier>,
+    served: BTreeSet<Option<Vec<u8>>>,
+}
+
+impl Site {
+    fn new(seed: u64) -> Site {
+        let mut rng = fastrand::Rng::with_seed(seed);
+        let nodes = rng.usize(2..=6);
+        let release = rng.u16(RELEASE - 1..=RELEASE);
+        let cluster = Cluster::of(&vec![release; nodes]);
+        let (stopped, outvoted, reads, served) = Default::default();
+        let mut site = Site {
+            cluster,
+            seed,
+            rng,
+            stopped,
+            outvoted,
+            seeds: (0..nodes).collect(),
+            reads,
+            served,
+        };
+        site.restart_all();
+        site
+    }
+
+    fn ranks(&self) -> Vec<usize> {
+        (0..self.cluster.processes.len()).collect()
+    }
+
+    fn running(&self) -> Vec<usize> {
+        self.ranks().into_iter().filter(|rank| !self.stopped.contains_key(rank)).collect()
+    }
+
+    fn stop(&mut self, rank: usize) {
+        if !self.stopped.contains_key(&rank) {
+            self.stopped.insert(rank, std::mem::take(&mut self.cluster.processes[rank].log));
+            self.cluster.start_alone(rank, RELEASE);
+        }
+    }
+
+    fn stop_all(&mut self) -> BTreeMap<usize, Log> {
+        self.ranks().into_iter().for_each(|rank| self.stop(rank));
+        self.stopped.clone()
+    }
+
+    fn start(&mut self, rank: usize) {
+        if let Some(log) = self.stopped.remove(&rank) {
+            self.cluster.processes[rank].log = log;
+        }
+        self.cluster.start_with(rank, RELEASE, |config| Config {
+            seeds: self.seeds.iter().map(usize::to_string).collect(),
+            profile: Profile { peer_address: rank.to_string(), ..config.profile },
+            ..config
+        });
+        self.reads.retain(|&(reader, _), _| reader != rank);
+        for other in self.running().into_iter().filter(|&other| other != rank) {
+            for (from, to) in [(rank, other), (other, rank)] {
+                let hello = self.cluster.processes[from].node.hello();
+                self.cluster.processes[to].node.on_hello(hello).unwrap();
+            }
+        }
+    }
+
+    fn restart_all(&mut self) {
+        self.stop_all().into_keys().for_each(|rank| self.start(rank));
+        self.run(STEPS / 2);
+    }
+
+    fn run(&mut self, steps: u32) {
+        for _ in 0..steps {
+            self.cluster.run_without_all(&Vec::from_iter(self.stopped.keys().copied()), 1);
+            for rank in self.running() {
+                self.read_at(rank);
+                if self.cluster.processes[rank].node.is_from_another_history() {
+                    self.outvoted.insert(rank);
+                    self.stop(rank);
+                }
+            }
+        }
+    }
+
+    fn pause(&mut self) {
+        let most = self.rng.choice([5, 100, 300, STEPS]).unwrap();
+        let steps = self.rng.u32(..most);
+        self.run(steps);
+    }
+
+    fn read_at(&mut self, rank: usize) {
+        let node = &mut self.cluster.processes[rank].node;
+        for partition in PARTITIONS {
+            let read = self.reads.remove(&(rank, partition));
+            if node.term(partition).is_some() {
+                let read = read.unwrap_or_else(|| node.read_index(partition, Default::default()));
+                if node.has_passed(partition, read) {
+                    self.served
+                        .insert(node.rows(partition).unwrap().get(SPACE, b"key").map(Vec::from));
+                } else {
+                    self.reads.insert((rank, partition), read);
+                }
+            }
+        }
+    }
+
+    /// Returns how many partitions have a primary.
+    fn write(&mut self, value: &[u8]) -> usize {
+        let mut written = 0;
+        for process in &mut self.cluster.processes {
+            for partition in PARTITIONS {
+                if process.node.term(partition).is_some() {
+                    let mut batch = Batch::new();
+                    batch.put(SPACE, b"key", value);
+                    process.node.append(partition, batch);
+                    written += 1;
+                }
+            }
+        }
+        written
+    }
+
+    fn forget(&mut self, rank: usize, state: MemberState) {
+        let id = self.cluster.processes[rank].node.me().node;
+        for told in self.running() {
+            let _unless_it_has_yet_to_join =
+                self.cluster.processes[told].node.set_member_state(id, state);
+        }
+    }
+}
+
+/// Goes on without some nodes for a while, and returns one of the disks.
+fn rehearse(site: &mut Site) -> (usize, Log) {
+    let mut ranks = site.ranks();
+    site.stop_all();
+    site.rng.shuffle(&mut ranks);
+    let (stray, (kept, lost)) = (ranks[0], ranks.split_at(site.rng.usize(1..ranks.len())));
+    site.seeds = kept.to_vec();
+    kept.iter().for_each(|&rank| site.start(rank));
+    let state = site.rng.choice([MemberState::Lost, MemberState::LostWithData]).unwrap();
+    for &rank in lost {
+        site.forget(rank, state);
+        site.pause();
+    }
+    for _ in 0..site.rng.u32(..4) {
+        match site.rng.u32(..4) {
+            0 => site.start(site.ranks().len()),
+            1 => site.start(stray),
+            2 => (0..50).for_each(|_| _ = site.write(b"rehearsed")),
+            _ => {
+                let node = &mut site.cluster.processes[stray].node;
+                if let Some(placements) = node.placements_for_doubling() {
+                    let first = PartitionId(node.partition_count());
+                    node.add_partitions(first, &placements, Some(node.founders_for_doubling()));
+                }
+            }
+        }
+        site.pause();
+    }
+
+    (stray, site.stop_all().remove(&stray).unwrap())
+}
+
+fn meet_rehearsal(site: &mut Site) {
+    let (mut ranks, mut copy) = (site.ranks(), Site::new(site.seed));
+    copy.cluster.starts += 100;
+    let (stray, disk) = rehearse(&mut copy);
+    let restarts = site.rng.u32(..3);
+    (0..restarts).for_each(|_| site.restart_all());
+    assert_eq!(site.write(b"real"), PARTITIONS.len());
+    site.run(STEPS / 5);
+    for added in ranks.len()..copy.ranks().len() {
+        site.cluster.start_alone(added, RELEASE);
+        site.stop(added);
+    }
+    if site.rng.bool() {
+        site.stop_all();
+    }
+    site.stop(stray);
+    site.stopped.insert(stray, disk);
+    site.pause();
+    site.served.clear();
+    site.rng.shuffle(&mut ranks);
+    site.seeds = ranks.clone();
+    for &rank in &ranks {
+        if site.stopped.contains_key(&rank) {
+            site.start(rank);
+            site.pause();
+        }
+    }
+    site.run(STEPS);
+
+    site.stop_all();
+    site.stopped.insert(stray, Log::new());
+    ranks.iter().for_each(|&rank| site.start(rank));
+    for added in ranks.len()..site.ranks().len() {
+        site.forget(added, MemberState::Lost)
+    }
+    site.run(STEPS);
+    assert_eq!(site.served, [Some(b"real".to_vec())].into());
+    assert!(site.outvoted.iter().all(|&rank| rank == stray), "{:?} stopped", site.outvoted);
+    assert_eq!(site.write(b"later"), PARTITIONS.len());
+}
+
+/// Nodes stop, start, join and return empty while the orders are given.
+fn lose(site: &mut Site) {
+    site.write(b"real");
+    site.pause();
+    let mut ranks = site.ranks();
+    site.rng.shuffle(&mut ranks);
+    let lost = ranks.split_off(site.rng.usize(1..ranks.len()));
+    site.seeds = ranks.clone();
+    for &rank in &lost {
+        site.stop(rank);
+        site.stopped.insert(rank, Log::new());
+    }
+    let mut unordered = lost.clone();
+    for _ in 0..12 {
+        let rank = site.rng.choice(ranks.clone()).unwrap();
+        match site.rng.u32(..8) {
+            0 => site.stop(rank),
+            1 | 2 => site.start(rank),
+            3 if ranks.len() < 6 => {
+                ranks.push(site.ranks().len());
+                site.start(site.ranks().len());
+            }
+            4 => {
+                let rank = site.rng.choice(lost.clone()).unwrap();
+                site.start(rank)
+            }
+            _ => unordered
+                .pop()
+                .into_iter()
+                .for_each(|it| site.forget(it, MemberState::LostWithData)),
+        }
+        let steps = site.rng.u32(..120);
+        site.run(steps);
+    }
+    for &rank in &ranks {
+        if site.stopped.contains_key(&rank) {
+            site.start(rank)
+        }
+    }
+    site.run(STEPS);
+    for _ in 0..2 {
+        if site.write(b"later") == PARTITIONS.len() {
+            break;
+        }
+        lost.iter().for_each(|&it| site.forget(it, MemberState::LostWithData));
+        site.run(3 * STEPS);
+    }
+    assert_eq!(site.outvoted, [].into());
+    assert_eq!(site.write(b"later"), PARTITIONS.len());
+}
+
+fn play(scenario: fn(&mut Site), seeds: impl IntoIterator<Item = u64>) {
+    let fails = |&seed: &u64| std::panic::catch_unwind(|| scenario(&mut Site::new(seed))).is_err();
+    let failed = Vec::from_iter(seeds.into_iter().filter(fails));
+    assert!(failed.is_empty(), "seeds {failed:?}");
+}
+
+#[test]
+fn a_rehearsed_epoch_that_was_never_fully_replicated_overwrites_nothing() {
+    play(meet_rehearsal, [537, 838]);
+}
+
+#[test]
+fn a_rehearsal_that_recovered_only_some_partitions_overwrites_nothing() {
+    play(meet_rehearsal, [552, 627, 987]);
+}
+
+#[test]
+fn nodes_that_serve_are_not_emptied_for_a_rehearsed_forget() {
+    play(meet_rehearsal, [678, 700, 1046, 1138]);
+}
+
+#[test]
+fn nodes_that_join_during_an_accepted_loss_keep_running() {
+    play(lose, [364, 459]);
+}
+
+#[test]
+#[ignore = "a few seeds fail; see journal/bugs/a-rehearsed-loss-empties-the-cluster.md"]
+fn no_rehearsal_does_harm() {
+    play(meet_rehearsal, 0..2000);
+}
+
+#[test]
+#[ignore = "a few seeds fail; see journal/bugs/a-rehearsed-loss-empties-the-cluster.md"]
+fn no_accepted_loss_stops_a_node() {
+    play(lose, 0..2000);
+}

@@ -4,7 +4,7 @@ use std::mem::{replace, swap, take};
 use std::pin::pin;
 use std::rc::Rc;
 
-use shardline_sql::{Column, Notice, Outcome, Reply, Suspended, Tag, Unfetched};
+use shardline_sql::{Column, LocalReply, Notice, Outcome, Reply, Suspended, Tag, Unfetched};
 use shardline_value::copy::Options;
 use shardline_value::{ErrorFields, SqlError, SqlState, Value};
 
@@ -40,8 +40,7 @@ impl<'s, 'a> Answers<'s, 'a> {
         swap(&mut rest, &mut self.link.output);
         let mut outcomes = reply.outcomes.into_iter();
         let (mut copied, mut end) = (Mark::default(), rest.mark());
-        let mut unfetched = self.session.backend.unfetched.take();
-        let mut shown_under = self.session.backend.shown_under.take();
+        let LocalReply { mut unfetched, mut shown_under, .. } = self.session.backend.reply.take();
         for (position, statement) in waiting.drain(..).enumerate() {
             let Some(outcome) = outcomes.next() else {
                 // PostgreSQL finds a stale statement at Bind, and postgres.js recovers only from that.

@@ -10,7 +10,7 @@
 
 use std::mem::take;
 
-use shardline_sql::{Outcome, Query, Reply, Script, SettingsUse};
+use shardline_sql::{LocalRequest, Outcome, Query, Reply, Script, SettingsUse};
 
 use crate::results::{Shape, Sink};
 use crate::retained::InTransit;
@@ -35,8 +35,7 @@ pub struct Batch {
     pub changes_schema: bool,
     /// That of so many of its first statements. It is worked out only when it is needed.
     settings_use: (SettingsUse, usize),
-    /// See [`shardline_sql::Backend::rows_asked`].
-    pub rows_asked: Vec<(usize, usize)>,
+    pub request: LocalRequest,
     /// Holds the output while answers are slipped into it. Kept only for its allocation.
     pub spare: Output,
 }
@@ -72,7 +71,7 @@ impl Batch {
 
     /// Only so many rows of the last statement are wanted for now.
     pub fn ask_for(&mut self, rows: usize) {
-        self.rows_asked.push((self.waiting.len() - 1, rows));
+        self.request.rows_asked.push((self.waiting.len() - 1, rows));
     }
 
     pub fn weigh(&mut self, bytes: usize) {

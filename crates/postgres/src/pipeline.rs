@@ -79,7 +79,7 @@ impl<'a> Pipeline<'a> {
                 Ok(())
             };
         };
-        self.session.backend.rows_asked.replace(take(&mut self.batch.rows_asked));
+        self.session.backend.request.replace(take(&mut self.batch.request));
         let implicit = self.batch.waiting.iter().take_while(|it| it.status == Status::Idle).count();
         let mut reply = run_to_end(&mut self.dispatch(), &mut script, then, implicit).await;
         let result_bytes = reply.outcomes.iter().map(|outcome| size_of_rows(&outcome.rows)).sum();

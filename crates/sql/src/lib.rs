@@ -45,8 +45,8 @@ pub use plan::Tag;
 pub use reply::{Notice, Outcome, Reply};
 pub use script::{Prepared, Script, SettingsUse};
 pub use session::{
-    Backend, Commit, Cursor, Cursors, DrawnAhead, HeldSlot, MOST_SESSIONS, Notification,
-    Registration, Sequences, Session, Sessions, State, Subscriber,
+    Backend, Commit, Cursor, Cursors, DrawnAhead, HeldSlot, LocalReply, LocalRequest,
+    MOST_SESSIONS, Notification, Registration, Sequences, Session, Sessions, State, Subscriber,
 };
 pub use settings::{
     Assigned, Assignment, Identity, REPLICATION_ROLE, RESTORING, Scopes, Settings,

@@ -100,9 +100,8 @@ pub async fn resume(
     let pending = Pending::default();
     pipeline.defer(Sink::Pending(pending.clone())).push(&suspended.query);
     pipeline.batch.ask_for(rows);
-    pipeline.session.backend.resumed.replace(Some(suspended));
+    pipeline.batch.request.resumed = Some(Box::new(suspended));
     let ran = pipeline.run_batch(Then::Continue).await;
-    pipeline.session.backend.resumed.take();
     ran.map(|()| pending.take().expect("it has run"))
 }
 

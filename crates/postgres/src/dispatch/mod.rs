@@ -28,7 +28,7 @@ pub async fn run_to_end(
     then: Then,
     implicit: usize,
 ) -> Reply {
-    dispatch.session.backend.cursors.replace(take(&mut dispatch.session.cursors));
+    dispatch.session.backend.request.borrow_mut().cursors = take(&mut dispatch.session.cursors);
     script.commits = then == Then::Commit;
     script.may_leave_backfill = script.commits && dispatch.session.transaction.is_unstarted();
     let Transaction { status, has_several, .. } = dispatch.session.transaction;
@@ -56,8 +56,8 @@ pub async fn run_to_end(
     if let Some(backfill) = reply.backfill.filter(|_| reply.error.is_none()) {
         reply.error = Box::pin(backfill::backfill(dispatch, backfill)).await.err();
     }
-    dispatch.session.cursors = dispatch.session.backend.cursors.take();
-    // A lone statement answers for its commit too, as below.
+    dispatch.session.cursors = dispatch.session.backend.request.take().cursors;
+    // A lone statement answers for its commit too.
     let is_lone = script.len() == 1 && dispatch.session.transaction.status == Status::Idle;
     // What may have committed keeps its locks: its client may find that it has, and go on.
     let has_failed = reply.error.is_some() && !dispatch.session.transaction.is_outcome_unknown();

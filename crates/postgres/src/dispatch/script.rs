@@ -124,7 +124,7 @@ impl Dispatch<'_, '_> {
         let find_coordinator =
             || frontend.engine.coordinator(&client.catalog(), client.partition_map(), script);
         // Only this node knows which rows have been asked for.
-        let may_travel = is_whole && self.session.backend.rows_asked.borrow().is_empty();
+        let may_travel = is_whole && self.session.backend.request.borrow().rows_asked.is_empty();
         let coordinator = match may_travel
             && !self.session.backend.holds_locks()
             && !self.session.backend.procedure.is_suspended()

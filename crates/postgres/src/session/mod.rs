@@ -115,7 +115,7 @@ impl<'a> Session<'a> {
 
     /// Keeps the cursors that functions have opened.
     pub fn adopt_cursors(&mut self, reply: &mut Reply) -> Result<()> {
-        let mut unfetched = self.backend.left_of_cursors.take().into_iter();
+        let mut unfetched = take(&mut self.backend.reply.borrow_mut().left_of_cursors).into_iter();
         for mut cursor in reply.cursors.drain(..).filter(|_| reply.error.is_none()) {
             cursor.unfetched = unfetched.next().unwrap_or_default();
             if let Some(suspended) = &mut cursor.unfetched.suspended {

@@ -349,7 +349,8 @@ impl Run {
                 Ok(_) if is_end => reply.notices = self.script.notices.take(),
                 Ok(outcome) => {
                     if let (Some(_), Some(backend)) = (size.asked.take(), self.session.backend()) {
-                        backend.unfetched.borrow_mut().insert(number, take(&mut size.unfetched));
+                        let left = take(&mut size.unfetched);
+                        backend.reply.borrow_mut().unfetched.insert(number, left);
                     }
                     if !outcome.rows.is_empty() {
                         shown_under.push((number, self.settings()));
@@ -384,7 +385,9 @@ impl Run {
         }
         shown_under.retain(|(_, then)| !then.writes_values_as(&self.settings()));
         match self.session.backend() {
-            Some(backend) => *backend.shown_under.borrow_mut() = shown_under.into_iter().collect(),
+            Some(backend) => {
+                backend.reply.borrow_mut().shown_under = shown_under.into_iter().collect()
+            }
             None if travels && !shown_under.is_empty() => return Err(needs_gateway()),
             None => {}
         }
@@ -421,7 +424,7 @@ impl Run {
             }
             if let Some(backend) = self.session.backend() {
                 let unfetched = reply.cursors.iter_mut().map(|cursor| take(&mut cursor.unfetched));
-                backend.left_of_cursors.replace(unfetched.collect());
+                backend.reply.borrow_mut().left_of_cursors = unfetched.collect();
             }
             // Only a reply that travels can be too big, and this one is a step's.
             reply.cursors.iter().flat_map(|it| &it.rows).for_each(|row| _ = size.add(row));

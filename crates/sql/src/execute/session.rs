@@ -127,7 +127,10 @@ impl Run {
 
     /// Only a whole transaction runs away from its session, and its cursors end with it.
     pub fn session_has_cursor(&self, name: &str) -> bool {
-        self.session.backend.as_ref().is_some_and(|it| it.cursors.borrow_mut().get(name).is_ok())
+        self.session
+            .backend
+            .as_ref()
+            .is_some_and(|it| it.request.borrow_mut().cursors.get(name).is_ok())
     }
 
     pub fn sessions(&self) -> Result<Rc<Sessions>> {

@@ -260,7 +260,7 @@ impl Interpreter<'_> {
         let (cursors, opens) = (&self.run.cursors, matches!(action, CursorAction::Open { .. }));
         if !opens
             && cursors.open().get(name).is_err()
-            && self.run.backend()?.cursors.borrow().count() > 0
+            && self.run.backend()?.request.borrow().cursors.count() > 0
         {
             refuse!("using a cursor of an earlier statement in a function");
         }

@@ -1,7 +1,6 @@
 //! One session as its own node knows it. PostgreSQL calls that a backend, and names it by a pid.
 
 use std::cell::{Cell, RefCell};
-use std::collections::BTreeMap;
 use std::net::SocketAddr;
 use std::rc::{Rc, Weak};
 use std::task::{Context, Poll, Waker};
@@ -14,11 +13,11 @@ use shardline_value::SqlError;
 use super::advisory::Claims;
 use super::notify::{Inbox, Notification};
 use super::queue::Lock;
-use super::{Cursors, ReadsAhead, Sessions};
+use super::{LocalReply, LocalRequest, ReadsAhead, Sessions};
 use crate::catalog::Oid;
 use crate::plpgsql::Procedure;
 use crate::settings::Settings;
-use crate::{Backfill, BatchDone, Suspended, Unfetched, error};
+use crate::{Backfill, BatchDone, error};
 
 pub struct Backend {
     pub pid: u32,
@@ -38,23 +37,13 @@ pub struct Backend {
     /// The name of the snapshot that it has exported, and what an importer needs.
     pub(super) exported: RefCell<Option<(String, Vec<u8>)>>,
     pub procedure: Procedure,
-    /// Of the script that is running: the statements whose rows are not all asked for yet, by their
-    /// positions, and how many are.
-    pub rows_asked: RefCell<Vec<(usize, usize)>>,
-    /// What those statements have left for their other rows, by their positions.
-    pub unfetched: RefCell<BTreeMap<usize, Unfetched>>,
-    /// The query that the script goes on with, if that is all it does.
-    pub resumed: RefCell<Option<Suspended>>,
-    /// What the cursors that its functions have left open drew ahead, in order.
-    pub left_of_cursors: RefCell<Vec<Unfetched>>,
+    /// Of the script that is running.
+    pub request: RefCell<LocalRequest>,
+    pub reply: RefCell<LocalReply>,
     /// What the rows of its cursors and portals rest on, for as long as those are open.
     pub(crate) reads_ahead: RefCell<Vec<Weak<ReadsAhead>>>,
     /// Each locking cursor, portal or loop holds a clone for as long as it has rows to recheck.
     pub(crate) rechecks: Rc<()>,
-    /// The statements whose rows would look different under its last settings, each with its own.
-    pub shown_under: RefCell<BTreeMap<usize, Rc<super::Settings>>>,
-    /// Its connection's, lent while a script runs so that their names can be looked up.
-    pub cursors: RefCell<Cursors>,
     /// For its connection, when one of the script's statements has changed `statement_timeout`.
     pub new_limit: Cell<Option<NewLimit>>,
 }
@@ -144,7 +133,8 @@ pub(super) fn now() -> i64 {
 
 impl Backend {
     pub(crate) fn rows_asked_of(&self, statement: usize) -> Option<usize> {
-        self.rows_asked.borrow().iter().find(|(at, _)| *at == statement).map(|(_, rows)| *rows)
+        let request = self.request.borrow();
+        request.rows_asked.iter().find(|(at, _)| *at == statement).map(|(_, rows)| *rows)
     }
 
     /// As PostgreSQL's `track_activity_query_size`.
@@ -200,14 +190,10 @@ impl Backend {
         let (secret, activity) = (rand::random(), RefCell::new(activity));
         let backend = Backend {
             requests: RefCell::default(),
-            rows_asked: RefCell::default(),
-            unfetched: RefCell::default(),
-            resumed: RefCell::default(),
-            left_of_cursors: RefCell::default(),
+            request: RefCell::default(),
+            reply: RefCell::default(),
             reads_ahead: RefCell::default(),
             rechecks: Rc::default(),
-            shown_under: RefCell::default(),
-            cursors: RefCell::default(),
             new_limit: Cell::default(),
             pid,
             secret,

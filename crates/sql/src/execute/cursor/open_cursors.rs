@@ -91,8 +91,8 @@ impl Run {
             state.open.borrow_mut().unfetched().for_each(&mut visit);
         }
         if let Some(backend) = self.session.backend() {
-            backend.cursors.borrow_mut().unfetched().for_each(&mut visit);
-            backend.unfetched.borrow_mut().values_mut().for_each(visit);
+            backend.request.borrow_mut().cursors.unfetched().for_each(&mut visit);
+            backend.reply.borrow_mut().unfetched.values_mut().for_each(visit);
         }
     }
 

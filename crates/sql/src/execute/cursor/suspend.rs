@@ -234,7 +234,8 @@ impl Run {
         sink: Sink<'_>,
     ) -> Flow<Unfetched> {
         let database = self.database();
-        let resumed = self.session.backend().and_then(|it| it.resumed.borrow().clone());
+        let resumed =
+            self.session.backend().and_then(|it| it.request.borrow().resumed.as_deref().cloned());
         if let Some(rest) = resumed.as_ref().filter(|it| matches!(*it.opener, Opener::Detached(_)))
         {
             return self.go_on(frame, rest.clone(), asked, sink).await;

@@ -1,0 +1,30 @@
+//! What a connection and its script exchange besides the job and its [`Reply`](crate::Reply).
+//!
+//! None of it can be encoded, so a script that needs it runs on the connection's own node.
+
+use std::collections::BTreeMap;
+use std::rc::Rc;
+
+use super::Cursors;
+use crate::settings::Settings;
+use crate::{Suspended, Unfetched};
+
+#[derive(Default)]
+pub struct LocalRequest {
+    /// The statements whose rows are not all asked for yet, by their positions, and how many are.
+    pub rows_asked: Vec<(usize, usize)>,
+    /// The query that the script goes on with, if that is all it does.
+    pub resumed: Option<Box<Suspended>>,
+    /// The connection's, lent so that their names can be looked up.
+    pub cursors: Cursors,
+}
+
+#[derive(Default)]
+pub struct LocalReply {
+    /// What statements have left for the rows that were not asked for, by their positions.
+    pub unfetched: BTreeMap<usize, Unfetched>,
+    /// The same for the cursors that functions have left open, in order.
+    pub left_of_cursors: Vec<Unfetched>,
+    /// The statements whose rows would look different under the last settings, each with its own.
+    pub shown_under: BTreeMap<usize, Rc<Settings>>,
+}

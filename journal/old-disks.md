@@ -15,7 +15,7 @@ Nothing on that disk can tell. The node is in exactly the state of a lone node t
 | **Believe the command line** | `--join` is not on the disk, so it is never an old copy |
 
 We do the last, and the first as well for a node that has no `--join`
-([`solitude.rs`](../crates/replication/src/epoch/stale_disk.rs)). The price is that a cluster which has truly shrunk to one
+([`solitude.rs`](../crates/replication/src/old_disks/stale_disk.rs)). The price is that a cluster which has truly shrunk to one
 machine waits, and says why, until the others are taken out of its `--join`.
 
 **What failed.** The first rule was "I am the only member". With such disks allowed, the simulator lost a write in

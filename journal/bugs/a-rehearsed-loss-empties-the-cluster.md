@@ -14,7 +14,7 @@ then gave it the order. If the two nodes were late in starting, their partitions
 
 ## Fix
 
-In `cluster/accepted_loss.rs`:
+In `old_disks/accepted_loss.rs`:
 
 - The order is kept in memory, until no epoch names the lost node. A running node passes it to those that it meets in a recovery. Without it, `LostWithData` counts as `Lost`.
 - Every member promises an epoch that skips for a loss before that is chosen. So a node refuses any epoch or position across a skip that it neither promised nor has the order for.

@@ -4,16 +4,16 @@ use std::collections::BTreeSet;
 use std::ops::{Deref, DerefMut};
 use std::time::Duration;
 
-use crate::cluster::accepted_loss::AcceptedLoss;
 use crate::cluster::directory::{Delta, Directory};
 use crate::cluster::member::Member;
 use crate::cluster::membership::Membership;
-use crate::cluster::quarantine::Quarantine;
-use crate::epoch::stale_disk::StaleDiskGuard;
 use crate::log::Entry;
 use crate::message::{Message, Topic};
 use crate::net::failure_detector::FailureDetector;
 use crate::net::health::{Health, HealthMonitor};
+use crate::old_disks::accepted_loss::AcceptedLoss;
+use crate::old_disks::quarantine::Quarantine;
+use crate::old_disks::stale_disk::StaleDiskGuard;
 use crate::shard::{Local, Outlet};
 use crate::{
     Config, Epoch, Incarnation, MemberState, NodeId, PartitionId, Peer, Time, roles_needed,

@@ -19,6 +19,7 @@
 //! - `replica`: log shipping, failover, switchover and recovery of one partition.
 //! - `net`: packets, failure detection, relaying and aggregation.
 //! - `cluster`: the directory, membership, rebalancing and the cluster version.
+//! - `old_disks`: the guards against a disk that is old or copied.
 //! - `shard`: which state belongs to one thread, and which to the whole node.
 //!
 //! Nothing here does I/O, reads a clock or starts a thread. Time, packets and fsync completions are
@@ -34,6 +35,7 @@ mod io;
 mod log;
 mod message;
 mod net;
+mod old_disks;
 mod replica;
 mod replication;
 mod shard;
@@ -44,7 +46,6 @@ pub use cluster::balancer::*;
 pub use cluster::member::*;
 pub use cluster::placement::*;
 pub use cluster::version::*;
-pub use epoch::ancestry::{Ancestor, Progress};
 pub use epoch::recovery::{DiskState, RecoveryOutcome, decide_recovery};
 pub use epoch::{Epoch, EpochState};
 pub use ids::*;
@@ -52,6 +53,7 @@ pub use io::*;
 pub use log::history::History;
 pub use log::replay::Replay;
 pub use net::packet::{Frame, frames};
+pub use old_disks::ancestry::{Ancestor, Progress};
 pub use replica::Barrier;
 pub use replication::Replication;
 pub use status::*;

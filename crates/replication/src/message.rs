@@ -6,11 +6,11 @@ use std::time::Duration;
 use serde::{Deserialize, Serialize};
 
 use crate::cluster::directory::{Delta, Summary};
-use crate::cluster::quarantine::{Comparison, Progresses};
 use crate::log::RecordBatch;
 use crate::log::snapshot::Chunk;
 use crate::net::health::Health;
 use crate::net::relay::PathProbe;
+use crate::old_disks::quarantine::{Comparison, Progresses};
 use crate::{
     ClusterId, DiskState, Epoch, EpochNumber, Incarnation, NodeId, PartitionId, Peer, Placement,
     RecordId, Time,

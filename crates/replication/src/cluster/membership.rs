@@ -10,12 +10,12 @@
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
-use crate::cluster::copies::Forks;
 use crate::cluster::directory::{Delta, Founding, Summary};
 use crate::context::{Context, LocalRef};
 use crate::control::Control;
 use crate::message::Message;
 use crate::net::packet::{Kind, Outbox, encode};
+use crate::old_disks::copies::Forks;
 use crate::shard::notices::Notice;
 use crate::timeouts::REFRESH;
 use crate::{

@@ -1,8 +1,6 @@
 //! Cluster metadata: the members, where each partition is, and where it should move.
 
-pub(crate) mod accepted_loss;
 pub(crate) mod balancer;
-pub(crate) mod copies;
 pub(crate) mod directory;
 mod growth;
 pub(crate) mod hold_down;
@@ -10,7 +8,6 @@ pub(crate) mod member;
 pub(crate) mod membership;
 pub(crate) mod placement;
 pub(crate) mod placement_driver;
-pub(crate) mod quarantine;
 mod raise;
 pub(crate) mod reports;
 pub(crate) mod version;

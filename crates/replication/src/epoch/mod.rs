@@ -7,10 +7,8 @@
 //! stopped committing before the new one starts. Any two majorities of an epoch's three nodes
 //! intersect, and each node promises only one successor, so only one is chosen.
 
-pub(crate) mod ancestry;
 pub(crate) mod compact;
 pub(crate) mod recovery;
-pub(crate) mod stale_disk;
 
 use serde::{Deserialize, Serialize};
 

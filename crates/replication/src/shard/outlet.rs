@@ -3,9 +3,9 @@
 use std::ops::{Deref, DerefMut};
 
 use crate::cluster::directory::Delta;
-use crate::cluster::quarantine::Gate;
 use crate::message::{Message, Topic};
 use crate::net::packet::{Kind, encode};
+use crate::old_disks::quarantine::Gate;
 use crate::shard::Local;
 use crate::{NodeId, PartitionId};
 

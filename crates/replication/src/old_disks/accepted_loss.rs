@@ -1,6 +1,6 @@
 //! Confines an accepted loss of data to the nodes that were running under the operator's order.
 //!
-//! An epoch that follows such a loss may inherit nothing, so [`crate::epoch::ancestry`] cannot tell
+//! An epoch that follows such a loss may inherit nothing, so [`crate::old_disks::ancestry`] cannot tell
 //! whether it belongs to this history or to a rehearsal on a snapshot of some disk. Two rules do.
 //!
 //! - The order is kept in memory, and passed from one running node to another. The directory also

@@ -45,7 +45,7 @@ impl Progress {
     }
 
     /// Whether an epoch must be of another history. One that follows an accepted loss may inherit
-    /// less, and is judged by [`crate::cluster::accepted_loss`].
+    /// less, and is judged by [`crate::old_disks::accepted_loss`].
     pub fn rules_out(&self, epoch: Ancestor) -> bool {
         let Progress { replicated, durable } = *self;
         let must_inherit =

@@ -2,7 +2,7 @@
 //!
 //! A node that starts from a log is in *quarantine* until a fully replicated epoch names it. It
 //! exchanges no epochs or records with a peer until each has checked the other's progress against the
-//! epochs that it remembers; see [`crate::epoch::ancestry`]. Two that differ stay apart, and a node
+//! epochs that it remembers; see [`crate::old_disks::ancestry`]. Two that differ stay apart, and a node
 //! stops if it differs from a primary, or from most of its neighbours.
 //!
 //! A peer that is merely behind fits both histories, and would pass on whichever it heard first. So it

@@ -16,7 +16,7 @@ pub(crate) struct StaleDiskGuard {
     remembered: Vec<NodeId>,
     /// Whether a member on another machine can vouch for it. An operator may give up the last of them.
     pub has_witness: bool,
-    /// See [`crate::cluster::copies`].
+    /// See [`crate::old_disks::copies`].
     pub is_copy: bool,
     /// Whether the next start would take the log for a copy.
     pub is_unmarked: bool,

@@ -3,18 +3,18 @@
 Each entry records one design decision: the problem, the options, the measurements and the wrong guesses. Entries are history,
 and are not rewritten when the code changes. Their figures are those of the commits that they name.
 
-[Bugs](bugs/README.md) has a page for each one that was found in release 0.2, and what the fixes cost. [The list of promises](promise-list.md) has
+[Bugs](bugs/README.md) has a page for each one that was found in releases 0.2 and 0.3, and what the fixes cost. [The list of promises](promise-list.md) has
 been [checked again](promise-checks.md) since.
 
 ## Entries that describe the code
 
 | Area | Entries |
 |---|---|
-| Replication | [The commit point](the-floor.md) · [checkpoints](checkpoints-in-the-log.md) · [stale disks](old-disks.md) · [the witness](witness.md) · [gray failures](slow-machines.md) · [the balancer](balancer.md) · [aggregation](funnels.md) · [peer connections](peer-connections.md) · [upgrades](upgrades.md) |
-| Transactions | [Two-phase commit's state](transaction-state-in-rows.md) · [saved replies](saved-replies.md) · [escrow](hot-rows.md) · [last-agent commit](last-agent.md) · [split counters](split-counters.md) · [deadlocks](deadlock-detection.md) · [snapshots](snapshot-cuts.md) · [changing the catalog](catalog-locks.md) · [the change feed](change-feed.md) · [splitting partitions](partition-splits.md) · [round trips](round-trips.md) · [pipelined writes](pipelined-writes.md) · [bulk commits](bulk-commits.md) · [timeouts and flow control](fewer-timers.md) · [admission at the gateway](overload.md) |
+| Replication | [The commit point](the-floor.md) · [checkpoints](checkpoints-in-the-log.md) · [stale disks](old-disks.md) · [the witness](witness.md) · [gray failures](slow-machines.md) · [the balancer](balancer.md) · [aggregation](funnels.md) · [peer connections](peer-connections.md) · [upgrades](upgrades.md) · [opening older clusters](opening-older-clusters.md) · [kept releases](kept-releases.md) · [many cores](many-cores.md) |
+| Transactions | [Two-phase commit's state](transaction-state-in-rows.md) · [saved replies](saved-replies.md) · [escrow](hot-rows.md) · [last-agent commit](last-agent.md) · [split counters](split-counters.md) · [deadlocks](deadlock-detection.md) · [snapshots](snapshot-cuts.md) · [changing the catalog](catalog-locks.md) · [the change feed](change-feed.md) · [splitting partitions](partition-splits.md) · [round trips](round-trips.md) · [pipelined writes](pipelined-writes.md) · [bulk commits](bulk-commits.md) · [timeouts and flow control](fewer-timers.md) · [admission at the gateway](overload.md) · [ordered sequences](ordered-sequences.md) · [the payment's path](the-payments-path.md) |
 | Storage | [Rows](row-storage.md) · [the log's files](log-files.md) · [backups](backups.md) |
-| SQL | [Plans](plans.md) · [bound definitions](bound-definitions.md) · [names and owners](names-and-owners.md) · [partitioned and temporary tables](partitioned-tables.md) · [rights](rights.md) · [advisory locks](advisory-locks.md) · [command ids](command-ids.md) · [triggers](triggers.md) · [procedures that commit](procedures-that-commit.md) · [the catalog](the-catalog.md) · [join order](join-order.md) · [ranges and pages](ranges.md) · [choosing locks](choosing-locks.md) · [locks in open transactions](interactive-locks.md) · [SKIP LOCKED](skip-locked.md) · [online indexes](online-indexes.md) · [concurrent DDL](concurrent-ddl.md) · [expiry](expiry.md) · [the change feed](change-feed.md) · [values](values.md) · [JSON and users' types](users-types.md) · [costly statements](costly-statements.md) · [statement budget](statement-budget.md) · [client connections](client-connections.md) |
-| Testing | [Real applications](real-applications.md) · [the simulator](simulator.md) · [the scale simulator](scale-simulator.md) · [the model check](model-check.md) · [checking snapshot reads](checking-cuts.md) · [fuzzing peers](fuzzing-peers.md) · [comparing with PostgreSQL](comparing-with-postgresql.md) |
+| SQL | [Plans](plans.md) · [bound definitions](bound-definitions.md) · [names and owners](names-and-owners.md) · [partitioned and temporary tables](partitioned-tables.md) · [rights](rights.md) · [advisory locks](advisory-locks.md) · [command ids](command-ids.md) · [triggers](triggers.md) · [procedures that commit](procedures-that-commit.md) · [the catalog](the-catalog.md) · [join order](join-order.md) · [ranges and pages](ranges.md) · [choosing locks](choosing-locks.md) · [locks in open transactions](interactive-locks.md) · [SKIP LOCKED](skip-locked.md) · [online indexes](online-indexes.md) · [concurrent DDL](concurrent-ddl.md) · [expiry](expiry.md) · [the change feed](change-feed.md) · [values](values.md) · [JSON and users' types](users-types.md) · [costly statements](costly-statements.md) · [statement budget](statement-budget.md) · [client connections](client-connections.md), and [their layers](the-connection.md) · [making room](making-room.md) |
+| Testing | [Real applications](real-applications.md) · [the simulator](simulator.md) · [the scale simulator](scale-simulator.md) · [the model check](model-check.md) · [checking snapshot reads](checking-cuts.md) · [fuzzing peers](fuzzing-peers.md) · [comparing with PostgreSQL](comparing-with-postgresql.md) · [scripted races](races.md) · [a quick CI](quick-ci.md) |
 | Tools | [The load generator](the-load-generator.md) · [the console](the-console.md) |
 
 ## Investigations
@@ -23,7 +23,8 @@ Each tells what was found at the time. Some of the remedies have since been repl
 
 [The baseline](baseline.md) · [CPU time](processor-time.md) · [tail latency](the-slowest-percent.md) ·
 [the second after a failure](the-second-after-a-failure.md) · [long waits](long-waits.md) · [black-box checks](black-box-checks.md) ·
-[12 machines to 200](scale.md), and [its runs](earlier-machines.md) · [holding the peak on 200](two-hundred-machines.md) · [failover storms](storms.md) · [a thousand processes](a-thousand-processes.md)
+[12 machines to 200](scale.md), and [its runs](earlier-machines.md) · [holding the peak on 200](two-hundred-machines.md) · [failover storms](storms.md) · [a thousand processes](a-thousand-processes.md) ·
+[benchmarks until 0.3](benchmarks-until-0.3.md) · [a million seeds](a-million-seeds.md) · [the promises on separate machines](promises-on-separate-machines.md)
 
 ## Superseded
 

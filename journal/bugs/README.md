@@ -1,7 +1,7 @@
 # Bugs
 
-Each page tells how a bug of release 0.2 (f939824) showed, what caused it, how it was fixed, which test shows it and what the fix cost.
-What is still open is in the README's [known issues](../../docs/known-issues.md).
+Each page tells how a bug of release 0.2 (f939824) or 0.3 (bcdd59e6) showed, what caused it, how it was fixed, which test shows it and what the fix cost.
+What is still open is in the [known issues](../../docs/known-issues.md).
 
 ## What the fixes cost together
 
@@ -404,7 +404,7 @@ and [`REINDEX` or `CLUSTER` by a role that is not the owner](anyone-may-reindex.
 - [A role without rights holds up a drain](a-role-without-rights-holds-up-a-drain.md)
 - [A drained node's last commit fails a report](a-drained-nodes-last-commit-fails-a-report.md)
 - [A report at a deposed primary missed half of a payment](a-report-at-a-deposed-primary-misses-a-commit.md)
-- [The feed's order disagreed with a definition that a transaction used](the-feed-disagrees-about-a-definition.md) (open)
+- [The feed's order disagreed with a definition that a transaction used](the-feed-disagrees-about-a-definition.md)
 - [A report waits twice for one failure](a-report-waits-twice-for-one-failure.md)
 - [Every session loads a changed schema](every-session-loads-a-changed-schema.md)
 - [Jobs waited for each other's functions](jobs-waited-for-each-others-functions.md)
@@ -477,3 +477,26 @@ and [`REINDEX` or `CLUSTER` by a role that is not the owner](anyone-may-reindex.
 - [A stuck waiter had a statement run again for as long as it was stuck](a-stuck-waiter-restarts-a-statement-for-ever.md)
 - [An update of a whole table waited long among blocks that overlap](a-whole-table-update-waits-among-blocks.md)
 - [Seeds and mutants after the fixes](seeds-and-mutants-after-the-fixes.md)
+
+## Found in release 0.3, and in its fixes
+
+- [A full node refused what would have freed it](a-full-node-cannot-drop-a-slot.md)
+- [A row's later change had a lower LSN](a-later-change-has-a-lower-lsn.md)
+- [A new placement driver gave a replica to a node that was still slow](a-new-placement-driver-forgets-a-hold-down.md)
+- [A refused `cluster start` rewrote `cluster.json`](a-refused-start-rewrites-the-layout.md)
+- [One disk from a rehearsal of `forget --accept-data-loss` emptied the cluster](a-rehearsed-loss-empties-the-cluster.md)
+- [An addition did not keep others out of a ledger](an-addition-lets-a-ledger-interleave.md)
+- [A backup by the first release restored no rows](an-early-backup-restores-no-rows.md)
+- [An exclusion constraint from 0.2 blocked every change of schema](an-old-exclusion-constraint-blocks-other-changes.md)
+- [A cluster from two versions back is refused](an-older-cluster-is-refused.md)
+- [Drivers never recovered from a new column](clients-drivers-never-recover-from-a-new-column.md)
+- [Expiry forgot what was published during a long block](expiry-forgets-what-a-long-block-unpublished.md)
+- [Expiry trusted a trigger whose author is not known](expiry-trusts-an-old-trigger.md)
+- [Nobody witnessed a partition whose arbiter failed while its backup was being copied](no-witness-while-a-backup-is-copied.md)
+- [The documented repair of a lost slot lost rows](repairing-an-archive-loses-rows.md)
+- [The latest entry did not have the highest id](serial-ids-go-backwards.md)
+- [An array of a domain's values escaped the domain](sql-a-domains-array-escapes-its-domain.md)
+- [A missing JSON path variable was taken for null](sql-a-json-path-variable-was-null.md)
+- [A reader hid every job from `SKIP LOCKED`](sql-a-reader-hides-every-job.md)
+- [PL/pgSQL lost part of a value where PostgreSQL gives an error](sql-lossy-casts.md)
+- [Two cursors gave other rows than PostgreSQL's](sql-two-cursors-that-are-refused.md)

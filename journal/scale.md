@@ -88,7 +88,7 @@ sent 202,000 and 194,000 packets a second against 323,000 and 263,000, and their
 
 On 38 machines the p99 was 135 to 161 ms. One had 55% of its time stolen and a bare round trip of 10 to 22 ms, and it was the
 settlement row's backup. It was [slow](slow-machines.md) by none of our measures, since no one turn or echo was late enough. Drained by hand, it left a p99 of 51 and 76.
-So a node now reads the stolen time itself, and above 45% calls itself slow ([`theft.rs`](../crates/server/src/node/cpu_steal.rs)). In turn, that gave 72 against 153.
+So a node now reads the stolen time itself, and above 45% calls itself slow ([`theft.rs`](../crates/server/src/node/shard/cpu_steal.rs)). In turn, that gave 72 against 153.
 On 80 machines it gave 105 against 360, but 141 against 105 with the direct client. A machine at 36% can be nearly as bad, and is kept. Clusters of
 under 20 machines do not do this: there one or two were above 45% for most of the time, and each is missed more.
 

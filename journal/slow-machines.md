@@ -27,7 +27,7 @@ for 4 s. That doubles with each relapse, up to 32 s. Nobody is put on probation 
 
 **A jam is not made worse.** Polls, detours and suspicion all wait longer on a way whose echoes lag.
 
-**Short of processor time** ([`starvation.rs`](../crates/server/src/node/starvation.rs)). Late timers alone cannot tell a
+**Short of processor time** ([`starvation.rs`](../crates/server/src/node/shard/starvation.rs)). Late timers alone cannot tell a
 starved node from a busy one. So the time that its thread has run is taken off its lateness, and it is slow if over a
 fifth of each second is left.
 

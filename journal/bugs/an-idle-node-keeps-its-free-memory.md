@@ -10,7 +10,7 @@ A node that has been busy leaves huge pages, and returns what it has spare, once
 A record that comes after a second without any does not count as writing. In 12 runs of the same statements the node fell to between 58 and 66 MiB, within 20 s.
 
 ## Test
-`the_records_of_an_idle_node_do_not_keep_it_from_being_calm`, in `node/memory.rs`. It fails without the fix.
+`the_records_of_an_idle_node_do_not_keep_it_from_being_calm`, in `node/process/memory.rs`. It fails without the fix.
 
 ## Cost
 A node under 512 MiB that commits less than once a second now counts as idle, and looks for free memory every 5 s.

@@ -11,7 +11,7 @@ Before it refuses a statement for recent growth, a node under 512 MiB returns it
 A larger node would stall, so it has another thread return the memory, and refuses for recent growth only once that is done.
 
 ## Test
-`a_small_node_returns_freed_memory_before_it_refuses_a_statement` and `a_large_node_refuses_for_recent_growth_only_after_a_purge`, in `node/memory.rs`, force it with a fake allocator. Both fail without the fix.
+`a_small_node_returns_freed_memory_before_it_refuses_a_statement` and `a_large_node_refuses_for_recent_growth_only_after_a_purge`, in `node/process/memory.rs`, force it with a fake allocator. Both fail without the fix.
 
 ## Cost
 A pause while the memory is returned, only on a node that was about to refuse statements. Not measured. While a larger node returns memory, its statements are held only to what is free.

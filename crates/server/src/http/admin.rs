@@ -53,7 +53,7 @@ pub fn routes() -> Router<Handle> {
 
 fn report<T: Serialize + Send + 'static>(read: fn(&Node) -> T) -> MethodRouter<Handle> {
     get(move |State(node): State<Handle>| async move {
-        Json(node.ask(move |server| read(&server.driver.node)).await)
+        Json(node.ask(move |server| read(server.shard.node())).await)
     })
 }
 
@@ -78,7 +78,7 @@ async fn obey(State(node): State<Handle>, Json(order): Json<Order>) -> (StatusCo
     }
     let is_stop = matches!(order, Order::Stop);
     let logged =
-        |server: &Server| carry_out(server, order).map(|()| server.driver.node.log_horizon());
+        |server: &Server| carry_out(server, order).map(|()| server.shard.node().log_horizon());
     let write = match node.ask(logged).await {
         Ok(write) => write,
         Err(refusal) => return (StatusCode::CONFLICT, refusal.to_string()),
@@ -86,7 +86,7 @@ async fn obey(State(node): State<Handle>, Json(order): Json<Order>) -> (StatusCo
     // Or a restart could undo an order that has been confirmed. But nothing is written before a raise,
     // which may need several members to be forgotten first.
     let is_unsynced = move |server: &Server| {
-        server.disk.synced() < write && server.driver.node.awaited_for_raise().is_empty()
+        server.disk.synced() < write && server.shard.node().awaited_for_raise().is_empty()
     };
     while !is_stop && node.ask(is_unsynced).await {
         tokio::time::sleep(TICK).await;
@@ -96,8 +96,8 @@ async fn obey(State(node): State<Handle>, Json(order): Json<Order>) -> (StatusCo
 
 async fn rebuild(node: Handle) -> (StatusCode, String) {
     let start = |server: &Server| {
-        let client = server.driver.node.client();
-        let (engine, own) = (server.engine.clone(), client.clone());
+        let client = server.shard.node().client();
+        let (engine, own) = (server.shard.engine.clone(), client.clone());
         let task = Box::pin(async move {
             let failures =
                 shardline_sql::rebuild_outdated_tables(engine.clone(), own.clone()).await;
@@ -121,7 +121,7 @@ async fn rebuild(node: Handle) -> (StatusCode, String) {
 }
 
 fn carry_out(server: &Server, order: Order) -> Result<(), Refusal> {
-    let node = &server.driver.node;
+    let node = server.shard.node();
     match order {
         Order::Bootstrap { partitions } => node.bootstrap(partitions)?,
         Order::Join { peer_address } => server.peers.join(peer_address),

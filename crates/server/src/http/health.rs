@@ -22,7 +22,7 @@ pub async fn is_alive(State(node): State<Handle>) -> Verdict {
 
 /// Fails if clients would do better to connect to another node.
 pub async fn is_ready(State(node): State<Handle>) -> Verdict {
-    let status = timeout(TIMEOUT, node.ask(|server| server.driver.node.status())).await;
+    let status = timeout(TIMEOUT, node.ask(|server| server.shard.node().status())).await;
     match obstacle(&status.map_err(|_| unavailable(STUCK))?) {
         None => Ok("ok\n"),
         Some(obstacle) => Err(unavailable(obstacle)),

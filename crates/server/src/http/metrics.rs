@@ -37,11 +37,11 @@ struct Snapshot {
 
 impl Snapshot {
     fn take(server: &Server) -> Snapshot {
-        let (sql, peers) = (server.frontend.metrics(), server.peers.traffic());
+        let (sql, peers) = (server.shard.frontend.metrics(), server.peers.traffic());
         let (disk, memory) = (server.disk.progress(), &server.memory);
-        let expiry = server.engine.sweeps().metrics();
-        let feed = server.engine.feed_metrics().get();
-        let status = server.driver.node.status();
+        let expiry = server.shard.engine.sweeps().metrics();
+        let feed = server.shard.engine.feed_metrics().get();
+        let status = server.shard.node().status();
         let read = |number: &AtomicU64| number.load(Ordering::Relaxed);
         let row_bytes = status.copies.iter().map(|copy| copy.bytes).sum();
         let nodes = status.members.iter().filter(|member| member.is_present()).count() as u64;
@@ -83,7 +83,7 @@ impl Snapshot {
             *replicas.entry(state_label(&copy.state)).or_default() += 1;
         }
         let fsync_time = Duration::from_micros(read(&disk.sync_micros));
-        let events = server.driver.node.counts();
+        let events = server.shard.node().counts();
         Snapshot { plain, replicas, events, latency: sql.latency, fsync_time }
     }
 }

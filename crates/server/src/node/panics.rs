@@ -9,7 +9,7 @@ use std::rc::Rc;
 
 use tracing::error;
 
-use super::driver::Driver;
+use super::shard::Driver;
 
 /// The crates that keep the data safe. A panic in one is fatal even if a statement called it.
 const FAIL_STOP_CRATES: [&str; 4] = ["wal", "store", "replication", "transaction"];

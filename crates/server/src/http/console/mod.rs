@@ -71,7 +71,7 @@ pub fn routes(certs: Option<&Path>) -> Result<Router<Handle>> {
 }
 
 async fn view(node: Handle, console: Arc<Mutex<Console>>) -> impl IntoResponse {
-    let status = node.ask(|server| server.driver.node.status()).await;
+    let status = node.ask(|server| server.shard.node().status()).await;
     // Off this thread, which must stay free to give this node's own stats.
     let look = move || console.lock().expect("a panic aborts").look(status);
     let json = tokio::task::spawn_blocking(look).await.expect("a panic aborts");

@@ -35,13 +35,13 @@ pub struct HotRow {
 
 impl NodeStats {
     pub fn take(server: &Server) -> NodeStats {
-        let (node, sql) = (&server.driver.node, server.frontend.metrics());
+        let (node, sql) = (server.shard.node(), server.shard.frontend.metrics());
         let status = node.status();
         let mut hot: Vec<_> = node.activity().into_iter().flat_map(|seen| seen.hot_rows).collect();
         hot.sort_by_key(|row| Reverse(row.meetings_per_second));
         let catalog = node.client().catalog();
         let hot_rows = hot.iter().filter_map(|row| {
-            let (table, key) = server.engine.describe_key(&catalog, row.space, &row.key)?;
+            let (table, key) = server.shard.engine.describe_key(&catalog, row.space, &row.key)?;
             Some(HotRow {
                 table,
                 key,
@@ -52,7 +52,7 @@ impl NodeStats {
         let waits = sql.latency.buckets().filter(|(_, count)| *count > 0);
         NodeStats {
             incarnation: node.hello().incarnation.0,
-            millis: server.driver.uptime().as_millis() as u64,
+            millis: server.shard.driver.uptime().as_millis() as u64,
             commits: sql.committed,
             refusals: sql.refused,
             failovers: node.counts().get("failover").copied().unwrap_or(0),

@@ -7,27 +7,33 @@
 use std::cell::RefCell;
 use std::convert::Infallible;
 use std::pin::pin;
-use std::rc::Rc;
 use std::sync::Arc;
 use std::task::{Wake, Waker};
 use std::time::{Duration, Instant};
 
 use rustc_hash::FxHashMap;
 use shardline_replication::{
-    Hello, Malformed, NodeId, Packet, Peer, Profile, Refusal, Time, WriteNumber,
+    Hello, LogWrite, Malformed, NodeId, Packet, Peer, Profile, Refusal, Time, WriteNumber,
 };
 use shardline_transaction::Node;
 use tokio::sync::Notify;
 use tokio::time::sleep_until;
 use tracing::warn;
 
-use super::disk::Disk;
-use super::memory::MemoryWatch;
 use super::starvation::StarvationWatch;
-use crate::peers::{self, Endpoint, Peers};
+use crate::peers::{self, Endpoint};
 
 /// Half of the failure timeout.
 const NOTABLY_LATE: Duration = Duration::from_millis(300);
+
+/// What a shard needs of its process.
+pub trait Host {
+    fn synced(&self) -> WriteNumber;
+    fn write(&self, writes: Vec<LogWrite>);
+    fn send(&self, now: Instant, packet: Packet);
+    /// Called at every `MAINTENANCE_INTERVAL`, between turns.
+    fn maintain(&self, now: Instant, synced: WriteNumber);
+}
 
 /// The node's steady clock.
 #[derive(Clone, Copy)]
@@ -86,13 +92,8 @@ impl Driver {
         self.wakeup.wake_by_ref();
     }
 
-    pub async fn run(
-        &self,
-        peers: &Rc<Peers>,
-        disk: &Disk,
-        memory: &MemoryWatch,
-        mut starvation: StarvationWatch,
-    ) -> Infallible {
+    pub async fn run(&self, host: &impl Host, shares_machine: bool) -> Infallible {
+        let mut starvation = StarvationWatch::new(shares_machine);
         let node = &self.node;
         let mut synced = WriteNumber(0);
         let mut next_maintenance = Instant::now();
@@ -105,8 +106,8 @@ impl Driver {
             if instant - due > NOTABLY_LATE {
                 warn!(by = ?(instant - due), "the event loop was late, because of overload or CPU starvation");
             }
-            if disk.synced() > synced {
-                synced = disk.synced();
+            if host.synced() > synced {
+                synced = host.synced();
                 node.synced(now, synced);
             }
             let next_turn = node.turn(now);
@@ -114,16 +115,15 @@ impl Driver {
             // The disk goes first, so that it syncs while the packets are sent.
             let writes: Vec<_> = std::iter::from_fn(|| node.poll_write()).collect();
             if !writes.is_empty() {
-                disk.write(writes);
+                host.write(writes);
             }
             while let Some(packet) = node.poll_packet() {
-                peers.send(instant, packet);
+                host.send(instant, packet);
             }
             if instant >= next_maintenance {
                 starvation.check(node, instant - next_maintenance + peers::MAINTENANCE_INTERVAL);
                 next_maintenance = instant + peers::MAINTENANCE_INTERVAL;
-                peers.maintain(instant);
-                memory.check(node, synced);
+                host.maintain(instant, synced);
                 node.set_wall_clock(shardline_sql::feed_clock());
             }
 

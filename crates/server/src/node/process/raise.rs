@@ -9,7 +9,7 @@ use shardline_transaction::Node;
 use tokio::time::sleep;
 use tracing::{error, info, warn};
 
-use super::{Server, on_fiber};
+use crate::node::shard::{Shard, on_fiber};
 
 /// Fails if an operator is replacing nodes one by one, across too many releases.
 pub fn check_cluster_is_stopped(node: &Node) -> Result<()> {
@@ -40,8 +40,8 @@ fn refuse_to_join(node: &Node, old: &Profile) -> Result<()> {
 }
 
 /// Says whom the raise waits for, and then rebuilds what the old release has left outdated.
-pub async fn see_through(server: Rc<Server>) {
-    let (node, mut reported) = (&server.driver.node, Vec::new());
+pub async fn see_through(shard: Rc<Shard>) {
+    let (node, mut reported) = (shard.node(), Vec::new());
     while node.awaits_raise() {
         sleep(REFRESH).await;
         let awaited = node.awaited_for_raise();
@@ -59,7 +59,7 @@ pub async fn see_through(server: Rc<Server>) {
     while node.has_legacy_writes() && client.cluster_version() < ClusterVersion::LATEST {
         if client.led_partitions().contains(&PartitionId::SYSTEM) {
             let rebuild =
-                shardline_sql::rebuild_outdated_tables(server.engine.clone(), client.clone());
+                shardline_sql::rebuild_outdated_tables(shard.engine.clone(), client.clone());
             match on_fiber(&client, rebuild).await.as_deref() {
                 Some([]) => info!("nothing that an older release stored is left to rebuild"),
                 failures => error!(

@@ -14,9 +14,9 @@ use std::sync::atomic::{AtomicBool, AtomicU32, AtomicU64};
 use std::thread;
 
 use shardline_replication::WriteNumber;
-use shardline_transaction::Node;
 use tracing::{info, warn};
 
+use crate::node::shard::{Budget, Room, Usage};
 use crate::tuning::huge_pages;
 
 /// Huge pages and a stock of free memory make a big node faster, but would double a small one.
@@ -96,15 +96,10 @@ impl Sighting {
 }
 
 impl MemoryWatch {
-    /// Call it on the thread that runs statements, whose budgets it sets.
     pub fn new(limit: Option<u64>) -> MemoryWatch {
         let limit = limit.or_else(|| Some(available()? / 5 * 4)).unwrap_or(u64::MAX);
         let statm = File::open("/proc/self/statm").ok();
         let gauge = Gauge::of(ThisProcess { statm });
-        shardline_fiber::set_memory_limit(limit as usize);
-        if gauge.process.resident().is_some() {
-            shardline_fiber::set_headroom(Box::leak(Box::new(move || gauge.headroom(limit))));
-        }
         MemoryWatch {
             limit,
             gauge,
@@ -116,20 +111,23 @@ impl MemoryWatch {
         }
     }
 
-    pub fn check(&self, node: &Node, written: WriteNumber) {
+    pub fn budget(&self) -> Budget {
+        let MemoryWatch { gauge, limit, .. } = *self;
+        let headroom =
+            self.resident().map(|_| &*Box::leak(Box::new(move || gauge.headroom(limit))) as _);
+        Budget { limit: limit as usize, headroom }
+    }
+
+    /// `usage` is told whether to count the rows.
+    pub fn check(&self, written: WriteNumber, usage: impl FnOnce(bool) -> Usage) -> Room {
         let (resident, limit) = (self.resident().unwrap_or(0), self.limit);
         self.stay_small(resident, written);
-        let rows = (resident > limit / 8)
-            .then(|| node.status().copies.iter().map(|copy| copy.bytes).sum::<u64>());
+        let Usage { rows, parked, retained } = usage(resident > limit / 8);
         if let Some((then, now)) = self.rows.replace(rows).zip(rows) {
             // Rows that have been stored are no statement's, however quickly they have come.
             self.gauge.settled.fetch_add(now.saturating_sub(then), Relaxed);
         }
-        let parked = (shardline_fiber::parked_bytes() as u64).saturating_sub(WORKING_BYTES);
-        self.gauge.tick(resident, parked + shardline_postgres::retained_excess() as u64);
-        let room = statements_limit(limit).saturating_sub(resident);
-        shardline_postgres::set_room_for_connections(room as usize);
-        node.set_memory_room(limit.saturating_sub(resident) as usize);
+        self.gauge.tick(resident, parked.saturating_sub(WORKING_BYTES) + retained);
         let short = if let Some(rows) = rows.filter(|_| resident > limit) {
             let rows_at_limit = self.rows_at_limit.get().unwrap_or(rows);
             self.rows_at_limit.set(Some(rows_at_limit));
@@ -138,13 +136,18 @@ impl MemoryWatch {
             self.rows_at_limit.set(None);
             false
         };
-        if self.short.replace(short) != short {
-            node.set_memory_short(short);
+        let has_changed = self.short.replace(short) != short;
+        if has_changed {
             if short {
                 warn!(resident, limit, "at the memory limit; refusing writes that add data");
             } else {
                 info!(resident, limit, "there is room again; taking writes that add data");
             }
+        }
+        Room {
+            for_connections: statements_limit(limit).saturating_sub(resident) as usize,
+            for_rows: limit.saturating_sub(resident) as usize,
+            is_now_short: has_changed.then_some(short),
         }
     }
 

@@ -1,0 +1,46 @@
+//! What a process settles before it has a shard.
+
+use std::sync::Arc;
+
+use anyhow::Result;
+use shardline_replication::{Config, Incarnation};
+
+use super::{Directory, disk};
+use crate::certs::NodeCredentials;
+use crate::node::args::{Args, Sockets};
+use crate::tuning::affinity;
+
+pub struct Setup {
+    pub args: Args,
+    pub sockets: Sockets,
+    pub credentials: Option<Arc<NodeCredentials>>,
+    pub directory: Directory,
+    pub config: Config,
+}
+
+impl Setup {
+    /// Checks the arguments, and locks the data directory.
+    pub fn claim(args: Args) -> Result<Setup> {
+        let sockets = args.sockets()?;
+        let credentials =
+            args.certs.as_deref().map(NodeCredentials::load).transpose()?.map(Arc::new);
+        let directory = Directory::claim(&args.dir)?;
+        let profile = args.profile(args.name.clone().or_else(|| directory.name()), &sockets);
+        directory.note_copied_files()?;
+        directory.set_name(&profile.name)?;
+
+        let mut config = Config::new(profile.clone(), Incarnation(getrandom::u64()?));
+        config.disk_queue = disk::longest_queue(args.nodes_on_disk);
+        config.cpu_queue = affinity::longest_queue(args.nodes_on_disk);
+        config.seeds =
+            args.join.iter().filter(|&seed| *seed != profile.peer_address).cloned().collect();
+        config.is_copy = directory.is_copy(&profile.peer_address);
+        config.is_put_back = directory.is_put_back(&profile.peer_address);
+        if let Some(bytes) = args.checkpoint_bytes {
+            config.checkpoint_bytes = bytes.as_u64();
+        }
+        config.share_threshold = args.share_threshold.unwrap_or(config.share_threshold);
+        config.split_bytes = (!args.no_splits).then(|| args.split_size.as_u64() as usize);
+        Ok(Setup { args, sockets, credentials, directory, config })
+    }
+}

@@ -64,10 +64,11 @@ impl Replication {
         node.common.unlinked = unlinked;
         let mut replicas = Replicas::default();
         for (partition, recovered) in partitions {
-            let recovered = recovered.expect("every share has been joined");
+            let mut recovered = recovered.expect("every share has been joined");
+            let Some(route) = local.routes.get_mut(partition.index()) else { continue };
+            recovered.note_chosen(*route);
             let (redo_point, Recovered { epoch_state, history, first_without_lost, .. }) =
                 (recovered.redo_point(), recovered);
-            let Some(route) = local.routes.get_mut(partition.index()) else { continue };
             first_without_lost
                 .into_iter()
                 .for_each(|it| node.common.directory.remember(partition, it));

@@ -97,6 +97,15 @@ impl EpochState {
         }
     }
 
+    /// A chosen epoch, then the promised ones that it descends from, which were thus chosen too.
+    pub fn lineage(&self, epoch: Epoch) -> impl Iterator<Item = Epoch> {
+        std::iter::successors(Some(epoch), |child| {
+            let is_parent =
+                |it: &&Epoch| it.number == child.inherits.epoch && it.number < child.number;
+            self.promises.iter().rfind(is_parent).copied()
+        })
+    }
+
     /// Advances `established` to an epoch, and returns whether that changed anything.
     pub fn advance_to(&mut self, epoch: Epoch) -> bool {
         let later = epoch.number > self.established.number;

@@ -165,10 +165,7 @@ impl Recovered {
         match entry {
             Entry::Directory(_) | Entry::Fork(_) | Entry::Ancestors(_) => {}
             Entry::EpochState(_, epoch_state) => {
-                let known = self.epoch_state.as_ref().map(|it| it.established.number);
-                if known.is_some_and(|it| spans_a_lost_node(it, epoch_state.established.number)) {
-                    self.first_without_lost.push(epoch_state.established);
-                }
+                self.note_chosen(epoch_state.established);
                 (self.epoch_state, self.epoch_state_redo) = (Some(*epoch_state), at);
             }
             Entry::Open(_, base) => self.replace(Some(History::new(base, None)), at),
@@ -195,6 +192,15 @@ impl Recovered {
             }
         }
         Ok(())
+    }
+
+    /// This node may have promised the first epoch without a lost node, and never got its records.
+    pub fn note_chosen(&mut self, epoch: Epoch) {
+        if let Some(known) = &self.epoch_state
+            && spans_a_lost_node(known.established.number, epoch.number)
+        {
+            self.first_without_lost.extend(known.lineage(epoch));
+        }
     }
 
     fn replace(&mut self, history: Option<History>, at: RedoPoint) {

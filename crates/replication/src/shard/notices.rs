@@ -11,7 +11,7 @@ use crate::control::Control;
 use crate::epoch::recovery::spans_a_lost_node;
 use crate::replica::Replica;
 use crate::timeouts::{FAILOVER, LATE};
-use crate::{Epoch, EpochNumber, Event, NodeId, PartitionId, Peer};
+use crate::{Epoch, EpochNumber, EpochState, Event, NodeId, PartitionId, Peer};
 
 #[derive(Clone)]
 pub(crate) enum Notice {
@@ -77,7 +77,9 @@ impl Control<'_> {
         }
         tracing::debug!(%partition, ?epoch, "epoch chosen");
         if spans_a_lost_node(known.number, epoch.number) {
-            self.cx.directory.remember(partition, epoch);
+            let state =
+                self.summary_of(partition).map_or(EpochState::new(known), |it| it.epoch_state);
+            state.lineage(epoch).for_each(|it| self.cx.directory.remember(partition, it));
         }
         self.cx.routes[partition.index()] = epoch;
         if self.replicas.contains_key(&partition) || epoch.nodes().any(|n| n == self.cx.me.node) {

@@ -287,6 +287,11 @@ fn a_rehearsed_epoch_that_was_never_fully_replicated_overwrites_nothing() {
 }
 
 #[test]
+fn a_rehearsed_epoch_that_the_disk_only_promised_overwrites_nothing() {
+    play(meet_rehearsal, [255]);
+}
+
+#[test]
 fn a_rehearsal_that_recovered_only_some_partitions_overwrites_nothing() {
     play(meet_rehearsal, [552, 627, 987]);
 }

@@ -113,7 +113,9 @@ impl Control<'_> {
             Message::Lossy => self.on_lossy(from.node),
             Message::Delta(delta)
                 if !delta.replicated.is_empty() && self.cx.awaits_comparison(from.node) => {}
-            Message::About(..) if self.cx.awaits_comparison(from.node) => {}
+            Message::About(_, ref topic)
+                if !matches!(topic, Topic::LossOrdered(_))
+                    && self.cx.awaits_comparison(from.node) => {}
             _ if self.brings_foreign_loss(&message) => {}
             Message::Delta(delta) => {
                 if delta.cluster.is_some() && ours.is_none() {

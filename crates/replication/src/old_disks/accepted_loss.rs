@@ -11,6 +11,7 @@
 
 use std::collections::BTreeSet;
 
+use crate::cluster::quarantine::Progresses;
 use crate::context::Context;
 use crate::control::Control;
 use crate::epoch::recovery::spans_a_loss;
@@ -25,6 +26,7 @@ pub(crate) struct AcceptedLoss {
     /// Whether this process began empty, in a cluster that had no role for it.
     pub has_joined: bool,
     is_left_behind: bool,
+    has_asked_for_order: bool,
     /// Whether both histories are being served. In quarantine, the comparisons decide who stops.
     pub must_stop: bool,
 }
@@ -70,6 +72,25 @@ impl Control<'_> {
         spans_a_loss(route.number.max(promised.unwrap_or_default()), number)
             && self.cx.loss.ordered.is_empty()
             && !is_newcomer()
+    }
+
+    /// Whether this node stopped half-way through a loss that a peer has not seen completed. It then
+    /// stays apart until it has the order again. Its promise would make the next recovery skip, and so
+    /// leave behind the nodes that a rehearsal gave up.
+    pub fn lacks_order_for_own_promise(&mut self, theirs: &Progresses) -> bool {
+        let lacks = self.cx.loss.ordered.is_empty()
+            && theirs.iter().any(|(&partition, theirs)| {
+                let known = || theirs.replicated.number.max(self.cx.replicated(partition).number);
+                self.summary_of(partition)
+                    .is_some_and(|it| spans_a_loss(known(), it.epoch_state.highest()))
+            });
+        if lacks && !std::mem::replace(&mut self.cx.loss.has_asked_for_order, true) {
+            tracing::warn!(
+                "this node stopped during `cluster forget --accept-data-loss`, and waits for that order \
+                 to be given again. If it was a rehearsal, empty this data directory instead"
+            );
+        }
+        lacks
     }
 
     /// Whether any of a peer's epochs follows such a loss. If so, this node is left behind.

@@ -16,7 +16,7 @@ use crate::cluster::directory::{Delta, Directory};
 use crate::context::Context;
 use crate::control::Control;
 use crate::epoch::recovery::{onlookers, spans_a_lost_node};
-use crate::message::Message;
+use crate::message::{Message, Topic};
 use crate::shard::Local;
 use crate::timeouts::HEARTBEAT;
 use crate::{EpochNumber, Incarnation, NodeId, PartitionId, Peer, Progress, Replication, Time};
@@ -84,6 +84,7 @@ impl Gate<'_> {
         }
         let Gate { quarantine, directory } = self;
         let excused = match message {
+            Message::About(_, Topic::LossOrdered(_)) => return false,
             Message::Delta(Delta { cluster: Some(_), .. }) => {
                 quarantine.empty.insert(to);
                 quarantine.empty.clone()
@@ -171,12 +172,18 @@ impl Control<'_> {
     pub fn on_compare(&mut self, from: Peer, theirs: &Progresses) {
         let is_serving = self.all_summaries().any(|replica| replica.leads);
         let (to, fits, progress) = (from.incarnation, self.fits(theirs), self.progress(theirs));
+        if self.cx.directory.state_of(from.node).is_present() {
+            self.cx.pass_on_loss_order(from.node, PartitionId::SYSTEM);
+        }
         self.cx.send(from.node, &Message::Compared(Comparison { to, fits, is_serving, progress }));
     }
 
     pub fn on_compared(&mut self, sender: Peer, comparison: Comparison) {
         let Comparison { to, fits, is_serving, progress } = comparison;
         let agrees = fits && self.fits(&progress);
+        if agrees && self.lacks_order_for_own_promise(&progress) {
+            return;
+        }
         let from = sender.node;
         if agrees && is_serving {
             self.reinstate(sender);

@@ -302,6 +302,11 @@ fn nodes_that_serve_are_not_emptied_for_a_rehearsed_forget() {
 }
 
 #[test]
+fn a_rehearsal_that_stopped_half_way_leaves_no_good_node_behind() {
+    play(meet_rehearsal, [376, 505, 1139, 2361, 2911, 3213, 3512, 3543]);
+}
+
+#[test]
 fn nodes_that_join_during_an_accepted_loss_keep_running() {
     play(lose, [364, 459]);
 }

@@ -178,6 +178,24 @@ impl Control<'_> {
         self.cx.send(from.node, &Message::Compared(Comparison { to, fits, is_serving, progress }));
     }
 
+    /// Whether a peer has got far enough to vouch for this node's history. A rehearsal without some
+    /// nodes recovers only some partitions, and a peer that has no role in those is as far in the rest.
+    fn is_as_far(&self, theirs: &Progresses) -> bool {
+        let is_lost = |node| self.cx.directory.state_of(node).is_lost();
+        let may_be_partial = self.cx.routes.iter().any(|epoch| epoch.nodes().any(is_lost));
+        let is_level = theirs.iter().any(|(partition, theirs)| {
+            let own = self.cx.directory.replicated().get(partition.index());
+            own.is_none_or(|own| own.number <= theirs.replicated.number)
+        });
+        let has_missed_one = theirs.iter().any(|(partition, theirs)| {
+            let (own, theirs) = (self.cx.routes.get(partition.index()), theirs.replicated.number);
+            own.is_some_and(|own| {
+                spans_a_lost_node(theirs, own.number) || may_be_partial && theirs < own.number
+            })
+        });
+        is_level && !has_missed_one
+    }
+
     pub fn on_compared(&mut self, sender: Peer, comparison: Comparison) {
         let Comparison { to, fits, is_serving, progress } = comparison;
         let agrees = fits && self.fits(&progress);
@@ -188,16 +206,7 @@ impl Control<'_> {
         if agrees && is_serving {
             self.reinstate(sender);
         }
-        let is_as_far = progress.iter().any(|(partition, theirs)| {
-            let own = self.cx.directory.replicated().get(partition.index());
-            own.is_none_or(|own| own.number <= theirs.replicated.number)
-        });
-        // One that has no role in the partitions which a rehearsal recovered is as far in the rest.
-        let has_missed_a_loss = progress.iter().any(|(partition, theirs)| {
-            let own = self.cx.routes.get(partition.index());
-            own.is_some_and(|own| spans_a_lost_node(theirs.replicated.number, own.number))
-        });
-        let is_as_far = is_as_far && !has_missed_a_loss;
+        let is_as_far = self.is_as_far(&progress);
         let (cx, neighbours) = (&self.cx, neighbours(&self.cx, self.cx.directory));
         let peer = cx.directory.members().get(&from).map(|member| member.profile.name.clone());
         let is_meant = to == cx.me.incarnation;

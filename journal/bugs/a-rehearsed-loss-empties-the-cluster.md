@@ -58,9 +58,18 @@ of its disks into the running or stopped cluster. The other accepts a real loss 
 
 Of 1,001 rehearsals, 6 lost rows and 46 left the cluster stalled. Now 1 and 1 of 2,000 do. A node stopped in 30 of 900 real losses, and now does in 43 of 2,000. No message or record has a new format.
 
-**Still open.** The two ignored tests show these, except the last.
+Tracing what was left, and 2,000 more seeds, found three more.
 
-- Seed 255 loses rows: five nodes, a plain `forget`, and the disk's node restarts just as the rehearsal recovers and writes. Probably it never learns the epoch in which the histories parted. That was not traced.
-- In seeds 376, 505 and 1139 a good node that the rehearsal had given up stops, and keeps its log.
+| Found | Fix |
+|---|---|
+| Seed 255 lost rows. The disk had only promised the epoch in which the histories parted, and dropped that promise for the next epoch | The promises from which a chosen epoch descends are remembered too |
+| In eight seeds good nodes stopped. The disk had promised a loss, which made the real cluster's next recovery skip, and its marks kept those nodes from being asked | A node with such a promise stays apart until it has the order again. A running node that has the order sends it with its comparison |
+| Seed 2857 split the good nodes for good. The rehearsal had recovered one partition with no skip, and a node with no role there vouched for it | While an epoch names a lost node, only a peer that is level in every partition vouches |
+
+None of 7,000 rehearsals then did harm, and a node stopped in 14 of 1,000 real losses. These rules have directed seeds, but no mutants.
+
+**Still open.**
+
+- The comparison needs some disk to show where the histories parted. One that took no part in that recovery, and heard only of a later epoch, shows it only by a shorter log. No seed has met that.
 - A node that joins or returns empty during the outage can still stop, mostly if it then restarts. It must be emptied.
 - Nodes that are given up while running, and regain contact just as the order is carried out, may drop their rows. Excusing only the promise, and not the chosen epoch, did not help.

@@ -11,11 +11,11 @@
 
 use std::collections::BTreeSet;
 
-use crate::cluster::quarantine::Progresses;
 use crate::context::Context;
 use crate::control::Control;
 use crate::epoch::recovery::spans_a_loss;
 use crate::message::{Message, Topic};
+use crate::old_disks::quarantine::Progresses;
 use crate::shard::summaries::ReplicaSummary;
 use crate::{ClusterVersion, EpochNumber, MemberState, NodeId, PartitionId, RecordId, Replication};
 

@@ -319,15 +319,16 @@ impl Run {
         if footprint.reads_zone {
             used.settings.insert(Some("TimeZone".into()));
         }
-        let (mut reliance, mut viewer) = (Reliance::default(), None);
+        let (mut reliance, mut needs_viewer) = (Reliance::default(), false);
         reliance.add(&database, plan, &mut FxHashSet::default());
         if let Some(Opening { taken, dynamic, asks_viewer, .. }) = self.cursors.opening().as_deref()
         {
             reliance.asks_role = (reliance.asks_role || dynamic.asks_role) && taken.asks_role;
             reliance.needs.extend(&dynamic.needs);
             reliance.needs.retain(|need| taken.needs.contains(need));
-            viewer = asks_viewer.then(|| self.opening_viewer());
+            needs_viewer = *asks_viewer;
         }
+        let viewer = needs_viewer.then(|| self.opening_viewer());
         if used.is_empty() && !reliance.asks_role && reliance.needs.is_empty() && viewer.is_none() {
             return None;
         }

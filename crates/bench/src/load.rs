@@ -152,9 +152,11 @@ pub struct Creation {
 pub async fn create(cluster: &Cluster, workload: &Workload, creation: &Creation) -> Result<()> {
     let mut server = RetryingConnection::connect(cluster, 0).await?;
     if creation.reset {
-        for statement in workload.schema.iter().chain(&workload.functions).rev() {
+        let statements = workload.schema.iter().chain(&workload.functions).chain(&workload.setup);
+        for statement in statements.rev() {
             let Some(rest) = statement.strip_prefix("CREATE ") else { continue };
-            if let (kind @ ("TABLE" | "FUNCTION" | "PROCEDURE"), rest) = split_word(rest) {
+            let (kind, rest) = split_word(rest);
+            if matches!(kind, "TABLE" | "FUNCTION" | "PROCEDURE" | "PUBLICATION") {
                 let name = split_word(rest.trim_start()).0;
                 server.query(&format!("DROP {kind} IF EXISTS {name}")).await?;
             }

@@ -45,7 +45,15 @@ The first fix left four ways to lose rows. Each now has a test that failed on it
 A subscription is known by the three settings that its workers ask for at login. Its commands would not do: `pg_recvlogical` makes a slot in the same way, and copies nothing.
 A copy that is not recognised leaves the pause, so mistakes cost memory and no rows. So does `copy_data = false`, which the publisher cannot see.
 
+## Empty tables
+That stopped expiry for good after the usual way to start an archive with `copy_data = false`, on empty tables. The first read is too late to ask whether a table is empty, since rows may be written as soon as `CREATE SUBSCRIPTION` returns.
+So making the main slot reads one row of each archived table, from a snapshot, and records the empty ones as `Deferred`, which pauses nothing. The first read pauses the rest, and a tablesync slot's first read pauses those too.
+To record the tables that have rows would instead pause other publications' until the first read, and none for a slot that was made by hand. A table that cannot be read in 10 seconds counts as having rows.
+
+The test is `a_table_that_was_empty_is_paused_only_once_its_subscription_copies`. The test with no free worker subscribed to empty tables, which is the gap below; they now have a row first.
+
 ## What is left
+A table that was empty is not held until its subscription begins some copy. With no free worker, its new rows can expire first: to the publisher that looks like `copy_data = false`.
 `ADD TABLE` does not know which slots are subscriptions', so nothing pauses the table until `REFRESH`. PostgreSQL 14 does not ask for those settings.
 A tablesync worker does not name its main slot, so one subscription's `REFRESH` can end another's wait for that table, if both name the same publications.
 There are no pauses until `cluster finalize`, since a node of 0.3 would sweep regardless.

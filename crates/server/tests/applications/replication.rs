@@ -200,12 +200,14 @@ fn expiry_waits_for_a_subscription_that_has_no_worker_to_copy_with() {
         WITH (publish_expiry = false); ALTER USER reader SUPERUSER"#;
     ours.batch_execute(&format!("{TABLES}; {ROLE}; {publish}")).unwrap();
     let subscribe = recipe_step(3).replace('…', &publisher(&cluster, &[0]));
+    let old = r#"INSERT INTO whole VALUES (2, '2020-01-01'); INSERT INTO "a.b"."Odd" TABLE whole"#;
+    ours.batch_execute(old).unwrap();
     let no_workers = "ALTER SYSTEM SET max_sync_workers_per_subscription = 0";
     for step in [TABLES, no_workers, "SELECT pg_reload_conf()", &subscribe] {
         theirs.batch_execute(step).unwrap();
     }
-    let insert =
-        r#"INSERT INTO whole VALUES (1, '2020-01-01'); INSERT INTO "a.b"."Odd" TABLE whole"#;
+    let insert = r#"INSERT INTO whole VALUES (1, '2020-01-01');
+        INSERT INTO "a.b"."Odd" VALUES (1, '2020-01-01')"#;
     ours.batch_execute(insert).unwrap();
     let sweep = r#"ALTER TABLE part SET (ttl_expiration_expression = 'at');
         ALTER TABLE "a.b"."Odd" SET (ttl_expiration_expression = '"from"'); COMMIT; SELECT pg_sleep(2)"#;
@@ -218,13 +220,52 @@ fn expiry_waits_for_a_subscription_that_has_no_worker_to_copy_with() {
         eventually("the main slot has acknowledged the rows", || ask(ours, &passed) == "true");
     }
     let count = r#"SELECT count(*)::text FROM (TABLE whole UNION ALL TABLE "a.b"."Odd") rows"#;
-    assert_eq!([ask(ours, count), ask(theirs, count)], ["2", "0"]);
+    assert_eq!([ask(ours, count), ask(theirs, count)], ["4", "0"]);
     for step in ["ALTER SYSTEM RESET max_sync_workers_per_subscription", "SELECT pg_reload_conf()"]
     {
         theirs.batch_execute(step).unwrap();
     }
     eventually("expiry goes on by itself", || ask(ours, count) == "0");
-    assert_eq!(ask(theirs, count), "2");
+    assert_eq!(ask(theirs, count), "4");
+}
+
+#[test]
+#[ignore = "run by make test-applications"]
+fn a_table_that_was_empty_is_paused_only_once_its_subscription_copies() {
+    const TABLES: &str = r#"CREATE TABLE "New" (at date PRIMARY KEY);
+        CREATE TABLE used (at date PRIMARY KEY); CREATE TABLE later (at date PRIMARY KEY)"#;
+    let postgres = Reference::start().unwrap().expect("PostgreSQL is not installed");
+    let cluster = Cluster::start_with(1, &["--partitions", "2"]);
+    let (ours, theirs) = (&mut cluster.connect(0), &mut postgres.connect().unwrap());
+    let publish =
+        r#"CREATE PUBLICATION archive FOR TABLE "New", used WITH (publish_expiry = false)"#;
+    ours.batch_execute(&format!("{TABLES}; {ROLE}; {publish}")).unwrap();
+    ours.batch_execute("INSERT INTO used VALUES ('2020-01-01')").unwrap();
+    let subscribe = format!(
+        "CREATE SUBSCRIPTION s CONNECTION '{}' PUBLICATION archive
+        WITH (copy_data = false, enabled = false)",
+        publisher(&cluster, &[0])
+    );
+    theirs.batch_execute(TABLES).unwrap();
+    theirs.batch_execute(&subscribe).unwrap();
+    ours.batch_execute(r#"INSERT INTO "New" TABLE used"#).unwrap();
+    theirs.batch_execute("ALTER SUBSCRIPTION s ENABLE").unwrap();
+    let after_sweep = |ours: &mut postgres::Client, query| {
+        let sweep = r#"ALTER TABLE "New" SET (ttl_expiration_expression = 'at');
+            ALTER TABLE used SET (ttl_expiration_expression = 'at'); COMMIT; SELECT pg_sleep(2)"#;
+        ours.batch_execute(sweep).unwrap();
+        ask(ours, query)
+    };
+    let count = r#"SELECT count(*)::text FROM "New""#;
+    eventually("the new row expires", || after_sweep(ours, count) == "0");
+    assert_eq!(ask(theirs, count), "1");
+    assert_eq!(after_sweep(ours, "SELECT count(*)::text FROM used"), "1");
+
+    ours.batch_execute("ALTER PUBLICATION archive ADD TABLE later").unwrap();
+    theirs.batch_execute("ALTER SUBSCRIPTION s REFRESH PUBLICATION").unwrap();
+    let paused = "SELECT count(DISTINCT table_name)::text FROM shardline_expiry
+        WHERE error LIKE '%has not copied it%'";
+    eventually("both are paused", || after_sweep(ours, paused) == "2");
 }
 
 #[test]

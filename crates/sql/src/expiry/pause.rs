@@ -42,6 +42,9 @@ pub enum PauseCause {
     Requested,
     /// This publication of an archive was dropped while it had a slot.
     Unpublished(String),
+    /// The tables were empty when a subscription made this main slot. They are not paused yet, since it
+    /// may never copy: they become `Uncopied` once it is seen to.
+    Deferred(String),
 }
 
 /// Since cluster version 4.
@@ -61,8 +64,11 @@ impl Pause {
     }
 
     pub fn covers(&self, schema: &Schema, table: &Table) -> bool {
-        self.database == schema.database
-            && schema.ancestry(table).any(|it| self.tables.contains(&it.id))
+        self.applies_in(schema) && schema.ancestry(table).any(|it| self.tables.contains(&it.id))
+    }
+
+    fn applies_in(&self, schema: &Schema) -> bool {
+        self.database == schema.database && !matches!(self.cause, PauseCause::Deferred(_))
     }
 }
 
@@ -81,7 +87,7 @@ impl PauseCause {
                 "the first copy through replication slot \"{slot}\" has not finished; \
                  if it has been given up, call shardline_resume_expiry"
             ),
-            PauseCause::Uncopied(slot) => format!(
+            PauseCause::Uncopied(slot) | PauseCause::Deferred(slot) => format!(
                 "the subscription of replication slot \"{slot}\" has not copied it; \
                  if it needs no copy, call shardline_resume_expiry"
             ),
@@ -122,7 +128,7 @@ pub async fn set_paused(run: &Run, table: Oid, is_paused: bool) -> Flow<()> {
     let above = schema.ancestry(table).map(|it| it.id);
     let (resumed, mut edits) = (BTreeSet::from_iter(above.chain(schema.family(table.id))), vec![]);
     for pause in slots.pauses().await? {
-        if pause.database == schema.database && !pause.tables.is_disjoint(&resumed) {
+        if pause.applies_in(schema) && !pause.tables.is_disjoint(&resumed) {
             // The other partitions of the tables above it stay paused.
             let stays = |it: &Table| pause.covers(schema, it) && !resumed.contains(&it.id);
             edits.push(PauseEdit::Add(Pause::of(schema, pause.cause.clone(), stays)));

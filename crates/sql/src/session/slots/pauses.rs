@@ -9,8 +9,9 @@ use std::collections::BTreeSet;
 use shardline_fiber::guard;
 use shardline_value::SqlError;
 
+use super::empty::empty_tables;
 use super::{Slot, Slots, Subscriber};
-use crate::catalog::{Schema, Table};
+use crate::catalog::{Oid, Schema, Table};
 use crate::execute::Flow;
 use crate::expiry::{Pause, PauseCause, PauseEdit};
 use crate::{error, feed};
@@ -42,6 +43,18 @@ pub async fn on_copy(slots: Slots<'_>, slot: &Slot) -> Flow<Vec<PauseEdit>> {
     Ok(vec![PauseEdit::Add(pause_for(slots, slot, PauseCause::Copying).await?)])
 }
 
+/// Its publications are not known until it is read, and by then rows may have been written.
+pub async fn on_subscribe(slots: Slots<'_>, slot: &Slot) -> Flow<Vec<PauseEdit>> {
+    if slot.is_temporary {
+        return Ok(Vec::new());
+    }
+    let schema = schema_of(slots, slot).await?;
+    let tables =
+        empty_tables(&slots.sessions.client, &schema, awaited_tables(&schema, |_| true)).await;
+    let cause = PauseCause::Deferred(slot.name.clone());
+    Ok(vec![PauseEdit::Add(Pause { database: slot.database, cause, tables })])
+}
+
 /// A consumer reads changes only once it has its copy. A subscription's main slot is the exception:
 /// it is first read before any table is copied.
 pub async fn on_read(
@@ -59,11 +72,24 @@ pub async fn on_read(
     };
     let schema = schema_of(slots, slot).await?;
     if !slot.is_tablesync() {
-        edits.push(PauseEdit::Add(awaited_tables(&schema, slot, publications)));
+        let mut tables = awaited_tables(&schema, |name| publications.contains(name));
+        if let Some(empty) = deferred(&pauses, slot) {
+            let others = &empty.tables - &tables;
+            tables = &tables - &empty.tables;
+            edits.push(PauseEdit::Remove(Pause { tables: others, ..empty }));
+        }
+        let cause = PauseCause::Uncopied(slot.name.clone());
+        edits.push(PauseEdit::Add(Pause { database: slot.database, cause, tables }));
     } else if let Some(table) = subscriber.copied(&schema) {
         // A worker does not name its main slot. If several await the table, each copy ends one pause.
         let mut mains = slots.list().await?;
         mains.retain(|it| it.last_read() == Some(publications));
+        for main in &mains {
+            let Some(empty) = deferred(&pauses, main) else { continue };
+            let begun = Pause { cause: PauseCause::Uncopied(main.name.clone()), ..empty.clone() };
+            edits.extend([PauseEdit::Remove(empty), PauseEdit::Add(begun.clone())]);
+            pauses.push(begun);
+        }
         let causes = Vec::from_iter(mains.into_iter().map(|it| PauseCause::Uncopied(it.name)));
         let tables = BTreeSet::from_iter(schema.family(table.id));
         let awaits = |it: &Pause| causes.contains(&it.cause) && !it.tables.is_disjoint(&tables);
@@ -73,15 +99,18 @@ pub async fn on_read(
     Ok(edits)
 }
 
+fn deferred(pauses: &[Pause], slot: &Slot) -> Option<Pause> {
+    let cause = PauseCause::Deferred(slot.name.clone());
+    pauses.iter().find(|it| it.database == slot.database && it.cause == cause).cloned()
+}
+
 /// Those that a new subscription will copy, and whose expired rows it would keep.
-fn awaited_tables(schema: &Schema, slot: &Slot, publications: &[String]) -> Pause {
+fn awaited_tables(schema: &Schema, is_read: impl Fn(&String) -> bool) -> BTreeSet<Oid> {
     let all = schema.tables.values().flat_map(|table| schema.publications_of(table));
-    let tables = all
-        .filter(|it| it.publication.is_archive() && publications.contains(&it.publication.name))
+    all.filter(|it| it.publication.is_archive() && is_read(&it.publication.name))
         .filter(|it| it.publication.is_via_root || it.shown_as.partitioning.is_none())
         .map(|it| it.shown_as.id)
-        .collect();
-    Pause { database: slot.database, cause: PauseCause::Uncopied(slot.name.clone()), tables }
+        .collect()
 }
 
 /// Before cluster version 4, a lost slot is all that can keep what it has missed from expiring.
@@ -105,6 +134,12 @@ pub async fn check_drop_without_pause(slots: Slots<'_>, slot: &Slot) -> Flow<()>
 }
 
 pub async fn on_drop(slots: Slots<'_>, slot: &Slot) -> Flow<Vec<PauseEdit>> {
+    let mut edits = left_by(slots, slot).await?;
+    edits.extend(deferred(&slots.pauses().await?, slot).map(PauseEdit::Remove));
+    Ok(edits)
+}
+
+async fn left_by(slots: Slots<'_>, slot: &Slot) -> Flow<Vec<PauseEdit>> {
     let Some(position) = slot.position.filter(|_| slot.may_pause()) else { return Ok(Vec::new()) };
     let cause = match (slot.is_lost, slot.is_tablesync(), slot.last_read()) {
         (_, true, None) => PauseCause::Copying,

@@ -3,6 +3,7 @@
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 
 use postgres::Client;
+use shardline_replication::NodeId;
 
 use crate::harness::{Clock, Cluster, Payments, ask, eventually};
 
@@ -212,6 +213,39 @@ fn a_slow_clock_writes_no_row_that_expires_early() {
     clock.set(0);
     sweep(client, "t", "at + interval '1 day'");
     assert_eq!(ask(client, "SELECT count(*) FROM t"), "100");
+}
+
+#[test]
+fn comparing_clocks_and_sweeping_do_not_connect_every_node_to_every_other() {
+    const NODES: u16 = 48;
+    let cluster = Cluster::start(NODES);
+    let client = &mut cluster.connect(0);
+    client.batch_execute("CREATE TABLE t (id int PRIMARY KEY, until timestamptz)").unwrap();
+    sweep(client, "t", "until");
+    let links_of = |node| {
+        // A login waits for its node to have compared clocks.
+        cluster.connect(node);
+        let metrics = cluster.metrics(node);
+        let count = metrics.lines().find_map(|line| line.strip_prefix("shardline_peer_links "));
+        count.unwrap().parse::<u16>().unwrap()
+    };
+    let mut links = Vec::from_iter((0..NODES).map(links_of));
+    links.sort_unstable();
+    // A few talk to all: the seeds, the placement driver and the gateway.
+    assert!(links[links.len() / 2] < NODES * 3 / 4, "{links:?}");
+}
+
+#[test]
+fn a_slow_clock_is_corrected_though_most_of_its_neighbours_are_slow() {
+    let cluster = Cluster::start_with(20, &["--partitions", "20"]);
+    let client = &mut cluster.connect(0);
+    let schema = "CREATE TABLE t (at timestamptz) WITH (ttl_expiration_expression = 'NULL')";
+    client.batch_execute(schema).unwrap();
+    let start = ask(client, "SELECT now() - interval '1 hour'");
+    let mut ring = Vec::from_iter(0..20);
+    ring.sort_by_key(|node| NodeId::named(&format!("node-{node}")));
+    let _clocks = Vec::from_iter(ring[..9].iter().map(|&it| Clock::of(&cluster, it, -86_400)));
+    assert_eq!(ask(&mut cluster.connect(ring[8]), &format!("SELECT now() > '{start}'")), "t");
 }
 
 #[test]

@@ -13,11 +13,7 @@ fn metrics_follow_prometheus_conventions_and_logs_name_nodes() {
     cluster.connect(0).batch_execute(sql).unwrap();
     cluster.kill(3);
 
-    let agent: ureq::Agent = ureq::Agent::config_builder().proxy(None).build().into();
-    let scrape = |node| {
-        let url = format!("http://127.0.0.1:{}/metrics", cluster.http_port(node));
-        agent.get(url).call().unwrap().body_mut().read_to_string().unwrap()
-    };
+    let scrape = |node| cluster.metrics(node);
     let failover = r#"shardline_events_total{event="failover"}"#;
     eventually("a failover is counted", || scrape(0).contains(failover));
     let metrics = scrape(0);

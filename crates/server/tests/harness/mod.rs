@@ -77,7 +77,7 @@ impl Cluster {
 
     /// The same, with the binary of any release.
     pub fn start_by(program: &Path, nodes: u16, flags: &[&str]) -> Cluster {
-        let cluster = Cluster::unstarted();
+        let cluster = Cluster::on(Ports::claim(nodes.max(MAX_NODES)).unwrap());
         let (nodes, port) = (nodes.to_string(), cluster.ports.base.to_string());
         let words = [&["start", "--nodes", &nodes, "--base-port", &port], flags].concat();
         succeed(&mut cluster.command_by(program, &words));
@@ -86,7 +86,11 @@ impl Cluster {
 
     /// An empty directory, and ports for it.
     pub fn unstarted() -> Cluster {
-        Cluster { dir: TempDir::new_in(env!("CARGO_TARGET_TMPDIR")).unwrap(), ports: free_ports() }
+        Cluster::on(free_ports())
+    }
+
+    fn on(ports: Ports) -> Cluster {
+        Cluster { dir: TempDir::new_in(env!("CARGO_TARGET_TMPDIR")).unwrap(), ports }
     }
 
     /// Starts the cluster that is in the directory, on these ports.
@@ -170,6 +174,12 @@ impl Cluster {
 
     pub fn http_port(&self, node: u16) -> u16 {
         self.sql_port(node) + 4000
+    }
+
+    pub fn metrics(&self, node: u16) -> String {
+        let agent: ureq::Agent = ureq::Agent::config_builder().proxy(None).build().into();
+        let url = format!("http://127.0.0.1:{}/metrics", self.http_port(node));
+        agent.get(url).call().unwrap().body_mut().read_to_string().unwrap()
     }
 
     pub fn sql_address(&self, node: u16) -> String {

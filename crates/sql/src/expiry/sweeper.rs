@@ -5,7 +5,7 @@
 //! ends in time. Nothing here is saved: a new primary starts from the first row.
 
 use std::cell::{Cell, RefCell};
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::pin::pin;
 use std::rc::Rc;
 use std::time::{Duration, Instant};
@@ -18,7 +18,7 @@ use shardline_fiber::guard;
 use shardline_transaction::{Client, Failure, PartitionId};
 use shardline_value::{Context, Lsn, Result, SqlError};
 
-use super::clock::ClusterTime;
+use super::clock::{ClusterTime, neighbourhood};
 use super::{Candidate, ExpiryStep, Found, PauseCause, Work};
 use crate::access::{DATABASE_ID, Role};
 use crate::catalog::{CALLER, DEFAULT_SEARCH_PATH, Oid, Schema};
@@ -179,7 +179,7 @@ pub async fn sweep_for_ever(engine: SqlEngine, client: Client) {
     }
 }
 
-/// The time by the slowest clock of all the nodes that answer, so that a fast one deletes nothing
+/// The time by the slowest clock of the neighbours and backups, so that a fast one deletes nothing
 /// early. `None` unless the backups have answered, since they are sure to be on other machines.
 async fn earliest_time(
     engine: &SqlEngine,
@@ -191,10 +191,13 @@ async fn earliest_time(
     if tables.is_empty() || partitions.is_empty() {
         return Some(own);
     }
-    let clocks = engine.sessions()?.clocks().await;
-    let mut backups = partitions.iter().filter_map(|&partition| client.backup_of(partition));
+    let backups = BTreeSet::from_iter(partitions.iter().filter_map(|&it| client.backup_of(it)));
+    let clocks = engine.sessions()?.clocks(&neighbourhood(client) | &backups).await;
     let has_answered = |backup| clocks.iter().any(|&(node, _)| node == backup);
-    backups.all(has_answered).then(|| clocks.iter().map(|&(_, time)| time).fold(own, i64::min))
+    backups
+        .into_iter()
+        .all(has_answered)
+        .then(|| clocks.iter().map(|&(_, time)| time).fold(own, i64::min))
 }
 
 async fn find_delivered(

@@ -1,6 +1,7 @@
 //! The sessions of one node, and what other nodes may ask about them.
 
 use std::cell::{Cell, RefCell};
+use std::collections::BTreeSet;
 use std::net::SocketAddr;
 use std::ops::Deref;
 use std::rc::Rc;
@@ -187,9 +188,9 @@ impl Sessions {
         (nodes.into_iter().zip(responses).flat_map(of_node).collect(), silent)
     }
 
-    /// The time of day on each node that answers.
-    pub(crate) async fn clocks(&self) -> Vec<(NodeId, i64)> {
-        let nodes = self.nodes_for(None);
+    /// The time of day on each of these nodes that answers.
+    pub(crate) async fn clocks(&self, nodes: BTreeSet<NodeId>) -> Vec<(NodeId, i64)> {
+        let nodes = Vec::from_iter(nodes);
         let times = self.ask_all(nodes.clone(), &Request::Time).await;
         nodes.into_iter().zip(times).filter_map(|(node, time)| Some((node, time?))).collect()
     }

@@ -53,6 +53,9 @@ among shards, and its plans are not. Sessions, advisory locks and notifications 
 All that passes is `Send`. **The process's tasks still run on the first shard's thread, and call its `Node` directly:** the links, the guards, accepting and HTTP's questions. A thread for the links would add two wake-ups to every hop.
 A further shard needs `spawn_thread`, `Shard::new`, and a `Host` made of queues. `Disk` must then number the writes and wake each shard that it has synced for.
 
+**TLS handshakes have left the shard's thread** (`postgres/src/handshakes.rs`), for one thread for clients and one for peers. A client's handshake took 1,650 to 2,200 µs of the shard's time, and now takes 330 to 410
+(three runs of 1,000, with the development build on a crowded host, so a release gains less). One client's handshakes in series went from 6.5–8.4 ms each to 8.4–9.6. The effect on payments was not measured. Records are still encrypted on the shard's thread.
+
 This list comes from reading. None of it has been changed.
 
 | Where | With N shards | To do |

@@ -15,6 +15,7 @@ use tokio::net::TcpStream;
 use tokio_rustls::TlsAcceptor;
 
 use super::{Frame, violation};
+use crate::handshakes::HandshakeThread;
 use crate::retained::InTransit;
 
 /// The longest message from a client that has not logged in.
@@ -52,8 +53,8 @@ impl From<SqlError> for Closed {
     }
 }
 
-trait Stream: AsyncRead + AsyncWrite + Unpin {}
-impl<T: AsyncRead + AsyncWrite + Unpin> Stream for T {}
+trait Stream: AsyncRead + AsyncWrite + Send + Unpin {}
+impl<T: AsyncRead + AsyncWrite + Send + Unpin> Stream for T {}
 
 pub struct Socket {
     stream: Box<dyn Stream>,
@@ -78,13 +79,14 @@ impl Socket {
 
     /// Agrees to the client's request for TLS, and shakes hands.
     pub async fn encrypt(&mut self, config: Arc<rustls::ServerConfig>) -> Result<(), Closed> {
+        static THREAD: HandshakeThread = HandshakeThread::named("client-tls");
         // Otherwise a man in the middle could slip in bytes that would pass for encrypted ones.
         if !self.input.is_empty() {
             return Err(violation("received unencrypted data after SSL request").into());
         }
         self.send(b"S").await?;
         let plain = std::mem::replace(&mut self.stream, Box::new(tokio::io::empty()));
-        self.stream = Box::new(TlsAcceptor::from(config).accept(plain).await?);
+        self.stream = Box::new(THREAD.run(TlsAcceptor::from(config).accept(plain)).await?);
         Ok(())
     }
 

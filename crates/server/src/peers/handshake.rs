@@ -11,6 +11,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use rustls::pki_types::ServerName;
+use shardline_postgres::HandshakeThread;
 use shardline_replication::Hello;
 use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt};
 use tokio::net::{TcpSocket, TcpStream};
@@ -26,6 +27,9 @@ use crate::certs::{NodeCredentials, PEER_NAME};
 const ATTEMPT_EVERY: Duration = Duration::from_millis(400);
 const DIAL_TIMEOUT: Duration = Duration::from_secs(4);
 const ANSWER_TIMEOUT: Duration = Duration::from_secs(10);
+
+/// Not the clients' thread, so that a failover does not wait behind a pool that reconnects.
+static THREAD: HandshakeThread = HandshakeThread::named("peer-tls");
 
 pub trait Stream: AsyncRead + AsyncWrite + AsRawFd + Unpin {}
 impl<S: AsyncRead + AsyncWrite + AsRawFd + Unpin> Stream for S {}
@@ -80,7 +84,8 @@ async fn attempt(address: String, tls: Tls) -> io::Result<Opened> {
         None => Box::new(connected?),
         Some(tls) => {
             let name = ServerName::try_from(PEER_NAME).expect("a valid name");
-            Box::new(TlsConnector::from(tls.peer_client.clone()).connect(name, connected?).await?)
+            let handshake = TlsConnector::from(tls.peer_client.clone()).connect(name, connected?);
+            Box::new(THREAD.run(handshake).await?)
         }
     };
     let hello = read_hello(&mut stream).await?;
@@ -103,7 +108,10 @@ pub async fn answer(socket: TcpStream, tls: &Tls, own: Hello) -> io::Result<Open
         crate::ports::resend_early(socket.as_raw_fd());
         let mut stream: Box<dyn Stream> = match tls {
             None => Box::new(socket),
-            Some(tls) => Box::new(TlsAcceptor::from(tls.peer_server.clone()).accept(socket).await?),
+            Some(tls) => {
+                let handshake = TlsAcceptor::from(tls.peer_server.clone()).accept(socket);
+                Box::new(THREAD.run(handshake).await?)
+            }
         };
         stream.write_all(&opening(&own)).await?;
         stream.flush().await?;

@@ -8,13 +8,15 @@ use crate::context::{Common, Context};
 use crate::log::checkpoint::Checkpointer;
 use crate::message::{Message, Topic};
 use crate::net::aggregation::Aggregation;
+use crate::net::packet::encode;
+use crate::net::relay::Relays;
 use crate::net::routing::Routing;
 use crate::replica::transfer::Transfers;
 use crate::replica::{Replica, Replicas};
 use crate::shard::notices::Notice;
 use crate::shard::summaries::Summaries;
 use crate::timeouts::{HEARTBEAT, LATE, TICK};
-use crate::{Epoch, EpochState, Frame, PartitionId, Peer, Time};
+use crate::{ClusterId, ClusterVersion, Dealer, Epoch, EpochState, PartitionId, Peer, Time};
 
 /// All that is behind the node's lock.
 pub(crate) struct NodeState {
@@ -26,6 +28,9 @@ pub(crate) struct NodeState {
     /// Those that each shard has yet to take.
     pub notices: Vec<VecDeque<Notice>>,
     pub summaries: Summaries,
+    pub relays: Relays,
+    /// The latest time that any holder of the lock has had.
+    pub now: Time,
     pub lock_count: u64,
 }
 
@@ -37,7 +42,9 @@ impl NodeState {
             driver: None,
             warned_at: now,
             notices: vec![VecDeque::new(); shards],
-            summaries: Summaries::new(shards),
+            summaries: Summaries::new(shards, now),
+            relays: Relays::default(),
+            now,
             lock_count: 0,
         }
     }
@@ -52,6 +59,7 @@ pub(crate) struct Control<'a> {
     pub warned_at: &'a mut Time,
     pub notices: &'a mut [VecDeque<Notice>],
     pub summaries: &'a mut Summaries,
+    pub dealer: &'a Dealer,
 
     pub replicas: &'a mut Replicas,
     pub routing: &'a mut Routing,
@@ -86,23 +94,25 @@ impl Control<'_> {
     /// Makes a replica of each partition that has nobody else left to start its recovery.
     pub fn adopt_orphans(&mut self) {
         if self.cx.directory.members().values().any(|member| member.state.is_lost()) {
-            for partition in self.cx.partitions() {
-                if self.cx.must_recover(&self.cx.route(partition)) {
-                    self.with_replica(partition, |_, _| {});
-                }
-            }
+            self.notify(Notice::AdoptOrphans);
         }
     }
 
-    pub fn on_message(&mut self, from: Peer, frame: Frame, message: Message) {
+    pub fn on_message(
+        &mut self,
+        from: Peer,
+        cluster: Option<ClusterId>,
+        version: ClusterVersion,
+        message: Message,
+    ) {
         let ours = self.cx.directory.cluster();
-        let same_cluster = ours.is_some() && frame.cluster == ours;
+        let same_cluster = ours.is_some() && cluster == ours;
         match message {
-            _ if ours.zip(frame.cluster).is_some_and(|(ours, theirs)| ours != theirs) => {}
+            _ if ours.zip(cluster).is_some_and(|(ours, theirs)| ours != theirs) => {}
             Message::Ping { sent, health } => {
                 self.cx.detector.set_health(from.node, health);
                 self.on_ping(from.node, sent);
-                if ours.is_none() && frame.cluster.is_some() {
+                if ours.is_none() && cluster.is_some() {
                     self.sponsor(from.node);
                 }
             }
@@ -119,11 +129,11 @@ impl Control<'_> {
             _ if self.brings_foreign_loss(&message) => {}
             Message::Delta(delta) => {
                 if delta.cluster.is_some() && ours.is_none() {
-                    self.adopt_version(frame.version);
+                    self.adopt_version(version);
                 }
                 self.on_delta(delta);
             }
-            _ if ours.is_none() && frame.cluster.is_some() => self.sponsor(from.node),
+            _ if ours.is_none() && cluster.is_some() => self.sponsor(from.node),
             Message::Summary { summary, wants_summary } if ours.is_some() => {
                 self.on_summary(from.node, &summary, wants_summary);
             }
@@ -183,6 +193,12 @@ impl Control<'_> {
             Topic::ChunkSynced { snapshot, index, load } => {
                 self.transfers.on_synced(&self.cx, snapshot, index, load)
             }
+            topic if !self.is_own(partition) => {
+                let (cluster, mut message) = (self.cx.directory.cluster(), Vec::new());
+                encode(&Message::About(partition, topic), &mut message);
+                let owner = self.shard_for(partition);
+                self.notices[owner.index()].push_back(Notice::Forwarded { from, cluster, message });
+            }
             topic => {
                 match &topic {
                     Topic::Move(_) => self.cx.tick_soon(),
@@ -201,12 +217,15 @@ impl Control<'_> {
         self.replicas.retain(|&partition, replica| {
             busy |= replica.tick(&mut self.cx);
             let stays = !replica.is_obsolete(&self.cx);
-            match stays {
-                true => self.summaries.replicas.insert(partition, replica.summary()),
-                false => self.summaries.replicas.remove(&partition),
-            };
+            if stays {
+                self.summaries.replicas.insert(partition, replica.summary());
+            } else {
+                self.summaries.replicas.remove(&partition);
+                self.cx.vacated.push(partition);
+            }
             stays
         });
+        self.release_vacated();
         if self.summary_of(PartitionId::SYSTEM).is_some_and(|system| system.leads) {
             busy |= self
                 .driver
@@ -225,7 +244,7 @@ impl Control<'_> {
             && self.cx.quarantine.is_some()
             && !self.summaries.replicas.is_empty();
         if self.cx.directory.cluster().is_some() && !needs_old_writes {
-            self.checkpointer.consider(&mut self.cx, self.replicas);
+            self.checkpointer.consider(&mut self.cx, self.replicas, &mut self.summaries.row_bytes);
         }
         let heard_at = |node| self.cx.local.heard.get(&node).map_or(Time(0), |&(.., at)| at);
         for node in self.cx.detector.tick(now, heard_at) {

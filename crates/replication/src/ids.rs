@@ -81,6 +81,9 @@ impl PartitionId {
 }
 
 impl ShardId {
+    /// Gets whatever is for the node as a whole.
+    pub const FIRST: ShardId = ShardId(0);
+
     pub fn index(self) -> usize {
         self.0.into()
     }

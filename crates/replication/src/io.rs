@@ -2,7 +2,11 @@
 
 use std::time::Duration;
 
-use crate::{EpochNumber, Incarnation, NodeId, PartitionId, Profile, Unsupported, WriteNumber};
+use serde::{Deserialize, Serialize};
+
+use crate::{
+    EpochNumber, Incarnation, NodeId, PartitionId, Peer, Profile, ShardId, Unsupported, WriteNumber,
+};
 
 #[derive(Clone, Debug)]
 pub struct Config {
@@ -81,6 +85,25 @@ pub enum Event {
     Rerouted(PartitionId),
     /// An operator has accepted data loss: a partition is about to resume with stale or empty rows.
     LossAccepted,
+}
+
+/// The shard that sent a message of the layer above, and so is to get the answer.
+#[derive(Clone, Copy, Debug, Eq, Hash, Ord, PartialEq, PartialOrd)]
+pub struct Address {
+    pub peer: Peer,
+    pub shard: ShardId,
+}
+
+/// Since cluster version 4. Which of a node's shards a message is for.
+#[derive(Clone, Copy, Debug, Default, Eq, PartialEq, Deserialize, Serialize)]
+pub enum Recipient {
+    /// The first.
+    #[default]
+    Node,
+    /// The one that has this partition's replica, or else the first.
+    Partition(PartitionId),
+    /// This one, or the first if the node has since restarted with too few.
+    Shard(ShardId),
 }
 
 /// Bytes for another node. They may be lost, delayed or overtaken, but arrive whole and at most once.

@@ -13,7 +13,7 @@ use crate::net::relay::PathProbe;
 use crate::old_disks::quarantine::{Comparison, Progresses};
 use crate::{
     ClusterId, DiskState, Epoch, EpochNumber, Incarnation, NodeId, PartitionId, Peer, Placement,
-    RecordId, Time,
+    Recipient, RecordId, Time,
 };
 
 #[derive(Debug, Deserialize, Serialize)]
@@ -72,6 +72,19 @@ pub(crate) enum Message<'a> {
     Compared(Comparison),
     /// Since cluster version 3. The sender loses many packets to the receiver, and few to others.
     Lossy,
+}
+
+impl Message<'_> {
+    /// The position of `About` among the variants.
+    const ABOUT: u8 = 6;
+
+    /// Which shard an encoded message is for, by its first few bytes.
+    pub fn recipient(encoded: &[u8]) -> Recipient {
+        match postcard::take_from_bytes(encoded) {
+            Ok(((Message::ABOUT, partition), _)) => Recipient::Partition(partition),
+            _ => Recipient::Node,
+        }
+    }
 }
 
 /// Operations per second, for each of a node's partitions that has any.

@@ -1,86 +1,54 @@
 //! The facade over a shard's replicas: the event loop feeds it, and transactions use it.
 
 use std::collections::{BTreeMap, BTreeSet};
-use std::sync::{Mutex, MutexGuard};
+use std::sync::Arc;
 
 use shardline_store::{Batch, Rows};
 
-use crate::context::{Common, Context};
-use crate::control::{Control, NodeState};
-use crate::log::Log;
+use crate::control::Control;
+use crate::log::RedoPoint;
 use crate::log::checkpoint::{Checkpointer, log_directory};
 use crate::log::history::History;
-use crate::log::replay::{Recovered, Replay};
 use crate::message::{Message, Topic};
 use crate::net::aggregation::Aggregation;
 use crate::net::packet::{Frame, Kind};
 use crate::net::routing::Routing;
 use crate::replica::transfer::Transfers;
 use crate::replica::{Leader, Replica, Replicas};
+use crate::shard::Local;
+use crate::shard::lock::Shared;
 use crate::shard::notices::Notice;
-use crate::shard::{Local, Outlet};
 use crate::timeouts::SUSPICION;
 use crate::{
-    Barrier, ClusterVersion, Config, Epoch, EpochNumber, EpochState, Event, LogWrite, Lsn,
+    Address, Barrier, Config, Dealer, Epoch, EpochNumber, Event, LogQueue, LogWrite, Lsn,
     Malformed, MemberState, NodeId, Packet, PartitionId, Peer, Placement, ShardId, Status, Time,
     WriteNumber,
 };
 
-const UNPOISONED: &str = "a panic under the node's lock ends the process";
-
+/// One shard of a node. What concerns the whole node, such as a hello or an operator's order, is for
+/// the first.
 pub struct Replication {
     pub(crate) local: Local,
-    replicas: Replicas,
+    pub(crate) replicas: Replicas,
     pub(crate) routing: Routing,
     pub(crate) aggregation: Aggregation,
-    transfers: Transfers,
-    checkpointer: Checkpointer,
+    pub(crate) transfers: Transfers,
+    pub(crate) checkpointer: Checkpointer,
     /// Partitions with records or reads from this turn.
     dirty: Vec<PartitionId>,
     /// Those whose rows have come, and are being brought up to date.
-    catching_up: BTreeSet<PartitionId>,
-    node: Mutex<NodeState>,
-}
-
-fn lock(node: &Mutex<NodeState>) -> MutexGuard<'_, NodeState> {
-    let mut node = node.lock().expect(UNPOISONED);
-    node.lock_count += 1;
-    node
+    pub(crate) catching_up: BTreeSet<PartitionId>,
+    pub(crate) shared: Arc<Shared>,
 }
 
 impl Replication {
-    pub(crate) fn new(mut config: Config, replay: Replay, now: Time) -> Replication {
-        let (has_just_forked, unlinked) = (replay.has_just_forked, replay.unlinked);
-        let Replay { version, directory, directory_redo, mut votes, partitions, end, .. } = replay;
-        let version = directory.cluster().and(version).unwrap_or(config.profile.release.oldest);
-        // Earlier releases did not record where a log was used.
-        config.is_copy &= version >= ClusterVersion::RELEASE_0_3;
-        config.is_put_back &= config.is_copy && directory.cluster().is_some() && !has_just_forked;
-        votes.insert(directory.fork_id());
-        let log = Log::continuing(end, version);
-        let mut local = Local::new(config, ShardId(0), &directory, log, now);
-        let mut node = NodeState::new(Common::new(&local.config, directory, now), 1, now);
-        node.common.membership.forks.own = votes;
-        node.common.unlinked = unlinked;
-        let mut replicas = Replicas::default();
-        for (partition, recovered) in partitions {
-            let mut recovered = recovered.expect("every share has been joined");
-            let Some(route) = local.routes.get_mut(partition.index()) else { continue };
-            recovered.note_chosen(*route);
-            let (redo_point, Recovered { epoch_state, history, first_without_lost, .. }) =
-                (recovered.redo_point(), recovered);
-            first_without_lost
-                .into_iter()
-                .for_each(|it| node.common.directory.remember(partition, it));
-            let mut epoch_state = epoch_state.unwrap_or(EpochState::new(*route));
-            epoch_state.advance_to(*route);
-            *route = epoch_state.established;
-            let mut replica = Replica::new(partition, epoch_state, &local);
-            (replica.history, replica.redo_point) = (history, redo_point);
-            node.summaries.replicas.insert(partition, replica.summary());
-            replicas.insert(partition, replica);
-        }
-        let mut shard = Replication {
+    pub(crate) fn new(
+        local: Local,
+        replicas: Replicas,
+        directory_redo: Option<RedoPoint>,
+        shared: Arc<Shared>,
+    ) -> Replication {
+        Replication {
             local,
             replicas,
             routing: Routing::default(),
@@ -89,77 +57,21 @@ impl Replication {
             checkpointer: Checkpointer::new(directory_redo),
             dirty: Vec::new(),
             catching_up: BTreeSet::new(),
-            node: Mutex::new(node),
-        };
-        shard.control(|node| {
-            node.take_up_roles();
-            node.register();
-        });
-        shard
-    }
-
-    pub(crate) fn node(&self) -> MutexGuard<'_, NodeState> {
-        lock(&self.node)
-    }
-
-    /// How often the node's lock has been taken, not counting these calls.
-    pub fn lock_count(&self) -> u64 {
-        self.node.lock().expect(UNPOISONED).lock_count
-    }
-
-    /// Answers a question under the node's lock.
-    pub(crate) fn inspect<T>(&self, ask: impl FnOnce(&Context<&Local>) -> T) -> T {
-        ask(&self.node().common.with(&self.local))
-    }
-
-    /// Takes this shard's notices and runs an operation, all under the node's lock.
-    pub(crate) fn control<T>(&mut self, work: impl FnOnce(&mut Control) -> T) -> T {
-        self.consult(|node| {
-            node.take_notices();
-            work(node)
-        })
-    }
-
-    /// The same, but the notices wait. One may end a term, which a transaction that has only sent a
-    /// message or asked about a peer does not expect.
-    pub(crate) fn consult<T>(&mut self, work: impl FnOnce(&mut Control) -> T) -> T {
-        let Replication {
-            local,
-            replicas,
-            routing,
-            aggregation,
-            transfers,
-            checkpointer,
-            catching_up,
-            ..
-        } = self;
-        let NodeState { common, reports, driver, warned_at, notices, summaries, .. } =
-            &mut *lock(&self.node);
-        local.disk_samples.drain_into(&mut common.monitor);
-        let result = work(&mut Control {
-            cx: common.with(local),
-            reports,
-            driver,
-            warned_at,
-            notices,
-            summaries,
-            replicas,
-            routing,
-            aggregation,
-            transfers,
-            checkpointer,
-            catching_up,
-        });
-        local.cache.refresh(common);
-        result
-    }
-
-    /// Runs log shipping. That takes the lock only in quarantine, when each message must be cleared.
-    pub(crate) fn ship<T>(&mut self, work: impl FnOnce(&mut Replicas, &mut Outlet) -> T) -> T {
-        match self.local.cache.is_quarantined {
-            true => self.consult(|node| work(node.replicas, &mut node.cx.outlet())),
-            false => work(&mut self.replicas, &mut Outlet::new(&mut self.local, None)),
+            shared,
         }
+    }
+
+    pub fn shard(&self) -> ShardId {
+        self.local.shard
+    }
+
+    /// With several shards, every packet must go through it, the node's own too.
+    pub fn dealer(&self) -> Arc<Dealer> {
+        self.shared.dealer.clone()
+    }
+
+    pub fn log_queue(&self) -> Arc<LogQueue> {
+        self.local.log.queue.clone()
     }
 
     pub fn set_time(&mut self, now: Time) {
@@ -176,7 +88,10 @@ impl Replication {
         &mut self,
         from: Peer,
         frame: Frame<'a>,
-    ) -> Result<Option<(Peer, &'a [u8])>, Malformed> {
+    ) -> Result<Option<(Address, &'a [u8])>, Malformed> {
+        // A follower must know of a new connection before it acknowledges anything that came by it.
+        self.take_news();
+        let address = |peer| Address { peer, shard: frame.addressing.from };
         let ours = self.local.outbox.cluster;
         let same_cluster = ours.is_some() && frame.cluster == ours;
         let release = &self.local.config.profile.release;
@@ -198,23 +113,24 @@ impl Replication {
                 if self.local.hear(from, frame.sent) {
                     self.aggregation.on_direct(from.node);
                 }
-                return Ok(Some((from, frame.body)));
+                return Ok(Some((address(from), frame.body)));
             }
             Kind::Relayed => {
-                let relayed = self.consult(|node| node.cx.on_relayed(from.node, frame.body))?;
+                let relayed = self.consult(|node| node.cx.on_relayed(from.node, frame))?;
                 let Some((envelope, body)) = relayed else {
                     return Ok(None);
                 };
                 return match envelope.is_upper {
-                    true => Ok(Some((envelope.from, body))),
+                    true => Ok(Some((address(envelope.from), body))),
                     false => self
                         .receive(envelope.from, Frame { kind: Kind::Replication, body, ..frame }),
                 };
             }
             Kind::Aggregated => {
-                return self.consult(|node| {
+                let upper = self.consult(|node| {
                     node.aggregation.on_aggregated(&mut node.cx, from.node, frame.body)
-                });
+                })?;
+                return Ok(upper.map(|(from, body)| (address(from), body)));
             }
         }
         let message = postcard::from_bytes(frame.body).map_err(|_| Malformed)?;
@@ -227,7 +143,9 @@ impl Replication {
             {
                 self.on_shipping(from, partition, topic)
             }
-            message => self.control(|node| node.on_message(from, frame, message)),
+            message => {
+                self.control(|node| node.on_message(from, frame.cluster, frame.version, message))
+            }
         }
         Ok(None)
     }
@@ -248,10 +166,12 @@ impl Replication {
         });
     }
 
+    /// Every shard is to be told, or at least those that have a write among these.
     pub fn synced(&mut self, write: WriteNumber) {
         let local = &mut self.local;
-        local.disk_samples.on_sync(local.excess_wait(local.log.wait(local.now)), local.now);
-        local.log.set_synced(write);
+        if let Some(waited) = local.log.set_synced(write, local.now) {
+            local.disk_samples.on_sync(local.excess_wait(waited), local.now);
+        }
         self.ship(|_, cx| cx.release_gated());
     }
 
@@ -287,6 +207,7 @@ impl Replication {
 
     /// Sends and logs what this turn has appended, runs the timers, and returns when to call again.
     pub fn turn(&mut self) -> Time {
+        self.take_news();
         if self.awaits_raise() {
             return self.control(|node| node.try_to_raise());
         }
@@ -298,8 +219,9 @@ impl Replication {
         if self.local.cache.is_quarantined {
             self.control(|node| node.ask_for_comparisons());
         }
-        let log_directory =
-            |local: &mut Local| log_directory(&mut lock(&self.node).common.with(local));
+        let log_directory = |local: &mut Local| {
+            self.shared.operate(local, |node, local| log_directory(&mut node.common.with(local)))
+        };
         let chunk_at = self.checkpointer.turn(&mut self.local, &mut self.replicas, &log_directory);
         let batch_at = self.aggregation.turn(&mut self.local);
         if more_rows { self.local.now } else { self.local.tick_at.min(chunk_at).min(batch_at) }
@@ -350,7 +272,7 @@ impl Replication {
 
     pub fn poll_packet(&mut self) -> Option<Packet> {
         // A new member that got a role and crashed before its first fsync would count as a lost disk.
-        if self.local.cache.joined_in > self.local.log.synced() {
+        if self.local.joined_in > self.local.log.synced() {
             return None;
         }
         let sent = self.local.next_logical_time();
@@ -362,16 +284,23 @@ impl Replication {
         self.local.outbox.poll_own_packet()
     }
 
-    pub fn poll_write(&mut self) -> Option<LogWrite> {
-        if self.awaits_raise() {
-            return None;
+    /// Puts what this shard has logged into the node's [`LogQueue`]. Call it after every turn.
+    pub fn submit_write(&mut self) {
+        if !self.awaits_raise() {
+            self.local.log.submit(self.local.now);
         }
-        self.local.log.poll_write(self.local.now)
     }
 
-    /// The write that must be fsynced for all that has been logged so far to be on the disk.
+    /// Submits, and polls the queue, for a driver that has all the shards on one thread.
+    pub fn poll_write(&mut self) -> Option<LogWrite> {
+        self.submit_write();
+        self.local.log.queue.poll()
+    }
+
+    /// The write that must be fsynced for all that this shard has logged to be on the disk. With several
+    /// shards, submit first.
     pub fn log_horizon(&self) -> WriteNumber {
-        self.local.log.horizon()
+        self.local.log.queue_horizon()
     }
 
     pub fn config(&self) -> &Config {
@@ -502,14 +431,16 @@ impl Replication {
         self.local.routes.iter().map(Epoch::placement).collect()
     }
 
+    /// Its `copies` are only this shard's.
     pub fn status(&self) -> Status {
         let node = &mut *self.node();
         let cx = &node.common.with(&self.local);
         let status = |r: &Replica| r.status(cx, self.transfers.sent_bytes(r.partition));
         let mut copies: Vec<_> = self.replicas.values().filter_map(status).collect();
         copies.sort_by_key(|copy| copy.partition);
-        let synced =
-            cx.directory.cluster().is_some() && cx.membership.changed_in <= cx.log.synced();
+        let synced = cx.directory.cluster().is_some()
+            && cx.changed_in <= cx.log.synced()
+            && node.notices[cx.shard.index()].iter().all(|it| !it.follows_entry());
         Status {
             profile: cx.config.profile.clone(),
             cluster: cx.directory.cluster(),

@@ -65,6 +65,14 @@ pub enum CopyState {
 }
 
 impl Status {
+    /// Adds the status of another of the node's shards.
+    pub fn merge(mut self, other: Status) -> Status {
+        self.directory_digest.take_if(|digest| Some(*digest) != other.directory_digest);
+        self.copies.extend(other.copies);
+        self.copies.sort_by_key(|copy| copy.partition);
+        self
+    }
+
     /// Whether the arbiters have by `now` witnessed all that was durable `earlier`. Then the loss of
     /// two disks cannot take any of that away unnoticed.
     pub fn is_witnessed(earlier: &[Status], now: &[Status]) -> bool {

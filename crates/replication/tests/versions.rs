@@ -4,6 +4,8 @@
 mod accepted_losses;
 #[path = "versions/forks.rs"]
 mod forks;
+#[path = "versions/node.rs"]
+mod node;
 #[path = "versions/raises.rs"]
 mod raises;
 #[path = "versions/random_losses.rs"]
@@ -22,14 +24,20 @@ use std::time::Duration;
 
 use shardline_replication::{
     ClusterVersion, Config, CopyState, Incarnation, Malformed, MemberState, NodeId, Packet,
-    PartitionId, Peer, Profile, Refusal, Release, Replay, Replication, Status, Time, Unsupported,
-    WriteNumber, frames,
+    PartitionId, Peer, Profile, Refusal, Release, Replay, Status, Time, Unsupported, WriteNumber,
 };
+
+use self::node::Node;
 
 const STEP: Duration = Duration::from_millis(5);
 
+/// The program `sharded` runs these tests too.
+const IS_SHARDED: bool = matches!(env!("CARGO_CRATE_NAME").as_bytes(), b"sharded");
+/// For tests that are not about releases. Replicas are spread over shards only from version 4.
+const USUAL: u16 = if IS_SHARDED { 4 } else { 3 };
+
 struct Process {
-    node: Replication,
+    node: Node,
     log: Vec<Vec<u8>>,
 }
 
@@ -38,6 +46,8 @@ struct Cluster {
     processes: Vec<Process>,
     now: Time,
     starts: u64,
+    /// How many shards a node starts with, if a test cares.
+    shards: Option<u16>,
     /// The ranks of the nodes that have turned a packet down.
     refusers: Vec<usize>,
     /// Whether nodes put off recording that copied files are their own.
@@ -48,7 +58,7 @@ struct Cluster {
 
 impl Process {
     fn receive(&mut self, from: Peer, bytes: &[u8]) -> Result<(), Malformed> {
-        frames(bytes).try_for_each(|frame| self.node.receive(from, frame?).map(drop))
+        self.node.receive(from, bytes)
     }
 
     fn logged_version(&self) -> u16 {
@@ -92,7 +102,13 @@ impl Cluster {
         let (name, release) = (rank.to_string(), Release::new("test", ClusterVersion(release)));
         let profile = Profile { machine: name.clone(), name, release, ..Profile::default() };
         self.starts += 1;
-        let node = replay.finish(adjust(Config::new(profile, Incarnation(self.starts))), self.now);
+        let shards = self.shards.unwrap_or(if IS_SHARDED { 1 + self.starts as u16 % 4 } else { 1 });
+        let node = Node::new(
+            replay,
+            adjust(Config::new(profile, Incarnation(self.starts))),
+            shards,
+            self.now,
+        );
         self.processes.insert(rank, Process { node, log });
     }
 
@@ -257,7 +273,7 @@ fn nothing_counts_as_witnessed_without_every_primary() {
 #[test]
 fn partitions_that_are_added_as_a_node_dies_serve_without_it() {
     let mut cluster = Cluster::of(&[3, 3, 3, 3]);
-    let node = &mut cluster.processes[0].node;
+    let node = &mut *cluster.processes[0].node;
     node.add_partitions(PartitionId(4), &node.placements(), Some(node.founders_for_doubling()));
     cluster.run_without(3, 1000);
     let copies = cluster.processes[..3].iter().flat_map(|it| it.node.status().copies);
@@ -298,7 +314,7 @@ fn a_rival_that_did_not_answer_has_no_second_claim() {
     let (old, member) = (cluster.processes[2].node.hello(), cluster.processes[0].node.me());
     let listing = cluster.processes[0].node.listing_for(old.profile.id()).unwrap();
     let profile = Profile { peer_address: "elsewhere".into(), ..old.profile };
-    let node = Replay::default().finish(Config::new(profile, Incarnation(100)), cluster.now);
+    let node = Node::new(Replay::default(), Config::new(profile, Incarnation(100)), 1, cluster.now);
     cluster.processes[2] = Process { node, log: Vec::new() };
     cluster.run(Duration::from_secs(1));
 

@@ -159,7 +159,7 @@ impl Node {
             let upper = self.shared.state().replication.receive(from, frame?)?;
             self.shared.state().take_events();
             if let Some((from, bytes)) = upper {
-                self.handle(from, postcard::from_bytes(bytes).map_err(|_| Malformed)?);
+                self.handle(from.peer, postcard::from_bytes(bytes).map_err(|_| Malformed)?);
             }
         }
         Ok(())

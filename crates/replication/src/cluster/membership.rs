@@ -20,7 +20,7 @@ use crate::shard::notices::Notice;
 use crate::timeouts::REFRESH;
 use crate::{
     ClusterId, Epoch, EpochNumber, Hello, Host, Lsn, Member, MemberState, NodeId, Packet,
-    PartitionId, Peer, Profile, RecordId, Refusal, Replication, Time, WriteNumber, active_machines,
+    PartitionId, Peer, Profile, RecordId, Refusal, Replication, Time, active_machines,
     first_placements, roles_needed,
 };
 
@@ -46,10 +46,6 @@ pub(crate) struct Membership {
     /// Whether another node has been seen to list this incarnation.
     pub is_acknowledged: bool,
     pub forks: Forks,
-    /// The write that holds the directory's latest change.
-    pub changed_in: WriteNumber,
-    /// The one that holds the first directory, if that did not yet list this node.
-    pub joined_in: WriteNumber,
 }
 
 impl Replication {
@@ -327,15 +323,13 @@ impl Control<'_> {
         if new.is_empty() {
             return;
         }
-        self.cx.membership.changed_in = self.cx.log.horizon();
         if new.cluster.is_some() {
             self.cx.loss.has_joined =
                 new.replicated.iter().flat_map(|it| it.1.peers()).all(|peer| peer != self.cx.me);
         }
-        if new.cluster.is_some() && !self.cx.directory.members().contains_key(&self.cx.me.node) {
-            self.cx.membership.joined_in = self.cx.log.horizon();
-        }
-        self.notify(Notice::Merged(Arc::new(new)));
+        let is_joining =
+            new.cluster.is_some() && !self.cx.directory.members().contains_key(&self.cx.me.node);
+        self.notify(Notice::Merged { new: Arc::new(new), is_joining });
         self.register();
     }
 

@@ -16,7 +16,7 @@ use crate::control::Control;
 use crate::message::Message;
 use crate::shard::Local;
 use crate::timeouts::REFRESH;
-use crate::{Epoch, Hello, Member, Profile, Refusal, Replication, Time};
+use crate::{Epoch, Hello, Member, Profile, Refusal, Replication, ShardId, Time};
 
 impl Local {
     pub fn awaits_raise(&self) -> bool {
@@ -81,6 +81,9 @@ impl Control<'_> {
     /// The whole turn of a node that waits. Returns when the next is due.
     pub fn try_to_raise(&mut self) -> Time {
         let now = self.cx.now;
+        if self.cx.shard != ShardId::FIRST {
+            return now + REFRESH;
+        }
         if self.cx.membership.predecessor.is_none() && self.cx.awaited_for_raise().is_empty() {
             self.adopt_version(self.cx.config.profile.release.oldest);
         } else if now >= self.cx.tick_at {

@@ -16,7 +16,8 @@ use std::fmt;
 use serde::{Deserialize, Serialize};
 
 use crate::control::Control;
-use crate::{Refusal, Replication};
+use crate::shard::notices::Notice;
+use crate::{Refusal, Replication, ShardId};
 
 #[derive(Clone, Copy, Debug, Eq, Ord, PartialEq, PartialOrd, Deserialize, Serialize)]
 pub struct ClusterVersion(pub u16);
@@ -119,16 +120,17 @@ impl Control<'_> {
 
     /// The caller has checked that this release is not too old for it.
     pub fn adopt_version(&mut self, version: ClusterVersion) {
+        // The first shard holds back entries that must be in the first write.
+        if self.cx.awaits_raise() && self.cx.shard != ShardId::FIRST {
+            return;
+        }
         let oldest = self.cx.config.profile.release.oldest;
         if version > self.cx.version()
             && version >= oldest
             && self.cx.membership.predecessor.is_none()
         {
             tracing::info!(%version, "adopted the cluster's version");
-            self.cx.outbox.version = version;
-            self.cx.log.set_version(version);
-            self.cx.membership.changed_in = self.cx.log.horizon();
-            self.cx.tick_soon();
+            self.notify(Notice::Version(version));
         }
     }
 }

@@ -32,7 +32,10 @@ enum Subject {
 
 #[derive(Default)]
 pub(crate) struct Checkpointer {
-    directory: RedoPoint,
+    /// Only on the first shard, which checkpoints it.
+    directory: Option<RedoPoint>,
+    /// This shard's part of the node's rows.
+    share: f64,
     /// What is to be checkpointed, the oldest last.
     due: Vec<Subject>,
     /// The rows being written, and their replica's redo point once they are.
@@ -42,26 +45,31 @@ pub(crate) struct Checkpointer {
 }
 
 impl Checkpointer {
-    pub fn new(directory: RedoPoint) -> Checkpointer {
+    pub fn new(directory: Option<RedoPoint>) -> Checkpointer {
         Checkpointer { directory, ..Checkpointer::default() }
     }
 
     /// Releases the log before the oldest redo point, and decides what to checkpoint next.
-    pub fn consider(&mut self, cx: &mut Context, replicas: &Replicas) {
+    /// `row_bytes` has an entry for each shard.
+    pub fn consider(&mut self, cx: &mut Context, replicas: &Replicas, row_bytes: &mut [u64]) {
         let subjects = replicas.iter().map(|(&partition, replica)| {
             let bytes = replica.history.as_ref().map_or(0, History::bytes);
             (replica.redo_point, Subject::Replica(partition), bytes)
         });
         let ancestors = cx.directory.ancestors.len() as u64 * ANCESTOR_BYTES;
         let mut subjects: Vec<_> =
-            subjects.chain([(self.directory, Subject::Directory, ancestors)]).collect();
+            subjects.chain(self.directory.map(|it| (it, Subject::Directory, ancestors))).collect();
         subjects.sort_unstable();
-        cx.log.keep_from(subjects[0].0);
+        let next = cx.log.redo_point();
+        cx.log.keep_from(subjects.first().map_or(next, |oldest| oldest.0));
 
         // One is due if the log would be too long by the time that it and the older ones are done.
         let arriving = replicas.values().map(|replica| replica.receiver.bytes());
-        let rows: u64 = subjects.iter().map(|&(.., bytes)| bytes).chain(arriving).sum();
-        let (limit, mut end) = (cx.config.checkpoint_bytes + 2 * rows, cx.log.bytes());
+        let own: u64 = subjects.iter().map(|&(.., bytes)| bytes).chain(arriving).sum();
+        row_bytes[cx.shard.index()] = own;
+        let rows: u64 = row_bytes.iter().sum();
+        self.share = (own + 1) as f64 / (rows + 1) as f64;
+        let (limit, mut end) = (cx.config.checkpoint_bytes + 2 * rows, next.bytes);
         let mut count = 0;
         for (rank, (redo_point, _, bytes)) in subjects.iter().enumerate() {
             end += bytes;
@@ -70,7 +78,7 @@ impl Checkpointer {
             }
         }
         if self.is_idle() {
-            self.wrote_at_bytes = cx.log.bytes();
+            self.wrote_at_bytes = cx.log.foreground_bytes();
         }
         let under_way = self.rows.as_ref().map(|(partition, ..)| Subject::Replica(*partition));
         let due = subjects[..count].iter().rev().map(|&(_, subject, _)| subject);
@@ -92,19 +100,22 @@ impl Checkpointer {
         if self.is_idle() {
             return Time::NEVER;
         }
-        let (start, piece) = (cx.log.bytes(), slice_bytes(cx) as u64);
+        let (start, piece) = (cx.log.own_bytes(), slice_bytes(cx) as u64);
         // Paced one for one with other log bytes, so it keeps up with any load and at most doubles
         // the writes. An idle node goes by time.
-        if cx.now < self.wrote_at + 2 * TICK && start - self.wrote_at_bytes < piece {
+        let written = cx.log.foreground_bytes().saturating_sub(self.wrote_at_bytes);
+        let owed = (written as f64 * self.share) as u64;
+        if cx.now < self.wrote_at + 2 * TICK && owed < piece {
             return self.wrote_at + 2 * TICK;
         }
-        let owed = (start - self.wrote_at_bytes).clamp(piece / 2, MAX_CHUNKS_PER_TURN * 4 * piece);
+        let owed = owed.clamp(piece / 2, MAX_CHUNKS_PER_TURN * 4 * piece);
         // It gives way to a slow fsync.
         if cx.log.stall(cx.now) < 4 * TICK || cx.now - self.wrote_at > 4 * TICK {
-            while cx.log.bytes() - start < owed && self.step(cx, replicas, log_directory) {}
-            *cx.counts.entry("checkpoint_bytes").or_default() += cx.log.bytes() - start;
-            cx.log.exempt_padding();
-            (self.wrote_at, self.wrote_at_bytes) = (cx.now, cx.log.bytes());
+            while cx.log.own_bytes() - start < owed && self.step(cx, replicas, log_directory) {}
+            let bytes = cx.log.own_bytes() - start;
+            *cx.counts.entry("checkpoint_bytes").or_default() += bytes;
+            cx.log.count_as_checkpoint(bytes);
+            (self.wrote_at, self.wrote_at_bytes) = (cx.now, cx.log.foreground_bytes());
         }
         cx.now + 2 * TICK
     }
@@ -144,7 +155,7 @@ impl Checkpointer {
             None => return false,
             Some(Subject::Directory) => {
                 log_directory(cx);
-                self.directory = redo_point;
+                self.directory = Some(redo_point);
             }
             Some(Subject::Replica(partition)) => {
                 let replica = replicas.get_mut(&partition).filter(|r| r.can_checkpoint());
@@ -162,4 +173,6 @@ impl Checkpointer {
 pub(crate) fn log_directory(cx: &mut Context) {
     cx.local.log.append(&Entry::Directory(cx.directory.whole()));
     cx.local.log.append(&Entry::Ancestors(cx.directory.ancestors.clone()));
+    // A replay that starts here would skip any later change that got ahead of it.
+    cx.must_submit = true;
 }

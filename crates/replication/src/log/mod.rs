@@ -3,10 +3,12 @@
 
 pub(crate) mod checkpoint;
 pub(crate) mod history;
+pub(crate) mod queue;
 pub(crate) mod replay;
 pub(crate) mod snapshot;
 
 use std::collections::VecDeque;
+use std::sync::Arc;
 use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
@@ -15,12 +17,9 @@ use serde_bytes::Bytes;
 use crate::cluster::directory::Delta;
 use crate::log::snapshot::Chunk;
 use crate::{
-    Ancestor, ClusterId, ClusterVersion, EpochNumber, EpochState, LogWrite, Lsn, PartitionId,
-    RecordId, Time, WriteNumber,
+    Ancestor, ClusterId, ClusterVersion, EpochNumber, EpochState, LogQueue, Lsn, PartitionId,
+    RecordId, ShardId, Time, WriteNumber,
 };
-
-/// Each group commit is padded to a whole block of the disk, which wastes about this much.
-const PADDING_BYTES: u64 = 2048;
 
 /// An offset in the log, counted from the first write that the node found there.
 #[derive(Clone, Copy, Debug, Default, Eq, Ord, PartialEq, PartialOrd)]
@@ -88,58 +87,54 @@ pub(crate) enum Entry<'a> {
     Ancestors(VecDeque<(PartitionId, Ancestor)>),
 }
 
-/// Gathers each turn's entries into one write, and knows which writes are fsynced.
+/// Gathers the entries of a shard's turn into one write, and knows which of its writes are fsynced.
+///
+/// It numbers them by itself, since a write's place in the node's log is not known until it is queued.
 pub(crate) struct Log {
+    pub queue: Arc<LogQueue>,
+    shard: ShardId,
     version: ClusterVersion,
     /// The next write, or nothing if none is wanted yet.
     buffer: Vec<u8>,
     /// Whether the buffer has records that go to no other disk.
     pub is_only_copy: bool,
-    /// Where the buffer will go.
-    end: RedoPoint,
-    /// Where the log is needed from, and where the disk was last told that it is.
+    submitted_bytes: u64,
+    /// Where this shard needs the log from.
     needed: RedoPoint,
-    kept: RedoPoint,
-    /// Whether the next fsync may be for a checkpoint's sake alone.
-    padding_is_exempt: bool,
     /// Whether an empty write is wanted, to probe the disk.
     probe_wanted: bool,
-    /// Since when another node on this machine has waited for the disk. Cleared by the next fsync.
-    suspected_at: Option<Time>,
     issued: WriteNumber,
-    /// When each write that is not yet fsynced was issued, oldest first.
-    unsynced: VecDeque<Time>,
+    /// The queue's number for each write that is not yet fsynced, oldest first.
+    unsynced: VecDeque<WriteNumber>,
 }
 
 impl Log {
-    pub fn continuing(end: RedoPoint, version: ClusterVersion) -> Log {
+    pub fn new(queue: Arc<LogQueue>, shard: ShardId, version: ClusterVersion) -> Log {
         Log {
+            queue,
+            shard,
             version,
             buffer: Vec::new(),
             is_only_copy: false,
-            end,
+            submitted_bytes: 0,
             needed: RedoPoint::default(),
-            kept: RedoPoint::default(),
-            padding_is_exempt: false,
             probe_wanted: false,
-            suspected_at: None,
             issued: WriteNumber::default(),
             unsynced: VecDeque::new(),
         }
+    }
+
+    /// For the head of the next write.
+    pub fn set_version(&mut self, version: ClusterVersion) {
+        self.version = version;
     }
 
     pub fn version(&self) -> ClusterVersion {
         self.version
     }
 
-    /// Puts it at the head of the next write, which is made even if it has no entries.
-    pub fn set_version(&mut self, version: ClusterVersion) {
-        self.version = version;
-        self.begin_write();
-        self.buffer[..2].copy_from_slice(&version.0.to_le_bytes());
-    }
-
-    fn begin_write(&mut self) {
+    /// Makes sure that there is a next write, even if it has no entries.
+    pub fn begin_write(&mut self) {
         if self.buffer.is_empty() {
             self.buffer.extend(self.version.0.to_le_bytes());
         }
@@ -150,25 +145,9 @@ impl Log {
         postcard::to_io(entry, &mut self.buffer).expect("writing to memory cannot fail");
     }
 
-    /// All that has been written, with an estimate of its padding.
-    pub fn bytes(&self) -> u64 {
-        self.end.bytes + self.buffer.len() as u64
-    }
-
-    /// The place of the next entry.
-    pub fn redo_point(&self) -> RedoPoint {
-        RedoPoint { bytes: self.bytes(), ..self.end }
-    }
-
     /// What lies before may be dropped once all that has been appended so far is fsynced.
     pub fn keep_from(&mut self, needed: RedoPoint) {
         self.needed = needed;
-    }
-
-    /// Does not count the next fsync's padding, or a checkpoint's own padding would keep it going
-    /// for ever.
-    pub fn exempt_padding(&mut self) {
-        self.padding_is_exempt = true;
     }
 
     /// The write that must be fsynced for everything appended so far to be on the disk.
@@ -180,50 +159,82 @@ impl Log {
         WriteNumber(self.issued.0 - self.unsynced.len() as u64)
     }
 
-    pub fn set_synced(&mut self, write: WriteNumber) {
-        assert!(write <= self.issued, "the disk synced a write that was never issued");
-        self.suspected_at = None;
-        if !std::mem::take(&mut self.padding_is_exempt) {
-            self.end.bytes += PADDING_BYTES;
-        }
-        self.unsynced.drain(..write.0.saturating_sub(self.synced().0) as usize);
+    /// All that this shard has appended.
+    pub fn own_bytes(&self) -> u64 {
+        self.submitted_bytes + self.buffer.len() as u64
     }
 
-    /// How long the oldest write has waited for the disk.
+    /// All that the node has written but its checkpoints, with an estimate of the padding.
+    pub fn foreground_bytes(&self) -> u64 {
+        let queue = self.queue.lock();
+        (queue.end.bytes + self.buffer.len() as u64).saturating_sub(queue.checkpoint_bytes)
+    }
+
+    /// The earliest place that the next entry can have. Other shards may yet queue writes before it.
+    pub fn redo_point(&self) -> RedoPoint {
+        let end = self.queue.lock().end;
+        RedoPoint { bytes: end.bytes + self.buffer.len() as u64, ..end }
+    }
+
+    /// Counts what was just appended as a checkpoint's. The next fsync's padding is not counted at all,
+    /// or a checkpoint's own padding would keep it going for ever.
+    pub fn count_as_checkpoint(&mut self, bytes: u64) {
+        let mut queue = self.queue.lock();
+        queue.checkpoint_bytes += bytes;
+        queue.padding_is_exempt = true;
+    }
+
+    /// `horizon` by the queue's numbers, provided that no other shard submits before this one.
+    pub fn queue_horizon(&self) -> WriteNumber {
+        WriteNumber(self.queue.lock().issued.0 + u64::from(!self.buffer.is_empty()))
+    }
+
+    /// Takes one of the queue's numbers. Returns how long the fsync was awaited, unless another shard has
+    /// been told that.
+    pub fn set_synced(&mut self, write: WriteNumber, now: Time) -> Option<Duration> {
+        while self.unsynced.pop_front_if(|number| *number <= write).is_some() {}
+        self.queue.lock().set_synced(write, now)
+    }
+
+    /// How long the node's oldest write has waited for the disk.
     pub fn wait(&self, now: Time) -> Duration {
-        self.unsynced.front().map_or(Duration::ZERO, |&issued| now - issued)
+        self.queue.lock().wait(now)
     }
 
     /// How long the disk seems to have done nothing.
     pub fn stall(&self, now: Time) -> Duration {
-        self.wait(now).max(self.suspected_at.map_or(Duration::ZERO, |since| now - since))
+        let queue = self.queue.lock();
+        queue.wait(now).max(queue.suspected_at.map_or(Duration::ZERO, |since| now - since))
     }
 
     /// Makes sure that a write is under way.
     pub fn probe_disk(&mut self) {
-        self.probe_wanted = self.unsynced.is_empty();
+        self.probe_wanted = self.queue.lock().unsynced.is_empty();
     }
 
     /// Counts the disk as stalled since an earlier time, until an fsync shows otherwise.
     pub fn suspect_disk(&mut self, since: Time) {
-        self.suspected_at.get_or_insert(since);
+        self.queue.lock().suspected_at.get_or_insert(since);
         self.probe_disk();
     }
 
-    pub fn poll_write(&mut self, now: Time) -> Option<LogWrite> {
-        let trims = self.needed.writes > self.kept.writes;
-        if self.buffer.is_empty() && !trims && !self.probe_wanted {
-            return None;
+    /// Queues the next write, if one is wanted.
+    pub fn submit(&mut self, now: Time) {
+        let mut queue = self.queue.lock();
+        // In one step with the write, which may hold the checkpoint that has moved it.
+        queue.needed[self.shard.index()] = self.needed;
+        if self.buffer.is_empty() {
+            if !queue.can_trim() && !self.probe_wanted {
+                return;
+            }
+            self.buffer.extend(self.version.0.to_le_bytes());
         }
-        self.begin_write();
         self.issued.0 += 1;
         self.probe_wanted = false;
-        self.unsynced.push_back(now);
+        self.submitted_bytes += self.buffer.len() as u64;
         let next = Vec::with_capacity((2 * self.buffer.len()).clamp(1000, 64 << 10));
         let bytes = std::mem::replace(&mut self.buffer, next);
-        (self.end, self.kept) = (self.end.after(&bytes), self.needed);
-        let keep = trims.then(|| self.end.writes - self.needed.writes);
         let is_only_copy = std::mem::take(&mut self.is_only_copy);
-        Some(LogWrite { number: self.issued, bytes, keep, is_only_copy })
+        self.unsynced.push_back(queue.push(self.version, bytes, is_only_copy, now));
     }
 }

@@ -13,10 +13,7 @@ use crate::epoch::recovery::spans_a_lost_node;
 use crate::log::history::History;
 use crate::log::snapshot::SnapshotReceiver;
 use crate::log::{Entry, RedoPoint};
-use crate::{
-    ClusterId, ClusterVersion, Config, Epoch, EpochState, Incarnation, Malformed, PartitionId,
-    Replication, Time,
-};
+use crate::{ClusterId, ClusterVersion, Epoch, EpochState, Incarnation, Malformed, PartitionId};
 
 pub struct Replay {
     /// Partitions are dealt out among so many shares, in the order in which the log names them.
@@ -153,10 +150,6 @@ impl Replay {
     pub fn join(mut self, other: Replay) -> Replay {
         self.partitions.extend(other.partitions.into_iter().filter(|(_, copy)| copy.is_some()));
         self
-    }
-
-    pub fn finish(self, config: Config, now: Time) -> Replication {
-        Replication::new(config, self, now)
     }
 }
 

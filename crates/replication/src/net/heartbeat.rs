@@ -9,7 +9,8 @@ use std::time::Duration;
 use crate::control::Control;
 use crate::message::Message;
 use crate::net::health::Health;
-use crate::timeouts::HEARTBEAT;
+use crate::shard::notices::Notice;
+use crate::timeouts::{HEARTBEAT, LATE};
 use crate::{NodeId, Peer, Time};
 
 /// While its oldest write has waited this long, a node warns the others on its machine.
@@ -17,8 +18,15 @@ const SUSPICIOUS_STALL: RangeInclusive<Duration> =
     Duration::from_millis(200)..=Duration::from_millis(450);
 
 impl Control<'_> {
+    /// A shard whose timers are late has to answer by itself. So a slow shard delays the pong, and a
+    /// stuck one silences the node, whose partitions are then failed over.
     pub fn on_ping(&mut self, from: NodeId, sent: Time) {
         let cx = &mut self.cx;
+        let is_late =
+            |&(shard, &due): &(usize, &Time)| shard != cx.shard.index() && cx.now - due > LATE;
+        if let Some((shard, _)) = self.summaries.tick_at.iter().enumerate().find(is_late) {
+            return self.notices[shard].push_back(Notice::Ping { from, sent });
+        }
         let (disk_stall, health) = (cx.excess_wait(cx.log.stall(cx.now)), cx.monitor.health());
         cx.send(from, &Message::Pong { sent, disk_stall, health });
     }

@@ -3,13 +3,27 @@
 //! A packet is a cluster id (zero for none), the sender's logical time and the cluster version,
 //! followed by frames. A frame is a kind, a length and a body. A node's frames to itself take the
 //! same path, without leaving the process.
+//!
+//! Since cluster version 4, a body may start with an [`Addressing`], if a bit of its kind says so.
 
 use rustc_hash::FxHashMap;
 use serde::{Deserialize, Serialize};
 
-use crate::{ClusterId, ClusterVersion, LogicalTime, Malformed, NodeId, Packet, Peer};
+use crate::message::Message;
+use crate::{
+    ClusterId, ClusterVersion, LogicalTime, Malformed, NodeId, Packet, Peer, Recipient, ShardId,
+};
 
 const HEADER_BYTES: usize = 18;
+const ADDRESSED: u8 = 0x80;
+
+/// Since cluster version 4. The shards at the two ends of a message of the layer above. The default,
+/// from one first shard to another, is left out.
+#[derive(Clone, Copy, Default, PartialEq, Deserialize, Serialize)]
+pub(crate) struct Addressing {
+    pub from: ShardId,
+    pub to: Recipient,
+}
 
 #[derive(Clone, Copy, Debug, Eq, PartialEq)]
 pub(crate) enum Kind {
@@ -37,7 +51,41 @@ pub struct Frame<'a> {
     pub(crate) sent: LogicalTime,
     pub(crate) version: ClusterVersion,
     pub(crate) kind: Kind,
+    pub(crate) addressing: Addressing,
     pub(crate) body: &'a [u8],
+    /// All of it, as it is in the packet.
+    pub(crate) encoded: &'a [u8],
+}
+
+impl Frame<'_> {
+    fn recipient(&self) -> Recipient {
+        match self.kind {
+            Kind::Replication => Message::recipient(self.body),
+            Kind::Relayed => match postcard::take_from_bytes(self.body) {
+                Ok((Envelope { is_upper: false, .. }, message)) => Message::recipient(message),
+                _ => self.addressing.to,
+            },
+            Kind::Upper | Kind::Aggregated => self.addressing.to,
+        }
+    }
+}
+
+/// Makes a packet for each shard from its frames, in their order.
+pub(crate) fn split(
+    packet: &[u8],
+    shard_for: impl Fn(Recipient) -> ShardId,
+) -> Result<Vec<(ShardId, Vec<u8>)>, Malformed> {
+    let header = packet.get(..HEADER_BYTES).ok_or(Malformed)?;
+    let mut parts: Vec<(ShardId, Vec<u8>)> = Vec::new();
+    for frame in frames(packet) {
+        let frame = frame?;
+        let shard = shard_for(frame.recipient());
+        match parts.iter_mut().find(|(it, _)| *it == shard) {
+            Some((_, part)) => part.extend_from_slice(frame.encoded),
+            None => parts.push((shard, [header, frame.encoded].concat())),
+        }
+    }
+    Ok(parts)
 }
 
 /// Splits a packet into its frames.
@@ -49,12 +97,17 @@ pub fn frames(packet: &[u8]) -> impl Iterator<Item = Result<Frame<'_>, Malformed
     let (cluster, sent) =
         (Some(ClusterId(both as u64)).filter(|id| id.0 != 0), LogicalTime((both >> 64) as u64));
     let mut rest = header.map_or(packet, |(_, rest)| rest);
-    let next = move |bytes| {
-        let (&[kind, a, b, c, d], bytes) = <[u8]>::split_first_chunk(bytes)?;
+    let next = move |start| {
+        let (&[kind, a, b, c, d], bytes) = <[u8]>::split_first_chunk(start)?;
         let (body, bytes) = bytes.split_at_checked(u32::from_le_bytes([a, b, c, d]) as usize)?;
+        let (addressing, body) = match kind & ADDRESSED {
+            0 => (Addressing::default(), body),
+            _ => postcard::take_from_bytes(body).ok()?,
+        };
+        let encoded = &start[..start.len() - bytes.len()];
         let kind = *[Kind::Replication, Kind::Upper, Kind::Relayed, Kind::Aggregated]
-            .get(usize::from(kind))?;
-        Some((Frame { cluster, sent, version, kind, body }, bytes))
+            .get(usize::from(kind & !ADDRESSED))?;
+        Some((Frame { cluster, sent, version, kind, addressing, body, encoded }, bytes))
     };
     std::iter::from_fn(move || {
         let parsed = next(Some(rest).filter(|rest| !rest.is_empty())?);
@@ -83,6 +136,16 @@ impl Outbox {
     }
 
     pub fn push(&mut self, to: NodeId, kind: Kind, write_body: impl FnOnce(&mut Vec<u8>)) {
+        self.push_addressed(to, kind, Addressing::default(), write_body);
+    }
+
+    pub fn push_addressed(
+        &mut self,
+        to: NodeId,
+        kind: Kind,
+        addressing: Addressing,
+        write_body: impl FnOnce(&mut Vec<u8>),
+    ) {
         let bytes = if to == self.me {
             &mut self.own
         } else {
@@ -100,6 +163,10 @@ impl Outbox {
         bytes[..8].copy_from_slice(&self.cluster.unwrap_or_default().0.to_le_bytes());
         bytes.extend([kind as u8, 0, 0, 0, 0]);
         let start = bytes.len();
+        if addressing != Addressing::default() && self.version >= ClusterVersion::RELEASE_0_4 {
+            bytes[start - 5] |= ADDRESSED;
+            encode(&addressing, bytes);
+        }
         write_body(bytes);
         let length = u32::try_from(bytes.len() - start).expect("a message is under 4 GB");
         bytes[start - 4..start].copy_from_slice(&length.to_le_bytes());

@@ -13,17 +13,17 @@ use serde::{Deserialize, Serialize};
 use crate::context::Context;
 use crate::message::Message;
 use crate::net::health::Health;
-use crate::net::packet::{Envelope, Kind, encode};
+use crate::net::packet::{Addressing, Envelope, Kind, encode};
 use crate::shard::Local;
 use crate::timeouts::{EXPIRY, FAILURE};
-use crate::{Malformed, NodeId, Time};
+use crate::{Frame, Malformed, NodeId, Time};
 
 /// Consecutive wins required, since under jitter a path probe sometimes wins by chance.
 const WINS: u32 = 3;
 
 pub(crate) type Relays = FxHashMap<NodeId, Relay>;
 
-#[derive(Clone, Copy)]
+#[derive(Clone, Copy, PartialEq)]
 pub(crate) struct Relay {
     pub via: NodeId,
     pub until: Time,
@@ -53,15 +53,24 @@ impl Local {
         self.relays.get(&to).filter(|relay| relay.is_faster).map(|relay| relay.via)
     }
 
+    /// Only a message of the layer above has an addressing.
+    pub fn relay(
+        &mut self,
+        via: NodeId,
+        to: NodeId,
+        upper: Option<Addressing>,
+        message: &impl Serialize,
+    ) {
+        let envelope = Envelope { from: self.me, to, is_upper: upper.is_some() };
+        self.outbox.push_addressed(via, Kind::Relayed, upper.unwrap_or_default(), |bytes| {
+            encode(&(envelope, message), bytes)
+        });
+    }
+
     pub fn on_direct_pong(&mut self, from: NodeId) {
         if self.relays.get(&from).is_some_and(|relay| !relay.is_faster) {
             self.relays.remove(&from);
         }
-    }
-
-    pub fn relay(&mut self, via: NodeId, to: NodeId, is_upper: bool, message: &impl Serialize) {
-        let envelope = Envelope { from: self.me, to, is_upper };
-        self.outbox.push(via, Kind::Relayed, |bytes| encode(&(envelope, message), bytes));
     }
 }
 
@@ -70,13 +79,15 @@ impl Context<'_> {
     pub fn on_relayed<'a>(
         &mut self,
         via: NodeId,
-        body: &'a [u8],
+        Frame { addressing, body, .. }: Frame<'a>,
     ) -> Result<Option<(Envelope, &'a [u8])>, Malformed> {
         let (envelope, message): (Envelope, _) =
             postcard::take_from_bytes(body).map_err(|_| Malformed)?;
         if envelope.to != self.me.node {
             self.count("message_relayed");
-            self.outbox.push(envelope.to, Kind::Relayed, |bytes| bytes.extend_from_slice(body));
+            self.outbox.push_addressed(envelope.to, Kind::Relayed, addressing, |bytes| {
+                bytes.extend_from_slice(body)
+            });
             return Ok(None);
         }
         // Replies go back the same way, unless this node's own pings get through.
@@ -97,7 +108,7 @@ impl Context<'_> {
                 self.faster_relay(to).or_else(|| Some(self.spare(&[self.me.node, to])?.node))
         {
             let path_probe = PathProbe { sent: self.now, via, is_back: false };
-            self.relay(via, to, false, &Message::PathProbe(path_probe));
+            self.relay(via, to, None, &Message::PathProbe(path_probe));
         }
     }
 
@@ -110,7 +121,7 @@ impl Context<'_> {
             self.relay(
                 via,
                 from,
-                false,
+                None,
                 &Message::PathProbe(PathProbe { is_back: true, ..path_probe }),
             );
         } else if self.detector.on_path_probe(from, sent, self.now) >= WINS {

@@ -10,10 +10,10 @@ use serde::Serialize;
 use crate::control::Control;
 use crate::message::{Message, Topic};
 use crate::net::failure_detector::FailureDetector;
-use crate::net::packet::{Kind, encode};
+use crate::net::packet::{Addressing, Kind, encode};
 use crate::shard::Local;
 use crate::timeouts::{EXPIRY, HEARTBEAT, REFRESH, TICK};
-use crate::{Epoch, EpochNumber, NodeId, PartitionId, Peer, Replication, Time};
+use crate::{Epoch, EpochNumber, NodeId, PartitionId, Peer, Recipient, Replication, ShardId, Time};
 
 /// A commit takes several round trips, so a reply is not late before this many RTTs.
 const RTTS_PER_REPLY: u32 = 8;
@@ -52,21 +52,33 @@ impl Replication {
         self.local.route(partition)
     }
 
-    /// Sends a message of the layer above, at most once.
+    /// Sends a message of the layer above to a node's first shard, at most once.
     pub fn send(&mut self, to: NodeId, message: &impl Serialize) {
-        match self.local.relays.get(&to).copied() {
-            Some(relay) => self.local.relay(relay.via, to, true, message),
-            None if self.aggregation.has_path_to(to)
-                && self.consult(|node| node.aggregation.send(&mut node.cx, to, message)) => {}
-            None => self.local.outbox.push(to, Kind::Upper, |bytes| encode(message, bytes)),
+        // A label has no room for a shard.
+        let is_aggregated = self.aggregation.has_path_to(to)
+            && self.local.shard == ShardId::FIRST
+            && !self.local.relays.contains_key(&to)
+            && self.consult(|node| node.aggregation.send(&mut node.cx, to, message));
+        if !is_aggregated {
+            self.send_unaggregated(to, message);
         }
     }
 
     /// The same by no aggregator, which may not know a new primary yet, and lets messages be overtaken.
     pub fn send_unaggregated(&mut self, to: NodeId, message: &impl Serialize) {
-        match self.local.relays.contains_key(&to) {
-            true => self.send(to, message),
-            false => self.local.outbox.push(to, Kind::Upper, |bytes| encode(message, bytes)),
+        self.send_to(to, Recipient::Node, message);
+    }
+
+    /// The same, to any shard. Before cluster version 4 every message seems to be from a first shard,
+    /// and goes to one.
+    pub fn send_to(&mut self, node: NodeId, to: Recipient, message: &impl Serialize) {
+        let addressing = Addressing { from: self.local.shard, to };
+        match self.local.relays.get(&node).copied() {
+            Some(relay) => self.local.relay(relay.via, node, Some(addressing), message),
+            None => self
+                .local
+                .outbox
+                .push_addressed(node, Kind::Upper, addressing, |bytes| encode(message, bytes)),
         }
     }
 
@@ -111,7 +123,7 @@ impl Replication {
     pub fn tell_of_successor(&mut self, to: NodeId, partition: PartitionId) {
         let chosen = Message::About(partition, Topic::Chosen(Box::new(self.route(partition))));
         match self.local.relays.get(&to).copied() {
-            Some(relay) => self.local.relay(relay.via, to, false, &chosen),
+            Some(relay) => self.local.relay(relay.via, to, None, &chosen),
             None => self.ship(|_, cx| cx.send(to, &chosen)),
         }
     }

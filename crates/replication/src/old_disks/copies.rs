@@ -16,6 +16,7 @@ use crate::context::{Context, LocalRef};
 use crate::control::Control;
 use crate::log::Entry;
 use crate::message::Message;
+use crate::shard::notices::Notice;
 use crate::{ClusterId, NodeId, Replication, Time};
 
 #[derive(Default)]
@@ -91,7 +92,7 @@ impl Control<'_> {
 
     pub fn seek_original(&mut self) {
         if !self.cx.stale_disk.is_copy
-            || self.cx.membership.changed_in > self.cx.log.synced()
+            || self.cx.changed_in > self.cx.log.synced()
             || !std::mem::take(&mut self.cx.membership.forks.is_vote_due)
         {
             return;
@@ -147,8 +148,7 @@ impl Control<'_> {
         self.cx.stale_disk.is_copy = false;
         self.cx.membership.forks = Forks::default();
         self.cx.directory.set_cluster(cluster);
-        self.cx.outbox.cluster = Some(cluster);
         self.cx.log.append(&Entry::Fork(cluster));
-        self.cx.membership.changed_in = self.cx.log.horizon();
+        self.notify(Notice::Forked(cluster));
     }
 }

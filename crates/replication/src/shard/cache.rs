@@ -9,7 +9,7 @@ use rustc_hash::FxHashMap;
 use crate::cluster::directory::{Delta, Directory};
 use crate::context::Common;
 use crate::net::health::Health;
-use crate::{EpochNumber, Incarnation, NodeId, Time, WriteNumber};
+use crate::{EpochNumber, Incarnation, NodeId, Time};
 
 #[derive(Default)]
 pub(crate) struct NodeCache {
@@ -20,8 +20,6 @@ pub(crate) struct NodeCache {
     pub founding_partitions: u32,
     /// A quarantine only ever ends, so a stale copy errs on the safe side.
     pub is_quarantined: bool,
-    /// No packet leaves before this write is fsynced.
-    pub joined_in: WriteNumber,
     pub is_healthy: bool,
     pub median_rtt: Duration,
     untroubled_until: FxHashMap<NodeId, Time>,
@@ -52,8 +50,7 @@ impl NodeCache {
         }
     }
 
-    pub fn refresh(&mut self, Common { detector, monitor, membership, quarantine, .. }: &Common) {
-        self.joined_in = membership.joined_in;
+    pub fn refresh(&mut self, Common { detector, monitor, quarantine, .. }: &Common) {
         self.is_quarantined = quarantine.is_some();
         self.is_healthy = monitor.health() == Health::Healthy;
         if self.detector_revision != detector.revision() {

@@ -12,8 +12,11 @@
 //! [`notices`], and reads their [`summaries`].
 
 pub(crate) mod cache;
+pub(crate) mod dealer;
+pub(crate) mod lock;
 pub(crate) mod notices;
 mod outlet;
+mod start;
 pub(crate) mod summaries;
 
 use std::collections::VecDeque;
@@ -43,7 +46,16 @@ pub(crate) struct Local {
     pub now: Time,
     pub rng: fastrand::Rng,
     pub log: Log,
+    /// Whether its next write must be queued before another shard gets the node's lock.
+    pub must_submit: bool,
+    /// Once this write is fsynced, so is the latest change to the directory that the shard has heard of.
+    pub changed_in: WriteNumber,
+    /// The same for the first directory, if that did not yet list this node.
+    pub joined_in: WriteNumber,
+    /// The partitions that are still dealt to it, though their replicas have gone.
+    pub vacated: Vec<PartitionId>,
     pub outbox: Outbox,
+    /// A copy of the node's. It changes only under the lock, and is then copied back.
     pub relays: Relays,
     /// For each partition, the latest epoch known to be chosen. The shard acts in no other.
     pub routes: Vec<Epoch>,
@@ -78,10 +90,14 @@ impl Local {
         let mut outbox = Outbox::new(me.node, log.version());
         outbox.cluster = directory.cluster();
         Local {
-            rng: fastrand::Rng::with_seed(config.incarnation.0),
+            rng: fastrand::Rng::with_seed(config.incarnation.0 ^ u64::from(shard.0) << 48),
             routes: directory.replicated().to_vec(),
             cache: NodeCache::new(directory),
             disk_samples: DiskSamples::default(),
+            must_submit: false,
+            changed_in: WriteNumber::default(),
+            joined_in: WriteNumber::default(),
+            vacated: Vec::new(),
             load: 0,
             memory_is_short: false,
             logical_time: LogicalTime::default(),
@@ -107,6 +123,13 @@ impl Local {
 
     pub fn partitions(&self) -> impl Iterator<Item = PartitionId> + use<> {
         (0..self.routes.len() as u32).map(PartitionId)
+    }
+
+    /// Some shard has logged a change to the node's state. This one's next write comes after that, so
+    /// whatever it acknowledges from now on waits for the change to be fsynced.
+    pub fn follow_node_entry(&mut self) {
+        self.log.begin_write();
+        (self.changed_in, self.must_submit) = (self.log.horizon(), true);
     }
 
     pub fn tick_soon(&mut self) {

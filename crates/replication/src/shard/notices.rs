@@ -11,17 +11,45 @@ use crate::control::Control;
 use crate::epoch::recovery::spans_a_lost_node;
 use crate::replica::Replica;
 use crate::timeouts::{FAILOVER, LATE};
-use crate::{Epoch, EpochNumber, EpochState, Event, NodeId, PartitionId, Peer};
+use crate::{
+    ClusterId, ClusterVersion, Epoch, EpochNumber, EpochState, Event, NodeId, PartitionId, Peer,
+    Time,
+};
 
 #[derive(Clone)]
 pub(crate) enum Notice {
     Chosen(PartitionId, Epoch),
-    /// What was new to the directory.
-    Merged(Arc<Delta>),
+    /// What was new to the directory, and whether that is the first and does not list this node.
+    Merged {
+        new: Arc<Delta>,
+        is_joining: bool,
+    },
+    Version(ClusterVersion),
+    Forked(ClusterId),
     Connected(Peer),
     LinkBroken(NodeId),
     /// A report is due, this long after the last.
     SampleLoads(Duration),
+    /// Some member is lost, so a partition may have nobody else left to start its recovery.
+    AdoptOrphans,
+    /// For one shard, whose timers are late: a ping that it is to answer.
+    Ping {
+        from: NodeId,
+        sent: Time,
+    },
+    /// For one shard: an encoded message that was dealt before its partition was.
+    Forwarded {
+        from: Peer,
+        cluster: Option<ClusterId>,
+        message: Vec<u8>,
+    },
+}
+
+impl Notice {
+    /// Whether it tells of something that has been logged.
+    pub fn follows_entry(&self) -> bool {
+        matches!(self, Notice::Merged { .. } | Notice::Version(_) | Notice::Forked(_))
+    }
 }
 
 impl Control<'_> {
@@ -35,7 +63,23 @@ impl Control<'_> {
         while let Some(notice) = self.notices[self.cx.shard.index()].pop_front() {
             match notice {
                 Notice::Chosen(partition, epoch) => self.reroute(partition, epoch),
-                Notice::Merged(new) => self.on_merged(&new),
+                Notice::Merged { new, is_joining } => {
+                    self.cx.follow_node_entry();
+                    if is_joining {
+                        self.cx.joined_in = self.cx.changed_in;
+                    }
+                    self.on_merged(&new);
+                }
+                Notice::Version(version) => {
+                    self.cx.outbox.version = version;
+                    self.cx.log.set_version(version);
+                    self.cx.follow_node_entry();
+                    self.cx.tick_soon();
+                }
+                Notice::Forked(cluster) => {
+                    self.cx.outbox.cluster = Some(cluster);
+                    self.cx.follow_node_entry();
+                }
                 Notice::Connected(peer) => {
                     self.replicas.values_mut().for_each(|it| it.on_connection(&mut self.cx, peer));
                 }
@@ -45,6 +89,19 @@ impl Control<'_> {
                     self.cx.tick_soon();
                 }
                 Notice::SampleLoads(elapsed) => self.sample_loads(elapsed),
+                Notice::AdoptOrphans => {
+                    for partition in self.cx.partitions() {
+                        if self.cx.must_recover(&self.cx.route(partition)) && self.is_own(partition)
+                        {
+                            self.with_replica(partition, |_, _| {});
+                        }
+                    }
+                }
+                Notice::Ping { from, sent } => self.on_ping(from, sent),
+                Notice::Forwarded { from, cluster, message } => {
+                    let message = postcard::from_bytes(&message).expect("this node encoded it");
+                    self.on_message(from, cluster, self.cx.version(), message);
+                }
             }
         }
     }
@@ -82,7 +139,8 @@ impl Control<'_> {
             state.lineage(epoch).for_each(|it| self.cx.directory.remember(partition, it));
         }
         self.cx.routes[partition.index()] = epoch;
-        if self.replicas.contains_key(&partition) || epoch.nodes().any(|n| n == self.cx.me.node) {
+        let is_named = epoch.nodes().any(|node| node == self.cx.me.node);
+        if self.replicas.contains_key(&partition) || is_named && self.is_own(partition) {
             self.with_replica(partition, Replica::enter);
             self.cx.tick_soon();
         }
@@ -103,7 +161,7 @@ impl Control<'_> {
     /// Only when this incarnation first hears of the partition.
     pub fn take_up_role(&mut self, partition: PartitionId) {
         let epoch = self.cx.route(partition);
-        if epoch.has_copy_on(self.cx.me.node) {
+        if epoch.has_copy_on(self.cx.me.node) && self.is_own(partition) {
             self.with_replica(partition, |replica, cx| {
                 if epoch.number == EpochNumber(1) && epoch.copies().any(|peer| peer == cx.me) {
                     if epoch.is_birth() {

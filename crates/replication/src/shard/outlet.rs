@@ -35,7 +35,7 @@ impl<'a> Outlet<'a> {
         // Snapshot chunks are not latency-critical, and would congest the relay's links too.
         let is_urgent = matches!(message, Message::About(_, it) if !matches!(it, Topic::Chunk(_)));
         match self.faster_relay(to).filter(|_| is_urgent) {
-            Some(via) => self.relay(via, to, false, message),
+            Some(via) => self.relay(via, to, None, message),
             None => self.outbox.push(to, Kind::Replication, |packet| {
                 encode(message, packet);
                 // A node whose large packets are dropped must not win a failover with small ones.

@@ -9,12 +9,15 @@ use std::time::Duration;
 use crate::control::Control;
 use crate::message::Loads;
 use crate::replica::Replica;
-use crate::{EpochState, PartitionId, RecordId};
+use crate::{EpochState, PartitionId, RecordId, Time};
 
 pub(crate) struct Summaries {
     pub replicas: BTreeMap<PartitionId, ReplicaSummary>,
     /// Those of each shard's primaries.
     loads: Vec<Loads>,
+    pub row_bytes: Vec<u64>,
+    /// When each shard's timers are next due.
+    pub tick_at: Vec<Time>,
 }
 
 #[derive(Clone)]
@@ -25,8 +28,13 @@ pub(crate) struct ReplicaSummary {
 }
 
 impl Summaries {
-    pub fn new(shards: usize) -> Summaries {
-        Summaries { replicas: BTreeMap::new(), loads: vec![Loads::new(); shards] }
+    pub fn new(shards: usize, now: Time) -> Summaries {
+        Summaries {
+            replicas: BTreeMap::new(),
+            loads: vec![Loads::new(); shards],
+            row_bytes: vec![0; shards],
+            tick_at: vec![now; shards],
+        }
     }
 }
 

@@ -4,20 +4,27 @@ use std::time::Duration;
 
 use shardline_replication::{ClusterId, Config, Incarnation, PartitionId, Status};
 
-use super::Cluster;
+use super::{Cluster, USUAL};
 
 impl Cluster {
     fn start_copy(&mut self, rank: usize) {
-        self.start_with(rank, 3, |config| Config { is_copy: true, ..config });
+        self.start_with(rank, USUAL, |config| Config { is_copy: true, ..config });
     }
 
     fn put_back(&mut self, rank: usize) {
-        self.start_with(rank, 3, |config| Config { is_copy: true, is_put_back: true, ..config });
+        self.start_with(rank, USUAL, |config| Config {
+            is_copy: true,
+            is_put_back: true,
+            ..config
+        });
     }
 
     fn start_empty(&mut self, rank: usize) {
         self.processes[rank].log.clear();
-        self.start_with(rank, 3, |config| Config { incarnation: Incarnation(u64::MAX), ..config });
+        self.start_with(rank, USUAL, |config| Config {
+            incarnation: Incarnation(u64::MAX),
+            ..config
+        });
     }
 
     fn ids(&self) -> Vec<Option<ClusterId>> {
@@ -43,7 +50,7 @@ impl Cluster {
 
 #[test]
 fn copies_that_crash_as_one_of_them_takes_the_new_id_all_follow_it() {
-    let mut cluster = Cluster::of(&[3, 3, 3]);
+    let mut cluster = Cluster::of(&[USUAL, USUAL, USUAL]);
     let old = cluster.ids()[0];
     // Two start later, so that they do not all decide at once.
     (0..3).for_each(|rank| cluster.start_copy(rank));
@@ -65,7 +72,7 @@ fn copies_that_crash_as_one_of_them_takes_the_new_id_all_follow_it() {
 
 #[test]
 fn an_empty_node_among_copies_is_no_original() {
-    let mut cluster = Cluster::of(&[3, 3, 3]);
+    let mut cluster = Cluster::of(&[USUAL, USUAL, USUAL]);
     let old = cluster.ids()[0];
     (0..2).for_each(|rank| cluster.start_copy(rank));
     cluster.start_empty(2);
@@ -77,7 +84,7 @@ fn an_empty_node_among_copies_is_no_original() {
 
 #[test]
 fn a_copy_and_an_empty_node_stay_with_an_original() {
-    let mut cluster = Cluster::of(&[3, 3, 3]);
+    let mut cluster = Cluster::of(&[USUAL, USUAL, USUAL]);
     let old = cluster.ids();
     cluster.start_copy(1);
     cluster.start_empty(2);
@@ -88,7 +95,7 @@ fn a_copy_and_an_empty_node_stay_with_an_original() {
 
 #[test]
 fn a_disk_from_before_a_move_follows_unless_it_is_the_original() {
-    let mut cluster = Cluster::of(&[3, 3, 3]);
+    let mut cluster = Cluster::of(&[USUAL, USUAL, USUAL]);
     let (old, disk) = (cluster.ids()[0], cluster.processes[2].log.clone());
     (0..3).for_each(|rank| cluster.start_copy(rank));
     let new = cluster.first_fork(old);
@@ -96,7 +103,7 @@ fn a_disk_from_before_a_move_follows_unless_it_is_the_original() {
     cluster.settle();
 
     cluster.processes[2].log = disk;
-    cluster.start_alone(2, 3);
+    cluster.start_alone(2, USUAL);
     cluster.greet();
     assert_eq!(cluster.ids(), [new, new, old]);
     cluster.start_copy(2);
@@ -107,14 +114,14 @@ fn a_disk_from_before_a_move_follows_unless_it_is_the_original() {
 
 #[test]
 fn two_logs_that_are_put_back_to_when_the_third_node_left_are_refused() {
-    let mut cluster = Cluster::of(&[3, 3, 3]);
+    let mut cluster = Cluster::of(&[USUAL, USUAL, USUAL]);
     let disks = [0, 1].map(|rank| cluster.processes[rank].log.clone());
     cluster.run_without(2, 600);
     for (rank, disk) in disks.into_iter().enumerate() {
         cluster.processes[rank].log = disk;
         cluster.put_back(rank);
     }
-    cluster.start_alone(2, 3);
+    cluster.start_alone(2, USUAL);
     cluster.run(Duration::from_secs(10));
     for process in &cluster.processes {
         assert!((0..4).all(|partition| process.node.term(PartitionId(partition)).is_none()));
@@ -125,7 +132,7 @@ fn two_logs_that_are_put_back_to_when_the_third_node_left_are_refused() {
 #[test]
 fn two_old_snapshots_are_not_served_while_any_member_that_may_know_better_is_away() {
     for witness in 0..9 {
-        let mut cluster = Cluster::of(&[3; 11]);
+        let mut cluster = Cluster::of(&[USUAL; 11]);
         let pair = cluster.primary_and_backup();
         let witness = (0..11).filter(|rank| !pair.contains(rank)).nth(witness).unwrap();
         let disks = Vec::from_iter(cluster.processes.iter().map(|it| it.log.clone()));
@@ -135,7 +142,7 @@ fn two_old_snapshots_are_not_served_while_any_member_that_may_know_better_is_awa
 
         for (rank, disk) in disks.into_iter().enumerate().filter(|(rank, _)| *rank != witness) {
             cluster.processes[rank].log = disk;
-            cluster.start_alone(rank, 3);
+            cluster.start_alone(rank, USUAL);
         }
         cluster.run_without(witness, 1000);
         let mut others = cluster.processes.iter().enumerate().filter(|(rank, _)| *rank != witness);
@@ -143,7 +150,7 @@ fn two_old_snapshots_are_not_served_while_any_member_that_may_know_better_is_awa
 
         // Nor once it has answered, if it does know better.
         let known = cluster.processes[witness].node.placements()[0];
-        cluster.start_alone(witness, 3);
+        cluster.start_alone(witness, USUAL);
         cluster.run(Duration::from_secs(5));
         let is_served = cluster.processes.iter().any(|it| it.node.term(PartitionId(0)).is_some());
         assert_eq!(is_served, known == before);
@@ -152,18 +159,18 @@ fn two_old_snapshots_are_not_served_while_any_member_that_may_know_better_is_awa
 
 #[test]
 fn a_large_cluster_starts_cold() {
-    let mut cluster = Cluster::of(&[3; 20]);
-    (0..20).for_each(|rank| cluster.start_alone(rank, 3));
+    let mut cluster = Cluster::of(&[USUAL; 20]);
+    (0..20).for_each(|rank| cluster.start_alone(rank, USUAL));
     cluster.run_without(19, 400);
     cluster.settle();
 }
 
 #[test]
 fn logs_that_are_put_back_one_at_a_time_or_all_at_once_are_served() {
-    let mut cluster = Cluster::of(&[3, 3, 3]);
+    let mut cluster = Cluster::of(&[USUAL, USUAL, USUAL]);
     for rank in 0..2 {
         cluster.put_back(rank);
-        cluster.start_alone(2, 3);
+        cluster.start_alone(2, USUAL);
         cluster.settle();
         assert!(!cluster.processes[rank].node.is_put_back());
     }
@@ -181,7 +188,7 @@ fn logs_that_are_put_back_one_at_a_time_or_all_at_once_are_served() {
 /// A power cut would have it count as a lost disk again, so no other may be lost yet.
 #[test]
 fn a_cluster_is_not_whole_until_a_log_that_was_put_back_is_recorded_as_its_nodes_own() {
-    let mut cluster = Cluster::of(&[3, 3, 3]);
+    let mut cluster = Cluster::of(&[USUAL, USUAL, USUAL]);
     cluster.defers_places = true;
     cluster.put_back(1);
     cluster.run(Duration::from_secs(20));

@@ -169,7 +169,7 @@ fn nodes_that_an_old_release_had_restarted_do_not_pass_for_emptied() {
         let linked = process.node.me().incarnation;
         let [linked, fresh] =
             [linked, Incarnation(linked.0 | 1 << 60)].map(|it| postcard::to_stdvec(&it).unwrap());
-        let write = process.log.last_mut().unwrap();
+        let write = process.log.iter_mut().rfind(|write| write.len() > 2).unwrap();
         let at = write.windows(linked.len()).position(|it| it == linked).unwrap();
         write.splice(at..at + linked.len(), fresh);
     }

@@ -173,7 +173,8 @@ fn rehearse(site: &mut Site) -> (usize, Log) {
                 let node = &mut site.cluster.processes[stray].node;
                 if let Some(placements) = node.placements_for_doubling() {
                     let first = PartitionId(node.partition_count());
-                    node.add_partitions(first, &placements, Some(node.founders_for_doubling()));
+                    let founders = node.founders_for_doubling();
+                    node.add_partitions(first, &placements, Some(founders));
                 }
             }
         }

@@ -2,10 +2,10 @@
 
 use std::time::Duration;
 
-use shardline_replication::{Lsn, NodeId, PartitionId};
+use shardline_replication::{Lsn, NodeId, PartitionId, frames};
 use shardline_store::{Batch, Space};
 
-use super::Cluster;
+use super::{Cluster, USUAL};
 
 const PARTITION: PartitionId = PartitionId(0);
 const SPACE: Space = Space(100);
@@ -41,7 +41,7 @@ impl Cluster {
 
 #[test]
 fn a_reverted_primary_confirms_no_read() {
-    let mut cluster = Cluster::reverted(&[3, 3], 0);
+    let mut cluster = Cluster::reverted(&[USUAL, USUAL], 0);
     let [primary, backup] = cluster.primary_and_backup();
     let read = cluster.processes[primary].node.read_index(PARTITION, Lsn(0));
     let hello = cluster.processes[primary].node.hello();
@@ -56,7 +56,7 @@ fn a_reverted_primary_confirms_no_read() {
 
 #[test]
 fn a_reverted_backup_does_not_take_over() {
-    let mut cluster = Cluster::reverted(&[3, 3, 3], 1);
+    let mut cluster = Cluster::reverted(&[USUAL, USUAL, USUAL], 1);
     cluster.run_without(cluster.primary_and_backup()[0], 400);
     cluster.settle();
     assert!(cluster.has_the_row_twice());
@@ -65,7 +65,7 @@ fn a_reverted_backup_does_not_take_over() {
 #[test]
 fn a_reverted_primary_that_has_written_as_much_again_commits_none_of_it() {
     for writes in 1..3 {
-        let mut cluster = Cluster::reverted(&[3, 3], 0);
+        let mut cluster = Cluster::reverted(&[USUAL, USUAL], 0);
         let [primary, backup] = cluster.primary_and_backup();
         let barriers = Vec::from_iter((0..writes).map(|_| {
             let mut batch = Batch::new();
@@ -84,5 +84,31 @@ fn a_reverted_primary_that_has_written_as_much_again_commits_none_of_it() {
             cluster.processes[backup].node.rows(PARTITION).unwrap().get(SPACE, b"other"),
             None
         );
+    }
+}
+
+#[test]
+fn a_reverted_primary_confirms_no_read_that_arrives_before_the_backups_next_turn() {
+    let mut cluster = Cluster::reverted(&[USUAL, USUAL], 0);
+    let [primary, backup] = cluster.primary_and_backup();
+    let read = cluster.processes[primary].node.read_index(PARTITION, Lsn(0));
+    let (packets, hello) = (cluster.take_turns(), cluster.processes[primary].node.hello());
+    cluster.processes[backup].node.on_hello(hello).unwrap();
+    packets.iter().for_each(|(from, packet)| cluster.deliver(*from, packet));
+    for _ in 0..10 {
+        for (from, packet) in cluster.take_turns() {
+            if packet.to != cluster.processes[primary].node.me().node {
+                cluster.deliver(from, &packet);
+                continue;
+            }
+            // The layer above would answer its client between two frames.
+            let node = &mut cluster.processes[primary].node;
+            for (shard, part) in node.dealer().deal(&packet.bytes).unwrap() {
+                for frame in frames(&part) {
+                    node.shards[shard.index()].replication.receive(from, frame.unwrap()).unwrap();
+                    assert!(!node.has_passed(PARTITION, read));
+                }
+            }
+        }
     }
 }

@@ -1,12 +1,46 @@
 //! What a shard does by itself, and what it needs the rest of its node for.
 
-use shardline_replication::Time;
+use shardline_replication::timeouts::FAILOVER;
+use shardline_replication::{
+    Address, ClusterVersion, Config, MemberState, PartitionId, Placement, Recipient, Replay,
+    Replication, ShardId, Time,
+};
 use shardline_store::Batch;
 
 use super::rehearsals::{PARTITION, RELEASE, SPACE};
-use super::{Cluster, STEP};
+use super::{Cluster, Process, STEP};
+
+const PARTITIONS: u32 = 12;
+
+fn partitions() -> impl Iterator<Item = PartitionId> {
+    (0..PARTITIONS).map(PartitionId)
+}
+
+fn with_small_log(config: Config) -> Config {
+    Config { checkpoint_bytes: 20_000, ..config }
+}
 
 impl Cluster {
+    fn sharded(shards: u16, release: u16) -> Cluster {
+        let mut cluster = Cluster { shards: Some(shards), ..Cluster::default() };
+        for rank in 0..3 {
+            cluster.start_with(rank, release, with_small_log);
+            cluster.greet_all(rank);
+        }
+        cluster.processes[0].node.bootstrap(PARTITIONS).unwrap();
+        cluster.settle();
+        cluster
+    }
+
+    fn greet_all(&mut self, rank: usize) {
+        for other in (0..self.processes.len()).filter(|&other| other != rank) {
+            for (from, to) in [(rank, other), (other, rank)] {
+                let hello = self.processes[from].node.hello();
+                self.processes[to].node.on_hello(hello).unwrap();
+            }
+        }
+    }
+
     /// Delivers and syncs what is under way. No time passes, so no timer fires.
     fn run_in_no_time(&mut self) {
         for _ in 0..10 {
@@ -27,7 +61,9 @@ fn commits_and_reads_among_healthy_nodes_never_take_the_nodes_lock() {
     let locks = |it: &Cluster| Vec::from_iter(it.processes.iter().map(|it| it.node.lock_count()));
     let before = locks(&cluster);
     for value in 0..10 {
-        let (node, mut batch) = (&mut cluster.processes[primary].node, Batch::new());
+        let owner = cluster.processes[primary].node.owner(PARTITION);
+        let (node, mut batch) =
+            (&mut cluster.processes[primary].node.shards[owner].replication, Batch::new());
         assert!(node.accepts_work(PARTITION) && node.is_healthy() && !node.is_degraded());
         assert!(node.is_current_member(peer) && node.has_address_of(peer.node));
         assert!(!node.is_suspect(peer.node) && !node.is_unreachable(peer.node));
@@ -43,4 +79,199 @@ fn commits_and_reads_among_healthy_nodes_never_take_the_nodes_lock() {
         assert!(!other.is_pong_overdue(PARTITION) && other.extra_delay(PARTITION).is_zero());
     }
     assert_eq!(locks(&cluster), before);
+}
+
+#[test]
+fn a_shard_can_be_given_to_a_thread() {
+    let mut cluster = Cluster::sharded(2, RELEASE);
+    let shards = cluster.processes.remove(0).node.shards;
+    let threads = Vec::from_iter(
+        shards
+            .into_iter()
+            .map(|it| std::thread::spawn(move || it.replication.status().copies.len())),
+    );
+    assert!(threads.into_iter().all(|it| it.join().unwrap() > 0));
+}
+
+#[test]
+fn primaries_are_dealt_evenly_but_only_once_the_cluster_is_finalized() {
+    let primaries = |cluster: &Cluster| {
+        let led = |it: &Replication| partitions().filter(|&id| it.term(id).is_some()).count();
+        Vec::from_iter(cluster.processes[0].node.shards.iter().map(|it| led(&it.replication)))
+    };
+    assert_eq!(primaries(&Cluster::sharded(4, 4)), [1, 1, 1, 1]);
+    assert_eq!(primaries(&Cluster::sharded(4, 3)), [4, 0, 0, 0]);
+}
+
+#[test]
+fn a_message_reaches_the_shard_that_it_is_for_and_names_the_one_that_sent_it() {
+    for is_cut in [false, true] {
+        let mut cluster = Cluster::sharded(4, RELEASE);
+        let [primary, backup] = cluster.primary_and_backup();
+        let sender = 3 - primary - backup;
+        let [from, to] = [sender, primary].map(|rank| cluster.processes[rank].node.me());
+        let step = |cluster: &mut Cluster| {
+            for (source, packet) in cluster.take_turns() {
+                if !is_cut || (source, packet.to) != (from, to.node) {
+                    cluster.deliver(source, &packet);
+                }
+            }
+        };
+        // Long enough for one shard to find a relay for all, and too short for a failover.
+        for _ in 0..60 {
+            cluster.processes[sender].node.shards[1].replication.rediscover(PARTITION);
+            step(&mut cluster);
+        }
+        let owner = ShardId(cluster.processes[primary].node.owner(PARTITION) as u16);
+        assert_ne!(owner, ShardId::FIRST);
+        for (recipient, shard) in [
+            (Recipient::Partition(PARTITION), owner),
+            (Recipient::Shard(ShardId(1)), ShardId(1)),
+            (Recipient::Node, ShardId::FIRST),
+            (Recipient::Shard(ShardId(4)), ShardId::FIRST),
+            (Recipient::Partition(PartitionId(1000)), ShardId::FIRST),
+        ] {
+            cluster.processes[sender].node.shards[2].replication.send_to(to.node, recipient, &7u8);
+            (0..2).for_each(|_| step(&mut cluster));
+            let received = std::mem::take(&mut cluster.processes[primary].node.received);
+            assert_eq!(received, [(shard, Address { peer: from, shard: ShardId(2) }, vec![7])]);
+        }
+    }
+}
+
+#[test]
+fn a_frame_has_no_address_before_the_cluster_is_finalized() {
+    let mut cluster = Cluster::sharded(2, 3);
+    let [from, to] = [0, 1].map(|rank| cluster.processes[rank].node.me());
+    let sender = &mut cluster.processes[0].node.shards[1].replication;
+    sender.send_to(to.node, Recipient::Shard(ShardId(1)), &7u8);
+    cluster.step();
+    let first = Address { peer: from, shard: ShardId::FIRST };
+    assert_eq!(cluster.processes[1].node.received, [(ShardId::FIRST, first, vec![7])]);
+}
+
+#[test]
+fn the_partitions_of_a_stuck_shard_fail_over_within_a_second() {
+    let mut cluster = Cluster::sharded(4, RELEASE);
+    let [primary, backup] = cluster.primary_and_backup();
+    let owner = cluster.processes[primary].node.owner(PARTITION);
+    assert_ne!(owner, 0, "the first shard would simply not read the pings");
+    cluster.processes[primary].node.shards[owner].is_stuck = true;
+    cluster.run(FAILOVER);
+    assert!(cluster.processes[backup].node.term(PARTITION).is_some());
+    cluster.processes[primary].node.shards[owner].is_stuck = false;
+    cluster.settle();
+}
+
+#[test]
+fn idle_and_empty_shards_do_not_keep_the_log_from_being_trimmed() {
+    let mut cluster = Cluster::sharded(16, RELEASE);
+    let [primary, backup] = cluster.primary_and_backup();
+    for _ in 0..2000 {
+        let mut batch = Batch::new();
+        batch.put(SPACE, b"key", &[0; 1000]);
+        cluster.processes[primary].node.append(PARTITION, batch);
+        cluster.step();
+    }
+    for rank in [primary, backup] {
+        let kept: usize = cluster.processes[rank].log.iter().map(Vec::len).sum();
+        assert!(kept < 200_000, "{kept} of 2,000,000 bytes are kept");
+    }
+}
+
+/// Shards miss turns at random, and a crash loses what is still in the log's queue.
+#[test]
+fn no_confirmed_write_is_lost_as_nodes_crash_and_come_back_with_other_numbers_of_shards() {
+    for seed in 0..40 {
+        let mut rng = fastrand::Rng::with_seed(seed);
+        let mut cluster = Cluster::sharded(rng.u16(1..=4), RELEASE);
+        let (mut pending, mut confirmed) = (Vec::new(), Vec::new());
+        for step in 0..4000_u32 {
+            if rng.u32(..200) == 0 {
+                // The fourth joins when it is first chosen.
+                for rank in Vec::from_iter((0..4).filter(|_| rng.bool())) {
+                    cluster.shards = Some(rng.u16(1..=4));
+                    cluster.start_with(rank, RELEASE, with_small_log);
+                    cluster.greet_all(rank);
+                }
+            }
+            let partition = PartitionId(rng.u32(..PARTITIONS));
+            for (rank, Process { node, .. }) in cluster.processes.iter_mut().enumerate() {
+                node.lag = 0.2;
+                if let Some((term, _)) = node.term(partition) {
+                    let (mut batch, key) = (Batch::new(), format!("{step} {rank}"));
+                    batch.put(SPACE, key.as_bytes(), b"row");
+                    pending.push((
+                        rank,
+                        node.me(),
+                        partition,
+                        term,
+                        node.append(partition, batch),
+                        key,
+                    ));
+                }
+            }
+            cluster.step();
+            pending.retain(|&(rank, writer, partition, term, barrier, ref key)| {
+                let node = &cluster.processes[rank].node;
+                let leads =
+                    node.me() == writer && node.term(partition).is_some_and(|it| it.0 == term);
+                let has_passed = leads && node.has_passed(partition, barrier);
+                confirmed.extend(has_passed.then(|| (partition, key.clone())));
+                leads && !has_passed
+            });
+        }
+        println!("seed {seed}");
+        cluster.processes.iter_mut().for_each(|it| it.node.lag = 0.0);
+        cluster.settle();
+        assert!(confirmed.len() > 500, "only {} were confirmed", confirmed.len());
+        let placements = cluster.processes[0].node.placements();
+        for (partition, key) in confirmed {
+            let Placement { primary, backup, .. } = placements[partition.index()];
+            for holder in [primary, backup.unwrap()] {
+                let process = cluster.processes.iter().find(|it| it.node.me().node == holder);
+                let rows = process.unwrap().node.rows(partition).unwrap();
+                assert!(rows.get(SPACE, key.as_bytes()).is_some(), "{key} is lost");
+            }
+        }
+    }
+}
+
+#[test]
+fn a_shard_that_hears_of_a_change_to_the_directory_waits_for_its_fsync() {
+    let mut cluster = Cluster::sharded(2, RELEASE);
+    cluster.run_in_no_time();
+    let lost = cluster.processes[1].node.me().node;
+    let node = &mut cluster.processes[0].node;
+    node.set_member_state(lost, MemberState::Lost).unwrap();
+
+    // The first shard, which logged it, has no further turn.
+    let other = &mut node.shards[1].replication;
+    assert_eq!(other.status().directory_digest, None);
+    other.turn();
+    assert_eq!(other.status().directory_digest, None);
+    let writes = Vec::from_iter(std::iter::from_fn(|| other.poll_write()));
+    other.synced(writes.last().unwrap().number);
+    assert!(other.status().directory_digest.is_some());
+
+    cluster.processes[0].log.extend(writes.into_iter().map(|write| write.bytes));
+    cluster.start_alone(0, RELEASE);
+    let members = cluster.processes[0].node.status().members;
+    assert!(members.iter().any(|member| member.state == MemberState::Lost));
+}
+
+#[test]
+fn a_shard_that_has_not_heard_of_a_new_version_does_not_lower_the_logs() {
+    let mut cluster = Cluster::sharded(4, RELEASE);
+    (0..3).for_each(|rank| cluster.start(rank, RELEASE + 1).unwrap());
+    cluster.settle();
+    let [primary, _] = cluster.primary_and_backup();
+    let node = &mut cluster.processes[primary].node;
+    let owner = node.owner(PARTITION);
+    assert_ne!(owner, 0);
+    node.append(PARTITION, Batch::new());
+    node.shards[owner].replication.turn();
+    node.finalize().unwrap();
+    let last = std::iter::from_fn(|| node.shards[owner].replication.poll_write()).last().unwrap();
+    assert_eq!(Replay::version_of(&last.bytes), Some(ClusterVersion(RELEASE + 1)));
 }

@@ -6,13 +6,13 @@ use std::time::Duration;
 use shardline_replication::{NodeId, Packet, PartitionId, Peer, Status, Time};
 use shardline_store::{Batch, Space};
 
-use super::{Cluster, STEP};
+use super::{Cluster, STEP, USUAL};
 
 const PARTITION: PartitionId = PartitionId(0);
 
 /// Rebuilds a backup that has lost its disk or missed the writes, and returns how many bytes that took.
 fn rebuild(is_emptied: bool, rows: u8, row_bytes: usize, bytes_per_second: usize) -> usize {
-    let mut cluster = Cluster::of(&[3, 3, 3]);
+    let mut cluster = Cluster::of(&[USUAL, USUAL, USUAL]);
     let [primary, backup] = cluster.primary_and_backup();
     for key in 0..rows {
         let mut batch = Batch::new();
@@ -25,7 +25,7 @@ fn rebuild(is_emptied: bool, rows: u8, row_bytes: usize, bytes_per_second: usize
     } else {
         cluster.run_without(backup, 400);
     }
-    cluster.start(backup, 3).unwrap();
+    cluster.start(backup, USUAL).unwrap();
 
     let bytes_per_step = (bytes_per_second as f64 * STEP.as_secs_f64()) as usize;
     // What each link has queued, and how much of that it has carried.
@@ -47,7 +47,7 @@ fn rebuild(is_emptied: bool, rows: u8, row_bytes: usize, bytes_per_second: usize
     assert_eq!(Status::problems(&statuses), Vec::<String>::new());
 
     // From its log, which has the rows as they were sent.
-    cluster.start(backup, 3).unwrap();
+    cluster.start(backup, USUAL).unwrap();
     let stored = cluster.processes[backup].node.rows(PARTITION).unwrap();
     assert!((0..rows).all(|key| stored.get(Space(100), &[key]) == Some(&vec![key; row_bytes])));
     carried
@@ -80,7 +80,7 @@ fn and_one_that_catches_up_by_the_log_does_not_block_such_a_link() {
 #[test]
 fn a_machine_that_drops_large_packets_does_not_win_the_failover() {
     for role in 0..2 {
-        let mut cluster = Cluster::of(&[3, 3, 3]);
+        let mut cluster = Cluster::of(&[USUAL, USUAL, USUAL]);
         let ranks = cluster.primary_and_backup();
         let faulty = cluster.processes[ranks[role]].node.me().node;
         let mut batch = Batch::new();
@@ -130,7 +130,7 @@ impl Cluster {
     }
 
     fn with_two_megabytes() -> Cluster {
-        let mut cluster = Cluster::of(&[3, 3, 3]);
+        let mut cluster = Cluster::of(&[USUAL, USUAL, USUAL]);
         let [primary, _] = cluster.primary_and_backup();
         for key in 0..200 {
             let mut batch = Batch::new();
@@ -175,7 +175,7 @@ fn a_distant_backup_is_rebuilt_at_the_speed_of_its_link() {
     cluster.run_delayed(Duration::from_secs(150), &mut links, arrival);
     let [_, backup] = cluster.primary_and_backup();
     cluster.processes[backup].log.clear();
-    cluster.start(backup, 3).unwrap();
+    cluster.start(backup, USUAL).unwrap();
     cluster.run_delayed(Duration::from_secs(30), &mut links, arrival);
     let statuses = Vec::from_iter(cluster.processes.iter().map(|it| it.node.status()));
     assert_eq!(Status::problems(&statuses), Vec::<String>::new());
@@ -185,7 +185,7 @@ fn a_distant_backup_is_rebuilt_at_the_speed_of_its_link() {
 #[test]
 #[ignore = "a known issue: see slow-failures-that-are-met-late.py"]
 fn a_rebuild_leaves_room_on_a_link_that_drops_what_is_over_its_limit() {
-    let mut cluster = Cluster::of(&[3; 3]);
+    let mut cluster = Cluster::of(&[USUAL; 3]);
     for key in 0..250 {
         for (rank, partition) in (0..3).flat_map(|it| (0..4).map(move |to| (it, PartitionId(to)))) {
             let node = &mut cluster.processes[rank].node;
@@ -199,7 +199,7 @@ fn a_rebuild_leaves_room_on_a_link_that_drops_what_is_over_its_limit() {
     }
     cluster.settle();
     cluster.processes[1].log.clear();
-    cluster.start(1, 3).unwrap();
+    cluster.start(1, USUAL).unwrap();
 
     const BURST: usize = 256 << 10;
     let mut links = BTreeMap::<(Peer, NodeId), VecDeque<(Packet, bool)>>::new();
@@ -240,7 +240,7 @@ fn a_rebuild_leaves_room_on_a_link_that_drops_what_is_over_its_limit() {
 
 /// All are short of CPU, and the paths to and from `lossy` ranks resend 15%. Returns each node's replicas.
 fn replicas_among_starved(lossy: &[usize]) -> Vec<usize> {
-    let mut cluster = Cluster::of(&[3; 4]);
+    let mut cluster = Cluster::of(&[USUAL; 4]);
     let nodes = Vec::from_iter(cluster.processes.iter().map(|it| it.node.me().node));
     cluster.processes.iter_mut().for_each(|it| it.node.set_cpu_steal(0.7));
     for _ in 0..20 {
@@ -268,7 +268,7 @@ fn a_starved_cluster_does_without_a_lossy_machine_unless_all_are_lossy() {
 
 /// All write, and each rank resends so many segments in a hundred. Returns each node's replicas.
 fn replicas_among_lossy(resent: [u32; 4], slow_disks: &[usize]) -> Vec<usize> {
-    let mut cluster = Cluster::of(&[3; 4]);
+    let mut cluster = Cluster::of(&[USUAL; 4]);
     let nodes = Vec::from_iter(cluster.processes.iter().map(|it| it.node.me().node));
     // The disks are slow for the last 5 s.
     for round in 0..45 {
@@ -351,7 +351,7 @@ fn a_slow_disk_is_done_without_though_all_lose_many_packets() {
 
 /// Returns a node's replicas after it has lost 15% on the way in for 5 s, while other paths lose `percent`.
 fn replicas_beside_loss_of(percent: u32) -> usize {
-    let mut cluster = Cluster::of(&[3; 4]);
+    let mut cluster = Cluster::of(&[USUAL; 4]);
     let nodes = Vec::from_iter(cluster.processes.iter().map(|it| it.node.me().node));
     for round in 0..45 {
         cluster.run(40 * STEP);
@@ -384,7 +384,7 @@ fn a_sound_machine_is_kept_beside_two_that_lose_what_they_receive() {
 
 /// Counts only the packets that do go. For 10 s, every sixth to a primary is resent. Returns whether it stays.
 fn is_kept_among_quiet(machines: usize) -> bool {
-    let mut cluster = Cluster::of(&vec![3; machines]);
+    let mut cluster = Cluster::of(&vec![USUAL; machines]);
     let [lossy, backup] = cluster.primary_and_backup();
     let lossy = cluster.processes[lossy].node.me().node;
     let mut totals = BTreeMap::<_, u32>::new();
@@ -423,7 +423,7 @@ fn a_machine_that_loses_what_it_receives_is_done_without_in_a_large_quiet_cluste
 #[test]
 #[ignore = "a known issue: see slow-failures-that-are-met-late.py"]
 fn a_needless_failover_and_one_failure_leave_a_partition_serving() {
-    let mut cluster = Cluster::of(&[3; 4]);
+    let mut cluster = Cluster::of(&[USUAL; 4]);
     let [primary, backup] = cluster.primary_and_backup();
     while cluster.processes[backup].node.term(PARTITION).is_none() {
         cluster.run_without(primary, 1);

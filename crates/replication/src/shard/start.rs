@@ -1,0 +1,77 @@
+//! Makes a node's shards from what its log held.
+
+use std::num::NonZero;
+use std::sync::Arc;
+
+use crate::context::Common;
+use crate::control::NodeState;
+use crate::log::Log;
+use crate::log::replay::Recovered;
+use crate::replica::{Replica, Replicas};
+use crate::shard::Local;
+use crate::shard::lock::Shared;
+use crate::{
+    ClusterVersion, Config, Dealer, EpochState, LogQueue, Replay, Replication, ShardId, Time,
+};
+
+impl Replay {
+    /// Starts a node with one shard.
+    pub fn finish(self, config: Config, now: Time) -> Replication {
+        self.finish_sharded(config, NonZero::<u16>::MIN, now).remove(0)
+    }
+
+    /// Starts a node with several shards, each of which can have a thread of its own.
+    pub fn finish_sharded(
+        self,
+        mut config: Config,
+        shards: NonZero<u16>,
+        now: Time,
+    ) -> Vec<Replication> {
+        let (has_just_forked, unlinked) = (self.has_just_forked, self.unlinked);
+        let Replay { version, directory, directory_redo, mut votes, partitions, end, .. } = self;
+        let version = directory.cluster().and(version).unwrap_or(config.profile.release.oldest);
+        // Earlier releases did not record where a log was used.
+        config.is_copy &= version >= ClusterVersion::RELEASE_0_3;
+        config.is_put_back &= config.is_copy && directory.cluster().is_some() && !has_just_forked;
+        votes.insert(directory.fork_id());
+
+        let count = usize::from(shards.get());
+        let (queue, dealer) = (Arc::new(LogQueue::continuing(end, count)), Dealer::new(count));
+        let mut parts = Vec::from_iter((0..shards.get()).map(ShardId).map(|shard| {
+            let log = Log::new(queue.clone(), shard, version);
+            (Local::new(config.clone(), shard, &directory, log, now), Replicas::default())
+        }));
+        let mut node = NodeState::new(Common::new(&config, directory, now), count, now);
+        node.common.membership.forks.own = votes;
+        node.common.unlinked = unlinked;
+        for (partition, recovered) in partitions {
+            let mut recovered = recovered.expect("every share has been joined");
+            let directory = &mut node.common.directory;
+            let Some(&replicated) = directory.replicated().get(partition.index()) else { continue };
+            recovered.note_chosen(replicated);
+            let (redo_point, Recovered { epoch_state, history, first_without_lost, .. }) =
+                (recovered.redo_point(), recovered);
+            first_without_lost.into_iter().for_each(|it| directory.remember(partition, it));
+            let mut epoch_state = epoch_state.unwrap_or(EpochState::new(replicated));
+            epoch_state.advance_to(replicated);
+            for (local, _) in &mut parts {
+                local.routes[partition.index()] = epoch_state.established;
+            }
+            let shard = dealer.assign(&parts[0].0, partition);
+            let (local, replicas) = &mut parts[shard.index()];
+            let mut replica = Replica::new(partition, epoch_state, local);
+            (replica.history, replica.redo_point) = (history, redo_point);
+            node.summaries.replicas.insert(partition, replica.summary());
+            replicas.insert(partition, replica);
+        }
+
+        let shared = Arc::new(Shared::new(node, dealer));
+        let mut shards = Vec::from_iter(parts.into_iter().map(|(local, replicas)| {
+            let directory_redo = (local.shard == ShardId::FIRST).then_some(directory_redo);
+            Replication::new(local, replicas, directory_redo, shared.clone())
+        }));
+        shards.iter_mut().for_each(|shard| shard.control(|node| node.take_up_roles()));
+        shards[0].control(|node| node.register());
+        shards
+    }
+}

@@ -88,6 +88,13 @@ The other thread-locals describe the running fiber or are scratch space, and are
 | Every operation under the lock first takes its notices | A notice can end a term. A transaction that had only asked whether a peer is alive would then append to a partition that it no longer leads | `consult` takes the lock and leaves the notices. `control` takes them too, and is for the event loop, after which the layer above drains its events |
 | A payment's code is never given the node's state | A node serves while it is in quarantine, and each of its messages must then be cleared. A copy of the verdicts would be a second opinion | Log shipping is given an `Outlet`, which has the quarantine's gate while there is one. Only then does it take the lock. The flag only ever falls, so a stale one is safe |
 | A shard has a copy of which peers are in trouble | Trouble also comes by the mere passing of time, with no operation to update the copy | The copy is the time until which each watched peer is certainly untroubled. After that, the question goes to the detector |
+| A notice that waits is no more than a slow packet | Not that of a new connection. A backup would confirm a read for a primary that was put back to a snapshot, before it had said how far it is | `receive` checks a flag for notices before each frame |
+| The queue numbers a shard's writes | An acknowledgement must name the write that it waits for while that is still being gathered | Each shard numbers its own, and keeps the queue's number beside each |
+| Queueing the directory's write under the lock is enough | A shard with nothing to log would acknowledge at once, on the strength of a change that is not yet on the disk | Hearing of such a change starts a write, even an empty one |
+| (Nothing) | The log's version is that of its last write, which may be from a shard that has not heard of a finalize | The queue stamps the highest version so far |
+| Frames need a new kind to name a partition | This layer's already begin with it | The dealer peeks. Only frames of the layer above gain an address, by a bit of their kind, so that relays carry it too |
+| A stuck shard silences the node | Dropping pongs whenever a shard is late would be harsher than one thread, whose pongs are only delayed | A ping is passed to any shard whose timers are 30 ms late, which answers when it runs |
+| (Nothing) | Checkpoints are paced one for one with the log. By a shard's own bytes, an idle one would hold up trimming. By the node's, the shards would pace each other | By the node's bytes other than checkpoints, times the shard's part of the rows |
 
 ## Built so far
 
@@ -97,3 +104,40 @@ Nothing that a user can turn on.
 `shardline-simulator run` prints a fingerprint of them. A test counts the lock's uses during commits and reads, and finds none.
 
 A request still takes the lock when its peer's pong is 30 ms late, when it arrives by a relay, when it passes an aggregator, and when its partition is switching over or recovering.
+
+**The replication layer runs N shards.** The transaction layer, the server and both simulators still start one, so nothing has been gained or timed yet. With one, 500 seeds kept their fingerprint.
+`tests/sharded.rs` runs every test of `tests/versions.rs` with 1 to 4 shards, and another number at each start. `tests/versions/shards.rs` adds shards that miss turns, crashes that lose the queue, and a stuck shard.
+Eight rules were taken out by hand. Random crashes caught only two: trimming to the least redo point, and forwarding a frame that was dealt before its partition. The other six have directed tests.
+Shards have not yet run on threads at the same time.
+
+### What a driver of N shards does
+
+| To | Call |
+|---|---|
+| Start | `Replay::finish_sharded`, for one `Replication` (which is `Send`) a shard. Give each a `set_waker`, and a turn when it is woken. All use one clock |
+| Receive | `dealer().deal(packet)` on any thread, and queue each part for its shard in order. Also for `poll_own_packet`. Finish `on_hello` before dealing anything from that connection |
+| Send | `poll_packet` on each shard. Each is a whole packet |
+| Log | `submit_write` after each turn, and then wake the disk, even if the shard logged nothing: it may have queued a write earlier. Only the disk's thread calls `log_queue().poll()`. Tell every shard `synced` |
+| Greet, report a broken link, give an order | Any such method, on the first shard. Before `log_horizon`, call `submit_write` |
+| Report | `status` on each, joined by `Status::merge`, which keeps the first's `moves_wanted`. `counts` and `set_memory_short` are also each shard's |
+
+### What the transaction layer must change
+
+`receive` returns an `Address`, of which it now keeps only the peer. `send_to(node, recipient, message)` takes a `Recipient`: `Partition`, `Shard` or `Node`. `send` means `Node`, which is the first shard.
+
+1. Send `Message::For`, and whatever else is for a partition's primary, to `Recipient::Partition`. Keep the sender's `Address` wherever a `Peer` or `NodeId` is kept to answer to, and answer to `Recipient::Shard`.
+   An answer that may follow a failover must go by partition, or to a shard that can be read from an id.
+2. Put the shard in the numbers of `AttemptId`, `RequestId`'s slot and calls, so that their formats stay and an id names its shard. `random` already differs between shards.
+3. "The primary is on this node" no longer means "here". Ask `term`, not `route(..).primary == me()`.
+4. `MemoryShort`, pauses for a cut and new catalogs reach only the first shard, which must pass them on.
+5. Before version 4 an answer cannot find any shard but the first, so no other may have clients. Replicas that were dealt by then stay on the first until a restart.
+6. `add_partitions` takes notices, so drain the events after it. Add splits and pins to `moves_wanted` after merging the statuses.
+
+### What is left in this layer
+
+- Run N shards in the simulator, once a `Node` can, and give those eight rules mutants.
+- `send_to` uses no aggregator, and only the first shard hears invitations. A hot row in a large cluster needs both.
+- `deal` copies every frame, and the shards' packets for one peer are not joined.
+- Replicas are dealt by their number in each role, not by load, and stay put when their role changes.
+- Other shards' durable positions are up to a tick old in a comparison of histories, and their loads a report old.
+- Each shard ticks under the lock, for a time in proportion to its replicas, and has its own copy of all routes.

@@ -64,6 +64,10 @@ pub enum Beside {
     Feed,
     /// Indexes that are built while their table is written.
     Backfill,
+    /// Workers that take jobs with `SKIP LOCKED`, beside readers of their queue.
+    Jobs,
+    /// Updates of so many rows that their LSNs in the feed span several timestamps.
+    Batches,
 }
 
 impl Beside {
@@ -90,6 +94,8 @@ impl Beside {
             | Beside::Designs
             | Beside::Expiry
             | Beside::Feed
+            | Beside::Jobs
+            | Beside::Batches
             | Beside::Backfill => Vec::new(),
         }
     }

@@ -20,7 +20,18 @@ pub const MILESTONES: &str = "milestones";
 /// Those of them that the load has are published.
 const TABLES: &str = "lists counters purses payments notices jars jar_entries ledger_accounts \
     ledger_entries ledger_lines parents children pets leaves bound_leaves crews berths tallies \
-    passes stubs lapsed deliveries drafts figures";
+    passes stubs lapsed deliveries drafts figures jobs batches";
+
+pub(crate) const BATCHES: [&str; 2] = [
+    "CREATE TABLE batches (id bigint PRIMARY KEY, n bigint NOT NULL)",
+    "INSERT INTO batches SELECT generate_series(1, 13000), 0",
+];
+
+/// One timestamp has LSNs for 4,094 rows, and two have them for 12,286.
+pub(crate) fn batch_sql() -> String {
+    let rows = if fastrand::bool() { 4094 } else { 12_286 } + fastrand::i64(0..4);
+    format!("UPDATE batches SET n = n + 1 WHERE id <= {rows}")
+}
 
 /// Its other columns are empty, and so many that no statement has the memory to read them all.
 const WIDE: (&str, &str) = ("deliveries", "id, n");
@@ -35,6 +46,8 @@ pub type Change = (String, Option<String>, Option<String>);
 pub struct Commit {
     pub end: u64,
     pub changes: Vec<Change>,
+    /// Those of its rows. A `TRUNCATE` is left out, since its tables share one.
+    pub lsns: Vec<u64>,
 }
 
 /// What one connection got. It is the answer to a visit, as JSON.
@@ -106,11 +119,13 @@ impl Subscriber {
             let (position, odds) = match consumer.next().await? {
                 Event::Keepalive(position) => (position, 3),
                 Event::Transaction(feed::Transaction { end, changes, .. }) => {
+                    let rows = changes.iter().filter(|it| it.old.is_some() || it.new.is_some());
+                    let lsns = rows.map(|it| it.lsn).collect();
                     let changes = Vec::from_iter(changes.into_iter().map(change));
                     if let Some(id) = milestone_in(&changes) {
                         self.progress.lock().unwrap().1 = id;
                     }
-                    visit.commits.push(Commit { end, changes });
+                    visit.commits.push(Commit { end, changes, lsns });
                     (end, 100)
                 }
             };

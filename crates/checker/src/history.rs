@@ -207,6 +207,9 @@ pub enum Act {
     Backfill(i64),
     /// Writes that table.
     Churn,
+    Job(crate::jobs::Step),
+    /// Updates thousands of published rows.
+    Batch,
     Milestone(i64),
     /// Reads the change feed for a while.
     Consume,

@@ -17,6 +17,7 @@ pub mod editions;
 pub mod families;
 pub mod feed;
 pub mod history;
+pub mod jobs;
 pub mod ledger;
 mod metrics;
 pub mod migrations;

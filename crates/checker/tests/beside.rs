@@ -7,6 +7,7 @@ use shardline_checker::editions::Subject;
 use shardline_checker::families::Deed;
 use shardline_checker::feed::{Commit, MILESTONES, Visit};
 use shardline_checker::history::{Act, Answer, Aside, Form, History, Micros, Outcome, Transaction};
+use shardline_checker::jobs;
 use shardline_checker::ledger::{self, OVERDRAWN, Payment, Posting, Style};
 use shardline_checker::migrations::{Finish, Rule};
 use shardline_checker::models::{self, Script, crews, pages};
@@ -377,6 +378,7 @@ fn a_feed_that_skips_repeats_or_reorders_is_caught() {
     let commit = |end: u64, table: &str, old: Option<i64>, new: i64| Commit {
         end,
         changes: vec![(table.into(), old.map(|old| old.to_string()), Some(new.to_string()))],
+        lsns: vec![end],
     };
     let milestone =
         |id, row| acknowledged(Act::Milestone(id), [2, 3], format!(r#"{{"t":["{row}"]}}"#));
@@ -397,6 +399,30 @@ fn a_feed_that_skips_repeats_or_reorders_is_caught() {
     {
         assert_eq!(broken(2, wrong), [Promise::FeedIsComplete]);
     }
+    let with_lsn = |lsn, commit| Commit { lsns: vec![lsn], ..commit };
+    assert_eq!(broken(2, &[step(3, 1), with_lsn(3, step(4, 2))]), [Promise::FeedIsOrdered]);
+    let renumbered = [with_lsn(1, step(2, 0)), step(3, 1), step(4, 2)];
+    assert_eq!(broken(1, &renumbered), [Promise::FeedIsComplete]);
+}
+
+#[test]
+fn a_job_that_is_lost_skipped_or_taken_twice_is_caught() {
+    let step = |step, answer: &str| acknowledged(Act::Job(step), [2, 3], answer.into());
+    let claim = |id, jobs| step(jobs::Step::Claim { id, in_block: false }, jobs);
+    let broken = |asides: &[Aside], closing| {
+        let ends = [step(jobs::Step::Enqueue(1), ""), step(jobs::Step::Audit, closing)];
+        broken(&[asides, &ends].concat())
+    };
+    assert_eq!(
+        broken(&[claim(7, "1"), claim(8, ""), step(jobs::Step::LockOwn(2), "2")], "1, 7"),
+        []
+    );
+    assert_eq!(broken(&[unknown(claim(7, ""))], "1, 7"), []);
+    assert_eq!(broken(&[claim(7, "1"), claim(8, "1")], "1, 7 8"), [Promise::ExactlyOnce]);
+    assert_eq!(broken(&[claim(7, "1"), claim(8, "1")], "1, 8"), [Promise::NothingLost]);
+    assert_eq!(broken(&[], ""), [Promise::NothingLost]);
+    assert_eq!(broken(&[refused("40001", claim(7, ""))], "1, 7"), [Promise::RefusedNeverSaved]);
+    assert_eq!(broken(&[step(jobs::Step::LockOwn(2), "")], "1,"), [Promise::StrictlySerializable]);
 }
 
 /// Whether it is wrong to feed transaction 1 and then transaction 2.
@@ -405,6 +431,7 @@ fn is_misordered(history: History) -> bool {
     let commits = rows.into_iter().zip(1..).map(|((table, row), end)| Commit {
         end,
         changes: vec![(table.into(), None, Some(row.to_string()))],
+        lsns: vec![end],
     });
     let visit = Visit { from: 0, commits: commits.collect(), error: None };
     let asides = [

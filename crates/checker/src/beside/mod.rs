@@ -1,6 +1,6 @@
 //! The clients of the [`editions`](crate::editions), the [`deliveries`], the [`families`], the
 //! [`transfers`], the [`ledger`], the [`bystanders`], the [`migrations`], the [`models`](crate::models),
-//! the [`passes`] and the [`sequences`].
+//! the [`passes`], the [`jobs`] and the [`sequences`].
 //!
 //! A reader keeps to one node and one subject. So when its node is cut off, a reader whose row lives
 //! there is not stuck behind a request for some other row, and goes on asking. A writer moves to the
@@ -22,8 +22,9 @@ use crate::client::Interruption;
 use crate::deliveries::{self, Delivery};
 use crate::editions::{Beside, CLERK, SCHEMA, Subject};
 use crate::families::{self, DEEDS_A_FAMILY, Deed};
-use crate::feed::Subscriber;
+use crate::feed::{self, Subscriber};
 use crate::history::{Act, Outcome, now};
+use crate::jobs;
 use crate::ledger::{self, MOST_PAYMENTS, Payment, Posting, Way};
 use crate::migrations::{self, Rule};
 use crate::models::{Game, crews, designs, pages};
@@ -49,6 +50,8 @@ const BETWEEN_RACES_MS: Range<u64> = 0..200;
 const WITHIN_REPORTS_MS: Range<u64> = 0..500;
 const BETWEEN_CHURNS_MS: Range<u64> = 0..20;
 const BETWEEN_STAMPS_MS: Range<u64> = 0..100;
+const BETWEEN_JOBS_MS: Range<u64> = 0..100;
+const BETWEEN_BATCHES: Duration = Duration::from_secs(3);
 /// The clients of a family or a model all send on the same beat, so that they race.
 const BEAT_MICROS: u64 = 40_000;
 /// An expired row must go within a minute.
@@ -68,6 +71,7 @@ pub(crate) struct Progress {
     deliveries: AtomicI64,
     deeds: AtomicI64,
     password: AtomicI64,
+    jobs: AtomicI64,
     transfers: AtomicI64,
     /// Transfers of unknown outcome, for any client to send again.
     doubtful: Mutex<Vec<Transfer>>,
@@ -176,6 +180,8 @@ impl Recorder {
             .chain(passes::SCHEMA.iter().filter(|_| self.has(Beside::Expiry)))
             .chain(backfill::SCHEMA.iter().filter(|_| self.has(Beside::Backfill)))
             .chain(sequences::SCHEMA.iter().filter(|_| self.has(Beside::Sequences)))
+            .chain(jobs::SCHEMA.iter().filter(|_| self.has(Beside::Jobs)))
+            .chain(feed::BATCHES.iter().filter(|_| self.has(Beside::Batches)))
             .chain(TURNSTILE.iter().filter(|_| self.has(Beside::AdvisoryLocks)));
         let set_up = self
             .subjects()
@@ -221,6 +227,13 @@ impl Recorder {
             }
             if self.has(Beside::Backfill) {
                 clients.push(scope.spawn(|| self.roam(Act::Backfill)));
+            }
+            if self.has(Beside::Batches) {
+                let batch = |_| {
+                    sleep(BETWEEN_BATCHES);
+                    Act::Batch
+                };
+                clients.push(scope.spawn(move || self.roam(batch)));
             }
             for node in 0..self.nodes.len() {
                 for task in self.tasks() {
@@ -317,6 +330,15 @@ impl Recorder {
         if self.has(Beside::Backfill) {
             tasks.push(Task::new(BETWEEN_CHURNS_MS, || Act::Churn));
         }
+        if self.has(Beside::Jobs) {
+            use jobs::Step::{Claim, Enqueue, LockOwn, Monitor};
+            let id = || self.progress.jobs.fetch_add(1, Relaxed);
+            let claim = move || Act::Job(Claim { id: id(), in_block: fastrand::bool() });
+            tasks.push(Task::new(BETWEEN_JOBS_MS, move || Act::Job(Enqueue(id()))));
+            tasks.extend((0..2).map(|_| Task::on_beat(3, claim)));
+            tasks.push(Task::new(BETWEEN_RACES_MS, move || Act::Job(LockOwn(id()))));
+            tasks.push(Task::new(BETWEEN_READS_MS, || Act::Job(Monitor)));
+        }
         tasks
     }
 
@@ -349,7 +371,8 @@ impl Recorder {
             self.send(connection, node, Act::Design(look))?;
         }
         let milestone = self.has(Beside::Feed).then(|| now() as i64);
-        let acts = subjects.chain(deliveries).chain(families).chain(jars).chain(ledger);
+        let jobs = self.has(Beside::Jobs).then_some(Act::Job(jobs::Step::Audit));
+        let acts = subjects.chain(deliveries).chain(families).chain(jars).chain(ledger).chain(jobs);
         for act in acts.chain(pages).chain(crews).chain(passes).chain(milestone.map(Act::Milestone))
         {
             let outcome = self.send(connection, node, act)?;

@@ -9,6 +9,7 @@ use crate::backfill;
 use crate::client::{self};
 use crate::deliveries::{self};
 use crate::editions::{Subject, VISITOR};
+use crate::feed;
 use crate::history::{Act, Aside, Line, Outcome, now};
 use crate::ledger::{self};
 use crate::passes::{self};
@@ -87,6 +88,8 @@ impl Recorder {
             Act::Consume => Ok(self.progress.subscriber.visit(&self.nodes[node])),
             Act::Backfill(number) => backfill::build(connection, number),
             Act::Churn => client::message(connection, &backfill::churn_sql()),
+            Act::Job(step) => step.send(connection),
+            Act::Batch => client::message(connection, &feed::batch_sql()),
             Act::TakeTurn => take_turn(connection),
             Act::Draw { sequence } => client::message(connection, &sequences::draw_sql(sequence)),
             Act::Enter(entry) => entry.send(connection),

@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, HashMap};
 
 use super::{
-    Promise, Verdict, claims_nothing, deliveries, editions, families, ledger, linearize,
+    Promise, Verdict, claims_nothing, deliveries, editions, families, jobs, ledger, linearize,
     migrations, passes, sequences, transfers,
 };
 use crate::bystanders::SERVED;
@@ -69,6 +69,8 @@ pub fn check(asides: &[Aside], verdict: &mut Verdict) {
             | Act::AuditPasses
             | Act::Backfill(_)
             | Act::Churn
+            | Act::Job(_)
+            | Act::Batch
             | Act::Milestone(_)
             | Act::Consume
             | Act::Post(_)
@@ -87,6 +89,7 @@ pub fn check(asides: &[Aside], verdict: &mut Verdict) {
     deliveries::check(asides, verdict);
     transfers::check(asides, verdict);
     ledger::check(asides, verdict);
+    jobs::check(asides, verdict);
     passes::check(asides, verdict);
     linearize::check(pages, ["scripts on pages", "scripts on pages that failed"], verdict);
     linearize::check(crews, ["scripts with triggers", "deferred constraints that failed"], verdict);

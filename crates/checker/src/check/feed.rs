@@ -23,6 +23,7 @@ pub fn check(history: &History, graph: &Graph, verdict: &mut Verdict) {
         .collect();
     let [(first, opening), .., (last, closing)] = &milestones[..] else { return };
     let stream = stream(history, verdict);
+    check_lsns(&stream, verdict);
     let find = |id| stream.iter().position(|commit| milestone_in(&commit.changes) == Some(id));
     let Some(commits) = find(*first).zip(find(*last)).and_then(|(from, to)| stream.get(from..to))
     else {
@@ -62,6 +63,17 @@ fn stream(history: &History, verdict: &mut Verdict) -> Vec<Commit> {
         }
     }
     stream
+}
+
+fn check_lsns(stream: &[Commit], verdict: &mut Verdict) {
+    let lsns = stream.iter().flat_map(|commit| commit.lsns.iter().map(|&lsn| (lsn, commit.end)));
+    for (before, after) in lsns.clone().zip(lsns.skip(1)) {
+        verdict.count("LSNs compared with the one before");
+        if after.0 <= before.0 {
+            let what = "a later change has no higher LSN; each is shown with its commit".into();
+            verdict.report(Promise::FeedIsOrdered, what, &[&before, &after]);
+        }
+    }
 }
 
 fn replica(contents: &Contents) -> Replica {

@@ -15,6 +15,7 @@ mod editions;
 mod families;
 mod feed;
 mod graph;
+mod jobs;
 mod ledger;
 mod linearize;
 mod lists;

@@ -112,3 +112,21 @@ evidence; "rig held" beside it means that random faults do not reach them. **▲
 | 73 | Answers and SQLSTATEs are PostgreSQL 15's, and what is missing is refused with 0A000. ▲ sql lists silent differences. | R, sql, D | *bugs*; `make test` | **BROKEN**: sql-1 to sql-13, clients-4, -8, -9, -14, known-6, operations-1, -2, -6 |
 | 74 | The applications in migrating run unchanged, and `pg_dump` moves a database in and out. | migrating | `make test-applications`; *bugs* | Applications not checked. **BROKEN**: known-9 |
 | 75 | 220,000 transactions a second on 200 nodes, and a test cluster of up to 1,000. ▲ R misses its 10 ms, and limits says that 1,000 do not keep up. | B, R | `shardline bench` on real machines | Not checked |
+
+## New in release 0.4
+
+At a164a409. **C** is the changelog. What a promise that is not checked here rests on is named in brackets.
+
+| # | Promise | Source | Check | At a164a409 |
+|---|---|---|---|---|
+| 76 | A draw from a sequence that begins after another has ended gets a later number, unless `CACHE` is above 1. | D11, sql | + sequences | held |
+| 77 | A ledger that locks its account, or adds to it, finds its latest entry by the highest id. ▲ Not if it adds, draws and then reads by a unique key. | sql | + sequences; *bugs* | Rig held. **BROKEN** by that known issue |
+| 78 | Each change in the feed has a higher LSN than the one before, and the same one whenever it is sent. | operations, C | + feed, batches (queue) | held |
+| 79 | `SKIP LOCKED` and `NOWAIT` wait for a transaction that has only read the row. With 24, which the record now judges. | D28, sql | + jobs (queue) | Held. `NOWAIT` not checked |
+| 80 | Expiry is paused wherever a consumer may lack rows, through failovers and restarts, until it is resumed. ▲ The known issues list four kinds of exception. | operations | *bugs* | Its case passes; not checked under faults. **BROKEN** by those |
+| 81 | The recipe catches up an archive that is not empty. | operations | (The server's tests) | Not checked |
+| 82 | A transaction that takes a table out of a publication commits within an hour, or gets 40001. | operations, C | (The server's tests) | Not checked |
+| 83 | On a full node, deletes, `TRUNCATE`, `DROP`, expiry and every use of a slot go on. ▲ limits refuses big deletes, and lets expiry pass the memory limit, against 58. | operations | By hand | Held for dropping a slot and a publication |
+| 84 | An accepted loss drops the rows of no node that was not given that order: an older directory stops its node. ▲ A known issue has a rare exception. | operations, C | *bugs* | Its case passes. **BROKEN** by that |
+| 85 | What any release stored opens in every later one; from 0.1 and 0.2, after all nodes have stopped. ▲ Log format 2 needs a backup. | operations, C | (The server's tests `kept::`) | Not checked |
+| 86 | Drivers prepare a cached statement again when its columns have changed. | C | *bugs* | held |

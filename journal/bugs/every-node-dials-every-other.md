@@ -12,13 +12,20 @@ The scale simulator has no sockets, and does not run this task.
 
 We first suspected the seeds and the failure detector's probes. A count of links pointed elsewhere:
 
-| Nodes | Links of the median node, before | After | Until whole, before | After |
-|---|---|---|---|---|
-| 25 | 24 | 17 | 0.7 s | 0.4 s |
-| 50 | 49 | 20 | 1.5 s | 0.5 s |
-| 100 | 99 | 20 | 2.7 s | 0.9 s |
+| Nodes in a new cluster | Links of the median node, before | After |
+|---|---|---|
+| 25 | 24 | 17 |
+| 50 | 49 | 20 |
+| 100 | 99 | 20 |
 
-Those are single runs on a crowded host. At these sizes no dial failed, before or after, and the median node logged four lines. **1,000 nodes have not been run again,** so there may be a second cause.
+At these sizes no node failed to reach a peer, before or after, and the median one logged four lines. We took 100 nodes to start three times faster, but a second run showed that to be the crowded host: 2.7 and 0.9 s before, 0.9 and 1.1 after.
+**1,000 nodes have not been run again.**
+
+## Still open: a restart
+When a whole cluster is stopped and started again, every node still links to every other: 49 of 49, and 99 of 99. By reading, that is recovery's roll call (`call_roll` in `replica/recovery.rs`): the leader of each partition
+asks every active member whether its epoch had a successor. It guards against old disks, so it cannot ask a sample. The 100 nodes served again after 2.3 s, and logged 1,525 failures to reach a peer (4,317 before; one run each).
+
+Try first to pace it, which changes no rule: let a node have only some tens of unanswered peers, each starting at its own place in the ring. Then gather the answers through the collectors of `cluster/reports.rs`.
 
 ## Options
 | | |

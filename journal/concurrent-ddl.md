@@ -32,7 +32,7 @@ A review on four nodes found three ways for a role with no right to a table to h
 
 - **Redefinitions restarted every statement.** One `CREATE OR REPLACE FUNCTION` every 100 ms kept an `UPDATE` of half a second from ever
   ending. Locking each function that a statement calls would cost every payment a lock. So a redefinition now names its object's owner,
-  and a statement names the owners of what it uses ([`definers.rs`](../crates/sql/src/catalog/definers.rs)). Superusers' objects
+  and a statement names the owners of what it uses ([`definers.rs`](../crates/planner/src/catalog/definers.rs)). Superusers' objects
   stay global, so a schema with no other owner pays nothing.
 - **An open `CREATE VIEW` locks the table beneath it**, and needs no right to it. Refusing the view would differ from PostgreSQL, so its
   transaction gets the lowest priority instead. That has to last, or an innocent change before it would raise it.

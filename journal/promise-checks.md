@@ -502,3 +502,66 @@ The clock jumps ran beside its last two plans. The other rows ran before it, sid
   **49 to 52.** A neighbour cost 0.07 s, and the ledger 0.36 s against a control of 0.27 s. A change of the payments' own table cost 0.27 s.
 - Waits that are not judged: 6.9 s for the ledger while all machines lost 15% of their packets, and 0.99 s for it under a cut in `dense`.
 - Not run: `make test-upgrade`, `make test-applications`, the simulator, damaged disks (27), and the statements of 26. The rig is unchanged since 5c159935.
+
+## a164a409, after the fixes for release 0.4
+
+An optimised build. The 32 cores were 0 to 9% idle, at a load of 54 to 190, to which this check's own runs added. Nothing was run again for a better verdict.
+
+**No write was lost or repeated, no query was answered wrongly, the feed kept its order, and no node crashed. Three starved clusters were not whole again in 90 s, and two kinds of wait broke.**
+
+| What was run | Result |
+|---|---|
+| `tests/faults/run -j 3 --seed 23767`: 12 plans, 90 acts, 701,898 acknowledged transactions | `whole-again` broke in `outages` and `three`, which ended them early. `wait:return` and `wait:neighbour` broke, and four waits are unsure. The other safety verdicts, every `no-error` and `wait:slow-machine` held. The judge noticed its eight lies. |
+| The acts that `outages` had not reached: 43,799 transactions | `whole-again` broke at the third, `move-and-kill`. The rest held. |
+| Six more of them, seed 23769, with the checker at a third of the rate and only the feed and expiry beside it: 17 acts, 140,621 transactions | All held. `lossy-all` was never played. |
+| The ten acts that `three` had not reached, at a load of about 45: 68,862 transactions | Safety held. A lost machine cost 0.97 s at most, against a control of 0.47 s. `wait:return` is unsure: 1.7 s for the ledger. |
+| The new plan `queue`, seed 23767; and seed 23768 with `--overlap`, since the checker's load had ended after three acts | Safety held: 962 jobs taken, 702 locked beside readers, 176,236 LSNs and 145,559 draws. Waits are unsure: 6.0 s against 2.1 s. |
+| `queue` on release 0.3, with one kill | It fails, as it should: 113 of 301 jobs were wrongly skipped, LSNs fell 10 times, and draws were out of order. |
+| The 247 cases that showed the bugs of f939824 | 246 pass, 16 of them by refusing with 0A000, and one only once libfaketime was installed. `publish-expiry-off-is-on` fails, and passes on 0.3. |
+| The 19 cases found at bcdd59e6, all of which fail on 0.3 | The seven for lost data, wrong answers and drivers pass. A worker now waits for an idle reader until it times out. The other eleven, of waits and refusals, still show. |
+| Dropping a lost slot on a full node, twice | It works. 0.3 gives 53200. With a limit of 128 MiB, a node held up to 148, and one of 0.3 up to 137. |
+
+| Verdict | Promises |
+|---|---|
+| **Broken** in the rig's record | 44 and 48; 34, by the waits as a machine returns; 49 |
+| **Broken** by the [known issues](../docs/known-issues.md), whose cases were not run here | 77, 80 and 84, among others |
+| **Unsure**, which is no pass | 35, 36, 39, 45, 50 to 52, 54 but for the index being complete; and 58, by those 148 MiB |
+| Not judged | 25, 40, 42, 53, 72, 74, 75, 81, 82 and 85; 80, 83 and 84 under random faults |
+| Held in the rig or in their cases | All the others |
+
+| Wait | Longest | Control | Load |
+|---|---|---|---|
+| `wait:return` in `three`, **broken** | 3.8 s for the ledger, 2.0 s for a block | 0.63 and 0.24 s | 155 to 190 |
+| `wait:return` in `tls`, **broken** | 14.2 s for a hot row, after a paused node woke | 3.0 s | 105 to 150 |
+| `wait:neighbour`, **broken** | 6.6 s beside five changes of tables a second | 1.8 s | 105 to 150 |
+| `wait:one-machine` in `one-machine`, unsure | 3.2 s for the main load, 1.1 s for a call | 2.0 and 0.60 s | 54 to 190 |
+| `wait:slow-machine`, held, and `-later`, unsure | 3.0 s, and 4.8 s later, for the main load | 2.3 s | 54 to 150 |
+| `wait:move`: held in `moves`, unsure in `tls` | 0.60 s, and 1.8 s | 0.16 and 1.9 s | 70, and about 120 |
+| `wait:own-table`, unsure | 6.3 s for the ledger | 4.4 s | 105 to 150 |
+
+- **44 and 48.** In `three` and `outages` the nodes failed each other over as slow, in turn and for the whole 90 s: 1,446 failovers of partitions in `three`. That is the ring of an earlier check above.
+  Release 0.3 had 711 in the same plan at a load of 105 to 145, but was whole in time. Side by side the two builds were alike, and both were whole: 124 against 0.3's 102, and 105 against 123 when both shared two cores.
+  So no regression was shown, but neither comparison was as starved.
+- **44 again.** After `move-and-kill` there was no ring. Partitions moved to the new node at one in three seconds, and ten were left. That was not traced, or tried on 0.3.
+- **49.** Side by side at a load of about 65, changes of tables cost a payment 1.2 s, and 0.82 s on 0.3. Both had failovers, so neither is judged.
+- **The case that fails** subscribes an archive with `copy_data = false`. Expiry is now [paused](../docs/operations.md#paused-expiry) until somebody resumes it, so its rows never go. With that one call added, it passes. The changelog gives that step.
+- The rig says `held backup` when a plan names that act, even if it ended first. Only seed 23769 really tried a backup. The checker's load ends on time, and most plans outlasted it.
+
+### What the documents promise less than at bcdd59e6
+
+No numbered promise was weakened, and 11 is stronger. These are new limits or costs:
+
+- A transaction that draws from a sequence after it has used a hot row queues for that row (53).
+- `SKIP LOCKED` and `NOWAIT` can wait for as long as a reader idles (79).
+- Expiry can stop until an operator resumes it (66), and can take a node past its memory limit (58), as it did before.
+- With a feed of its ledgers, Kestrel does not hold its peak. A thousand nodes, which started but served badly, are now said not to form a cluster reliably (75).
+
+### The tests that were changed
+
+Read by someone who wrote none of them.
+
+| Change | Judgement |
+|---|---|
+| `feed/lsn.rs` (cbcdf256) | As strict. The highest tie loses only row 12,287, which a commit of that width cannot have; the test beside it covers that row in the next width. Three ties were added. |
+| One program for the server's tests (aef0d067) | As strict. Every test's name and `#[ignore]` is the same, and a new test finds a file that is not built. |
+| Tests side by side (160562c0) | As strict. All 26 anomalies, the three runs of each SQL file with its backup, and the checker's eight command lines are kept. Each anomaly now has a fresh cluster. **But CI no longer runs the guided binary that is shipped**, since the checker, the rig and the known issues use the plain optimised one. |

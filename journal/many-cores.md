@@ -108,7 +108,7 @@ A request still takes the lock when its peer's pong is 30 ms late, when it arriv
 **The replication layer runs N shards.** The transaction layer, the server and both simulators still start one, so nothing has been gained or timed yet. With one, 500 seeds kept their fingerprint.
 `tests/sharded.rs` runs every test of `tests/versions.rs` with 1 to 4 shards, and another number at each start. `tests/versions/shards.rs` adds shards that miss turns, crashes that lose the queue, and a stuck shard.
 Eight rules were taken out by hand. Random crashes caught only two: trimming to the least redo point, and forwarding a frame that was dealt before its partition. The other six have directed tests.
-Shards have not yet run on threads at the same time.
+The crash test also passed for ten seeds with each shard receiving and turning on a thread of its own. That is not kept, since it does not replay.
 
 ### What a driver of N shards does
 

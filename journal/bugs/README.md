@@ -500,3 +500,4 @@ and [`REINDEX` or `CLUSTER` by a role that is not the owner](anyone-may-reindex.
 - [A reader hid every job from `SKIP LOCKED`](sql-a-reader-hides-every-job.md)
 - [PL/pgSQL lost part of a value where PostgreSQL gives an error](sql-lossy-casts.md)
 - [Two cursors gave other rows than PostgreSQL's](sql-two-cursors-that-are-refused.md)
+- [Every node dialled every other as it started](every-node-dials-every-other.md)

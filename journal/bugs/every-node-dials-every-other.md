@@ -45,4 +45,4 @@ In `server/tests/expiry.rs`, `comparing_clocks_and_sweeping_do_not_connect_every
 
 ## Cost
 One fast clock makes 16 nodes ask everybody, so where many clocks are wrong the storm can come back. A slow node is not corrected if every neighbour that answers is as slow.
-A clock that is under a second slow is not corrected, and now holds back only nearby sweeps. So a row that it stamps may go up to that much early.
+A clock that is under a second slow is not corrected, and now holds back only nearby sweeps. So a sweep that has not asked every node goes by a second earlier.

@@ -23,7 +23,7 @@ const PERIOD: Duration = Duration::from_secs(15);
 const FIRST_PAUSE: Duration = Duration::from_millis(10);
 /// With fewer clocks, nobody can tell which is wrong.
 const FEWEST_CLOCKS: usize = 3;
-const TOLERATED_MICROS: i64 = 1_000_000;
+pub(super) const TOLERATED_MICROS: i64 = 1_000_000;
 /// If most clocks are right, the odds that a node and all its neighbours are wrong are under 2^-16.
 const NEIGHBOURS_EACH_SIDE: usize = 8;
 

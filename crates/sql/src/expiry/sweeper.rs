@@ -18,7 +18,7 @@ use shardline_fiber::guard;
 use shardline_transaction::{Client, Failure, PartitionId};
 use shardline_value::{Context, Lsn, Result, SqlError};
 
-use super::clock::{ClusterTime, neighbourhood};
+use super::clock::{ClusterTime, TOLERATED_MICROS, neighbourhood};
 use super::{Candidate, ExpiryStep, Found, PauseCause, Work};
 use crate::access::{DATABASE_ID, Role};
 use crate::catalog::{CALLER, DEFAULT_SEARCH_PATH, Oid, Schema};
@@ -192,12 +192,15 @@ async fn earliest_time(
         return Some(own);
     }
     let backups = BTreeSet::from_iter(partitions.iter().filter_map(|&it| client.backup_of(it)));
-    let clocks = engine.sessions()?.clocks(&neighbourhood(client) | &backups).await;
+    let asked = &neighbourhood(client) | &backups;
+    let clocks = engine.sessions()?.clocks(asked.clone()).await;
     let has_answered = |backup| clocks.iter().any(|&(node, _)| node == backup);
+    // A node that was not asked may be this slow, and stamp rows without being corrected.
+    let margin = if asked.len() < client.nodes().len() { TOLERATED_MICROS } else { 0 };
     backups
         .into_iter()
         .all(has_answered)
-        .then(|| clocks.iter().map(|&(_, time)| time).fold(own, i64::min))
+        .then(|| clocks.iter().map(|&(_, time)| time).fold(own, i64::min) - margin)
 }
 
 async fn find_delivered(

@@ -68,6 +68,9 @@ Tracing what was left, and 2,000 more seeds, found three more.
 
 None of 7,000 rehearsals then did harm, and a node stopped in 14 of 1,000 real losses. These rules have directed seeds, but no mutants.
 
+A third scenario looks for false alarms: restarts, outages and joins around one disk that is old, empty or forgotten in earnest.
+In 2,400 runs, and 600 with seven to twelve nodes, no node stopped and every partition served its rows.
+
 **Still open.**
 
 - The comparison needs some disk to show where the histories parted. One that took no part in that recovery, and heard only of a later epoch, shows it only by a shorter log. No seed has met that.

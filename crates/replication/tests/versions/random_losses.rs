@@ -276,6 +276,64 @@ fn lose(site: &mut Site) {
     assert_eq!(site.write(b"later"), PARTITIONS.len());
 }
 
+/// Restarts and power cuts around one disk that is old, empty or forgotten in earnest.
+fn suffer_ordinary_faults(site: &mut Site) {
+    let mut ranks = site.ranks();
+    let victim = site.rng.choice(ranks.clone()).unwrap();
+    let old_disk = site.cluster.processes[victim].log.clone();
+    if site.rng.bool() {
+        site.restart_all();
+    }
+    assert_eq!(site.write(b"real"), PARTITIONS.len());
+    site.run(STEPS / 5);
+    if site.rng.bool() {
+        site.stop_all();
+    }
+    site.stop(victim);
+    match site.rng.u32(..3) {
+        0 => _ = site.stopped.insert(victim, old_disk),
+        1 => _ = site.stopped.insert(victim, Log::new()),
+        _ => {}
+    }
+    let start_stopped = |site: &mut Site, ranks: &[usize]| {
+        for rank in ranks {
+            if site.stopped.contains_key(rank) {
+                site.start(*rank);
+            }
+        }
+    };
+    if site.rng.u32(..3) > 0 {
+        ranks.retain(|&rank| rank != victim);
+        site.seeds = ranks.clone();
+        start_stopped(site, &ranks);
+        site.forget(victim, MemberState::Lost);
+        site.run(3);
+        ranks.extend(site.rng.bool().then_some(victim));
+    }
+    site.served.clear();
+    for _ in 0..10 {
+        let most = site.rng.choice([5, 30, 120, 400]).unwrap();
+        let (steps, rank) = (site.rng.u32(..most), site.rng.choice(ranks.clone()).unwrap());
+        site.write(b"real");
+        site.run(steps);
+        match site.rng.u32(..7) {
+            0 => site.stop(rank),
+            1 | 2 => site.start(rank),
+            3 => _ = site.stop_all(),
+            4 if ranks.len() < 5 => {
+                ranks.push(site.ranks().len());
+                site.start(site.ranks().len());
+            }
+            _ => start_stopped(site, &ranks),
+        }
+    }
+    start_stopped(site, &ranks);
+    site.run(2 * STEPS);
+    assert_eq!(site.outvoted, [].into());
+    assert_eq!(site.served, [Some(b"real".to_vec())].into());
+    assert_eq!(site.write(b"later"), PARTITIONS.len());
+}
+
 fn play(scenario: fn(&mut Site), seeds: impl IntoIterator<Item = u64>) {
     let fails = |&seed: &u64| std::panic::catch_unwind(|| scenario(&mut Site::new(seed))).is_err();
     let failed = Vec::from_iter(seeds.into_iter().filter(fails));
@@ -321,4 +379,9 @@ fn no_rehearsal_does_harm() {
 #[ignore = "a few seeds fail; see journal/bugs/a-rehearsed-loss-empties-the-cluster.md"]
 fn no_accepted_loss_stops_a_node() {
     play(lose, 0..2000);
+}
+
+#[test]
+fn no_ordinary_fault_stops_a_node() {
+    play(suffer_ordinary_faults, 0..200);
 }

@@ -127,7 +127,9 @@ impl<'s, 'a> Answers<'s, 'a> {
                 self.write_guarded(|output| {
                     output.data_row(&row, &columns, &shape.formats, &context)
                 })?;
-                self.spill().await?;
+                if self.must_spill() {
+                    Box::pin(self.spill()).await?;
+                }
             }
         }
         let output = &mut self.link.output;
@@ -177,7 +179,9 @@ impl<'s, 'a> Answers<'s, 'a> {
                     }
                 })
             })?;
-            self.spill().await?;
+            if self.must_spill() {
+                Box::pin(self.spill()).await?;
+            }
         }
         if options.is_none() {
             self.link.output.copy_data(|data| data.extend([header, BINARY_TRAILER].concat()));
@@ -226,9 +230,9 @@ impl<'s, 'a> Answers<'s, 'a> {
         }
     }
 
-    pub async fn flush(&mut self) -> Result<(), Closed> {
+    pub fn flush(&mut self) -> impl Future<Output = Result<(), Closed>> {
         self.link.flush_wanted = false;
-        self.send().await
+        self.send()
     }
 
     /// A client that does not take its output cannot be told why it is closed.
@@ -240,12 +244,14 @@ impl<'s, 'a> Answers<'s, 'a> {
             .unwrap_or(Err(Closed::Gone))
     }
 
-    /// Sends the output if there is much of it, and then gives the node's other work a turn.
+    pub fn must_spill(&self) -> bool {
+        self.link.output.bytes().len() >= OUTPUT_HELD_MAX
+    }
+
+    /// Sends the output early, and then gives the node's other work a turn.
     pub async fn spill(&mut self) -> Result<(), Closed> {
-        if self.link.output.bytes().len() >= OUTPUT_HELD_MAX {
-            self.send().await?;
-            tokio::task::yield_now().await;
-        }
+        self.send().await?;
+        tokio::task::yield_now().await;
         Ok(())
     }
 }

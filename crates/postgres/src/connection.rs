@@ -1,18 +1,15 @@
 //! The loop that serves a client once it has logged in.
 
+use std::convert::Infallible;
 use std::net::SocketAddr;
 use std::rc::Rc;
 
 use shardline_sql::{Settings, State};
-use shardline_value::SqlError;
 
 use crate::alarm::Alarm;
 use crate::batch::Batch;
-use crate::command::bind::{bind, must_run_batch_to_read, note_failed_bind};
 use crate::command::control::sync;
-use crate::command::cursors::execute_cursor;
-use crate::command::execute::{close, describe, execute, execute_at_once};
-use crate::command::prepare::parse;
+use crate::command::extended::handle;
 use crate::command::simple::run_query;
 use crate::dispatch::Then;
 use crate::frontend::Frontend;
@@ -21,8 +18,8 @@ use crate::pipeline::Pipeline;
 use crate::replication::Replication;
 use crate::session::Session;
 use crate::startup::Login;
-use crate::stop::{Handled, Stop};
-use crate::wire::{Closed, Frame, Message, Status, Target};
+use crate::stop::{Handled, Stop, finish};
+use crate::wire::{Closed, Frame, Message, Status};
 
 pub struct Connection<'a> {
     pipeline: Pipeline<'a>,
@@ -32,6 +29,15 @@ pub struct Connection<'a> {
     replication: Option<Replication>,
     /// After an error in the extended protocol, all up to the next Sync is ignored.
     skipping: bool,
+}
+
+/// What the connection must do next.
+enum Next {
+    Handle(Frame),
+    Receive,
+    RunBatch,
+    /// Run the batch and send the output.
+    Flush,
 }
 
 impl<'a> Connection<'a> {
@@ -54,129 +60,98 @@ impl<'a> Connection<'a> {
     }
 
     pub async fn serve(mut self) -> Closed {
-        self.pipeline.session.alarm.listen(self.pipeline.session.backend.interruption_check());
-        for (name, value) in self.pipeline.session.settings.current.news(None) {
-            self.pipeline.link.output.parameter_status(name, value);
+        let Pipeline { session, link: Link { output, .. }, .. } = &mut self.pipeline;
+        session.alarm.listen(session.backend.interruption_check());
+        for (name, value) in session.settings.current.news(None) {
+            output.parameter_status(name, value);
         }
-        self.pipeline
-            .link
-            .output
-            .backend_key(self.pipeline.session.backend.pid, self.pipeline.session.backend.secret);
-        self.pipeline.link.output.ready(Status::Idle);
+        output.backend_key(session.backend.pid, session.backend.secret);
+        output.ready(Status::Idle);
+        let Err(closed) = self.serve_messages().await;
+        self.pipeline.batch.abandon(&mut self.pipeline.link.output);
+        self.pipeline.session.discard_temporary();
+        closed
+    }
+
+    async fn serve_messages(&mut self) -> Result<Infallible, Closed> {
         loop {
-            if let Err(closed) = self.serve_message().await {
-                self.pipeline.batch.abandon(&mut self.pipeline.link.output);
-                self.pipeline.session.discard_temporary();
-                return closed;
+            match self.next()? {
+                Next::Receive => {
+                    self.pipeline.receive().await?;
+                    if self.pipeline.batch.is_empty() {
+                        // It came while there was nothing to cancel.
+                        self.pipeline.session.backend.take_cancel();
+                    }
+                }
+                Next::Flush => Box::pin(self.answer_flush()).await?,
+                Next::RunBatch => Box::pin(self.run_batch()).await?,
+                Next::Handle(frame) => {
+                    let mut handled = match frame.tag {
+                        b'Q' => self.query(&frame).await,
+                        _ => finish!(handle(&mut self.pipeline, &frame)),
+                    };
+                    if handled.is_ok() {
+                        handled = match frame.tag {
+                            b'Q' => Ok(()),
+                            b'S' => sync(&mut self.pipeline).await,
+                            _ => finish!(self.pipeline.make_room()),
+                        };
+                    }
+                    if let Err(stop) = handled {
+                        Box::pin(self.recover(stop)).await?;
+                    }
+                    if matches!(frame.tag, b'Q' | b'S' | b'F') {
+                        self.ready();
+                        // The answer to one transaction must not wait for the next.
+                        self.pipeline.answers().flush().await?;
+                    }
+                }
             }
         }
     }
 
-    async fn serve_message(&mut self) -> Result<(), Closed> {
-        self.pipeline.session.backend.termination().map_or(Ok(()), Err)?;
-        // The next statement may wait for something that the client does only once it has its answers.
-        if self.pipeline.link.flush_wanted
-            && matches!(self.pipeline.link.socket.next_tag(), Some(b'E' | b'Q'))
-        {
-            return Box::pin(self.answer_flush()).await;
+    fn next(&mut self) -> Result<Next, Closed> {
+        let Pipeline { session, link, batch } = &mut self.pipeline;
+        loop {
+            session.backend.termination().map_or(Ok(()), Err)?;
+            match link.socket.next_tag() {
+                // The statement may wait for something that the client does only once it has its answers.
+                Some(b'E' | b'Q') if link.flush_wanted => return Ok(Next::Flush),
+                // If a waiting Execute fails, these are skipped like the rest, and must not end the skipping.
+                Some(b'Q' | b'F') if !batch.is_empty() => return Ok(Next::RunBatch),
+                _ => {}
+            }
+            let Some(frame) = link.socket.take_frame()? else {
+                return Ok(if link.flush_wanted { Next::Flush } else { Next::Receive });
+            };
+            if self.skipping && !matches!(frame.tag, b'S' | b'X') {
+                continue;
+            }
+            batch.weigh(frame.body.len());
+            if frame.is_refused && matches!(frame.tag, b'P' | b'Q') {
+                // Were it left, it could be run in place of the one that was refused.
+                session.statements.remove("");
+            }
+            return Ok(Next::Handle(frame));
         }
-        // If a waiting Execute fails, these are skipped like the rest, and must not end the skipping.
-        if !self.pipeline.batch.is_empty()
-            && matches!(self.pipeline.link.socket.next_tag(), Some(b'Q' | b'F'))
-        {
-            let ran = Box::pin(self.pipeline.run_batch(Then::Continue)).await;
-            return self.recover(ran).await;
-        }
-        let Some(frame) = self.pipeline.link.socket.take_frame()? else {
-            return self.await_client().await;
-        };
-        if self.skipping && !matches!(frame.tag, b'S' | b'X') {
-            return Ok(());
-        }
-        let handled = self.handle(&frame).await;
-        self.recover(handled).await?;
-        if matches!(frame.tag, b'Q' | b'S' | b'F') {
-            self.ready();
-            // The answer to one transaction must not wait for the next.
-            self.pipeline.answers().flush().await?;
-        }
-        Ok(())
     }
 
-    async fn await_client(&mut self) -> Result<(), Closed> {
-        if self.pipeline.link.flush_wanted {
-            // More messages may be read while the statements run, so it must not wait afterwards.
-            return self.answer_flush().await;
+    async fn run_batch(&mut self) -> Result<(), Closed> {
+        match self.pipeline.run_batch(Then::Continue).await {
+            Ok(()) => Ok(()),
+            Err(stop) => self.recover(stop).await,
         }
-        self.pipeline.receive().await?;
-        if self.pipeline.batch.is_empty() {
-            // It came while there was nothing to cancel.
-            self.pipeline.session.backend.take_cancel();
-        }
-        Ok(())
     }
 
     /// Flush is put off for as long as it can be, since a Sync close behind it lets the statements
     /// before it run as one whole transaction.
     async fn answer_flush(&mut self) -> Result<(), Closed> {
-        let ran = self.pipeline.run_batch(Then::Continue).await;
-        self.recover(ran).await?;
+        self.run_batch().await?;
         self.pipeline.answers().flush().await
     }
 
-    async fn handle(&mut self, frame: &Frame) -> Handled {
-        self.pipeline.batch.weigh(frame.body.len());
-        if frame.is_refused && matches!(frame.tag, b'P' | b'Q') {
-            // Were it left, it could be run in place of the one that was refused.
-            self.pipeline.session.statements.remove("");
-        }
-        match frame.decode()? {
-            Message::Query(text) => return self.query(text).await,
-            Message::Sync => return sync(&mut self.pipeline).await,
-            Message::Parse { name, text, type_oids } => {
-                Box::pin(parse(&mut self.pipeline, name, text, &type_oids)).await?
-            }
-            Message::Bind(message) => {
-                if must_run_batch_to_read(&mut self.pipeline, &message) {
-                    Box::pin(self.pipeline.run_batch(Then::Continue)).await?;
-                }
-                let statement = message.statement;
-                if let Err(error) = bind(&mut self.pipeline, message) {
-                    Box::pin(note_failed_bind(&mut self.pipeline, statement, &error)).await?;
-                    return Err(error.into());
-                }
-            }
-            Message::Describe(target) => describe(&mut self.pipeline, target)?,
-            Message::Execute { portal, limit }
-                if !portal.is_empty() && !self.pipeline.session.portals.has_named(portal) =>
-            {
-                Box::pin(execute_cursor(&mut self.pipeline, portal, limit)).await?
-            }
-            Message::Execute { portal, limit } if self.pipeline.session.outlasts_error(portal) => {
-                Box::pin(execute_at_once(&mut self.pipeline, portal, limit)).await?
-            }
-            Message::Execute { portal, limit } => {
-                execute(&mut self.pipeline, portal, limit).await?
-            }
-            Message::Close(target) => {
-                if let Target::Portal(name) = target
-                    && (self.pipeline.session.outlasts_error(name)
-                        || self.pipeline.session.is_cursor(name))
-                {
-                    Box::pin(self.pipeline.run_batch(Then::Continue)).await?;
-                }
-                close(&mut self.pipeline, target)
-            }
-            Message::Flush => self.pipeline.link.flush_wanted = true,
-            Message::FunctionCall => Err(SqlError::unsupported("the fast-path function call"))?,
-            // These are what is left of a COPY that failed.
-            Message::CopyData(_) | Message::CopyDone | Message::CopyFail(_) => {}
-            Message::Terminate => Err(Closed::Gone)?,
-        }
-        self.pipeline.make_room().await
-    }
-
-    async fn query(&mut self, text: &str) -> Handled {
+    async fn query(&mut self, frame: &Frame) -> Handled {
+        let Message::Query(text) = frame.decode()? else { unreachable!("its tag is Q") };
         self.pipeline.session.backend.report_query(text);
         self.pipeline.session.forget_unnamed();
         if let Some(replication) = &mut self.replication
@@ -187,9 +162,8 @@ impl<'a> Connection<'a> {
         run_query(&mut self.pipeline, text).await
     }
 
-    /// If handling a message gave an error, tells the client and fails its transaction.
-    async fn recover(&mut self, handled: Handled) -> Result<(), Closed> {
-        let Err(mut stop) = handled else { return Ok(()) };
+    /// Tells the client of an error, and fails its transaction.
+    async fn recover(&mut self, mut stop: Stop) -> Result<(), Closed> {
         if let Stop::Error(_) = stop {
             // The statements before the error are owed their answers, and may fail first.
             stop = Box::pin(self.pipeline.run_batch(Then::Continue)).await.err().unwrap_or(stop);

@@ -16,7 +16,7 @@ use crate::link::{Link, unless_terminated, within};
 use crate::results::{Shape, Sink};
 use crate::retained::{InTransit, size_of_rows};
 use crate::session::Session;
-use crate::stop::Handled;
+use crate::stop::{Handled, Started, finish, later};
 use crate::wire::{Closed, Status};
 
 pub struct Pipeline<'a> {
@@ -120,16 +120,33 @@ impl<'a> Pipeline<'a> {
     }
 
     /// Keeps a client that sends much and waits for nothing from filling the node's memory.
-    pub async fn make_room(&mut self) -> Handled {
+    pub fn make_room(&mut self) -> Started<'_> {
         self.batch.charge(&self.link.output);
-        if self.batch.is_full(&self.link.output) {
+        self.after_batch_if(self.batch.is_full(&self.link.output), |pipeline| {
+            if pipeline.batch.is_empty() {
+                pipeline.session.statements.keep_changes();
+                if pipeline.answers().must_spill() {
+                    return later(async move { Ok(pipeline.answers().spill().await?) });
+                }
+            }
+            Ok(None)
+        })
+    }
+
+    /// Goes on with `next`, and first runs the waiting statements if it must.
+    #[inline]
+    pub fn after_batch_if<'p>(
+        &'p mut self,
+        must_run: bool,
+        next: impl FnOnce(&'p mut Self) -> Started<'p> + 'p,
+    ) -> Started<'p> {
+        if !must_run {
+            return next(self);
+        }
+        later(async move {
             self.run_batch(Then::Continue).await?;
-        }
-        if self.batch.is_empty() {
-            self.session.statements.keep_changes();
-            self.answers().spill().await?;
-        }
-        Ok(())
+            finish!(next(self))
+        })
     }
 
     /// Waits for more bytes from the client, and meanwhile sends it its notifications.

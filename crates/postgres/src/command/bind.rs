@@ -14,11 +14,23 @@ use crate::pipeline::Pipeline;
 use crate::retained::{SLIGHT_BYTES, size_of_values};
 use crate::session::portals::{Portal, PortalState, duplicate_cursor};
 use crate::session::statements::Parsed;
-use crate::stop::Handled;
+use crate::stop::{Handled, Started, later};
 use crate::wire::{Bind, Format, Signal, violation};
 
+pub fn bind<'p>(pipeline: &'p mut Pipeline<'_>, bind: Bind<'p>) -> Started<'p> {
+    let must_run = must_run_batch_to_read(pipeline, &bind);
+    pipeline.after_batch_if(must_run, move |pipeline| {
+        let statement = bind.statement;
+        let Err(error) = open_portal(pipeline, bind) else { return Ok(None) };
+        later(async move {
+            note_failed_bind(pipeline, statement, &error).await?;
+            Err(error.into())
+        })
+    })
+}
+
 /// Whether a waiting statement may change the settings under which a parameter is read.
-pub fn must_run_batch_to_read(pipeline: &mut Pipeline, bind: &Bind) -> bool {
+fn must_run_batch_to_read(pipeline: &mut Pipeline, bind: &Bind) -> bool {
     let depends = |(number, ty): (usize, &Type)| {
         ty.depends_on_settings() && bind.parameter_formats.of(number) == Format::Text
     };
@@ -31,7 +43,7 @@ pub fn must_run_batch_to_read(pipeline: &mut Pipeline, bind: &Bind) -> bool {
 }
 
 /// After a Bind has failed. A parameter may have the type of a column.
-pub async fn note_failed_bind(
+async fn note_failed_bind(
     pipeline: &mut Pipeline<'_>,
     statement: &str,
     error: &SqlError,
@@ -44,7 +56,7 @@ pub async fn note_failed_bind(
     }
 }
 
-pub fn bind(pipeline: &mut Pipeline, bind: Bind) -> Result<()> {
+fn open_portal(pipeline: &mut Pipeline, bind: Bind) -> Result<()> {
     let (parsed, prepared_in, _) = pipeline.session.statements.entry(bind.statement)?;
     let is_new =
         bind.statement.is_empty() || *prepared_in == pipeline.session.statements.transaction;

@@ -147,27 +147,26 @@ fn leave_block(pipeline: &mut Pipeline, command: &str, chain: bool) -> Result<Op
 }
 
 /// Runs what has been gathered and, unless the client has opened a block, commits.
-pub async fn sync(pipeline: &mut Pipeline<'_>) -> Handled {
-    match pipeline.session.transaction.status {
-        Status::Idle => commit(pipeline).await,
-        Status::InBlock | Status::Failed => pipeline.run_batch(Then::Continue).await,
-    }
+pub fn sync(pipeline: &mut Pipeline<'_>) -> impl Future<Output = Handled> {
+    let is_implicit = pipeline.session.transaction.status == Status::Idle;
+    run_and(pipeline, if is_implicit { Then::Commit } else { Then::Continue })
 }
 
-pub async fn commit(pipeline: &mut Pipeline<'_>) -> Handled {
-    pipeline.session.transaction.commit = CommitState::Requested;
-    if pipeline.session.cursors.held_and_suspended().is_some() {
-        Box::pin(finish_held_cursors(pipeline)).await?;
+pub fn commit(pipeline: &mut Pipeline<'_>) -> impl Future<Output = Handled> {
+    run_and(pipeline, Then::Commit)
+}
+
+async fn run_and(pipeline: &mut Pipeline<'_>, then: Then) -> Handled {
+    if then == Then::Commit {
+        pipeline.session.transaction.commit = CommitState::Requested;
+        if pipeline.session.cursors.held_and_suspended().is_some() {
+            Box::pin(finish_held_cursors(pipeline)).await?;
+        }
     }
-    pipeline.run_batch(Then::Commit).await?;
-    let transaction = pipeline.session.end();
-    pipeline.session.cursors.commit(&mut pipeline.session.sequences);
-    if let (true, Some((start, _))) = (transaction.has_run, transaction.start) {
-        let mut metrics = pipeline.session.frontend.metrics.borrow_mut();
-        metrics.committed += 1;
-        metrics.latency.record(start.elapsed());
+    pipeline.run_batch(then).await?;
+    if then == Then::Commit {
+        pipeline.session.committed();
     }
-    pipeline.session.settings.leave_transaction();
     Ok(())
 }
 

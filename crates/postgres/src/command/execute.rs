@@ -1,6 +1,7 @@
 //! Describe, Execute and Close.
 
 use std::mem::replace;
+use std::rc::Rc;
 
 use shardline_sql::{Control, Prepared, Statement, Tag};
 use shardline_value::{Result, SqlError, Value};
@@ -15,7 +16,7 @@ use crate::results::{Pending, Shape};
 use crate::retained::check_room_for_rows;
 use crate::session::portals::{PortalState, cannot_run};
 use crate::session::statements::Parsed;
-use crate::stop::Handled;
+use crate::stop::{Handled, Started, finish, later};
 use crate::wire::{Formats, Signal, Status, Target};
 
 pub fn describe(pipeline: &mut Pipeline, target: Target) -> Result<()> {
@@ -52,7 +53,7 @@ pub async fn execute_at_once(
     limit: Option<usize>,
 ) -> Handled {
     pipeline.run_batch(Then::Continue).await?;
-    let mut handled = execute(pipeline, name, limit).await;
+    let mut handled = finish!(execute(pipeline, name, limit));
     if handled.is_ok() {
         handled = pipeline.run_batch(Then::Continue).await;
     }
@@ -62,12 +63,16 @@ pub async fn execute_at_once(
     handled
 }
 
-pub async fn execute(pipeline: &mut Pipeline<'_>, name: &str, limit: Option<usize>) -> Handled {
+pub fn execute<'p>(
+    pipeline: &'p mut Pipeline<'_>,
+    name: &'p str,
+    limit: Option<usize>,
+) -> Started<'p> {
     let portal = pipeline.session.portals.get(name)?;
     let parsed = portal.parsed.clone();
     let Some(statement) = &parsed.statement else {
         pipeline.link.output.signal(Signal::EmptyQuery);
-        return Ok(());
+        return Ok(None);
     };
     pipeline.session.backend.report_query(&parsed.text);
     pipeline.session.transaction.allow(statement)?;
@@ -89,38 +94,69 @@ pub async fn execute(pipeline: &mut Pipeline<'_>, name: &str, limit: Option<usiz
     }
     let shape = Shape { described: parsed.columns.clone(), formats: portal.formats.clone(), limit };
 
-    pipeline.session.portals.unstarted.remove(name);
+    if !name.is_empty() {
+        pipeline.session.portals.unstarted.remove(name);
+    }
     if matches!(state, PortalState::Bound(_) | PortalState::Unread(_))
         && pipeline.session.portals.has_unstarted()
     {
-        Box::pin(start_portals_before(pipeline, statement)).await?;
+        return later(async move {
+            start_portals_before(pipeline, parsed.statement()).await?;
+            finish!(run_in_turn(pipeline, name, parsed, state, shape))
+        });
     }
-    if !pipeline.batch.is_empty()
-        && let Some(prepared) = &parsed.prepared
-        && pipeline.batch.must_run_before(&pipeline.session, prepared.query())
-    {
-        Box::pin(pipeline.run_batch(Then::Continue)).await?;
-    }
-    // It may be suspended, and keep all the rows of its source.
-    if shape.limit.is_some() && parsed.prepared.as_ref().is_some_and(|it| it.calls_for_each_row) {
-        check_room_for_rows()?;
-    }
-    match (state, statement) {
-        (PortalState::Unread(values), _) => {
-            call_to_limit(pipeline, &parsed.query().uninferred(), values, shape)
+    run_in_turn(pipeline, name, parsed, state, shape)
+}
+
+/// First runs the waiting statements, if this one cannot share their batch.
+fn run_in_turn<'p>(
+    pipeline: &'p mut Pipeline<'_>,
+    name: &'p str,
+    parsed: Rc<Parsed>,
+    state: PortalState,
+    shape: Shape,
+) -> Started<'p> {
+    let Pipeline { session, batch, .. } = pipeline;
+    let must_run = !batch.is_empty()
+        && parsed.prepared.as_ref().is_some_and(|it| batch.must_run_before(session, it.query()));
+    pipeline.after_batch_if(must_run, move |pipeline| {
+        // It may be suspended, and keep all the rows of its source.
+        if shape.limit.is_some() && parsed.prepared.as_ref().is_some_and(|it| it.calls_for_each_row)
+        {
+            check_room_for_rows()?;
         }
-        (PortalState::Bound(values), Statement::Query(_)) => {
-            call_to_limit(pipeline, parsed.query(), values, shape)
+        match (state, parsed.statement()) {
+            (PortalState::Unread(values), _) => {
+                call_to_limit(pipeline, &parsed.query().uninferred(), values, shape)
+            }
+            (PortalState::Bound(values), Statement::Query(_)) => {
+                call_to_limit(pipeline, parsed.query(), values, shape)
+            }
+            (state, _) => return later(run_here(pipeline, name, parsed, state, shape)),
         }
-        (PortalState::Bound(_), Statement::Copy(copy)) => copy_command(pipeline, copy).await?,
+        Ok(None)
+    })
+}
+
+/// Executes a portal that has no query to add to the batch.
+async fn run_here(
+    pipeline: &mut Pipeline<'_>,
+    name: &str,
+    parsed: Rc<Parsed>,
+    state: PortalState,
+    shape: Shape,
+) -> Handled {
+    match (state, parsed.statement()) {
+        (PortalState::Bound(_), Statement::Copy(copy)) => copy_command(pipeline, copy).await,
         (PortalState::Bound(values), Statement::Cursor(command)) => {
             let bound = parsed.prepared.clone().map(|prepared| (prepared, values));
-            Box::pin(cursor_command(pipeline, command, bound, shape)).await?;
+            Box::pin(cursor_command(pipeline, command, bound, shape)).await
         }
         (PortalState::Bound(_), Statement::Control(control)) => {
-            Box::pin(control_command(pipeline, control, shape)).await?;
+            control_command(pipeline, control, shape).await
         }
         (PortalState::Fetching(pending), _) => {
+            let wanted = shape.limit.as_ref().map_or(usize::MAX, |(limit, _)| *limit);
             pipeline.run_batch(Then::Continue).await?;
             let mut remainder = pending.take().ok_or_else(|| cannot_run(name))?;
             if remainder.rows.len() > 0 || remainder.unfetched.suspended.is_some() {
@@ -136,11 +172,12 @@ pub async fn execute(pipeline: &mut Pipeline<'_>, name: &str, limit: Option<usiz
             if remainder.rows.len() > 0 {
                 remainder.unfetched.drawn.check_current()?;
             }
-            pipeline.answers().write_rows(shape, None, remainder).await?;
+            pipeline.answers().write_rows(shape, None, remainder).await
         }
         (PortalState::Finished, _) if parsed.columns.is_some() => {
             let tag = tag_without_rows(pipeline, &parsed);
             pipeline.link.output.complete(tag);
+            Ok(())
         }
         (PortalState::Failing(error), _) => {
             pipeline.session.portals.get(name)?.state = PortalState::Failed;
@@ -151,9 +188,8 @@ pub async fn execute(pipeline: &mut Pipeline<'_>, name: &str, limit: Option<usiz
             let what = "a write between the Bind and the Execute of a SELECT that has effects";
             Err(SqlError::unsupported(what))?
         }
-        (PortalState::Finished | PortalState::Failed, _) => Err(cannot_run(name))?,
+        _ => Err(cannot_run(name))?,
     }
-    Ok(())
 }
 
 /// What a portal says if it is executed again after its last row.

@@ -1,10 +1,11 @@
 //! What each message and each kind of statement does to a [`Pipeline`](crate::pipeline::Pipeline).
 
-pub mod bind;
+mod bind;
 pub mod control;
-pub mod copy;
-pub mod cursors;
-pub mod execute;
-pub mod prepare;
+mod copy;
+mod cursors;
+mod execute;
+pub mod extended;
+mod prepare;
 pub mod simple;
-pub mod suspend;
+mod suspend;

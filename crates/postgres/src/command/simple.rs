@@ -9,7 +9,7 @@ use super::suspend::start_portals_before;
 use crate::dispatch::Then;
 use crate::pipeline::Pipeline;
 use crate::results::{Shape, Sink};
-use crate::stop::Handled;
+use crate::stop::{Handled, finish};
 use crate::wire::{Mark, Signal, Status};
 
 pub async fn run_query(pipeline: &mut Pipeline<'_>, text: &str) -> Handled {
@@ -19,7 +19,7 @@ pub async fn run_query(pipeline: &mut Pipeline<'_>, text: &str) -> Handled {
         pipeline.link.output.signal(Signal::EmptyQuery);
     }
     for statement in &statements {
-        pipeline.make_room().await?;
+        finish!(pipeline.make_room())?;
         pipeline.session.transaction.allow(statement)?;
         pipeline.session.transaction.has_several = statements.len() > 1;
         pipeline.session.transaction.allow_lock(statement)?;

@@ -294,11 +294,23 @@ impl<'a> Session<'a> {
         }
     }
 
+    pub fn committed(&mut self) {
+        if let (true, Some((start, _))) = (self.transaction.has_run, self.transaction.start) {
+            let mut metrics = self.frontend.metrics.borrow_mut();
+            metrics.committed += 1;
+            metrics.latency.record(start.elapsed());
+        }
+        self.end();
+        self.cursors.commit(&mut self.sequences);
+        self.settings.leave_transaction();
+    }
+
     pub fn roll_back(&mut self) {
         self.cursors.roll_back();
-        if let Some(settings) = self.end().settings_before {
-            self.settings.roll_back(&settings);
+        if let Some(settings) = &self.transaction.settings_before {
+            self.settings.roll_back(settings);
         }
+        self.end();
     }
 
     /// Follows a commit in the middle of a statement, which keeps its portal.
@@ -310,11 +322,11 @@ impl<'a> Session<'a> {
         self.transaction.commit = CommitState::Requested;
     }
 
-    pub fn end(&mut self) -> Transaction {
+    fn end(&mut self) {
         self.portals.clear();
         self.statements.end_transaction();
         self.backend.end_transaction();
-        take(&mut self.transaction)
+        self.transaction = Transaction::default();
     }
 
     /// Follows every error that the client is told.

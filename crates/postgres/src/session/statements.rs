@@ -55,6 +55,10 @@ impl Parsed {
         size_of::<Parsed>() + self.text.len() + size_of_val(&self.parameters[..]) + columns + query
     }
 
+    pub fn statement(&self) -> &Statement {
+        self.statement.as_ref().expect("an empty statement is never run")
+    }
+
     pub fn query(&self) -> &Prepared {
         self.prepared.as_ref().expect("every query is prepared when it is parsed")
     }

@@ -1,0 +1,49 @@
+//! The messages of the extended protocol, up to a Sync. They wait only if they need the cluster.
+
+use shardline_value::SqlError;
+
+use super::bind::bind;
+use super::cursors::execute_cursor;
+use super::execute::{close, describe, execute, execute_at_once};
+use super::prepare::parse;
+use crate::pipeline::Pipeline;
+use crate::stop::{Started, later};
+use crate::wire::{Closed, Frame, Message, Target};
+
+pub fn handle<'p>(pipeline: &'p mut Pipeline<'_>, frame: &'p Frame) -> Started<'p> {
+    let session = &mut pipeline.session;
+    match frame.decode()? {
+        Message::Parse { name, text, type_oids } => {
+            later(async move { parse(pipeline, name, text, &type_oids).await })
+        }
+        Message::Bind(message) => bind(pipeline, message),
+        Message::Describe(target) => Ok(describe(pipeline, target).map(|()| None)?),
+        Message::Execute { portal, limit } => {
+            if !portal.is_empty() && !session.portals.has_named(portal) {
+                later(execute_cursor(pipeline, portal, limit))
+            } else if session.outlasts_error(portal) {
+                later(execute_at_once(pipeline, portal, limit))
+            } else {
+                execute(pipeline, portal, limit)
+            }
+        }
+        Message::Close(target) => {
+            let is_final = matches!(target, Target::Portal(name)
+                if session.outlasts_error(name) || session.is_cursor(name));
+            pipeline.after_batch_if(is_final, |pipeline| {
+                close(pipeline, target);
+                Ok(None)
+            })
+        }
+        Message::Flush => {
+            pipeline.link.flush_wanted = true;
+            Ok(None)
+        }
+        // The connection goes on with these, since they end with ReadyForQuery.
+        Message::Query(_) | Message::Sync => Ok(None),
+        Message::FunctionCall => Err(SqlError::unsupported("the fast-path function call").into()),
+        // These are what is left of a COPY that failed.
+        Message::CopyData(_) | Message::CopyDone | Message::CopyFail(_) => Ok(None),
+        Message::Terminate => Err(Closed::Gone.into()),
+    }
+}

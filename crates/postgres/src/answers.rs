@@ -35,10 +35,10 @@ impl<'s, 'a> Answers<'s, 'a> {
     }
 
     /// Slips each statement's answer into the output, and stops at the one that failed.
-    pub async fn write_reply(&mut self, batch: &mut Batch, reply: Reply) -> Handled {
+    pub async fn write_reply(&mut self, batch: &mut Batch, reply: &mut Reply) -> Handled {
         let (mut waiting, mut rest) = (take(&mut batch.waiting), take(&mut batch.spare));
         swap(&mut rest, &mut self.link.output);
-        let mut outcomes = reply.outcomes.into_iter();
+        let mut outcomes = reply.outcomes.iter_mut();
         let (mut copied, mut end) = (Mark::default(), rest.mark());
         let LocalReply { mut unfetched, mut shown_under, .. } = self.session.backend.reply.take();
         for (position, statement) in waiting.drain(..).enumerate() {
@@ -56,10 +56,10 @@ impl<'s, 'a> Answers<'s, 'a> {
             };
             self.link.output.copy(&rest, copied, statement.mark);
             copied = statement.mark;
-            let left = unfetched.remove(&position).unwrap_or_default();
+            let left = unfetched.get_mut(&position);
             let own = shown_under.remove(&position);
             let last = own.map(|own| replace(&mut self.session.settings.current, own));
-            let written = self.write_outcome(statement.sink, outcome, left).await;
+            let written = self.write_outcome(&statement.sink, outcome, left).await;
             last.into_iter().for_each(|last| self.session.settings.current = last);
             written?;
         }
@@ -69,27 +69,30 @@ impl<'s, 'a> Answers<'s, 'a> {
         rest.clear();
         (batch.waiting, batch.spare) = (waiting, rest);
 
-        reply.error.map_or(Ok(()), |error| Err(error.into()))
+        reply.error.take().map_or(Ok(()), |error| Err(error.into()))
     }
 
     async fn write_outcome(
         &mut self,
-        sink: Sink,
-        outcome: Outcome,
-        mut unfetched: Unfetched,
+        sink: &Sink,
+        outcome: &mut Outcome,
+        left: Option<&mut Unfetched>,
     ) -> Handled {
         self.write_notices(&outcome.notices);
         let count = outcome.tag.count();
-        if let Some(Suspended { rows, charge: charge @ None, .. }) = &mut unfetched.suspended {
-            *charge = Some(self.session.retained.charge_rows(rows));
+        let mut remainder =
+            Remainder::new(take(&mut outcome.rows), Ending::Tag(outcome.tag.clone()));
+        if let Some(left) = left {
+            if let Some(Suspended { rows, charge: charge @ None, .. }) = &mut left.suspended {
+                *charge = Some(self.session.retained.charge_rows(rows));
+            }
+            *remainder.unfetched() = take(left);
         }
-        let remainder =
-            Remainder { unfetched, ..Remainder::new(outcome.rows, Ending::Tag(outcome.tag)) };
         match sink {
-            Sink::Rows(shape) => self.write_rows(shape, outcome.columns, remainder).await?,
+            Sink::Rows(shape) => self.write_rows(shape, outcome.columns.take(), remainder).await?,
             Sink::CopyOut(options) => {
-                let columns = outcome.columns.unwrap_or_default();
-                self.copy_out(options.as_deref(), &columns, remainder.rows).await?;
+                let columns = outcome.columns.take().unwrap_or_default();
+                Box::pin(self.copy_out(options.as_deref(), &columns, remainder.rows)).await?;
             }
             Sink::CopyIn(earlier) => self.link.output.complete(Tag::Copy(earlier + count)),
             Sink::Pending(pending) => {
@@ -97,8 +100,9 @@ impl<'s, 'a> Answers<'s, 'a> {
                 *pending.borrow_mut() = Some(Remainder { charge, ..remainder });
             }
             Sink::Declared(name) => {
-                let cursor = self.session.cursors.get(&name)?;
-                (cursor.rows, cursor.unfetched) = (remainder.rows.collect(), remainder.unfetched);
+                let cursor = self.session.cursors.get(name)?;
+                cursor.unfetched = take(remainder.unfetched());
+                cursor.rows = remainder.rows.collect();
                 cursor.charges.push(self.session.retained.charge_rows(&cursor.rows));
                 self.link.output.complete("DECLARE CURSOR");
             }
@@ -110,7 +114,7 @@ impl<'s, 'a> Answers<'s, 'a> {
     /// nothing may be refused here.
     pub async fn write_rows(
         &mut self,
-        shape: Shape,
+        shape: &Shape,
         columns: Option<Rc<[Column]>>,
         mut remainder: Remainder,
     ) -> Handled {
@@ -120,12 +124,14 @@ impl<'s, 'a> Answers<'s, 'a> {
         let limit = shape.limit.as_ref().map_or(usize::MAX, |(limit, _)| *limit);
         let count = remainder.rows.len().min(limit);
         remainder.asked = remainder.asked.saturating_add(limit);
-        remainder.unfetched.drawn.catch_up(remainder.asked, &mut self.session.sequences);
-        if let Some(columns) = shape.described.or(columns) {
+        if let Some(unfetched) = &mut remainder.unfetched {
+            unfetched.drawn.catch_up(remainder.asked, &mut self.session.sequences);
+        }
+        if let Some(columns) = shape.described.as_ref().or(columns.as_ref()) {
             let context = self.session.display_context();
             for row in remainder.rows.by_ref().take(limit) {
                 self.write_guarded(|output| {
-                    output.data_row(&row, &columns, &shape.formats, &context)
+                    output.data_row(&row, columns, &shape.formats, &context)
                 })?;
                 if self.must_spill() {
                     Box::pin(self.spill()).await?;
@@ -142,7 +148,7 @@ impl<'s, 'a> Answers<'s, 'a> {
             Ending::Fetch => output.complete(format_args!("FETCH {count}")),
             Ending::Show => output.complete("SHOW"),
         }
-        if let Some((_, pending)) = shape.limit {
+        if let Some((_, pending)) = &shape.limit {
             if remainder.charge.is_none() && remainder.rows.len() > 0 {
                 remainder.charge =
                     Some(self.session.retained.charge_rows(remainder.rows.as_slice()));

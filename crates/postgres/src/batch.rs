@@ -63,10 +63,10 @@ impl Batch {
         }
     }
 
-    /// Takes the statements to run, and the charge for their messages. Their places stay.
-    pub fn take_script(&mut self) -> (Option<Script>, InTransit) {
+    /// Comes before its statements run. Returns the charge for their messages.
+    pub fn close(&mut self) -> InTransit {
         (self.bytes, self.changes_schema, self.settings_use) = Default::default();
-        (self.script.take(), take(&mut self.charge))
+        take(&mut self.charge)
     }
 
     /// Only so many rows of the last statement are wanted for now.

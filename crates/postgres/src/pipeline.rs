@@ -6,7 +6,7 @@ use std::mem::take;
 use std::pin::pin;
 use std::task::Poll;
 
-use shardline_sql::{Prepared, Query, Script};
+use shardline_sql::{Prepared, Query, Reply, Script};
 use shardline_value::{SqlError, SqlState, Type, Value};
 
 use crate::answers::Answers;
@@ -45,9 +45,11 @@ impl<'a> Pipeline<'a> {
             statement_changes: self.session.statements.changes(),
             portals: self.session.portals.savepoint(),
         });
-        let script =
-            self.batch.script.take().unwrap_or_else(|| Script::new(self.session.for_job()));
-        self.batch.script.insert(script)
+        self.script()
+    }
+
+    fn script(&mut self) -> &mut Script {
+        self.batch.script.get_or_insert_with(|| Script::new(self.session.for_job()))
     }
 
     /// What to run in a statement's place, if the time zone may have changed since it was prepared.
@@ -67,11 +69,11 @@ impl<'a> Pipeline<'a> {
 
     /// Runs the waiting statements and writes their answers.
     pub async fn run_batch(&mut self, then: Then) -> Handled {
-        let (mut script, _request) = self.batch.take_script();
+        let _request = self.batch.close();
         if then == Then::Commit && self.session.transaction.has_deferred_events {
-            script = script.or_else(|| Some(Script::new(self.session.for_job())));
+            self.script();
         }
-        let Some(mut script) = script else {
+        let Some(script) = &mut self.batch.script else {
             self.session.statements.keep_changes();
             return if then == Then::Commit {
                 Ok(self.dispatch().commit_block().await?)
@@ -81,7 +83,10 @@ impl<'a> Pipeline<'a> {
         };
         self.session.backend.request.replace(take(&mut self.batch.request));
         let implicit = self.batch.waiting.iter().take_while(|it| it.status == Status::Idle).count();
-        let mut reply = run_to_end(&mut self.dispatch(), &mut script, then, implicit).await;
+        let (statements, mut reply) = (script.len(), Reply::default());
+        let mut dispatch = Dispatch { session: &mut self.session, peer: self.link };
+        run_to_end(&mut dispatch, script, then, implicit, &mut reply).await;
+        self.batch.script = None;
         let result_bytes = reply.outcomes.iter().map(|outcome| size_of_rows(&outcome.rows)).sum();
         if then == Then::Continue {
             self.batch.check_room_for_portals(&self.session, &mut reply, result_bytes);
@@ -89,14 +94,16 @@ impl<'a> Pipeline<'a> {
         let _results = InTransit::of(result_bytes);
         if !reply.cursors.is_empty() && then == Then::Continue && reply.error.is_none() {
             reply.error = self.session.retained.check_room().err();
-            reply.outcomes.truncate(script.len() - usize::from(reply.error.is_some()));
+            reply.outcomes.truncate(statements - usize::from(reply.error.is_some()));
         }
-        self.session.adopt_cursors(&mut reply)?;
+        if !reply.cursors.is_empty() {
+            self.session.adopt_cursors(&mut reply)?;
+        }
         // Without a COMMIT to fail, the last statement must: a client may take its tag for proof.
         if reply.error.is_some() && self.session.transaction.status == Status::Idle {
-            reply.outcomes.truncate(script.len().saturating_sub(1));
+            reply.outcomes.truncate(statements.saturating_sub(1));
         }
-        Answers::new(&mut self.session, self.link).write_reply(&mut self.batch, reply).await
+        Answers::new(&mut self.session, self.link).write_reply(&mut self.batch, &mut reply).await
     }
 
     /// Has a block that can go on from a savepoint remember what Parse or Bind has refused it.

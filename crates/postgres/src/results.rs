@@ -44,20 +44,19 @@ pub struct Remainder {
     pub ending: Ending,
     /// Present once it has been left for later.
     pub charge: Option<Rc<Charge>>,
-    pub unfetched: Unfetched,
+    /// None stands for an empty one, which nearly every result has.
+    pub unfetched: Option<Box<Unfetched>>,
     /// How many rows have been asked for.
     pub asked: usize,
 }
 
 impl Remainder {
     pub fn new(rows: Vec<Vec<Value>>, ending: Ending) -> Remainder {
-        Remainder {
-            rows: rows.into_iter(),
-            ending,
-            charge: None,
-            unfetched: Unfetched::default(),
-            asked: 0,
-        }
+        Remainder { rows: rows.into_iter(), ending, charge: None, unfetched: None, asked: 0 }
+    }
+
+    pub fn unfetched(&mut self) -> &mut Unfetched {
+        self.unfetched.get_or_insert_default()
     }
 }
 

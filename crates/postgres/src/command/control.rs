@@ -218,7 +218,7 @@ async fn show(pipeline: &mut Pipeline<'_>, name: &str, shape: Shape) -> Handled 
     };
     let remainder = Remainder::new(rows, Ending::Show);
     let columns = pipeline.session.show_columns(name);
-    pipeline.answers().write_rows(shape, Some(columns), remainder).await
+    pipeline.answers().write_rows(&shape, Some(columns), remainder).await
 }
 
 async fn execute_named(

@@ -114,7 +114,7 @@ pub async fn execute_cursor(
     let limit = limit.map(|limit| (limit, Pending::default()));
     let shape = Shape { described: Some(columns), formats: Formats::TEXT, limit };
     let ending = Ending::Tag(Tag::Select(rows.len() as u64));
-    pipeline.answers().write_rows(shape, None, Remainder::new(rows, ending)).await
+    pipeline.answers().write_rows(&shape, None, Remainder::new(rows, ending)).await
 }
 
 /// Has a suspended cursor work out the rows that a move needs.
@@ -138,7 +138,7 @@ async fn extend_cursor(
     cursor.unfetched.drawn.pass(&mut pipeline.session.sequences)?;
     let more = resume(pipeline, suspended, lacking).await?;
     let cursor = pipeline.session.cursors.get(name)?;
-    cursor.go_on_with(more.unfetched);
+    cursor.go_on_with(*more.unfetched.unwrap_or_default());
     cursor.has_failed = false;
     cursor.rows.extend(more.rows);
     cursor.charges.extend(more.charge.map(|it| it as Rc<dyn Any>));
@@ -179,5 +179,5 @@ async fn fetch(
     }
     let rows: Vec<_> = cursor.fetch(to, count)?.cloned().collect();
     cursor.catch_up(&mut pipeline.session.sequences);
-    pipeline.answers().write_rows(shape, Some(columns), Remainder::new(rows, Ending::Fetch)).await
+    pipeline.answers().write_rows(&shape, Some(columns), Remainder::new(rows, Ending::Fetch)).await
 }

@@ -159,20 +159,20 @@ async fn run_here(
             let wanted = shape.limit.as_ref().map_or(usize::MAX, |(limit, _)| *limit);
             pipeline.run_batch(Then::Continue).await?;
             let mut remainder = pending.take().ok_or_else(|| cannot_run(name))?;
-            if remainder.rows.len() > 0 || remainder.unfetched.suspended.is_some() {
-                remainder.unfetched.check_settings(&pipeline.session.settings.current)?;
+            if remainder.rows.len() > 0 || remainder.unfetched().suspended.is_some() {
+                remainder.unfetched().check_settings(&pipeline.session.settings.current)?;
             }
             let lacking = wanted.saturating_sub(remainder.rows.len());
-            if let Some(suspended) = remainder.unfetched.suspended.take_if(|_| lacking > 0) {
-                remainder.unfetched.drawn.pass(&mut pipeline.session.sequences)?;
+            if let Some(suspended) = remainder.unfetched().suspended.take_if(|_| lacking > 0) {
+                remainder.unfetched().drawn.pass(&mut pipeline.session.sequences)?;
                 let more = Box::pin(resume(pipeline, suspended, lacking)).await?;
                 remainder.rows = Vec::from_iter(remainder.rows.chain(more.rows)).into_iter();
                 (remainder.unfetched, remainder.charge) = (more.unfetched, None);
             }
             if remainder.rows.len() > 0 {
-                remainder.unfetched.drawn.check_current()?;
+                remainder.unfetched().drawn.check_current()?;
             }
-            pipeline.answers().write_rows(shape, None, remainder).await
+            pipeline.answers().write_rows(&shape, None, remainder).await
         }
         (PortalState::Finished, _) if parsed.columns.is_some() => {
             let tag = tag_without_rows(pipeline, &parsed);

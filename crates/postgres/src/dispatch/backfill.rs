@@ -59,7 +59,8 @@ async fn run_step(
 ) -> Result<()> {
     let script = Script::backfill(dispatch.session.for_job(), backfill, step);
     dispatch.session.transaction.has_run = false;
-    let reply = dispatch.run_transaction(&script, Then::Commit).await;
+    let mut reply = Reply::default();
+    dispatch.run_transaction(&script, Then::Commit, &mut reply).await;
     dispatch.session.transaction.block = None;
     reply.error.map_or(Ok(()), Err)
 }

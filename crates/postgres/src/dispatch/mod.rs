@@ -21,13 +21,15 @@ use crate::session::transaction::Transaction;
 use crate::wire::Status;
 
 /// Runs a script and whatever it leaves to be done, and brings the session up to date. Its first
-/// `implicit` statements came outside a block.
+/// `implicit` statements came outside a block. The reply is filled in place, since each future that
+/// returned it would copy it twice.
 pub async fn run_to_end(
     dispatch: &mut Dispatch<'_, '_>,
     script: &mut Script,
     then: Then,
     implicit: usize,
-) -> Reply {
+    reply: &mut Reply,
+) {
     dispatch.session.backend.request.borrow_mut().cursors = take(&mut dispatch.session.cursors);
     script.commits = then == Then::Commit;
     script.may_leave_backfill = script.commits && dispatch.session.transaction.is_unstarted();
@@ -42,7 +44,7 @@ pub async fn run_to_end(
     {
         script.session.modes.read_only = false;
     }
-    let mut reply = dispatch.run_transaction(script, then).await;
+    dispatch.run_transaction(script, then, reply).await;
     // A job that is stopped gives no outcomes, but those of its first `set_config`s are known.
     if script.timeout.is_some()
         && reply.outcomes.is_empty()
@@ -51,7 +53,7 @@ pub async fn run_to_end(
         reply.outcomes = dispatch.session.foresee(script, SETTERS_MAX.min(script.len() - 1)).1;
     }
     if dispatch.session.backend.procedure.goes_on(reply.error.is_none()) {
-        reply = Box::pin(finish_procedure(dispatch, script, reply)).await;
+        Box::pin(finish_procedure(dispatch, script, reply)).await;
     }
     if let Some(backfill) = reply.backfill.filter(|_| reply.error.is_none()) {
         reply.error = Box::pin(backfill::backfill(dispatch, backfill)).await.err();
@@ -66,6 +68,5 @@ pub async fn run_to_end(
     }
     dispatch.session.backend.end_step();
     dispatch.session.transaction.has_deferred_events |= reply.has_deferred_events;
-    dispatch.session.adopt_session(&mut reply);
-    reply
+    dispatch.session.adopt_session(reply);
 }

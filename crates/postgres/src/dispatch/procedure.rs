@@ -16,8 +16,8 @@ const NOTICE_BYTES_MAX: usize = 16 << 20;
 pub async fn finish_procedure(
     dispatch: &mut Dispatch<'_, '_>,
     script: &mut Script,
-    mut reply: Reply,
-) -> Reply {
+    reply: &mut Reply,
+) {
     let (start, limit) = (Instant::now(), dispatch.session.settings.current.statement_timeout);
     let (mut notices, mut bytes) = (Vec::new(), 0);
     loop {
@@ -29,25 +29,24 @@ pub async fn finish_procedure(
         if !dispatch.session.backend.procedure.is_suspended() {
             break;
         }
-        dispatch.session.adopt_session(&mut reply);
+        dispatch.session.adopt_session(reply);
         dispatch.session.begin_next();
-        reply = if limit.is_some_and(|limit| start.elapsed() > limit) {
+        if limit.is_some_and(|limit| start.elapsed() > limit) {
             let message = "canceling statement due to statement timeout";
-            SqlError::new(SqlState::QUERY_CANCELED, message).into()
+            *reply = SqlError::new(SqlState::QUERY_CANCELED, message).into();
         } else if bytes > NOTICE_BYTES_MAX {
             let message = "the procedure has raised too many notices";
-            SqlError::new(SqlState::PROGRAM_LIMIT_EXCEEDED, message).into()
+            *reply = SqlError::new(SqlState::PROGRAM_LIMIT_EXCEEDED, message).into();
         } else {
             script.session = dispatch.session.for_job();
-            dispatch.run_transaction(script, Then::Commit).await
-        };
+            dispatch.run_transaction(script, Then::Commit, reply).await;
+        }
         dispatch.session.backend.procedure.goes_on(reply.error.is_none());
     }
     let is_unknown = dispatch.session.transaction.is_outcome_unknown();
-    reply.error = reply.error.map(|error| refusal::of_later_part(error, is_unknown));
+    reply.error = reply.error.take().map(|error| refusal::of_later_part(error, is_unknown));
     match reply.outcomes.first_mut().filter(|_| reply.error.is_none()) {
         Some(outcome) => outcome.notices = notices,
         None => reply.notices = notices,
     }
-    reply
 }

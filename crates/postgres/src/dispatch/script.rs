@@ -6,7 +6,7 @@ use std::time::{Duration, Instant};
 
 use shardline_sql::{Coordinator, Reply, Script};
 use shardline_transaction::{Catalog, Failure};
-use shardline_value::{Result, SqlError, SqlState};
+use shardline_value::{Result, SqlState};
 
 use super::commit::{finish_block, outcome_of};
 use crate::refusal;
@@ -56,12 +56,14 @@ pub struct Dispatch<'s, 'a> {
 
 impl Dispatch<'_, '_> {
     /// Runs a script, and commits if that is what follows.
-    pub async fn run_transaction(&mut self, script: &Script, then: Then) -> Reply {
+    pub async fn run_transaction(&mut self, script: &Script, then: Then, reply: &mut Reply) {
         let is_whole = then == Then::Commit && self.session.transaction.is_unstarted();
         let deadline = self.time_limit(script).map(|limit| Instant::now() + limit);
         let mut retries = Retries { deadline, ..Retries::default() };
         loop {
-            let mut reply = self.run_script(script, then).await.unwrap_or_else(Reply::from);
+            if let Err(error) = self.run_script(script, then, reply).await {
+                *reply = error.into();
+            }
             if then == Then::Commit
                 && reply.error.is_none()
                 && self.session.transaction.block.is_some()
@@ -87,7 +89,7 @@ impl Dispatch<'_, '_> {
                     continue;
                 }
             }
-            return reply;
+            return;
         }
     }
 
@@ -97,7 +99,7 @@ impl Dispatch<'_, '_> {
         timeout.map(|each| each * script.len().max(1) as u32)
     }
 
-    async fn run_script(&mut self, script: &Script, then: Then) -> Result<Reply, SqlError> {
+    async fn run_script(&mut self, script: &Script, then: Then, reply: &mut Reply) -> Result<()> {
         let frontend = self.session.frontend;
         self.session.transaction.check_not_lost()?;
         self.session.backend.procedure.begin_attempt();
@@ -156,10 +158,10 @@ impl Dispatch<'_, '_> {
             if let Ok(Err(failure)) = &result {
                 self.session.transaction.commit = CommitState::after(failure);
             }
-            let reply = result.and_then(read_reply);
-            if !reply.as_ref().is_ok_and(|reply| reply.needs_gateway) {
+            let read = result.and_then(|result| read_reply(result, reply));
+            if read.is_err() || !reply.needs_gateway {
                 self.session.transaction.has_run = true;
-                return reply;
+                return read;
             }
         }
         // It may wait for an advisory lock, which says nothing about its coordinator.
@@ -168,8 +170,8 @@ impl Dispatch<'_, '_> {
         let block = self.session.transaction.open_block(client, &mut self.session.inherited_age)?;
         let result = watch.over(Box::pin(block.step(job))).await;
         self.session.transaction.has_run = true;
-        let reply = result.map_err(refusal::interrupted).and_then(read_reply);
-        reply.inspect_err(|error| self.session.inherited_age = self.session.transaction.lose(error))
+        let read = result.map_err(refusal::interrupted).and_then(|it| read_reply(it, reply));
+        read.inspect_err(|error| self.session.inherited_age = self.session.transaction.lose(error))
     }
 
     pub async fn commit_block(&mut self) -> Result<()> {
@@ -209,11 +211,12 @@ impl Dispatch<'_, '_> {
     }
 }
 
-fn read_reply(result: Result<Vec<u8>, Failure>) -> Result<Reply, SqlError> {
+fn read_reply(result: Result<Vec<u8>, Failure>, reply: &mut Reply) -> Result<()> {
     match result {
-        Ok(reply) | Err(Failure::Error(reply)) => Ok(Reply::decode(&reply)),
-        Err(failure) => Err(refusal::failed(failure)),
+        Ok(bytes) | Err(Failure::Error(bytes)) => *reply = Reply::decode(&bytes),
+        Err(failure) => return Err(refusal::failed(failure)),
     }
+    Ok(())
 }
 
 #[cfg(test)]

@@ -9,6 +9,7 @@ use std::rc::Rc;
 use shardline_fiber::guard;
 use shardline_sql::Statement;
 use shardline_value::{Context, Result, SqlError, Type, Value, array, utf8};
+use smallvec::SmallVec;
 
 use crate::pipeline::Pipeline;
 use crate::retained::{SLIGHT_BYTES, size_of_values};
@@ -74,7 +75,7 @@ fn open_portal(pipeline: &mut Pipeline, bind: Bind) -> Result<()> {
     if pipeline.session.is_cursor(bind.portal) {
         return Err(duplicate_cursor(bind.portal));
     }
-    let (given, needed) = (bind.parameters.len(), parsed.parameters.len());
+    let (given, needed) = (bind.parameters.count, parsed.parameters.len());
     if given != needed {
         return Err(violation(format!(
             "bind message supplies {given} parameters, but prepared statement \"{}\" \
@@ -91,7 +92,7 @@ fn open_portal(pipeline: &mut Pipeline, bind: Bind) -> Result<()> {
     let mut values = Vec::with_capacity(given);
     // Together they may be many times the size of their message.
     guard(|| -> Result<()> {
-        for (number, (&bytes, &ty)) in bind.parameters.iter().zip(&parsed.parameters).enumerate() {
+        for (number, (bytes, &ty)) in bind.parameters.iter().zip(&parsed.parameters).enumerate() {
             let format = bind.parameter_formats.of(number);
             let rebased = bytes
                 .filter(|_| format == Format::Binary && ty.element().is_some())
@@ -150,7 +151,8 @@ fn restore_text(parsed: &Parsed, bind: &Bind, values: &mut [Value]) -> Result<bo
     let (Some(Statement::Query(_)), Some(prepared)) = (&parsed.statement, &parsed.prepared) else {
         return Ok(false);
     };
-    let given = || prepared.inferred().filter_map(|at| Some((at, bind.parameters[at]?)));
+    let parameters: SmallVec<[_; 8]> = bind.parameters.iter().collect();
+    let given = || prepared.inferred().filter_map(|at| Some((at, parameters[at]?)));
     let is_text = |(at, _)| bind.parameter_formats.of(at) == Format::Text;
     if given().next().is_none() || !given().all(is_text) {
         return Ok(false);

@@ -35,8 +35,21 @@ pub struct Bind<'a> {
     pub portal: &'a str,
     pub statement: &'a str,
     pub parameter_formats: Formats,
-    pub parameters: SmallVec<[Option<&'a [u8]>; 8]>,
+    pub parameters: Parameters<'a>,
     pub result_formats: Formats,
+}
+
+/// The values of a Bind, where they lie in its message. Their lengths have been checked.
+pub struct Parameters<'a> {
+    pub count: usize,
+    bytes: &'a [u8],
+}
+
+impl<'a> Parameters<'a> {
+    pub fn iter(&self) -> impl Iterator<Item = Option<&'a [u8]>> {
+        let mut fields = Fields::new(self.bytes);
+        (0..self.count).map(move |_| fields.value().expect("it has been read once"))
+    }
 }
 
 pub enum Target<'a> {
@@ -51,8 +64,14 @@ pub enum Format {
 }
 
 /// The formats of a row: none for all text, one for all alike, or one for each column.
-#[derive(Clone)]
 pub struct Formats(SmallVec<[Format; 16]>);
+
+/// The derived one would copy item by item.
+impl Clone for Formats {
+    fn clone(&self) -> Formats {
+        Formats(SmallVec::from_slice(&self.0))
+    }
+}
 
 impl Formats {
     pub const TEXT: Formats = Formats(SmallVec::new_const());
@@ -87,14 +106,14 @@ impl Frame {
             b'P' => Message::Parse {
                 name: fields.string()?,
                 text: fields.string()?,
-                type_oids: fields.list(Fields::u32)?,
+                type_oids: (0..fields.count()?).map(|_| fields.u32()).collect::<Result<_>>()?,
             },
             b'B' => Message::Bind(Bind {
                 portal: fields.string()?,
                 statement: fields.string()?,
-                parameter_formats: Formats(fields.list(Fields::format)?),
-                parameters: fields.list(Fields::value)?,
-                result_formats: Formats(fields.list(Fields::format)?),
+                parameter_formats: fields.formats()?,
+                parameters: fields.parameters()?,
+                result_formats: fields.formats()?,
             }),
             b'D' => Message::Describe(fields.target()?),
             b'E' => Message::Execute {
@@ -136,7 +155,8 @@ impl<'a> Fields<'a> {
     pub fn string(&mut self) -> Result<&'a str> {
         let length = self.rest.iter().position(|&byte| byte == 0);
         let length = length.ok_or_else(|| violation("invalid string in message"))?;
-        utf8(&self.bytes(length + 1)?[..length])
+        let text = &self.bytes(length + 1)?[..length];
+        if text.is_empty() { Ok("") } else { utf8(text) }
     }
 
     /// Bytes after their length, or none for a length of -1.
@@ -157,9 +177,24 @@ impl<'a> Fields<'a> {
         Ok(*array)
     }
 
-    fn list<T, List: FromIterator<T>>(&mut self, item: fn(&mut Self) -> Result<T>) -> Result<List> {
-        let count = u16::from_be_bytes(self.array()?);
-        (0..count).map(|_| item(self)).collect()
+    fn count(&mut self) -> Result<usize> {
+        Ok(u16::from_be_bytes(self.array()?).into())
+    }
+
+    fn parameters(&mut self) -> Result<Parameters<'a>> {
+        let parameters = Parameters { count: self.count()?, bytes: self.rest };
+        for _ in 0..parameters.count {
+            self.value()?;
+        }
+        Ok(parameters)
+    }
+
+    fn formats(&mut self) -> Result<Formats> {
+        let mut formats = Formats::TEXT;
+        for _ in 0..self.count()? {
+            formats.0.push(self.format()?);
+        }
+        Ok(formats)
     }
 
     fn format(&mut self) -> Result<Format> {

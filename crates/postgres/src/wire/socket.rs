@@ -25,6 +25,8 @@ const READ_SIZE: usize = 64 << 10;
 const WRITE_SIZE: usize = 256 << 10;
 /// How much is read ahead of a running statement.
 const READ_AHEAD_MAX: usize = 256 << 10;
+/// An input buffer that has never held more than this is kept for the next request.
+const KEPT_INPUT_MAX: usize = 256;
 
 thread_local! {
     /// All connections read into this, which stays in the cache. Each keeps only the bytes that it
@@ -59,6 +61,8 @@ impl<T: AsyncRead + AsyncWrite + Send + Unpin> Stream for T {}
 pub struct Socket {
     stream: Box<dyn Stream>,
     input: BytesMut,
+    /// Whether its buffer has held more than [`KEPT_INPUT_MAX`].
+    is_input_big: bool,
     charge: InTransit,
     /// How much of a message that was refused has yet to come.
     unwanted: usize,
@@ -71,6 +75,7 @@ impl Socket {
         Socket {
             stream: Box::new(stream),
             input: BytesMut::new(),
+            is_input_big: false,
             charge: InTransit::default(),
             unwanted: 0,
             ended: false,
@@ -150,10 +155,11 @@ impl Socket {
             return Ok(None);
         }
         self.input.advance(header_length);
-        let body = self.input.split_to(length).freeze();
-        if self.input.is_empty() || length > READ_AHEAD_MAX {
+        let body = if length == 0 { Bytes::new() } else { self.input.split_to(length).freeze() };
+        if self.input.is_empty() && self.is_input_big || length > READ_AHEAD_MAX {
             // Lets the buffer go with the message.
             self.input = BytesMut::from(&self.input[..]);
+            self.is_input_big = self.input.len() > KEPT_INPUT_MAX;
             self.charge = InTransit::of(self.input.len());
         }
         Ok(Some(body))
@@ -176,6 +182,7 @@ impl Socket {
             let dropped = self.unwanted.min(bytes.filled().len());
             self.unwanted -= dropped;
             self.input.extend_from_slice(&bytes.filled()[dropped..]);
+            self.is_input_big |= self.input.len() > KEPT_INPUT_MAX;
             self.charge = InTransit::of(self.input.len());
             Poll::Ready(Ok(bytes.filled().len()))
         })

@@ -28,6 +28,7 @@ pub const WAIT_MAX: Duration = Duration::from_secs(1);
 /// A hot row serves few, however idle the node, so its queue is given longer.
 const ROW_WAIT_MAX: Duration = Duration::from_secs(4);
 const ROW_SLOTS: usize = 48;
+const SPARE_QUEUES_MAX: usize = 256;
 
 /// What the slots limit.
 #[derive(Clone, Copy, Eq, PartialEq)]
@@ -38,7 +39,11 @@ enum Scope {
 
 /// The admission queues of the rows that this node's clients are using, by a hash of each.
 #[derive(Default)]
-pub struct RowQueues(RefCell<FxHashMap<u64, Rc<Admission>>>);
+pub struct RowQueues {
+    by_row: RefCell<FxHashMap<u64, Rc<Admission>>>,
+    /// Empty queues, for reuse. Most rows have only one transaction at a time.
+    spare: RefCell<Vec<Rc<Admission>>>,
+}
 
 /// The last of these for a row takes its queue away.
 pub struct RowQueue<'a> {
@@ -58,7 +63,14 @@ impl Deref for RowQueue<'_> {
 impl Drop for RowQueue<'_> {
     fn drop(&mut self) {
         if Rc::strong_count(&self.admission) == 2 {
-            self.queues.0.borrow_mut().remove(&self.row);
+            let queue = self.queues.by_row.borrow_mut().remove(&self.row);
+            let mut spare = self.queues.spare.borrow_mut();
+            if let Some(queue) = queue
+                && spare.len() < SPARE_QUEUES_MAX
+            {
+                queue.period.update(|period| Period { has_any_finished: false, ..period });
+                spare.push(queue);
+            }
         }
     }
 }
@@ -66,7 +78,8 @@ impl Drop for RowQueue<'_> {
 impl RowQueues {
     pub fn queue(&self, row: u64) -> RowQueue<'_> {
         let new = || Rc::new(Admission { scope: Scope::Row, ..Admission::new(ROW_SLOTS) });
-        let admission = self.0.borrow_mut().entry(row).or_insert_with(new).clone();
+        let reused = || self.spare.borrow_mut().pop().unwrap_or_else(new);
+        let admission = self.by_row.borrow_mut().entry(row).or_insert_with(reused).clone();
         RowQueue { queues: self, row, admission }
     }
 }
@@ -288,7 +301,7 @@ mod tests {
         let waits = rush(&queue, ROW_SLOTS + 1, Duration::from_secs(60)).await;
         assert!(waits[ROW_SLOTS].is_some_and(|wait| wait <= 3 * PERIOD_MAX));
         drop(queue);
-        assert!(queues.0.borrow().is_empty());
+        assert!(queues.by_row.borrow().is_empty());
     }
 
     #[tokio::test(start_paused = true)]

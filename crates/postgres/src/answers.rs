@@ -144,7 +144,7 @@ impl<'s, 'a> Answers<'s, 'a> {
             Ending::Tag(tag) if shape.limit.is_some() => {
                 output.complete(tag.with_count(count as u64));
             }
-            Ending::Tag(tag) => output.complete(tag),
+            Ending::Tag(tag) => output.complete_tag(tag),
             Ending::Fetch => output.complete(format_args!("FETCH {count}")),
             Ending::Show => output.complete("SHOW"),
         }

@@ -1,6 +1,6 @@
 //! One node's engine: its caches, and the entry points for connections and for jobs.
 
-use std::cell::{Cell, OnceCell, RefCell};
+use std::cell::{Cell, LazyCell, OnceCell, RefCell};
 use std::hash::BuildHasher;
 use std::rc::{Rc, Weak};
 
@@ -277,14 +277,22 @@ impl SqlEngine {
                 .coordinator()
                 .filter(|(_, stake)| best.is_none_or(|(b, _)| *stake < b));
             if let Some((place, stake)) = better {
-                let frame =
-                    Frame::new(context, planned.arguments(values.clone(), &context.borrow()).ok()?);
-                let value = frame.eval(place, &[]).ok()?;
-                let (hash, (table, parts)) =
-                    (key::distribution_hash(&value), planned.footprint.first_row(place));
-                let parts = parts.iter().filter_map(|part| frame.eval(part, &[]).ok());
+                let frame = LazyCell::new(|| {
+                    let arguments = planned.arguments(values.clone(), &context.borrow());
+                    Some(Frame::new(context, arguments.ok()?))
+                });
+                let hash_of = |expr: &Expr| {
+                    if let Expr::Variable(slot) = expr
+                        && let Some(value) = planned.argument(values, *slot)
+                    {
+                        return Some(key::distribution_hash(value));
+                    }
+                    Some(key::distribution_hash(&frame.as_ref()?.eval(expr, &[]).ok()?))
+                };
+                let (hash, (table, parts)) = (hash_of(place)?, planned.footprint.first_row(place));
+                let parts = parts.iter().filter_map(hash_of);
                 let row = parts.fold(FxBuildHasher.hash_one((hash, table)), |row, part| {
-                    FxBuildHasher.hash_one((row, key::distribution_hash(&part)))
+                    FxBuildHasher.hash_one((row, part))
                 });
                 best = Some((stake, Coordinator::Partition(map.partition_of(hash), row)));
             }

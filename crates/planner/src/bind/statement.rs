@@ -154,6 +154,13 @@ impl Planned {
         Some(text + &self.text[copied..])
     }
 
+    /// One of [`Self::arguments`], if that can be had without making them all.
+    pub fn argument<'v>(&self, values: &'v [Value], slot: Slot) -> Option<&'v Value> {
+        values
+            .get(slot.0)
+            .filter(|_| self.untyped.is_empty() && values.len() == self.parameters.len())
+    }
+
     /// Makes the first variables of its frame.
     pub fn arguments(&self, mut values: Vec<Value>, context: &Context) -> Result<Vec<Value>> {
         if values.len() != self.parameters.len() {

@@ -33,6 +33,20 @@ impl Tag {
         }
     }
 
+    /// Its text up to the count, and the count if it has one.
+    pub fn parts(&self) -> (&str, Option<u64>) {
+        let words = match self {
+            Tag::Select(_) => "SELECT ",
+            Tag::Insert(_) => "INSERT 0 ",
+            Tag::Update(_) => "UPDATE ",
+            Tag::Delete(_) => "DELETE ",
+            Tag::Merge(_) => "MERGE ",
+            Tag::Copy(_) => "COPY ",
+            Tag::Other(name) => return (name, None),
+        };
+        (words, Some(self.count()))
+    }
+
     pub fn with_count(&self, count: u64) -> Tag {
         match self {
             Tag::Select(_) => Tag::Select(count),
@@ -54,14 +68,8 @@ impl From<&str> for Tag {
 
 impl fmt::Display for Tag {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        match self {
-            Tag::Select(count) => write!(f, "SELECT {count}"),
-            Tag::Insert(count) => write!(f, "INSERT 0 {count}"),
-            Tag::Update(count) => write!(f, "UPDATE {count}"),
-            Tag::Delete(count) => write!(f, "DELETE {count}"),
-            Tag::Merge(count) => write!(f, "MERGE {count}"),
-            Tag::Copy(count) => write!(f, "COPY {count}"),
-            Tag::Other(name) => f.write_str(name),
-        }
+        let (words, count) = self.parts();
+        f.write_str(words)?;
+        count.map_or(Ok(()), |count| write!(f, "{count}"))
     }
 }

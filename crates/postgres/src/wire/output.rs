@@ -4,7 +4,7 @@ use std::fmt::Display;
 use std::io::Write;
 
 use bytes::BufMut;
-use shardline_sql::{Column, Notification, Origin};
+use shardline_sql::{Column, Notification, Origin, Tag};
 use shardline_value::{Context, SqlError, Type, Value};
 
 use super::{Format, Formats};
@@ -147,6 +147,18 @@ impl Output {
 
     pub fn complete(&mut self, tag: impl Display) {
         self.message(b'C', |body| write!(body, "{tag}\0").expect("a vector takes any write"));
+    }
+
+    /// Like `complete`, without the cost of formatting.
+    pub fn complete_tag(&mut self, tag: &Tag) {
+        let (words, count) = tag.parts();
+        self.message(b'C', |body| {
+            body.put_slice(words.as_bytes());
+            if let Some(count) = count {
+                body.put_slice(itoa::Buffer::new().format(count).as_bytes());
+            }
+            body.put_u8(0);
+        });
     }
 
     /// Takes back the last message, which must be a tag. No tag has a length among its bytes.

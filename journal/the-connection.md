@@ -18,3 +18,34 @@ So the scale simulator, which has no sockets, keeps a copy of that logic.
 - Six cells of `Backend` became `LocalRequest` and `LocalReply`. The others outlive a script, or are signals from other tasks.
 
 Before the simulator can use `dispatch/`, that needs its time and randomness from the caller. `Watch`, admission and the pause between retries use tokio's timers, and `Session::context` reads the clock and `rand`.
+
+## Its cost
+
+Callgrind gave the connection 40,000 of a tap's 139,000 instructions. The largest item was `memcpy` of futures: each message built and moved the state of the longest path through `handle`, which held a script and several replies.
+
+| Change, each on top of the last | A tap's instructions | Gain | Allocations |
+|---|--:|--:|--:|
+| Before | 139,400 | | 55.6 |
+| Handlers run at once, and box the rest only if they must wait (`Started`) | 128,000 | 11,400 | 55.5 |
+| The script and reply stay in place; a result has a cursor's state only if it needs it | 125,300 | 2,700 | 55.5 |
+| Bind is read in place; an input buffer that has held at most 256 bytes is kept | 124,400 | 900 | 53.5 |
+| Rows' admission queues are reused | 124,300 | 100 | 52.5 |
+| Routing borrows parameters; tags skip `fmt` | 123,400 | 900 | 51.5 |
+
+A point read went from 77,600 to 61,600. Each figure is one run of `shardline-bill`, built with the release profile but incrementally and without LTO. **Such a build inlines less and copies more than the shipped one,
+so expect a smaller gain there. No time was measured.** The costs: an idle connection keeps a few hundred bytes more, and a `COPY TO` or a portal's later fetch has an allocation or two more.
+
+There is no second path. `Pipeline::after_batch_if` takes the rest of a handler as a closure, and calls it either now or after the batch has run.
+
+## What is left
+
+| Instructions a tap | Where | What to try |
+|--:|---|---|
+| 3,700 | `Script::encode` and `Reply::decode` | Keep a session's encoded header. Write parameters into the job at Bind, and DataRows from the reply's bytes. That also saves about four allocations |
+| 2,600 | `run_batch`, a third of it still `memcpy` | Make writing a reply a `Started` too, and merge the three futures of `dispatch/` |
+| 2,100 | `Client::submit` and `Request` | They belong to the transaction layer |
+| 1,000 to 1,500, estimated | A fiber for each of two polls | Any `step` may yield, so a poll can go without a stack only if its input and reply are known to be small |
+| 700 | Admission | It reads the clock three times, and the session five more. Read it once a poll |
+| 300 | Finding the schema and the plan by its text | A prepared statement could hold its plan, weakly, since the cache must be able to evict it. We expected this to be large. Do it with compiled programs |
+
+`is_clock_unchecked` shows 770 more, but only in the count: its nodes never compare clocks, and a real node skips that work once it has.

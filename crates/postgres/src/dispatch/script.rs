@@ -82,6 +82,8 @@ impl Dispatch<'_, '_> {
                         Instant::now(),
                     )
                 {
+                    // Its rows must not be held beside those of the next try.
+                    *reply = Reply::default();
                     if !pause.is_zero() {
                         Box::pin(tokio::time::sleep(pause)).await;
                     }

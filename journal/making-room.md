@@ -86,3 +86,18 @@ so as methods of a feature's type they would take a `Run` anyway.
 | After, with the plan caches moved | 118,048 | 245,317 | 55.5; 153 | 59,533 |
 
 Each changes the instructions by under 0.1%. The 51 fields were a burden to readers, and hardly to payments.
+
+## Attempts, branches and a node's state
+
+| | Fields before | After | Bytes before | After |
+|---|--:|--:|--:|--:|
+| `Attempt` | 51 | 15 | 680 | 320 |
+| `Branch` | 37 | 18 | 696 | 600 |
+| `State` | 35 | 18 | 4,576 | 4,600 |
+
+Each feature has a type in its own folder. Those that a plain payment does not use share one box, `Rare`, which `make_rare()` allocates and `rare()` only looks into. A box for each would have left a field for each.
+The price is one allocation for a block, a speculative attempt, or a job that draws from a sequence or needs command ids. The catalog's rare state has two boxes of its own, since savepoints copy a draft.
+
+What decides how long a move waits looked rare, but every job notes its role's rights, so that stays inline. A catalog's transfers stay beside its cache, since loading one borrows both.
+
+`coordinator/attempt.rs` is now the attempt and its end (`attempt`), sending work (`participants`), taking answers (`answers`), yielding to moves (`moves`), and `gateway/handoff`.

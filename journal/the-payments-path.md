@@ -42,3 +42,28 @@ receiver that lacks it says so.
 gain more, but the design has the decision durable first.
 
 ## Built so far
+
+### The handle: a first step
+
+| | Tap before | After | `pay` before | After |
+|---|--:|--:|--:|--:|
+| Instructions, without LTO | 138,700 | 133,700 | 270,700 | 261,400 |
+| Allocations | 54 | 45.5 | 150 | 127 |
+| kB allocated | 24 | 21.1 | 60.0 | 50.0 |
+
+"Before" is from when counting was added, so the difference includes [making room](making-room.md) and the fixes since. The steps were counted only together.
+
+- **A task hashes its attempt's id when it resumes, and not at each use.** The maps of attempts, primaries, branches, lock owners and slots are a `Table`, which remembers the place of its last key. A handle in `Txn` would
+  have spared only `Txn`'s own lookups, and many others are in `Primary` and `LockTable`, which take an id. This gained less than was hoped: `pay`'s four accessors fell from 11,900 instructions to 10,600, and its 46 misses cost 2,500.
+  The order of iteration has changed, and with it what the simulator's seeds do.
+- **Branches and lock queues are pooled** in each partition. A branch keeps its small buffers.
+- **Definers fit inline.** A payment has about eight, and there was room for two. A vote no longer repeats those that came with its work. Copying and coding small vectors fell from 8,300 instructions to 3,900 in `pay`, the largest gain.
+- Participants are a sorted vector, not a B-tree with a leaf of 3.3 kB. A lock copies its key twice, not five times.
+
+Not built, with what each now costs in `pay`:
+
+1. The futures are hardly smaller. `Node::receive`, which boxes the tasks, copies for 1,800 instructions, and `SqlEngine::run` for 1,450. Box the rare waits in `finish`, `wait_for_schema` and `save_slices`, and pass `Work` by reference.
+2. The accessors are called 90 times. `serve_step` and `decide` should take their branch once between waits. `with_attempt` looks in the table even for a piece, which has no attempt.
+3. The row handle. `try_protect` takes a free lock without a future, but `get` still is one, and `put` finds the lock again. The handle needs the lock queues in a slab, and is best built with the program that will hold it.
+4. A node still encodes its messages to itself. They must keep their order among replication's, so this belongs with the queues between shards.
+5. Attempts, tasks and `Progress` are not pooled. `count` still hashes its name, for under 400 instructions; its address would do. `Batch::push` grows its buffer nine times, for 2,800 instructions.

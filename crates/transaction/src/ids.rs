@@ -93,9 +93,11 @@ impl Age {
 
 pub type Row = SmallVec<[u8; 64]>;
 
+const INLINE_KEY: usize = 24;
+
 /// A space and a key within it, packed so that keys order by space first.
 #[derive(Debug, Eq, Hash, Ord, PartialEq, PartialOrd, Serialize)]
-pub(crate) struct Key(#[serde(with = "as_bytes")] SmallVec<[u8; 24]>);
+pub(crate) struct Key(#[serde(with = "as_bytes")] SmallVec<[u8; INLINE_KEY]>);
 
 impl<'a> Deserialize<'a> for Key {
     fn deserialize<D: serde::Deserializer<'a>>(from: D) -> Result<Key, D::Error> {
@@ -127,11 +129,15 @@ impl Key {
         Key::new(CATALOG_NAME, b"commit")
     }
 
+    #[inline]
     pub fn new(space: Space, key: &[u8]) -> Key {
-        let mut bytes = SmallVec::with_capacity(4 + key.len());
-        bytes.extend_from_slice(&space.0.to_be_bytes());
-        bytes.extend_from_slice(key);
-        Key(bytes)
+        let (space, mut inline) = (space.0.to_be_bytes(), [0; INLINE_KEY]);
+        let Some(rest) = inline[4..].get_mut(..key.len()) else {
+            return Key(SmallVec::from_vec([&space, key].concat()));
+        };
+        rest.copy_from_slice(key);
+        inline[..4].copy_from_slice(&space);
+        Key(SmallVec::from_buf_and_len(inline, 4 + key.len()))
     }
 
     /// The end of a range: a key, or else a point beyond every key of the space.

@@ -27,11 +27,13 @@ mod memory;
 mod message;
 mod node;
 mod participant;
+mod pool;
 mod runtime;
 mod share;
 mod snapshot;
 mod split;
 mod state;
+mod table;
 #[cfg(test)]
 mod tests;
 mod timeouts;

@@ -601,7 +601,9 @@ impl State {
             self.attempts.values().filter(|attempt| attempt.coordinator == Some(partition));
         for attempt in deposed.map(|attempt| attempt.id).collect::<Vec<_>>() {
             self.abort(attempt, Abort::Lost(partition));
-            self.attempts.entry(attempt).and_modify(|it| it.conclude(Verdict::Unknown));
+            if let Some(it) = self.attempts.get_mut(&attempt) {
+                it.conclude(Verdict::Unknown);
+            }
         }
     }
 

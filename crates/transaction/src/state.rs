@@ -7,7 +7,6 @@ use std::rc::Rc;
 use std::task::{Poll, Waker};
 use std::time::Duration;
 
-use rustc_hash::FxHashMap;
 use shardline_replication::{Barrier, NodeId, PartitionId, Replication, Time};
 
 use crate::ages::Ages;
@@ -27,13 +26,14 @@ use crate::participant::primary::{Primary, Then};
 use crate::runtime::scheduler::Scheduler;
 use crate::share::offer::Offers;
 use crate::snapshot::Cuts;
+use crate::table::Table;
 use crate::{Abort, Engine, PartitionMap};
 
 pub(crate) struct State {
     pub replication: Replication,
     pub engine: Rc<dyn Engine>,
     /// The partitions that this node leads.
-    pub primaries: FxHashMap<PartitionId, Primary>,
+    pub primaries: Table<PartitionId, Primary>,
     pub cuts: Cuts,
     pub clock: Clock,
     pub feed: Feed,
@@ -41,7 +41,7 @@ pub(crate) struct State {
     /// The attempts that this node runs, as their coordinator or as the gateway of an interactive transaction.
     /// Large values are boxed in all such maps: the allocator reuses memory that is in the CPU cache,
     /// where a hash table would scatter them.
-    pub attempts: FxHashMap<AttemptId, Box<Attempt>>,
+    pub attempts: Table<AttemptId, Box<Attempt>>,
     pub gateway: Gateway,
     pub catalogs: Catalogs,
     pub transfers: Transfers,
@@ -60,12 +60,12 @@ impl State {
         State {
             replication,
             engine,
-            primaries: FxHashMap::default(),
+            primaries: Table::default(),
             cuts: Cuts::default(),
             clock: Clock::default(),
             feed: Feed::default(),
             memory: Memory::default(),
-            attempts: FxHashMap::default(),
+            attempts: Table::default(),
             gateway: Gateway::default(),
             catalogs: Catalogs::default(),
             transfers: Transfers::default(),

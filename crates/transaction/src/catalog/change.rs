@@ -11,7 +11,9 @@ use shardline_store::{Batch, Change as BatchChange, Rows, Space, changes};
 use super::cache::Catalogs;
 use super::read::covering;
 use super::reliance::SchemaUse;
-use super::{Catalog, CatalogVersion, EVERY_SPACE, FIRST_DEFINER, Pointer, SCHEMA, space_of};
+use super::{
+    Catalog, CatalogVersion, Definers, EVERY_SPACE, FIRST_DEFINER, Pointer, SCHEMA, space_of,
+};
 use crate::feed::Timestamp;
 use crate::ids::{CATALOG, Key, Row};
 use crate::locks::Target;
@@ -73,7 +75,8 @@ impl Draft {
     }
 
     pub fn versions(&self, schema: &SchemaUse) -> Versions {
-        let (must_be_latest, definers) = (schema.is_unchecked(), schema.definers().clone());
+        let (must_be_latest, definers) =
+            (schema.is_unchecked(), Definers::from_slice(schema.definers()));
         let draft = self.is_changed().then_some(self.current.version);
         Versions { base: self.base.version, draft, must_be_latest, definers }
     }

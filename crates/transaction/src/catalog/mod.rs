@@ -47,7 +47,7 @@ const FIRST_DEFINER: u32 = 1 << 31;
 const MOST_ALTERED: usize = 64;
 
 /// The spaces that stand for those whose definitions a statement relies on.
-pub(crate) type Definers = SmallVec<[Space; 2]>;
+pub(crate) type Definers = SmallVec<[Space; 12]>;
 
 fn space_of(definer: u32) -> Space {
     Space(FIRST_DEFINER | definer)
@@ -55,7 +55,9 @@ fn space_of(definer: u32) -> Space {
 
 fn add_definers(to: &mut Definers, more: &[Space]) {
     for definer in more {
-        to.extend((!to.contains(definer)).then_some(*definer));
+        if !to.contains(definer) {
+            to.push(*definer);
+        }
     }
 }
 

@@ -190,7 +190,9 @@ impl Txn {
     /// definitions, so it must end before a redefinition is decided, or a snapshot could show that
     /// without it.
     pub(crate) fn check_definitions(&self) -> Result<(), Abort> {
-        let relied_on = self.with_attempt(|it, _| it.schema.definers().clone()).unwrap_or_default();
+        let relied_on = self
+            .with_attempt(|it, _| Definers::from_slice(it.schema.definers()))
+            .unwrap_or_default();
         let is_redefined = self.with_primary(|primary, _| {
             let branches = &primary.branches;
             let in_doubt = primary.schema_change_in_doubt().filter(|&(id, _)| id != self.attempt);

@@ -6,6 +6,7 @@ use std::ops::Index;
 use std::rc::Rc;
 
 use shardline_replication::{PartitionId, Peer, Replication, Time};
+use smallvec::SmallVec;
 
 use super::attempt::{Attempt, Phase};
 use super::flow_control::FlowControl;
@@ -19,7 +20,7 @@ use crate::{Abort, Halt};
 /// In the order of their partitions. The coordinator is not among them.
 #[derive(Default)]
 pub(crate) struct Participants {
-    all: BTreeMap<PartitionId, Participant>,
+    all: SmallVec<[(PartitionId, Box<Participant>); 2]>,
     /// By partition and step, for the calls that the job has yet to await.
     pub(super) replies: BTreeMap<(PartitionId, u32), Result<Vec<u8>, Halt>>,
     /// If the attempt may be held back.
@@ -40,33 +41,45 @@ impl Participants {
         self.all.is_empty()
     }
 
+    fn place_of(&self, partition: &PartitionId) -> Result<usize, usize> {
+        self.all.binary_search_by_key(partition, |&(id, _)| id)
+    }
+
     pub fn get(&self, partition: &PartitionId) -> Option<&Participant> {
-        self.all.get(partition)
+        self.place_of(partition).ok().map(|place| &*self.all[place].1)
     }
 
     pub fn get_mut(&mut self, partition: &PartitionId) -> Option<&mut Participant> {
-        self.all.get_mut(partition)
+        self.place_of(partition).ok().map(|place| &mut *self.all[place].1)
     }
 
     /// Adds it, if it is new.
     pub fn enlist(&mut self, partition: PartitionId) -> &mut Participant {
-        self.all.entry(partition).or_default()
+        let place = self.make_place(partition);
+        &mut self.all[place].1
+    }
+
+    fn make_place(&mut self, partition: PartitionId) -> usize {
+        self.place_of(&partition).unwrap_or_else(|place| {
+            self.all.insert(place, (partition, Box::default()));
+            place
+        })
     }
 
     pub fn remove(&mut self, partition: &PartitionId) {
-        self.all.remove(partition);
+        self.all.retain(|(id, _)| id != partition);
     }
 
     pub fn retain(&mut self, keep: impl Fn(&Participant) -> bool) {
-        self.all.retain(|_, it| keep(it));
+        self.all.retain(|(_, it)| keep(it));
     }
 
     pub fn iter(&self) -> impl Iterator<Item = (&PartitionId, &Participant)> {
-        self.all.iter()
+        self.all.iter().map(|(id, it)| (id, &**it))
     }
 
     pub fn iter_mut(&mut self) -> impl Iterator<Item = (&PartitionId, &mut Participant)> {
-        self.all.iter_mut()
+        self.all.iter_mut().map(|(id, it)| (&*id, &mut **it))
     }
 
     pub fn partitions(&self) -> impl Iterator<Item = PartitionId> {
@@ -210,8 +223,9 @@ impl Attempt {
         self.policy.is_degraded =
             self.tries.is_none() && (node.is_degraded() || node.extra_delay(partition) > TIDY);
         let (catalog, breadth) = (self.catalog.versions(&self.schema), self.participants.len());
+        let place = self.participants.make_place(partition);
         let Participants { all, unanswered, flow_control, .. } = &mut self.participants;
-        let participant = all.entry(partition).or_default();
+        let participant = &mut *all[place].1;
         let (step, ops) = (participant.steps, std::mem::take(&mut participant.unsent));
         let is_alone = *unanswered == (step - participant.answered) as usize;
         participant.snapshot_at = self.snapshot.cut().and_then(|cut| cut.holder_of(partition));
@@ -255,7 +269,7 @@ impl Attempt {
         chosen: impl Fn(PartitionId, &Participant) -> bool,
     ) {
         let all = self.participants.iter().filter(|&(&id, participant)| chosen(id, participant));
-        for partition in all.map(|(&id, _)| id).collect::<Vec<_>>() {
+        for partition in all.map(|(&id, _)| id).collect::<SmallVec<[_; 4]>>() {
             self.send(replication, partition, finish);
         }
     }

@@ -19,6 +19,7 @@ use shardline_store::{Batch, ROW_OVERHEAD, Rows};
 use crate::ids::{AttemptId, FORGOTTEN_REPLIES, Key, REPLIES};
 use crate::message::{RequestId, encode};
 use crate::participant::primary::Primary;
+use crate::table::Table;
 use crate::timeouts::GIVE_UP;
 
 /// A longer reply is not saved at all, and one above the second size only while a resend is likely.
@@ -31,7 +32,7 @@ const MERGED_TOMBSTONE: &[u8] = &[];
 #[derive(Default)]
 pub(crate) struct Slots {
     /// The latest request and try seen in each slot.
-    pub seen: FxHashMap<(Peer, u32), (u64, u32)>,
+    pub seen: Table<(Peer, u32), (u64, u32)>,
     /// Those not yet answered.
     pub running: FxHashMap<(Peer, u32), Running>,
     /// What the last sweep found expendable, by key and request number, and this one deletes.

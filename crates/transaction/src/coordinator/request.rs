@@ -22,7 +22,6 @@ use crate::last_agent::MOST_BYTES;
 use crate::message::{
     Body, Bytes, Handoff, HotRows, Message, Request, RequestId, ToGateway, encode,
 };
-use crate::participant::branch::Branch;
 use crate::participant::primary::{Primary, Then};
 use crate::state::{Shared, State};
 use crate::timeouts::{GIVE_UP, TICK};
@@ -74,7 +73,7 @@ impl Shared {
 
         let (id, heard_at) = (RequestId { gateway, slot, number }, state.now());
         let slots = &mut state.primaries.get_mut(&here)?.slots;
-        let seen = slots.seen.entry(id.slot()).or_default();
+        let seen = slots.seen.get_or_default(id.slot());
         if (number, try_number) <= *seen {
             return None;
         }
@@ -245,11 +244,8 @@ impl RequestContext {
         let mut txn = Txn::new(&self.shared, id, Some(self.here), true);
         let (policy, now) = (retries.policy(), self.shared.state().now());
         let opened = self.with_primary(|primary, replication| {
-            (retries.count == 0 || replication.accepts_work(self.here)).then(|| {
-                let mut branch = Box::new(Branch::new(self.age, now));
-                branch.policy = policy;
-                primary.branches.insert(id, branch)
-            })
+            (retries.count == 0 || replication.accepts_work(self.here))
+                .then(|| primary.open(id, self.age, now).policy = policy)
         });
         opened.flatten().ok_or(Abort::Lost(self.here))?;
         let mut attempt = Attempt::new(id, self.age, Some(self.here), txn.catalog.clone(), now);

@@ -50,14 +50,14 @@ impl Floor {
 impl State {
     pub fn ask_for_floors(&mut self) {
         let (now, clock, replication) = (self.now(), self.clock.get(), &mut self.replication);
-        for (&participant, primary) in &mut self.primaries {
+        for (&participant, primary) in self.primaries.iter_mut() {
             let has_feed =
                 primary.outbox.is_read || !primary.rows(replication).tree(COMMITS).is_empty();
             if !has_feed || now - primary.outbox.asked_at < FAILOVER / 2 {
                 continue;
             }
             primary.outbox.asked_at = now;
-            for (&attempt, branch) in &primary.branches {
+            for (&attempt, branch) in primary.branches.iter() {
                 if let BranchState::Prepared(decider) = branch.state
                     && now - branch.began_at > TIDY
                 {

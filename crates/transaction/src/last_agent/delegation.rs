@@ -256,7 +256,9 @@ impl Txn {
             Verdict::Committed(reply) => (Ok(reply), true),
             Verdict::Unknown => (Err(Failure::Unknown { partition: agent }), false),
             Verdict::Declined(halt) => {
-                state.attempts.entry(id).and_modify(|attempt| attempt.phase = Phase::Running);
+                if let Some(attempt) = state.attempts.get_mut(&id) {
+                    attempt.phase = Phase::Running;
+                }
                 let error = match halt {
                     Halt::Error(error) => error,
                     Halt::Abort(abort) => return Err(abort),

@@ -53,6 +53,10 @@ impl Holders {
         self.first.iter().chain(self.others.iter().flat_map(|others| others.by_place.values()))
     }
 
+    pub fn first(&self) -> Option<&Request> {
+        self.first.as_ref().map(|holder| &holder.request)
+    }
+
     pub fn requests(&self) -> impl Iterator<Item = &Request> {
         self.iter().map(|holder| &holder.request)
     }

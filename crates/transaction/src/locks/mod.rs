@@ -22,7 +22,6 @@ mod tests;
 use std::collections::VecDeque;
 use std::rc::Rc;
 
-use rustc_hash::FxHashMap;
 use serde::{Deserialize, Serialize};
 use shardline_replication::{EpochNumber, PartitionId};
 use shardline_store::Space;
@@ -30,6 +29,8 @@ use smallvec::SmallVec;
 
 use crate::Mode;
 use crate::ids::{Age, AttemptId, Key};
+use crate::pool::Pool;
+use crate::table::Table;
 use escrow::Envelope;
 use holders::Holders;
 use keys::Keys;
@@ -108,7 +109,8 @@ pub(crate) struct LockTable {
     wanted_ranges: Vec<RangeLock>,
     /// Each holds up younger requests as a waiter does, but is never granted.
     barriers: Vec<(Rc<[Target]>, Request)>,
-    owners: FxHashMap<AttemptId, Holdings>,
+    owners: Table<AttemptId, Holdings>,
+    spare_queues: Pool<Queue>,
 }
 
 #[derive(Clone, Copy, Debug, Eq, PartialEq)]
@@ -273,7 +275,7 @@ impl LockTable {
                 self.wanted_ranges.push(RangeLock { target: target.clone(), request });
             }
         }
-        let wanted = &mut self.owners.entry(owner.attempt).or_default().wanted;
+        let wanted = &mut self.owners.get_or_default(owner.attempt).wanted;
         let earlier = wanted.replace(Box::new((target, request)));
         assert!(earlier.is_none(), "an owner waits for one lock at a time");
         Grant::Queued
@@ -336,17 +338,18 @@ impl LockTable {
     fn grant(&mut self, target: Target, request: Request) {
         match &target {
             Target::Key(key) => {
-                let holders = &mut self.keys.of_mut(key).entry(key.clone()).or_default().holders;
-                if !holders.grant(request) {
+                let entry = self.keys.of_mut(key).entry(key.clone());
+                let queue = entry.or_insert_with(|| self.spare_queues.take().unwrap_or_default());
+                if !queue.holders.grant(request) {
                     return;
                 }
             }
             Target::Range(_) => {
                 self.ranges.push(RangeLock { target: target.clone(), request });
-                self.owners.entry(request.owner.attempt).or_default().ranges += 1;
+                self.owners.get_or_default(request.owner.attempt).ranges += 1;
             }
         }
-        self.owners.entry(request.owner.attempt).or_default().held.push(target);
+        self.owners.get_or_default(request.owner.attempt).held.push(target);
     }
 
     fn queues<'a>(&'a self, target: &'a Target) -> impl Iterator<Item = (&'a Key, &'a Queue)> {
@@ -491,7 +494,8 @@ impl LockTable {
     }
 
     pub fn writer_of(&self, key: &Key) -> Option<AttemptId> {
-        self.holders(key, LockMode::Exclusive).next()
+        let first = self.keys.of(key).get(key)?.holders.first()?;
+        (first.mode == LockMode::Exclusive).then_some(first.owner.attempt)
     }
 
     pub fn range_count(&self, attempt: AttemptId) -> usize {

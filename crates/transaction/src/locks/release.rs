@@ -90,7 +90,9 @@ impl LockTable {
     }
 
     pub fn pass_barriers(&mut self, waiter: Owner) -> Vec<AttemptId> {
-        self.owners.entry(waiter.attempt).and_modify(|it| it.passes_barriers = true);
+        if let Some(it) = self.owners.get_mut(&waiter.attempt) {
+            it.passes_barriers = true;
+        }
         self.grant_all(vec![waiter])
     }
 
@@ -137,7 +139,9 @@ impl LockTable {
     fn unlock(&mut self, attempt: AttemptId, target: Target, hopeful: &mut Vec<Owner>) {
         let Target::Key(key) = target else {
             let request = self.ranges.remove(attempt, &target).expect("it holds the range").request;
-            self.owners.entry(attempt).and_modify(|holdings| holdings.ranges -= 1);
+            if let Some(holdings) = self.owners.get_mut(&attempt) {
+                holdings.ranges -= 1;
+            }
             return self.collect_waiters(&target, &request, hopeful);
         };
         let has_ranges = self.has_ranges();
@@ -156,7 +160,7 @@ impl LockTable {
             hopeful.extend(waiters.map(|(_, waiter)| waiter.owner));
         }
         if queue.is_unused() {
-            entry.remove();
+            self.spare_queues.give(entry.remove(), |queue| *queue = Queue::default());
         }
     }
 
@@ -198,6 +202,6 @@ impl LockTable {
 
 impl Queue {
     fn is_held_exclusively(&self) -> bool {
-        self.holders.requests().next().is_some_and(|held| held.mode == LockMode::Exclusive)
+        self.holders.first().is_some_and(|held| held.mode == LockMode::Exclusive)
     }
 }

@@ -110,7 +110,7 @@ fn nobody_waits_behind_nobody() {
             } else {
                 table.acquire(who, Target::Key(from), mode);
             }
-            for (&one, holdings) in &table.owners {
+            for (&one, holdings) in table.owners.iter() {
                 let is_blocked = table.wanted(one).is_some_and(|it| table.is_blocked(&it.0, &it.1));
                 assert_eq!(holdings.wanted.is_some(), is_blocked, "seed {seed}");
                 for &other in table.owners.keys().filter(|&&other| other != one) {

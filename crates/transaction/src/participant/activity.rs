@@ -108,7 +108,7 @@ impl Primary {
     pub fn activity(&self, now: Time) -> Activity {
         let hot_rows = self.contention.hottest(now);
         let mut activity = Activity { partition: self.partition, hot_rows, ..Activity::default() };
-        for (&id, branch) in &self.branches {
+        for (&id, branch) in self.branches.iter() {
             let attempt = format!("{id:?}");
             if let Some(coordinator) = branch.prepared_for().filter(|_| branch.wait.is_none()) {
                 let waited_micros = (now - branch.since).as_micros() as u64;

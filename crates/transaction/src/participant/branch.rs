@@ -96,6 +96,17 @@ impl Branch {
         }
     }
 
+    /// Keeps only its buffers.
+    pub(super) fn reset(&mut self) {
+        let (writes, inbox) = (self.writes.recycle(), self.inbox.recycle());
+        *self = Branch { writes, inbox, ..Branch::new(self.age, self.began_at) };
+    }
+
+    /// Makes one that has been reset the same as a new one.
+    pub(super) fn reopen(&mut self, age: Age, now: Time) {
+        (self.age, self.began_at, self.since, self.watch) = (age, now, now, Watch::new(now));
+    }
+
     /// None if it has used none of those features.
     pub fn rare(&self) -> Option<&Rare> {
         self.rare.as_deref()

@@ -81,7 +81,7 @@ impl Primary {
         &mut self,
         replication: &Replication,
         attempt: AttemptId,
-        mut target: Target,
+        target: &Target,
         mut mode: LockMode,
         schema_space: Option<Space>,
     ) -> Result<bool, Abort> {
@@ -89,30 +89,32 @@ impl Primary {
         if matches!(branch.state, BranchState::Snapshot(_)) {
             return Err(Abort::Mispredicted);
         }
-        let (owner, key) = (Owner { age: branch.age, attempt }, target.start().clone());
+        let (owner, key) = (Owner { age: branch.age, attempt }, target.start());
         if key.bytes().len() > ENTRY_BYTES {
             branch.lock_weight.long_keys += key.bytes().len();
         }
-        if branch.lock_weight.is_outgrown_in(key.space(), replication.config())
+        let target = if branch.lock_weight.is_outgrown_in(key.space(), replication.config())
             && !matches!(mode, LockMode::Lent(_))
             && Some(key.space()) != schema_space
         {
-            target = Target::space(key.space());
             mode = if mode.access().is_read() { LockMode::Shared } else { LockMode::Exclusive };
-        }
+            Target::space(key.space())
+        } else {
+            target.clone()
+        };
         let is_row = matches!(target, Target::Key(_)) && key.space() >= FIRST_ENGINE_SPACE;
         let held = self.locks.targets_of(attempt).len();
         let grant = self.locks.acquire(owner, target, mode);
         if is_row && (grant == Grant::Queued || self.locks.targets_of(attempt).len() > held) {
-            self.branch(attempt).lock_weight.add(&key, replication.config());
+            self.branch(attempt).lock_weight.add(key, replication.config());
         }
         if grant == Grant::Queued && mode == LockMode::Exclusive && is_row {
-            self.hot_keys.count_conflict(&key, replication);
+            self.hot_keys.count_conflict(key, replication);
         }
         if is_row
             && (grant == Grant::Queued || grant == Grant::Together && mode != LockMode::Shared)
         {
-            self.contention.count(key, replication.now());
+            self.contention.count(key.clone(), replication.now());
         }
         Ok(grant == Grant::Queued)
     }
@@ -272,7 +274,7 @@ impl Txn {
     ) -> Result<(), Abort> {
         let spared = self.shared.state().engine.schema_space();
         if self
-            .with_primary(|it, node| it.request_lock(node, self.attempt, target, mode, spared))??
+            .with_primary(|it, node| it.request_lock(node, self.attempt, &target, mode, spared))??
         {
             Box::pin(self.wait_for_lock(timeout, leaves)).await?;
         }

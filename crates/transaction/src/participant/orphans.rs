@@ -52,7 +52,7 @@ impl Primary {
     pub fn poll_branches(&mut self, replication: &mut Replication) {
         let (now, mut orphans) = (replication.now(), Vec::new());
         let is_contended = self.locks.has_waiters();
-        for (&attempt, branch) in &mut self.branches {
+        for (&attempt, branch) in self.branches.iter_mut() {
             let (waited, delay) = (now - branch.since, branch.poll_delay(is_contended));
             let is_due = branch.watch.poll_at + delay <= now;
             let is_idle = || match is_contended && branch.task.is_none() {

@@ -13,9 +13,8 @@ use std::collections::{BTreeSet, VecDeque};
 use std::rc::Weak;
 use std::task::Waker;
 
-use rustc_hash::FxHashMap;
 use serde::{Deserialize, Serialize};
-use shardline_replication::{Barrier, EpochNumber, Lsn, NodeId, PartitionId, Replication};
+use shardline_replication::{Barrier, EpochNumber, Lsn, NodeId, PartitionId, Replication, Time};
 use shardline_store::{Batch, Rows, Space};
 
 use super::activity::Contention;
@@ -36,10 +35,12 @@ use crate::last_agent::hot_keys::HotKeys;
 use crate::last_agent::loans::Borrowed;
 use crate::locks::{Grant, LockMode, LockTable, Owner, Target};
 use crate::message::{Message, encode};
+use crate::pool::Pool;
 use crate::share::holder::Shares;
 use crate::snapshot::Stamp;
 use crate::snapshot::pin::Pin;
 use crate::split::copy::Tail;
+use crate::table::Table;
 use crate::{Abort, Claim, Engine};
 
 const MOST_WAITING: usize = 50_000;
@@ -60,7 +61,8 @@ pub(crate) struct Primary {
     pub ceiling_record: Lsn,
     pub outbox: Outbox,
     pub locks: LockTable,
-    pub branches: FxHashMap<AttemptId, Box<Branch>>,
+    pub branches: Table<AttemptId, Box<Branch>>,
+    spare_branches: Pool<Branch>,
     pub decisions: Decisions,
     pub slots: Slots,
     pub counters: Counters,
@@ -109,7 +111,7 @@ impl Primary {
         replication: &Replication,
     ) -> Primary {
         let rows = replication.rows(partition).expect("a primary has rows");
-        let (mut locks, mut branches) = (LockTable::default(), FxHashMap::default());
+        let (mut locks, mut branches) = (LockTable::default(), Table::default());
         for (key, row) in rows.tree(PREPARED).range(&[], None) {
             let attempt = AttemptId::from_key(key);
             let Prepared::<Writes, Target> { decider, age, floor, writes, locks: held } =
@@ -140,6 +142,7 @@ impl Primary {
             outbox: Outbox::default(),
             locks,
             branches,
+            spare_branches: Pool::default(),
             decisions: Decisions::default(),
             slots: Slots::default(),
             counters: Counters::default(),
@@ -159,6 +162,14 @@ impl Primary {
 
     pub fn rows<'a>(&self, replication: &'a Replication) -> &'a Rows {
         replication.rows(self.partition).expect("a primary has rows")
+    }
+
+    /// Begins an attempt's branch.
+    pub fn open(&mut self, attempt: AttemptId, age: Age, now: Time) -> &mut Branch {
+        let mut branch =
+            self.spare_branches.take().unwrap_or_else(|| Box::new(Branch::new(age, now)));
+        branch.reopen(age, now);
+        self.branches.insert(attempt, branch)
     }
 
     pub fn branch(&mut self, attempt: AttemptId) -> &mut Branch {
@@ -318,6 +329,7 @@ impl Primary {
                 self.follow_pointer(pointer, branch.alters());
             }
         }
+        self.spare_branches.give(branch, Branch::reset);
         barrier
     }
 
@@ -345,7 +357,9 @@ impl Primary {
             self.reconfirm_pins(replication, attempt);
         }
         let mut batch = Batch::new();
-        self.remove(replication, attempt, &mut batch);
+        if let Some(branch) = self.remove(replication, attempt, &mut batch) {
+            self.spare_branches.give(branch, Branch::reset);
+        }
         if !batch.is_empty() {
             self.append(replication, batch, false);
         }

@@ -2,6 +2,7 @@
 //! in order, and then confirms, releases or prepares as it is told.
 
 use std::collections::VecDeque;
+use std::mem::take;
 use std::time::Duration;
 
 use shardline_replication::{ClusterVersion, Lsn, NodeId, PartitionId, Peer};
@@ -9,12 +10,14 @@ use shardline_store::Batch;
 
 use super::branch::{Branch, BranchState};
 use super::primary::Then;
+use crate::catalog::Definers;
 use crate::counter::adders::Upgrade;
 use crate::feed::width::FEW_EVENTS;
 use crate::ids::AttemptId;
 use crate::message::{
     Bytes, Done, Finish, HotRows, Message, Op, Report, ToCoordinator, Versions, Work, encode,
 };
+use crate::pool::emptied;
 use crate::state::{Shared, State};
 use crate::timeouts::{POLL, TIDY};
 use crate::{Abort, Halt, Mode, Txn};
@@ -30,6 +33,15 @@ pub(crate) struct Inbox {
 }
 
 impl Inbox {
+    /// An empty one with the same buffers, unless they have grown large.
+    pub(super) fn recycle(&mut self) -> Inbox {
+        Inbox {
+            steps: 0,
+            queue: emptied(Vec::from(take(&mut self.queue))).into(),
+            marks: emptied(take(&mut self.marks)),
+        }
+    }
+
     pub fn steps(&self) -> u32 {
         self.steps
     }
@@ -104,26 +116,21 @@ impl State {
         }
         // Left undated, a block from a node that has just started would be the youngest for ever.
         let age = if work.step == 0 { self.date(work.age) } else { work.age };
-        let new = || Branch::new(age, now);
         let branch = match work.cut {
             // Between its steps it has nothing to remember.
             Some(cut) => self.cuts.member.pin(cut, partition).map(|pin| {
                 self.cuts.branches.entry((partition, attempt)).or_insert_with(|| {
-                    let mut branch = new();
+                    let mut branch = Branch::new(age, now);
                     branch.state = BranchState::Snapshot(pin.clone());
                     branch.inbox.steps = work.step;
                     branch
                 })
             }),
-            None => self
-                .primaries
-                .get_mut(&partition)
-                .and_then(|primary| match work.step {
-                    0 if primary.branches.contains_key(&attempt) => None,
-                    0 => Some(primary.branches.entry(attempt).or_insert_with(|| Box::new(new()))),
-                    _ => primary.branches.get_mut(&attempt),
-                })
-                .map(Box::as_mut),
+            None => self.primaries.get_mut(&partition).and_then(|primary| match work.step {
+                0 if primary.branches.contains_key(&attempt) => None,
+                0 => Some(primary.open(attempt, age, now)),
+                _ => primary.branches.get_mut(&attempt).map(Box::as_mut),
+            }),
         };
         let Some(branch) = branch.filter(|b| b.inbox.steps == work.step && !b.is_sealed()) else {
             self.replication.count("locks_lost");
@@ -236,6 +243,8 @@ impl Txn {
         let Work { step, catalog, ops, finish, policy, .. } = work;
         let began = self.shared.state().now();
         let was_to_register = matches!(ops[..], [Op::Register]);
+        // A coordinator forgets no definer, so a vote need not repeat those that came with the work.
+        let known = if let Finish::Prepare { .. } = finish { catalog.definers.len() } else { 0 };
         let mut result = self.run_ops(ops, catalog, sender).await;
         if finish == Finish::Confirm
             && !matches!(result, Err(Halt::Abort(_)))
@@ -244,12 +253,9 @@ impl Txn {
             result = Err(abort.into());
         }
         let state = self.with_branch(|it| {
-            (
-                !it.writes.is_empty(),
-                it.is_prepared(),
-                it.is_speculative(),
-                it.plan.definers().clone(),
-            )
+            let definers =
+                Definers::from_slice(it.plan.definers().get(known..).unwrap_or_default());
+            (!it.writes.is_empty(), it.is_prepared(), it.is_speculative(), definers)
         });
         let (wrote, is_prepared, is_speculative, definers) = state.unwrap_or_default();
         if !matches!(result, Err(Halt::Abort(_))) && self.is_redefined() {

@@ -9,6 +9,7 @@ use smallvec::SmallVec;
 use crate::ids::{CATALOG, EVENTS, Key, Row, SHARES, as_bytes};
 use crate::message::encode;
 use crate::participant::bulk::ITEM_BYTES;
+use crate::pool::emptied;
 use crate::snapshot::Stamp;
 use crate::snapshot::pin::Effect;
 use crate::split::copy::shadow_of;
@@ -120,6 +121,11 @@ impl Written {
 }
 
 impl Writes {
+    /// An empty one with the same buffer, unless that has grown large.
+    pub(super) fn recycle(&mut self) -> Writes {
+        Writes { changes: emptied(std::mem::take(&mut self.changes)), ..Writes::default() }
+    }
+
     pub fn event_bytes(&self) -> usize {
         self.event_bytes
     }

@@ -15,7 +15,6 @@ use crate::ids::{AttemptId, Key, Row, SHARES};
 use crate::last_agent::rerun::{Rerun, Shadow};
 use crate::locks::{Owner, Target};
 use crate::message::{Bytes, Finish, Op, encode};
-use crate::participant::branch::Branch;
 use crate::participant::primary::Primary;
 use crate::participant::writes::Change;
 use crate::state::Shared;
@@ -251,7 +250,7 @@ impl Shared {
             let (age, now) = (state.new_age(), state.now());
             let Some(primary) = state.primaries.get_mut(&here) else { return };
             let demand = primary.shares.holdings.entry(counter.clone()).or_default().demand.clone();
-            primary.branches.insert(id, Box::new(Branch::new(age, now)));
+            primary.open(id, age, now);
             let mut attempt = Attempt::new(id, age, Some(here), txn.catalog.clone(), now);
             attempt.tries = Some(0);
             state.attempts.insert(id, Box::new(attempt));

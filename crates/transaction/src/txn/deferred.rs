@@ -81,11 +81,15 @@ impl Txn {
 
     /// Runs the ops that were deferred for the coordinator, before anything else reads its rows.
     pub(crate) async fn run_deferred_here(&self) -> Result<(), Abort> {
-        if !self.leads {
-            return Ok(());
+        if self.leads && self.with_attempt(|attempt, _| attempt.deferred.has_ops_here())? {
+            Box::pin(self.apply_deferred()).await?;
         }
+        Ok(())
+    }
+
+    async fn apply_deferred(&self) -> Result<(), Abort> {
         for op in self.with_attempt(|attempt, _| std::mem::take(&mut attempt.deferred.here))? {
-            if let Err(Halt::Abort(abort)) = Box::pin(self.piece().apply(op)).await {
+            if let Err(Halt::Abort(abort)) = self.piece().apply(op).await {
                 return Err(abort);
             }
         }

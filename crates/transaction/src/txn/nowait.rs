@@ -169,7 +169,7 @@ impl Txn {
         let spared = self.shared.state().engine.schema_space();
         let is_queued = self.with_primary(|primary, node| {
             Ok(primary.would_queue(self.attempt, target, mode)
-                && primary.request_lock(node, self.attempt, target.clone(), mode.into(), spared)?)
+                && primary.request_lock(node, self.attempt, target, mode.into(), spared)?)
         })??;
         if !is_queued {
             return Ok(true);

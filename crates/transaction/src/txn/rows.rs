@@ -3,7 +3,6 @@
 use std::collections::BTreeSet;
 use std::time::Duration;
 
-use shardline_replication::Replication;
 use shardline_store::{Space, Tree};
 
 use crate::ids::{Key, Row};
@@ -21,52 +20,53 @@ const MANY_RANGES: usize = 64;
 
 impl Txn {
     /// Makes it safe to read a target: locks it, or notes that a last agent will.
-    async fn protect(&self, target: Target, mut mode: Mode) -> Result<(), Abort> {
+    async fn protect(&self, target: &Target, mut mode: Mode) -> Result<(), Abort> {
         if self.is_shadow() {
             return self
-                .with_shadow(|it| it.holds(&target, mode))?
+                .with_shadow(|it| it.holds(target, mode))?
                 .then_some(())
                 .ok_or(Abort::Diverged);
         }
         let timeout = self.lock_timeout.get();
         if timeout == Some(Duration::ZERO) {
-            Box::pin(self.require_free(&target, mode)).await?;
+            Box::pin(self.require_free(target, mode)).await?;
         }
-        let (key, is_range) = (target.start().clone(), matches!(target, Target::Range(_)));
-        let spared = self.shared.state().engine.schema_space();
         let held = self.with_primary(|it, _| it.locks.targets_of(self.attempt).len())?;
-        // A step that is run again may need another mode, and two that both upgraded would deadlock.
-        let note_read = |primary: &mut Primary| {
-            let noted = primary.note_read(self.attempt, &key, is_range).map(drop);
-            noted.inspect_err(|_| primary.unlock_after(self.attempt, held))
-        };
-        let mut must_wait = |primary: &mut Primary, replication: &mut Replication| {
-            if !primary.speculates(replication, self.attempt, &target, mode, timeout)? {
-                let hot_rows = primary.branch(self.attempt).policy.hot_rows;
-                if hot_rows == HotRows::SpeculateWithoutEscrow
-                    || mode == Mode::Escrow
-                        && primary.counters.upgraded.contains(&key, replication.now())
-                {
-                    mode = join(mode, Mode::Shared);
-                }
-                if primary.request_lock(
-                    replication,
-                    self.attempt,
-                    target.clone(),
-                    mode.into(),
-                    spared,
-                )? {
-                    return Ok(true);
-                }
-            }
-            note_read(primary).map(|()| false)
-        };
-        while self.with_primary(&mut must_wait)?? {
+        while !self.try_protect(target, &mut mode, held)? {
             if Box::pin(self.wait_for_lock(timeout, Primary::had_better_speculate)).await? {
-                return self.with_primary(|primary, _| note_read(primary))?;
+                return self.with_primary(|primary, _| self.note_read(primary, target, held))?;
             }
         }
         Ok(())
+    }
+
+    /// Returns false if it has been queued instead.
+    fn try_protect(&self, target: &Target, mode: &mut Mode, held: usize) -> Result<bool, Abort> {
+        let (spared, timeout) =
+            (self.shared.state().engine.schema_space(), self.lock_timeout.get());
+        self.with_primary(|primary, node| {
+            if !primary.speculates(node, self.attempt, target, *mode, timeout)? {
+                let hot_rows = primary.branch(self.attempt).policy.hot_rows;
+                if hot_rows == HotRows::SpeculateWithoutEscrow
+                    || *mode == Mode::Escrow
+                        && primary.counters.upgraded.contains(target.start(), node.now())
+                {
+                    *mode = join(*mode, Mode::Shared);
+                }
+                if primary.request_lock(node, self.attempt, target, (*mode).into(), spared)? {
+                    return Ok(false);
+                }
+            }
+            self.note_read(primary, target, held).map(|()| true)
+        })?
+    }
+
+    /// If the read is refused, it keeps only the locks that it `held` before. A step that is run again
+    /// may need another mode, and two that both upgraded would deadlock.
+    fn note_read(&self, primary: &mut Primary, target: &Target, held: usize) -> Result<(), Abort> {
+        let is_range = matches!(target, Target::Range(_));
+        let noted = primary.note_read(self.attempt, target.start(), is_range).map(drop);
+        noted.inspect_err(|_| primary.unlock_after(self.attempt, held))
     }
 
     /// What to read instead, if the attempt has a snapshot. That cannot be written.
@@ -81,13 +81,13 @@ impl Txn {
     /// Under `Escrow` or `KeyShare` its counters may be changing: rely on one only by a claim.
     pub async fn get(&self, space: Space, key: &[u8], mode: Mode) -> Result<Option<Row>, Abort> {
         self.run_deferred_here().await?;
-        let key = Key::new(space, key);
+        let target = Target::Key(Key::new(space, key));
         if let Some(pin) = self.pin(mode)? {
-            let tree = Box::pin(self.read_pin(&pin, Target::Key(key.clone()))).await?;
-            return Ok(tree.get(key.bytes()).map(Row::from_slice));
+            let tree = Box::pin(self.read_pin(&pin, target)).await?;
+            return Ok(tree.get(key).map(Row::from_slice));
         }
-        self.protect(Target::Key(key.clone()), mode).await?;
-        self.with_rows(|writes, rows, engine| writes.read(rows, &key, engine))
+        self.protect(&target, mode).await?;
+        self.with_rows(|writes, rows, engine| writes.read(rows, target.start(), engine))
     }
 
     /// Locks `from..to` and returns a pinned tree that is right within that range, own writes included.
@@ -114,7 +114,7 @@ impl Txn {
             true => Target::range(from.clone(), to.clone()),
             false => Target::space(space),
         };
-        self.protect(target, mode).await?;
+        self.protect(&target, mode).await?;
         self.view(from, &to).await
     }
 

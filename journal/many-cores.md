@@ -141,3 +141,14 @@ The crash test also passed for ten seeds with each shard receiving and turning o
 - Replicas are dealt by their number in each role, not by load, and stay put when their role changes.
 - Other shards' durable positions are up to a tick old in a comparison of histories, and their loads a report old.
 - Each shard ticks under the lock, for a time in proportion to its replicas, and has its own copy of all routes.
+
+### What a second reading found
+
+None of these matters with one shard. Only the first has been reproduced, by [a test that fails](patches/ping-between-slow-shards.patch).
+
+1. Late shards pass a ping among themselves without answering it. Four with staggered turns of 200 ms are failed over, and one with turns of 300 ms is not. `Notice::Ping` should visit each shard once.
+2. `receive` ignores whom a frame is for. One for the layer above that was dealt before its partition had a shard stays on the first.
+3. `heard` is a shard's, but the failure detector is the node's. So an idle shard's tick misses what the others have heard.
+4. Each shard has its own logical clock, so two packets can have one stamp, and aggregation counts too few.
+5. `Address::shard` comes unchecked from the wire. The layer above must never index by it.
+6. `consult` can advance the time in the middle of a transaction's turn.

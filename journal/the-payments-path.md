@@ -43,6 +43,8 @@ gain more, but the design has the decision durable first.
 
 ## Built so far
 
+[The connection](the-connection.md) has its own entry. The program, the record, the stream and the hops are not begun.
+
 ### The handle: a first step
 
 | | Tap before | After | `pay` before | After |

@@ -66,3 +66,8 @@ And the checker breaks the plain optimised binary, not the guided one that is re
 It differs from the plain one by compiler flags and by its training. The training is what our changes can break, so CI runs it on the plain binary.
 `scripts/build` used to fall back to a plain build on any error. Now it does so only on a machine that lacks the cores, the ports or `llvm-profdata`, so
 a flag that a new compiler refuses fails `make build` and `make package`.
+
+## The whole, at 414633af
+
+A fresh clone took 889 s, at a load of up to 70 from other builds: 392 s to compile, 207 s for the tests, 72 s for the applications and what runs beside them, and 214 s for the checker.
+`make test` was 326 s of compiling, beside the other three builds, and 199 s of tests.

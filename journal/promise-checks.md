@@ -565,3 +565,32 @@ Read by someone who wrote none of them.
 | `feed/lsn.rs` (cbcdf256) | As strict. The highest tie loses only row 12,287, which a commit of that width cannot have; the test beside it covers that row in the next width. Three ties were added. |
 | One program for the server's tests (aef0d067) | As strict. Every test's name and `#[ignore]` is the same, and a new test finds a file that is not built. |
 | Tests side by side (160562c0) | As strict. All 26 anomalies, the three runs of each SQL file with its backup, and the checker's eight command lines are kept. Each anomaly now has a fresh cluster. **But CI no longer runs the guided binary that is shipped**, since the checker, the rig and the known issues use the plain optimised one. |
+
+## 495e80b2, on a quieter machine
+
+An optimised build. The 32 cores were 24 to 83% idle, at a load of 11 to 26. Nothing was run twice.
+
+**No verdict broke. All 15 of safety held, `whole-again` among them, and so did every `no-error`. Five of the seven waits are unsure, each by the checker's ledger alone.**
+
+| What was run | Result |
+|---|---|
+| `tests/faults/run -j 4 --seed 32374`: 13 plans, 129 acts, 1,679,328 acknowledged transactions | As above. `wait:slow-machine` and `wait:own-table` held. Every plan ran to its end, so a backup and `lossy-all` were played. |
+| The 247 cases that showed the bugs of f939824 | All pass, 16 of them by refusing with 0A000. `publish-expiry-off-is-on` passes again. |
+| The 19 cases found at bcdd59e6 | As at a164a409: the seven for lost data, wrong answers and drivers pass, a worker times out behind an idle reader, and the other eleven still show. |
+| Dropping a lost slot on a full node | It works. With a limit of 128 MiB, a node held 150, so 58 is still unsure. |
+
+| Wait | Promises | Limit | Longest but for the ledger | The ledger, where it passed the limit | Its control |
+|---|---|---|---|---|---|
+| `wait:one-machine`, unsure | 34 to 36 | 1 s | 0.85 s | 1.48 s in `tls` | 1.47 s |
+| `wait:return`, unsure | 34 | 1 s | 0.5 s | 1.35 s in `tls`, and 1.36 s in `outages` | 1.47 and 2.45 s |
+| `wait:slow-machine`, held | 39 | 5 s | 1.4 s | | |
+| `wait:slow-machine-later`, unsure | 39 | 1 s | 0.53 s | 1.13 s in `tls` | 1.47 s |
+| `wait:move`, unsure | 45 | 1 s | 0.43 s | 1.25 s in `tls` | 1.47 s |
+| `wait:neighbour`, unsure | 49 to 52 | 0.5 s | 0.12 s | 0.62 s beside bulk writes, and 0.56 s beside changes of tables | 0.44 s |
+| `wait:own-table`, held | 54 | 1 s | 0.53 s | | |
+
+- **What broke at a164a409 did not break here.** In `three`, a returning machine cost the ledger 0.27 s, where it had cost 3.8 s. No cluster was starved, so this does not show that a starved one now recovers: those breaches stand.
+- The ledger's long waits with no fault were not traced. While the later plans ran, the cores spent up to 30% of their time waiting for I/O, which was not traced either.
+- Waits that are not judged: 8.1 s for the ledger while all machines lost 15% of their packets; and in `dense`, 2.1 s for a block after one power cut, and 3.1 s for the ledger between faults.
+- The checker's load ended before the last acts of several plans. The cases ran beside the rig's last half minute.
+- Not run: the judge's planted lies, the known issues' cases, `make test-upgrade`, `make test-applications` and the simulator. The tests changed since a164a409 were not read.

@@ -10,7 +10,7 @@ A payment that reads a hot row and then draws an id is **14 times slower**.
 
 0.3 (`bcdd59e6`) and 0.4 at `1c4c5c5a` ran in turn, three times, with no warm-up, on a VM with 32 cores (AMD EPYC) that ran nothing else. Each was built by its own `make build`.
 [The benchmarks](../docs/benchmarks.md#one-machine) have the commands, and PostgreSQL's runs. No transaction failed, every check of the results passed, and no run is left out.
-Later commits of 0.4 are not measured here. Nor is any fix by itself, except that `CACHE 1000` turns the ordering off.
+[Kestrel was run again](#kestrel-again-at-495e80b2) on a later commit. No fix is measured by itself, except that `CACHE 1000` turns the ordering off.
 
 The host had other tenants. These are the seconds that the VM's CPUs together waited for it in each round. 0.4's rounds include PostgreSQL's trials.
 
@@ -67,3 +67,26 @@ One of each, from clean, with the crates already downloaded. Both guided builds 
 | 0.3, `make build` | 433 | 63 |
 | 0.4, `make build` | 292 | 58 |
 | 0.4, `make build-quick` | 124 | 26 |
+
+## Kestrel again, at `495e80b2`
+
+More of a payment's path changed after `1c4c5c5a`, so Kestrel's trials were repeated by the same method, on another such VM. No payment failed, and no run is left out.
+The CPUs waited for the host for 6.7, 7.5 and 6.3 s in 0.3's rounds, and for 3.7, 8.6 and 6.7 s in 0.4's. A round took 65 or 66 s. The builds took 438 s (0.3) and 297 s.
+
+| | | tx/s | p50 | p99 | User + system µs |
+|---|---|---|---|---|---|
+| Flat out | 0.3 | 131,202; 136,402; 131,240 | 10.8; 10.5; 10.8 | 22.2; 20.8; 22.1 | 78+52; 74+51; 77+53 |
+| | 0.4 | 135,312; 129,688; 139,185 | 10.5; 10.9; 10.2 | 20.3; 21.0; 20.5 | 74+52; 77+54; 71+52 |
+| `production` | 0.3 | 61,297; 65,236; 66,360 | 16.5; 16.1; 15.9 | 54.1; 43.7; 43.3 | 165+104; 160+97; 156+96 |
+| | 0.4 | 64,912; 65,601; 67,741 | 16.0; 15.8; 15.5 | 44.9; 43.7; 40.6 | 161+98; 161+94; 151+95 |
+| 4 nodes | 0.3 | 63,334; 57,627; 62,869 | 21.9; 23.7; 21.8 | 43.6; 49.7; 45.8 | 48+21; 54+21; 49+21 |
+| | 0.4 | 60,224; 69,128; 65,988 | 22.9; 19.9; 20.9 | 45.3; 38.6; 40.9 | 51+22; 43+20; 46+20 |
+| 20,000 offered | 0.3 | 19,812; 19,798; 19,885 | 3.7; 3.5; 3.7 | 12.9; 16.2; 13.9 | 175+272; 161+263; 165+270 |
+| | 0.4 | 19,778; 19,873; 19,816 | 3.7; 3.6; 3.8 | **17.1; 17.2; 19.1** | 170+273; 164+268; 176+270 |
+| 80,000 offered | 0.3 | 79,042; 79,269; 79,115 | 6.0; 6.0; 5.4 | 27.2; 44.0; 29.9 | 105+100; 103+101; 104+100 |
+| | 0.4 | 78,933; 79,156; 79,455 | 5.2; 5.2; 5.6 | 23.9; 37.0; 40.0 | 100+105; 100+104; 101+102 |
+
+In the first three trials, 0.4's median throughput is 3%, 1% and 5% higher. Each difference is less than the spread of 0.3's runs, so none counts as a gain.
+
+At 20,000 offered, **every run of 0.4 has a worse p99 than every run of 0.3**, and the median is 3.3 ms higher. The first comparison had 4.7 ms, so this is probably a real cost. Its cause is not known.
+At 80,000 the median p99 is again 7 ms higher, and again inside 0.3's range. The higher p99 flat out and with `production` did not recur.

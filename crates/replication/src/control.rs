@@ -15,7 +15,7 @@ use crate::replica::transfer::Transfers;
 use crate::replica::{Replica, Replicas};
 use crate::shard::notices::Notice;
 use crate::shard::summaries::Summaries;
-use crate::timeouts::{HEARTBEAT, LATE, TICK};
+use crate::timeouts::{HEARTBEAT, TICK};
 use crate::{ClusterId, ClusterVersion, Dealer, Epoch, EpochState, PartitionId, Peer, Time};
 
 /// All that is behind the node's lock.
@@ -141,14 +141,11 @@ impl Control<'_> {
             Message::Report(report) if same_cluster => self.on_report(from.node, report),
             Message::PathProbe(path_probe) => self.cx.on_path_probe(from.node, path_probe),
             Message::NoPathTo { node, owed } => {
-                if self.aggregation.on_no_path(&mut self.cx, from.node, node, owed) {
-                    self.routing.suspect_loss(node, self.cx.now + 2 * LATE);
-                }
+                self.notify(Notice::NoPath { aggregator: from.node, to: node, owed })
             }
             Message::WantReport if same_cluster => self.report_to(from.node),
             Message::Invitation { aggregator, rate } if same_cluster => {
-                self.aggregation.on_invitation(&self.cx, from.node, aggregator, rate);
-                self.cx.tick_soon();
+                self.notify(Notice::Invited { by: from.node, aggregator, rate });
             }
             Message::About(partition, topic) if same_cluster => {
                 self.on_topic(from, partition, topic)

@@ -87,11 +87,46 @@ pub enum Event {
     LossAccepted,
 }
 
-/// The shard that sent a message of the layer above, and so is to get the answer.
-#[derive(Clone, Copy, Debug, Eq, Hash, Ord, PartialEq, PartialOrd)]
+/// Since cluster version 4. The shard that sent a message of the layer above, and is to get the answer.
+#[derive(Clone, Copy, Debug, Eq, Hash, Ord, PartialEq, PartialOrd, Deserialize, Serialize)]
 pub struct Address {
     pub peer: Peer,
     pub shard: ShardId,
+}
+
+impl Address {
+    pub fn first_shard_of(peer: Peer) -> Address {
+        Address { peer, shard: ShardId::FIRST }
+    }
+}
+
+/// Where a message of the layer above is sent.
+#[derive(Clone, Copy, Debug, Eq, PartialEq)]
+pub struct Destination {
+    pub node: NodeId,
+    pub recipient: Recipient,
+}
+
+impl Destination {
+    pub fn partition_on(node: NodeId, partition: PartitionId) -> Destination {
+        Destination { node, recipient: Recipient::Partition(partition) }
+    }
+
+    pub fn shard_of(node: NodeId, shard: ShardId) -> Destination {
+        let recipient =
+            if shard == ShardId::FIRST { Recipient::Node } else { Recipient::Shard(shard) };
+        Destination { node, recipient }
+    }
+
+    pub fn every_shard_of(node: NodeId) -> Destination {
+        Destination { node, recipient: Recipient::Every }
+    }
+}
+
+impl From<Address> for Destination {
+    fn from(address: Address) -> Destination {
+        Destination::shard_of(address.peer.node, address.shard)
+    }
 }
 
 /// Since cluster version 4. Which of a node's shards a message is for.
@@ -104,6 +139,8 @@ pub enum Recipient {
     Partition(PartitionId),
     /// This one, or the first if the node has since restarted with too few.
     Shard(ShardId),
+    /// Each gets a copy.
+    Every,
 }
 
 /// Bytes for another node. They may be lost, delayed or overtaken, but arrive whole and at most once.

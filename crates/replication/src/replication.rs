@@ -11,7 +11,7 @@ use crate::log::checkpoint::{Checkpointer, log_directory};
 use crate::log::history::History;
 use crate::message::{Message, Topic};
 use crate::net::aggregation::Aggregation;
-use crate::net::packet::{Frame, Kind};
+use crate::net::packet::{Addressing, Envelope, Frame, Kind, encode};
 use crate::net::routing::Routing;
 use crate::replica::transfer::Transfers;
 use crate::replica::{Leader, Replica, Replicas};
@@ -21,8 +21,8 @@ use crate::shard::notices::Notice;
 use crate::timeouts::SUSPICION;
 use crate::{
     Address, Barrier, Config, Dealer, Epoch, EpochNumber, Event, LogQueue, LogWrite, Lsn,
-    Malformed, MemberState, NodeId, Packet, PartitionId, Peer, Placement, ShardId, Status, Time,
-    WriteNumber,
+    Malformed, MemberState, NodeId, Packet, PartitionId, Peer, Placement, Recipient, ShardId,
+    Status, Time, WriteNumber,
 };
 
 /// One shard of a node. What concerns the whole node, such as a hello or an operator's order, is for
@@ -65,6 +65,14 @@ impl Replication {
         self.local.shard
     }
 
+    pub fn shard_count(&self) -> u16 {
+        self.local.shard_count
+    }
+
+    pub fn address(&self) -> Address {
+        Address { peer: self.local.me, shard: self.local.shard }
+    }
+
     /// With several shards, every packet must go through it, the node's own too.
     pub fn dealer(&self) -> Arc<Dealer> {
         self.shared.dealer.clone()
@@ -91,7 +99,7 @@ impl Replication {
     ) -> Result<Option<(Address, &'a [u8])>, Malformed> {
         // A follower must know of a new connection before it acknowledges anything that came by it.
         self.take_news();
-        let address = |peer| Address { peer, shard: frame.addressing.from };
+
         let ours = self.local.outbox.cluster;
         let same_cluster = ours.is_some() && frame.cluster == ours;
         let release = &self.local.config.profile.release;
@@ -113,7 +121,7 @@ impl Replication {
                 if self.local.hear(from, frame.sent) {
                     self.aggregation.on_direct(from.node);
                 }
-                return Ok(Some((address(from), frame.body)));
+                return Ok(self.deliver(from, frame.addressing, frame.body));
             }
             Kind::Relayed => {
                 let relayed = self.consult(|node| node.cx.on_relayed(from.node, frame))?;
@@ -121,16 +129,18 @@ impl Replication {
                     return Ok(None);
                 };
                 return match envelope.is_upper {
-                    true => Ok(Some((address(envelope.from), body))),
+                    true => Ok(self.deliver(envelope.from, frame.addressing, body)),
                     false => self
                         .receive(envelope.from, Frame { kind: Kind::Replication, body, ..frame }),
                 };
             }
             Kind::Aggregated => {
                 let upper = self.consult(|node| {
-                    node.aggregation.on_aggregated(&mut node.cx, from.node, frame.body)
+                    node.aggregation.on_aggregated(&mut node.cx, from.node, frame)
                 })?;
-                return Ok(upper.map(|(from, body)| (address(from), body)));
+                return Ok(
+                    upper.and_then(|(from, body)| self.deliver(from, frame.addressing, body))
+                );
             }
         }
         let message = postcard::from_bytes(frame.body).map_err(|_| Malformed)?;
@@ -148,6 +158,31 @@ impl Replication {
             }
         }
         Ok(None)
+    }
+
+    /// Passes a message of the layer above to another shard, if its partition has gone there since it
+    /// was dealt.
+    #[inline]
+    fn deliver<'a>(
+        &mut self,
+        from: Peer,
+        addressing: Addressing,
+        body: &'a [u8],
+    ) -> Option<(Address, &'a [u8])> {
+        if let Recipient::Partition(partition) = addressing.to
+            && self.local.shard_count > 1
+            && !self.replicas.contains_key(&partition)
+            && self.shared.dealer.owner(partition).is_some_and(|it| it != self.local.shard)
+        {
+            let envelope = Envelope { from, to: self.local.me.node, is_upper: true };
+            self.local.count("frame_dealt_again");
+            self.local.outbox.push_addressed(envelope.to, Kind::Relayed, addressing, |bytes| {
+                encode(&envelope, bytes);
+                bytes.extend_from_slice(body);
+            });
+            return None;
+        }
+        Some((Address { peer: from, shard: addressing.from }, body))
     }
 
     fn on_shipping(&mut self, from: Peer, partition: PartitionId, topic: Topic) {

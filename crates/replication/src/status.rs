@@ -68,6 +68,7 @@ impl Status {
     /// Adds the status of another of the node's shards.
     pub fn merge(mut self, other: Status) -> Status {
         self.directory_digest.take_if(|digest| Some(*digest) != other.directory_digest);
+        self.moves_wanted = self.moves_wanted.max(other.moves_wanted);
         self.copies.extend(other.copies);
         self.copies.sort_by_key(|copy| copy.partition);
         self

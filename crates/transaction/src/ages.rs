@@ -1,6 +1,6 @@
 //! Giving transactions their ages.
 
-use shardline_replication::NodeId;
+use shardline_replication::Address;
 
 use crate::ids::Age;
 use crate::message::Message;
@@ -22,7 +22,7 @@ impl State {
     }
 
     pub fn new_age(&mut self) -> Age {
-        let tie = self.replication.me().incarnation.0 as u32;
+        let tie = self.shard_name().0 as u32;
         if self.ages.offset.is_none() && self.primaries.is_empty() {
             return Age { micros: Age::UNDATED + self.next_number(), tie };
         }
@@ -37,10 +37,10 @@ impl State {
 
     /// A gateway that leads no partition sees no ages but its own. If its clock lags, its
     /// transactions would win every conflict, so it is told.
-    pub fn compare_ages(&mut self, from: NodeId, age: Age) {
+    pub fn compare_ages(&mut self, from: Address, age: Age) {
         self.observe(age);
         let lag = self.age_clock().saturating_sub(age.micros);
-        if (!age.is_dated() || lag > TIDY.as_micros() as u64) && from != self.replication.me().node
+        if (!age.is_dated() || lag > TIDY.as_micros() as u64) && from != self.replication.address()
         {
             self.send(from, &Message::LatestAge(Age { micros: self.age_clock(), ..age }));
         }

@@ -48,6 +48,10 @@ impl AttemptId {
         AttemptId { incarnation: incarnation.0, number }
     }
 
+    pub fn number(self) -> u64 {
+        self.number
+    }
+
     pub fn key(self) -> [u8; 16] {
         (u128::from(self.incarnation) << 64 | u128::from(self.number)).to_be_bytes()
     }

@@ -3,7 +3,7 @@
 use std::collections::BTreeSet;
 
 use rustc_hash::FxHashMap;
-use shardline_replication::{NodeId, PartitionId, Time};
+use shardline_replication::{Destination, NodeId, PartitionId, ShardId, Time};
 
 use crate::Txn;
 use crate::message::Message;
@@ -65,13 +65,13 @@ impl State {
         if !self.memory.is_short && self.memory.short_backups.is_empty() {
             self.memory.growth_while_short = 0;
         }
-        if self.memory.is_short {
+        if self.memory.is_short && self.replication.shard() == ShardId::FIRST {
             let partitions = (0..self.replication.partition_count()).map(PartitionId);
             let routes = partitions.map(|partition| self.replication.route(partition));
             let primaries = routes.filter(|it| it.backup == Some(me)).map(|it| it.primary.node);
             let driver = self.replication.route(PartitionId::SYSTEM).primary.node;
             for node in BTreeSet::from_iter(primaries.chain([driver])) {
-                self.send(node, &Message::MemoryShort);
+                self.send(Destination::every_shard_of(node), &Message::MemoryShort);
             }
         }
     }

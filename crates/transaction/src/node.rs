@@ -3,13 +3,14 @@
 use std::cell::{Cell, RefCell};
 use std::collections::{BTreeMap, VecDeque};
 use std::rc::Rc;
+use std::sync::Arc;
 use std::task::Waker;
 use std::time::Duration;
 
 use shardline_replication::{
-    self as replication, Config, Event, Hello, LogWrite, Malformed, Member, MemberState, NodeId,
-    Packet, PartitionId, Peer, Placement, Profile, Refusal, Replay, Status, Time, WriteNumber,
-    frames,
+    self as replication, Address, ClusterVersion, Config, Dealer, Event, Hello, LogQueue, LogWrite,
+    Malformed, Member, MemberState, NodeId, Packet, PartitionId, Peer, Placement, Profile, Refusal,
+    Replay, ShardId, Status, Time, WriteNumber, frames,
 };
 
 use crate::ids::{Age, AttemptId};
@@ -19,6 +20,7 @@ use crate::message::{Ack, Message, RequestId, ToPrimary};
 use crate::participant::primary::{Primary, Then};
 use crate::participant::work::serve;
 use crate::runtime::tasks::Tasks;
+use crate::shards::ShardSeed;
 use crate::snapshot::Stamp;
 use crate::state::{Shared, State};
 use crate::timeouts::{FAILOVER, GIVE_UP, TICK, TIDY, commit_time};
@@ -36,13 +38,21 @@ pub struct Node {
     tidied_at: Cell<Time>,
     swept_at: Cell<Time>,
     was_idle: Cell<bool>,
+    for_siblings: RefCell<VecDeque<(ShardId, Vec<u8>)>>,
 }
 
 impl Node {
-    /// Starts from what a log held.
+    /// Starts from what a log held, with one shard.
     pub fn new(config: Config, recovery: Replay, engine: Rc<dyn Engine>, now: Time) -> Node {
-        let tasks = RefCell::new(Tasks::new(config.polls_per_turn));
-        let shared = Shared::new(State::new(recovery.finish(config, now), engine));
+        Node::from_seed(ShardSeed(recovery.finish(config, now)), engine)
+    }
+
+    /// Starts one of several shards, on the thread that is to drive it. What concerns the whole node,
+    /// such as a hello or an operator's order, is for the first.
+    pub fn from_seed(ShardSeed(replication): ShardSeed, engine: Rc<dyn Engine>) -> Node {
+        let (tasks, now) =
+            (RefCell::new(Tasks::new(replication.config().polls_per_turn)), replication.now());
+        let shared = Shared::new(State::new(replication, engine));
         let [polled_at, tidied_at, swept_at] = [now; 3].map(Cell::new);
         let was_idle = Cell::new(true);
         Node {
@@ -53,16 +63,45 @@ impl Node {
             tidied_at,
             swept_at,
             was_idle,
+            for_siblings: RefCell::default(),
         }
+    }
+
+    pub fn me(&self) -> Peer {
+        self.shared.state().replication.me()
+    }
+
+    pub fn shard(&self) -> ShardId {
+        self.shared.state().replication.shard()
+    }
+
+    /// Before cluster version 4, no answer can find a shard other than the first.
+    pub fn takes_clients(&self) -> bool {
+        self.shard() == ShardId::FIRST
+            || self.shared.state().replication.version() >= ClusterVersion::RELEASE_0_4
+    }
+
+    /// With several shards, each packet from another node must go through it.
+    pub fn dealer(&self) -> Arc<Dealer> {
+        self.shared.state().replication.dealer()
+    }
+
+    pub fn log_queue(&self) -> Arc<LogQueue> {
+        self.shared.state().replication.log_queue()
     }
 
     pub fn client(&self) -> Client {
         Client(self.shared.clone())
     }
 
-    /// The waker is woken when a client has given the node something to do in another turn.
+    /// The waker is woken when a client has given the node something to do in another turn. If there
+    /// are other shards, they wake it too, from their threads.
     pub fn set_waker(&self, waker: Waker) {
-        self.shared.state().scheduler.set_driver(waker);
+        let state = &mut *self.shared.state();
+        if state.replication.shard_count() > 1 {
+            state.replication.set_waker(waker.clone());
+        }
+        state.scheduler.set_driver(waker);
     }
 
     pub fn hello(&self) -> Hello {
@@ -159,14 +198,14 @@ impl Node {
             let upper = self.shared.state().replication.receive(from, frame?)?;
             self.shared.state().take_events();
             if let Some((from, bytes)) = upper {
-                self.handle(from.peer, postcard::from_bytes(bytes).map_err(|_| Malformed)?);
+                self.handle(from, postcard::from_bytes(bytes).map_err(|_| Malformed)?);
             }
         }
         Ok(())
     }
 
-    fn handle(&self, from: Peer, message: Message) {
-        tracing::trace!(from = %from.node, ?message);
+    fn handle(&self, from: Address, message: Message) {
+        tracing::trace!(from = %from.peer.node, ?message);
         let mut state = self.shared.state();
         match message {
             Message::For(partition, message) => {
@@ -195,10 +234,8 @@ impl Node {
             Message::Acks(acks) => {
                 acks.into_iter().for_each(|ack| state.on_ack(ack));
             }
-            Message::WantCatalog { version, have } => {
-                state.on_want_catalog(from.node, version, &[have])
-            }
-            Message::MemoryShort => state.on_memory_short(from.node),
+            Message::WantCatalog { version, have } => state.on_want_catalog(from, version, &[have]),
+            Message::MemoryShort => state.on_memory_short(from.peer.node),
             Message::Transfer(message) => state.on_transfer_message(from, message),
             Message::Catalog { version, base, changes, delta } => {
                 state.on_catalog(version, (base, changes), delta)
@@ -206,14 +243,14 @@ impl Node {
         }
     }
 
-    fn handle_at_primary(&self, from: Peer, partition: PartitionId, message: ToPrimary) {
+    fn handle_at_primary(&self, from: Address, partition: PartitionId, message: ToPrimary) {
         let mut state = self.shared.state();
         if let ToPrimary::Abandon(attempt) | ToPrimary::Outcome { attempt, .. } = message {
             state.cuts.branches.remove(&(partition, attempt));
         }
         let leads = state.primaries.contains_key(&partition);
         if !leads && !matches!(message, ToPrimary::Work(_)) {
-            state.replication.redirect(from.node, partition);
+            state.replication.redirect(from.peer.node, partition);
         }
         match message {
             ToPrimary::Request(request) => {
@@ -231,14 +268,17 @@ impl Node {
                 }
                 // After the work has bounced, or its sender would ask the new primary for it in vain.
                 if !leads {
-                    state.replication.redirect(from.node, partition);
+                    state.replication.redirect(from.peer.node, partition);
                 }
             }
-            ToPrimary::Poll { slot, number, cancel } => {
-                state.on_poll(partition, RequestId { gateway: from, slot, number }, cancel)
-            }
+            ToPrimary::Poll { slot, number, cancel } => state.on_poll(
+                from,
+                partition,
+                RequestId { gateway: from.peer, slot, number },
+                cancel,
+            ),
             ToPrimary::IsWorking { attempt, step } => {
-                state.on_is_working(from.node, partition, attempt, step)
+                state.on_is_working(from, partition, attempt, step)
             }
             _ if !leads => {}
             ToPrimary::Abandon(attempt) => {
@@ -247,12 +287,13 @@ impl Node {
                 });
             }
             ToPrimary::Outcome { attempt, coordinator, outcome } => {
+                state.acks.note_shard(coordinator, from.shard);
                 self.end_branch(&mut state, partition, attempt, outcome.stamp(), move |state| {
                     state.on_outcome(partition, attempt, coordinator, outcome);
                 });
             }
             ToPrimary::Ask { attempt, participant } => {
-                state.on_ask(from.node, partition, attempt, participant);
+                state.on_ask(from, partition, attempt, participant);
             }
             ToPrimary::Decide(delegation) => {
                 if let Some(number) = state.on_decide(from, partition, &delegation) {
@@ -263,7 +304,7 @@ impl Node {
             ToPrimary::AskFloor { attempt, participant, clock } => {
                 let State { primaries, replication, .. } = &mut *state;
                 let primary = primaries.get_mut(&partition).expect("it leads");
-                primary.on_ask_floor(replication, (from.node, participant), attempt, clock);
+                primary.on_ask_floor(replication, (from, participant), attempt, clock);
             }
             ToPrimary::Floor { attempt, decider, floor } => {
                 let State { primaries, replication, .. } = &mut *state;
@@ -375,10 +416,26 @@ impl Node {
                 continue;
             }
             let Some(packet) = state.replication.poll_own_packet() else { return };
-            let (now, me) = (state.now(), state.replication.me());
             drop(state);
-            self.receive(now, me, &packet).expect("a node understands itself");
+            self.receive_own(&packet).expect("a node understands itself");
         }
+    }
+
+    fn receive_own(&self, packet: &[u8]) -> Result<(), Malformed> {
+        let state = self.shared.state();
+        let (now, me, shards) =
+            (state.now(), state.replication.address(), state.replication.shard_count());
+        drop(state);
+        if shards == 1 {
+            return self.receive(now, me.peer, packet);
+        }
+        for (shard, part) in self.dealer().deal(packet)? {
+            match shard == me.shard {
+                true => self.receive(now, me.peer, &part)?,
+                false => self.for_siblings.borrow_mut().push_back((shard, part)),
+            }
+        }
+        Ok(())
     }
 
     fn run_timers(&self, now: Time) {
@@ -439,7 +496,18 @@ impl Node {
         self.shared.state().replication.poll_packet()
     }
 
-    /// Call it after every turn, even while earlier writes are being synced.
+    /// For another of the node's shards to receive, as from [`Node::me`].
+    pub fn poll_sibling_packet(&self) -> Option<(ShardId, Vec<u8>)> {
+        self.for_siblings.borrow_mut().pop_front()
+    }
+
+    /// Puts what it has logged into the [`Node::log_queue`]. Call it after every turn, even while
+    /// earlier writes are being synced.
+    pub fn submit_write(&self) {
+        self.shared.state().replication.submit_write();
+    }
+
+    /// The same, and polls the queue, for a driver that has all the shards on one thread.
     pub fn poll_write(&self) -> Option<LogWrite> {
         self.shared.state().replication.poll_write()
     }
@@ -555,7 +623,7 @@ impl State {
             && branches.all(|branch| branch.poll_delay(true) >= TIDY)
     }
 
-    fn take_events(&mut self) {
+    pub fn take_events(&mut self) {
         let mut rerouted = VecDeque::new();
         loop {
             match self.replication.poll_event() {

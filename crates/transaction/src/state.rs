@@ -7,7 +7,7 @@ use std::rc::Rc;
 use std::task::{Poll, Waker};
 use std::time::Duration;
 
-use shardline_replication::{Barrier, NodeId, PartitionId, Replication, Time};
+use shardline_replication::{Barrier, Destination, PartitionId, Replication, Time};
 
 use crate::ages::Ages;
 use crate::catalog::cache::Catalogs;
@@ -24,6 +24,7 @@ use crate::message::{Message, ToPrimary};
 use crate::participant::branch::Branch;
 use crate::participant::primary::{Primary, Then};
 use crate::runtime::scheduler::Scheduler;
+use crate::shards::own_number;
 use crate::share::offer::Offers;
 use crate::snapshot::Cuts;
 use crate::table::Table;
@@ -102,7 +103,7 @@ impl State {
 
     /// A number that this incarnation has not used before.
     pub fn next_number(&mut self) -> u64 {
-        self.scheduler.next_number()
+        own_number(&self.replication, self.scheduler.next_number())
     }
 
     /// Asks for a turn, on behalf of a client that is running outside one.
@@ -110,13 +111,13 @@ impl State {
         self.scheduler.nudge();
     }
 
-    pub fn send(&mut self, to: NodeId, message: &Message) {
+    pub fn send(&mut self, to: impl Into<Destination>, message: &Message) {
         self.replication.send(to, message);
     }
 }
 
 pub(crate) fn tell(replication: &mut Replication, partition: PartitionId, message: ToPrimary) {
-    let primary = replication.route(partition).primary.node;
+    let primary = replication.primary_of(partition);
     replication.send(primary, &Message::For(partition, message));
 }
 

@@ -19,10 +19,10 @@ use serde::{Deserialize, Serialize};
 use crate::context::Context;
 use crate::message::Message;
 use crate::net::health::Health;
-use crate::net::packet::{Kind, encode};
+use crate::net::packet::{Addressing, Frame, Kind, encode};
 use crate::shard::Local;
 use crate::timeouts::{EXPIRY, FAILOVER, REFRESH};
-use crate::{LogicalTime, Malformed, NodeId, Peer, Time};
+use crate::{Destination, LogicalTime, Malformed, NodeId, Peer, Time};
 
 /// An aggregator sends at most one packet inwards in this long.
 const BATCH_DELAY: Duration = Duration::from_micros(700);
@@ -35,7 +35,7 @@ const CALLERS_PER_AGGREGATOR: usize = 3;
 pub(crate) struct Label {
     from: Peer,
     sent: LogicalTime,
-    to: NodeId,
+    pub to: NodeId,
     is_inward: bool,
 }
 
@@ -52,8 +52,10 @@ pub(crate) struct Aggregation {
     paths: FxHashMap<NodeId, Path>,
     /// As an aggregator: for each hot node, when its next packet may leave, and what waits for
     /// that.
-    batches: FxHashMap<NodeId, (Time, Vec<Vec<u8>>)>,
+    batches: FxHashMap<NodeId, (Time, Vec<Gathered>)>,
 }
+
+type Gathered = (Addressing, Vec<u8>);
 
 #[derive(Clone, Copy)]
 struct Path {
@@ -118,14 +120,22 @@ impl Aggregation {
     }
 
     /// Sends a message through an aggregator, and returns false if it is to go straight instead.
-    pub fn send(&mut self, cx: &mut Context, to: NodeId, message: &impl Serialize) -> bool {
+    pub fn send(
+        &mut self,
+        cx: &mut Context,
+        Destination { node: to, recipient }: Destination,
+        message: &impl Serialize,
+    ) -> bool {
         let Some(&Path { aggregator, is_inward, .. }) = self.paths.get(&to) else { return false };
         // An outbound path is known to work, since a message has just arrived on it.
         if is_unfit(cx, aggregator) || is_inward && cx.live(aggregator).is_none() {
             return false;
         }
         let label = Label { from: cx.me, sent: cx.next_logical_time(), to, is_inward };
-        cx.outbox.push(aggregator, Kind::Aggregated, |bytes| encode(&(label, message), bytes));
+        let addressing = Addressing { from: cx.shard, to: recipient };
+        cx.outbox.push_addressed(aggregator, Kind::Aggregated, addressing, |bytes| {
+            encode(&(label, message), bytes)
+        });
         true
     }
 
@@ -145,7 +155,7 @@ impl Aggregation {
         &mut self,
         cx: &mut Context,
         aggregator: NodeId,
-        body: &'a [u8],
+        Frame { addressing, body, .. }: Frame<'a>,
     ) -> Result<Option<(Peer, &'a [u8])>, Malformed> {
         let (Label { from, sent, to, is_inward }, message) =
             postcard::take_from_bytes(body).map_err(|_| Malformed)?;
@@ -167,9 +177,11 @@ impl Aggregation {
             if let Some(owed) = is_relayed.or(cx.detector.overdue(to, cx.now)) {
                 cx.send(from.node, &Message::NoPathTo { node: to, owed });
             }
-            self.batches.entry(to).or_default().1.push(body.to_vec());
+            self.batches.entry(to).or_default().1.push((addressing, body.to_vec()));
         } else {
-            cx.outbox.push(to, Kind::Aggregated, |bytes| bytes.extend_from_slice(body));
+            cx.outbox.push_addressed(to, Kind::Aggregated, addressing, |bytes| {
+                bytes.extend_from_slice(body)
+            });
         }
         Ok(None)
     }
@@ -200,8 +212,10 @@ impl Aggregation {
         for (&to, (due, bodies)) in self.batches.iter_mut().filter(|(_, (_, b))| !b.is_empty()) {
             if *due <= cx.now || cx.outbox.has_packet_for(to) {
                 *due = cx.now + BATCH_DELAY;
-                for body in bodies.drain(..) {
-                    cx.outbox.push(to, Kind::Aggregated, |bytes| bytes.extend_from_slice(&body));
+                for (addressing, body) in bodies.drain(..) {
+                    cx.outbox.push_addressed(to, Kind::Aggregated, addressing, |bytes| {
+                        bytes.extend_from_slice(&body)
+                    });
                 }
             } else {
                 next = next.min(*due);

@@ -6,10 +6,13 @@
 //!
 //! Since cluster version 4, a body may start with an [`Addressing`], if a bit of its kind says so.
 
+use std::ops::Range;
+
 use rustc_hash::FxHashMap;
 use serde::{Deserialize, Serialize};
 
 use crate::message::Message;
+use crate::net::aggregation::Label;
 use crate::{
     ClusterId, ClusterVersion, LogicalTime, Malformed, NodeId, Packet, Peer, Recipient, ShardId,
 };
@@ -58,7 +61,7 @@ pub struct Frame<'a> {
 }
 
 impl Frame<'_> {
-    fn recipient(&self) -> Recipient {
+    pub(crate) fn recipient(&self) -> Recipient {
         match self.kind {
             Kind::Replication => Message::recipient(self.body),
             Kind::Relayed => match postcard::take_from_bytes(self.body) {
@@ -68,21 +71,31 @@ impl Frame<'_> {
             Kind::Upper | Kind::Aggregated => self.addressing.to,
         }
     }
+
+    /// The node that it is for, if it may be only passing through this one.
+    pub(crate) fn last_stop(&self) -> Option<NodeId> {
+        match self.kind {
+            Kind::Relayed => Some(postcard::from_bytes::<Envelope>(self.body).ok()?.to),
+            Kind::Aggregated => Some(postcard::from_bytes::<Label>(self.body).ok()?.to),
+            Kind::Replication | Kind::Upper => None,
+        }
+    }
 }
 
 /// Makes a packet for each shard from its frames, in their order.
 pub(crate) fn split(
     packet: &[u8],
-    shard_for: impl Fn(Recipient) -> ShardId,
+    shards_for: impl Fn(&Frame) -> Range<u16>,
 ) -> Result<Vec<(ShardId, Vec<u8>)>, Malformed> {
     let header = packet.get(..HEADER_BYTES).ok_or(Malformed)?;
     let mut parts: Vec<(ShardId, Vec<u8>)> = Vec::new();
     for frame in frames(packet) {
         let frame = frame?;
-        let shard = shard_for(frame.recipient());
-        match parts.iter_mut().find(|(it, _)| *it == shard) {
-            Some((_, part)) => part.extend_from_slice(frame.encoded),
-            None => parts.push((shard, [header, frame.encoded].concat())),
+        for shard in shards_for(&frame).map(ShardId) {
+            match parts.iter_mut().find(|(it, _)| *it == shard) {
+                Some((_, part)) => part.extend_from_slice(frame.encoded),
+                None => parts.push((shard, [header, frame.encoded].concat())),
+            }
         }
     }
     Ok(parts)

@@ -91,7 +91,7 @@ impl Context<'_> {
             return Ok(None);
         }
         // Replies go back the same way, unless this node's own pings get through.
-        if envelope.is_upper && self.probe(envelope.from.node).is_none() {
+        if envelope.is_upper && via != self.me.node && self.probe(envelope.from.node).is_none() {
             self.start_relaying(envelope.from.node, via);
         }
         Ok(Some((envelope, message)))

@@ -13,7 +13,7 @@ use crate::net::failure_detector::FailureDetector;
 use crate::net::packet::{Addressing, Kind, encode};
 use crate::shard::Local;
 use crate::timeouts::{EXPIRY, HEARTBEAT, REFRESH, TICK};
-use crate::{Epoch, EpochNumber, NodeId, PartitionId, Peer, Recipient, Replication, ShardId, Time};
+use crate::{Destination, Epoch, EpochNumber, NodeId, PartitionId, Peer, Replication, Time};
 
 /// A commit takes several round trips, so a reply is not late before this many RTTs.
 const RTTS_PER_REPLY: u32 = 8;
@@ -52,12 +52,22 @@ impl Replication {
         self.local.route(partition)
     }
 
-    /// Sends a message of the layer above to a node's first shard, at most once.
-    pub fn send(&mut self, to: NodeId, message: &impl Serialize) {
-        // A label has no room for a shard.
-        let is_aggregated = self.aggregation.has_path_to(to)
-            && self.local.shard == ShardId::FIRST
-            && !self.local.relays.contains_key(&to)
+    #[inline]
+    pub fn primary_of(&self, partition: PartitionId) -> Destination {
+        Destination::partition_on(self.route(partition).primary.node, partition)
+    }
+
+    /// Whether a message would come straight back to this shard.
+    pub fn is_here(&self, Destination { node, recipient }: Destination) -> bool {
+        node == self.local.me.node && self.shared.dealer.shard_for(recipient) == self.local.shard
+    }
+
+    /// Sends a message of the layer above, at most once. Before cluster version 4 every message seems
+    /// to be from a first shard, and goes to one.
+    pub fn send(&mut self, to: impl Into<Destination>, message: &impl Serialize) {
+        let to = to.into();
+        let is_aggregated = self.aggregation.has_path_to(to.node)
+            && !self.local.relays.contains_key(&to.node)
             && self.consult(|node| node.aggregation.send(&mut node.cx, to, message));
         if !is_aggregated {
             self.send_unaggregated(to, message);
@@ -65,14 +75,9 @@ impl Replication {
     }
 
     /// The same by no aggregator, which may not know a new primary yet, and lets messages be overtaken.
-    pub fn send_unaggregated(&mut self, to: NodeId, message: &impl Serialize) {
-        self.send_to(to, Recipient::Node, message);
-    }
-
-    /// The same, to any shard. Before cluster version 4 every message seems to be from a first shard,
-    /// and goes to one.
-    pub fn send_to(&mut self, node: NodeId, to: Recipient, message: &impl Serialize) {
-        let addressing = Addressing { from: self.local.shard, to };
+    pub fn send_unaggregated(&mut self, to: impl Into<Destination>, message: &impl Serialize) {
+        let Destination { node, recipient } = to.into();
+        let addressing = Addressing { from: self.local.shard, to: recipient };
         match self.local.relays.get(&node).copied() {
             Some(relay) => self.local.relay(relay.via, node, Some(addressing), message),
             None => self

@@ -9,7 +9,7 @@ use rustc_hash::FxHashMap;
 use crate::control::Control;
 use crate::net::packet::split;
 use crate::shard::Local;
-use crate::{ClusterVersion, Malformed, PartitionId, Recipient, ShardId};
+use crate::{ClusterVersion, Malformed, NodeId, PartitionId, Recipient, ShardId};
 
 const UNPOISONED: &str = "dealing does not panic";
 
@@ -17,6 +17,7 @@ const UNPOISONED: &str = "dealing does not panic";
 pub struct Dealer(RwLock<Table>);
 
 struct Table {
+    node: NodeId,
     owners: FxHashMap<PartitionId, (ShardId, Role)>,
     /// How many replicas each shard has, by the role that they were dealt in.
     counts: Vec<[u32; 3]>,
@@ -29,9 +30,23 @@ enum Role {
     Other,
 }
 
+impl Table {
+    fn shard_for(&self, recipient: Recipient) -> ShardId {
+        match recipient {
+            Recipient::Partition(id) => self.owners.get(&id).map_or(ShardId::FIRST, |it| it.0),
+            Recipient::Shard(shard) if shard.index() < self.counts.len() => shard,
+            Recipient::Shard(_) | Recipient::Node | Recipient::Every => ShardId::FIRST,
+        }
+    }
+}
+
 impl Dealer {
-    pub(crate) fn new(shards: usize) -> Dealer {
-        Dealer(RwLock::new(Table { owners: FxHashMap::default(), counts: vec![[0; 3]; shards] }))
+    pub(crate) fn new(node: NodeId, shards: usize) -> Dealer {
+        Dealer(RwLock::new(Table {
+            node,
+            owners: FxHashMap::default(),
+            counts: vec![[0; 3]; shards],
+        }))
     }
 
     fn read(&self) -> RwLockReadGuard<'_, Table> {
@@ -46,11 +61,20 @@ impl Dealer {
     /// the node, and for any partition or shard that the node does not have.
     pub fn deal(&self, packet: &[u8]) -> Result<Vec<(ShardId, Vec<u8>)>, Malformed> {
         let table = self.read();
-        split(packet, |recipient| match recipient {
-            Recipient::Partition(id) => table.owners.get(&id).map_or(ShardId::FIRST, |it| it.0),
-            Recipient::Shard(shard) if shard.index() < table.counts.len() => shard,
-            Recipient::Shard(_) | Recipient::Node => ShardId::FIRST,
+        let count = table.counts.len() as u16;
+        split(packet, |frame| {
+            let shard = match (frame.last_stop(), frame.recipient()) {
+                // One shard passes on all that is for a node, so that it stays in order and is batched.
+                (Some(node), _) if node != table.node => (node.0 % u64::from(count)) as u16,
+                (_, Recipient::Every) => return 0..count,
+                (_, recipient) => table.shard_for(recipient).0,
+            };
+            shard..shard + 1
         })
+    }
+
+    pub(crate) fn shard_for(&self, recipient: Recipient) -> ShardId {
+        self.read().shard_for(recipient)
     }
 
     /// A partition's shard. If it has none, it gets the one with the fewest replicas in its role.
@@ -63,7 +87,7 @@ impl Dealer {
             epoch if epoch.has_copy_on(local.me.node) => Role::Backup,
             _ => Role::Other,
         };
-        let Table { owners, counts } = &mut *self.0.write().expect(UNPOISONED);
+        let Table { owners, counts, .. } = &mut *self.0.write().expect(UNPOISONED);
         // Until then the layer above cannot say which partition a frame is for.
         let usable = if local.version() >= ClusterVersion::RELEASE_0_4 { counts.len() } else { 1 };
         // The first shard comes last, since it also has the node's messages.
@@ -78,7 +102,7 @@ impl Dealer {
     }
 
     fn release(&self, partition: PartitionId) {
-        let Table { owners, counts } = &mut *self.0.write().expect(UNPOISONED);
+        let Table { owners, counts, .. } = &mut *self.0.write().expect(UNPOISONED);
         if let Some((shard, role)) = owners.remove(&partition) {
             counts[shard.index()][role as usize] -= 1;
         }

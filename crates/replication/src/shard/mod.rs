@@ -43,6 +43,7 @@ pub(crate) struct Local {
     pub config: Config,
     pub me: Peer,
     pub shard: ShardId,
+    pub shard_count: u16,
     pub now: Time,
     pub rng: fastrand::Rng,
     pub log: Log,
@@ -79,7 +80,7 @@ pub(crate) struct Local {
 impl Local {
     pub fn new(
         config: Config,
-        shard: ShardId,
+        (shard, shard_count): (ShardId, u16),
         directory: &Directory,
         log: Log,
         now: Time,
@@ -100,7 +101,7 @@ impl Local {
             vacated: Vec::new(),
             load: 0,
             memory_is_short: false,
-            logical_time: LogicalTime::default(),
+            logical_time: LogicalTime(shard.0.into()),
             heard: FxHashMap::default(),
             relays: Relays::default(),
             events: VecDeque::new(),
@@ -111,6 +112,7 @@ impl Local {
             config,
             me,
             shard,
+            shard_count,
             now,
             log,
             outbox,
@@ -136,9 +138,9 @@ impl Local {
         self.tick_at = self.tick_at.min(self.now.max(self.ticked_at + TICK));
     }
 
-    /// Advances the logical clock past every event on this node so far.
+    /// Advances the logical clock past every event on this shard so far. No two shards have a time in common.
     pub fn next_logical_time(&mut self) -> LogicalTime {
-        self.logical_time.0 += 1;
+        self.logical_time.0 += u64::from(self.shard_count);
         self.logical_time
     }
 

@@ -28,6 +28,17 @@ pub(crate) enum Notice {
     Forked(ClusterId),
     Connected(Peer),
     LinkBroken(NodeId),
+    /// These two are for every shard, since each sends through aggregators by itself.
+    Invited {
+        by: NodeId,
+        aggregator: NodeId,
+        rate: u32,
+    },
+    NoPath {
+        aggregator: NodeId,
+        to: NodeId,
+        owed: Duration,
+    },
     /// A report is due, this long after the last.
     SampleLoads(Duration),
     /// Some member is lost, so a partition may have nobody else left to start its recovery.
@@ -87,6 +98,15 @@ impl Control<'_> {
                     self.aggregation.on_broken(node);
                     self.routing.suspect_loss(node, self.cx.now + FAILOVER);
                     self.cx.tick_soon();
+                }
+                Notice::Invited { by, aggregator, rate } => {
+                    self.aggregation.on_invitation(&self.cx, by, aggregator, rate);
+                    self.cx.tick_soon();
+                }
+                Notice::NoPath { aggregator, to, owed } => {
+                    if self.aggregation.on_no_path(&mut self.cx, aggregator, to, owed) {
+                        self.routing.suspect_loss(to, self.cx.now + 2 * LATE);
+                    }
                 }
                 Notice::SampleLoads(elapsed) => self.sample_loads(elapsed),
                 Notice::AdoptOrphans => {

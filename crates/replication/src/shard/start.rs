@@ -36,10 +36,14 @@ impl Replay {
         votes.insert(directory.fork_id());
 
         let count = usize::from(shards.get());
-        let (queue, dealer) = (Arc::new(LogQueue::continuing(end, count)), Dealer::new(count));
+        let (queue, dealer) =
+            (Arc::new(LogQueue::continuing(end, count)), Dealer::new(config.profile.id(), count));
         let mut parts = Vec::from_iter((0..shards.get()).map(ShardId).map(|shard| {
             let log = Log::new(queue.clone(), shard, version);
-            (Local::new(config.clone(), shard, &directory, log, now), Replicas::default())
+            (
+                Local::new(config.clone(), (shard, shards.get()), &directory, log, now),
+                Replicas::default(),
+            )
         }));
         let mut node = NodeState::new(Common::new(&config, directory, now), count, now);
         node.common.membership.forks.own = votes;

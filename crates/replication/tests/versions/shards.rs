@@ -2,8 +2,8 @@
 
 use shardline_replication::timeouts::FAILOVER;
 use shardline_replication::{
-    Address, ClusterVersion, Config, MemberState, PartitionId, Placement, Recipient, Replay,
-    Replication, ShardId, Time,
+    Address, ClusterVersion, Config, Destination, MemberState, PartitionId, Placement, Recipient,
+    Replay, Replication, ShardId, Time,
 };
 use shardline_store::Batch;
 
@@ -68,7 +68,7 @@ fn commits_and_reads_among_healthy_nodes_never_take_the_nodes_lock() {
         assert!(node.is_current_member(peer) && node.has_address_of(peer.node));
         assert!(!node.is_suspect(peer.node) && !node.is_unreachable(peer.node));
         assert_eq!(node.founding_partitions(), 4);
-        node.send(peer.node, &value);
+        node.send(Destination::shard_of(peer.node, ShardId::FIRST), &value);
         batch.put(SPACE, b"key", &[value]);
         let write = node.append(PARTITION, batch);
         let read = node.read_index(PARTITION, write.lsn());
@@ -131,7 +131,9 @@ fn a_message_reaches_the_shard_that_it_is_for_and_names_the_one_that_sent_it() {
             (Recipient::Shard(ShardId(4)), ShardId::FIRST),
             (Recipient::Partition(PartitionId(1000)), ShardId::FIRST),
         ] {
-            cluster.processes[sender].node.shards[2].replication.send_to(to.node, recipient, &7u8);
+            cluster.processes[sender].node.shards[2]
+                .replication
+                .send(Destination { node: to.node, recipient }, &7u8);
             (0..2).for_each(|_| step(&mut cluster));
             let received = std::mem::take(&mut cluster.processes[primary].node.received);
             assert_eq!(received, [(shard, Address { peer: from, shard: ShardId(2) }, vec![7])]);
@@ -144,7 +146,7 @@ fn a_frame_has_no_address_before_the_cluster_is_finalized() {
     let mut cluster = Cluster::sharded(2, 3);
     let [from, to] = [0, 1].map(|rank| cluster.processes[rank].node.me());
     let sender = &mut cluster.processes[0].node.shards[1].replication;
-    sender.send_to(to.node, Recipient::Shard(ShardId(1)), &7u8);
+    sender.send(Destination::shard_of(to.node, ShardId(1)), &7u8);
     cluster.step();
     let first = Address { peer: from, shard: ShardId::FIRST };
     assert_eq!(cluster.processes[1].node.received, [(ShardId::FIRST, first, vec![7])]);

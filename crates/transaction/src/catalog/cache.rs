@@ -5,7 +5,7 @@ use std::rc::{Rc, Weak};
 use std::task::Waker;
 
 use rustc_hash::FxHashMap;
-use shardline_replication::{NodeId, PartitionId, Time};
+use shardline_replication::{Destination, PartitionId, Time};
 use shardline_store::is_valid;
 
 use super::transfer::TransferMessage;
@@ -197,7 +197,7 @@ impl State {
         }
     }
 
-    fn ask_for_catalog(&mut self, version: CatalogVersion, ask: u32, hint: Option<NodeId>) {
+    fn ask_for_catalog(&mut self, version: CatalogVersion, ask: u32, hint: Option<Destination>) {
         let now = self.now();
         self.catalogs.wanted.retain(|_, it| now - it.asked_at < ASKS * POLL);
         if self.catalogs.wanted.get(&version).is_some_and(|it| now - it.asked_at < POLL) {
@@ -213,8 +213,8 @@ impl State {
         let anywhere = self.replication.random() % u64::from(self.replication.partition_count());
         let partition =
             if turn.is_multiple_of(2) { PartitionId::SYSTEM } else { PartitionId(anywhere as u32) };
-        let primary = self.replication.route(partition).primary.node;
-        let hint = hint.filter(|&node| node != self.replication.me().node);
+        let primary = self.replication.primary_of(partition);
+        let hint = hint.filter(|&it| !self.replication.is_here(it));
         let source = hint.filter(|_| turn.is_multiple_of(3)).unwrap_or(primary);
         let have = self.catalogs.nearest(version).iter().map(|it| it.version).collect();
         self.send_transfer(source, TransferMessage::Want { version, have });
@@ -229,7 +229,7 @@ impl Shared {
     pub async fn catalog(
         &self,
         version: CatalogVersion,
-        hint: Option<NodeId>,
+        hint: Option<Destination>,
     ) -> Result<Rc<Catalog>, Abort> {
         self.catalog_within(ASKS, version, hint).await
     }
@@ -238,7 +238,7 @@ impl Shared {
         &self,
         asks: u32,
         version: CatalogVersion,
-        hint: Option<NodeId>,
+        hint: Option<Destination>,
     ) -> Result<Rc<Catalog>, Abort> {
         for ask in 0..asks.min(ASKS) {
             if let Some(catalog) = self.ask_for_catalog(version, ask, hint).await {
@@ -253,7 +253,7 @@ impl Shared {
         &self,
         version: CatalogVersion,
         mut ask: u32,
-        hint: Option<NodeId>,
+        hint: Option<Destination>,
     ) -> Option<Rc<Catalog>> {
         loop {
             if let Some(catalog) = self.state().find_catalog(version) {

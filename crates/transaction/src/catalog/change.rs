@@ -245,7 +245,7 @@ impl Txn {
                 return Ok(());
             }
             self.unlock_everywhere().await?;
-            let node = self.shared.state().replication.route(partition).primary.node;
+            let node = self.shared.state().replication.primary_of(partition);
             if let Ok(catalog) = self.shared.catalog_within(2, latest, Some(node)).await {
                 self.rebase(catalog)?;
             }
@@ -261,7 +261,7 @@ impl Txn {
     /// After `lock_catalog_changes`: makes the draft the next version, and queues it for every partition.
     pub(crate) async fn publish_catalog(&self) -> Result<(), Abort> {
         let version = self.lock_latest_version().await?;
-        let system = self.shared.state().replication.route(PartitionId::SYSTEM).primary.node;
+        let system = self.shared.state().replication.primary_of(PartitionId::SYSTEM);
         self.rebase(self.shared.catalog(version, Some(system)).await?)?;
         let draft = self.with_attempt(|it, _| it.catalog.clone())?;
         if draft.deadline().is_some() && self.cluster_version() < ClusterVersion::RELEASE_0_4 {

@@ -171,7 +171,7 @@ impl Txn {
         })?;
         let (chosen, mut version) = self.ask_for_schema_locks(locks, is_choice).await?;
         for _ in 0..MOST_MISSES {
-            let system = self.shared.state().replication.route(PartitionId::SYSTEM).primary.node;
+            let system = self.shared.state().replication.primary_of(PartitionId::SYSTEM);
             if let Ok(_kept) = self.shared.catalog_within(2, version, Some(system)).await {
                 return Ok((chosen, self.catalog_as_of(version, None).await?));
             }

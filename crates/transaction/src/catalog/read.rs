@@ -2,7 +2,7 @@
 
 use std::rc::Rc;
 
-use shardline_replication::{NodeId, PartitionId};
+use shardline_replication::{Address, PartitionId};
 use shardline_store::Space;
 
 use super::{
@@ -241,7 +241,7 @@ impl Txn {
         &mut self,
         Versions { base, draft, must_be_latest, definers }: Versions,
         runs_jobs: bool,
-        sender: NodeId,
+        sender: Address,
     ) -> Result<(), Abort> {
         let is_snapshot = self.with_branch(|branch| {
             (branch.plan.sequence, branch.plan.definers) = (base.sequence, definers);
@@ -268,7 +268,7 @@ impl Txn {
         }
         let version = draft.unwrap_or(base);
         if runs_jobs && self.catalog.version != version {
-            self.catalog = Box::pin(self.shared.catalog(version, Some(sender))).await?;
+            self.catalog = Box::pin(self.shared.catalog(version, Some(sender.into()))).await?;
         }
         Ok(())
     }
@@ -399,7 +399,7 @@ impl Txn {
         if version.sequence <= base.sequence {
             return Ok(self.catalog());
         }
-        let hint = source.map(|it| self.shared.state().replication.route(it).primary.node);
+        let hint = source.map(|it| self.shared.state().replication.primary_of(it));
         let current = Box::pin(self.shared.catalog(version, hint)).await?;
         self.shared.state().catalogs.latest = current.clone();
         self.with_own_changes(current)

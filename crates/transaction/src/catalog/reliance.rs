@@ -1,6 +1,6 @@
 //! What an attempt, and each of its branches, relies on in the schema.
 
-use shardline_replication::NodeId;
+use shardline_replication::Destination;
 use shardline_store::Space;
 
 use super::locks::{SchemaLocks, SchemaPriority};
@@ -27,7 +27,7 @@ pub(super) struct Guards {
     pub held: Definers,
     /// See `Txn::want_catalog_held`.
     pub wants_catalog_held: bool,
-    stale: Option<(CatalogVersion, NodeId)>,
+    stale: Option<(CatalogVersion, Destination)>,
     /// The parts of the schema that others have changed while it, or an earlier try, was planned.
     pub contended: Option<Box<SchemaLocks>>,
     /// The highest that it has locked parts of the schema with.
@@ -73,11 +73,11 @@ impl SchemaUse {
     }
 
     /// The version that a partition has instead, and a node that knows it.
-    pub fn stale(&self) -> Option<(CatalogVersion, NodeId)> {
+    pub fn stale(&self) -> Option<(CatalogVersion, Destination)> {
         self.guards.as_ref()?.stale
     }
 
-    pub fn report_stale(&mut self, version: CatalogVersion, known_to: NodeId) {
+    pub fn report_stale(&mut self, version: CatalogVersion, known_to: Destination) {
         self.make_guards().stale = Some((version, known_to));
     }
 

@@ -9,7 +9,7 @@ use std::rc::Rc;
 use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
-use shardline_replication::{NodeId, PartitionId, Peer, Time};
+use shardline_replication::{Address, Destination, NodeId, PartitionId, ShardId, Time};
 use shardline_store::{Batch, Change, Image, Rows, changes, is_valid};
 
 use super::cache::Catalogs;
@@ -71,14 +71,14 @@ pub(crate) struct Transfers {
     download: Option<Download>,
     /// A version that is being read out of this node's copy of the system partition.
     load: Option<(CatalogVersion, Image, Rows)>,
-    uploads: BTreeMap<NodeId, Upload>,
+    uploads: BTreeMap<(NodeId, ShardId), Upload>,
     /// Kept from being forgotten before they are pulled.
     offered: BTreeMap<CatalogVersion, (Time, Rc<Catalog>)>,
 }
 
 struct Download {
     id: u64,
-    source: Peer,
+    source: Address,
     version: CatalogVersion,
     /// Held, so that whichever the source chooses is still here.
     have: Vec<Rc<Catalog>>,
@@ -90,7 +90,7 @@ struct Download {
 }
 
 struct Upload {
-    download: (Peer, u64),
+    download: (Address, u64),
     rest: Shipment,
     /// The latest piece, in case it was lost.
     sent: (u32, Piece),
@@ -217,13 +217,13 @@ impl State {
         CHUNKS_A_PIECE * self.replication.config().chunk_bytes
     }
 
-    pub(super) fn send_transfer(&mut self, to: NodeId, message: TransferMessage) {
+    pub(super) fn send_transfer(&mut self, to: impl Into<Destination>, message: TransferMessage) {
         self.send(to, &Message::Transfer(message));
     }
 
     pub fn on_want_catalog(
         &mut self,
-        from: NodeId,
+        from: Address,
         version: CatalogVersion,
         have: &[CatalogVersion],
     ) {
@@ -239,11 +239,9 @@ impl State {
         self.send_transfer(from, TransferMessage::Offer(version));
     }
 
-    pub fn on_transfer_message(&mut self, from: Peer, message: TransferMessage) {
+    pub fn on_transfer_message(&mut self, from: Address, message: TransferMessage) {
         match message {
-            TransferMessage::Want { version, have } => {
-                self.on_want_catalog(from.node, version, &have)
-            }
+            TransferMessage::Want { version, have } => self.on_want_catalog(from, version, &have),
             TransferMessage::Offer(version) => self.on_catalog_offer(from, version),
             TransferMessage::Start { download, version, have } => {
                 self.start_upload((from, download), version, &have);
@@ -266,25 +264,26 @@ impl State {
 
     fn start_upload(
         &mut self,
-        download: (Peer, u64),
+        download: (Address, u64),
         version: CatalogVersion,
         have: &[CatalogVersion],
     ) {
-        let (peer, id) = download;
-        let known = self.transfers.uploads.get(&peer.node).map(|it| it.download);
-        let is_repeated = known.is_some_and(|known| known.0 == peer && known.1 >= id);
+        let (reader, id) = download;
+        let key = (reader.peer.node, reader.shard);
+        let known = self.transfers.uploads.get(&key).map(|it| it.download);
+        let is_repeated = known.is_some_and(|known| known.0 == reader && known.1 >= id);
         if let Some(catalog) = self.catalogs.get(version).filter(|_| !is_repeated) {
             let rest = Shipment::new(&self.catalogs, &catalog, have, self.piece_bytes());
             let (sent, used_at) = ((0, Piece::Base(rest.base)), self.now());
-            self.transfers.uploads.insert(peer.node, Upload { download, rest, sent, used_at });
+            self.transfers.uploads.insert(key, Upload { download, rest, sent, used_at });
         }
     }
 
-    fn on_pull(&mut self, from: Peer, download: u64, number: u32) {
+    fn on_pull(&mut self, from: Address, download: u64, number: u32) {
         let (now, piece_bytes) = (self.now(), self.piece_bytes());
-        let upload = self.transfers.uploads.get_mut(&from.node);
+        let upload = self.transfers.uploads.get_mut(&(from.peer.node, from.shard));
         let Some(upload) = upload.filter(|it| it.download == (from, download)) else {
-            return self.send_transfer(from.node, TransferMessage::Gone { download });
+            return self.send_transfer(from, TransferMessage::Gone { download });
         };
         if number == upload.sent.0 + 1 {
             upload.sent = (number, upload.rest.next_piece(piece_bytes));
@@ -292,11 +291,11 @@ impl State {
         if number == upload.sent.0 {
             upload.used_at = now;
             let piece = upload.sent.1.clone();
-            self.send_transfer(from.node, TransferMessage::Piece { download, number, piece });
+            self.send_transfer(from, TransferMessage::Piece { download, number, piece });
         }
     }
 
-    fn on_catalog_offer(&mut self, source: Peer, version: CatalogVersion) {
+    fn on_catalog_offer(&mut self, source: Address, version: CatalogVersion) {
         let now = self.now();
         let Some(wanted) = self.catalogs.wanted.get_mut(&version) else { return };
         wanted.offered_at = Some(now);
@@ -324,7 +323,7 @@ impl State {
         let now = self.now();
         let Some(it) = &mut self.transfers.download else { return };
         it.ask_again_at = now + POLL + (now - it.heard_at);
-        let (source, download, version) = (it.source.node, it.id, it.version);
+        let (source, download, version) = (it.source, it.id, it.version);
         let have = it.have.iter().map(|it| it.version).collect();
         let message = match it.next {
             0 => TransferMessage::Start { download, version, have },
@@ -406,7 +405,7 @@ impl State {
             let silence = now - it.heard_at;
             self.catalogs.is_needless(it.version, now)
                 || silence > PATIENCE
-                || silence > POLL && self.replication.is_failed(it.source, it.heard_at)
+                || silence > POLL && self.replication.is_failed(it.source.peer, it.heard_at)
         });
         if download.as_ref().is_some_and(|it| now >= it.ask_again_at) {
             self.pull();

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use shardline_replication::{PartitionId, Peer, Time};
+use shardline_replication::{Address, PartitionId, Time};
 
 use super::attempt::Attempt;
 use crate::ids::AttemptId;
@@ -15,7 +15,7 @@ use crate::{Abort, Halt};
 impl Attempt {
     fn on_done(
         &mut self,
-        from: Peer,
+        from: Address,
         partition: PartitionId,
         done: Done,
         now: Time,
@@ -29,7 +29,7 @@ impl Attempt {
         match report {
             Report::Nothing => {}
             Report::Bulky => participant.is_bulky = true,
-            Report::Catalog(version) => self.schema.report_stale(version, from.node),
+            Report::Catalog(version) => self.schema.report_stale(version, from.into()),
             Report::ReadSet(read_set) => participant.read_set = Some(read_set),
             Report::Speculative(registration) => {
                 participant.registration = Some(registration);
@@ -65,7 +65,7 @@ impl Attempt {
 impl State {
     pub fn on_coordinator_message(
         &mut self,
-        from: Peer,
+        from: Address,
         id: AttemptId,
         partition: PartitionId,
         message: ToCoordinator,
@@ -75,7 +75,9 @@ impl State {
             if matches!(message, ToCoordinator::IsRunning | ToCoordinator::HoldsUpShare)
                 && !self.gateway.is_committing(id)
             {
-                self.send(from.node, &abandon);
+                self.send(from, &abandon);
+            } else if let ToCoordinator::Trace(trace) = message {
+                self.pass_trace_to_sibling(id, trace);
             }
             return;
         };
@@ -118,7 +120,10 @@ impl State {
                 Some(participant),
             ) => {
                 done.vote.into_iter().for_each(|clock| self.clock.observe(clock));
-                if done.step == 0 && participant.steps == 1 && participant.sent_to == Some(from) {
+                if done.step == 0
+                    && participant.steps == 1
+                    && participant.sent_to == Some(from.peer)
+                {
                     let queued = (now - participant.heard_at)
                         .saturating_sub(Duration::from_micros(done.micros.into()));
                     let is_late = queued > queueing_threshold(&self.replication);

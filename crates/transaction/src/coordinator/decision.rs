@@ -8,7 +8,9 @@
 
 use rustc_hash::FxHashMap;
 use serde::{Deserialize, Serialize};
-use shardline_replication::{NodeId, PartitionId, Replication, Time};
+use shardline_replication::{
+    Address, Destination, NodeId, PartitionId, Replication, ShardId, Time,
+};
 use shardline_store::Batch;
 
 use super::replies::{has_later_reply, record_reply};
@@ -115,20 +117,30 @@ impl Primary {
 
 /// Acknowledgements that wait for a packet that is going to their coordinator's node anyway.
 #[derive(Default)]
-pub(crate) struct Acks(FxHashMap<NodeId, (Time, Vec<Ack>)>);
+pub(crate) struct Acks {
+    waiting: FxHashMap<(NodeId, ShardId), (Time, Vec<Ack>)>,
+    /// Where each coordinator's last outcome came from. One that has moved since repeats its outcomes.
+    shards: FxHashMap<PartitionId, ShardId>,
+}
 
 impl Acks {
+    pub fn note_shard(&mut self, coordinator: PartitionId, shard: ShardId) {
+        self.shards.insert(coordinator, shard);
+    }
+
     pub fn add(&mut self, replication: &Replication, ack: Ack) {
         let (node, due) =
             (replication.route(ack.coordinator).primary.node, replication.now() + TIDY);
-        self.0.entry(node).or_insert_with(|| (due, Vec::new())).1.push(ack);
+        let shard = self.shards.get(&ack.coordinator).copied().unwrap_or_default();
+        self.waiting.entry((node, shard)).or_insert_with(|| (due, Vec::new())).1.push(ack);
     }
 
     pub fn flush(&mut self, replication: &mut Replication) {
-        self.0.retain(|&node, (due, acks)| {
+        self.waiting.retain(|&(node, shard), (due, acks)| {
             let send = *due <= replication.now() || replication.has_packet_for(node);
             if send {
-                replication.send(node, &Message::Acks(std::mem::take(acks)));
+                replication
+                    .send(Destination::shard_of(node, shard), &Message::Acks(std::mem::take(acks)));
             }
             !send
         });
@@ -208,7 +220,7 @@ impl State {
 
     pub fn on_ask(
         &mut self,
-        from: NodeId,
+        from: Address,
         here: PartitionId,
         attempt: AttemptId,
         participant: PartitionId,

@@ -6,7 +6,7 @@
 
 use std::time::Duration;
 
-use shardline_replication::{NodeId, PartitionId, Peer, Replication, Time};
+use shardline_replication::{Destination, NodeId, PartitionId, Peer, Replication, Time};
 
 use super::attempt::{Attempt, Phase};
 use super::participants::Participant;
@@ -38,7 +38,8 @@ impl Attempt {
                 continue;
             }
             let asks = participant.poller.should_ask(replication, partition);
-            let worker = participant.snapshot_at.unwrap_or(replication.route(partition).primary);
+            let worker =
+                participant.snapshot_at.map_or(replication.route(partition).primary, |it| it.peer);
             let timeout = match self.tries {
                 _ if self.coordinator.is_none() => work_timeout(None),
                 _ if replication.is_unreachable(worker.node) => POLL,
@@ -75,7 +76,10 @@ impl Attempt {
                     participant.questions += 1;
                     match participant.former_primary(replication, partition) {
                         Some(node) if self.tries.is_none() => {
-                            replication.send(node, &Message::For(partition, question));
+                            replication.send(
+                                Destination::partition_on(node, partition),
+                                &Message::For(partition, question),
+                            );
                         }
                         _ => participant.tell(replication, partition, question),
                     }
@@ -89,7 +93,9 @@ impl Attempt {
 impl Participant {
     /// The node that has its snapshot, if the partition has left that.
     fn former_holder(&self, replication: &Replication, partition: PartitionId) -> Option<Peer> {
-        self.snapshot_at.filter(|&peer| peer != replication.route(partition).primary)
+        self.snapshot_at
+            .map(|it| it.peer)
+            .filter(|&peer| peer != replication.route(partition).primary)
     }
 
     /// Whether that seems to have failed. It may have done so long before it was sent this work.
@@ -127,7 +133,7 @@ impl Participant {
     pub(super) fn deliver(&mut self, node: &mut Replication, partition: PartitionId, work: Work) {
         let is_in_vain = match self.snapshot_at {
             // A cut can name a node that has only just joined.
-            Some(holder) => work.step == 0 && !node.has_address_of(holder.node),
+            Some(holder) => work.step == 0 && !node.has_address_of(holder.peer.node),
             None => {
                 work.step == 0 && node.is_primary_unreachable(partition)
                     || !node.has_address_of(node.route(partition).primary.node)
@@ -139,7 +145,7 @@ impl Participant {
             (self.sent_to, self.questions) = (Some(node.route(partition).primary), 0);
             if work.policy.hot_rows == HotRows::Lock {
                 // It may be an interactive transaction's, whose client would see its loss.
-                let to = self.snapshot_at.unwrap_or(node.route(partition).primary).node;
+                let to = self.snapshot_at.map_or(node.primary_of(partition), Destination::from);
                 node.send_unaggregated(to, &Message::For(partition, ToPrimary::Work(work)));
             } else {
                 self.tell(node, partition, ToPrimary::Work(work));

@@ -5,7 +5,7 @@ use std::collections::BTreeMap;
 use std::ops::Index;
 use std::rc::Rc;
 
-use shardline_replication::{PartitionId, Peer, Replication, Time};
+use shardline_replication::{Address, PartitionId, Peer, Replication, Time};
 use smallvec::SmallVec;
 
 use super::attempt::{Attempt, Phase};
@@ -150,7 +150,7 @@ pub(crate) struct Participant {
     /// Who was sent its latest work.
     pub sent_to: Option<Peer>,
     /// Who has its pin, if the attempt reads a snapshot.
-    pub(super) snapshot_at: Option<Peer>,
+    pub(super) snapshot_at: Option<Address>,
     pub(super) bounced: Option<Box<Work>>,
     /// An interactive transaction's work that waits for the answer to its first, which may bounce.
     pub(super) later: Vec<Work>,
@@ -177,7 +177,7 @@ impl Participant {
 
     pub(super) fn tell(&self, node: &mut Replication, partition: PartitionId, message: ToPrimary) {
         match self.snapshot_at {
-            Some(peer) => node.send(peer.node, &Message::For(partition, message)),
+            Some(holder) => node.send(holder, &Message::For(partition, message)),
             None => tell(node, partition, message),
         }
     }
@@ -247,7 +247,7 @@ impl Attempt {
         if flow_control.is_some_and(|it| !it.borrow_mut().admits(partition, age, node.now())) {
             participant.is_held_back = true;
             node.send(
-                node.me().node,
+                node.address(),
                 &refusal(attempt, partition, step, Abort::Overloaded(partition)),
             );
         } else if awaits_first {

@@ -8,7 +8,9 @@
 
 use std::time::Duration;
 
-use shardline_replication::{Barrier, EpochNumber, PartitionId, Peer, Replication, Time};
+use shardline_replication::{
+    Address, Barrier, EpochNumber, PartitionId, Replication, ShardId, Time,
+};
 
 use super::attempt::Attempt;
 use super::commit::{Decided, Ending};
@@ -33,6 +35,7 @@ pub(crate) struct RequestContext {
     here: PartitionId,
     term: EpochNumber,
     id: RequestId,
+    gateway_shard: ShardId,
     age: Age,
     /// None for a first try.
     first_epoch: Option<EpochNumber>,
@@ -50,13 +53,14 @@ impl Shared {
     /// Takes a request, and returns the context for a task to run it if it is not running already.
     pub fn on_request(
         &self,
-        gateway: Peer,
+        from: Address,
         here: PartitionId,
         request: &Request,
     ) -> Option<RequestContext> {
         let state = &mut *self.state();
         let Request { slot, number, try_number, canceled, age, .. } = *request;
-        state.compare_ages(gateway.node, age);
+        let gateway = from.peer;
+        state.compare_ages(from, age);
         // A partition that is about to move may be waiting for those who need a stamp.
         let finishing =
             matches!(request.body, Body::Commit(_) | Body::Stamps { .. } | Body::WideStamps { .. });
@@ -67,7 +71,7 @@ impl Shared {
         });
         let Some((term, _)) = term else {
             state.replication.redirect(gateway.node, here);
-            state.send(gateway.node, &Message::Re(gateway.incarnation, number, ToGateway::Bounced));
+            state.send(from, &Message::Re(gateway.incarnation, number, ToGateway::Bounced));
             return None;
         };
 
@@ -79,7 +83,7 @@ impl Shared {
         }
         let (earlier, _) = std::mem::replace(seen, (number, try_number));
         if earlier == number && slots.running.contains_key(&id.slot()) {
-            state.on_poll(here, id, canceled);
+            state.on_poll(from, here, id, canceled);
             return None;
         }
         let given_up =
@@ -88,12 +92,12 @@ impl Shared {
             state.abort(attempt, Abort::Canceled);
         }
         let (shared, first_epoch) = (self.clone(), (try_number > 1).then_some(request.first_epoch));
-        Some(RequestContext { shared, here, term, id, age, first_epoch })
+        Some(RequestContext { shared, here, term, id, gateway_shard: from.shard, age, first_epoch })
     }
 }
 
 impl State {
-    pub fn on_poll(&mut self, here: PartitionId, id: RequestId, cancel: bool) {
+    pub fn on_poll(&mut self, from: Address, here: PartitionId, id: RequestId, cancel: bool) {
         let (RequestId { gateway, number, .. }, now) = (id, self.now());
         if let Some(primary) = self.primaries.get_mut(&here)
             && primary.slots.seen.get(&id.slot()).is_some_and(|&(latest, _)| latest == number)
@@ -103,11 +107,11 @@ impl State {
             running.canceled |= cancel;
             let canceled = running.attempt.filter(|_| cancel);
             let running = Message::Re(gateway.incarnation, number, ToGateway::Running);
-            primary.confirm(&mut self.replication, Then::Send(gateway.node, Box::new(running)));
+            primary.confirm(&mut self.replication, Then::Send(from, Box::new(running)));
             canceled.into_iter().for_each(|attempt| self.abort(attempt, Abort::Canceled));
         } else {
             self.replication.redirect(gateway.node, here);
-            self.send(gateway.node, &Message::Re(gateway.incarnation, number, ToGateway::Unseen));
+            self.send(from, &Message::Re(gateway.incarnation, number, ToGateway::Unseen));
         }
     }
 }
@@ -186,7 +190,8 @@ impl RequestContext {
             let (_, try_number) = primary.slots.seen[&self.id.slot()];
             let answer = ToGateway::Answer { try_number, recorded, result: result.map(Bytes) };
             let RequestId { gateway, number, .. } = self.id;
-            replication.send(gateway.node, &Message::Re(gateway.incarnation, number, answer));
+            let to = Address { peer: gateway, shard: self.gateway_shard };
+            replication.send(to, &Message::Re(gateway.incarnation, number, answer));
         })
     }
 

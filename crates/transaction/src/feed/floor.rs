@@ -4,7 +4,7 @@
 //! prepare early and then wait behind an idle transaction's lock elsewhere. So it sends its clock to
 //! whoever decides. If that has yet to decide, it takes up the clock, which then is the new floor.
 
-use shardline_replication::{NodeId, PartitionId, Replication};
+use shardline_replication::{Address, PartitionId, Replication};
 
 use super::Timestamp;
 use crate::ids::{AttemptId, COMMITS};
@@ -72,7 +72,7 @@ impl Primary {
     pub fn on_ask_floor(
         &mut self,
         replication: &mut Replication,
-        (from, participant): (NodeId, PartitionId),
+        (from, participant): (Address, PartitionId),
         attempt: AttemptId,
         clock: Timestamp,
     ) {

@@ -12,7 +12,8 @@ use super::confirmations::Confirmations;
 use crate::coordinator::attempt::{Attempt, Phase};
 use crate::coordinator::retry::{HOLD_AFTER, REPAIR_AFTER, Retries};
 use crate::ids::{Age, AttemptId};
-use crate::message::{Body, Finish, encode};
+use crate::message::{Body, Finish};
+use crate::snapshot::reader::Cut;
 use crate::state::Shared;
 use crate::{Abort, Catalog, CatalogVersion, Client, Failure, Halt, Savepoint, Txn};
 
@@ -151,12 +152,15 @@ impl Interactive {
 
     /// What another transaction needs to read the same snapshot, for as long as this one has it.
     pub fn export_snapshot(&self) -> Option<Vec<u8>> {
-        self.txn.as_ref()?.with_attempt(|attempt, _| attempt.snapshot.cut().map(encode)).ok()?
+        self.txn
+            .as_ref()?
+            .with_attempt(|attempt, _| attempt.snapshot.cut().map(Cut::export))
+            .ok()?
     }
 
     /// In place of a first step.
     pub async fn import_snapshot(&mut self, exported: &[u8]) -> Result<(), Failure> {
-        let cut = postcard::from_bytes(exported).map_err(|_| Failure::Aborted(Abort::Canceled))?;
+        let cut = Cut::import(exported).ok_or(Failure::Aborted(Abort::Canceled))?;
         let txn = self.open(&Retries::new(self.age));
         self.stepping = true;
         let txn = self.txn.insert(txn);

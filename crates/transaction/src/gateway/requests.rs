@@ -14,6 +14,7 @@ use crate::coordinator::retry::Casualties;
 use crate::counter::trips::Trips;
 use crate::ids::{Age, AttemptId};
 use crate::message::{self, Body, RequestId, ToGateway, ToPrimary};
+use crate::shards::own_number;
 use crate::state::{Shared, State, tell};
 use crate::timeouts::{GIVE_UP, POLL, TICK};
 use crate::txn::engine_locks::Named;
@@ -190,7 +191,9 @@ impl State {
     fn start_request(&mut self, coordinator: PartitionId, body: Body, age: Age) -> u64 {
         let (number, now) = (self.next_number(), self.now());
         let (free, count) = self.gateway.slots.entry(coordinator).or_default();
-        let slot = free.pop().unwrap_or_else(|| std::mem::replace(count, *count + 1));
+        let slot = free.pop().unwrap_or_else(|| {
+            own_number(&self.replication, std::mem::replace(count, *count + 1).into()) as u32
+        });
         let (try_number, epoch, canceled) = Default::default();
         let mut pending = Pending {
             coordinator,

@@ -5,7 +5,7 @@ use std::task::Waker;
 use std::time::Duration;
 
 use rustc_hash::FxHashMap;
-use shardline_replication::{ClusterVersion, Incarnation, NodeId, Peer};
+use shardline_replication::{Address, ClusterVersion, Destination, Incarnation, NodeId, ShardId};
 
 use crate::message::{Bytes, Message};
 use crate::state::{Shared, State};
@@ -44,6 +44,14 @@ impl Client {
         self.0.state().replication.me().node
     }
 
+    pub fn shard(&self) -> ShardId {
+        self.0.state().replication.shard()
+    }
+
+    pub fn shard_count(&self) -> u16 {
+        self.0.state().replication.shard_count()
+    }
+
     /// Which formats may be sent or stored.
     pub fn cluster_version(&self) -> ClusterVersion {
         self.0.state().replication.version()
@@ -65,9 +73,14 @@ impl Client {
 
     /// Sends bytes to [`crate::Engine::respond`] on a node, which may be this one.
     pub fn rpc(&self, node: NodeId, request: Vec<u8>) -> Rpc {
+        self.rpc_to(node, ShardId::FIRST, request)
+    }
+
+    /// The same, on one of its shards. If it has too few, the first answers.
+    pub fn rpc_to(&self, node: NodeId, shard: ShardId, request: Vec<u8>) -> Rpc {
         let rpc = self.0.expect_response();
         let state = &mut *self.0.state();
-        state.send(node, &Message::Rpc(rpc.number, Bytes(request)));
+        state.send(Destination::shard_of(node, shard), &Message::Rpc(rpc.number, Bytes(request)));
         state.nudge();
         rpc
     }
@@ -88,10 +101,10 @@ impl Shared {
         Rpc { shared: self.clone(), number }
     }
 
-    pub fn on_rpc(&self, from: Peer, number: u64, request: &[u8]) {
+    pub fn on_rpc(&self, from: Address, number: u64, request: &[u8]) {
         let engine = self.state().engine.clone();
         let response = Bytes(engine.respond(request));
-        self.state().send(from.node, &Message::RpcResponse(from.incarnation, number, response));
+        self.state().send(from, &Message::RpcResponse(from.peer.incarnation, number, response));
     }
 }
 

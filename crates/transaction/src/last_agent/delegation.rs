@@ -3,7 +3,7 @@
 //! The commit is a tree. Participants prepare for the coordinator, as always, and the coordinator
 //! prepares for the agent. So the agent, whose node is the busiest, deals with one partition only.
 
-use shardline_replication::{Barrier, EpochNumber, Lsn, PartitionId, Peer, Time};
+use shardline_replication::{Address, Barrier, EpochNumber, Lsn, PartitionId, Time};
 use shardline_store::Batch;
 use smallvec::SmallVec;
 
@@ -292,7 +292,7 @@ impl State {
     /// At the agent. Returns a number for the task that is to decide, if the attempt is registered.
     pub fn on_decide(
         &mut self,
-        from: Peer,
+        from: Address,
         partition: PartitionId,
         it: &Delegation,
     ) -> Option<u64> {
@@ -302,7 +302,7 @@ impl State {
         let nonce = primary.registration(it.attempt).map(|registration| registration.nonce);
         if nonce != Some(it.registration.nonce) || primary.branch(it.attempt).task.is_some() {
             self.replication.count("registration_lost");
-            self.on_ask(from.node, partition, it.attempt, it.coordinator);
+            self.on_ask(from, partition, it.attempt, it.coordinator);
             return None;
         }
         let branch = primary.branch(it.attempt);
@@ -315,7 +315,7 @@ impl State {
 /// The agent's task for a coordinator in another partition.
 pub(crate) async fn decide(
     shared: Shared,
-    from: Peer,
+    from: Address,
     here: PartitionId,
     mut delegation: Box<Delegation>,
     task: u64,
@@ -340,5 +340,5 @@ pub(crate) async fn decide(
         Err(abort) => abort,
     };
     _ = txn.with_primary(|primary, replication| primary.abort(replication, attempt));
-    shared.state().send(from.node, &Message::About(attempt, here, ToCoordinator::Declined(halt)));
+    shared.state().send(from, &Message::About(attempt, here, ToCoordinator::Declined(halt)));
 }

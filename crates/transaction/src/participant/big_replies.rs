@@ -7,7 +7,7 @@
 use std::collections::VecDeque;
 use std::time::Duration;
 
-use shardline_replication::{Config, NodeId, PartitionId, Peer};
+use shardline_replication::{Address, Config, PartitionId};
 
 use crate::ids::AttemptId;
 use crate::message::{Bytes, Done, Message, Part, ToCoordinator};
@@ -24,7 +24,7 @@ pub(crate) fn part_bytes(config: &Config) -> usize {
 
 impl Txn {
     /// Takes the reply out of an answer and sends it ahead, if it is big. Returns its length if so.
-    pub(super) async fn send_reply_ahead(&self, to: NodeId, done: &mut Done) -> Option<u64> {
+    pub(super) async fn send_reply_ahead(&self, to: Address, done: &mut Done) -> Option<u64> {
         let size = part_bytes(self.shared.state().replication.config());
         let reply = done.result.as_mut().ok().filter(|reply| reply.0.len() > size)?;
         let (reply, mut untaken) = (std::mem::take(&mut reply.0), VecDeque::<Rpc>::new());
@@ -51,9 +51,9 @@ impl Txn {
 }
 
 impl State {
-    pub fn on_part(&mut self, from: Peer, id: AttemptId, partition: PartitionId, part: Part) {
+    pub fn on_part(&mut self, from: Address, id: AttemptId, partition: PartitionId, part: Part) {
         let (Part { step, length, offset, bytes, ack }, now) = (part, self.now());
-        self.send(from.node, &Message::RpcResponse(from.incarnation, ack, Bytes::default()));
+        self.send(from, &Message::RpcResponse(from.peer.incarnation, ack, Bytes::default()));
         let attempt = self.attempts.get_mut(&id);
         let participant = attempt.and_then(|it| it.participants.get_mut(&partition));
         let Some(participant) = participant.filter(|it| it.answered == step) else { return };
@@ -70,7 +70,7 @@ impl State {
     /// Puts the parts back into their answer.
     pub fn on_last_part(
         &mut self,
-        from: Peer,
+        from: Address,
         (id, partition): (AttemptId, PartitionId),
         (length, mut done): (u64, Done),
         publishes: bool,

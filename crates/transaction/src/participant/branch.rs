@@ -2,7 +2,7 @@
 
 use std::task::Waker;
 
-use shardline_replication::{Lsn, PartitionId, Peer, Time};
+use shardline_replication::{Address, Lsn, PartitionId, Time};
 
 use super::bulk::LockWeight;
 use super::lock_wait::{TentativeLocks, Wait};
@@ -47,7 +47,7 @@ pub(crate) struct Branch {
     pub seen: Lsn,
     pub floor: Floor,
     /// The node that sends it work. None at the attempt's coordinator, and after a failover.
-    pub sender: Option<Peer>,
+    pub sender: Option<Address>,
     pub inbox: Inbox,
     /// The number of the task that works on it, while there is one. A task that outlives its branch must
     /// not take up a later branch of the same attempt, which a new term or a repeated message can make.

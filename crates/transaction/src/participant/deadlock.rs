@@ -23,7 +23,7 @@
 
 use std::time::Duration;
 
-use shardline_replication::{NodeId, PartitionId, Replication, Time};
+use shardline_replication::{Destination, PartitionId, Replication, Time};
 
 use super::branch::Branch;
 use crate::coordinator::attempt::Phase;
@@ -57,11 +57,11 @@ impl WideProbes {
 
 impl Branch {
     /// The node that knows where its attempt may be waiting.
-    pub fn attempt_node(&self, replication: &Replication, is_run_here: bool) -> NodeId {
+    pub fn attempt_node(&self, replication: &Replication, is_run_here: bool) -> Destination {
         match (self.sender, self.prepared_for()) {
-            (Some(sender), _) => sender.node,
-            (None, Some(decider)) if !is_run_here => replication.route(decider).primary.node,
-            (None, _) => replication.me().node,
+            (Some(sender), _) => sender.into(),
+            (None, Some(decider)) if !is_run_here => replication.primary_of(decider),
+            (None, _) => replication.address().into(),
         }
     }
 }

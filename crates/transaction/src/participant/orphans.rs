@@ -68,15 +68,15 @@ impl Primary {
                     }
                 }
                 (None, Some(sender)) if is_idle() => {
-                    if replication.is_failed(sender, branch.since)
-                        || is_contended && replication.is_unreachable(sender.node)
+                    if replication.is_failed(sender.peer, branch.since)
+                        || is_contended && replication.is_unreachable(sender.peer.node)
                     {
                         orphans.push(attempt);
                     } else if is_due {
                         branch.watch.poll_at = now + waited.min(FAILOVER);
                         let question = ToCoordinator::IsRunning;
                         replication
-                            .send(sender.node, &Message::About(attempt, self.partition, question));
+                            .send(sender, &Message::About(attempt, self.partition, question));
                     } else if is_contended {
                         // Word of its end may have been lost, and others are paying for that.
                         branch.watch.poll_at = branch.watch.poll_at.min(now + POLL);

@@ -14,7 +14,7 @@ use std::rc::Weak;
 use std::task::Waker;
 
 use serde::{Deserialize, Serialize};
-use shardline_replication::{Barrier, EpochNumber, Lsn, NodeId, PartitionId, Replication, Time};
+use shardline_replication::{Address, Barrier, EpochNumber, Lsn, PartitionId, Replication, Time};
 use shardline_store::{Batch, Rows, Space};
 
 use super::activity::Contention;
@@ -81,7 +81,7 @@ pub(crate) struct Primary {
 /// What to do when a barrier passes.
 pub(crate) enum Then {
     Wake(Waker),
-    Send(NodeId, Box<Message<'static>>),
+    Send(Address, Box<Message<'static>>),
     Confirm(Weak<RefCell<Pin>>),
     /// A decision is durable, so the participants may hear of it.
     Announce(AttemptId),

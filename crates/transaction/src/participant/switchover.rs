@@ -91,7 +91,7 @@ impl State {
 
     /// Whether a move should wait. If so, the coordinators of those that it waits for are told.
     fn waits_for_transactions(&mut self, partition: PartitionId) -> bool {
-        let (me, now, new_age) = (self.replication.me(), self.now(), self.new_age());
+        let (me, now, new_age) = (self.replication.address(), self.now(), self.new_age());
         let Some(primary) = self.primaries.get_mut(&partition) else { return false };
         let earlier = primary.waiting_move.take().filter(|it| now - it.tried_at < GIVE_UP);
         let new = WaitingMove {
@@ -125,7 +125,7 @@ impl State {
         for (&attempt, branch) in open().filter(|(_, it)| !it.is_prepared() && it.age < waiting.age)
         {
             let notice = Message::About(attempt, partition, ToCoordinator::HoldsUpMove);
-            self.replication.send(branch.sender.unwrap_or(me).node, &notice);
+            self.replication.send(branch.sender.unwrap_or(me), &notice);
             is_held_up = true;
         }
         // A long closure is not to be spent on one that is idle. Only a move that now backs off may say
@@ -134,7 +134,7 @@ impl State {
         let is_silent = |it: &Branch| !it.is_prepared() && now - it.since > GIVE_UP;
         for (&attempt, branch) in open().filter(|(_, it)| is_closed && is_silent(it)) {
             let notice = Message::About(attempt, partition, ToCoordinator::HoldsUpMove);
-            self.replication.send(branch.sender.unwrap_or(me).node, &notice);
+            self.replication.send(branch.sender.unwrap_or(me), &notice);
         }
         if has_interactive && !is_held_up && waiting.closed.is_none() {
             // The first two stay short, since a few long transactions may overlap by chance.

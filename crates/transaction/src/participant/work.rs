@@ -5,7 +5,7 @@ use std::collections::VecDeque;
 use std::mem::take;
 use std::time::Duration;
 
-use shardline_replication::{ClusterVersion, Lsn, NodeId, PartitionId, Peer};
+use shardline_replication::{Address, ClusterVersion, Lsn, PartitionId};
 use shardline_store::Batch;
 
 use super::branch::{Branch, BranchState};
@@ -81,7 +81,7 @@ impl Halt {
 impl State {
     /// Answers by the way that the work came. An answer that is overtaken counts as lost, which an
     /// interactive transaction's client would see.
-    fn answer_work(&mut self, to: NodeId, hot_rows: HotRows, answer: &Message) {
+    fn answer_work(&mut self, to: Address, hot_rows: HotRows, answer: &Message) {
         match hot_rows == HotRows::Lock {
             true => self.replication.send_unaggregated(to, answer),
             false => self.send(to, answer),
@@ -89,10 +89,10 @@ impl State {
     }
 
     /// Queues work, and returns a number for its task if one must be started.
-    pub fn on_work(&mut self, from: Peer, partition: PartitionId, work: Work) -> Option<u64> {
+    pub fn on_work(&mut self, from: Address, partition: PartitionId, work: Work) -> Option<u64> {
         let (attempt, now, task) = (work.attempt, self.now(), self.next_number());
         if work.step == 0 {
-            self.compare_ages(from.node, work.age);
+            self.compare_ages(from, work.age);
         }
         let is_closed = work.step == 0 && self.is_closed_to(partition, &work);
         let is_unwelcome = match work.step {
@@ -108,9 +108,9 @@ impl State {
         if is_unwelcome && work.cut.is_none() {
             let hot_rows = work.policy.hot_rows;
             let bounced = Message::About(attempt, partition, ToCoordinator::Bounced(work));
-            self.answer_work(from.node, hot_rows, &bounced);
+            self.answer_work(from, hot_rows, &bounced);
             if is_closed {
-                self.send(from.node, &Message::About(attempt, partition, ToCoordinator::Working));
+                self.send(from, &Message::About(attempt, partition, ToCoordinator::Working));
             }
             return None;
         }
@@ -134,7 +134,7 @@ impl State {
         };
         let Some(branch) = branch.filter(|b| b.inbox.steps == work.step && !b.is_sealed()) else {
             self.replication.count("locks_lost");
-            self.send(from.node, &lost(attempt, partition, work.step));
+            self.send(from, &lost(attempt, partition, work.step));
             return None;
         };
         (branch.sender, branch.since, branch.policy) = (Some(from), now, work.policy);
@@ -150,7 +150,7 @@ impl State {
 
     pub fn on_is_working(
         &mut self,
-        from: NodeId,
+        from: Address,
         partition: PartitionId,
         id: AttemptId,
         step: u32,
@@ -197,10 +197,10 @@ pub(crate) async fn serve(shared: Shared, partition: PartitionId, attempt: Attem
     };
     while let Ok(Some((work, sender))) = next(&txn) {
         let hot_rows = work.policy.hot_rows;
-        let (mut done, is_over) = txn.serve_step(work, sender.node).await;
+        let (mut done, is_over) = txn.serve_step(work, sender).await;
         let (publishes, events) =
             txn.with_branch(|it| (it.publishes(), it.event_count())).unwrap_or_default();
-        let sent_ahead = txn.send_reply_ahead(sender.node, &mut done).await;
+        let sent_ahead = txn.send_reply_ahead(sender, &mut done).await;
         let mut state = shared.state();
         let answer = match (sent_ahead, publishes) {
             (length, true)
@@ -213,7 +213,7 @@ pub(crate) async fn serve(shared: Shared, partition: PartitionId, attempt: Attem
             (None, true) => ToCoordinator::Published(done),
             (None, false) => ToCoordinator::Done(done),
         };
-        state.answer_work(sender.node, hot_rows, &Message::About(attempt, partition, answer));
+        state.answer_work(sender, hot_rows, &Message::About(attempt, partition, answer));
         if is_over {
             state.cuts.branches.remove(&(partition, attempt));
             // A branch that has prepared takes no more work, but only its coordinator can end it.
@@ -239,7 +239,7 @@ pub(crate) async fn serve(shared: Shared, partition: PartitionId, attempt: Attem
 
 impl Txn {
     /// Returns the answer, and whether the branch will take no more work.
-    async fn serve_step(&mut self, work: Work, sender: NodeId) -> (Done, bool) {
+    async fn serve_step(&mut self, work: Work, sender: Address) -> (Done, bool) {
         let Work { step, catalog, ops, finish, policy, .. } = work;
         let began = self.shared.state().now();
         let was_to_register = matches!(ops[..], [Op::Register]);
@@ -331,7 +331,7 @@ impl Txn {
         &mut self,
         ops: Vec<Op>,
         versions: Versions,
-        sender: NodeId,
+        sender: Address,
     ) -> Result<Vec<u8>, Halt> {
         let runs_jobs = ops
             .iter()

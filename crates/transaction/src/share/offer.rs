@@ -90,7 +90,8 @@ impl Offers {
         for Offer { owner, key, hash, shares } in self.0.values().filter_map(|it| it.0.as_ref()) {
             let Some(participant) = attempt.participants.get(owner) else { continue };
             // A node keeps to one share, so that its messages go together.
-            let rank = replication.me().node.0 % u64::from(*shares).max(1);
+            let rank = replication.me().node.0.wrapping_add(replication.shard().0.into())
+                % u64::from(*shares).max(1);
             let map = PartitionMap::of(replication, attempt.catalog.base.version);
             // Neighbouring partitions are on the owner's partners, which have its backups to keep.
             let stride = u64::from((map.count() / (MOST_SHARES + 1)).max(1));

@@ -76,13 +76,13 @@ impl Primary {
         let (now, limit) = (replication.now(), 6 * commit_time(replication));
         for attempt in Vec::from_iter(self.locks.holders(&lock_key(share), LockMode::Shared)) {
             let branch = self.branches.get_mut(&attempt).expect("a holder has a branch");
-            let coordinator = branch.prepared_for().map(|it| replication.route(it).primary);
+            let coordinator = branch.prepared_for().map(|it| replication.primary_of(it));
             if now - branch.since > limit
-                && let Some(peer) = branch.sender.or(coordinator)
+                && let Some(to) = branch.sender.map(Into::into).or(coordinator)
             {
                 branch.since = now;
                 let notice = Message::About(attempt, self.partition, ToCoordinator::HoldsUpShare);
-                replication.send(peer.node, &notice);
+                replication.send(to, &notice);
             }
         }
     }

@@ -1,13 +1,13 @@
 //! Makes cuts, one at a time, each for all the readers that are waiting. Any primary can. They agree on
 //! one only so that the cluster is paused for a small share of the time.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::task::Waker;
 use std::time::Duration;
 
-use shardline_replication::{NodeId, PartitionId, Peer};
+use shardline_replication::{Address, Destination, NodeId, PartitionId, ShardId};
 
-use super::{CutId, CutMessage, Scope, Stamp};
+use super::{CutId, CutMessage, Pins, Scope, Stamp};
 use crate::state::{Shared, State};
 use crate::timeouts::{FAILOVER, POLL, TICK, TIDY, pause_limit};
 
@@ -31,7 +31,7 @@ pub(crate) struct Leader {
 }
 
 struct Request {
-    reader: Peer,
+    reader: Address,
     number: u64,
     scope: Scope,
     tries: u32,
@@ -39,46 +39,63 @@ struct Request {
 
 struct Round {
     cut: CutId,
-    awaited: Vec<NodeId>,
+    /// A node's first shard stands for them all, until one has said how many there are.
+    awaited: BTreeSet<(NodeId, ShardId)>,
+    counted: BTreeSet<NodeId>,
     /// How many partitions are led by nodes that have yet to pause.
     unaccounted: u32,
-    members: BTreeMap<Peer, (Stamp, bool)>,
+    members: BTreeMap<Address, (Stamp, bool)>,
     /// The last stamps that nodes have been left.
     known: Vec<Stamp>,
     /// None until the members are resumed.
-    pins: Option<Vec<(Peer, Vec<PartitionId>)>>,
+    pins: Option<Pins>,
     is_spoilt: bool,
     waker: Option<Waker>,
 }
 
 impl Round {
-    fn has_replied(&mut self, node: NodeId) -> bool {
-        let rank = self.awaited.iter().position(|&it| it == node);
-        rank.inspect(|&rank| _ = self.awaited.swap_remove(rank));
+    fn has_replied(&mut self, from: Address) -> bool {
+        let was_awaited = self.awaited.remove(&(from.peer.node, from.shard));
         if self.awaited.is_empty() {
             self.waker.take().into_iter().for_each(Waker::wake);
         }
-        rank.is_some()
+        was_awaited
+    }
+
+    fn awaited_nodes(&self) -> Vec<NodeId> {
+        let mut nodes = Vec::from_iter(self.awaited.iter().map(|&(node, _)| node));
+        nodes.dedup();
+        nodes
     }
 }
 
 impl Leader {
-    pub fn on_wanted(&mut self, reader: Peer, number: u64, scope: Scope) -> bool {
+    pub fn on_wanted(&mut self, reader: Address, number: u64, scope: Scope) -> bool {
         if !self.requests.iter().any(|it| (it.reader, it.number) == (reader, number)) {
             self.requests.push(Request { reader, number, scope, tries: 0 });
         }
         !std::mem::replace(&mut self.is_running, true)
     }
 
-    pub fn on_paused(&mut self, from: Peer, cut: CutId, stamp: Stamp, leads: u32, has_pins: bool) {
+    pub fn on_paused(
+        &mut self,
+        (from, shards): (Address, u16),
+        cut: CutId,
+        stamp: Stamp,
+        leads: u32,
+        has_pins: bool,
+    ) {
         if let Some(round) = self.round.as_mut().filter(|it| it.cut == cut && it.pins.is_none()) {
+            if round.counted.insert(from.peer.node) && round.unaccounted > 0 {
+                round.awaited.extend((1..shards).map(|it| (from.peer.node, ShardId(it))));
+            }
             if leads > 0 && round.members.insert(from, (stamp, has_pins)).is_none() {
                 round.unaccounted = round.unaccounted.saturating_sub(leads);
             }
             if round.unaccounted == 0 {
                 round.awaited.clear();
             }
-            round.has_replied(from.node);
+            round.has_replied(from);
         }
     }
 
@@ -88,11 +105,11 @@ impl Leader {
         }
     }
 
-    pub fn on_resumed(&mut self, from: Peer, cut: CutId, pinned: Option<Vec<PartitionId>>) {
+    pub fn on_resumed(&mut self, from: Address, cut: CutId, pinned: Option<Vec<PartitionId>>) {
         if let Some(round) = self.round.as_mut().filter(|it| it.cut == cut)
             && round.pins.is_some()
             && round.members.contains_key(&from)
-            && round.has_replied(from.node)
+            && round.has_replied(from)
         {
             round.is_spoilt |= pinned.is_none();
             let pinned = pinned.filter(|it| !it.is_empty());
@@ -130,13 +147,18 @@ impl State {
         for &node in &nodes {
             // They allow for this node's wait, and for the way there and back.
             let (scope, limit) = (scope.clone(), 2 * limit);
-            self.send_cut(node, CutMessage::Pause { cut, scope, limit, holds_moves, leads });
+            self.send_cut(
+                Destination::every_shard_of(node),
+                CutMessage::Pause { cut, scope, limit, holds_moves, leads },
+            );
         }
-        let (awaited, members) = (nodes.clone(), BTreeMap::new());
+        let (awaited, members) =
+            (nodes.iter().map(|&it| (it, ShardId::FIRST)).collect(), BTreeMap::new());
         let unaccounted = self.replication.partition_count();
         let round = Round {
             cut,
             awaited,
+            counted: BTreeSet::new(),
             unaccounted,
             members,
             known: Vec::new(),
@@ -148,11 +170,11 @@ impl State {
         nodes
     }
 
-    fn resume_all(&mut self, nodes: &[NodeId], served: &[(Peer, u64)]) {
+    fn resume_all(&mut self, nodes: &[NodeId], served: &[(Address, u64)]) {
         let round = self.cuts.leader.round();
         let (cut, members) = (round.cut, round.members.clone());
         (round.awaited, round.pins) =
-            (members.keys().map(|it| it.node).collect(), Some(Vec::new()));
+            (members.keys().map(|it| (it.peer.node, it.shard)).collect(), Some(Vec::new()));
         let mut all = Vec::from_iter(members.values().map(|&(stamp, _)| stamp));
         all.sort_unstable();
         let mut known = std::mem::take(&mut round.known);
@@ -162,22 +184,23 @@ impl State {
         let mut readers = Vec::from_iter(served.iter().map(|&(reader, _)| reader));
         readers.dedup();
         for &node in nodes {
-            let (members, readers) = match members.iter().find(|(peer, _)| peer.node == node) {
-                Some((_, (_, true))) => (all.clone(), readers.clone()),
-                Some((_, (own, false))) => (vec![*own], Vec::new()),
-                None => Default::default(),
+            let own = members.iter().filter(|(at, _)| at.peer.node == node).map(|(_, it)| it);
+            let (members, readers) = match own.clone().any(|&(_, has_pins)| has_pins) {
+                true => (all.clone(), readers.clone()),
+                false => (own.map(|&(stamp, _)| stamp).collect(), Vec::new()),
             };
+            let to = Destination::every_shard_of(node);
             if !readers.is_empty() && !known.is_empty() {
-                self.send_cut(node, CutMessage::BeforeCut(cut, known.clone()));
+                self.send_cut(to, CutMessage::BeforeCut(cut, known.clone()));
             }
-            self.send_cut(node, CutMessage::Resume { cut, members, readers });
+            self.send_cut(to, CutMessage::ResumeFor { cut, members, readers });
         }
     }
 
     /// A node that has not replied may be cut off from this one alone. Its readers would then be given
     /// cut after cut without its partitions.
     fn seek_relays(&mut self) {
-        let mut silent = self.cuts.leader.round().awaited.clone();
+        let mut silent = self.cuts.leader.round().awaited_nodes();
         for partition in self.map().partitions() {
             let primary = self.replication.route(partition).primary.node;
             if silent.is_empty() {
@@ -188,7 +211,7 @@ impl State {
         }
     }
 
-    fn lacks_a_partition(&self, scope: &Scope, pins: &[(Peer, Vec<PartitionId>)]) -> bool {
+    fn lacks_a_partition(&self, scope: &Scope, pins: &[(Address, Vec<PartitionId>)]) -> bool {
         let (map, is_up) = (self.map(), |it| !self.replication.is_primary_unreachable(it));
         let pinned = pins.iter().flat_map(|(_, pinned)| pinned).filter(|&&it| map.contains(it));
         pinned.count() < map.partitions().filter(|&it| scope.contains(it) && is_up(it)).count()
@@ -268,8 +291,9 @@ impl Shared {
         for of_one_node in served.chunk_by(|one, other| one.0 == other.0) {
             // With no numbers, it only lets go of the pins.
             let numbers = of_one_node.iter().filter(|_| is_usable).map(|it| it.1).collect();
-            let Peer { node, incarnation: to } = of_one_node[0].0;
-            state.send_cut(node, CutMessage::Ready { cut, to, numbers, pins: pins.clone() });
+            let reader = of_one_node[0].0;
+            let to = reader.peer.incarnation;
+            state.send_cut(reader, CutMessage::ReadyAt { cut, to, numbers, pins: pins.clone() });
         }
         (paused_for, is_usable)
     }
@@ -282,7 +306,7 @@ impl Shared {
             let replied = self.within(left.min(TICK), |state, waker| {
                 let (round, replication) = (state.cuts.leader.round(), &state.replication);
                 round.waker = Some(waker.clone());
-                round.awaited.iter().all(|&it| replication.is_unreachable(it)).then_some(())
+                round.awaited.iter().all(|&(it, _)| replication.is_unreachable(it)).then_some(())
             });
             let has_replied = replied.await.is_some();
             if has_replied || left <= TICK {
@@ -292,7 +316,7 @@ impl Shared {
                 return true;
             } else if left <= TICK {
                 let state = &mut *self.state();
-                let awaited = &state.cuts.leader.round().awaited;
+                let awaited = state.cuts.leader.round().awaited_nodes();
                 awaited.iter().for_each(|&node| state.replication.probe(node));
                 return false;
             }

@@ -29,7 +29,9 @@ use std::time::Duration;
 
 use rustc_hash::FxHashMap;
 use serde::{Deserialize, Serialize};
-use shardline_replication::{EpochNumber, Incarnation, NodeId, PartitionId, Peer};
+use shardline_replication::{
+    Address, Destination, EpochNumber, Incarnation, NodeId, PartitionId, Peer, ShardId,
+};
 
 use crate::feed::Timestamp;
 use crate::ids::AttemptId;
@@ -160,6 +162,53 @@ pub(crate) enum CutMessage {
     KnownAtPause(CutId, Vec<Stamp>),
     /// Ahead of `Resume`: those of them whose nodes are no members. Since cluster version 3.
     BeforeCut(CutId, Vec<Stamp>),
+    /// As `Paused`, from one of so many shards, each of which answers. Since cluster version 4.
+    ShardPaused {
+        cut: CutId,
+        stamp: Stamp,
+        leads: u32,
+        has_pins: bool,
+        shards: u16,
+    },
+    /// As `Resume`, if some reader is not a first shard. Since cluster version 4.
+    ResumeFor {
+        cut: CutId,
+        members: Vec<Stamp>,
+        readers: Vec<Address>,
+    },
+    /// As `Ready`, if some pin is not on a first shard. Since cluster version 4.
+    ReadyAt {
+        cut: CutId,
+        to: Incarnation,
+        numbers: Vec<u64>,
+        pins: Pins,
+    },
+}
+
+/// The partitions that each member has pinned.
+pub(crate) type Pins = Vec<(Address, Vec<PartitionId>)>;
+
+impl CutMessage {
+    /// Only first shards take part before cluster version 4, so this is all that is sent until then.
+    fn in_oldest_form(self) -> CutMessage {
+        let is_first = |it: &Address| it.shard == ShardId::FIRST;
+        match self {
+            CutMessage::ShardPaused { cut, stamp, leads, has_pins, shards: 1 } => {
+                CutMessage::Paused { cut, stamp, leads, has_pins }
+            }
+            CutMessage::ResumeFor { cut, members, readers } if readers.iter().all(is_first) => {
+                let readers = readers.iter().map(|it| it.peer).collect();
+                CutMessage::Resume { cut, members, readers }
+            }
+            CutMessage::ReadyAt { cut, to, numbers, pins }
+                if pins.iter().all(|it| is_first(&it.0)) =>
+            {
+                let pins = pins.into_iter().map(|(at, pinned)| (at.peer, pinned)).collect();
+                CutMessage::Ready { cut, to, numbers, pins }
+            }
+            other => other,
+        }
+    }
 }
 
 /// Asks whether a prepared writer is still undecided. It is passed on towards whoever decides.
@@ -172,12 +221,12 @@ pub(crate) struct Question {
 }
 
 impl State {
-    fn send_cut(&mut self, to: NodeId, message: CutMessage) {
-        self.send(to, &Message::Cut(message));
+    fn send_cut(&mut self, to: impl Into<Destination>, message: CutMessage) {
+        self.send(to, &Message::Cut(message.in_oldest_form()));
     }
 
     /// Returns whether a leader's task must be started.
-    pub fn on_cut_message(&mut self, from: Peer, message: CutMessage) -> bool {
+    pub fn on_cut_message(&mut self, from: Address, message: CutMessage) -> bool {
         match message {
             CutMessage::Wanted { number, scope } => {
                 return self.cuts.leader.on_wanted(from, number, scope);
@@ -186,23 +235,35 @@ impl State {
                 // One that has been deposed was probably slow, and so would be its word to resume.
                 let is_deposed = partition.0 < self.replication.partition_count() && {
                     let known = self.replication.route(partition);
-                    known.number > epoch && known.primary != from
+                    known.number > epoch && known.primary != from.peer
                 };
                 if is_deposed {
                     return false;
                 } else if holds_moves {
                     self.cuts.member.hold_moves(self.replication.now());
                 }
-                self.on_pause(from.node, cut, scope, limit);
+                self.on_pause(from, cut, scope, limit);
             }
             CutMessage::Paused { cut, stamp, leads, has_pins } => {
-                self.cuts.leader.on_paused(from, cut, stamp, leads, has_pins);
+                self.cuts.leader.on_paused((from, 1), cut, stamp, leads, has_pins);
+            }
+            CutMessage::ShardPaused { cut, stamp, leads, has_pins, shards } => {
+                self.cuts.leader.on_paused((from, shards), cut, stamp, leads, has_pins);
             }
             CutMessage::Resume { cut, members, readers } => {
-                self.on_resume(from.node, cut, members, readers);
+                let readers = readers.into_iter().map(Address::first_shard_of).collect();
+                self.on_resume(from, cut, members, readers);
+            }
+            CutMessage::ResumeFor { cut, members, readers } => {
+                self.on_resume(from, cut, members, readers)
             }
             CutMessage::Resumed { cut, pinned } => self.cuts.leader.on_resumed(from, cut, pinned),
             CutMessage::Ready { cut, to, numbers, pins } => {
+                let pins =
+                    pins.into_iter().map(|(at, it)| (Address::first_shard_of(at), it)).collect();
+                self.on_cut_message(from, CutMessage::ReadyAt { cut, to, numbers, pins });
+            }
+            CutMessage::ReadyAt { cut, to, numbers, pins } => {
                 if to == self.replication.me().incarnation {
                     self.cuts.reader.on_ready(cut, &numbers, pins);
                 }

@@ -5,7 +5,7 @@ use std::task::Waker;
 use std::time::Duration;
 
 use rustc_hash::FxHashMap;
-use shardline_replication::{NodeId, PartitionId, Peer, Time};
+use shardline_replication::{Address, ClusterVersion, Destination, PartitionId, Time};
 
 use super::pin::{Pin, SharedPin};
 use super::{CutId, CutMessage, Scope, Stamp};
@@ -41,7 +41,7 @@ struct Pause {
 /// the node that made it, and outlives a move.
 struct Held {
     pins: FxHashMap<PartitionId, SharedPin>,
-    readers: Vec<Peer>,
+    readers: Vec<Address>,
     age: Age,
     since: Time,
     polled_at: Time,
@@ -83,13 +83,13 @@ impl Member {
         self.held.get(&cut)?.pins.get(&partition)
     }
 
-    pub fn join(&mut self, cut: CutId, reader: Peer) {
+    pub fn join(&mut self, cut: CutId, reader: Address) {
         if let Some(held) = self.held.get_mut(&cut).filter(|it| !it.readers.contains(&reader)) {
             held.readers.push(reader);
         }
     }
 
-    pub fn release(&mut self, cut: CutId, reader: Peer) {
+    pub fn release(&mut self, cut: CutId, reader: Address) {
         let Some(held) = self.held.get_mut(&cut) else { return };
         held.readers.retain(|&it| it != reader);
         if held.readers.is_empty() {
@@ -112,15 +112,12 @@ impl Member {
 impl State {
     /// For a decision that is logged now. [`Shared::until_resumed`] must have just returned.
     pub fn stamp(&self, decider: PartitionId) -> Stamp {
-        Stamp { node: self.replication.me().incarnation, timestamp: self.next_timestamp(decider) }
+        Stamp { node: self.shard_name(), timestamp: self.next_timestamp(decider) }
     }
 
     /// The same, at the oracle.
     pub fn wide_stamp(&self, width: Width) -> Stamp {
-        Stamp {
-            node: self.replication.me().incarnation,
-            timestamp: self.next_wide_timestamp(width),
-        }
+        Stamp { node: self.shard_name(), timestamp: self.next_wide_timestamp(width) }
     }
 
     /// As a term ends. After a move, this reaches the next primary before the partition does.
@@ -129,25 +126,32 @@ impl State {
             return;
         }
         let (me, now) = (self.replication.me(), self.now());
-        let last = Stamp { node: me.incarnation, timestamp: self.clock.get() };
+        let last = Stamp { node: self.shard_name(), timestamp: self.clock.get() };
         self.cuts.member.keep_last_stamps(vec![last], now);
         let message = Message::Cut(CutMessage::LastStamps(self.cuts.member.last_stamps(now)));
         for other in self.replication.route(partition).copies().filter(|&it| it != me) {
-            self.replication.send_unaggregated(other.node, &message);
+            self.replication
+                .send_unaggregated(Destination::partition_on(other.node, partition), &message);
         }
     }
 
-    pub(super) fn on_pause(&mut self, leader: NodeId, cut: CutId, scope: Scope, limit: Duration) {
+    pub(super) fn on_pause(&mut self, leader: Address, cut: CutId, scope: Scope, limit: Duration) {
         let known = self.cuts.member.last_stamps(self.replication.now());
         if !known.is_empty() {
             self.send_cut(leader, CutMessage::KnownAtPause(cut, known));
         }
         let leads = self.primaries.len() as u32;
+        let shards = match self.replication.version() >= ClusterVersion::RELEASE_0_4 {
+            true => self.replication.shard_count(),
+            false => 1,
+        };
         self.advance_clock();
-        let stamp = Stamp { node: self.replication.me().incarnation, timestamp: self.clock.tick() };
+        let stamp = Stamp { node: self.shard_name(), timestamp: self.clock.tick() };
         if leads == 0 {
-            return self
-                .send_cut(leader, CutMessage::Paused { cut, stamp, leads, has_pins: false });
+            return self.send_cut(
+                leader,
+                CutMessage::ShardPaused { shards, cut, stamp, leads, has_pins: false },
+            );
         } else if self.cuts.member.pauses.iter().any(|it| it.cut == cut) {
             return;
         }
@@ -163,7 +167,10 @@ impl State {
                 pins.insert(partition, pin);
             }
         }
-        self.send_cut(leader, CutMessage::Paused { cut, stamp, leads, has_pins: !pins.is_empty() });
+        self.send_cut(
+            leader,
+            CutMessage::ShardPaused { shards, cut, stamp, leads, has_pins: !pins.is_empty() },
+        );
         self.replication.count("paused_for_cut");
         let before_cut = Vec::new();
         self.cuts.member.pauses.push(Pause { cut, scope, stamp, before_cut, until, pins });
@@ -171,10 +178,10 @@ impl State {
 
     pub(super) fn on_resume(
         &mut self,
-        leader: NodeId,
+        leader: Address,
         cut: CutId,
         members: Vec<Stamp>,
-        readers: Vec<Peer>,
+        readers: Vec<Address>,
     ) {
         let member = &mut self.cuts.member;
         member.writers.drain(..).for_each(Waker::wake);
@@ -252,14 +259,14 @@ impl State {
         held.retain(|&cut, Held { readers, since, polled_at, .. }| {
             if now - *polled_at < FAILOVER {
                 // The watch that the last question began may be over before the next.
-                readers.retain(|&reader| !replication.is_known_failed(reader, *since));
+                readers.retain(|&reader| !replication.is_known_failed(reader.peer, *since));
                 return !readers.is_empty();
             }
             *polled_at = now;
             let question = CutMessage::IsReading { cut, is_leaving: replication.is_leaving() };
             let question = Message::Cut(question);
-            readers.iter().for_each(|reader| replication.send(reader.node, &question));
-            readers.retain(|&reader| !replication.is_failed(reader, *since));
+            readers.iter().for_each(|&reader| replication.send(reader, &question));
+            readers.retain(|&reader| !replication.is_failed(reader.peer, *since));
             !readers.is_empty()
         });
         self.primaries.values_mut().for_each(|primary| primary.forget_settled_pins());

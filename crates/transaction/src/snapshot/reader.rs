@@ -1,23 +1,24 @@
 //! Getting a cut for an attempt, and reading its pins.
 
+use std::collections::BTreeSet;
 use std::rc::Rc;
 use std::task::Waker;
 
 use rustc_hash::FxHashMap;
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
-use shardline_replication::{PartitionId, Peer, Time};
+use shardline_replication::{Address, Destination, PartitionId, Peer, ShardId, Time};
 use shardline_store::Tree;
 
 use super::pin::{Pin, SharedPin};
-use super::{CutId, CutMessage, Question, Scope};
+use super::{CutId, CutMessage, Pins, Question, Scope};
 use crate::catalog::change::Draft;
 use crate::catalog::{CatalogVersion, Pointer};
 use crate::coordinator::attempt::Phase;
 use crate::feed::Timestamp;
 use crate::ids::{AttemptId, Key};
 use crate::locks::Target;
-use crate::message::{Op, ToPrimary};
+use crate::message::{Op, ToPrimary, encode};
 use crate::participant::branch::BranchState;
 use crate::state::{State, tell};
 use crate::timeouts::{FAILOVER, GIVE_UP, POLL, TICK};
@@ -33,15 +34,47 @@ pub(crate) struct Reader {
     cuts: Vec<Rc<Cut>>,
 }
 
-#[derive(Deserialize, Serialize)]
 pub(crate) struct Cut {
     pub id: CutId,
+    holders: Vec<Address>,
+    pins: FxHashMap<PartitionId, Address>,
+}
+
+/// Since cluster version 4 it is followed by the pins' shards, unless all are first shards.
+#[derive(Deserialize, Serialize)]
+struct ExportedCut {
+    id: CutId,
     holders: Vec<Peer>,
     pins: FxHashMap<PartitionId, Peer>,
 }
 
 impl Cut {
-    pub fn holder_of(&self, partition: PartitionId) -> Option<Peer> {
+    pub fn export(&self) -> Vec<u8> {
+        let mut holders = Vec::from_iter(self.holders.iter().map(|it| it.peer));
+        holders.dedup();
+        let pins = self.pins.iter().map(|(&partition, at)| (partition, at.peer)).collect();
+        let shards = Vec::from_iter(self.pins.iter().map(|(&partition, at)| (partition, at.shard)));
+        let exported = ExportedCut { id: self.id, holders, pins };
+        match shards.iter().all(|it| it.1 == ShardId::FIRST) {
+            true => encode(&exported),
+            false => encode(&(exported, shards)),
+        }
+    }
+
+    pub fn import(bytes: &[u8]) -> Option<Cut> {
+        let (ExportedCut { id, pins, .. }, rest) = postcard::take_from_bytes(bytes).ok()?;
+        let shards: FxHashMap<PartitionId, ShardId> = match rest {
+            [] => FxHashMap::default(),
+            _ => postcard::from_bytes(rest).ok()?,
+        };
+        let shard_of = |partition| shards.get(&partition).copied().unwrap_or(ShardId::FIRST);
+        let pins = pins.into_iter().map(|(it, peer)| (it, Address { peer, shard: shard_of(it) }));
+        let pins = FxHashMap::from_iter(pins);
+        let holders = BTreeSet::from_iter(pins.values().copied()).into_iter().collect();
+        Some(Cut { id, holders, pins })
+    }
+
+    pub fn holder_of(&self, partition: PartitionId) -> Option<Address> {
         self.pins.get(&partition).copied()
     }
 }
@@ -76,7 +109,7 @@ impl SnapshotUse {
 }
 
 impl Reader {
-    pub fn on_ready(&mut self, id: CutId, numbers: &[u64], pins: Vec<(Peer, Vec<PartitionId>)>) {
+    pub fn on_ready(&mut self, id: CutId, numbers: &[u64], pins: Pins) {
         if self.cuts.iter().any(|cut| cut.id == id) {
             return;
         }
@@ -97,13 +130,13 @@ impl State {
     pub fn release_cuts(&mut self) {
         let unused = self.cuts.reader.cuts.extract_if(.., |cut| Rc::strong_count(cut) == 1);
         for cut in Vec::from_iter(unused) {
-            cut.holders.iter().for_each(|it| self.send_cut(it.node, CutMessage::Release(cut.id)));
+            cut.holders.iter().for_each(|&it| self.send_cut(it, CutMessage::Release(cut.id)));
         }
     }
 
-    pub(super) fn on_is_reading(&mut self, from: Peer, id: CutId, is_leaving: bool) {
+    pub(super) fn on_is_reading(&mut self, from: Address, id: CutId, is_leaving: bool) {
         let Some(cut) = self.cuts.reader.cuts.iter().find(|cut| cut.id == id) else {
-            return self.send_cut(from.node, CutMessage::Release(id));
+            return self.send_cut(from, CutMessage::Release(id));
         };
         if is_leaving && let Some((&partition, _)) = cut.pins.iter().find(|it| *it.1 == from) {
             let readers =
@@ -122,7 +155,10 @@ impl State {
         let is_decider = branch.is_deciding() || own.is_some_and(|it| it.phase == Phase::Running);
         if is_decider && !branch.floor.has_asked_oracle() {
             self.replication.count("writer_undecided_at_cut");
-            self.send_cut(node, CutMessage::Undecided { cut, partition, attempt });
+            self.send_cut(
+                Destination::partition_on(node, partition),
+                CutMessage::Undecided { cut, partition, attempt },
+            );
         } else if let Some(decider) = branch.prepared_for().filter(|_| hops < MOST_HOPS) {
             let question = ToPrimary::IsUndecided(Question { hops: hops + 1, ..question });
             tell(&mut self.replication, decider, question);
@@ -234,7 +270,7 @@ impl Txn {
     pub(crate) async fn join_snapshot(&mut self, cut: Cut) -> Result<(), Abort> {
         let (cut, partitions) = {
             let state = &mut *self.shared.state();
-            cut.holders.iter().for_each(|it| state.send_cut(it.node, CutMessage::Join(cut.id)));
+            cut.holders.iter().for_each(|&it| state.send_cut(it, CutMessage::Join(cut.id)));
             let (cuts, partitions) =
                 (&mut state.cuts.reader.cuts, Vec::from_iter(cut.pins.keys().copied()));
             let at = cuts.iter().position(|it| it.id == cut.id).unwrap_or(cuts.len());
@@ -264,7 +300,7 @@ impl Txn {
             self.with_branch(|branch| branch.state = BranchState::Snapshot(pin))?;
         }
         let version = reply_of(partition, self.do_op(partition, Op::CatalogAtCut).await)?;
-        let hint = self.shared.state().replication.route(partition).primary.node;
+        let hint = self.shared.state().replication.primary_of(partition);
         self.catalog = self.shared.catalog(version, Some(hint)).await?;
         self.with_attempt(|attempt, _| attempt.catalog = Draft::of(self.catalog.clone()))
     }
@@ -282,13 +318,13 @@ impl Txn {
                 let (waited, replication) = (state.now() - began, &mut state.replication);
                 // Placement keeps primaries on healthy machines.
                 let all = (0..replication.partition_count()).map(PartitionId);
-                let mut primaries = all.map(|it| replication.route(it).primary.node);
-                let sound = primaries.find(|&it| !replication.is_suspect(it));
-                let leader = sound.unwrap_or(replication.me().node);
+                let mut primaries = all.map(|it| replication.primary_of(it));
+                let sound = primaries.find(|&it| !replication.is_suspect(it.node));
+                let leader = sound.unwrap_or(replication.address().into());
                 if waited > GIVE_UP {
                     return Err(Abort::Lost(PartitionId::SYSTEM));
                 } else if waited >= POLL {
-                    replication.probe(leader);
+                    replication.probe(leader.node);
                 }
                 state.send_cut(leader, CutMessage::Wanted { number, scope: scope.clone() });
             }

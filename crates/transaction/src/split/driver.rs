@@ -106,10 +106,13 @@ impl Shared {
             (doubling, state.founders(), barrier)
         };
         self.passed(PartitionId::SYSTEM, barrier).await.ok()?;
-        let replication = &mut self.state().replication;
+        let state = &mut *self.state();
+        let replication = &mut state.replication;
         tracing::info!(partitions = 2 * doubling.first.0, "splitting the partitions");
         replication.count("partitions_doubled");
         replication.add_partitions(doubling.first, &doubling.placements, founders);
+        // That has taken up other shards' news, which may have ended a term.
+        state.take_events();
         None
     }
 }

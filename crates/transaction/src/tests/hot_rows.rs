@@ -242,7 +242,7 @@ fn a_deposed_coordinator_does_not_abort_what_its_last_agent_has_committed() {
     cluster.held.extend([(new, old), (at_participant, old)]);
     // Its question arrives only now, and the answer is the first thing that it hears.
     let attempt = *cluster.client(old).0.state().attempts.keys().next().unwrap();
-    let asker = cluster.client(old).node();
+    let asker = cluster.client(old).0.state().replication.address();
     cluster.client(at_agent).0.state().on_ask(asker, agent, attempt, coordinator);
     assert_eq!(cluster.count("doubt_ended_in_abort"), 1);
     cluster.run(millis(5));

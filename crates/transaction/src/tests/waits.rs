@@ -198,7 +198,8 @@ fn a_catalog_is_fetched_though_each_who_asks_begins_with_a_wrong_hint() {
     cluster.client(source).0.state().catalogs.learn(version, (empty, &[]), None);
     let [client, other] = [1, 2].map(|it| cluster.client((source + it) % NODES));
     let fetched = cluster.spawn(async move {
-        while client.0.catalog_within(1, version, Some(other.node())).await.is_err() {}
+        let other = other.0.state().replication.address();
+        while client.0.catalog_within(1, version, Some(other.into())).await.is_err() {}
     });
     cluster.wait(millis(200), fetched);
 }

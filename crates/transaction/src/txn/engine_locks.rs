@@ -7,13 +7,14 @@
 
 use rustc_hash::FxHashSet;
 use serde::{Deserialize, Serialize};
-use shardline_replication::{NodeId, PartitionId, Replication};
+use shardline_replication::{Destination, NodeId, PartitionId, Replication, ShardId};
 
 use crate::coordinator::attempt::{Attempt, Phase};
 use crate::ids::AttemptId;
 use crate::locks::Owner;
 use crate::message::{Message, RequestId, ToCoordinator, ToPrimary, Trace};
 use crate::participant::deadlock::MOST_PROBES_REMEMBERED;
+use crate::shards::owner_of;
 use crate::state::{State, tell};
 use crate::{Abort, Client, Txn};
 
@@ -37,7 +38,10 @@ impl TxnName {
         match self.0 {
             Named::Interactive(node, attempt) => {
                 let trace = ToCoordinator::Trace(trace);
-                replication.send(node, &Message::About(attempt, PartitionId::SYSTEM, trace));
+                replication.send(
+                    Destination::shard_of(node, ShardId::FIRST),
+                    &Message::About(attempt, PartitionId::SYSTEM, trace),
+                );
             }
             Named::Whole(coordinator, request) => {
                 tell(replication, coordinator, ToPrimary::TraceRequest(request, trace));
@@ -125,6 +129,15 @@ impl Drop for EngineWaiter<'_> {
 }
 
 impl State {
+    /// Only its own node can tell from a transaction's name which shard runs it.
+    pub fn pass_trace_to_sibling(&mut self, id: AttemptId, trace: Trace) {
+        let (me, shard) = (self.replication.address(), owner_of(&self.replication, id.number()));
+        if me.shard == ShardId::FIRST && shard != me.shard {
+            let trace = Message::About(id, PartitionId::SYSTEM, ToCoordinator::Trace(trace));
+            self.send(Destination::shard_of(me.peer.node, shard), &trace);
+        }
+    }
+
     /// At a request's coordinator: passes a trace to its current attempt.
     pub fn trace_request(&mut self, here: PartitionId, request: RequestId, trace: Trace) {
         let slots = self.primaries.get(&here).map(|primary| &primary.slots);

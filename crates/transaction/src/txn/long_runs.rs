@@ -60,7 +60,7 @@ impl Txn {
         let reported_at = branch.rare().and_then(|it| it.long_run.0).unwrap_or(branch.began_at);
         if let Some(sender) = branch.sender.filter(|_| now - reported_at > period) {
             branch.make_rare().long_run.0 = Some(now);
-            state.send(sender.node, &Message::About(self.attempt, here, ToCoordinator::RunsLong));
+            state.send(sender, &Message::About(self.attempt, here, ToCoordinator::RunsLong));
         }
         Ok(())
     }

@@ -1,0 +1,41 @@
+//! A node with several threads has a [`crate::Node`] on each, called a *shard*.
+//!
+//! To this crate a shard is a node of its own, with its own clock, attempts, gateway and part in cuts.
+//! Comments that say "node" mean that. Shards share their [`shardline_replication::Peer`], so whatever
+//! is named by a peer and a number takes a number that no other shard can have.
+
+use std::num::NonZero;
+
+use shardline_replication::{Config, Incarnation, Replay, Replication, ShardId, Time};
+
+use crate::state::State;
+
+/// A shard that has yet to be started, by [`crate::Node::from_seed`]. It can be sent to its thread.
+pub struct ShardSeed(pub(crate) Replication);
+
+impl ShardSeed {
+    /// Divides what a log held among so many shards.
+    pub fn all(config: Config, replay: Replay, shards: NonZero<u16>, now: Time) -> Vec<ShardSeed> {
+        replay.finish_sharded(config, shards, now).into_iter().map(ShardSeed).collect()
+    }
+}
+
+/// The `nth` of the numbers that are this shard's alone.
+#[inline]
+pub(crate) fn own_number(replication: &Replication, nth: u64) -> u64 {
+    nth * u64::from(replication.shard_count()) + u64::from(replication.shard().0)
+}
+
+/// The shard of this incarnation that a number belongs to.
+pub(crate) fn owner_of(replication: &Replication, number: u64) -> ShardId {
+    ShardId((number % u64::from(replication.shard_count())) as u16)
+}
+
+impl State {
+    /// Tells this shard's clock from all others in the cluster, as surely as incarnations differ.
+    pub fn shard_name(&self) -> Incarnation {
+        Incarnation(
+            self.replication.me().incarnation.0 ^ u64::from(self.replication.shard().0) << 16,
+        )
+    }
+}

@@ -7,6 +7,7 @@ use std::time::Duration;
 use crate::cluster::directory::{Delta, Directory};
 use crate::cluster::member::Member;
 use crate::cluster::membership::Membership;
+use crate::cluster::zones::Site;
 use crate::log::Entry;
 use crate::message::{Message, Topic};
 use crate::net::failure_detector::FailureDetector;
@@ -15,6 +16,7 @@ use crate::old_disks::accepted_loss::AcceptedLoss;
 use crate::old_disks::quarantine::Quarantine;
 use crate::old_disks::stale_disk::StaleDiskGuard;
 use crate::shard::{Local, Outlet};
+use crate::timeouts::SUSPICION;
 use crate::{
     Config, Epoch, Incarnation, MemberState, NodeId, PartitionId, Peer, Time, roles_needed,
 };
@@ -107,9 +109,10 @@ impl<L: LocalRef> Context<'_, L> {
     /// Whether a partition has all the roles that the cluster can give it, its replicas apart. Only
     /// then may its move wait for memory.
     pub fn is_redundant(&self, epoch: Epoch) -> bool {
-        let roles = roles_needed(self.directory.members().values());
+        let roles = || roles_needed(self.directory.members().values());
         let is_apart = |backup: Peer| self.directory.are_apart(epoch.primary.node, backup.node);
-        (roles < 2 || epoch.backup.is_some_and(is_apart)) && (roles < 3 || epoch.arbiter.is_some())
+        (epoch.backup.is_some_and(is_apart) || roles() < 2)
+            && (epoch.arbiter.is_some() || roles() < 3)
     }
 
     pub fn replicated(&self, partition: PartitionId) -> Epoch {
@@ -241,22 +244,47 @@ impl Context<'_> {
 
     /// A live node on none of these nodes' machines. If none is known, it starts looking for one.
     pub fn spare(&mut self, beside: &[NodeId]) -> Option<Peer> {
-        let known = self.detector.all_live(self.now).filter(|peer| self.suits(peer.node, beside));
-        let (slow, others): (Vec<Peer>, Vec<Peer>) =
-            known.partition(|peer| self.excludes(peer.node));
+        let (slow, others) = self.known_spares(beside, None);
         if others.is_empty() {
-            self.watch_some(beside);
+            self.watch_some(beside, None);
         }
         self.rng.choice(if others.is_empty() { slow } else { others })
     }
 
-    /// Watches a few nodes on none of these nodes' machines.
-    pub fn watch_some(&mut self, beside: &[NodeId]) {
+    /// A spare to arbitrate between two replicas. None while one at a better site may yet answer.
+    pub fn spare_arbiter(&mut self, pair: &[NodeId]) -> Option<Peer> {
+        for site in Site::ALL {
+            let (_, sound) = self.known_spares(pair, Some(site));
+            if !sound.is_empty() {
+                return self.rng.choice(sound);
+            }
+            let asked = self.watch_some(pair, Some(site));
+            let asked_at = asked.into_iter().filter_map(|it| self.detector.watched_since(it)).max();
+            if asked_at.is_some_and(|at| self.now - at < SUSPICION) {
+                return None;
+            }
+        }
+        self.spare(pair)
+    }
+
+    fn suits_at(&self, node: NodeId, beside: &[NodeId], site: Option<Site>) -> bool {
+        self.suits(node, beside) && site.is_none_or(|it| it == self.directory.site_of(node, beside))
+    }
+
+    /// Those that are slow, and the others.
+    fn known_spares(&self, beside: &[NodeId], site: Option<Site>) -> (Vec<Peer>, Vec<Peer>) {
+        let live = self.detector.all_live(self.now);
+        live.filter(|it| self.suits_at(it.node, beside, site))
+            .partition(|it| self.excludes(it.node))
+    }
+
+    /// Watches a few nodes on none of these nodes' machines, and returns them.
+    fn watch_some(&mut self, beside: &[NodeId], site: Option<Site>) -> Vec<NodeId> {
         // The same few for every partition, or a large cluster would all be watched at once.
         let members = self.directory.members_from((self.me.node.0 ^ self.now.0 >> 20) as usize);
-        for node in members.filter(|&node| self.suits(node, beside)).take(3).collect::<Vec<_>>() {
-            self.detector.watch(node, self.now);
-        }
+        let few = Vec::from_iter(members.filter(|&it| self.suits_at(it, beside, site)).take(3));
+        few.iter().for_each(|&node| self.detector.watch(node, self.local.now));
+        few
     }
 
     /// Updates this node's health, on a tick that fired `late`.
@@ -264,7 +292,7 @@ impl Context<'_> {
         let is_pinged = |node| self.detector.watched_since(node).is_some();
         self.monitor.tick(late, self.log.stall(self.now), is_pinged, self.now);
         if self.monitor.wants_rtts(self.now) {
-            self.watch_some(&[self.me.node]);
+            self.watch_some(&[self.me.node], None);
         }
         if self.monitor.wants_sync(self.detector.is_any_degraded(), self.now) {
             self.log.probe_disk();

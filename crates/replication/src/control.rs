@@ -139,6 +139,7 @@ impl Control<'_> {
             }
             Message::Digest(digest) if same_cluster => self.on_digest(from.node, digest),
             Message::Report(report) if same_cluster => self.on_report(from.node, report),
+            Message::Holdings(holdings) if same_cluster => self.on_holdings(from.node, holdings),
             Message::PathProbe(path_probe) => self.cx.on_path_probe(from.node, path_probe),
             Message::NoPathTo { node, owed } => {
                 self.notify(Notice::NoPath { aggregator: from.node, to: node, owed })
@@ -161,6 +162,7 @@ impl Control<'_> {
             | Message::Original
             | Message::Digest(_)
             | Message::Report(_)
+            | Message::Holdings(_)
             | Message::WantReport
             | Message::Invitation { .. }
             | Message::About(..) => {}
@@ -210,9 +212,10 @@ impl Control<'_> {
     pub fn tick(&mut self) {
         let now = self.cx.now;
         self.cx.check_health(now - self.cx.tick_at);
-        let mut busy = false;
+        let (mut busy, is_memory_tight) = (false, self.is_memory_tight());
         self.replicas.retain(|&partition, replica| {
             busy |= replica.tick(&mut self.cx);
+            replica.consider_retiring(&mut self.cx, is_memory_tight);
             let stays = !replica.is_obsolete(&self.cx);
             if stays {
                 self.summaries.replicas.insert(partition, replica.summary());

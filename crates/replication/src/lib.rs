@@ -45,6 +45,7 @@ pub mod timeouts;
 pub use cluster::balancer::*;
 pub use cluster::member::*;
 pub use cluster::placement::*;
+pub use cluster::resilience::{Outlook, Resilience};
 pub use cluster::version::*;
 pub use epoch::recovery::{DiskState, RecoveryOutcome, decide_recovery};
 pub use epoch::{Epoch, EpochState};

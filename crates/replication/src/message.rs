@@ -6,6 +6,7 @@ use std::time::Duration;
 use serde::{Deserialize, Serialize};
 
 use crate::cluster::directory::{Delta, Summary};
+use crate::cluster::holdings::Holdings;
 use crate::log::RecordBatch;
 use crate::log::snapshot::Chunk;
 use crate::net::health::Health;
@@ -72,6 +73,8 @@ pub(crate) enum Message<'a> {
     Compared(Comparison),
     /// Since cluster version 3. The sender loses many packets to the receiver, and few to others.
     Lossy,
+    /// Since cluster version 4. Goes with a `Report`, and is about the same nodes.
+    Holdings(BTreeMap<NodeId, Holdings>),
 }
 
 impl Message<'_> {

@@ -18,6 +18,8 @@ mod reverts;
 mod shards;
 #[path = "versions/slow_links.rs"]
 mod slow_links;
+#[path = "versions/zones.rs"]
+mod zones;
 
 use std::collections::BTreeMap;
 use std::time::Duration;

@@ -1,5 +1,6 @@
 //! One run: bootstrap a cluster, load a workload, drive it through faults, and check it.
 
+use std::num::NonZero;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
@@ -13,7 +14,7 @@ use shardline_transaction::replication::Config;
 
 use crate::cluster::Cluster;
 use crate::machine::{Load, Machine, Usage, profile};
-use crate::{Fault, FaultKind, Report, Steal};
+use crate::{Fault, FaultKind, Report, Steal, Target};
 
 /// Fewer than on real machines, to save memory, but enough that ordinary riders seldom meet.
 const RIDERS_PER_NODE: i64 = 10_000;
@@ -25,6 +26,9 @@ pub struct Experiment {
     /// Each has a machine of its own
     #[arg(long, default_value_t = 12)]
     pub nodes: usize,
+    /// The machines are in so many zones in turn
+    #[arg(long)]
+    pub zones: Option<NonZero<usize>>,
     /// To start with. They split if nodes are added, until each has four [default: plenty]
     #[arg(long)]
     pub partitions: Option<u32>,
@@ -57,7 +61,7 @@ pub struct Experiment {
     #[command(flatten)]
     pub steal: Steal,
     /// KIND@FROM-UNTIL[:TARGET]. Kinds: kill, power-loss, pause, isolate, packet-loss,
-    /// slow-network, drain, add-node. Targets: a node's number, hot (the default), hot-backup
+    /// slow-network, drain, add-node, cut. Targets: a node's number, zone-N, hot (the default), hot-backup
     #[arg(long = "fault")]
     pub faults: Vec<Fault>,
     /// No client uses the first fault's target as its gateway
@@ -169,14 +173,15 @@ impl Experiment {
         let directory = Arc::new(directory);
         let seeds = Vec::from_iter((0..machines).map(|_| rng.random()));
         let threads = self.threads.min(machines / NODES_PER_THREAD).max(1);
-        let configure: fn(&mut Config) = match self.small_limits {
-            true => {
-                |config| (config.checkpoint_bytes, config.aggregation_threshold) = (64 << 10, 200)
-            }
-            false => |_| {},
-        };
+        let Experiment { small_limits, zones, .. } = *self;
         Cluster::new(machines, threads, move |id| {
-            Machine::new(id, seeds[id], directory.clone(), configure)
+            let configure = move |config: &mut Config| {
+                config.profile.zone = zones.map(|zones| format!("zone-{}", id % zones));
+                if small_limits {
+                    (config.checkpoint_bytes, config.aggregation_threshold) = (64 << 10, 200);
+                }
+            };
+            Machine::new(id, seeds[id], directory.clone(), Box::new(configure))
         })
     }
 
@@ -201,7 +206,7 @@ impl Experiment {
         }
         steps.sort_by_key(|&(at, _)| at);
         let (mut usage, mut spares) = (Vec::new(), self.nodes..);
-        let mut victims = vec![0; self.faults.len()];
+        let mut victims = vec![Vec::new(); self.faults.len()];
         for (at, step) in steps {
             cluster.run_for(load.span.start + at - cluster.now);
             match step {
@@ -210,14 +215,21 @@ impl Experiment {
                 }
                 Step::BeginFault(index) => {
                     let fault = self.faults[index];
-                    victims[index] = match (fault.kind, load.avoided) {
-                        (FaultKind::AddNode, _) => spares.next().expect("the range has no end"),
-                        (_, Some(avoided)) if index == 0 => avoided,
-                        _ => cluster.resolve(fault.target),
+                    victims[index] = match (fault.kind, fault.target, load.avoided) {
+                        (FaultKind::AddNode, ..) => Vec::from_iter(spares.next()),
+                        (_, Target::Zone(zone), _) => {
+                            let is_inside =
+                                |id: &usize| self.zones.map(|it| *id % it) == Some(zone);
+                            (0..self.nodes).filter(is_inside).collect()
+                        }
+                        (.., Some(avoided)) if index == 0 => vec![avoided],
+                        _ => vec![cluster.resolve(fault.target)],
                     };
-                    cluster.begin_fault(fault, victims[index]);
+                    victims[index].iter().for_each(|&it| cluster.begin_fault(fault, it));
                 }
-                Step::EndFault(index) => cluster.end_fault(self.faults[index], victims[index]),
+                Step::EndFault(index) => {
+                    victims[index].iter().for_each(|&it| cluster.end_fault(self.faults[index], it));
+                }
             }
         }
         usage

@@ -33,11 +33,14 @@ pub enum FaultKind {
     Drain,
     /// A new node joins, and partitions move to it.
     AddNode,
+    /// Cuts the target off from the nodes that follow its own, which for a zone are the next zone.
+    Cut,
 }
 
 #[derive(Clone, Copy, Debug, Eq, PartialEq)]
 pub enum Target {
     Node(MachineId),
+    Zone(usize),
     /// The primary and the backup, when the fault begins, of key 0: Kestrel's settlement account.
     HotPrimary,
     HotBackup,
@@ -64,7 +67,10 @@ impl FromStr for Fault {
         let target = match target {
             "hot" => Target::HotPrimary,
             "hot-backup" => Target::HotBackup,
-            number => Target::Node(number.parse()?),
+            number => match number.strip_prefix("zone-") {
+                Some(zone) => Target::Zone(zone.parse()?),
+                None => Target::Node(number.parse()?),
+            },
         };
         Ok(Fault { kind: kind.parse()?, from: seconds(from)?, until: seconds(until)?, target })
     }
@@ -75,6 +81,7 @@ impl fmt::Display for Fault {
         write!(f, "{}@{}-{}:", self.kind, self.from.as_secs_f64(), self.until.as_secs_f64())?;
         match self.target {
             Target::Node(number) => write!(f, "{number}"),
+            Target::Zone(number) => write!(f, "zone-{number}"),
             Target::HotPrimary => f.write_str("hot"),
             Target::HotBackup => f.write_str("hot-backup"),
         }
@@ -109,6 +116,13 @@ impl Cluster {
             FaultKind::SlowNetwork => {
                 self.each(|it| it.conditions().extra_delay = SLOW_NETWORK_DELAY);
             }
+            FaultKind::Cut => {
+                self.each(move |it| {
+                    let [near, far] = &mut it.conditions().cut;
+                    near.push(victim);
+                    far.push(victim + 1);
+                });
+            }
             FaultKind::Drain => self.set_member_state(victim, MemberState::Draining),
             FaultKind::AddNode => self.on(victim, |it| it.start()),
         }
@@ -125,6 +139,7 @@ impl Cluster {
                 self.each(|it| it.conditions().extra_delay = Duration::ZERO);
             }
             FaultKind::Drain => self.set_member_state(victim, MemberState::Active),
+            FaultKind::Cut => _ = self.each(|it| it.conditions().cut = Default::default()),
             FaultKind::Pause | FaultKind::AddNode => {}
         }
     }

@@ -1,6 +1,7 @@
 //! Trouble on the network, and growth, with limits on what they may cost.
 
 use std::collections::BTreeMap;
+use std::num::NonZero;
 use std::ops::Range;
 use std::time::Duration;
 
@@ -26,6 +27,8 @@ pub enum Scenario {
     PacketLoss,
     /// 13 nodes join 3, whose 4 partitions split into 64
     Growth,
+    /// Of three zones, two are cut apart. Then one is lost, then a machine, and both return
+    Zones,
 }
 
 impl Scenario {
@@ -35,6 +38,7 @@ impl Scenario {
             Scenario::SlowNetwork => FaultKind::SlowNetwork,
             Scenario::PacketLoss => FaultKind::PacketLoss,
             Scenario::Growth => return growth(seed),
+            Scenario::Zones => return zones(seed),
         };
         let mut experiment = Experiment {
             rate: Some(6600),
@@ -72,6 +76,7 @@ impl Scenario {
             }
             Scenario::PacketLoss => missed.extend(late_recovery(&report, FAULT.start)),
             Scenario::Growth => missed.extend(slow_growth(&report)),
+            Scenario::Zones => missed.extend(long_wait(&report)),
         }
         Ok((report, missed))
     }
@@ -91,6 +96,36 @@ fn growth(seed: u64) -> Experiment {
         seed,
         ..Experiment::default()
     }
+}
+
+fn zones(seed: u64) -> Experiment {
+    let faults = ["cut@1-3:zone-0", "power-loss@7-38:zone-1", "power-loss@35-37:0"];
+    let zone = |role| format!("substr({role}_node, 2)::int % 3");
+    let [primary, backup, arbiter] = ["primary", "backup", "arbiter"].map(zone);
+    let spread = format!(
+        "SELECT partition, 'is not in three zones' FROM shardline_partitions
+          WHERE {primary} IN ({backup}, {arbiter}) OR {backup} = {arbiter}"
+    );
+    let mut experiment = Experiment {
+        nodes: 24,
+        zones: NonZero::new(3),
+        rate: Some(300),
+        seconds: 42,
+        timeout_ms: 1000,
+        steal: Steal::QUIET,
+        faults: faults.map(|it| it.parse().expect("it is well formed")).into(),
+        checks: vec![spread],
+        seed,
+        ..Experiment::default()
+    };
+    experiment.choice.riders = Some(20_000);
+    experiment
+}
+
+/// A client may try a gateway in the lost zone and then the lost machine, before it meets a failover.
+fn long_wait(report: &Report) -> Option<String> {
+    let longest = report.samples.iter().map(|sample| sample.latency).max()?;
+    (longest > Duration::from_secs(3)).then(|| format!("a transaction waited {longest:.1?}"))
 }
 
 fn slow_growth(report: &Report) -> Option<String> {

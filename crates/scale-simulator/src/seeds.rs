@@ -64,8 +64,10 @@ fn draw_fault(nodes: usize, rng: &mut SmallRng) -> Fault {
     let targets = [Target::HotPrimary, Target::HotBackup, Target::Node(rng.random_range(0..nodes))];
     let from = Duration::from_millis(rng.random_range(200..(SECONDS - 1) * 1000));
     let longest = *[100, 1000, 3000].choose(rng).expect("there are some");
+    // A cut is meant for zones.
+    let kinds = Vec::from_iter(FaultKind::VARIANTS.iter().filter(|&&it| it != FaultKind::Cut));
     Fault {
-        kind: *FaultKind::VARIANTS.choose(rng).expect("there are some"),
+        kind: **kinds.choose(rng).expect("there are some"),
         from,
         until: from + Duration::from_millis(rng.random_range(1..longest)),
         target: *targets.choose(rng).expect("there are some"),

@@ -33,6 +33,7 @@ mod schema_changes;
 mod sessions;
 mod sql;
 mod types;
+mod zones;
 
 /// Cargo does not look for tests in this folder, so a file that nothing names would never run.
 #[test]

@@ -6,7 +6,7 @@ use std::num::NonZero;
 use shardline_simulator::{
     Campaign, FIRST_CATALOG_SEED, FIRST_CROWDED_SEED, FIRST_CUT_SEED, FIRST_FEED_SEED,
     FIRST_HOT_SEED, FIRST_LAST_AGENT_SEED, FIRST_SHARE_SEED, FIRST_SPLIT_SEED,
-    FIRST_THIRD_AWAY_SEED, FIRST_TWO_DISKS_SEED, PIPELINED_SEEDS, RAISED_SEEDS,
+    FIRST_THIRD_AWAY_SEED, FIRST_TWO_DISKS_SEED, FIRST_ZONE_SEED, PIPELINED_SEEDS, RAISED_SEEDS,
     crowd_at_a_stranded_primary, report_orphaned, reports_during_moves, scale,
     slow_machine_among_starved,
 };
@@ -185,6 +185,17 @@ fn so_it_is_if_the_third_node_was_away_or_a_copy_of_the_cluster_has_run() {
         "drain called off",
     ];
     run_theme(FIRST_THIRD_AWAY_SEED, 300, &paths);
+}
+
+#[test]
+fn a_zones_loss_is_survived_and_so_is_a_second_fault() {
+    let paths = [
+        "zones given by a rolling restart",
+        "served beside a cut between the last two zones",
+        "zone returned",
+        "zone forgotten",
+    ];
+    run_theme(FIRST_ZONE_SEED, 100, &paths);
 }
 
 #[test]

@@ -538,6 +538,16 @@ impl Node {
         self.shared.state().set_memory_short(short);
     }
 
+    /// How many bytes of rows would bring the whole node to its memory limit.
+    pub fn set_row_capacity(&self, bytes: u64) {
+        self.shared.state().replication.set_row_capacity(bytes);
+    }
+
+    /// What loss the cluster would survive. Only the placement driver's node knows.
+    pub fn resilience(&self) -> Option<replication::Resilience> {
+        self.shared.state().replication.resilience()
+    }
+
     /// How far the node is below its memory limit.
     pub fn set_memory_room(&self, bytes: usize) {
         self.shared.state().memory.set_room(bytes);

@@ -92,9 +92,9 @@ impl Replication {
 
     /// On the placement driver's node: whether a partition is whole, and where it is wanted.
     pub fn is_at_rest(&self, partition: PartitionId) -> bool {
-        let node = self.node();
-        let epoch = node.common.directory.replicated()[partition.index()];
-        let wanted = node.driver.as_ref().and_then(|driver| driver.wanted(partition));
-        epoch.number > EpochNumber::default() && wanted == Some(epoch.placement())
+        let node = &mut *self.node();
+        let cx = &node.common.with(&self.local);
+        cx.replicated(partition).number > EpochNumber::default()
+            && node.driver.as_ref().is_some_and(|driver| driver.is_settled(cx, partition))
     }
 }

@@ -7,12 +7,17 @@ use serde::{Deserialize, Serialize};
 use crate::{ClusterId, ClusterVersion, Incarnation, NodeId, Peer, Release};
 
 /// What a node is told on its command line, and the program that it runs.
+///
+/// Since cluster version 4 this is its layout only in JSON; see `StoredProfile`.
 #[derive(Clone, Debug, Default, Eq, Ord, PartialEq, PartialOrd, Deserialize, Serialize)]
+#[serde(remote = "Self")]
 pub struct Profile {
     /// Unique in the cluster, and kept for life.
     pub name: String,
     /// Nodes with one label fail together, so they never share a partition.
     pub machine: String,
+    /// Machines in one zone may fail together, so they share a partition only if they must.
+    pub zone: Option<String>,
     pub peer_address: String,
     pub sql_address: String,
     pub http_address: String,

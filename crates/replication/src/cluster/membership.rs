@@ -19,8 +19,8 @@ use crate::old_disks::copies::Forks;
 use crate::shard::notices::Notice;
 use crate::timeouts::REFRESH;
 use crate::{
-    ClusterId, Epoch, EpochNumber, Hello, Host, Lsn, Member, MemberState, NodeId, Packet,
-    PartitionId, Peer, Profile, RecordId, Refusal, Replication, Time, active_machines,
+    ClusterId, ClusterVersion, Epoch, EpochNumber, Hello, Host, Lsn, Member, MemberState, NodeId,
+    Packet, PartitionId, Peer, Profile, RecordId, Refusal, Replication, Time, active_machines,
     first_placements, roles_needed,
 };
 
@@ -106,8 +106,16 @@ impl Replication {
 
 impl<L: LocalRef> Context<'_, L> {
     pub fn hello(&self) -> Hello {
-        let (profile, cluster) = (self.config.profile.clone(), self.directory.cluster());
+        let (profile, cluster) = (self.public_profile(), self.directory.cluster());
         Hello { profile, incarnation: self.me.incarnation, cluster, version: self.version() }
+    }
+
+    /// The previous release would take a zone for part of the machine's label.
+    fn public_profile(&self) -> Profile {
+        let mut profile = self.config.profile.clone();
+        let is_old = self.version() < ClusterVersion::RELEASE_0_4;
+        profile.zone.take_if(|_| is_old && self.directory.cluster().is_some());
+        profile
     }
 
     /// No entry up to this one has a claim to this node's name.
@@ -205,10 +213,7 @@ impl Control<'_> {
         self.adopt_version(version);
         let by_id: BTreeMap<NodeId, &Member> =
             members.iter().map(|m| (m.profile.id(), m)).collect();
-        let hosts: Vec<Host> = by_id
-            .iter()
-            .map(|(&id, member)| Host { id, machine: &member.profile.machine })
-            .collect();
+        let hosts: Vec<Host> = by_id.values().map(|member| member.profile.host()).collect();
         let peer = |node| Peer { node, incarnation: by_id[&node].incarnation };
         let number = EpochNumber(1);
         let epochs = first_placements(&hosts, partitions.max(1)).into_iter().map(|at| Epoch {
@@ -289,7 +294,7 @@ impl Control<'_> {
 
     /// Enters this incarnation in the directory, if it is not there.
     pub fn register(&mut self) {
-        let (me, profile) = (self.cx.me, self.cx.config.profile.clone());
+        let (me, profile) = (self.cx.me, self.cx.public_profile());
         let listed = self.cx.directory.members().get(&me.node);
         if self.cx.directory.cluster().is_some()
             && listed.is_none_or(|member| member.incarnation != me.incarnation)
@@ -299,6 +304,17 @@ impl Control<'_> {
             let version = listed.map_or(first, |member| member.version.saturating_add(1));
             let (state, incarnation) = (MemberState::Active, me.incarnation);
             self.publish(Member { version, state, incarnation, profile });
+        }
+    }
+
+    /// Publishes a zone that had to wait for the cluster to be finalized.
+    fn declare_zone(&mut self) {
+        let (me, profile) = (self.cx.me, self.cx.public_profile());
+        if let Some(listed) = self.cx.directory.members().get(&me.node)
+            && listed.incarnation == me.incarnation
+            && listed.profile.zone != profile.zone
+        {
+            self.publish(Member { version: listed.version.saturating_add(1), profile, ..*listed });
         }
     }
 
@@ -380,6 +396,7 @@ impl Control<'_> {
         }
         self.push_deltas();
         if self.report_if_due() {
+            self.declare_zone();
             self.adopt_orphans();
             self.expire_loss_orders();
             self.cx.membership.forks.is_vote_due = true;

@@ -6,7 +6,9 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
+use crate::cluster::detours::{Planner, Resting};
 use crate::cluster::hold_down::HoldDown;
+use crate::cluster::holdings::{ADMIT_PERCENT, Holdings, Occupancy};
 use crate::cluster::reports::report_interval;
 use crate::context::{Context, LocalRef};
 use crate::message::{Loads, Message, NodeStats, Topic};
@@ -27,11 +29,19 @@ const DOWN: u32 = 5;
 /// How long no rows move to a node after it was at its memory limit. Giving up a move frees memory,
 /// so without a pause the same move would fill the node again at once.
 const FULL_FOR: Duration = Duration::from_secs(10);
+/// How long the first nodes of a returning zone wait for the rest. Alone, they would be given a role
+/// in every partition.
+const ZONE_GATHERS_FOR: Duration = Duration::from_secs(60);
 
 pub(crate) struct PlacementDriver {
     started_at: Time,
     called_at: Time,
     heard: BTreeMap<NodeId, (Time, Loads)>,
+    holdings: BTreeMap<NodeId, (Time, Holdings)>,
+    /// As of the last survey.
+    occupancy: Occupancy,
+    /// The zones that have no host and only some of their nodes up, and since when.
+    gathering: BTreeMap<String, Time>,
     hold_down: HoldDown,
     /// When each node last said that it was at its memory limit.
     full_at: BTreeMap<NodeId, Time>,
@@ -39,6 +49,8 @@ pub(crate) struct PlacementDriver {
     /// has since heard of a node that was down.
     surveyed: Option<(Time, u64)>,
     wanted: Vec<Placement>,
+    /// Where some partitions are to go first.
+    detours: BTreeMap<PartitionId, Placement>,
     /// The hosts that `wanted` was planned for, and when.
     hosts: BTreeSet<NodeId>,
     planned_at: Option<Time>,
@@ -52,10 +64,6 @@ pub(crate) struct PlacementDriver {
     next_turn: Time,
 }
 
-fn nodes(placement: &Placement) -> impl Iterator<Item = NodeId> + use<> {
-    [placement.primary].into_iter().chain(placement.backup).chain(placement.arbiter)
-}
-
 fn active_peers(cx: &Context<impl LocalRef>) -> impl Iterator<Item = Peer> {
     let active = cx.directory.members().iter().filter(|(_, member)| member.is_active());
     active.map(|(&node, member)| Peer { node, incarnation: member.incarnation })
@@ -67,12 +75,16 @@ impl PlacementDriver {
             started_at: cx.now,
             called_at: cx.now,
             heard: BTreeMap::new(),
+            holdings: BTreeMap::new(),
+            occupancy: Occupancy::default(),
+            gathering: BTreeMap::new(),
             hold_down: HoldDown::default(),
             full_at: BTreeMap::new(),
             surveyed: None,
             // Not from the directory, which does not yet show the move that brought the placement
             // driver here.
             wanted: cx.routes.iter().map(Epoch::placement).collect(),
+            detours: BTreeMap::new(),
             hosts: BTreeSet::new(),
             planned_at: None,
             planned_from: Default::default(),
@@ -92,6 +104,17 @@ impl PlacementDriver {
             self.surveyed = None;
         }
         self.heard.insert(node, (cx.now, loads));
+    }
+
+    pub fn hear_of_holdings(&mut self, holdings: BTreeMap<NodeId, Holdings>, now: Time) {
+        self.holdings.extend(holdings.into_iter().map(|(node, it)| (node, (now, it))));
+    }
+
+    pub fn recent_holdings(&self, cx: &Context<impl LocalRef>) -> BTreeMap<NodeId, &Holdings> {
+        let recent = self.holdings.iter().filter(|&(&node, (at, _))| {
+            cx.now - *at < DOWN * report_interval(cx) && cx.directory.state_of(node).is_present()
+        });
+        recent.map(|(&node, (_, holdings))| (node, holdings)).collect()
     }
 
     pub fn hear_of_full(&mut self, cx: &Context, node: NodeId) {
@@ -121,19 +144,62 @@ impl PlacementDriver {
         active.map(|(&node, _)| node).filter(is_host).collect()
     }
 
+    fn hold_back_gathering_zones(&mut self, cx: &Context, hosts: &mut BTreeSet<NodeId>) {
+        let zone_of = |node: &NodeId| cx.directory.members()[node].profile.zone.as_ref();
+        let absent = cx.directory.present().filter(|node| !hosts.contains(node));
+        let incomplete = BTreeSet::from_iter(absent.filter_map(|node| zone_of(&node)));
+        let planned = if self.planned_at.is_some() { &self.hosts } else { &*hosts };
+        let in_use = BTreeSet::from_iter(planned.iter().filter_map(zone_of));
+        let gathering = (hosts.iter().filter_map(zone_of))
+            .filter(|zone| incomplete.contains(zone) && !in_use.contains(zone));
+        let since = |zone: &String| (zone.clone(), *self.gathering.get(zone).unwrap_or(&cx.now));
+        self.gathering = gathering.map(since).collect();
+        hosts.retain(|node| {
+            let since = zone_of(node).and_then(|zone| self.gathering.get(zone));
+            since.is_none_or(|&since| cx.now - since >= ZONE_GATHERS_FOR)
+        });
+    }
+
+    /// Where a partition is to go next.
+    fn goal(&self, partition: PartitionId) -> Placement {
+        *self.detours.get(&partition).unwrap_or(&self.wanted[partition.index()])
+    }
+
     fn misplaced(&self, cx: &Context<impl LocalRef>) -> impl Iterator<Item = PartitionId> {
-        let pairs = cx.directory.replicated().iter().zip(&self.wanted).zip(0..);
-        pairs.filter(|((epoch, to), _)| epoch.placement() != **to).map(|(_, id)| PartitionId(id))
+        let pairs = (0..self.wanted.len() as u32).map(PartitionId).zip(cx.directory.replicated());
+        pairs.filter(|(id, epoch)| epoch.placement() != self.goal(*id)).map(|(id, _)| id)
+    }
+
+    /// The nodes that a partition's rows must be copied to.
+    fn newcomers(
+        &self,
+        cx: &Context<impl LocalRef>,
+        partition: PartitionId,
+    ) -> impl Iterator<Item = NodeId> {
+        let route = cx.route(partition);
+        self.goal(partition).replicas().filter(move |&node| !route.has_copy_on(node))
+    }
+
+    fn fits(&self, cx: &Context<impl LocalRef>, partition: PartitionId, into: &Occupancy) -> bool {
+        let is_drain = cx.route(partition).copies().any(|it| !self.hosts.contains(&it.node));
+        let percent = if is_drain { 100 } else { ADMIT_PERCENT };
+        self.newcomers(cx, partition).all(|node| into.fits(node, partition, percent))
     }
 
     fn waits_for_room(&self, cx: &Context<impl LocalRef>, partition: PartitionId) -> bool {
-        let (route, wanted) = (cx.route(partition), self.wanted[partition.index()]);
-        let is_full = |node| self.full_at.contains_key(&node) && !route.has_copy_on(node);
-        (is_full(wanted.primary) || wanted.backup.is_some_and(is_full)) && cx.is_redundant(route)
+        // Rows that are arriving lower their node's capacity, and must not count twice.
+        let is_admitted =
+            self.moving.contains_key(&partition) || self.fits(cx, partition, &self.occupancy);
+        (!is_admitted || self.newcomers(cx, partition).any(|it| self.full_at.contains_key(&it)))
+            && cx.is_redundant(cx.route(partition))
     }
 
-    pub fn wanted(&self, partition: PartitionId) -> Option<Placement> {
-        self.wanted.get(partition.index()).copied().filter(|_| self.planned_at.is_some())
+    /// Whether a partition is where it is wanted, or as near as memory allows.
+    pub fn is_settled(&self, cx: &Context<impl LocalRef>, partition: PartitionId) -> bool {
+        self.planned_at.is_some()
+            && partition.index() < self.wanted.len()
+            && (cx.replicated(partition).placement() == self.goal(partition)
+                || self.waits_for_room(cx, partition))
     }
 
     pub fn moves_wanted(&self, cx: &Context<impl LocalRef>) -> Option<u32> {
@@ -146,7 +212,7 @@ impl PlacementDriver {
         // A full cluster is as balanced as it can be, but a node that is to leave has not left.
         let is_wanted = |&partition: &PartitionId| {
             !self.waits_for_room(cx, partition)
-                || nodes(&cx.route(partition).placement()).any(|node| !self.hosts.contains(&node))
+                || cx.route(partition).nodes().any(|node| !self.hosts.contains(&node))
         };
         current.then(|| self.misplaced(cx).filter(is_wanted).count() as u32)
     }
@@ -164,7 +230,8 @@ impl PlacementDriver {
             let epoch = cx.route(partition);
             if epoch != *told || cx.now - *told_at >= REFRESH {
                 (*told, *told_at) = (epoch, cx.now);
-                cx.tell(epoch.primary.node, partition, Topic::Move(self.wanted[partition.index()]));
+                let goal = self.detours.get(&partition).unwrap_or(&self.wanted[partition.index()]);
+                cx.tell(epoch.primary.node, partition, Topic::Move(*goal));
             }
         }
         !self.moving.is_empty()
@@ -174,16 +241,21 @@ impl PlacementDriver {
         if cx.now - self.called_at >= report_interval(cx) {
             self.request_overdue_reports(cx);
         }
-        let hosts = self.current_hosts(cx);
+        let mut hosts = self.current_hosts(cx);
+        self.hold_back_gathering_zones(cx, &mut hosts);
         let left_out = active_peers(cx).filter(|peer| !hosts.contains(&peer.node));
         let since = |peer| (peer, self.left_out.get(&peer).copied().unwrap_or(cx.now));
         self.left_out = left_out.map(since).collect();
         let due = self.planned_at.is_none_or(|at| cx.now - at >= 4 * report_interval(cx));
         let added = &cx.routes[self.wanted.len()..];
         self.wanted.extend(added.iter().map(Epoch::placement));
+        self.occupancy = Occupancy::new(&cx.routes, &self.recent_holdings(cx));
+        self.full_at.retain(|_, at| cx.now - *at < FULL_FOR);
         if due || !added.is_empty() || hosts != self.hosts {
             self.replan(cx, hosts);
+            self.plan_detours(cx);
         }
+        self.end_detours(cx);
         self.start_moves(cx);
     }
 
@@ -212,48 +284,87 @@ impl PlacementDriver {
             return;
         }
         let members = cx.directory.members();
-        let host = |&id: &NodeId| Host { id, machine: &members[&id].profile.machine };
-        let listed: Vec<Host> = hosts.iter().map(host).collect();
+        let listed: Vec<Host> = hosts.iter().map(|id| members[id].profile.host()).collect();
         let shards = self.wanted.iter().zip(&cx.routes).zip(0..).map(|((wanted, actual), id)| {
-            let possible = nodes(wanted).all(|node| hosts.contains(&node));
+            let possible = wanted.nodes().all(|node| hosts.contains(&node));
             let load = from.0.get(&PartitionId(id)).copied().unwrap_or(0);
             Shard { placement: if possible { *wanted } else { actual.placement() }, load }
         });
         if !listed.is_empty() {
-            self.wanted = plan(&listed, &shards.collect::<Vec<_>>());
+            let wanted = plan(&listed, &shards.collect::<Vec<_>>());
+            // A move to other nodes has to be admitted anew.
+            self.moving.retain(|id, _| {
+                let was_admitted = |node| self.wanted[id.index()].replicas().any(|it| it == node);
+                self.detours.contains_key(id) || wanted[id.index()].replicas().all(was_admitted)
+            });
+            self.wanted = wanted;
         }
         (self.hosts, self.planned_from) = (hosts, from);
     }
 
-    fn start_moves(&mut self, cx: &Context) {
-        // Machines that are merely down are no reason to give up a backup or an arbiter.
+    fn plan_detours(&mut self, cx: &Context) {
+        let (mut occupancy, mut resting) = (self.occupancy.clone(), Vec::new());
+        for (partition, &planned) in cx.partitions().zip(&self.wanted) {
+            let at = cx.route(partition).placement();
+            if self.moving.contains_key(&partition) || self.detours.contains_key(&partition) {
+                at.replicas().for_each(|node| occupancy.remove(node, partition));
+                self.goal(partition).replicas().for_each(|node| occupancy.add(node, partition));
+            } else {
+                let waits_for_room = at != planned && self.waits_for_room(cx, partition);
+                resting.push(Resting { partition, at, planned, waits_for_room });
+            }
+        }
+        let may_take = |node: &NodeId| self.is_up(cx, *node) && !self.full_at.contains_key(node);
+        let takers = self.hosts.iter().copied().filter(may_take).collect();
+        let planner = Planner { directory: cx.directory, hosts: &self.hosts, takers, occupancy };
+        self.detours.extend(planner.plan(resting));
+    }
+
+    /// Forgets those that have been made, and those that no longer can be.
+    fn end_detours(&mut self, cx: &Context) {
         let roles = roles_needed(cx.directory.members().values());
-        self.full_at.retain(|_, at| cx.now - *at < FULL_FOR);
-        let possible = |partition: &PartitionId| {
-            let wanted = &self.wanted[partition.index()];
-            nodes(wanted).count() >= roles
-                && nodes(wanted).all(|node| self.is_up(cx, node))
-                && !self.waits_for_room(cx, *partition)
+        let is_over = |&id: &PartitionId| {
+            cx.replicated(id).placement() == self.goal(id) || !self.may_move(cx, id, roles)
         };
+        for partition in Vec::from_iter(self.detours.keys().copied().filter(is_over)) {
+            self.detours.remove(&partition);
+            self.moving.remove(&partition);
+        }
+    }
+
+    fn may_move(&self, cx: &Context, partition: PartitionId, roles: usize) -> bool {
+        let goal = self.goal(partition);
+        // Machines that are merely down are no reason to give up a backup or an arbiter.
+        goal.nodes().count() >= roles
+            && goal.nodes().all(|node| self.is_up(cx, node))
+            && !self.waits_for_room(cx, partition)
+    }
+
+    fn start_moves(&mut self, cx: &Context) {
+        let roles = roles_needed(cx.directory.members().values());
+        let possible = |partition: &PartitionId| self.may_move(cx, *partition, roles);
         let mut due: Vec<PartitionId> = self.misplaced(cx).filter(possible).collect();
         // The placement driver leaves last. Its successor plans afresh, and could undo half-made
         // moves.
         if due.len() > 1 && self.wanted[PartitionId::SYSTEM.index()].primary != cx.me.node {
             due.retain(|&id| id != PartitionId::SYSTEM || self.moving.contains_key(&id));
         }
-        let (old, new): (Vec<_>, Vec<_>) =
-            due.into_iter().partition(|id| self.moving.contains_key(id));
+        due.sort_by_key(|id| (!self.moving.contains_key(id), !self.detours.contains_key(id)));
 
-        let mut busy: BTreeMap<NodeId, usize> = BTreeMap::new();
-        let mut moving = BTreeMap::new();
-        for partition in old.into_iter().chain(new) {
-            let (route, wanted) = (cx.route(partition), self.wanted[partition.index()]);
-            let involved = [route.primary.node, wanted.primary].into_iter().chain(wanted.backup);
-            let involved: BTreeSet<NodeId> = involved.collect();
+        let mut busy: BTreeMap<(NodeId, bool), usize> = BTreeMap::new();
+        let (mut moving, mut promised) = (BTreeMap::new(), self.occupancy.clone());
+        for partition in due {
+            let route = cx.route(partition);
+            // Detours are urgent, so they do not queue behind the plan's copies.
+            let is_detour = self.detours.contains_key(&partition);
+            let involved = self.goal(partition).replicas().chain([route.primary.node]);
+            let involved = BTreeSet::from_iter(involved.map(|node| (node, is_detour)));
             let told = self.moving.get(&partition).copied();
-            let has_room = involved.iter().all(|n| busy.get(n) < Some(&MAX_MOVES_PER_NODE));
+            let has_room = involved.iter().all(|n| busy.get(n) < Some(&MAX_MOVES_PER_NODE))
+                && (self.fits(cx, partition, &promised) || !cx.is_redundant(route));
             if told.is_some() || has_room && self.take_turn(cx, partition) {
                 involved.into_iter().for_each(|node| *busy.entry(node).or_default() += 1);
+                self.newcomers(cx, partition).for_each(|node| promised.add(node, partition));
                 moving.insert(partition, told.unwrap_or((route, Time::default())));
             }
         }

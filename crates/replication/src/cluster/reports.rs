@@ -10,13 +10,14 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use crate::cluster::hold_down::FIRST_PERIOD;
+use crate::cluster::holdings::Holdings;
 use crate::context::{Context, LocalRef};
 use crate::control::Control;
 use crate::message::{Message, NodeStats, Report};
 use crate::net::health::Health;
 use crate::shard::notices::Notice;
 use crate::timeouts::REFRESH;
-use crate::{NodeId, PartitionId, Time};
+use crate::{ClusterVersion, NodeId, PartitionId, Time};
 
 /// Keeps what a collector or the placement driver hears in a second the same at any size.
 const INTERVAL_PER_REPORTER: Duration = Duration::from_millis(60);
@@ -28,6 +29,9 @@ pub(crate) struct Reports {
     answered_at: Time,
     parent: Option<NodeId>,
     to_pass_on: BTreeMap<NodeId, NodeStats>,
+    holdings_to_pass_on: BTreeMap<NodeId, Holdings>,
+    /// See [`Holdings::capacity`].
+    pub(super) capacity: Option<u64>,
     /// Those who have reported here lately: when, and the digest that each should have by now.
     reporters: BTreeMap<NodeId, (Time, u64)>,
     spread_at: Time,
@@ -109,7 +113,20 @@ impl Control<'_> {
             },
             passed_on: std::mem::take(&mut self.reports.to_pass_on),
         };
+        // First, so that the driver moves nothing to a node before it knows what room that has.
+        if self.cx.version() >= ClusterVersion::RELEASE_0_4 {
+            let mut holdings = std::mem::take(&mut self.reports.holdings_to_pass_on);
+            holdings.insert(self.cx.me.node, self.holdings());
+            self.cx.send(node, &Message::Holdings(holdings));
+        }
         self.cx.send(node, &Message::Report(report));
+    }
+
+    pub fn on_holdings(&mut self, from: NodeId, mut holdings: BTreeMap<NodeId, Holdings>) {
+        match &mut self.driver {
+            Some(driver) => driver.hear_of_holdings(holdings, self.cx.now),
+            None => self.reports.holdings_to_pass_on.extend(holdings.remove_entry(&from)),
+        }
     }
 
     pub fn on_report(&mut self, from: NodeId, Report { digest, stats, passed_on }: Report) {

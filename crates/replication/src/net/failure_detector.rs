@@ -335,6 +335,10 @@ impl FailureDetector {
         self.answered_since(node, Time(now.0.saturating_sub(SUSPICION.as_micros() as u64)))
     }
 
+    pub fn is_live(&self, peer: Peer, now: Time) -> bool {
+        self.live(peer.node, now) == Some(peer)
+    }
+
     pub fn all_live(&self, now: Time) -> impl Iterator<Item = Peer> {
         self.links.keys().filter_map(move |&node| self.live(node, now))
     }

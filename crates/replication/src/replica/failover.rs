@@ -116,7 +116,7 @@ impl Replica {
                 .failure_reason(partner, self.entered_at, cx.now)
                 .unwrap_or("it is slow");
             tracing::warn!(partition = %self.partition, lost, why, "failing over");
-            let third = cx.spare(&[cx.me.node, arbiter.node]).unwrap_or(partner);
+            let third = cx.spare_arbiter(&[cx.me.node, arbiter.node]).unwrap_or(partner);
             self.propose(cx, cx.me, Some(arbiter), Some(third));
         }
     }

@@ -29,7 +29,7 @@ use crate::log::snapshot::{SnapshotReader, SnapshotReceiver};
 use crate::log::{Entry, RecordBatch, RedoPoint};
 use crate::message::Topic;
 use crate::shard::{Local, Outlet};
-use crate::timeouts::{ABSENCE, HEARTBEAT};
+use crate::timeouts::{ABSENCE, FAILOVER, HEARTBEAT};
 use crate::{
     CopyState, CopyStatus, DiskState, Epoch, EpochState, NodeId, PartitionId, Peer, RecordId, Time,
 };
@@ -164,7 +164,6 @@ impl Replica {
         self.drive_switchover(cx);
         self.request_snapshot(cx);
         self.consider_recovery(cx);
-        self.consider_retiring(cx);
         self.proposal.is_some()
             || self.suspected_at.is_some_and(|since| cx.now - since < HEARTBEAT)
             || self.leader.as_ref().is_some_and(|leader| leader.switchover.is_some())
@@ -182,15 +181,16 @@ impl Replica {
     }
 
     /// Rows are dropped only once the latest epoch has two complete replicas elsewhere.
-    fn consider_retiring(&mut self, cx: &mut Context) {
+    pub fn consider_retiring(&mut self, cx: &mut Context, is_memory_tight: bool) {
+        // It is kept so that it can catch up by the log, if it is wanted back.
+        let kept_for = if is_memory_tight { FAILOVER } else { ABSENCE * 3 / 2 };
         let epochs = [cx.route(self.partition), cx.replicated(self.partition)];
         if epochs.iter().any(|epoch| epoch.has_copy_on(cx.me.node)) {
             self.needed_at = cx.now;
         } else if self.history.is_some()
-            && cx.now - self.needed_at > ABSENCE * 3 / 2
+            && cx.now - self.needed_at > kept_for
             && self.is_superseded(cx)
         {
-            // It was kept so that it could catch up by the log, if it was wanted back.
             cx.count("replica_retired");
             self.drop_copy(cx);
         }

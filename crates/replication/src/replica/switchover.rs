@@ -65,8 +65,10 @@ impl Leader {
 
         let wanted = || [target.primary].into_iter().chain(target.backup);
         let newcomers = wanted().filter(|&node| !self.epoch.has_copy_on(node));
-        let Some(newcomer) = newcomers.min_by_key(|&node| !cx.directory.are_apart(node, me.node))
-        else {
+        let nearness = |&node: &NodeId| {
+            (!cx.directory.are_apart(node, me.node), !cx.directory.are_zones_apart(node, me.node))
+        };
+        let Some(newcomer) = newcomers.min_by_key(nearness) else {
             self.learner = None;
             return if target.primary != me.node {
                 swap
@@ -119,9 +121,11 @@ impl Leader {
 }
 
 fn choose_arbiter(cx: &mut Context, pair: &[NodeId], preferred: &[Option<NodeId>]) -> Option<Peer> {
-    let suitable: Vec<NodeId> =
+    let mut suitable: Vec<NodeId> =
         preferred.iter().flatten().copied().filter(|&node| cx.suits(node, pair)).collect();
-    suitable.into_iter().find_map(|node| cx.live(node)).or_else(|| cx.spare(pair))
+    let best = suitable.iter().map(|&node| cx.directory.site_of(node, pair)).min();
+    suitable.retain(|&node| Some(cx.directory.site_of(node, pair)) == best);
+    suitable.into_iter().find_map(|node| cx.live(node)).or_else(|| cx.spare_arbiter(pair))
 }
 
 impl Replica {

@@ -25,6 +25,8 @@ pub(crate) struct ReplicaSummary {
     pub epoch_state: EpochState,
     pub known_durable: RecordId,
     pub leads: bool,
+    /// None unless it is complete.
+    pub row_bytes: Option<u64>,
 }
 
 impl Summaries {
@@ -44,6 +46,7 @@ impl Replica {
             epoch_state: self.epoch_state.clone(),
             known_durable: self.known_durable(),
             leads: self.leader.is_some(),
+            row_bytes: self.history.as_ref().filter(|it| it.is_complete()).map(|it| it.bytes()),
         }
     }
 }

@@ -8,6 +8,7 @@ use shardline_replication::{Host, NodeId, Placement, Shard, first_placements, pl
 pub struct Cluster {
     pub machines: BTreeMap<NodeId, String>,
     pub shards: Vec<Shard>,
+    pub has_zones: bool,
     started: usize,
 }
 
@@ -21,7 +22,16 @@ pub struct Cost {
 impl Cluster {
     /// One node for each of `machines`.
     pub fn new(machines: impl IntoIterator<Item = usize>, partitions: u32) -> Cluster {
-        let mut cluster = Cluster { machines: BTreeMap::new(), shards: Vec::new(), started: 0 };
+        Cluster::zoned_if(false, machines, partitions)
+    }
+
+    pub fn zoned_if(
+        has_zones: bool,
+        machines: impl IntoIterator<Item = usize>,
+        partitions: u32,
+    ) -> Cluster {
+        let mut cluster =
+            Cluster { machines: BTreeMap::new(), shards: Vec::new(), has_zones, started: 0 };
         machines.into_iter().for_each(|machine| cluster.add(machine));
         let placements = first_placements(&cluster.hosts(), partitions);
         cluster.shards =
@@ -61,7 +71,12 @@ impl Cluster {
     }
 
     pub fn hosts(&self) -> Vec<Host<'_>> {
-        self.machines.iter().map(|(&id, machine)| Host { id, machine }).collect()
+        // A machine is in the zone of its last digit.
+        let zone = |id| self.has_zones.then(|| &self.machines[id][self.machines[id].len() - 1..]);
+        self.machines
+            .iter()
+            .map(|(id, machine)| Host { id: *id, machine, zone: zone(id) })
+            .collect()
     }
 
     pub fn balance(&mut self) -> Cost {

@@ -103,6 +103,29 @@ proptest! {
     }
 
     #[test]
+    fn zones_are_spanned_and_the_last_two_have_their_arbiters_in_one(
+        zones in vec(0..3usize, 2..20),
+        partitions in 1..200u32,
+    ) {
+        let machines = zones.iter().enumerate().map(|(rank, zone)| 10 * rank + zone);
+        let mut cluster = Cluster::new(machines, partitions);
+        cluster.has_zones = true;
+        cluster.balance();
+        assert_safe(&cluster);
+        assert_eq!(cluster.balance(), Cost::default());
+        let zone = |node| cluster.machines[&node].parse::<usize>().unwrap() % 10;
+        let distinct = BTreeSet::from_iter(zones.iter().copied());
+        let has_spare = |zone: &usize| zones.iter().filter(|it| *it == zone).count() > 1;
+        for at in cluster.shards.iter().map(|shard| shard.placement) {
+            assert_eq!(BTreeSet::from_iter(at.replicas().map(zone)).len(), distinct.len().min(2));
+            assert_eq!(BTreeSet::from_iter(at.nodes().map(zone)), distinct);
+            if distinct.len() == 2 {
+                assert_eq!(at.arbiter.map(zone), distinct.iter().copied().find(has_spare));
+            }
+        }
+    }
+
+    #[test]
     fn a_plan_is_even(history in history(), partitions in 640..800u32) {
         let mut cluster = live_through(history, partitions);
         cluster.balance();
@@ -211,4 +234,11 @@ fn two_busy_partitions_do_not_stay_on_one_node() {
     set_loads(&mut cluster, |partition| if [5, 21].contains(&partition) { 25_000 } else { 1400 });
     cluster.balance();
     assert_ne!(primaries(&cluster)[0], primaries(&cluster)[1]);
+}
+
+#[test]
+fn a_new_cluster_in_three_zones_is_as_even_with_as_few_partners() {
+    let cluster = Cluster::zoned_if(true, (0..30).map(|node| 10 * node + node / 10), 480);
+    assert!(cluster.copies().values().all(|&count| count == 32));
+    assert!(cluster.neighbours(true).values().all(|&count| count == 4));
 }

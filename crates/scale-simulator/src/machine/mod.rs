@@ -39,7 +39,7 @@ pub struct Machine {
     events: EventQueue,
     directory: Arc<FxHashMap<NodeId, MachineId>>,
     /// Changes the node's settings from the server's defaults.
-    configure: fn(&mut Config),
+    configure: Configure,
     /// The share of its CPU time that its host takes.
     steal: f64,
     node_thread: Thread,
@@ -67,6 +67,8 @@ pub struct Usage {
     pub events: BTreeMap<&'static str, u64>,
 }
 
+pub type Configure = Box<dyn Fn(&mut Config)>;
+
 pub fn profile(id: MachineId) -> Profile {
     let name = format!("n{id}");
     Profile { machine: name.clone(), peer_address: name.clone(), name, ..Profile::default() }
@@ -77,7 +79,7 @@ impl Machine {
         id: MachineId,
         seed: u64,
         directory: Arc<FxHashMap<NodeId, MachineId>>,
-        configure: fn(&mut Config),
+        configure: Configure,
     ) -> Machine {
         Machine {
             id,

@@ -50,6 +50,8 @@ pub struct Conditions {
     pub extra_delay: Duration,
     /// Nodes that nothing reaches or leaves.
     pub isolated: Vec<MachineId>,
+    /// Two groups of nodes that do not reach each other.
+    pub cut: [Vec<MachineId>; 2],
     /// A node that loses this share of the packets to and from its peers.
     pub lossy: Option<(MachineId, f64)>,
 }
@@ -88,7 +90,10 @@ impl Machine {
         for (to, message) in messages {
             let Network { tunnel, conditions, last_arrival, sent, .. } = &mut self.network;
             let is_isolated = |machine| conditions.isolated.contains(&machine);
+            let [near, far] = &conditions.cut;
+            let is_cut = |one, other| near.contains(&one) && far.contains(&other);
             let is_dropped = match message {
+                Message::Peer(_) if is_cut(self.id, to) || is_cut(to, self.id) => true,
                 Message::Peer(_) => is_isolated(self.id) || is_isolated(to),
                 Message::Request { .. } | Message::HangUp(_) => is_isolated(to),
                 Message::Response(..) => is_isolated(self.id),

@@ -17,6 +17,7 @@ use crate::node::{Handle, Server};
 pub const STATUS: &str = "/admin/status";
 /// The status with no member but the node itself. A thousand nodes would list a million.
 pub const BRIEF_STATUS: &str = "/admin/status/brief";
+pub const RESILIENCE: &str = "/admin/resilience";
 pub const ORDER: &str = "/admin/order";
 pub const MAX_PARTITIONS: u32 = 1 << 16;
 
@@ -45,6 +46,7 @@ pub fn routes() -> Router<Handle> {
     Router::new()
         .route(STATUS, report(Node::status))
         .route(BRIEF_STATUS, report(brief_status))
+        .route(RESILIENCE, report(Node::resilience))
         .route("/admin/placements", report(Node::placements))
         .route("/admin/activity", report(Node::activity))
         .route("/admin/counts", report(Node::counts))

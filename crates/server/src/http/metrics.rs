@@ -13,7 +13,7 @@ use prometheus_client::encoding::{DescriptorEncoder, NoLabelSet, text};
 use prometheus_client::metrics::MetricType::{self, Counter, Gauge};
 use prometheus_client::registry::Registry;
 use shardline_postgres::Histogram;
-use shardline_replication::CopyState;
+use shardline_replication::{CopyState, Outlook, Resilience};
 
 use crate::node::{Handle, Server};
 
@@ -31,6 +31,7 @@ struct Snapshot {
     plain: Vec<(MetricType, &'static str, &'static str, u64)>,
     replicas: BTreeMap<&'static str, u64>,
     events: BTreeMap<&'static str, u64>,
+    resilience: Option<Resilience>,
     latency: Histogram,
     fsync_time: Duration,
 }
@@ -84,7 +85,8 @@ impl Snapshot {
         }
         let fsync_time = Duration::from_micros(read(&disk.sync_micros));
         let events = server.shard.node().counts();
-        Snapshot { plain, replicas, events, latency: sql.latency, fsync_time }
+        let resilience = server.shard.node().resilience();
+        Snapshot { plain, replicas, events, resilience, latency: sql.latency, fsync_time }
     }
 }
 
@@ -117,6 +119,9 @@ impl Collector for Snapshot {
         for (&state, &count) in &self.replicas {
             replicas.encode_family(&[("state", state)])?.encode_gauge(&(count as i64))?;
         }
+        if let Some(resilience) = &self.resilience {
+            encode_resilience(resilience, &mut encoder)?;
+        }
         let help = "Conflicts, failovers, moves and other steps of the protocols";
         let mut events = encoder.encode_descriptor("events_total", help, None, Counter)?;
         for (&event, &count) in &self.events {
@@ -129,6 +134,22 @@ impl Collector for Snapshot {
             .encode_descriptor("transaction_duration_seconds", help, None, MetricType::Histogram)?
             .encode_histogram::<NoLabelSet>(sum, count, &doublings(&self.latency), None)
     }
+}
+
+fn encode_resilience(resilience: &Resilience, encoder: &mut DescriptorEncoder) -> fmt::Result {
+    let mut encode = |name, help, value: fn(&Outlook) -> i64| {
+        let mut family = encoder.encode_descriptor(name, help, None, Gauge)?;
+        let zone = resilience.zone.iter().map(|outlook| ("zone", outlook));
+        zone.chain([("machine", &resilience.machine)]).try_for_each(|(loss, outlook)| {
+            family.encode_family(&[("loss", loss)])?.encode_gauge(&value(outlook))
+        })
+    };
+    let help = "Partitions that one such loss could stop, as counted by one node for the cluster";
+    encode("loss_exposed_partitions", help, |it| it.exposed.into())?;
+    let help = "How far one such loss could take a node over its memory limit";
+    encode("loss_memory_shortfall_bytes", help, |it| {
+        it.shortfall.as_ref().map_or(0, |(_, bytes)| *bytes as i64)
+    })
 }
 
 /// One bucket for each doubling from 64 µs, since every bucket is a time series on every node.

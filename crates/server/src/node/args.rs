@@ -21,6 +21,9 @@ pub struct Args {
     /// Nodes with one label never hold both replicas of a partition [default: the advertised host]
     #[arg(long, value_name = "LABEL")]
     machine: Option<String>,
+    /// The machine's availability zone. A cluster with three survives the loss of any one.
+    #[arg(long, value_name = "LABEL", value_parser = zone_label)]
+    zone: Option<String>,
     /// The peer addresses of some nodes of the cluster. The node's own may be among them.
     #[arg(long, value_name = "HOST:PORT", value_delimiter = ',', value_parser = host_and_port)]
     pub join: Vec<String>,
@@ -104,6 +107,14 @@ pub enum LogFormat {
     Json,
 }
 
+pub fn zone_label(label: &str) -> Result<String> {
+    if label.is_empty() || label.contains(|c: char| c == ',' || c.is_whitespace() || c.is_control())
+    {
+        bail!("a zone's label is one word, with no comma");
+    }
+    Ok(label.into())
+}
+
 fn host_and_port(address: &str) -> Result<String> {
     match address.rsplit_once(':') {
         Some((host, port)) if !host.is_empty() && port.parse::<u16>().is_ok() => Ok(address.into()),
@@ -149,6 +160,7 @@ impl Args {
         Profile {
             name: name.unwrap_or_else(|| peer_address.clone()),
             machine: self.machine.clone().unwrap_or_else(|| host.to_owned()),
+            zone: self.zone.clone(),
             sql_address: self.advertised(sockets.sql),
             http_address: self.advertised(sockets.http),
             peer_address,

@@ -19,7 +19,7 @@ use std::process::ExitCode;
 use anyhow::Result;
 use tracing::error;
 
-pub use args::Args;
+pub use args::{Args, zone_label};
 pub use process::{Directory, Handle, Server};
 
 use crate::tuning::huge_pages;

@@ -304,7 +304,7 @@ impl Scenario {
         (0..2).for_each(|_| self.world().mislead(host, by));
     }
 
-    fn cut(&self) -> Effect {
+    pub(super) fn cut(&self) -> Effect {
         self.rng.pick(&[Effect::Loses(1.0), Effect::Holds])
     }
 

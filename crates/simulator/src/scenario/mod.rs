@@ -19,6 +19,7 @@ mod scale;
 mod service;
 mod slowness;
 mod two_disks;
+mod zones;
 
 use std::cell::{Cell, RefCell, RefMut};
 use std::collections::BTreeMap;
@@ -35,7 +36,8 @@ use plan::Theme;
 pub use plan::{
     FIRST_CATALOG_SEED, FIRST_CROWDED_SEED, FIRST_CUT_SEED, FIRST_FEED_SEED, FIRST_HOT_SEED,
     FIRST_LAST_AGENT_SEED, FIRST_RACE_SEED, FIRST_SHARE_SEED, FIRST_SPLIT_SEED,
-    FIRST_THIRD_AWAY_SEED, FIRST_TWO_DISKS_SEED, PIPELINED_SEEDS, Plan, RAISED_SEEDS,
+    FIRST_THIRD_AWAY_SEED, FIRST_TWO_DISKS_SEED, FIRST_ZONE_SEED, PIPELINED_SEEDS, Plan,
+    RAISED_SEEDS,
 };
 pub use races::Race;
 pub use reports::{report_orphaned, reports_during_moves};
@@ -122,6 +124,7 @@ impl Scenario {
         if plan.is_raised {
             return self.raise_after_power_cut(&plan.machines).await;
         }
+        self.world().has_zones = plan.theme == Theme::Zones && self.rng.chance(0.8);
         self.bootstrap(&plan.machines).await?;
         self.rush();
         match plan.theme {
@@ -138,6 +141,7 @@ impl Scenario {
             Theme::Cuts => self.interrupt_cuts().await?,
             Theme::Shares => self.interrupt(commit_steps::SHARES).await?,
             Theme::Splits => self.interrupt_splits().await?,
+            Theme::Zones => self.trouble_zones(plan).await?,
             Theme::Race(race) => return self.run_race(race).await,
             Theme::TwoDisks => return self.lose_two_disks().await,
             Theme::ThirdAway => return self.lose_two_disks_unseen().await,

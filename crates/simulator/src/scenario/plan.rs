@@ -20,6 +20,7 @@ pub const FIRST_LAST_AGENT_SEED: u64 = 3_000_000_000;
 pub const FIRST_CATALOG_SEED: u64 = 4_000_000_000;
 pub const FIRST_TWO_DISKS_SEED: u64 = 5_000_000_000;
 pub const FIRST_THIRD_AWAY_SEED: u64 = 5_500_000_000;
+pub const FIRST_ZONE_SEED: u64 = 5_900_000_000;
 pub const FIRST_CUT_SEED: u64 = 6_000_000_000;
 /// From here on each is like a seed of one of the kinds above, with a change feed.
 pub const FIRST_FEED_SEED: u64 = 7_000_000_000;
@@ -58,6 +59,8 @@ pub enum Theme {
     Splits,
     /// One fault at a time, each aimed at a step in the life of a counter's share.
     Shares,
+    /// A zone is lost and returns, or two are cut apart.
+    Zones,
     /// One scripted order of messages, several times over.
     Race(Race),
 }
@@ -113,6 +116,7 @@ impl Plan {
             5..=9 if shares => Theme::Shares,
             0..=2 if splits => Theme::Splits,
             _ if seed >= FIRST_CUT_SEED => Theme::Cuts,
+            _ if seed >= FIRST_ZONE_SEED => Theme::Zones,
             _ if seed >= FIRST_THIRD_AWAY_SEED => Theme::ThirdAway,
             _ if seed >= FIRST_TWO_DISKS_SEED => Theme::TwoDisks,
             _ if seed >= FIRST_CATALOG_SEED => Theme::Catalog,
@@ -130,6 +134,7 @@ impl Plan {
             Theme::LastAgent | Theme::Catalog | Theme::Cuts | Theme::Shares | Theme::Race(_) => {
                 rng.pick(&[3, 4, 4, 5])
             }
+            Theme::Zones => rng.pick(&[6, 6, 7, 9]),
             Theme::Splits => rng.pick(&[2, 3, 3]),
             Theme::Churn => rng.pick(&[3, 4, 4, 4, 5]),
             Theme::Calm | Theme::Storm => rng.pick(&[1, 2, 3, 3, 3, 4, 4, 4, 4, 5, 5, 6]),
@@ -163,6 +168,7 @@ impl Plan {
                 | Theme::TwoDisks
                 | Theme::ThirdAway
                 | Theme::Splits
+                | Theme::Zones
                 | Theme::Shares
                 | Theme::Race(_)
                 | Theme::Cuts => 0,

@@ -12,7 +12,7 @@ use crate::rng::{micros, millis, seconds};
 use crate::world::HostId;
 
 /// No client of a surviving node waits longer than this for one fault, whatever the load.
-const PROMISED_LIMIT: Duration = seconds(1);
+pub(super) const PROMISED_LIMIT: Duration = seconds(1);
 /// Nor longer than this for a kill or a move.
 pub(super) const TARGET: Duration = millis(500);
 

@@ -31,6 +31,9 @@ use crate::workload::Workload;
 use agenda::Event;
 use process::Process;
 
+/// Machines are in the zones in turn.
+pub const ZONES: usize = 3;
+
 /// The place where one node runs, through all its restarts.
 #[derive(Clone, Copy, Eq, Ord, PartialEq, PartialOrd)]
 pub struct HostId(pub usize);
@@ -90,6 +93,8 @@ pub struct World {
     pub hosts: Vec<Host>,
     /// What a node runs if it is started now.
     pub release: Release,
+    /// Whether it is then told its zone.
+    pub has_zones: bool,
     pub obstacles: Vec<Obstacle>,
     /// The counts of the processes that have ended, and the simulator's own.
     pub counts: Counts,
@@ -113,6 +118,7 @@ impl World {
             workload: Rc::new(workload),
             hosts: Vec::new(),
             release: Release::default(),
+            has_zones: false,
             obstacles: Vec::new(),
             counts: Counts::default(),
             ledger: None,

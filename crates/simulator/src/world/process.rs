@@ -117,6 +117,7 @@ impl World {
         tracing::info!("starts as {} in incarnation {incarnation}", host.id);
         let mut config = Config::new(host.profile.clone(), incarnation);
         config.profile.release = self.release.clone();
+        config.profile.zone = self.has_zones.then(|| format!("z{}", host.machine % super::ZONES));
         config.seeds = seeds;
         config.checkpoint_bytes = self.parameters.checkpoint_bytes;
         config.chunk_bytes = self.parameters.chunk_bytes;

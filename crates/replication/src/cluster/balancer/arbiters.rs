@@ -1,13 +1,14 @@
 //! Chooses each partition's arbiter.
 //!
 //! Both copies exchange heartbeats with it, and it becomes the backup when one of them is lost. So
-//! it should be a partner of one of them already, on a third machine.
+//! it should be a partner of one of them already, on a third machine and in a third zone.
 
 use std::collections::{BTreeMap, BTreeSet};
 
 use super::Shard;
 use super::nodes::{Node, Nodes};
 use super::pairs::Pairs;
+use crate::cluster::zones::Site;
 
 pub fn choose(nodes: &Nodes, shards: &[Shard], pairs: &Pairs) -> Vec<Option<Node>> {
     let mut by_pair: BTreeMap<[Node; 2], Vec<usize>> = BTreeMap::new();
@@ -47,10 +48,13 @@ pub fn choose(nodes: &Nodes, shards: &[Shard], pairs: &Pairs) -> Vec<Option<Node
     arbiters
 }
 
-/// The pair's partners on a third machine; or, if it has none, all the nodes on one.
+/// The pair's partners at the best site that there is; or, if it has none, all the nodes there.
 fn candidates(nodes: &Nodes, pairs: &Pairs, pair: [Node; 2]) -> Vec<Node> {
-    let is_apart = |node: &Node| pair.iter().all(|&copy| nodes.are_apart(copy, *node));
-    let near: Vec<Node> =
-        pair.iter().flat_map(|&copy| pairs.partners(copy)).filter(is_apart).collect();
-    if near.is_empty() { nodes.all().filter(is_apart).collect() } else { near }
+    let at = |site| {
+        let is_there = |node: &Node| nodes.site_of(*node, pair) == Some(site);
+        let near: Vec<Node> =
+            pair.iter().flat_map(|&copy| pairs.partners(copy)).filter(is_there).collect();
+        if near.is_empty() { nodes.all().filter(is_there).collect() } else { near }
+    };
+    Site::ALL.into_iter().map(at).find(|found| !found.is_empty()).unwrap_or_default()
 }

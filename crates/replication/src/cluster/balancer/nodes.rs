@@ -1,8 +1,9 @@
 //! The hosts as the balancer counts them: numbered from zero, each with a fair share.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::ops::{Index, IndexMut};
 
+use crate::cluster::zones::{Domain, Site};
 use crate::{Host, NodeId, Placement};
 
 /// A host's rank by id, so that a plan does not depend on the order the hosts were given in.
@@ -14,9 +15,10 @@ pub struct PerNode<T>(Vec<T>);
 
 pub struct Nodes {
     ids: Vec<NodeId>,
-    /// An index into `machine_sizes`.
     machines: PerNode<usize>,
-    machine_sizes: Vec<usize>,
+    /// What two replicas may not share: a zone, or a machine. An index into `domain_sizes`.
+    domains: PerNode<usize>,
+    domain_sizes: Vec<usize>,
 }
 
 /// The whole numbers that are near enough to a share.
@@ -28,18 +30,20 @@ pub struct Band {
 
 impl Nodes {
     pub fn new(hosts: &[Host]) -> Nodes {
-        let hosts: BTreeMap<_, _> = hosts.iter().map(|host| (host.id, host.machine)).collect();
-        let (mut numbers, mut machines) = (BTreeMap::new(), Vec::new());
-        let mut machine_sizes = Vec::new();
-        for &name in hosts.values() {
-            let machine = *numbers.entry(name).or_insert_with(|| {
-                machine_sizes.push(0);
-                machine_sizes.len() - 1
-            });
-            machine_sizes[machine] += 1;
-            machines.push(machine);
+        let hosts: BTreeMap<_, _> = hosts.iter().map(|host| (host.id, host)).collect();
+        // By machine, since its nodes disagree while a rolling restart gives them their zone.
+        let mut zones: BTreeMap<_, _> =
+            hosts.values().filter_map(|host| Some((host.machine, host.zone?))).collect();
+        if zones.values().min() == zones.values().max() {
+            zones.clear();
         }
-        Nodes { ids: hosts.into_keys().collect(), machines: PerNode(machines), machine_sizes }
+        let machines = ranks(hosts.values().map(|host| host.machine));
+        let domains = ranks(hosts.values().map(|Host { machine, .. }| {
+            zones.get(machine).map_or(Domain::Machine(machine), |zone| Domain::Zone(zone))
+        }));
+        let mut domain_sizes = vec![0; domains.0.iter().max().map_or(0, |last| last + 1)];
+        domains.0.iter().for_each(|&domain| domain_sizes[domain] += 1);
+        Nodes { ids: hosts.into_keys().collect(), machines, domains, domain_sizes }
     }
 
     pub fn count(&self) -> usize {
@@ -68,22 +72,28 @@ impl Nodes {
     }
 
     pub fn are_apart(&self, one: Node, other: Node) -> bool {
-        self.machines[one] != self.machines[other]
+        self.domains[one] != self.domains[other]
+    }
+
+    /// None if the node is on the machine of either replica.
+    pub fn site_of(&self, node: Node, pair: [Node; 2]) -> Option<Site> {
+        let is_apart = pair.iter().all(|&copy| self.machines[copy] != self.machines[node]);
+        is_apart.then(|| Site::of(self.domains[node], pair.iter().map(|&copy| self.domains[copy])))
     }
 
     pub fn share_one_machine(&self) -> bool {
-        self.machine_sizes.len() == 1
+        self.domain_sizes.len() == 1
     }
 
-    /// How many nodes are on other machines than this one's.
+    /// How many nodes are in other domains than this one's.
     pub fn count_apart(&self, node: Node) -> usize {
-        self.count() - self.machine_sizes[self.machines[node]]
+        self.count() - self.domain_sizes[self.domains[node]]
     }
 
-    /// Each node's share of two copies of every partition. A machine with over half the nodes can
+    /// Each node's share of two copies of every partition. A domain with over half the nodes can
     /// hold only one of the two, and the others must make up for it.
     pub fn shares_of_copies(&self, partitions: usize) -> PerNode<f64> {
-        let largest = self.machine_sizes.iter().copied().max().unwrap_or(0);
+        let largest = self.domain_sizes.iter().copied().max().unwrap_or(0);
         let others = self.count() - largest;
         self.each(|node| match self.count_apart(node) {
             _ if largest <= others => (2 * partitions) as f64 / self.count() as f64,
@@ -91,6 +101,12 @@ impl Nodes {
             _ => partitions as f64 / others as f64,
         })
     }
+}
+
+/// Replaces each node's label by its rank among the distinct labels.
+fn ranks<L: Ord>(labels: impl Iterator<Item = L> + Clone) -> PerNode<usize> {
+    let distinct = Vec::from_iter(BTreeSet::from_iter(labels.clone()));
+    PerNode(labels.map(|label| distinct.partition_point(|other| *other < label)).collect())
 }
 
 impl Band {

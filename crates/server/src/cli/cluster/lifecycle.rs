@@ -13,6 +13,7 @@ use super::survey::Survey;
 use super::target::{CommonArgs, DEFAULT_DIR, Target};
 use crate::http::admin::{MAX_PARTITIONS, Order};
 use crate::http::client::for_all;
+use crate::node::zone_label;
 use crate::text;
 
 const DEFAULT_NODES: u16 = 4;
@@ -28,6 +29,9 @@ pub struct StartArgs {
     /// Node i serves SQL on PORT+i, peers on PORT+2000+i and HTTP on PORT+4000+i [default: 5433]
     #[arg(long, value_name = "PORT", value_parser = clap::value_parser!(u16).range(1..))]
     base_port: Option<u16>,
+    /// Puts the nodes in these zones in turn. One that is running takes its zone when it restarts.
+    #[arg(long, value_name = "A,B,C", value_delimiter = ',', value_parser = zone_label)]
+    zones: Vec<String>,
     #[command(flatten)]
     partitions: Partitions,
     #[command(flatten)]
@@ -45,6 +49,7 @@ pub struct Partitions {
 }
 
 pub fn start(args: StartArgs) -> Result<()> {
+    ensure!(args.zones.len() != 1, "--zones takes the labels of several zones, as in a,b,c");
     let (mut local, deadline) =
         (Local::open_or_create(&args.dir)?, Deadline::after(args.common.timeout));
     lay_out(&mut local, &args)?.start(deadline)?;
@@ -91,6 +96,9 @@ fn lay_out(local: &mut Local, args: &StartArgs) -> Result<Proposal> {
         }
         layout.base_port = args.base_port.unwrap_or(layout.base_port);
         layout.certs = certs.or(layout.certs.take());
+        if !args.zones.is_empty() {
+            layout.zones.clone_from(&args.zones);
+        }
         if !args.node_flags.is_empty() {
             layout.node_flags.clone_from(&args.node_flags);
         }

@@ -39,6 +39,9 @@ pub struct Layout {
     pub bootstrapped: bool,
     pub certs: Option<PathBuf>,
     pub node_flags: Vec<String>,
+    /// The nodes are in these in turn, by their indexes.
+    #[serde(default)]
+    pub zones: Vec<String>,
 }
 
 impl Layout {
@@ -253,6 +256,9 @@ impl Local {
         let mut command = Command::new(std::env::current_exe()?);
         command.args(["node", "--detach", "--dir"]).arg(self.node_dir(index));
         command.args(["--name", &name(index), "--machine", &format!("machine-{index}")]);
+        if let Some(zone) = self.layout.zones.iter().cycle().nth(index.into()) {
+            command.arg(format!("--zone={zone}"));
+        }
         command.args(["--port", &self.sql_port(index).to_string()]);
         for &seed in self.layout.nodes.iter().filter(|&&seed| seed != index).take(SEEDS) {
             command.args(["--join", &self.address(seed, ports::PEER_OFFSET).to_string()]);

@@ -1,10 +1,12 @@
 //! Adding nodes and taking them away. The balancer does the moving; these commands watch it.
 
+use std::slice;
+
 use anyhow::{Context, Result, bail, ensure};
 use shardline_replication::MemberState;
 
 use super::survey::Survey;
-use super::target::Target;
+use super::target::{Selection, Target};
 use super::{lifecycle, local, report};
 use crate::http::admin::Order;
 use crate::http::client::{Refused, for_all};
@@ -65,27 +67,34 @@ fn await_shares(target: &Target, names: &[String]) -> Result<()> {
     })
 }
 
-pub fn drain(target: &Target, node: &str) -> Result<()> {
+pub fn drain(target: &Target, nodes: &Selection) -> Result<()> {
     let survey = target.survey().require_answer()?;
-    let name = target.member_named(&survey, node)?;
+    let names = target.select(&survey, nodes)?;
+    let listed = names.join(", ");
     ensure!(
-        survey.machines_without(&name) >= 2,
-        "without {name} no partition could have a backup; add a node on another machine first"
+        survey.machines_without(&names) >= 2,
+        "without {listed} no partition could have a backup; add a node on another machine first"
     );
-    await_drained(target, &name, MemberState::Draining)?;
-    println!("{name} is drained. It takes partitions again when it is restarted.");
+    await_drained(target, &names, MemberState::Draining)?;
+    for name in names {
+        println!("{name} is drained. It takes partitions again when it is restarted.");
+    }
     Ok(())
 }
 
-fn await_drained(target: &Target, name: &str, state: MemberState) -> Result<()> {
-    target.deadline.wait(&format!("draining {name}"), || {
-        let survey = target.survey();
-        // Asked each time, because a node that crashes and restarts is active again.
-        if survey.state_of(name) != Some(MemberState::Active) {
-            return Ok(survey.until_unused(name));
+fn await_drained(target: &Target, names: &[String], state: MemberState) -> Result<()> {
+    target.deadline.wait(&format!("draining {}", names.join(", ")), || {
+        let (survey, mut obstacles) = (target.survey(), Vec::new());
+        for name in names {
+            // Asked each time, because a node that crashes and restarts is active again.
+            if survey.state_of(name) == Some(MemberState::Active) {
+                tell_one(target, &survey, name, state)?;
+                obstacles.push(format!("{name} has yet to begin"));
+            } else if obstacles.is_empty() {
+                obstacles = survey.until_unused(name);
+            }
         }
-        tell_one(target, &survey, name, state)?;
-        Ok(vec![format!("{name} has yet to begin")])
+        Ok(obstacles)
     })
 }
 
@@ -93,7 +102,7 @@ pub fn remove(mut target: Target, node: &str) -> Result<()> {
     let name = target.member_named(&target.survey().require_answer()?, node)?;
     // If the node is restarted meanwhile, it is a member again, and all has to be done once more.
     loop {
-        await_drained(&target, &name, MemberState::Removing)?;
+        await_drained(&target, slice::from_ref(&name), MemberState::Removing)?;
         let survey = target.survey();
         if matches!(survey.state_of(&name), Some(MemberState::Draining | MemberState::Removing)) {
             tell_one(&target, &survey, &name, MemberState::Removed)?;
@@ -108,7 +117,7 @@ pub fn remove(mut target: Target, node: &str) -> Result<()> {
         ensure!(!target.deadline.has_passed(), "ran out of time while removing {name}");
     }
     println!("Removed {name}. Its directory is no longer needed.");
-    report::warn_of_few_machines(target.survey().machines_without(&name));
+    report::warn_of_few_machines(target.survey().machines_without(&[name]));
     Ok(())
 }
 
@@ -121,26 +130,30 @@ fn stop_for_good(target: &mut Target, name: &str) -> Result<()> {
     Ok(())
 }
 
-pub fn forget(mut target: Target, node: &str, accept_data_loss: bool) -> Result<()> {
+pub fn forget(mut target: Target, nodes: &Selection, accept_data_loss: bool) -> Result<()> {
     let survey = target.survey().require_answer()?;
-    let name = target.member_named(&survey, node)?;
+    let names = target.select(&survey, nodes)?;
     let state = if accept_data_loss { MemberState::LostWithData } else { MemberState::Lost };
-    // A node with an empty disk may be running, and yet have lost the last good replica.
-    ensure!(
-        accept_data_loss || survey.answer_of(&name).is_none(),
-        "{name} is running; `shardline cluster remove` takes it out without any risk"
-    );
-    println!("{}", risk(&name, accept_data_loss));
+    for name in &names {
+        // A node with an empty disk may be running, and yet have lost the last good replica.
+        ensure!(
+            accept_data_loss || survey.answer_of(name).is_none(),
+            "{name} is running; `shardline cluster remove` takes it out without any risk"
+        );
+    }
+    println!("{}", risk(&names.join(" or "), accept_data_loss));
 
     // The partition that spreads such news may be among those that wait, so all are told.
-    let order = Order::SetState { node: name.clone(), state };
-    let mut told = for_all(&survey.addresses(), |address| target.api.order(address, &order));
+    let orders = Vec::from_iter(names.iter().map(|it| Order::SetState { node: it.clone(), state }));
+    let mut told = for_all(&survey.addresses(), |address| {
+        orders.iter().try_for_each(|order| target.api.order(address, order))
+    });
     let count = told.iter().filter(|told| told.is_ok()).count();
     if count == 0 {
         told.swap_remove(0).context("no node took the order")?;
     }
-    if survey.answer_of(&name).is_none() {
-        drop_local(&mut target, &name)?;
+    for name in names.iter().filter(|name| survey.answer_of(name).is_none()) {
+        drop_local(&mut target, name)?;
     }
     println!("Told {count} of {} nodes. Watch them with `shardline cluster wait`.", told.len());
     Ok(())

@@ -8,13 +8,14 @@ mod local;
 mod membership;
 mod progress;
 mod report;
+mod resilience;
 mod survey;
 mod target;
 mod upgrade;
 
 use anyhow::Result;
 
-use target::{Target, TargetArgs};
+use target::{Selection, Target, TargetArgs};
 
 #[derive(clap::Subcommand)]
 pub enum Command {
@@ -67,17 +68,24 @@ pub enum Command {
         #[arg(long, value_name = "HOST:PORT", value_delimiter = ',', conflicts_with = "count")]
         node: Vec<String>,
     },
-    /// Moves every partition off a node, so that it can be restarted without a pause.
-    Drain(NodeArgs),
+    /// Moves every partition off a node or a zone, so that it can be restarted without a pause.
+    Drain {
+        #[command(flatten)]
+        target: TargetArgs,
+        #[command(flatten)]
+        nodes: Selection,
+    },
     /// Drains a node, takes it out of the cluster and stops it.
     Remove(NodeArgs),
     /// Ends an upgrade: has the cluster use the new release's formats. No node can go back after this.
     Finalize(TargetArgs),
-    /// Declares a dead node gone for good, so that partitions stop waiting for it.
+    /// Declares a dead node or zone gone for good, so that partitions stop waiting for it.
     Forget {
         #[command(flatten)]
-        node: NodeArgs,
-        /// Serves stale or empty rows where that node held the last good replica.
+        target: TargetArgs,
+        #[command(flatten)]
+        nodes: Selection,
+        /// Serves stale or empty rows where such a node held the last good replica.
         #[arg(long)]
         accept_data_loss: bool,
     },
@@ -107,11 +115,11 @@ pub fn run(command: Command) -> Result<()> {
             membership::add_local(open(target)?, count)
         }
         Command::Add { target, node, .. } => membership::add_running(&open(target)?, &node),
-        Command::Drain(NodeArgs { target, node }) => membership::drain(&open(target)?, &node),
+        Command::Drain { target, nodes } => membership::drain(&open(target)?, &nodes),
         Command::Remove(NodeArgs { target, node }) => membership::remove(open(target)?, &node),
         Command::Finalize(target) => upgrade::finalize(&open(target)?),
-        Command::Forget { node: NodeArgs { target, node }, accept_data_loss } => {
-            membership::forget(open(target)?, &node, accept_data_loss)
+        Command::Forget { target, nodes, accept_data_loss } => {
+            membership::forget(open(target)?, &nodes, accept_data_loss)
         }
     }
 }

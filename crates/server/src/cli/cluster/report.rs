@@ -8,27 +8,40 @@ use bytesize::ByteSize;
 use shardline_replication::{CopyState, Member, MemberState, Status};
 
 use super::target::Target;
-use super::upgrade;
+use super::{resilience, upgrade};
 use crate::text::count;
 
 pub fn status(target: &Target, json: bool) -> Result<()> {
     let survey = target.survey().require_answer()?;
     let problems = survey.until_whole();
+    let resilience = resilience::ask(&target.api, &survey, problems.is_empty());
     let mut out = std::io::stdout().lock();
     if json {
         let mut report = serde_json::to_value(&survey)?;
         report["problems"] = problems.into();
+        report["resilience"] = serde_json::to_value(resilience)?;
         return Ok(writeln!(out, "{report:#}")?);
     }
 
     let mut members: Vec<_> = survey.members.values().collect();
     // Shorter names first, which puts node-9 before node-10.
     members.sort_by_key(|member| member.profile.name.len());
-    let heading =
-        ["NODE", "MACHINE", "STATE", "RELEASE", "SQL", "PRIMARIES", "BACKUPS", "ROWS", "LOAD/S"];
+    let zone = if members.iter().any(|it| it.profile.zone.is_some()) { "ZONE" } else { "" };
+    let heading = [
+        "NODE",
+        "MACHINE",
+        "STATE",
+        "RELEASE",
+        "SQL",
+        "PRIMARIES",
+        "BACKUPS",
+        "ROWS",
+        "LOAD/S",
+        zone,
+    ];
     let mut rows = vec![heading.map(String::from)];
     rows.extend(members.iter().map(|member| row(member, survey.answer_of(&member.profile.name))));
-    let widths: [usize; 9] =
+    let widths: [usize; 10] =
         std::array::from_fn(|column| rows.iter().map(|row| row[column].len()).max().unwrap_or(0));
     for row in rows {
         let cells = row.iter().zip(widths).map(|(cell, width)| format!("{cell:width$}  "));
@@ -41,13 +54,16 @@ pub fn status(target: &Target, json: bool) -> Result<()> {
     } else {
         writeln!(out, "\nThe cluster is not whole:\n  {}", problems.join("\n  "))?;
     }
+    for line in resilience.iter().flat_map(resilience::describe) {
+        writeln!(out, "{line}")?;
+    }
     writeln!(out, "{}", upgrade::progress(&survey))?;
     let present = members.iter().filter(|member| member.is_present());
     warn_of_few_machines(present.map(|m| &m.profile.machine).collect::<BTreeSet<_>>().len());
     Ok(())
 }
 
-fn row(member: &Member, status: Option<&Status>) -> [String; 9] {
+fn row(member: &Member, status: Option<&Status>) -> [String; 10] {
     let state = match (member.state, status) {
         (MemberState::Active | MemberState::Draining | MemberState::Removing, None) => "down",
         (MemberState::Active, Some(Status { cluster: None, .. })) => "joining",
@@ -79,6 +95,7 @@ fn row(member: &Member, status: Option<&Status>) -> [String; 9] {
         known(&backups),
         known(&ByteSize(bytes)),
         known(&load),
+        profile.zone.unwrap_or_default(),
     ]
 }
 

@@ -110,9 +110,10 @@ impl Survey {
         self.members.get(name).is_some_and(|member| !member.is_present())
     }
 
-    /// How many machines may hold partitions if this node may not.
-    pub fn machines_without(&self, name: &str) -> usize {
-        let others = self.members.values().filter(|m| m.is_active() && m.profile.name != name);
+    /// How many machines may hold partitions if these nodes may not.
+    pub fn machines_without(&self, names: &[String]) -> usize {
+        let others =
+            self.members.values().filter(|m| m.is_active() && !names.contains(&m.profile.name));
         others.map(|member| &member.profile.machine).collect::<BTreeSet<_>>().len()
     }
 

@@ -3,7 +3,8 @@
 use std::path::PathBuf;
 use std::time::Duration;
 
-use anyhow::{Result, bail};
+use anyhow::{Result, bail, ensure};
+use shardline_replication::MemberState;
 
 use super::local::{self, Local};
 use super::progress::Deadline;
@@ -32,6 +33,17 @@ pub struct CommonArgs {
     /// How long to wait before giving up. What has begun goes on, and the command can be repeated.
     #[arg(long, value_name = "SECONDS", default_value = "600", value_parser = seconds)]
     pub timeout: Duration,
+}
+
+#[derive(clap::Args)]
+#[group(required = true, multiple = false)]
+pub struct Selection {
+    /// The node's index or name.
+    #[arg(long)]
+    node: Option<String>,
+    /// In place of --node: every node of this zone.
+    #[arg(long, value_name = "LABEL")]
+    zone: Option<String>,
 }
 
 fn seconds(text: &str) -> Result<Duration> {
@@ -73,6 +85,22 @@ impl Target {
     /// Waits until `goal` finds no obstacle in a survey.
     pub fn wait(&self, doing: &str, mut goal: impl FnMut(&Survey) -> Vec<String>) -> Result<()> {
         self.deadline.wait(doing, || Ok(goal(&self.survey())))
+    }
+
+    /// The names of the members that an operator means. There is at least one.
+    pub fn select(&self, survey: &Survey, selection: &Selection) -> Result<Vec<String>> {
+        let Some(zone) = &selection.zone else {
+            return selection.node.iter().map(|node| self.member_named(survey, node)).collect();
+        };
+        let inside = survey.members.iter().filter(|(_, member)| {
+            member.state != MemberState::Removed && member.profile.zone.as_ref() == Some(zone)
+        });
+        let names = Vec::from_iter(inside.map(|(name, _)| name.clone()));
+        ensure!(
+            !names.is_empty(),
+            "the cluster has no zone {zone}; `shardline cluster status` lists them"
+        );
+        Ok(names)
     }
 
     /// The name of the member that an operator means by a name, an index or one of its addresses.

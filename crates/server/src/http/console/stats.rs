@@ -4,7 +4,7 @@ use std::cmp::Reverse;
 use std::collections::BTreeMap;
 
 use serde::{Deserialize, Serialize};
-use shardline_replication::CopyStatus;
+use shardline_replication::{CopyStatus, Resilience};
 
 use crate::node::Server;
 
@@ -23,6 +23,7 @@ pub struct NodeStats {
     pub waits: BTreeMap<u64, u64>,
     pub copies: Vec<CopyStatus>,
     pub hot_rows: Vec<HotRow>,
+    pub resilience: Option<Resilience>,
 }
 
 #[derive(Clone, Deserialize, Serialize)]
@@ -59,6 +60,7 @@ impl NodeStats {
             waits: waits.map(|(bound, count)| (bound.as_micros() as u64, count)).collect(),
             hot_rows: hot_rows.take(HOT_ROWS_SHOWN).collect(),
             copies: status.copies,
+            resilience: node.resilience(),
         }
     }
 }

@@ -4,7 +4,7 @@ use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
 use serde::Serialize;
-use shardline_replication::{CopyState, CopyStatus, Member, NodeId, PartitionId};
+use shardline_replication::{CopyState, CopyStatus, Member, NodeId, PartitionId, Resilience};
 
 use super::events::{self, Event};
 use super::stats::{HOT_ROWS_SHOWN, HotRow, NodeStats};
@@ -54,6 +54,7 @@ pub struct View {
     /// Those that the map shows as not serving. The rest are changing hands.
     pub stalled: usize,
     pub replicated: usize,
+    resilience: Option<Resilience>,
     pub nodes: Vec<Node>,
     pub history: VecDeque<Sample>,
     hot_rows: Vec<HotRow>,
@@ -65,6 +66,7 @@ pub struct View {
 pub struct Node {
     name: String,
     machine: String,
+    zone: Option<String>,
     pub state: &'static str,
     commits: f32,
     bytes: u64,
@@ -158,10 +160,11 @@ impl Watch {
             .into_iter()
             .for_each(|event| self.events.push_front(event));
         self.events.truncate(EVENTS_KEPT);
-        let mut hot_rows = Vec::new();
+        let (mut hot_rows, mut resilience) = (Vec::new(), None);
         for (member, stats) in round.nodes {
             if let Some(mut stats) = stats {
                 hot_rows.append(&mut stats.hot_rows);
+                resilience = resilience.or(stats.resilience.take());
                 self.all_stats
                     .insert(member.profile.id(), NodeStats { copies: Vec::new(), ..stats });
             }
@@ -180,6 +183,7 @@ impl Watch {
                 .filter(|it| it.state == "stalled")
                 .count(),
             replicated,
+            resilience,
             nodes,
             history: self.history.clone(),
             hot_rows,
@@ -240,6 +244,7 @@ impl Node {
         Node {
             name: member.profile.name.clone(),
             machine: member.profile.machine.clone(),
+            zone: member.profile.zone.clone(),
             state: state_of(member, stats.as_ref()),
             commits,
             bytes: copies.clone().map(|copy| copy.bytes).sum(),

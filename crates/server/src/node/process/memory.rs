@@ -1,8 +1,7 @@
 //! Tells the node when it is at its memory limit, so that it refuses to grow instead of being killed.
 //!
-//! The limit is on resident memory, since that is what the kernel kills for. But deleted rows leave
-//! holes that the allocator reuses and seldom returns, so a node over its limit may grow again once
-//! its rows have shrunk by a tenth.
+//! The limit is on resident memory, since that is what the kernel kills for. [`Capacity`] turns
+//! it into bytes of rows.
 //!
 //! Big statements ask for the headroom as they grow, and what they free is returned when they end.
 
@@ -16,6 +15,7 @@ use std::thread;
 use shardline_replication::WriteNumber;
 use tracing::{info, warn};
 
+use super::capacity::Capacity;
 use crate::node::shard::{Budget, Room, Usage};
 use crate::tuning::huge_pages;
 
@@ -37,9 +37,8 @@ const PURGE_AFTER_CHECKS: [u32; 3] = [1, 5, 25];
 pub struct MemoryWatch {
     pub limit: u64,
     gauge: &'static Gauge,
-    /// While resident memory is over the limit: the size of the rows when it got there.
-    rows_at_limit: Cell<Option<u64>>,
-    /// Their size at the last check, if it was looked at.
+    capacity: Cell<Capacity>,
+    /// The size of the rows at the last check, if it was looked at.
     rows: Cell<Option<u64>>,
     short: Cell<bool>,
     has_grown: Cell<bool>,
@@ -103,7 +102,7 @@ impl MemoryWatch {
         MemoryWatch {
             limit,
             gauge,
-            rows_at_limit: Cell::new(None),
+            capacity: Cell::default(),
             rows: Cell::new(None),
             short: Cell::new(false),
             has_grown: Cell::new(false),
@@ -128,14 +127,9 @@ impl MemoryWatch {
             self.gauge.settled.fetch_add(now.saturating_sub(then), Relaxed);
         }
         self.gauge.tick(resident, parked.saturating_sub(WORKING_BYTES) + retained);
-        let short = if let Some(rows) = rows.filter(|_| resident > limit) {
-            let rows_at_limit = self.rows_at_limit.get().unwrap_or(rows);
-            self.rows_at_limit.set(Some(rows_at_limit));
-            rows >= rows_at_limit / 10 * 9
-        } else {
-            self.rows_at_limit.set(None);
-            false
-        };
+        self.capacity.update(|it| it.next(rows.unwrap_or(0), resident, limit));
+        let row_capacity = self.capacity.get().bytes;
+        let short = resident > limit && rows >= Some(row_capacity);
         let has_changed = self.short.replace(short) != short;
         if has_changed {
             if short {
@@ -147,6 +141,7 @@ impl MemoryWatch {
         Room {
             for_connections: statements_limit(limit).saturating_sub(resident) as usize,
             for_rows: limit.saturating_sub(resident) as usize,
+            row_capacity,
             is_now_short: has_changed.then_some(short),
         }
     }

@@ -2,6 +2,7 @@
 
 mod ancestry;
 mod background;
+mod capacity;
 mod directory;
 pub mod disk;
 mod guards;
@@ -100,7 +101,7 @@ pub async fn serve(setup: Setup) -> Result<Infallible> {
 
 fn announce(profile: &Profile, node: &Node, is_insecure: bool) {
     info!(
-        name = profile.name, machine = profile.machine, sql = profile.sql_address,
+        name = profile.name, machine = profile.machine, zone = profile.zone, sql = profile.sql_address,
         peer = profile.peer_address, http = profile.http_address,
         incarnation = %node.hello().incarnation, version = env!("CARGO_PKG_VERSION"),
         "listening"

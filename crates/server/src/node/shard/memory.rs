@@ -44,6 +44,8 @@ impl Usage {
 pub struct Room {
     pub for_connections: usize,
     pub for_rows: usize,
+    /// How many bytes of rows in all would bring the node to its limit.
+    pub row_capacity: u64,
     /// Whether the node is at its limit, if that has changed.
     pub is_now_short: Option<bool>,
 }
@@ -53,6 +55,7 @@ impl Room {
     pub fn grant_to(self, node: &Node) {
         shardline_postgres::set_room_for_connections(self.for_connections);
         node.set_memory_room(self.for_rows);
+        node.set_row_capacity(self.row_capacity);
         if let Some(is_short) = self.is_now_short {
             node.set_memory_short(is_short);
         }

@@ -116,7 +116,7 @@ function showTip(node) {
   if (!node) return;
   tip.textContent = [
     `${node.name} is ${node.state}`,
-    `Machine ${node.machine}`,
+    `Machine ${node.machine}${node.zone ? `, in zone ${node.zone}` : ""}`,
     `${whole(node.commits)} commits a second for its clients`,
     `Serves ${node.partitions.length} partitions, backs up ${node.backups}`,
     `${size(node.bytes).join(" ")} of rows`,

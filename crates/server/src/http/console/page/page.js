@@ -24,6 +24,14 @@ function health(text, tone) {
   Object.assign(byId("health"), { textContent: text, className: tone });
 }
 
+function survived(resilience) {
+  if (!resilience) return ["–"];
+  const losses = [["a zone", resilience.zone], ["a machine", resilience.machine]];
+  const [loss, outlook] = losses.find(([, outlook]) => outlook?.exposed === 0) ?? [];
+  if (!loss) return ["nothing", "", "warm"];
+  return outlook.shortfall ? [loss, `${size(outlook.shortfall[1]).join(" ")} short`, "warm"] : [loss];
+}
+
 function draw(view) {
   const { nodes, partition_count: all, serving, stalled, replicated } = view;
   const down = nodes.filter((node) => node.state === "down").length;
@@ -43,6 +51,7 @@ function draw(view) {
   figure("nodes", whole(nodes.length - down), `of ${whole(nodes.length)}`, down ? "warm" : "");
   figure("partitions", whole(replicated), `of ${whole(all)}`, replicated < all ? "warm" : "");
   figure("bytes", ...size(nodes.reduce((sum, node) => sum + node.bytes, 0)));
+  figure("survives", ...survived(view.resilience));
 
   drawPlot(byId("throughput"), view, [["refusals", "bad"], ["commits", "calm"]]);
   drawPlot(byId("latency"), view, [["p50_ms", "cool"], ["p99_ms", "warm"]], { logarithmic: true });

@@ -1,0 +1,124 @@
+//! What each node tells the placement driver of its replicas and its memory, and the sums of that.
+
+use std::collections::BTreeMap;
+
+use serde::{Deserialize, Serialize};
+
+use crate::control::Control;
+use crate::{Epoch, EpochNumber, NodeId, PartitionId, Replication};
+
+/// Balancing fills a node to this percentage of its capacity, and a node above the second sheds
+/// replicas. The gap keeps a replica from going back and forth.
+pub(crate) const ADMIT_PERCENT: u64 = 90;
+pub(crate) const SHED_PERCENT: u64 = 95;
+
+/// Since cluster version 4.
+#[derive(Debug, Deserialize, Serialize)]
+pub(crate) struct Holdings {
+    /// How many bytes of rows would bring the node to its memory limit, if it has one.
+    pub capacity: Option<u64>,
+    pub replicas: Vec<Holding>,
+}
+
+/// Since cluster version 4. A primary or a backup.
+#[derive(Debug, Deserialize, Serialize)]
+pub(crate) struct Holding {
+    pub partition: PartitionId,
+    pub epoch: EpochNumber,
+    pub bytes: u64,
+    /// Whether it has its rows and reaches the epoch's other nodes, as a failover needs.
+    pub is_ready: bool,
+}
+
+impl Replication {
+    /// How many bytes of rows would bring the whole node to its memory limit.
+    pub fn set_row_capacity(&mut self, bytes: u64) {
+        self.node().reports.capacity = Some(bytes);
+    }
+}
+
+impl Control<'_> {
+    pub(super) fn holdings(&self) -> Holdings {
+        let cx = &self.cx;
+        let replicas = self.summaries.replicas.iter().filter_map(|(&partition, summary)| {
+            let epoch = Some(cx.route(partition)).filter(|it| it.has_copy_on(cx.me.node))?;
+            let answers = |peer| peer == cx.me || cx.detector.is_live(peer, cx.now);
+            let is_ready = summary.row_bytes.is_some() && epoch.peers().all(answers);
+            let bytes = summary.row_bytes.unwrap_or(0);
+            Some(Holding { partition, epoch: epoch.number, bytes, is_ready })
+        });
+        Holdings { capacity: self.reports.capacity, replicas: replicas.collect() }
+    }
+
+    /// Whether this node has no memory to spare for replicas that are no longer needed.
+    pub fn is_memory_tight(&self) -> bool {
+        let rows: u64 = self.summaries.row_bytes.iter().sum();
+        self.cx.memory_is_short
+            || self.reports.capacity.is_some_and(|it| rows > share(it, ADMIT_PERCENT))
+    }
+}
+
+fn share(capacity: u64, percent: u64) -> u64 {
+    capacity / 100 * percent
+}
+
+/// The size of each partition, and how much each node holds or is being sent after a failover.
+#[derive(Clone, Default)]
+pub(crate) struct Occupancy {
+    sizes: Vec<u64>,
+    held: BTreeMap<NodeId, u64>,
+    capacities: BTreeMap<NodeId, u64>,
+}
+
+impl Occupancy {
+    pub fn new(routes: &[Epoch], holdings: &BTreeMap<NodeId, &Holdings>) -> Occupancy {
+        let replicas =
+            || holdings.iter().flat_map(|(&node, it)| it.replicas.iter().map(move |it| (node, it)));
+        let mut sizes = vec![0; routes.len()];
+        for (_, replica) in replicas() {
+            if let Some(size) = sizes.get_mut(replica.partition.index()) {
+                *size = replica.bytes.max(*size);
+            }
+        }
+        let capacities = holdings.iter().filter_map(|(&node, it)| Some((node, it.capacity?)));
+        let mut occupancy =
+            Occupancy { sizes, held: BTreeMap::new(), capacities: capacities.collect() };
+        for (partition, route) in (0..).map(PartitionId).zip(routes) {
+            route.copies().for_each(|peer| occupancy.add(peer.node, partition));
+        }
+        // The driver hears of a failover's epoch only once its new backup has filled.
+        for (node, &Holding { partition, epoch, .. }) in replicas() {
+            let route = routes.get(partition.index());
+            if route.is_some_and(|it| it.number < epoch && !it.has_copy_on(node)) {
+                occupancy.add(node, partition);
+            }
+        }
+        occupancy
+    }
+
+    pub fn size(&self, partition: PartitionId) -> u64 {
+        self.sizes.get(partition.index()).copied().unwrap_or(0)
+    }
+
+    pub fn add(&mut self, node: NodeId, partition: PartitionId) {
+        self.held.insert(node, self.held(node).saturating_add(self.size(partition)));
+    }
+
+    pub fn remove(&mut self, node: NodeId, partition: PartitionId) {
+        self.held.insert(node, self.held(node).saturating_sub(self.size(partition)));
+    }
+
+    fn held(&self, node: NodeId) -> u64 {
+        self.held.get(&node).copied().unwrap_or(0)
+    }
+
+    /// How far a node is below a percentage of its capacity. Negative if it is above.
+    pub fn room(&self, node: NodeId, percent: u64) -> i128 {
+        let capacity = self.capacities.get(&node).copied().unwrap_or(u64::MAX);
+        i128::from(share(capacity, percent)) - i128::from(self.held(node))
+    }
+
+    pub fn fits(&self, node: NodeId, partition: PartitionId, percent: u64) -> bool {
+        self.room(node, percent) >= self.size(partition).into()
+    }
+}

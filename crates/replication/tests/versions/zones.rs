@@ -1,0 +1,126 @@
+//! Zones beside upgrades, and placement by memory.
+
+use std::time::Duration;
+
+use shardline_replication::{MemberState, PartitionId, Resilience};
+use shardline_store::{Batch, Space};
+
+use super::{Cluster, STEP};
+
+const PARTITIONS: u32 = 12;
+const PARTITION_BYTES: u64 = 100_000;
+
+impl Cluster {
+    fn start_in_zone(&mut self, rank: usize) {
+        self.start_with(rank, 4, |mut config| {
+            config.profile.zone = Some((rank % 3).to_string());
+            config
+        });
+    }
+
+    fn filled(nodes: usize) -> Cluster {
+        let mut cluster = Cluster::default();
+        (0..nodes).for_each(|rank| cluster.start(rank, 4).unwrap());
+        cluster.processes[0].node.bootstrap(PARTITIONS).unwrap();
+        cluster.settle();
+        for partition in (0..PARTITIONS).map(PartitionId) {
+            let mut batch = Batch::new();
+            batch.put(Space(100), b"key", &[0; PARTITION_BYTES as usize]);
+            let primary = cluster.processes.iter_mut().find(|it| it.node.term(partition).is_some());
+            primary.unwrap().node.append(partition, batch);
+        }
+        cluster.settle();
+        cluster
+    }
+
+    /// With retired replicas.
+    fn held(&self, rank: usize) -> u64 {
+        self.processes[rank].node.status().copies.iter().map(|it| it.bytes / PARTITION_BYTES).sum()
+    }
+
+    fn roles(&self, rank: usize) -> usize {
+        let node = &self.processes[rank].node;
+        node.placements().iter().filter(|at| at.nodes().any(|it| it == node.me().node)).count()
+    }
+
+    fn set_capacity(&mut self, rank: usize, partitions: f64) {
+        self.processes[rank].node.set_row_capacity((partitions * PARTITION_BYTES as f64) as u64);
+    }
+
+    fn resilience(&self) -> Option<Resilience> {
+        self.processes.iter().find_map(|it| it.node.resilience())
+    }
+}
+
+#[test]
+fn zones_are_kept_from_the_previous_release_and_take_effect_once_finalized() {
+    let mut cluster = Cluster::of(&[3; 6]);
+    for rank in 0..6 {
+        cluster.start_in_zone(rank);
+        cluster.settle();
+        let node = &cluster.processes[rank].node;
+        let profiles = node.status().members.into_iter().map(|it| it.profile);
+        assert!(profiles.chain([node.hello().profile]).all(|it| it.zone.is_none()));
+    }
+    assert!(cluster.resilience().is_none());
+    cluster.finalize(0).unwrap();
+    cluster.settle();
+    assert_eq!(cluster.resilience().unwrap().zone.unwrap().exposed, 0);
+}
+
+#[test]
+fn the_first_node_of_a_returning_zone_waits_a_minute_for_the_rest() {
+    let mut cluster = Cluster::filled(6);
+    for rank in 0..6 {
+        cluster.start_in_zone(rank);
+        cluster.settle();
+    }
+    cluster.run_without_all(&[2, 5], 6000);
+    cluster.run_without(5, 6000);
+    assert_eq!(cluster.roles(2), 0);
+    cluster.run_without(5, 8000);
+    assert_eq!(cluster.roles(2), PARTITIONS as usize);
+}
+
+#[test]
+fn a_full_node_sheds_replicas_and_takes_them_back_when_it_has_room() {
+    let mut cluster = Cluster::filled(4);
+    assert_eq!(cluster.held(1), 6);
+    cluster.set_capacity(1, 3.5);
+    cluster.settle();
+    assert_eq!(cluster.held(1), 3);
+    let placements = cluster.processes[0].node.placements();
+    cluster.settle();
+    assert_eq!(cluster.processes[0].node.placements(), placements);
+
+    cluster.set_capacity(1, 10.0);
+    cluster.settle();
+    assert_eq!(cluster.held(1), 6);
+}
+
+#[test]
+fn a_drain_goes_round_a_node_without_room() {
+    let mut cluster = Cluster::filled(4);
+    cluster.set_capacity(1, 6.5);
+    cluster.run(Duration::from_secs(1));
+    let drained = cluster.processes[2].node.me().node;
+    cluster.processes[2].node.set_member_state(drained, MemberState::Draining).unwrap();
+    for _ in 0..200 {
+        cluster.run(10 * STEP);
+        assert!(cluster.held(1) <= 6);
+    }
+    cluster.settle();
+    assert_eq!(cluster.roles(2), 0);
+}
+
+#[test]
+fn the_memory_that_a_loss_would_take_is_foreseen() {
+    let mut cluster = Cluster::filled(3);
+    for (capacity, lacking) in [(13.0, None), (10.0, Some(("1".into(), 2)))] {
+        cluster.set_capacity(1, capacity);
+        cluster.settle();
+        let outlook = cluster.resilience().unwrap().machine;
+        assert_eq!(outlook.exposed, 0);
+        assert_eq!(outlook.shortfall.map(|(node, bytes)| (node, bytes / PARTITION_BYTES)), lacking);
+    }
+}

@@ -61,4 +61,5 @@ pub use txn::calls::Call;
 pub use txn::commands::{CommandId, Overwritten};
 pub use txn::engine_locks::{EngineWaiter, TxnName};
 pub use txn::everywhere::Stretch;
+pub use txn::handle::RowHandle;
 pub use txn::savepoint::Savepoint;

@@ -489,6 +489,10 @@ impl LockTable {
         self.keys.of(key).get(key)?.mode_of(attempt)
     }
 
+    pub fn is_unopposed(&self, key: &Key) -> bool {
+        !self.is_in_use(key) && !self.has_ranges() && self.barriers.is_empty()
+    }
+
     pub fn is_in_use(&self, key: &Key) -> bool {
         self.keys.of(key).contains_key(key)
     }

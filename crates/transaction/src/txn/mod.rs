@@ -5,6 +5,7 @@ pub mod commands;
 pub mod deferred;
 pub mod engine_locks;
 pub mod everywhere;
+pub mod handle;
 pub mod long_runs;
 pub mod nowait;
 pub mod rows;

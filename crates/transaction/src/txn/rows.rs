@@ -41,7 +41,12 @@ impl Txn {
     }
 
     /// Returns false if it has been queued instead.
-    fn try_protect(&self, target: &Target, mode: &mut Mode, held: usize) -> Result<bool, Abort> {
+    pub(super) fn try_protect(
+        &self,
+        target: &Target,
+        mode: &mut Mode,
+        held: usize,
+    ) -> Result<bool, Abort> {
         let (spared, timeout) =
             (self.shared.state().engine.schema_space(), self.lock_timeout.get());
         self.with_primary(|primary, node| {
@@ -70,7 +75,7 @@ impl Txn {
     }
 
     /// What to read instead, if the attempt has a snapshot. That cannot be written.
-    fn pin(&self, mode: Mode) -> Result<Option<SharedPin>, Abort> {
+    pub(super) fn pin(&self, mode: Mode) -> Result<Option<SharedPin>, Abort> {
         match self.with_branch(|branch| branch.pin())? {
             Some(_) if !mode.is_read() => Err(Abort::Mispredicted),
             pin => Ok(pin),

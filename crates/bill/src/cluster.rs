@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use anyhow::Result;
 use shardline_postgres::{Frontend, Options};
-use shardline_sql::SqlEngine;
+use shardline_sql::{SqlEngine, compare_clocks_for_ever};
 use shardline_transaction::Node;
 use shardline_transaction::replication::{
     Config, Incarnation, Packet, Peer, Profile, Replay, Status, Time, WriteNumber, frames,
@@ -56,6 +56,8 @@ impl Member {
         let incarnation = Incarnation(fastrand::Rng::with_seed(rank as u64).u64(..));
         let (config, engine) = (Config::new(profile, incarnation), SqlEngine::new());
         let node = Node::new(config, Replay::default(), Rc::new(engine.clone()), Time(0));
+        // Until it has, a node does more for each statement.
+        spawn_local(compare_clocks_for_ever(engine.clone(), node.client()));
         let frontend = Rc::new(Frontend::new(node.client(), engine, Options::default()));
         Member { peer: node.hello().peer(), node, frontend, unsynced: None }
     }

@@ -12,7 +12,6 @@
 //! node's. Its slots expire only while nothing finishes there, and it holds up no other row's.
 
 use std::cell::{Cell, RefCell};
-use std::ops::Deref;
 use std::rc::Rc;
 use std::time::Duration;
 
@@ -28,7 +27,9 @@ pub const WAIT_MAX: Duration = Duration::from_secs(1);
 /// A hot row serves few, however idle the node, so its queue is given longer.
 const ROW_WAIT_MAX: Duration = Duration::from_secs(4);
 const ROW_SLOTS: usize = 48;
-const SPARE_QUEUES_MAX: usize = 256;
+const ROW_BUCKETS: usize = 512;
+/// How many may use a row before it has a queue.
+const UNQUEUED: u32 = 3;
 
 /// What the slots limit.
 #[derive(Clone, Copy, Eq, PartialEq)]
@@ -37,50 +38,52 @@ enum Scope {
     Row,
 }
 
-/// The admission queues of the rows that this node's clients are using, by a hash of each.
-#[derive(Default)]
+/// The admission queues of the rows that several of this node's clients are using, by a hash of each.
 pub struct RowQueues {
+    /// How many transactions use the rows of each bucket. It spares most rows a queue.
+    users: [Cell<u32>; ROW_BUCKETS],
     by_row: RefCell<FxHashMap<u64, Rc<Admission>>>,
-    /// Empty queues, for reuse. Most rows have only one transaction at a time.
-    spare: RefCell<Vec<Rc<Admission>>>,
 }
 
 /// The last of these for a row takes its queue away.
-pub struct RowQueue<'a> {
+pub struct RowUse<'a> {
     queues: &'a RowQueues,
     row: u64,
-    admission: Rc<Admission>,
+    queue: Option<Rc<Admission>>,
 }
 
-impl Deref for RowQueue<'_> {
-    type Target = Admission;
-
-    fn deref(&self) -> &Admission {
-        &self.admission
+impl RowUse<'_> {
+    pub fn queue(&self) -> Option<&Rc<Admission>> {
+        self.queue.as_ref()
     }
 }
 
-impl Drop for RowQueue<'_> {
+impl Drop for RowUse<'_> {
     fn drop(&mut self) {
-        if Rc::strong_count(&self.admission) == 2 {
-            let queue = self.queues.by_row.borrow_mut().remove(&self.row);
-            let mut spare = self.queues.spare.borrow_mut();
-            if let Some(queue) = queue
-                && spare.len() < SPARE_QUEUES_MAX
-            {
-                queue.period.update(|period| Period { has_any_finished: false, ..period });
-                spare.push(queue);
-            }
+        self.queues.users_near(self.row).update(|users| users - 1);
+        if self.queue.as_ref().is_some_and(|queue| Rc::strong_count(queue) == 2) {
+            self.queues.by_row.borrow_mut().remove(&self.row);
         }
     }
 }
 
+impl Default for RowQueues {
+    fn default() -> RowQueues {
+        RowQueues { users: [const { Cell::new(0) }; ROW_BUCKETS], by_row: RefCell::default() }
+    }
+}
+
 impl RowQueues {
-    pub fn queue(&self, row: u64) -> RowQueue<'_> {
+    fn users_near(&self, row: u64) -> &Cell<u32> {
+        &self.users[row as usize % ROW_BUCKETS]
+    }
+
+    pub fn begin_use(&self, row: u64) -> RowUse<'_> {
+        let users = self.users_near(row);
         let new = || Rc::new(Admission { scope: Scope::Row, ..Admission::new(ROW_SLOTS) });
-        let reused = || self.spare.borrow_mut().pop().unwrap_or_else(new);
-        let admission = self.by_row.borrow_mut().entry(row).or_insert_with(reused).clone();
-        RowQueue { queues: self, row, admission }
+        let queue = (users.replace(users.get() + 1) >= UNQUEUED)
+            .then(|| self.by_row.borrow_mut().entry(row).or_insert_with(new).clone());
+        RowUse { queues: self, row, queue }
     }
 }
 
@@ -90,8 +93,8 @@ pub struct Admission {
     /// A slow network holds transactions that cost the node nothing meanwhile.
     extra_slots: Cell<usize>,
     period: Cell<Period>,
-    /// The moving average of how long a slot is held.
-    mean_hold: Cell<Duration>,
+    /// The moving average of how long a slot is held, in nanoseconds.
+    mean_hold: Cell<u64>,
     /// Fair, so it is the queue. Only its holder watches for a free slot.
     head: Mutex<()>,
     freed: Notify,
@@ -109,11 +112,10 @@ struct Period {
 }
 
 /// The right to run, until it is dropped.
-pub struct Slot<'a> {
-    admission: &'a Admission,
+pub struct Slot {
+    admission: Rc<Admission>,
     period: u64,
     taken_at: Instant,
-    _running: Counted<'a>,
 }
 
 impl Admission {
@@ -128,7 +130,7 @@ impl Admission {
                 held: [0, 0],
                 has_any_finished: false,
             }),
-            mean_hold: Cell::new(PERIOD_MAX),
+            mean_hold: Cell::new(PERIOD_MAX.as_nanos() as u64),
             head: Mutex::new(()),
             freed: Notify::new(),
             running: Cell::new(0),
@@ -151,11 +153,13 @@ impl Admission {
         self.waiting.get()
     }
 
+    pub fn try_enter(self: &Rc<Self>, now: Instant) -> Option<Slot> {
+        if self.waiting() == 0 { self.take_slot(now) } else { None }
+    }
+
     /// Waits for a slot, and gives up if that is hopeless.
-    pub async fn enter(&self) -> Option<Slot<'_>> {
-        if self.waiting() == 0
-            && let Some(slot) = self.take_slot()
-        {
+    pub async fn enter(self: &Rc<Self>) -> Option<Slot> {
+        if let Some(slot) = self.try_enter(Instant::now()) {
             return Some(slot);
         }
         let _waiting = Counted::new(&self.waiting);
@@ -163,10 +167,10 @@ impl Admission {
         Box::pin(timeout(limit, self.wait_in_line())).await.ok()
     }
 
-    async fn wait_in_line(&self) -> Slot<'_> {
+    async fn wait_in_line(self: &Rc<Self>) -> Slot {
         let _head = self.head.lock().await;
         loop {
-            if let Some(slot) = self.take_slot() {
+            if let Some(slot) = self.take_slot(Instant::now()) {
                 return slot;
             }
             // Either outcome may have freed a slot.
@@ -174,15 +178,16 @@ impl Admission {
         }
     }
 
-    fn take_slot(&self) -> Option<Slot<'_>> {
+    fn take_slot(self: &Rc<Self>, now: Instant) -> Option<Slot> {
         let mut period = self.period.get();
-        let now = Instant::now();
         if now >= period.end {
             if !(self.scope == Scope::Row && period.has_any_finished) {
                 (period.number, period.held) = (period.number + 1, [0, period.held[0]]);
             }
             let length = match self.scope {
-                Scope::Node => (4 * self.mean_hold.get()).clamp(PERIOD_MIN, PERIOD_MAX),
+                Scope::Node => {
+                    Duration::from_nanos(4 * self.mean_hold.get()).clamp(PERIOD_MIN, PERIOD_MAX)
+                }
                 Scope::Row => PERIOD_MAX,
             };
             (period.end, period.has_any_finished) = (now + length, false);
@@ -190,19 +195,16 @@ impl Admission {
         let free = period.held[0] + period.held[1] < self.slots + self.extra_slots.get();
         period.held[0] += usize::from(free);
         self.period.set(period);
-        free.then(|| Slot {
-            admission: self,
-            period: period.number,
-            taken_at: now,
-            _running: Counted::new(&self.running),
-        })
+        self.running.update(|running| running + u64::from(free));
+        free.then(|| Slot { admission: self.clone(), period: period.number, taken_at: now })
     }
 }
 
-impl Drop for Slot<'_> {
+impl Drop for Slot {
     fn drop(&mut self) {
+        self.admission.running.update(|running| running - 1);
         if self.admission.scope == Scope::Node {
-            let hold = self.taken_at.elapsed().min(PERIOD_MAX);
+            let hold = self.taken_at.elapsed().min(PERIOD_MAX).as_nanos() as u64;
             self.admission.mean_hold.update(|usual| (usual * 63 + hold) / 64);
         }
         let mut period = self.admission.period.get();
@@ -242,7 +244,11 @@ mod tests {
     use super::*;
 
     /// Sends transactions of one length all at once, and returns when each was admitted.
-    async fn rush(admission: &Admission, count: usize, length: Duration) -> Vec<Option<Duration>> {
+    async fn rush(
+        admission: &Rc<Admission>,
+        count: usize,
+        length: Duration,
+    ) -> Vec<Option<Duration>> {
         let start = Instant::now();
         join_all((0..count).map(|_| async move {
             let _slot = admission.enter().await?;
@@ -255,14 +261,14 @@ mod tests {
 
     #[tokio::test(start_paused = true)]
     async fn transactions_take_turns_in_arrival_order() {
-        let waits = rush(&Admission::new(2), 5, Duration::from_millis(10)).await;
+        let waits = rush(&Rc::new(Admission::new(2)), 5, Duration::from_millis(10)).await;
         assert_eq!(waits, [0, 0, 10, 10, 20].map(|wait| Some(Duration::from_millis(wait))));
     }
 
     #[tokio::test(start_paused = true)]
     async fn a_slow_network_lets_more_in_at_once() {
         for (delay, expected) in [(PERIOD_MAX, 2), (3 * PERIOD_MAX, 6)] {
-            let admission = Admission::new(2);
+            let admission = Rc::new(Admission::new(2));
             admission.set_network_delay(delay);
             let waits = rush(&admission, 10, delay).await;
             assert_eq!(
@@ -274,13 +280,13 @@ mod tests {
 
     #[tokio::test(start_paused = true)]
     async fn stuck_transactions_do_not_keep_others_out() {
-        let waits = rush(&Admission::new(2), 3, Duration::from_secs(60)).await;
+        let waits = rush(&Rc::new(Admission::new(2)), 3, Duration::from_secs(60)).await;
         assert_eq!(waits[2], Some(2 * PERIOD_MAX));
     }
 
     #[tokio::test(start_paused = true)]
     async fn where_transactions_are_quick_stuck_ones_are_passed_soon() {
-        let admission = Admission::new(2);
+        let admission = Rc::new(Admission::new(2));
         rush(&admission, 1000, Duration::from_millis(1)).await;
         let waits = rush(&admission, 3, Duration::from_secs(60)).await;
         assert!(waits[2].is_some_and(|wait| wait <= 2 * PERIOD_MIN));
@@ -289,7 +295,9 @@ mod tests {
     #[tokio::test(start_paused = true)]
     async fn a_row_lets_no_more_in_while_its_queue_moves() {
         let queues = RowQueues::default();
-        let (queue, row) = (queues.queue(0), Mutex::new(()));
+        let uses = Vec::from_iter((0..=UNQUEUED).map(|_| queues.begin_use(0)));
+        assert!(uses[0].queue().is_none());
+        let (queue, row) = (uses.last().unwrap().queue().unwrap(), Mutex::new(()));
         let inside = join_all((0..200).map(|_| async {
             let _slot = queue.enter().await;
             let _lock = row.lock().await;
@@ -298,15 +306,15 @@ mod tests {
         }));
         assert_eq!(inside.await.into_iter().max(), Some(ROW_SLOTS as u64));
 
-        let waits = rush(&queue, ROW_SLOTS + 1, Duration::from_secs(60)).await;
+        let waits = rush(queue, ROW_SLOTS + 1, Duration::from_secs(60)).await;
         assert!(waits[ROW_SLOTS].is_some_and(|wait| wait <= 3 * PERIOD_MAX));
-        drop(queue);
+        drop(uses);
         assert!(queues.by_row.borrow().is_empty());
     }
 
     #[tokio::test(start_paused = true)]
     async fn a_hopeless_wait_is_refused_and_leaves_nothing_behind() {
-        let admission = Admission::new(1);
+        let admission = Rc::new(Admission::new(1));
         let waits = rush(&admission, 50, Duration::from_millis(30)).await;
         assert_eq!(waits.iter().flatten().count(), 34);
         assert_eq!((admission.running(), admission.waiting()), (0, 0));

@@ -1,19 +1,20 @@
 //! Turns what statements gave into messages, and sends them.
 
+use std::future::poll_fn;
 use std::mem::{replace, swap, take};
-use std::pin::pin;
 use std::rc::Rc;
+use std::task::Poll;
 
-use shardline_sql::{Column, LocalReply, Notice, Outcome, Reply, Suspended, Tag, Unfetched};
+use shardline_sql::{Column, Notice, Outcome, Suspended, Tag, Unfetched};
 use shardline_value::copy::Options;
 use shardline_value::{ErrorFields, SqlError, SqlState, Value};
 
 use crate::batch::Batch;
-use crate::link::{Link, unless_terminated};
+use crate::link::{Limit, Link};
 use crate::results::{Ending, Remainder, Shape, Sink};
 use crate::session::Session;
 use crate::session::transaction::CommitState;
-use crate::stop::Handled;
+use crate::stop::{Handled, Started, finish, later};
 use crate::wire::{Closed, Direction, Format, Mark, Output, Signal, tuple};
 
 /// Output is sent before the client asks for it once there is this much.
@@ -35,14 +36,15 @@ impl<'s, 'a> Answers<'s, 'a> {
     }
 
     /// Slips each statement's answer into the output, and stops at the one that failed.
-    pub async fn write_reply(&mut self, batch: &mut Batch, reply: &mut Reply) -> Handled {
-        let (mut waiting, mut rest) = (take(&mut batch.waiting), take(&mut batch.spare));
-        swap(&mut rest, &mut self.link.output);
-        let mut outcomes = reply.outcomes.iter_mut();
+    pub async fn write_reply(&mut self, batch: &mut Batch) -> Handled {
+        let Batch { waiting, spare, reply, .. } = batch;
+        let waiting = scopeguard::guard(waiting, Vec::clear);
+        let mut rest = scopeguard::guard(spare, Output::clear);
+        swap(*rest, &mut self.link.output);
         let (mut copied, mut end) = (Mark::default(), rest.mark());
-        let LocalReply { mut unfetched, mut shown_under, .. } = self.session.backend.reply.take();
-        for (position, statement) in waiting.drain(..).enumerate() {
-            let Some(outcome) = outcomes.next() else {
+        let mut local = self.session.backend.reply.borrow_mut().take_unless_empty();
+        for (position, statement) in waiting.iter().enumerate() {
+            let Some(outcome) = reply.outcomes.get_mut(position) else {
                 // PostgreSQL finds a stale statement at Bind, and postgres.js recovers only from that.
                 let is_stale = reply.error.as_ref().is_some_and(SqlError::is_result_type_changed);
                 end = if is_stale { statement.start } else { statement.mark };
@@ -56,28 +58,25 @@ impl<'s, 'a> Answers<'s, 'a> {
             };
             self.link.output.copy(&rest, copied, statement.mark);
             copied = statement.mark;
-            let left = unfetched.get_mut(&position);
-            let own = shown_under.remove(&position);
+            let own = local.as_mut().and_then(|it| it.shown_under.remove(&position));
+            let left = local.as_mut().and_then(|it| it.unfetched.get_mut(&position));
             let last = own.map(|own| replace(&mut self.session.settings.current, own));
-            let written = self.write_outcome(&statement.sink, outcome, left).await;
+            let written = finish!(self.write_outcome(&statement.sink, outcome, left));
             last.into_iter().for_each(|last| self.session.settings.current = last);
             written?;
         }
         self.link.output.copy(&rest, copied, end);
         self.write_notices(&reply.notices);
         self.session.statements.keep_changes();
-        rest.clear();
-        (batch.waiting, batch.spare) = (waiting, rest);
-
         reply.error.take().map_or(Ok(()), |error| Err(error.into()))
     }
 
-    async fn write_outcome(
-        &mut self,
-        sink: &Sink,
+    fn write_outcome<'w>(
+        &'w mut self,
+        sink: &'w Sink,
         outcome: &mut Outcome,
         left: Option<&mut Unfetched>,
-    ) -> Handled {
+    ) -> Started<'w> {
         self.write_notices(&outcome.notices);
         let count = outcome.tag.count();
         let mut remainder =
@@ -89,10 +88,11 @@ impl<'s, 'a> Answers<'s, 'a> {
             *remainder.unfetched() = take(left);
         }
         match sink {
-            Sink::Rows(shape) => self.write_rows(shape, outcome.columns.take(), remainder).await?,
+            Sink::Rows(shape) => return self.write_rows(shape, outcome.columns.take(), remainder),
             Sink::CopyOut(options) => {
                 let columns = outcome.columns.take().unwrap_or_default();
-                Box::pin(self.copy_out(options.as_deref(), &columns, remainder.rows)).await?;
+                let (options, rows) = (options.as_deref(), remainder.rows);
+                return later(async move { self.copy_out(options, &columns, rows).await });
             }
             Sink::CopyIn(earlier) => self.link.output.complete(Tag::Copy(earlier + count)),
             Sink::Pending(pending) => {
@@ -107,40 +107,64 @@ impl<'s, 'a> Answers<'s, 'a> {
                 self.link.output.complete("DECLARE CURSOR");
             }
         }
-        Ok(())
+        Ok(None)
     }
 
     /// `columns` is needed only if the shape has none. The transaction may have committed by now, so
     /// nothing may be refused here.
-    pub async fn write_rows(
-        &mut self,
-        shape: &Shape,
+    pub fn write_rows<'w>(
+        &'w mut self,
+        shape: &'w Shape,
         columns: Option<Rc<[Column]>>,
         mut remainder: Remainder,
-    ) -> Handled {
+    ) -> Started<'w> {
         if let (None, Some(columns)) = (&shape.described, &columns) {
             self.link.output.row_description(columns, &[], &shape.formats);
         }
-        let limit = shape.limit.as_ref().map_or(usize::MAX, |(limit, _)| *limit);
-        let count = remainder.rows.len().min(limit);
-        remainder.asked = remainder.asked.saturating_add(limit);
+        let count = remainder.rows.len().min(shape.most_rows());
+        remainder.asked = remainder.asked.saturating_add(shape.most_rows());
         if let Some(unfetched) = &mut remainder.unfetched {
             unfetched.drawn.catch_up(remainder.asked, &mut self.session.sequences);
         }
-        if let Some(columns) = shape.described.as_ref().or(columns.as_ref()) {
-            let context = self.session.display_context();
-            for row in remainder.rows.by_ref().take(limit) {
-                self.write_guarded(|output| {
-                    output.data_row(&row, columns, &shape.formats, &context)
-                })?;
-                if self.must_spill() {
-                    Box::pin(self.spill()).await?;
+        let mut left = count;
+        if self.fill_output(shape, columns.as_deref(), &mut remainder.rows, &mut left)? {
+            return later(async move {
+                self.spill().await?;
+                while self.fill_output(shape, columns.as_deref(), &mut remainder.rows, &mut left)? {
+                    self.spill().await?;
                 }
+                self.end_rows(shape, remainder, count);
+                Ok(())
+            });
+        }
+        self.end_rows(shape, remainder, count);
+        Ok(None)
+    }
+
+    /// Writes as many rows as are `left`, and counts them off. True if the output must be sent first.
+    fn fill_output(
+        &mut self,
+        shape: &Shape,
+        columns: Option<&[Column]>,
+        rows: &mut impl Iterator<Item = Vec<Value>>,
+        left: &mut usize,
+    ) -> Result<bool, Closed> {
+        let Some(columns) = shape.described.as_deref().or(columns) else { return Ok(false) };
+        let context = self.session.display_context();
+        for row in rows.take(*left) {
+            *left -= 1;
+            self.write_guarded(|output| output.data_row(&row, columns, &shape.formats, &context))?;
+            if self.must_spill() {
+                return Ok(true);
             }
         }
+        Ok(false)
+    }
+
+    fn end_rows(&mut self, shape: &Shape, mut remainder: Remainder, count: usize) {
         let output = &mut self.link.output;
         match &remainder.ending {
-            _ if count == limit => output.signal(Signal::PortalSuspended),
+            _ if count == shape.most_rows() => output.signal(Signal::PortalSuspended),
             Ending::Tag(tag) if shape.limit.is_some() => {
                 output.complete(tag.with_count(count as u64));
             }
@@ -155,7 +179,6 @@ impl<'s, 'a> Answers<'s, 'a> {
             }
             *pending.borrow_mut() = Some(remainder);
         }
-        Ok(())
     }
 
     /// With no options, the format is binary.
@@ -186,7 +209,7 @@ impl<'s, 'a> Answers<'s, 'a> {
                 })
             })?;
             if self.must_spill() {
-                Box::pin(self.spill()).await?;
+                self.spill().await?;
             }
         }
         if options.is_none() {
@@ -242,12 +265,20 @@ impl<'s, 'a> Answers<'s, 'a> {
     }
 
     /// A client that does not take its output cannot be told why it is closed.
-    async fn send(&mut self) -> Result<(), Closed> {
+    fn send(&mut self) -> impl Future<Output = Result<(), Closed>> {
         self.session.note_activity();
-        let idle_timeout = self.session.idle_timeout();
-        unless_terminated(&self.session.backend, pin!(self.link.flush(idle_timeout)))
-            .await
-            .unwrap_or(Err(Closed::Gone))
+        let (mut sent, mut limit) = (0, Limit::new(self.session.idle_timeout()));
+        poll_fn(move |cx| {
+            let Link { socket, output, .. } = &mut *self.link;
+            let result = match socket.poll_send(cx, output.bytes(), &mut sent) {
+                Poll::Ready(result) => result.map_err(Closed::from),
+                _ if self.session.backend.poll_termination(cx).is_ready() => Err(Closed::Gone),
+                _ if limit.poll_passed(cx).is_ready() => Err(Closed::Gone),
+                Poll::Pending => return Poll::Pending,
+            };
+            output.clear();
+            Poll::Ready(result)
+        })
     }
 
     pub fn must_spill(&self) -> bool {

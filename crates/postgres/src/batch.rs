@@ -27,6 +27,8 @@ pub const SETTERS_MAX: usize = 64;
 #[derive(Default)]
 pub struct Batch {
     pub script: Option<Script>,
+    /// Filled in place, since each future that returned it would copy it twice.
+    pub reply: Reply,
     /// One for each statement of the script.
     pub waiting: Vec<Waiting>,
     /// The size of the messages that have come since the first statement.
@@ -126,7 +128,8 @@ impl Batch {
     }
 
     /// Fails the first statement that would leave rows in its portal, if there is no room for them.
-    pub fn check_room_for_portals(&self, session: &Session, reply: &mut Reply, bytes: usize) {
+    pub fn check_room_for_portals(&mut self, session: &Session, bytes: usize) {
+        let reply = &mut self.reply;
         let leaves_rows = |(waiting, outcome): (&Waiting, &Outcome)| match &waiting.sink {
             Sink::Rows(Shape { limit: Some((limit, _)), .. }) => outcome.rows.len() > *limit,
             _ => false,

@@ -8,6 +8,7 @@ use shardline_sql::{Settings, State};
 
 use crate::alarm::Alarm;
 use crate::batch::Batch;
+use crate::clock;
 use crate::command::control::sync;
 use crate::command::extended::handle;
 use crate::command::simple::run_query;
@@ -152,7 +153,7 @@ impl<'a> Connection<'a> {
 
     async fn query(&mut self, frame: &Frame) -> Handled {
         let Message::Query(text) = frame.decode()? else { unreachable!("its tag is Q") };
-        self.pipeline.session.backend.report_query(text);
+        self.pipeline.session.backend.report_query(text, clock::timestamp());
         self.pipeline.session.forget_unnamed();
         if let Some(replication) = &mut self.replication
             && Box::pin(replication.command(&mut self.pipeline, text)).await?
@@ -194,11 +195,12 @@ impl<'a> Connection<'a> {
             self.reported_settings = self.pipeline.session.settings.current.clone();
             self.pipeline.session.backend.report_settings(&self.reported_settings);
         }
-        self.pipeline.session.backend.report_idle(match self.pipeline.session.transaction.status {
+        let state = match self.pipeline.session.transaction.status {
             Status::Idle => State::Idle,
             Status::InBlock => State::IdleInTransaction,
             Status::Failed => State::IdleInFailedTransaction,
-        });
+        };
+        self.pipeline.session.backend.report_idle(state, clock::timestamp());
         self.pipeline.answers().write_notifications();
         self.pipeline.link.output.ready(self.pipeline.session.transaction.status);
     }

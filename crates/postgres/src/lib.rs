@@ -18,6 +18,7 @@ mod admission;
 mod alarm;
 mod answers;
 mod batch;
+mod clock;
 mod command;
 mod connection;
 mod dispatch;
@@ -37,7 +38,8 @@ mod stop;
 mod watch;
 mod wire;
 
-use std::pin::Pin;
+use std::future::poll_fn;
+use std::pin::{Pin, pin};
 use std::rc::Rc;
 
 use alarm::Alarm;
@@ -64,7 +66,12 @@ pub async fn serve(
     };
     let conversation = Box::pin(converse(stream, frontend, alarm.clone(), Box::pin(too_late)));
     // A panic outside a guard may have left the conversation half-way, so it closes the connection.
-    _ = shardline_fiber::run(conversation, pause).await;
+    let mut run = pin!(shardline_fiber::run(conversation, pause));
+    _ = poll_fn(|cx| {
+        clock::expire();
+        run.as_mut().poll(cx)
+    })
+    .await;
 }
 
 async fn converse(

@@ -8,7 +8,7 @@ use std::time::Duration;
 use shardline_sql::Backend;
 use shardline_value::SqlError;
 use tokio::net::TcpStream;
-use tokio::time::sleep;
+use tokio::time::{Sleep, sleep};
 
 use crate::watch::Peer;
 use crate::wire::{Closed, Output, Socket};
@@ -47,15 +47,32 @@ impl Peer for Link {
     }
 }
 
-/// Like the others here, it takes a future that is pinned already. An `async fn` would hold two copies.
+/// The limit on one wait. Its timer is set only once the wait has begun.
+pub struct Limit {
+    span: Option<Duration>,
+    timer: Option<Pin<Box<Sleep>>>,
+}
+
+impl Limit {
+    pub fn new(span: Option<Duration>) -> Limit {
+        Limit { span, timer: None }
+    }
+
+    pub fn poll_passed(&mut self, cx: &mut Context<'_>) -> Poll<()> {
+        let Some(span) = self.span else { return Poll::Pending };
+        self.timer.get_or_insert_with(|| Box::pin(sleep(span))).as_mut().poll(cx)
+    }
+}
+
+/// Like the next, it takes a future that is pinned already. An `async fn` would hold two copies.
 pub fn within<F: Future + Unpin>(
     limit: Option<Duration>,
     mut future: F,
 ) -> impl Future<Output = Option<F::Output>> + Unpin {
-    let mut deadline = limit.map(|limit| Box::pin(sleep(limit)));
-    poll_fn(move |cx| match (Pin::new(&mut future).poll(cx), &mut deadline) {
-        (Poll::Pending, Some(deadline)) => deadline.as_mut().poll(cx).map(|()| None),
-        (poll, _) => poll.map(Some),
+    let mut limit = Limit::new(limit);
+    poll_fn(move |cx| match Pin::new(&mut future).poll(cx) {
+        Poll::Pending => limit.poll_passed(cx).map(|()| None),
+        poll => poll.map(Some),
     })
 }
 

@@ -3,16 +3,15 @@
 
 use std::future::poll_fn;
 use std::mem::take;
-use std::pin::pin;
-use std::task::Poll;
+use std::task::{Context, Poll};
 
-use shardline_sql::{Prepared, Query, Reply, Script};
+use shardline_sql::{Prepared, Query, Script};
 use shardline_value::{SqlError, SqlState, Type, Value};
 
 use crate::answers::Answers;
 use crate::batch::{Batch, Waiting};
-use crate::dispatch::{Dispatch, Then, run_to_end};
-use crate::link::{Link, unless_terminated, within};
+use crate::dispatch::{Dispatch, Then};
+use crate::link::{Limit, Link};
 use crate::results::{Shape, Sink};
 use crate::retained::{InTransit, size_of_rows};
 use crate::session::Session;
@@ -73,37 +72,55 @@ impl<'a> Pipeline<'a> {
         if then == Then::Commit && self.session.transaction.has_deferred_events {
             self.script();
         }
-        let Some(script) = &mut self.batch.script else {
-            self.session.statements.keep_changes();
-            return if then == Then::Commit {
-                Ok(self.dispatch().commit_block().await?)
-            } else {
-                Ok(())
-            };
-        };
-        self.session.backend.request.replace(take(&mut self.batch.request));
-        let implicit = self.batch.waiting.iter().take_while(|it| it.status == Status::Idle).count();
-        let (statements, mut reply) = (script.len(), Reply::default());
         let mut dispatch = Dispatch { session: &mut self.session, peer: self.link };
-        run_to_end(&mut dispatch, script, then, implicit, &mut reply).await;
+        let Batch { script: Some(script), reply, request, waiting, .. } = &mut self.batch else {
+            dispatch.session.statements.keep_changes();
+            if then == Then::Commit {
+                dispatch.commit_block().await?;
+            }
+            return Ok(());
+        };
+        let implicit = waiting.iter().take_while(|it| it.status == Status::Idle).count();
+        dispatch.begin(script, take(request), then, implicit);
+        dispatch.run_transaction(script, then, reply).await;
+        if dispatch.session.backend.procedure.goes_on(reply.error.is_none())
+            || reply.backfill.is_some()
+        {
+            Box::pin(dispatch.follow_up(script, reply)).await;
+        }
+        let statements = script.len();
+        dispatch.end(statements, reply);
         self.batch.script = None;
+        let written = match self.accept_reply(then, statements) {
+            Ok(_results) => {
+                Answers::new(&mut self.session, self.link).write_reply(&mut self.batch).await
+            }
+            Err(error) => Err(error.into()),
+        };
+        self.batch.reply = Default::default();
+        written
+    }
+
+    /// Keeps the reply's cursors, and cuts it short where there is no room. Returns its charge.
+    fn accept_reply(&mut self, then: Then, statements: usize) -> Result<InTransit, SqlError> {
+        let reply = &self.batch.reply;
         let result_bytes = reply.outcomes.iter().map(|outcome| size_of_rows(&outcome.rows)).sum();
         if then == Then::Continue {
-            self.batch.check_room_for_portals(&self.session, &mut reply, result_bytes);
+            self.batch.check_room_for_portals(&self.session, result_bytes);
         }
-        let _results = InTransit::of(result_bytes);
+        let (results, reply) = (InTransit::of(result_bytes), &mut self.batch.reply);
         if !reply.cursors.is_empty() && then == Then::Continue && reply.error.is_none() {
             reply.error = self.session.retained.check_room().err();
             reply.outcomes.truncate(statements - usize::from(reply.error.is_some()));
         }
         if !reply.cursors.is_empty() {
-            self.session.adopt_cursors(&mut reply)?;
+            self.session.adopt_cursors(reply)?;
         }
         // Without a COMMIT to fail, the last statement must: a client may take its tag for proof.
         if reply.error.is_some() && self.session.transaction.status == Status::Idle {
             reply.outcomes.truncate(statements.saturating_sub(1));
         }
-        Answers::new(&mut self.session, self.link).write_reply(&mut self.batch, &mut reply).await
+        Ok(results)
     }
 
     /// Has a block that can go on from a savepoint remember what Parse or Bind has refused it.
@@ -156,41 +173,43 @@ impl<'a> Pipeline<'a> {
         })
     }
 
-    /// Waits for more bytes from the client, and meanwhile sends it its notifications.
-    async fn fill(&mut self) -> Result<(), Closed> {
-        loop {
-            let (backend, takes_notifications) =
-                (&self.session.backend, self.session.takes_notifications());
-            let filled = {
-                let fill = pin!(self.link.socket.fill());
-                let mut fill = pin!(unless_terminated(backend, fill));
-                poll_fn(|cx| match fill.as_mut().poll(cx) {
-                    Poll::Pending if takes_notifications && backend.has_notifications() => {
-                        Poll::Ready(None)
-                    }
-                    poll => poll.map(Some),
-                })
-                .await
-            };
-            if let Some(filled) = filled {
-                return filled?;
-            }
+    /// Waits for more bytes from the client, for no longer than the session may be idle. Meanwhile
+    /// it sends the client its notifications.
+    pub async fn receive(&mut self) -> Result<(), Closed> {
+        self.session.note_activity();
+        let mut limit = Limit::new(self.session.idle_timeout());
+        while !poll_fn(|cx| self.poll_input(cx, &mut limit)).await? {
             self.answers().write_notifications();
             self.answers().flush().await?;
         }
+        Ok(())
     }
 
-    /// The same, for no longer than the session may be idle.
-    pub async fn receive(&mut self) -> Result<(), Closed> {
-        self.session.note_activity();
-        let filled = within(self.session.idle_timeout(), pin!(self.fill())).await;
-        filled.unwrap_or_else(|| {
-            let (code, setting) = match self.session.transaction.is_open() {
-                true => (SqlState::IDLE_IN_TRANSACTION_SESSION_TIMEOUT, "idle-in-transaction"),
-                false => (SqlState::IDLE_SESSION_TIMEOUT, "idle-session"),
-            };
-            let message = format!("terminating connection due to {setting} timeout");
-            Err(SqlError::new(code, message).into())
-        })
+    /// False if a notification has come first.
+    fn poll_input(
+        &mut self,
+        cx: &mut Context<'_>,
+        limit: &mut Limit,
+    ) -> Poll<Result<bool, Closed>> {
+        let backend = &self.session.backend;
+        if self.link.socket.poll_fill(cx)?.is_ready() {
+            Poll::Ready(Ok(true))
+        } else if let Poll::Ready(error) = backend.poll_termination(cx) {
+            Poll::Ready(Err(error.into()))
+        } else if limit.poll_passed(cx).is_ready() {
+            Poll::Ready(Err(idle_too_long(self.session.transaction.is_open()).into()))
+        } else if self.session.takes_notifications() && backend.has_notifications() {
+            Poll::Ready(Ok(false))
+        } else {
+            Poll::Pending
+        }
     }
+}
+
+fn idle_too_long(is_in_transaction: bool) -> SqlError {
+    let (code, setting) = match is_in_transaction {
+        true => (SqlState::IDLE_IN_TRANSACTION_SESSION_TIMEOUT, "idle-in-transaction"),
+        false => (SqlState::IDLE_SESSION_TIMEOUT, "idle-session"),
+    };
+    SqlError::new(code, format!("terminating connection due to {setting} timeout"))
 }

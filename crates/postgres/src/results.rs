@@ -34,6 +34,10 @@ pub struct Shape {
 
 impl Shape {
     pub const SIMPLE: Shape = Shape { described: None, formats: Formats::TEXT, limit: None };
+
+    pub fn most_rows(&self) -> usize {
+        self.limit.as_ref().map_or(usize::MAX, |(limit, _)| *limit)
+    }
 }
 
 /// The rows that a client has yet to fetch. Empty until the statement has run.

@@ -61,7 +61,7 @@ impl<'a> Watch<'a> {
         })
     }
 
-    fn poll_interruption(&mut self, cx: &mut Context<'_>) -> Poll<Interruption> {
+    pub fn poll_interruption(&mut self, cx: &mut Context<'_>) -> Poll<Interruption> {
         if self.backend.poll_termination(cx).is_ready() || self.backend.take_cancel() {
             return Poll::Ready(Interruption::Canceled);
         }

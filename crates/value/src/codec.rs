@@ -29,6 +29,14 @@ pub fn make_room(bytes: &mut Vec<u8>, more: usize) {
 /// Collects bytes, and gives way in the middle of a long string.
 struct Charged(Vec<u8>);
 
+impl Charged {
+    #[cold]
+    fn extend_big(&mut self, bytes: &[u8]) {
+        make_room(&mut self.0, bytes.len());
+        extend_in_parts(&mut self.0, bytes);
+    }
+}
+
 impl Flavor for Charged {
     type Output = Vec<u8>;
 
@@ -40,8 +48,12 @@ impl Flavor for Charged {
 
     #[inline]
     fn try_extend(&mut self, bytes: &[u8]) -> postcard::Result<()> {
-        make_room(&mut self.0, bytes.len());
-        extend_in_parts(&mut self.0, bytes);
+        match *bytes {
+            // Most numbers, lengths and variants.
+            [byte] => self.0.push(byte),
+            _ if bytes.len() <= 256 && self.0.len() <= 1 << 20 => self.0.extend_from_slice(bytes),
+            _ => self.extend_big(bytes),
+        }
         Ok(())
     }
 

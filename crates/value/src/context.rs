@@ -25,6 +25,7 @@ pub struct Context {
 
 impl Context {
     /// Equal seeds give equal UUIDs, so each context that may draw one needs a seed of its own.
+    #[inline]
     pub fn new(unix_micros: i64, random_seed: u64) -> Self {
         let now = unix_micros.saturating_add(UNIX_EPOCH);
         let random = Random { seed: random_seed, draws: AtomicU64::new(0) };

@@ -13,7 +13,7 @@ use crate::refusal;
 use crate::replication::snapshot::import_snapshot;
 use crate::results::{Ending, Pending, Remainder, Shape, Sink};
 use crate::session::transaction::CommitState;
-use crate::stop::Handled;
+use crate::stop::{Handled, finish};
 use crate::watch::Watch;
 use crate::wire::Status;
 
@@ -218,7 +218,7 @@ async fn show(pipeline: &mut Pipeline<'_>, name: &str, shape: Shape) -> Handled 
     };
     let remainder = Remainder::new(rows, Ending::Show);
     let columns = pipeline.session.show_columns(name);
-    pipeline.answers().write_rows(&shape, Some(columns), remainder).await
+    finish!(pipeline.answers().write_rows(&shape, Some(columns), remainder))
 }
 
 async fn execute_named(

@@ -14,7 +14,7 @@ use crate::results::{Ending, Pending, Remainder, Shape, Sink};
 use crate::retained::{check_room, check_room_for_rows};
 use crate::session::portals::cannot_run;
 use crate::session::transaction::CommitState;
-use crate::stop::Handled;
+use crate::stop::{Handled, finish};
 use crate::wire::{Formats, Status};
 
 /// `bound` is a declaration's query with its parameters, if it came by the extended protocol.
@@ -114,7 +114,7 @@ pub async fn execute_cursor(
     let limit = limit.map(|limit| (limit, Pending::default()));
     let shape = Shape { described: Some(columns), formats: Formats::TEXT, limit };
     let ending = Ending::Tag(Tag::Select(rows.len() as u64));
-    pipeline.answers().write_rows(&shape, None, Remainder::new(rows, ending)).await
+    finish!(pipeline.answers().write_rows(&shape, None, Remainder::new(rows, ending)))
 }
 
 /// Has a suspended cursor work out the rows that a move needs.
@@ -179,5 +179,9 @@ async fn fetch(
     }
     let rows: Vec<_> = cursor.fetch(to, count)?.cloned().collect();
     cursor.catch_up(&mut pipeline.session.sequences);
-    pipeline.answers().write_rows(&shape, Some(columns), Remainder::new(rows, Ending::Fetch)).await
+    finish!(pipeline.answers().write_rows(
+        &shape,
+        Some(columns),
+        Remainder::new(rows, Ending::Fetch)
+    ))
 }

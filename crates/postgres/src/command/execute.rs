@@ -10,6 +10,7 @@ use super::control::control_command;
 use super::copy::copy_command;
 use super::cursors::cursor_command;
 use super::suspend::{resume, start_portals_before};
+use crate::clock;
 use crate::dispatch::Then;
 use crate::pipeline::Pipeline;
 use crate::results::{Pending, Shape};
@@ -74,7 +75,7 @@ pub fn execute<'p>(
         pipeline.link.output.signal(Signal::EmptyQuery);
         return Ok(None);
     };
-    pipeline.session.backend.report_query(&parsed.text);
+    pipeline.session.backend.report_query(&parsed.text, clock::timestamp());
     pipeline.session.transaction.allow(statement)?;
     pipeline.session.transaction.allow_lock(statement)?;
 
@@ -172,7 +173,7 @@ async fn run_here(
             if remainder.rows.len() > 0 {
                 remainder.unfetched().drawn.check_current()?;
             }
-            pipeline.answers().write_rows(&shape, None, remainder).await
+            finish!(pipeline.answers().write_rows(&shape, None, remainder))
         }
         (PortalState::Finished, _) if parsed.columns.is_some() => {
             let tag = tag_without_rows(pipeline, &parsed);

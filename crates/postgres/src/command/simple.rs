@@ -34,7 +34,7 @@ pub async fn run_query(pipeline: &mut Pipeline<'_>, text: &str) -> Handled {
                 pipeline.defer(Sink::Rows(Shape::SIMPLE)).push(query);
                 pipeline.batch.changes_schema |= query.is_ddl();
             }
-            Statement::Copy(copy) => copy_command(pipeline, copy).await?,
+            Statement::Copy(copy) => Box::pin(copy_command(pipeline, copy)).await?,
             Statement::Cursor(command) => {
                 Box::pin(cursor_command(pipeline, command, None, Shape::SIMPLE)).await?
             }

@@ -3,12 +3,14 @@
 //! Nothing can have committed until the transaction is handed to its coordinator, so every wait up
 //! to then can be interrupted. From then on the client is told the outcome, whatever it asks for.
 
-use std::pin::pin;
+use std::future::poll_fn;
+use std::pin::{Pin, pin};
+use std::task::{Poll, ready};
 use std::time::Duration;
 
 use shardline_sql::Script;
 use shardline_transaction::{Abort, Failure, Interactive, PartitionId, Request};
-use shardline_value::{Result, SqlError};
+use shardline_value::Result;
 
 use crate::refusal;
 use crate::session::Session;
@@ -85,17 +87,20 @@ async fn wait<F: Future>(
 }
 
 /// Awaits a whole transaction. An interruption is an error only if it has kept that from committing.
-pub async fn outcome_of(
+pub fn outcome_of(
     mut request: Request,
     watch: &mut Watch<'_>,
-) -> Result<Result<Vec<u8>, Failure>, SqlError> {
-    let interruption = match watch.over(&mut request).await {
-        Ok(result) => return Ok(result),
-        Err(interruption) => interruption,
-    };
-    request.cancel();
-    match request.await {
-        Err(Failure::Aborted(Abort::Canceled)) => Err(refusal::interrupted(interruption)),
-        result => Ok(result),
-    }
+) -> impl Future<Output = Result<Result<Vec<u8>, Failure>>> {
+    let mut interruption = None;
+    poll_fn(move |cx| match (Pin::new(&mut request).poll(cx), interruption) {
+        (Poll::Ready(Err(Failure::Aborted(Abort::Canceled))), Some(interruption)) => {
+            Poll::Ready(Err(refusal::interrupted(interruption)))
+        }
+        (Poll::Pending, None) => {
+            interruption = Some(ready!(watch.poll_interruption(cx)));
+            request.cancel();
+            Poll::Pending
+        }
+        (poll, _) => poll.map(Ok),
+    })
 }

@@ -9,10 +9,12 @@ use shardline_transaction::{Catalog, Failure};
 use shardline_value::{Result, SqlState};
 
 use super::commit::{finish_block, outcome_of};
-use crate::refusal;
+use super::pass::Pass;
+use crate::batch::SETTERS_MAX;
 use crate::session::Session;
 use crate::session::transaction::CommitState;
 use crate::watch::{Peer, Watch};
+use crate::{clock, refusal};
 
 const RETRIES_MAX: u32 = 3;
 /// A slow node's locks are lost many times in a row, so it goes on for as long as a coordinator would.
@@ -56,124 +58,113 @@ pub struct Dispatch<'s, 'a> {
 
 impl Dispatch<'_, '_> {
     /// Runs a script, and commits if that is what follows.
+    ///
+    /// A script that travels waits only for its answer. Every other wait is a boxed future of its own,
+    /// so that this one stays small.
     pub async fn run_transaction(&mut self, script: &Script, then: Then, reply: &mut Reply) {
-        let is_whole = then == Then::Commit && self.session.transaction.is_unstarted();
-        let deadline = self.time_limit(script).map(|limit| Instant::now() + limit);
-        let mut retries = Retries { deadline, ..Retries::default() };
-        loop {
-            if let Err(error) = self.run_script(script, then, reply).await {
+        let is_whole = self.is_whole(then);
+        let deadline = self.time_limit(script).map(|limit| clock::instant() + limit);
+        if let Err(error) = self.run_script(script, is_whole, reply).await {
+            *reply = error.into();
+        }
+        if then == Then::Commit && reply.error.is_none() && self.session.transaction.block.is_some()
+        {
+            let retries = is_whole.then(|| Retries { deadline, ..Retries::default() });
+            Box::pin(self.commit_script(script, retries, reply)).await;
+        }
+        // A job that is stopped gives no outcomes, but those of its first `set_config`s are known.
+        if script.timeout.is_some()
+            && reply.outcomes.is_empty()
+            && reply.error.as_ref().is_some_and(|it| it.code == SqlState::QUERY_CANCELED)
+        {
+            reply.outcomes = self.session.foresee(script, SETTERS_MAX.min(script.len() - 1)).1;
+        }
+    }
+
+    fn is_whole(&self, then: Then) -> bool {
+        then == Then::Commit && self.session.transaction.is_unstarted()
+    }
+
+    /// Commits the block that a script has run in. A whole transaction has `retries`, as at a coordinator.
+    async fn commit_script(
+        &mut self,
+        script: &Script,
+        mut retries: Option<Retries>,
+        reply: &mut Reply,
+    ) {
+        while reply.error.is_none() && self.session.transaction.block.is_some() {
+            self.session.transaction.has_deferred_events |= reply.has_deferred_events;
+            reply.error = self.commit_block().await.err();
+            let has_conflicted = matches!(
+                reply.error.as_ref().map(|error| error.code),
+                Some(SqlState::SERIALIZATION_FAILURE | SqlState::DEADLOCK_DETECTED)
+            );
+            let has_lost_locks = self.session.transaction.commit == CommitState::LostLocks;
+            let retries = retries.as_mut().filter(|_| has_conflicted);
+            let Some(pause) = retries.and_then(|it| it.pause(has_lost_locks, Instant::now()))
+            else {
+                return;
+            };
+            // Its rows must not be held beside those of the next try.
+            *reply = Reply::default();
+            if !pause.is_zero() {
+                tokio::time::sleep(pause).await;
+            }
+            self.session.transaction.has_run = false;
+            if let Err(error) = self.run_script(script, self.is_whole(Then::Commit), reply).await {
                 *reply = error.into();
             }
-            if then == Then::Commit
-                && reply.error.is_none()
-                && self.session.transaction.block.is_some()
-            {
-                self.session.transaction.has_deferred_events |= reply.has_deferred_events;
-                reply.error = self.commit_block().await.err();
-                // A whole transaction is retried by the server, even if it had to run as a block.
-                let code = reply.error.as_ref().map(|error| error.code);
-                if is_whole
-                    && matches!(
-                        code,
-                        Some(SqlState::SERIALIZATION_FAILURE | SqlState::DEADLOCK_DETECTED)
-                    )
-                    && let Some(pause) = retries.pause(
-                        self.session.transaction.commit == CommitState::LostLocks,
-                        Instant::now(),
-                    )
-                {
-                    // Its rows must not be held beside those of the next try.
-                    *reply = Reply::default();
-                    if !pause.is_zero() {
-                        Box::pin(tokio::time::sleep(pause)).await;
-                    }
-                    self.session.transaction.has_run = false;
-                    continue;
-                }
-            }
-            return;
         }
     }
 
     /// The statements cannot be timed apart, so they share what they would have had together.
     fn time_limit(&self, script: &Script) -> Option<Duration> {
-        let timeout = script.timeout.unwrap_or(self.session.settings.current.statement_timeout);
-        timeout.map(|each| each * script.len().max(1) as u32)
+        let timeout = script.timeout.unwrap_or(self.session.settings.current.statement_timeout)?;
+        Some(timeout * script.len().max(1) as u32)
     }
 
-    async fn run_script(&mut self, script: &Script, then: Then, reply: &mut Reply) -> Result<()> {
-        let frontend = self.session.frontend;
-        self.session.transaction.check_not_lost()?;
-        self.session.backend.procedure.begin_attempt();
+    async fn run_script(
+        &mut self,
+        script: &Script,
+        is_whole: bool,
+        reply: &mut Reply,
+    ) -> Result<()> {
         let limit = self.time_limit(script);
-        let unchecked = (self.session.transaction.unchecked_start)
-            .filter(|_| script.queries(0).any(|query| self.session.may_change_rows(query)));
-        let mut watch = Watch::new(self.peer, &self.session.backend, limit);
-        if let Some(start) = unchecked {
-            let check = async {
-                frontend.client.fresh_catalog().await.map_err(refusal::failed)?;
-                frontend
-                    .engine
-                    .check_clock(&frontend.client, &self.session.settings.current, start)
-                    .await
-            };
-            watch.over(Box::pin(check)).await.map_err(refusal::interrupted)??;
-            self.session.transaction.unchecked_start = None;
+        let Dispatch { session, peer } = self;
+        let (frontend, backend) = (session.frontend, session.backend.share());
+        session.transaction.check_not_lost()?;
+        backend.procedure.begin_attempt();
+        let watch = &mut Watch::new(*peer, &backend, limit);
+        if session.transaction.unchecked_start.is_some() {
+            Box::pin(check_clock(session, watch, script)).await?;
         }
 
+        let coordinator =
+            if is_whole { route(session, script, limit) } else { Coordinator::Gateway };
         // A block that holds locks never waits here, since others may be waiting for it.
-        let first = !self.session.transaction.has_run;
-        let client = &frontend.client;
-        let is_whole = then == Then::Commit && self.session.transaction.is_unstarted();
-        let find_coordinator =
-            || frontend.engine.coordinator(&client.catalog(), client.partition_map(), script);
-        // Only this node knows which rows have been asked for.
-        let may_travel = is_whole && self.session.backend.request.borrow().rows_asked.is_empty();
-        let coordinator = match may_travel
-            && !self.session.backend.holds_locks()
-            && !self.session.backend.procedure.is_suspended()
-        {
-            true => self.session.alarm.during(limit, find_coordinator),
-            // The advisory locks of a session are checked by its own node, as it commits.
-            false => Coordinator::Gateway,
-        };
-        let queue = coordinator.first_row().map(|row| frontend.row_queues.queue(row));
-        let (is_sent, coordinator) = (coordinator != Coordinator::Gateway, coordinator.partition());
-        frontend.admission.set_network_delay(frontend.client.network_delay());
-        let mut slots = [None, None];
-        for (slot, queue) in
-            slots.iter_mut().zip([queue.as_deref(), first.then_some(&frontend.admission)])
-        {
-            let Some(queue) = queue else { continue };
-            *slot = watch.over(pin!(queue.enter())).await.map_err(refusal::interrupted)?;
-            if slot.is_none() {
-                frontend.metrics.borrow_mut().shed += 1;
-                return Err(refusal::overloaded());
-            }
+        let mut pass = Pass::new(frontend, coordinator.first_row(), !session.transaction.has_run);
+        if !pass.try_enter() {
+            watch.over(Box::pin(pass.enter())).await.map_err(refusal::interrupted)??;
         }
 
-        if is_sent {
-            self.session.transaction.block = None;
-            let request =
-                client.submit(coordinator.unwrap_or_else(|| client.nearby()), script.encode());
-            let result = outcome_of(request, &mut watch).await;
+        if coordinator != Coordinator::Gateway {
+            session.transaction.block = None;
+            let partition = coordinator.partition().unwrap_or_else(|| frontend.client.nearby());
+            let result =
+                outcome_of(frontend.client.submit(partition, script.encode()), watch).await;
             if let Ok(Err(failure)) = &result {
-                self.session.transaction.commit = CommitState::after(failure);
+                session.transaction.commit = CommitState::after(failure);
             }
             let read = result.and_then(|result| read_reply(result, reply));
             if read.is_err() || !reply.needs_gateway {
-                self.session.transaction.has_run = true;
+                session.transaction.has_run = true;
                 return read;
             }
         }
         // It may wait for an advisory lock, which says nothing about its coordinator.
-        slots[0] = None;
+        pass.leave_row();
         let job = if is_whole { script.encode_as_only_step() } else { script.encode() };
-        let block = self.session.transaction.open_block(client, &mut self.session.inherited_age)?;
-        let result = watch.over(Box::pin(block.step(job))).await;
-        self.session.transaction.has_run = true;
-        let read = result.map_err(refusal::interrupted).and_then(|it| read_reply(it, reply));
-        read.inspect_err(|error| self.session.inherited_age = self.session.transaction.lose(error))
+        Box::pin(run_step(session, watch, job, reply)).await
     }
 
     pub async fn commit_block(&mut self) -> Result<()> {
@@ -211,6 +202,56 @@ impl Dispatch<'_, '_> {
         let fresh = Watch::new(self.peer, &self.session.backend, limit).over(fresh).await;
         fresh.map_err(refusal::interrupted)?.map_err(refusal::failed)
     }
+}
+
+/// Before the first write of a transaction that began by a clock which no other vouches for.
+async fn check_clock(
+    session: &mut Session<'_>,
+    watch: &mut Watch<'_>,
+    script: &Script,
+) -> Result<()> {
+    let start = session.transaction.unchecked_start;
+    let Some(start) = start.filter(|_| script.queries(0).any(|it| session.may_change_rows(it)))
+    else {
+        return Ok(());
+    };
+    let (client, engine) = (&session.frontend.client, &session.frontend.engine);
+    let check = async {
+        client.fresh_catalog().await.map_err(refusal::failed)?;
+        engine.check_clock(client, &session.settings.current, start).await
+    };
+    watch.over(pin!(check)).await.map_err(refusal::interrupted)??;
+    session.transaction.unchecked_start = None;
+    Ok(())
+}
+
+/// Where a whole transaction is to run.
+fn route(session: &Session, script: &Script, limit: Option<Duration>) -> Coordinator {
+    let (backend, client) = (&session.backend, &session.frontend.client);
+    // Only this node knows which rows have been asked for, and checks advisory locks at a commit.
+    if !backend.request.borrow().rows_asked.is_empty()
+        || backend.holds_locks()
+        || backend.procedure.is_suspended()
+    {
+        return Coordinator::Gateway;
+    }
+    let find =
+        || session.frontend.engine.coordinator(&client.catalog(), client.partition_map(), script);
+    session.alarm.during(limit, find)
+}
+
+async fn run_step(
+    session: &mut Session<'_>,
+    watch: &mut Watch<'_>,
+    job: Vec<u8>,
+    reply: &mut Reply,
+) -> Result<()> {
+    let block =
+        session.transaction.open_block(&session.frontend.client, &mut session.inherited_age)?;
+    let result = watch.over(pin!(block.step(job))).await;
+    session.transaction.has_run = true;
+    let read = result.map_err(refusal::interrupted).and_then(|it| read_reply(it, reply));
+    read.inspect_err(|error| session.inherited_age = session.transaction.lose(error))
 }
 
 fn read_reply(result: Result<Vec<u8>, Failure>, reply: &mut Reply) -> Result<()> {

@@ -7,7 +7,7 @@ pub mod transaction;
 use std::mem::take;
 use std::net::SocketAddr;
 use std::rc::Rc;
-use std::time::{Duration, Instant, SystemTime};
+use std::time::Duration;
 use std::vec;
 
 use shardline_sql::{
@@ -22,9 +22,9 @@ use self::statements::Statements;
 use self::transaction::{CommitState, SAVEPOINT_BYTES, Savepoint, Transaction};
 use crate::alarm::Alarm;
 use crate::frontend::Frontend;
-use crate::refusal;
 use crate::retained::{Retained, check_room};
 use crate::wire::Status;
+use crate::{clock, refusal};
 
 pub struct Session<'a> {
     pub frontend: &'a Frontend,
@@ -68,16 +68,16 @@ impl<'a> Session<'a> {
 
     /// The time, zone and randomness for statements that start now.
     pub fn context(&mut self) -> Context {
-        let since_epoch = SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default();
-        let mut context = Context::new(since_epoch.as_micros() as i64, rand::random());
+        let (mut context, now) =
+            (Context::new(clock::unix_micros(), rand::random()), clock::instant());
         let Frontend { engine, client, .. } = self.frontend;
-        engine.correct_slow_clock(client, &self.settings.current, &mut context);
+        engine.correct_slow_clock(client, &self.settings.current, now, &mut context);
         if self.transaction.start.is_none()
             && engine.is_clock_unchecked(client, &self.settings.current)
         {
-            self.transaction.unchecked_start = Some((Instant::now(), context.now));
+            self.transaction.unchecked_start = Some((now, context.now));
         }
-        context.now = self.transaction.start.get_or_insert_with(|| (Instant::now(), context.now)).1;
+        context.now = self.transaction.start.get_or_insert((now, context.now)).1;
         self.settings.current.configure(&mut context);
         context
     }
@@ -298,7 +298,7 @@ impl<'a> Session<'a> {
         if let (true, Some((start, _))) = (self.transaction.has_run, self.transaction.start) {
             let mut metrics = self.frontend.metrics.borrow_mut();
             metrics.committed += 1;
-            metrics.latency.record(start.elapsed());
+            metrics.latency.record(clock::instant() - start);
         }
         self.end();
         self.cursors.commit(&mut self.sequences);

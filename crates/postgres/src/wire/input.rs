@@ -153,10 +153,14 @@ impl<'a> Fields<'a> {
     }
 
     pub fn string(&mut self) -> Result<&'a str> {
-        let length = self.rest.iter().position(|&byte| byte == 0);
+        if let Some(rest) = self.rest.strip_prefix(&[0]) {
+            self.rest = rest;
+            return Ok("");
+        }
+        let length = memchr::memchr(0, self.rest);
         let length = length.ok_or_else(|| violation("invalid string in message"))?;
         let text = &self.bytes(length + 1)?[..length];
-        if text.is_empty() { Ok("") } else { utf8(text) }
+        str::from_utf8(text).or_else(|_| utf8(text))
     }
 
     /// Bytes after their length, or none for a length of -1.

@@ -259,7 +259,7 @@ impl Output {
             b'T' | b'n' => {}
             _ => self.last_bind = None,
         }
-        self.bytes.put_u8(tag);
+        self.bytes.push(tag);
         with_length(&mut self.bytes, 4, write);
     }
 }

@@ -4,17 +4,18 @@ use std::cell::RefCell;
 use std::future::poll_fn;
 use std::io;
 use std::mem::MaybeUninit;
-use std::pin::{Pin, pin};
+use std::pin::Pin;
 use std::sync::Arc;
 use std::task::{Context, Poll, ready};
 
 use bytes::{Buf, Bytes, BytesMut};
 use shardline_value::{SqlError, SqlState};
-use tokio::io::{AsyncRead, AsyncWrite, AsyncWriteExt, ReadBuf};
+use tokio::io::{AsyncRead, AsyncWrite, ReadBuf};
 use tokio::net::TcpStream;
 use tokio_rustls::TlsAcceptor;
 
 use super::{Frame, violation};
+use crate::clock;
 use crate::handshakes::HandshakeThread;
 use crate::retained::InTransit;
 
@@ -167,12 +168,17 @@ impl Socket {
 
     /// Waits for more bytes. Dropping the future loses none.
     pub async fn fill(&mut self) -> Result<(), Closed> {
+        poll_fn(|cx| self.poll_fill(cx)).await
+    }
+
+    pub fn poll_fill(&mut self, cx: &mut Context<'_>) -> Poll<Result<(), Closed>> {
         if !self.ended {
-            let read = poll_fn(|cx| self.poll_read(cx)).await.unwrap_or(0);
+            let read = ready!(self.poll_read(cx)).unwrap_or(0);
+            clock::expire();
             shardline_fiber::step(read);
             self.ended = read == 0;
         }
-        if self.ended { Err(Closed::Gone) } else { Ok(()) }
+        Poll::Ready(if self.ended { Err(Closed::Gone) } else { Ok(()) })
     }
 
     fn poll_read(&mut self, cx: &mut Context<'_>) -> Poll<io::Result<usize>> {
@@ -191,14 +197,14 @@ impl Socket {
     /// Ready once the client has hung up. It costs no system call while the client is quiet.
     pub fn poll_ended(&mut self, cx: &mut Context<'_>) -> Poll<()> {
         while !self.ended && self.input.len() < READ_AHEAD_MAX && self.charge.check_room().is_ok() {
-            if pin!(self.fill()).poll(cx).is_pending() {
+            if self.poll_fill(cx).is_pending() {
                 break;
             }
         }
         if self.ended { Poll::Ready(()) } else { Poll::Pending }
     }
 
-    /// Sends from an offset, which it advances. Unlike `send`, it leaves the socket free to be read.
+    /// Sends from an offset, which it advances.
     pub fn poll_send(
         &mut self,
         cx: &mut Context<'_>,
@@ -207,17 +213,19 @@ impl Socket {
     ) -> Poll<io::Result<()>> {
         while *sent < bytes.len() {
             let part = &bytes[*sent..bytes.len().min(*sent + WRITE_SIZE)];
-            *sent += ready!(Pin::new(&mut self.stream).poll_write(cx, part))?;
+            let written = ready!(Pin::new(&mut self.stream).poll_write(cx, part))?;
+            if written == 0 {
+                return Poll::Ready(Err(io::ErrorKind::WriteZero.into()));
+            }
+            *sent += written;
+            // A client that reads as fast as we write would never make us wait.
+            shardline_fiber::step(written);
         }
         Pin::new(&mut self.stream).poll_flush(cx)
     }
 
     pub async fn send(&mut self, bytes: &[u8]) -> io::Result<()> {
-        // A client that reads as fast as we write would never make us wait.
-        for part in bytes.chunks(WRITE_SIZE) {
-            shardline_fiber::step(part.len());
-            self.stream.write_all(part).await?;
-        }
-        self.stream.flush().await
+        let mut sent = 0;
+        poll_fn(|cx| self.poll_send(cx, bytes, &mut sent)).await
     }
 }

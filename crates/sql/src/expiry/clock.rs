@@ -38,8 +38,12 @@ pub struct ClusterTime {
 impl ClusterTime {
     /// The cluster's time, if this node's is well behind it.
     pub(super) fn ahead_of(&self, own: i64) -> Option<i64> {
+        self.ahead_at(Instant::now(), own)
+    }
+
+    fn ahead_at(&self, now: Instant, own: i64) -> Option<i64> {
         let (median, at) = self.noted.get()?;
-        Some(median + at.elapsed().as_micros() as i64).filter(|time| time - own > TOLERATED_MICROS)
+        Some(median + (now - at).as_micros() as i64).filter(|time| time - own > TOLERATED_MICROS)
     }
 }
 
@@ -153,8 +157,14 @@ impl SqlEngine {
     }
 
     /// For a statement that starts now, in a database whose rows may expire.
-    pub fn correct_slow_clock(&self, client: &Client, settings: &Settings, context: &mut Context) {
-        let Some(time) = self.sweeps().time.ahead_of(context.now) else { return };
+    pub fn correct_slow_clock(
+        &self,
+        client: &Client,
+        settings: &Settings,
+        now: Instant,
+        context: &mut Context,
+    ) {
+        let Some(time) = self.sweeps().time.ahead_at(now, context.now) else { return };
         if self.may_have_expiry(client, settings) {
             (context.now, context.statement_start) = (time, time);
         }

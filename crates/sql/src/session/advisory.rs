@@ -58,6 +58,11 @@ struct Held {
 }
 
 impl Claims {
+    /// Whether the end of a step has anything to keep or release.
+    pub fn has_changes(&self) -> bool {
+        self.is_undone_if_lost || !self.before_step.is_empty() || !self.unused.is_empty()
+    }
+
     pub fn list(&self) -> Vec<(Lock, bool)> {
         let wanted = self.wanted.iter().filter(|(_, blockers)| !blockers.is_empty());
         let held = self.held.keys().map(|&lock| (lock, true));

@@ -222,8 +222,8 @@ impl Backend {
         self.activity.borrow_mut().application = name[..name.floor_char_boundary(63)].into();
     }
 
-    pub fn report_query(&self, text: &str) {
-        let (activity, now) = (&mut *self.activity.borrow_mut(), now());
+    pub fn report_query(&self, text: &str, now: i64) {
+        let activity = &mut *self.activity.borrow_mut();
         activity.query.clear();
         activity.query.push_str(&text[..text.floor_char_boundary(Backend::LONGEST_QUERY)]);
         (activity.state, activity.state_change) = (State::Active, now);
@@ -231,9 +231,10 @@ impl Backend {
         activity.transaction_start.get_or_insert(now);
     }
 
-    pub fn report_idle(&self, state: State) {
+    #[inline]
+    pub fn report_idle(&self, state: State, now: i64) {
         let activity = &mut *self.activity.borrow_mut();
-        (activity.state, activity.state_change) = (state, now());
+        (activity.state, activity.state_change) = (state, now);
         activity.transaction_start.take_if(|_| state == State::Idle);
     }
 
@@ -253,6 +254,7 @@ impl Backend {
     }
 
     /// Whether a cancel request has come since this was last asked.
+    #[inline]
     pub fn take_cancel(&self) -> bool {
         self.is_canceled.take()
     }
@@ -270,6 +272,7 @@ impl Backend {
     }
 
     /// Why the connection must close, if it must.
+    #[inline]
     pub fn termination(&self) -> Option<SqlError> {
         self.termination.borrow().clone()
     }
@@ -307,7 +310,9 @@ impl Backend {
     }
 
     pub fn roll_back(&self, savepoint: usize) {
-        self.undo_effects(savepoint);
+        if savepoint < self.savepoint() {
+            self.undo_effects(savepoint);
+        }
         self.end_step();
     }
 
@@ -336,8 +341,10 @@ impl Backend {
     pub fn end_step(&self) {
         let savepoint = self.savepoint();
         self.transaction.borrow_mut().before_step = savepoint;
-        self.claims.borrow_mut().keep();
-        self.release_unused();
+        if self.claims.borrow().has_changes() {
+            self.claims.borrow_mut().keep();
+            self.release_unused();
+        }
     }
 
     pub fn end_transaction(&self) {

@@ -28,3 +28,12 @@ pub struct LocalReply {
     /// The statements whose rows would look different under the last settings, each with its own.
     pub shown_under: BTreeMap<usize, Rc<Settings>>,
 }
+
+impl LocalReply {
+    #[inline]
+    pub fn take_unless_empty(&mut self) -> Option<Box<LocalReply>> {
+        let LocalReply { unfetched, left_of_cursors, shown_under } = self;
+        let is_empty = unfetched.is_empty() && left_of_cursors.is_empty() && shown_under.is_empty();
+        (!is_empty).then(|| Box::new(std::mem::take(self)))
+    }
+}

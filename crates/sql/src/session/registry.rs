@@ -41,6 +41,13 @@ pub struct Sessions {
 /// A connection's entry in the registry, until it is dropped.
 pub struct Registration(Rc<Backend>);
 
+impl Registration {
+    #[inline]
+    pub fn share(&self) -> Rc<Backend> {
+        self.0.clone()
+    }
+}
+
 #[derive(Deserialize, Serialize)]
 pub(crate) enum Request {
     /// Answered by a list of [`Activity`]: of one session, or of all.

@@ -28,6 +28,8 @@ pub(crate) struct NodeState {
     /// Those that each shard has yet to take.
     pub notices: Vec<VecDeque<Notice>>,
     pub summaries: Summaries,
+    /// Those that one shard has handed over, and another has yet to take.
+    pub in_transit: Replicas,
     pub relays: Relays,
     /// The latest time that any holder of the lock has had.
     pub now: Time,
@@ -43,6 +45,7 @@ impl NodeState {
             warned_at: now,
             notices: vec![VecDeque::new(); shards],
             summaries: Summaries::new(shards, now),
+            in_transit: Replicas::default(),
             relays: Relays::default(),
             now,
             lock_count: 0,
@@ -59,6 +62,7 @@ pub(crate) struct Control<'a> {
     pub warned_at: &'a mut Time,
     pub notices: &'a mut [VecDeque<Notice>],
     pub summaries: &'a mut Summaries,
+    pub in_transit: &'a mut Replicas,
     pub dealer: &'a Dealer,
 
     pub replicas: &'a mut Replicas,
@@ -226,6 +230,7 @@ impl Control<'_> {
             stays
         });
         self.release_vacated();
+        busy |= self.even_out();
         if self.summary_of(PartitionId::SYSTEM).is_some_and(|system| system.leads) {
             busy |= self
                 .driver
@@ -245,8 +250,10 @@ impl Control<'_> {
             && !self.summaries.replicas.is_empty();
         if self.cx.directory.cluster().is_some() && !needs_old_writes {
             self.checkpointer.consider(&mut self.cx, self.replicas, &mut self.summaries.row_bytes);
+            self.in_transit.values().for_each(|it| self.cx.log.keep_also_from(it.redo_point));
         }
-        let heard_at = |node| self.cx.local.heard.get(&node).map_or(Time(0), |&(.., at)| at);
+        self.summarize_hearing();
+        let heard_at = |node| self.summaries.heard_at(self.cx.local, node);
         for node in self.cx.detector.tick(now, heard_at) {
             self.cx.send(node, &Message::Ping { sent: now, health: self.cx.monitor.health() });
             self.cx.consider_path_probe(node);

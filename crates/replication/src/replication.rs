@@ -5,6 +5,7 @@ use std::sync::Arc;
 
 use shardline_store::{Batch, Rows};
 
+use crate::context::Context;
 use crate::control::Control;
 use crate::log::RedoPoint;
 use crate::log::checkpoint::{Checkpointer, log_directory};
@@ -16,6 +17,7 @@ use crate::net::routing::Routing;
 use crate::replica::transfer::Transfers;
 use crate::replica::{Leader, Replica, Replicas};
 use crate::shard::Local;
+use crate::shard::dealer::Role;
 use crate::shard::lock::Shared;
 use crate::shard::notices::Notice;
 use crate::timeouts::SUSPICION;
@@ -247,6 +249,7 @@ impl Replication {
             return self.control(|node| node.try_to_raise());
         }
         self.flush();
+        self.hand_over_primary();
         if self.local.now >= self.local.tick_at {
             self.control(|node| node.tick());
         }
@@ -413,17 +416,24 @@ impl Replication {
 
     /// Lets the role move now, since no transaction would be aborted by it.
     pub fn end_quiescing(&mut self, partition: PartitionId) {
-        self.consult(|node| node.with_replica(partition, Replica::end_quiescing));
+        self.steer(partition, Replica::end_quiescing);
     }
 
     /// Postpones the switchover, for a transaction that is worth waiting for.
     pub fn postpone_switchover(&mut self, partition: PartitionId) {
-        self.consult(|node| node.with_replica(partition, Replica::postpone_switchover));
+        self.steer(partition, Replica::postpone_switchover);
     }
 
     /// Tries to start another epoch within this term.
     pub fn renew_epoch(&mut self, partition: PartitionId) {
-        self.consult(|node| node.with_replica(partition, Replica::renew_epoch));
+        self.steer(partition, Replica::renew_epoch);
+    }
+
+    /// The replica may just have gone to another shard, and must not be made again here.
+    fn steer(&mut self, partition: PartitionId, act: fn(&mut Replica, &mut Context)) {
+        if self.replicas.contains_key(&partition) {
+            self.consult(|node| node.with_replica(partition, act));
+        }
     }
 
     /// Whether this node is being drained, and so may soon be stopped.
@@ -464,6 +474,12 @@ impl Replication {
 
     pub fn placements(&self) -> Vec<Placement> {
         self.local.routes.iter().map(Epoch::placement).collect()
+    }
+
+    /// Whether one of this shard's primaries has yet to go to another.
+    pub fn has_surplus_primary(&self) -> bool {
+        self.local.usable_shards() > 1
+            && self.shared.dealer.better_shard(self.local.shard, Role::Primary).is_some()
     }
 
     /// Its `copies` are only this shard's.

@@ -85,6 +85,11 @@ impl Checkpointer {
         self.due = due.filter(|&subject| Some(subject) != under_way).collect();
     }
 
+    /// For a replica that leaves this shard. The next may checkpoint it too, and two must not interleave.
+    pub fn abandon(&mut self, partition: PartitionId) {
+        self.rows.take_if(|(it, ..)| *it == partition);
+    }
+
     fn is_idle(&self) -> bool {
         self.rows.is_none() && self.due.is_empty()
     }

@@ -150,6 +150,10 @@ impl Log {
         self.needed = needed;
     }
 
+    pub fn keep_also_from(&mut self, needed: RedoPoint) {
+        self.needed = self.needed.min(needed);
+    }
+
     /// The write that must be fsynced for everything appended so far to be on the disk.
     pub fn horizon(&self) -> WriteNumber {
         WriteNumber(self.issued.0 + u64::from(!self.buffer.is_empty()))

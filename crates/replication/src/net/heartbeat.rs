@@ -4,6 +4,7 @@
 //! node.
 
 use std::ops::RangeInclusive;
+use std::sync::Arc;
 use std::time::Duration;
 
 use crate::control::Control;
@@ -18,15 +19,21 @@ const SUSPICIOUS_STALL: RangeInclusive<Duration> =
     Duration::from_millis(200)..=Duration::from_millis(450);
 
 impl Control<'_> {
-    /// A shard whose timers are late has to answer by itself. So a slow shard delays the pong, and a
-    /// stuck one silences the node, whose partitions are then failed over.
+    /// The pong waits for each shard whose timers are late. So a slow shard delays it, and a stuck one
+    /// silences the node, whose partitions are then failed over.
     pub fn on_ping(&mut self, from: NodeId, sent: Time) {
-        let cx = &mut self.cx;
-        let is_late =
-            |&(shard, &due): &(usize, &Time)| shard != cx.shard.index() && cx.now - due > LATE;
-        if let Some((shard, _)) = self.summaries.tick_at.iter().enumerate().find(is_late) {
-            return self.notices[shard].push_back(Notice::Ping { from, sent });
+        let ping = Arc::new((from, sent));
+        for (shard, &due) in self.summaries.tick_at.iter().enumerate() {
+            if shard != self.cx.shard.index() && self.cx.now - due > LATE {
+                self.notices[shard].push_back(Notice::Ping(ping.clone()));
+            }
         }
+        self.answer_if_last(ping);
+    }
+
+    pub fn answer_if_last(&mut self, ping: Arc<(NodeId, Time)>) {
+        let Some((from, sent)) = Arc::into_inner(ping) else { return };
+        let cx = &mut self.cx;
         let (disk_stall, health) = (cx.excess_wait(cx.log.stall(cx.now)), cx.monitor.health());
         cx.send(from, &Message::Pong { sent, disk_stall, health });
     }

@@ -16,6 +16,8 @@ pub(crate) struct Switchover {
     target: Option<(Placement, Time)>,
     step: Option<(Roles, Phase)>,
     backoff_until: Time,
+    /// Whether the step ends the term though the primary stays; see `shard::handover`.
+    ends_term: bool,
 }
 
 #[derive(Clone, Copy)]
@@ -51,8 +53,9 @@ impl Switchover {
 impl Leader {
     /// Whether the primary's role is about to move.
     pub fn is_quiescing(&self) -> bool {
-        let step = self.switchover.as_ref().and_then(|switchover| switchover.step);
-        step.is_some_and(|(roles, _)| roles.primary != self.epoch.primary)
+        self.switchover.as_ref().is_some_and(|Switchover { step, ends_term, .. }| {
+            step.is_some_and(|(roles, _)| *ends_term || roles.primary != self.epoch.primary)
+        })
     }
 
     /// Chooses the next step, or starts the learner that it needs.
@@ -141,9 +144,50 @@ impl Replica {
         if let Some(leader) = self.leader.as_mut().filter(|it| it.is_fully_replicated()) {
             let Epoch { primary, backup, arbiter, .. } = leader.epoch;
             let step = (Roles { primary, backup, arbiter }, Phase::Quiescing { until: cx.now });
-            leader.switchover.get_or_insert_default().step.get_or_insert(step);
+            let switchover = leader.switchover.get_or_insert_default();
+            switchover.ends_term &= switchover.step.is_some();
+            switchover.step.get_or_insert(step);
             self.drive_switchover(cx);
         }
+    }
+
+    /// Whether it is a whole replica, in an epoch that nothing is about to end.
+    pub fn is_steady(&self, cx: &Context) -> bool {
+        let is_in_step = match &self.leader {
+            Some(leader) => {
+                leader.switchover.as_ref().is_none_or(|it| it.target.is_none() && it.step.is_none())
+            }
+            None => self.following.is_some(),
+        };
+        is_in_step
+            && self.proposal.is_none()
+            && self.recovery.is_none()
+            && self.suspected_at.is_none()
+            && self.history.as_ref().is_some_and(|it| it.is_complete())
+            && cx.replicated(self.partition) == cx.route(self.partition)
+            && cx.route(self.partition).nodes().all(|it| !cx.detector.is_in_trouble(it, cx.now))
+            && cx.now - self.entered_at > REFRESH
+    }
+
+    /// A switchover to this node itself, which begins a new term. It must be steady.
+    pub fn end_term(&mut self, cx: &mut Context) {
+        let Some(leader) = &mut self.leader else { return };
+        let Epoch { primary, backup, arbiter, .. } = leader.epoch;
+        let switchover = leader.switchover.get_or_insert_default();
+        if cx.now >= switchover.backoff_until {
+            let phase = Phase::Quiescing { until: cx.now + FAILOVER };
+            switchover.step = Some((Roles { primary, backup, arbiter }, phase));
+            switchover.ends_term = true;
+            cx.events.push_back(Event::Quiescing(self.partition));
+        }
+    }
+
+    pub fn is_ending_term(&self) -> bool {
+        self.is_between_terms() || self.leader.as_ref().is_some_and(Leader::is_quiescing)
+    }
+
+    pub fn is_between_terms(&self) -> bool {
+        self.leader.is_none() && self.proposal.is_some()
     }
 
     /// The layer above has no transaction left that a swap would abort.
@@ -189,6 +233,7 @@ impl Replica {
             });
             let roles =
                 rescue.or_else(|| leader.next_step(cx, switchover.target.map(|(to, _)| to)));
+            switchover.ends_term = false;
             switchover.step = roles.map(|roles| {
                 let mut until = cx.now;
                 // The layer above ends it or postpones it long before that.
@@ -218,13 +263,17 @@ impl Replica {
         let Phase::Draining { until } = *phase else { return };
         let learner = leader.learner.as_ref().filter(|learner| Some(learner.peer) == roles.backup);
         if leader.durable == history.tip() && learner.is_none_or(|l| l.synced == history.tip()) {
-            let Roles { primary, backup, arbiter } = *roles;
+            let (Roles { primary, backup, arbiter }, ends_term) = (*roles, switchover.ends_term);
             cx.local.count(match learner {
                 Some(_) => "switchover_to_learner",
+                None if ends_term => "switchover_to_itself",
                 None if primary != cx.me => "switchover_to_backup",
                 None => "switchover_to_arbiter",
             });
             self.propose(cx, primary, backup, arbiter);
+            if ends_term {
+                self.depose(cx);
+            }
         } else if cx.now > until {
             cx.count("switchover_postponed");
             (switchover.step, switchover.backoff_until) = (None, cx.now + 2 * FAILURE);

@@ -9,7 +9,7 @@ use rustc_hash::FxHashMap;
 use crate::control::Control;
 use crate::net::packet::split;
 use crate::shard::Local;
-use crate::{ClusterVersion, Malformed, NodeId, PartitionId, Recipient, ShardId};
+use crate::{Malformed, NodeId, PartitionId, Recipient, ShardId};
 
 const UNPOISONED: &str = "dealing does not panic";
 
@@ -19,18 +19,46 @@ pub struct Dealer(RwLock<Table>);
 struct Table {
     node: NodeId,
     owners: FxHashMap<PartitionId, (ShardId, Role)>,
-    /// How many replicas each shard has, by the role that they were dealt in.
+    /// How many replicas each shard has, by their roles at its last tick.
     counts: Vec<[u32; 3]>,
 }
 
-#[derive(Clone, Copy)]
-enum Role {
+#[derive(Clone, Copy, PartialEq)]
+pub(crate) enum Role {
     Primary,
     Backup,
     Other,
 }
 
+impl Role {
+    pub fn of(local: &Local, partition: PartitionId) -> Role {
+        match local.route(partition) {
+            epoch if epoch.primary.node == local.me.node => Role::Primary,
+            epoch if epoch.has_copy_on(local.me.node) => Role::Backup,
+            _ => Role::Other,
+        }
+    }
+}
+
 impl Table {
+    /// How many replicas a shard has in a role, and how many that take work.
+    fn burden(&self, shard: ShardId, role: Role) -> (u32, u32) {
+        let count = self.counts[shard.index()];
+        (count[role as usize], count[Role::Primary as usize] + count[Role::Backup as usize])
+    }
+
+    /// The first shard comes last, since it also has the node's messages.
+    fn least_burdened(&self, among: u16, role: Role) -> ShardId {
+        let shards = (0..among).rev().map(ShardId);
+        shards.min_by_key(|&it| self.burden(it, role)).expect("a node has a shard")
+    }
+
+    fn remove(&mut self, partition: PartitionId) {
+        if let Some((shard, role)) = self.owners.remove(&partition) {
+            self.counts[shard.index()][role as usize] -= 1;
+        }
+    }
+
     fn shard_for(&self, recipient: Recipient) -> ShardId {
         match recipient {
             Recipient::Partition(id) => self.owners.get(&id).map_or(ShardId::FIRST, |it| it.0),
@@ -82,30 +110,39 @@ impl Dealer {
         if let Some(shard) = self.owner(partition) {
             return shard;
         }
-        let role = match local.route(partition) {
-            epoch if epoch.primary.node == local.me.node => Role::Primary,
-            epoch if epoch.has_copy_on(local.me.node) => Role::Backup,
-            _ => Role::Other,
-        };
-        let Table { owners, counts, .. } = &mut *self.0.write().expect(UNPOISONED);
-        // Until then the layer above cannot say which partition a frame is for.
-        let usable = if local.version() >= ClusterVersion::RELEASE_0_4 { counts.len() } else { 1 };
-        // The first shard comes last, since it also has the node's messages.
-        let candidates = counts[..usable].iter_mut().enumerate().rev();
-        let (index, count) = candidates
-            .min_by_key(|(_, count)| (count[role as usize], count.iter().sum::<u32>()))
-            .expect("a node has a shard");
-        count[role as usize] += 1;
-        let shard = ShardId(index as u16);
-        owners.insert(partition, (shard, role));
+        let role = Role::of(local, partition);
+        let shard = self.read().least_burdened(local.usable_shards(), role);
+        self.reassign(partition, shard, role);
         shard
     }
 
+    pub(crate) fn reassign(&self, partition: PartitionId, shard: ShardId, role: Role) {
+        let mut table = self.0.write().expect(UNPOISONED);
+        table.remove(partition);
+        table.owners.insert(partition, (shard, role));
+        table.counts[shard.index()][role as usize] += 1;
+    }
+
+    pub(crate) fn update_roles(&self, local: &Local, own: impl Iterator<Item = PartitionId>) {
+        let table = self.read();
+        let is_stale = |it: &PartitionId| table.owners[it].1 != Role::of(local, *it);
+        let stale = Vec::from_iter(own.filter(is_stale));
+        drop(table);
+        stale.into_iter().for_each(|it| self.reassign(it, local.shard, Role::of(local, it)));
+    }
+
+    /// Where one of a shard's replicas in a role should go, if that would make the node more even.
+    pub(crate) fn better_shard(&self, from: ShardId, role: Role) -> Option<ShardId> {
+        let table = self.read();
+        let to = table.least_burdened(table.counts.len() as u16, role);
+        let (here, there) = (table.burden(from, role), table.burden(to, role));
+        // A backup moves at no cost, so it also does to even out the totals.
+        let evens_totals = role == Role::Backup && here.0 > there.0 && here.1 > there.1 + 1;
+        (here.0 > there.0 + 1 || evens_totals).then_some(to)
+    }
+
     fn release(&self, partition: PartitionId) {
-        let Table { owners, counts, .. } = &mut *self.0.write().expect(UNPOISONED);
-        if let Some((shard, role)) = owners.remove(&partition) {
-            counts[shard.index()][role as usize] -= 1;
-        }
+        self.0.write().expect(UNPOISONED).remove(partition);
     }
 }
 

@@ -111,15 +111,22 @@ impl Replication {
 
     /// Takes this shard's notices and runs an operation, all under the node's lock.
     pub(crate) fn control<T>(&mut self, work: impl FnOnce(&mut Control) -> T) -> T {
-        self.consult(|node| {
+        self.locked(|node| {
             node.take_notices();
             work(node)
         })
     }
 
     /// The same, but the notices wait. One may end a term, which a transaction that has only sent a
-    /// message or asked about a peer does not expect.
+    /// message or asked about a peer does not expect. Nor does it expect time to pass.
     pub(crate) fn consult<T>(&mut self, work: impl FnOnce(&mut Control) -> T) -> T {
+        let now = self.local.now;
+        let result = self.locked(work);
+        self.local.now = now;
+        result
+    }
+
+    fn locked<T>(&mut self, work: impl FnOnce(&mut Control) -> T) -> T {
         let Replication {
             replicas,
             routing,
@@ -130,7 +137,16 @@ impl Replication {
             ..
         } = self;
         self.shared.operate(&mut self.local, |node, local| {
-            let NodeState { common, reports, driver, warned_at, notices, summaries, .. } = node;
+            let NodeState {
+                common,
+                reports,
+                driver,
+                warned_at,
+                notices,
+                summaries,
+                in_transit,
+                ..
+            } = node;
             work(&mut Control {
                 cx: common.with(local),
                 reports,
@@ -138,6 +154,7 @@ impl Replication {
                 warned_at,
                 notices,
                 summaries,
+                in_transit,
                 dealer: &self.shared.dealer,
                 replicas,
                 routing,

@@ -13,6 +13,7 @@
 
 pub(crate) mod cache;
 pub(crate) mod dealer;
+mod handover;
 pub(crate) mod lock;
 pub(crate) mod notices;
 mod outlet;
@@ -55,6 +56,8 @@ pub(crate) struct Local {
     pub joined_in: WriteNumber,
     /// The partitions that are still dealt to it, though their replicas have gone.
     pub vacated: Vec<PartitionId>,
+    /// The primary whose term it is ending, so as to hand it to another shard.
+    pub outgoing: Option<PartitionId>,
     pub outbox: Outbox,
     /// A copy of the node's. It changes only under the lock, and is then copied back.
     pub relays: Relays,
@@ -99,6 +102,7 @@ impl Local {
             changed_in: WriteNumber::default(),
             joined_in: WriteNumber::default(),
             vacated: Vec::new(),
+            outgoing: None,
             load: 0,
             memory_is_short: false,
             logical_time: LogicalTime(shard.0.into()),
@@ -121,6 +125,11 @@ impl Local {
 
     pub fn version(&self) -> ClusterVersion {
         self.outbox.version
+    }
+
+    /// Before cluster version 4, the layer above cannot say which shard a frame is for.
+    pub fn usable_shards(&self) -> u16 {
+        if self.version() >= ClusterVersion::RELEASE_0_4 { self.shard_count } else { 1 }
     }
 
     pub fn partitions(&self) -> impl Iterator<Item = PartitionId> + use<> {

@@ -43,11 +43,10 @@ pub(crate) enum Notice {
     SampleLoads(Duration),
     /// Some member is lost, so a partition may have nobody else left to start its recovery.
     AdoptOrphans,
-    /// For one shard, whose timers are late: a ping that it is to answer.
-    Ping {
-        from: NodeId,
-        sent: Time,
-    },
+    /// For the shards whose timers are late: a ping's sender and time. The last of them answers.
+    Ping(Arc<(NodeId, Time)>),
+    /// For one shard: a replica that is in transit to it.
+    HandedOver(PartitionId),
     /// For one shard: an encoded message that was dealt before its partition was.
     Forwarded {
         from: Peer,
@@ -117,7 +116,8 @@ impl Control<'_> {
                         }
                     }
                 }
-                Notice::Ping { from, sent } => self.on_ping(from, sent),
+                Notice::Ping(ping) => self.answer_if_last(ping),
+                Notice::HandedOver(partition) => self.take_over(partition),
                 Notice::Forwarded { from, cluster, message } => {
                     let message = postcard::from_bytes(&message).expect("this node encoded it");
                     self.on_message(from, cluster, self.cx.version(), message);
@@ -168,6 +168,9 @@ impl Control<'_> {
         if epoch.primary != known.primary {
             self.aggregation.on_primary_change(&self.cx, known.primary.node, epoch.primary.node);
             self.routing.suspect_loss(epoch.primary.node, self.cx.now + 2 * LATE);
+            self.cx.events.push_back(Event::Rerouted(partition));
+        } else if epoch.peers().eq(known.peers()) {
+            // It has probably changed shards.
             self.cx.events.push_back(Event::Rerouted(partition));
         }
     }

@@ -6,10 +6,13 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
+use rustc_hash::FxHashMap;
+
+use super::Local;
 use crate::control::Control;
 use crate::message::Loads;
 use crate::replica::Replica;
-use crate::{EpochState, PartitionId, RecordId, Time};
+use crate::{EpochState, NodeId, PartitionId, RecordId, Time};
 
 pub(crate) struct Summaries {
     pub replicas: BTreeMap<PartitionId, ReplicaSummary>,
@@ -18,6 +21,7 @@ pub(crate) struct Summaries {
     pub row_bytes: Vec<u64>,
     /// When each shard's timers are next due.
     pub tick_at: Vec<Time>,
+    heard_at: FxHashMap<NodeId, Time>,
 }
 
 #[derive(Clone)]
@@ -36,7 +40,14 @@ impl Summaries {
             loads: vec![Loads::new(); shards],
             row_bytes: vec![0; shards],
             tick_at: vec![now; shards],
+            heard_at: FxHashMap::default(),
         }
+    }
+
+    /// When any shard last had a message of the layer above from a node.
+    pub fn heard_at(&self, local: &Local, node: NodeId) -> Time {
+        let own = local.heard.get(&node).map(|&(.., at)| at);
+        own.max(self.heard_at.get(&node).copied()).unwrap_or_default()
     }
 }
 
@@ -74,6 +85,15 @@ impl Control<'_> {
             self.cx.load = self.cx.load.saturating_add(leader.load.rate);
         }
         self.summarize_loads();
+    }
+
+    pub fn summarize_hearing(&mut self) {
+        if self.cx.shard_count > 1 {
+            for (&node, &(.., at)) in &self.cx.heard {
+                let latest = self.summaries.heard_at.entry(node).or_default();
+                *latest = at.max(*latest);
+            }
+        }
     }
 
     fn summarize_loads(&mut self) {

@@ -2,8 +2,8 @@
 
 use shardline_replication::timeouts::FAILOVER;
 use shardline_replication::{
-    Address, ClusterVersion, Config, Destination, MemberState, PartitionId, Placement, Recipient,
-    Replay, Replication, ShardId, Time,
+    Address, ClusterVersion, Config, CopyState, Destination, MemberState, PartitionId, Placement,
+    Recipient, Replay, Replication, ShardId, Time,
 };
 use shardline_store::Batch;
 
@@ -100,7 +100,34 @@ fn primaries_are_dealt_evenly_but_only_once_the_cluster_is_finalized() {
         Vec::from_iter(cluster.processes[0].node.shards.iter().map(|it| led(&it.replication)))
     };
     assert_eq!(primaries(&Cluster::sharded(4, 4)), [1, 1, 1, 1]);
-    assert_eq!(primaries(&Cluster::sharded(4, 3)), [4, 0, 0, 0]);
+    let mut cluster = Cluster::sharded(4, 3);
+    (0..3).for_each(|rank| cluster.start(rank, 4).unwrap());
+    cluster.settle();
+    assert_eq!(primaries(&cluster), [4, 0, 0, 0]);
+    cluster.processes[0].node.finalize().unwrap();
+    cluster.run(2 * FAILOVER);
+    assert_eq!(primaries(&cluster), [1, 1, 1, 1]);
+}
+
+#[test]
+fn replicas_stay_spread_over_the_shards_as_nodes_join_and_restart() {
+    let mut cluster = Cluster::sharded(3, RELEASE);
+    for rank in [3, 0, 1, 2] {
+        cluster.start_with(rank, RELEASE, with_small_log);
+        cluster.greet_all(rank);
+        cluster.settle();
+        cluster.run(2 * FAILOVER);
+        for Process { node, .. } in &cluster.processes {
+            for state in [CopyState::Primary, CopyState::Backup] {
+                let copies = node.shards.iter().map(|it| it.replication.status().copies);
+                let mut counts = Vec::from_iter(
+                    copies.map(|all| all.iter().filter(|it| it.state == state).count()),
+                );
+                counts.sort_unstable();
+                assert!(counts[2] - counts[0] <= 1, "{state:?}: {counts:?}");
+            }
+        }
+    }
 }
 
 #[test]
@@ -276,4 +303,22 @@ fn a_shard_that_has_not_heard_of_a_new_version_does_not_lower_the_logs() {
     node.finalize().unwrap();
     let last = std::iter::from_fn(|| node.shards[owner].replication.poll_write()).last().unwrap();
     assert_eq!(Replay::version_of(&last.bytes), Some(ClusterVersion(RELEASE + 1)));
+}
+
+#[test]
+fn slow_shards_do_not_pass_a_ping_around_for_ever() {
+    let is_deposed = |slow: usize, period: usize| {
+        let mut cluster = Cluster::sharded(5, RELEASE);
+        let [primary, backup] = cluster.primary_and_backup();
+        for step in 0..400 {
+            for index in 1..=slow {
+                cluster.processes[primary].node.shards[index].is_stuck =
+                    (step + index * period / slow) % period != 0;
+            }
+            cluster.step();
+        }
+        cluster.processes[backup].node.term(PARTITION).is_some()
+    };
+    let all = [8, 12, 16, 20, 30, 40, 60].map(|it| (it * 5, is_deposed(1, it), is_deposed(4, it)));
+    assert!(all.iter().all(|(_, one, four)| one == four), "(ms a turn, one slow, four): {all:?}");
 }

@@ -1,0 +1,84 @@
+//! Keeps a node's primaries and backups spread evenly over its shards, by handing replicas over.
+//!
+//! No row is copied and no other node takes part. A backup goes as it is. A primary first ends its
+//! term by a switchover to itself, since the layer above keeps a term's locks in one shard. It goes
+//! while the next epoch is being chosen, or else stays and is tried again.
+
+use super::dealer::Role;
+use super::notices::Notice;
+use crate::control::Control;
+use crate::replica::Replica;
+use crate::{PartitionId, Replication};
+
+impl Control<'_> {
+    /// At each tick. Returns whether a handover is under way.
+    pub fn even_out(&mut self) -> bool {
+        if self.cx.usable_shards() == 1 {
+            return false;
+        }
+        self.dealer.update_roles(&self.cx, self.replicas.keys().copied());
+        let outgoing = self.cx.outgoing.and_then(|it| self.replicas.get(&it));
+        if outgoing.is_some_and(Replica::is_ending_term) {
+            return true;
+        }
+        self.cx.outgoing = self.surplus(Role::Primary);
+        if let Some(partition) = self.cx.outgoing {
+            self.with_replica(partition, Replica::end_term);
+            return true;
+        }
+        self.surplus(Role::Backup).is_some_and(|partition| self.hand_over(partition, Role::Backup))
+    }
+
+    /// The last by number, so that the system partition stays.
+    fn surplus(&self, role: Role) -> Option<PartitionId> {
+        self.dealer.better_shard(self.cx.shard, role)?;
+        let steady = self.replicas.values().filter(|it| it.is_steady(&self.cx));
+        steady.map(|it| it.partition).filter(|&it| Role::of(&self.cx, it) == role).max()
+    }
+
+    fn hand_over(&mut self, partition: PartitionId, role: Role) -> bool {
+        let to = self.dealer.better_shard(self.cx.shard, role);
+        // One that has yet to hear of an earlier epoch would make a second replica for it.
+        let Some(to) = to.filter(|it| self.notices[it.index()].is_empty()) else { return false };
+        let replica = self.replicas.remove(&partition).expect("it was just seen");
+        self.summaries.replicas.insert(partition, replica.summary());
+        self.in_transit.insert(partition, replica);
+        self.checkpointer.abandon(partition);
+        self.cx.vacated.retain(|&it| it != partition);
+        // What this shard has logged about it must come before what the next one logs.
+        self.cx.must_submit = true;
+        self.dealer.reassign(partition, to, role);
+        self.notices[to.index()].push_back(Notice::HandedOver(partition));
+        self.cx.count(if role == Role::Primary {
+            "primary_changed_shards"
+        } else {
+            "backup_changed_shards"
+        });
+        tracing::debug!(%partition, from = %self.cx.shard, %to, "replica handed over");
+        true
+    }
+
+    pub(super) fn take_over(&mut self, partition: PartitionId) {
+        let replica = self.in_transit.remove(&partition).expect("a notice has its replica");
+        self.cx.log.keep_also_from(replica.redo_point);
+        // Its last records may not be fsynced yet, and this shard must not say that they are.
+        self.cx.follow_node_entry();
+        self.replicas.insert(partition, replica);
+        self.cx.tick_soon();
+    }
+}
+
+impl Replication {
+    /// In each turn, since the next term may begin before the next tick.
+    #[inline]
+    pub(crate) fn hand_over_primary(&mut self) {
+        let is_due = |replica: Option<&Replica>| replica.is_some_and(Replica::is_between_terms);
+        if let Some(partition) = self.local.outgoing
+            && is_due(self.replicas.get(&partition))
+        {
+            self.control(|node| {
+                is_due(node.replicas.get(&partition)) && node.hand_over(partition, Role::Primary)
+            });
+        }
+    }
+}

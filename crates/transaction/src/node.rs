@@ -13,6 +13,7 @@ use shardline_replication::{
     Replay, ShardId, Status, Time, WriteNumber, frames,
 };
 
+use crate::catalog::siblings::NodeCatalogs;
 use crate::ids::{Age, AttemptId};
 use crate::last_agent::delegation::decide;
 use crate::last_agent::handover::Verdict;
@@ -44,15 +45,16 @@ pub struct Node {
 impl Node {
     /// Starts from what a log held, with one shard.
     pub fn new(config: Config, recovery: Replay, engine: Rc<dyn Engine>, now: Time) -> Node {
-        Node::from_seed(ShardSeed(recovery.finish(config, now)), engine)
+        Node::from_seed(ShardSeed(recovery.finish(config, now), NodeCatalogs::default()), engine)
     }
 
     /// Starts one of several shards, on the thread that is to drive it. What concerns the whole node,
     /// such as a hello or an operator's order, is for the first.
-    pub fn from_seed(ShardSeed(replication): ShardSeed, engine: Rc<dyn Engine>) -> Node {
+    pub fn from_seed(ShardSeed(replication, catalogs): ShardSeed, engine: Rc<dyn Engine>) -> Node {
         let (tasks, now) =
             (RefCell::new(Tasks::new(replication.config().polls_per_turn)), replication.now());
         let shared = Shared::new(State::new(replication, engine));
+        shared.state().catalogs.of_node = catalogs;
         let [polled_at, tidied_at, swept_at] = [now; 3].map(Cell::new);
         let was_idle = Cell::new(true);
         Node {
@@ -585,6 +587,9 @@ impl Node {
         let pinned = state.cuts.member.pinned_partitions();
         if state.replication.is_leaving() && pinned > 0 {
             status.moves_wanted = status.moves_wanted.max(Some(pinned));
+        }
+        if state.replication.has_surplus_primary() {
+            status.moves_wanted = status.moves_wanted.max(Some(1));
         }
         status
     }

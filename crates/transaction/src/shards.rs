@@ -8,15 +8,17 @@ use std::num::NonZero;
 
 use shardline_replication::{Config, Incarnation, Replay, Replication, ShardId, Time};
 
+use crate::catalog::siblings::NodeCatalogs;
 use crate::state::State;
 
 /// A shard that has yet to be started, by [`crate::Node::from_seed`]. It can be sent to its thread.
-pub struct ShardSeed(pub(crate) Replication);
+pub struct ShardSeed(pub(crate) Replication, pub(crate) NodeCatalogs);
 
 impl ShardSeed {
     /// Divides what a log held among so many shards.
     pub fn all(config: Config, replay: Replay, shards: NonZero<u16>, now: Time) -> Vec<ShardSeed> {
-        replay.finish_sharded(config, shards, now).into_iter().map(ShardSeed).collect()
+        let (all, catalogs) = (replay.finish_sharded(config, shards, now), NodeCatalogs::default());
+        all.into_iter().map(|it| ShardSeed(it, catalogs.clone())).collect()
     }
 }
 

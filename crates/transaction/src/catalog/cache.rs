@@ -8,6 +8,7 @@ use rustc_hash::FxHashMap;
 use shardline_replication::{Destination, PartitionId, Time};
 use shardline_store::is_valid;
 
+use super::siblings::NodeCatalogs;
 use super::transfer::TransferMessage;
 use super::{Catalog, CatalogVersion, Delta};
 use crate::Abort;
@@ -34,6 +35,7 @@ pub(crate) struct Catalogs {
     pub latest: Rc<Catalog>,
     /// Whether a partition has lost rows, and with them perhaps the catalog's name.
     pub may_disagree: bool,
+    pub of_node: NodeCatalogs,
     in_use: FxHashMap<CatalogVersion, Weak<Catalog>>,
     recent: VecDeque<Rc<Catalog>>,
     /// The deltas of versions that have been here, for nodes that are several behind.
@@ -61,6 +63,11 @@ impl Catalogs {
         } else {
             self.in_use.get(&version)?.upgrade()
         }
+    }
+
+    /// The same, from any of the node's shards.
+    pub(super) fn get_in_node(&mut self, version: CatalogVersion) -> Option<Rc<Catalog>> {
+        self.get(version).or_else(|| self.of_node.get(version).map(|it| self.keep(it)))
     }
 
     pub(super) fn delta_of(&self, version: CatalogVersion) -> Option<Delta> {
@@ -110,7 +117,7 @@ impl Catalogs {
     }
 
     fn keep(&mut self, catalog: Catalog) -> Rc<Catalog> {
-        let catalog = Rc::new(catalog);
+        let catalog = Rc::new(self.of_node.share(catalog));
         self.recent.push_front(catalog.clone());
         self.recent.truncate(KEPT);
         let own_bytes =
@@ -140,7 +147,7 @@ impl Catalogs {
         let earlier = from.delta.as_ref().filter(|_| from.version != committed);
         let delta = [earlier.map_or(&[][..], |(_, changes)| changes), batch].concat();
         let version = CatalogVersion { sequence: committed.sequence + 1, nonce, ..committed };
-        self.keep(Catalog { version, rows, delta: Some((committed, delta.into())) })
+        self.keep(Catalog::new(version, rows, Some((committed, delta.into()))))
     }
 
     /// Keeps a version that is given by its difference from another, if that one is known.
@@ -150,11 +157,13 @@ impl Catalogs {
         (base, changes): (CatalogVersion, &[u8]),
         delta: Option<Delta>,
     ) {
-        if let Some(earlier) = self.get(base).filter(|_| self.get(version).is_none()) {
+        if self.get_in_node(version).is_none()
+            && let Some(earlier) = self.get_in_node(base)
+        {
             let mut rows = earlier.rows.clone();
             rows.apply(changes);
             let given = || (base != CatalogVersion::default()).then(|| (base, changes.into()));
-            self.keep(Catalog { version, rows, delta: delta.or_else(given) });
+            self.keep(Catalog::new(version, rows, delta.or_else(given)));
         }
     }
 }
@@ -162,7 +171,7 @@ impl Catalogs {
 impl State {
     /// A catalog that is in memory, or is small and in this node's copy of the system partition.
     pub fn find_catalog(&mut self, version: CatalogVersion) -> Option<Rc<Catalog>> {
-        self.catalogs.get(version).or_else(|| {
+        self.catalogs.get_in_node(version).or_else(|| {
             let system = self.stored_catalog(version)?;
             let is_small = system.tree(CATALOG).bytes() <= self.piece_bytes();
             let catalog = is_small.then(|| Catalog::stored_in(system))?;
@@ -172,8 +181,17 @@ impl State {
 
     /// Gets the catalog that this node's partitions point to, before a transaction has to wait for it.
     pub fn prefetch_catalog(&mut self) {
-        let Some(primary) = self.mapped_primaries().next() else { return };
+        let Some(primary) = self.mapped_primaries().next() else {
+            let version = self.catalogs.of_node.latest();
+            if version > self.catalogs.latest.version
+                && let Some(catalog) = self.catalogs.get_in_node(version)
+            {
+                self.catalogs.latest = catalog;
+            }
+            return;
+        };
         let version = primary.catalog.version;
+        self.catalogs.of_node.set_latest(version);
         match self.find_catalog(version) {
             Some(catalog) => self.catalogs.latest = catalog,
             None => {
@@ -261,7 +279,7 @@ impl Shared {
             }
             self.state().ask_for_catalog(version, ask, hint);
             let arrival = self.within(POLL, |state, waker| {
-                let catalog = state.catalogs.get(version);
+                let catalog = state.catalogs.get_in_node(version);
                 state
                     .catalogs
                     .wanted

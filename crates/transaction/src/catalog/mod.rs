@@ -27,9 +27,10 @@ pub mod locks;
 pub mod read;
 pub mod reliance;
 pub mod repair;
+pub mod siblings;
 pub mod transfer;
 
-use std::rc::Rc;
+use std::sync::Arc;
 
 use rustc_hash::FxHashSet;
 use serde::{Deserialize, Serialize};
@@ -82,10 +83,12 @@ pub struct Catalog {
     pub rows: Rows,
     /// How it differs from an earlier version, which spares a node that has that one the rest.
     pub(crate) delta: Option<Delta>,
+    /// Keeps it where the node's other shards can find it.
+    _shared: Option<Arc<Catalog>>,
 }
 
 /// A version, and a batch of changes to it.
-pub(crate) type Delta = (CatalogVersion, Rc<[u8]>);
+pub(crate) type Delta = (CatalogVersion, Arc<[u8]>);
 
 /// Adds a row as the system partition stores it.
 fn unpack(key: &[u8], row: &[u8], rows: &mut Rows) {
@@ -96,11 +99,15 @@ fn unpack(key: &[u8], row: &[u8], rows: &mut Rows) {
 }
 
 impl Catalog {
+    fn new(version: CatalogVersion, rows: Rows, delta: Option<Delta>) -> Catalog {
+        Catalog { version, rows, delta, _shared: None }
+    }
+
     /// Reads the catalog out of the system partition's rows.
     pub(crate) fn stored_in(system: &Rows) -> Catalog {
         let mut rows = Rows::default();
         system.tree(CATALOG).range(&[], None).for_each(|(key, row)| unpack(key, row, &mut rows));
-        Catalog { version: Pointer::stored_in(system).version, rows, delta: None }
+        Catalog::new(Pointer::stored_in(system).version, rows, None)
     }
 }
 

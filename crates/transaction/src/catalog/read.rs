@@ -417,7 +417,7 @@ impl Txn {
             Some((_, changes)) => {
                 let mut rows = current.rows.clone();
                 rows.apply(changes);
-                Rc::new(Catalog { version: own.version, rows, delta: None })
+                Rc::new(Catalog::new(own.version, rows, None))
             }
         })
     }

@@ -6,6 +6,7 @@
 
 use std::collections::{BTreeMap, VecDeque};
 use std::rc::Rc;
+use std::sync::Arc;
 use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
@@ -102,7 +103,7 @@ struct Shipment {
     base: CatalogVersion,
     /// All the rows, if there is no better base than the empty catalog.
     whole: Image,
-    batches: VecDeque<Rc<[u8]>>,
+    batches: VecDeque<Arc<[u8]>>,
     /// How much of the first batch has gone.
     offset: usize,
     /// The base of the last batch, which is the version's own delta.
@@ -170,7 +171,7 @@ fn path(
     mut to: CatalogVersion,
     target: &Catalog,
     piece_bytes: usize,
-) -> Option<VecDeque<Rc<[u8]>>> {
+) -> Option<VecDeque<Arc<[u8]>>> {
     let (mut restored, mut batches) = (Batch::new(), VecDeque::new());
     let step = |version: CatalogVersion| -> Option<Delta> {
         catalogs.delta_of(version).filter(|(parent, _)| parent.sequence < version.sequence)
@@ -302,7 +303,9 @@ impl State {
         // One that has not begun is given up lightly.
         let is_going =
             |it: &Download| it.next > 0 || it.source == source || now - it.heard_at < POLL;
-        if !self.transfers.download.as_ref().is_some_and(is_going) {
+        if !self.transfers.download.as_ref().is_some_and(is_going)
+            && !self.is_sibling_fetching(version)
+        {
             self.transfers.download = Some(Download {
                 id: self.next_number(),
                 source,
@@ -334,6 +337,11 @@ impl State {
 
     /// Gives the download back if it goes on.
     fn on_piece(&mut self, mut download: Download, piece: Piece) -> Option<Download> {
+        // Several shards may have started at once. The first to get a piece goes on.
+        if self.is_sibling_fetching(download.version) {
+            return None;
+        }
+        self.catalogs.of_node.note_progress(download.version, self.replication.shard(), self.now());
         (download.next, download.heard_at) = (download.next + 1, self.now());
         match &piece {
             Piece::Base(base) => {
@@ -349,7 +357,7 @@ impl State {
                     self.replication.count("catalog_downloaded");
                     let Download { version, rows, .. } = download;
                     let delta = parent.map(|parent| (parent, batch.into()));
-                    self.catalogs.keep_new(Catalog { version, rows, delta });
+                    self.catalogs.keep_new(Catalog::new(version, rows, delta));
                     return None;
                 }
             }
@@ -383,6 +391,11 @@ impl State {
         let download = download.as_ref().filter(|it| it.next > 0 && is_recent(it.heard_at));
         download.is_some_and(|it| it.version == version || offered_at.is_some_and(is_recent))
             || load.as_ref().is_some_and(|(loading, ..)| *loading == version)
+            || self.is_sibling_fetching(version)
+    }
+
+    fn is_sibling_fetching(&self, version: CatalogVersion) -> bool {
+        self.catalogs.of_node.is_coming_elsewhere(version, self.replication.shard(), self.now())
     }
 
     /// In each turn.
@@ -391,13 +404,14 @@ impl State {
         let Transfers { download, load, .. } = &mut self.transfers;
         load.take_if(|(version, ..)| self.catalogs.is_needless(*version, now));
         if let Some((version, mut stored, mut rows)) = load.take() {
+            self.catalogs.of_node.note_progress(version, self.replication.shard(), now);
             for change in changes(&stored.next_chunk(piece_bytes)) {
                 if let Change::Put(_, key, row) = change {
                     unpack(key, row, &mut rows);
                 }
             }
             match stored.is_finished() {
-                true => self.catalogs.keep_new(Catalog { version, rows, delta: None }),
+                true => self.catalogs.keep_new(Catalog::new(version, rows, None)),
                 false => *load = Some((version, stored, rows)),
             }
         }

@@ -5,9 +5,9 @@ use std::num::NonZero;
 
 use shardline_simulator::{
     Campaign, FIRST_CATALOG_SEED, FIRST_CROWDED_SEED, FIRST_CUT_SEED, FIRST_FEED_SEED,
-    FIRST_HOT_SEED, FIRST_LAST_AGENT_SEED, FIRST_SHARE_SEED, FIRST_SPLIT_SEED,
+    FIRST_HOT_SEED, FIRST_LAST_AGENT_SEED, FIRST_RACE_SEED, FIRST_SHARE_SEED, FIRST_SPLIT_SEED,
     FIRST_THIRD_AWAY_SEED, FIRST_TWO_DISKS_SEED, FIRST_ZONE_SEED, PIPELINED_SEEDS, RAISED_SEEDS,
-    crowd_at_a_stranded_primary, report_orphaned, reports_during_moves, scale,
+    SHARDED_SEEDS, crowd_at_a_stranded_primary, report_orphaned, reports_during_moves, scale,
     slow_machine_among_starved,
 };
 
@@ -166,6 +166,23 @@ fn what_a_pipelined_step_saw_is_vouched_for_by_a_later_step_or_the_commit() {
 fn an_older_cluster_that_lost_power_is_raised_with_all_that_was_in_doubt() {
     for first in [0, FIRST_FEED_SEED, FIRST_SPLIT_SEED, FIRST_SHARE_SEED] {
         run_theme(RAISED_SEEDS + first, 50, &["recovery", "prepared_locks_restored"]);
+    }
+}
+
+#[test]
+fn every_promise_holds_with_several_shards_in_a_node() {
+    let paths = [
+        "primary_changed_shards",
+        "backup_changed_shards",
+        "frame_dealt_again",
+        "finalized under load",
+        "message_aggregated",
+        "message_relayed",
+    ];
+    run_theme(SHARDED_SEEDS, 500, &paths);
+    let themes = (FIRST_HOT_SEED..=FIRST_RACE_SEED).step_by(FIRST_HOT_SEED as usize);
+    for first in themes.chain([FIRST_THIRD_AWAY_SEED, PIPELINED_SEEDS, RAISED_SEEDS]) {
+        run_theme(SHARDED_SEEDS + first, 30, &[]);
     }
 }
 

@@ -37,7 +37,7 @@ pub use plan::{
     FIRST_CATALOG_SEED, FIRST_CROWDED_SEED, FIRST_CUT_SEED, FIRST_FEED_SEED, FIRST_HOT_SEED,
     FIRST_LAST_AGENT_SEED, FIRST_RACE_SEED, FIRST_SHARE_SEED, FIRST_SPLIT_SEED,
     FIRST_THIRD_AWAY_SEED, FIRST_TWO_DISKS_SEED, FIRST_ZONE_SEED, PIPELINED_SEEDS, Plan,
-    RAISED_SEEDS,
+    RAISED_SEEDS, SHARDED_SEEDS,
 };
 pub use races::Race;
 pub use reports::{report_orphaned, reports_during_moves};
@@ -125,7 +125,10 @@ impl Scenario {
             return self.raise_after_power_cut(&plan.machines).await;
         }
         self.world().has_zones = plan.theme == Theme::Zones && self.rng.chance(0.8);
-        self.bootstrap(&plan.machines).await?;
+        match plan.is_finalized_late {
+            true => self.bootstrap_and_finalize(&plan.machines).await?,
+            false => self.bootstrap(&plan.machines).await?,
+        }
         self.rush();
         match plan.theme {
             Theme::Calm => self.calm(plan).await?,

@@ -34,6 +34,9 @@ pub const FIRST_RACE_SEED: u64 = 10_000_000_000;
 pub const PIPELINED_SEEDS: u64 = 100_000_000_000;
 /// Added to any of those, it keeps the cluster and the workload, and raises the cluster's version.
 pub const RAISED_SEEDS: u64 = 2 * PIPELINED_SEEDS;
+/// Added to any of those, it gives a node one to four shards at each start. Some clusters are founded
+/// at the version before shards, and finalized under load.
+pub const SHARDED_SEEDS: u64 = 4 * PIPELINED_SEEDS;
 
 #[derive(Clone, Copy, Debug, Eq, PartialEq)]
 pub enum Theme {
@@ -71,6 +74,7 @@ pub struct Plan {
     pub is_hot: bool,
     /// Whether a raise takes the place of the theme.
     pub is_raised: bool,
+    pub is_finalized_late: bool,
     /// The machine of each founding node.
     pub machines: Vec<usize>,
     pub faults: Vec<Fault>,
@@ -91,6 +95,7 @@ impl Plan {
 
     pub fn draw(seed: u64) -> (Plan, World) {
         let rng = Rng::new(seed);
+        let (is_sharded, seed) = (seed >= SHARDED_SEEDS, seed % SHARDED_SEEDS);
         let (is_raised, seed) = (seed >= RAISED_SEEDS, seed % RAISED_SEEDS);
         let (pipelines, seed) = (seed >= PIPELINED_SEEDS, seed % PIPELINED_SEEDS);
         let race = seed.checked_sub(FIRST_RACE_SEED);
@@ -147,6 +152,7 @@ impl Plan {
             theme,
             is_hot,
             is_raised,
+            is_finalized_late: is_sharded && stormy && rng.chance(0.3),
             faults: if churning {
                 [rng.taste(&Fault::SHARP), Fault::SHARP.to_vec()].concat()
             } else {
@@ -196,6 +202,8 @@ impl Plan {
             share_threshold: if shares { rng.pick(&[1, 4]) } else { u32::MAX },
             // So few that much can happen between the waking of a task and its running.
             polls_per_turn: if is_crowded && stormy { rng.pick(&[1, 3, 2048]) } else { 2048 },
+            shards: if is_sharded { 4 } else { 1 },
+            shard_stall: millis(if is_sharded && stormy { rng.pick(&[2, 40, 200]) } else { 2 }),
         };
         let mut repertoire = Repertoire {
             partitions: rng.pick(if churning { &[1, 2, 2] } else { &[1, 2, 2, 3, 3, 4, 6, 8] }),

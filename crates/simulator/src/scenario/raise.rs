@@ -4,7 +4,7 @@
 
 use shardline_transaction::replication::{ClusterVersion, Release};
 
-use super::Scenario;
+use super::{PATIENCE, Scenario};
 use crate::Violation;
 use crate::rng::{millis, seconds};
 use crate::world::{Death, HostId};
@@ -36,6 +36,21 @@ impl Scenario {
         self.world().release = new;
         hosts.iter().for_each(|&host| self.world().start(host));
         self.heal().await
+    }
+
+    /// Until the finalize, every replica is on its node's first shard.
+    pub(super) async fn bootstrap_and_finalize(&self, machines: &[usize]) -> Result<(), Violation> {
+        self.world().release = Release::new("old", ClusterVersion::RELEASE_0_3);
+        self.bootstrap(machines).await?;
+
+        let hosts = self.world().present();
+        hosts.iter().for_each(|&host| self.start_with(&Release::default(), host));
+        self.until_whole(PATIENCE).await?;
+        self.rush();
+        let finalized = self.world().command(hosts[0], |node| node.finalize());
+        finalized.expect("it is running").map_err(|it| Violation::Stuck(it.to_string()))?;
+        self.count("finalized under load");
+        self.until_whole(PATIENCE).await
     }
 
     async fn cut_power_under_load(&self, hosts: &[HostId]) {

@@ -39,6 +39,8 @@ pub fn scale(nodes: usize, seed: u64) -> Result<ScaleReport, Violation> {
 impl Scenario {
     pub(super) fn of_large_cluster(nodes: usize, seed: u64) -> Scenario {
         let parameters = Parameters {
+            shards: 1,
+            shard_stall: Duration::ZERO,
             onlookers: 6,
             delay: millis(1),
             sync: millis(1),

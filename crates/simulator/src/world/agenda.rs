@@ -6,6 +6,8 @@ use std::time::Duration;
 
 use futures::channel::oneshot;
 
+use shardline_transaction::replication::ShardId;
+
 use super::HostId;
 use super::network::Flight;
 
@@ -15,7 +17,7 @@ thread_local! {
 }
 
 pub(super) enum Event {
-    Turn(HostId),
+    Turn(HostId, ShardId),
     Arrival(Flight),
     SyncDone {
         host: HostId,

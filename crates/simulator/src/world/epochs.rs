@@ -5,15 +5,14 @@
 use rustc_hash::FxHashMap;
 use shardline_transaction::replication::{Epoch, EpochNumber, Peer};
 
-use super::{HostId, World};
+use super::World;
 
 /// The epochs seen so far, by partition and number.
 #[derive(Default)]
 pub struct Ledger(FxHashMap<(usize, EpochNumber), Epoch>);
 
 impl World {
-    pub(super) fn check_epochs(&mut self, host: HostId) {
-        let Some(routes) = self.node(host).map(|node| node.routes()) else { return };
+    pub(super) fn check_epochs(&mut self, routes: Vec<Epoch>) {
         let Some(Ledger(mut seen)) = self.ledger.take() else { return };
         for (partition, epoch) in routes.into_iter().enumerate() {
             let parent = seen.get(&(partition, EpochNumber(epoch.number.0.wrapping_sub(1))));

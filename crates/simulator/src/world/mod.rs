@@ -8,6 +8,7 @@ mod disk;
 mod epochs;
 mod network;
 mod process;
+mod shard;
 mod trap;
 
 use std::fmt;
@@ -69,6 +70,10 @@ pub struct Parameters {
     pub share_threshold: u32,
     pub split_bytes: Option<usize>,
     pub polls_per_turn: usize,
+    /// A node draws its number of shards at each start, up to this.
+    pub shards: u16,
+    /// For how long one of several shards may lose its CPU, while the others go on.
+    pub shard_stall: Duration,
 }
 
 pub struct Host {
@@ -158,7 +163,7 @@ impl World {
     /// Lets the next event happen.
     pub fn step(&mut self) {
         match self.agenda.advance() {
-            Event::Turn(host) => self.take_turn(host),
+            Event::Turn(host, shard) => self.take_turn(host, shard),
             Event::Arrival(flight) => self.arrive(flight),
             Event::SyncDone { host, sync } => self.finish_sync(host, sync),
             Event::Alarm { host, bell } => {
@@ -177,8 +182,23 @@ impl World {
         }
     }
 
+    /// Its first shard.
     pub fn node(&self, host: HostId) -> Option<&Node> {
-        self.hosts[host.0].process.as_ref().map(|process| &process.node)
+        self.shards(host).next()
+    }
+
+    pub fn shards(&self, host: HostId) -> impl Iterator<Item = &Node> {
+        self.hosts[host.0].process.iter().flat_map(|it| &it.shards).map(|it| &it.node)
+    }
+
+    pub fn status(&self, host: HostId) -> Option<Status> {
+        self.shards(host).map(Node::status).reduce(Status::merge)
+    }
+
+    fn counts_of(&self, host: HostId) -> Counts {
+        let mut counts = Counts::default();
+        self.shards(host).for_each(|node| counts.add_all(node.counts()));
+        counts
     }
 
     pub fn host_of(&self, node: NodeId) -> HostId {
@@ -209,11 +229,11 @@ impl World {
     }
 
     pub fn statuses(&self) -> Vec<Status> {
-        self.nodes().map(Node::status).collect()
+        self.running().into_iter().filter_map(|host| self.status(host)).collect()
     }
 
     pub fn copy_state(&self, host: HostId, partition: PartitionId) -> Option<CopyState> {
-        let mut copies = self.node(host)?.status().copies.into_iter();
+        let mut copies = self.status(host)?.copies.into_iter();
         copies.find(|copy| copy.partition == partition).map(|copy| copy.state)
     }
 
@@ -234,8 +254,9 @@ impl World {
         }
     }
 
+    /// Every shard of every running node.
     pub fn nodes(&self) -> impl Iterator<Item = &Node> {
-        self.hosts.iter().filter_map(|host| Some(&host.process.as_ref()?.node))
+        (0..self.hosts.len()).flat_map(|index| self.shards(HostId(index)))
     }
 
     /// The counts of all processes so far, dead or alive.

@@ -105,7 +105,7 @@ impl World {
         let process = self.process_mut(from);
         let state = LinkState::Dialing { since: now, waiting };
         process.links.insert(to, Link { number, state, busy_until: now });
-        let hello = Cargo::Hello(Box::new(process.node.hello()));
+        let hello = Cargo::Hello(Box::new(process.node().hello()));
         self.launch(from, to, number, hello);
     }
 
@@ -118,7 +118,7 @@ impl World {
     }
 
     pub(super) fn on_hello(&mut self, host: HostId, from: HostId, link: u64, greeting: Hello) {
-        let node = &self.process_mut(host).node;
+        let node = self.process_mut(host).node();
         let answer = Box::new(node.hello());
         let cargo = node.on_hello(greeting).map_or(Cargo::Reset, |()| Cargo::Welcome(answer));
         self.launch(host, from, link, cargo);
@@ -132,7 +132,7 @@ impl World {
         let LinkState::Dialing { waiting, .. } = &mut current.state else { return };
         let waiting = std::mem::take(waiting);
         current.state = LinkState::Open(greeting.incarnation);
-        if process.node.on_hello(greeting).is_err() {
+        if process.node().on_hello(greeting).is_err() {
             return self.close(host, from, link);
         }
         for bytes in waiting {
@@ -147,7 +147,7 @@ impl World {
         if let Some(current) = process.links.get_mut(&to).filter(|it| it.number == link) {
             current.state = LinkState::Closed { since };
             if hinted {
-                process.node.link_broken(other);
+                process.node().link_broken(other);
             }
         }
     }

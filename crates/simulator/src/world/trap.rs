@@ -44,8 +44,8 @@ pub(super) struct Traps {
 impl World {
     /// Yields the host that takes the bait. Dropping the result takes the trap away.
     pub fn set_trap(&mut self, bait: Bait) -> oneshot::Receiver<HostId> {
-        let counts = |host| Some((host, self.node(host)?.counts()));
-        self.traps.last_counts = self.running().into_iter().filter_map(counts).collect();
+        let counts = |host| (host, self.counts_of(host).0);
+        self.traps.last_counts = self.running().into_iter().map(counts).collect();
         let (spring, sprung) = oneshot::channel();
         self.traps.set.push((bait, spring));
         sprung
@@ -89,7 +89,7 @@ impl World {
 
     /// What a node has counted since its last turn.
     fn steps_taken(&mut self, host: HostId) -> Vec<&'static str> {
-        let counts = self.process_mut(host).node.counts();
+        let counts = self.counts_of(host).0;
         let before = self.traps.last_counts.entry(host).or_default();
         let grown = counts.iter().filter(|&(step, count)| Some(count) > before.get(step));
         let steps = grown.map(|(&step, _)| step).collect();
@@ -116,7 +116,7 @@ impl World {
         let mut in_doubt = Vec::new();
         let mut primaries = BTreeMap::new();
         for host in self.running() {
-            for activity in self.node(host).into_iter().flat_map(|node| node.activity()) {
+            for activity in self.shards(host).flat_map(|node| node.activity()) {
                 primaries.insert(activity.partition, host);
                 in_doubt.extend(
                     activity.in_doubt.iter().map(|it| (activity.partition, it.coordinator)),

@@ -112,7 +112,7 @@ impl Scenario {
         self.inflict(Fault::EmptyDisk, &[learner], millis(100)).await;
         while self.now() < deadline {
             self.lie_in_wait(Bait::Turn(learner), WAIT).await?;
-            let copies = self.world().node(learner)?.status().copies;
+            let copies = self.world().status(learner)?.copies;
             let learnt = copies.iter().filter(|copy| copy.state == CopyState::Learning);
             let mut casts = learnt.filter_map(|copy| self.cast(copy.partition, learner));
             if let Some(cast) = casts.find(|cast| cast.arbiter == learner) {

@@ -249,10 +249,11 @@ impl Replication {
             return self.control(|node| node.try_to_raise());
         }
         self.flush();
-        self.hand_over_primary();
+
         if self.local.now >= self.local.tick_at {
             self.control(|node| node.tick());
         }
+        self.hand_over_primary();
         let more_rows = self.move_rows();
         if self.local.cache.is_quarantined {
             self.control(|node| node.ask_for_comparisons());

@@ -8,7 +8,7 @@ use super::dealer::Role;
 use super::notices::Notice;
 use crate::control::Control;
 use crate::replica::Replica;
-use crate::{PartitionId, Replication};
+use crate::{PartitionId, Replication, ShardId};
 
 impl Control<'_> {
     /// At each tick. Returns whether a handover is under way.
@@ -39,7 +39,8 @@ impl Control<'_> {
     fn hand_over(&mut self, partition: PartitionId, role: Role) -> bool {
         let to = self.dealer.better_shard(self.cx.shard, role);
         // One that has yet to hear of an earlier epoch would make a second replica for it.
-        let Some(to) = to.filter(|it| self.notices[it.index()].is_empty()) else { return false };
+        let has_heard = |it: &ShardId| !self.notices[it.index()].iter().any(Notice::may_give_role);
+        let Some(to) = to.filter(has_heard) else { return false };
         let replica = self.replicas.remove(&partition).expect("it was just seen");
         self.summaries.replicas.insert(partition, replica.summary());
         self.in_transit.insert(partition, replica);

@@ -56,6 +56,24 @@ pub(crate) enum Notice {
 }
 
 impl Notice {
+    pub fn may_give_role(&self) -> bool {
+        match self {
+            Notice::Chosen(..)
+            | Notice::Merged { .. }
+            | Notice::AdoptOrphans
+            | Notice::Forwarded { .. } => true,
+            Notice::Version(_)
+            | Notice::Forked(_)
+            | Notice::Connected(_)
+            | Notice::LinkBroken(_)
+            | Notice::Invited { .. }
+            | Notice::NoPath { .. }
+            | Notice::SampleLoads(_)
+            | Notice::Ping(_)
+            | Notice::HandedOver(_) => false,
+        }
+    }
+
     /// Whether it tells of something that has been logged.
     pub fn follows_entry(&self) -> bool {
         matches!(self, Notice::Merged { .. } | Notice::Version(_) | Notice::Forked(_))

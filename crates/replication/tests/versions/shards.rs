@@ -105,7 +105,7 @@ fn primaries_are_dealt_evenly_but_only_once_the_cluster_is_finalized() {
     cluster.settle();
     assert_eq!(primaries(&cluster), [4, 0, 0, 0]);
     cluster.processes[0].node.finalize().unwrap();
-    cluster.run(2 * FAILOVER);
+    cluster.settle();
     assert_eq!(primaries(&cluster), [1, 1, 1, 1]);
 }
 
@@ -116,7 +116,7 @@ fn replicas_stay_spread_over_the_shards_as_nodes_join_and_restart() {
         cluster.start_with(rank, RELEASE, with_small_log);
         cluster.greet_all(rank);
         cluster.settle();
-        cluster.run(2 * FAILOVER);
+
         for Process { node, .. } in &cluster.processes {
             for state in [CopyState::Primary, CopyState::Backup] {
                 let copies = node.shards.iter().map(|it| it.replication.status().copies);

@@ -29,6 +29,12 @@ pub struct Experiment {
     /// The machines are in so many zones in turn
     #[arg(long)]
     pub zones: Option<NonZero<usize>>,
+    /// Each node has a shard for each
+    #[arg(long, default_value = "1")]
+    pub cores: NonZero<u16>,
+    /// A node draws its number of cores at each start, up to that
+    #[arg(long)]
+    pub vary_cores: bool,
     /// To start with. They split if nodes are added, until each has four [default: plenty]
     #[arg(long)]
     pub partitions: Option<u32>,
@@ -173,7 +179,7 @@ impl Experiment {
         let directory = Arc::new(directory);
         let seeds = Vec::from_iter((0..machines).map(|_| rng.random()));
         let threads = self.threads.min(machines / NODES_PER_THREAD).max(1);
-        let Experiment { small_limits, zones, .. } = *self;
+        let Experiment { small_limits, zones, cores, vary_cores, .. } = *self;
         Cluster::new(machines, threads, move |id| {
             let configure = move |config: &mut Config| {
                 config.profile.zone = zones.map(|zones| format!("zone-{}", id % zones));
@@ -181,7 +187,9 @@ impl Experiment {
                     (config.checkpoint_bytes, config.aggregation_threshold) = (64 << 10, 200);
                 }
             };
-            Machine::new(id, seeds[id], directory.clone(), Box::new(configure))
+            let mut machine = Machine::new(id, seeds[id], directory.clone(), Box::new(configure));
+            machine.cores = if vary_cores { 1 } else { cores.get() }..=cores.get();
+            machine
         })
     }
 

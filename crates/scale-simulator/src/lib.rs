@@ -30,4 +30,4 @@ pub use fault::{Fault, FaultKind, Target};
 pub use hardware::Steal;
 pub use report::{Latencies, Report};
 pub use scenario::Scenario;
-pub use seeds::run_fault_seed;
+pub use seeds::{FIRST_SHARDED_SEED, run_fault_seed};

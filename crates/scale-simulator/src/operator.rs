@@ -8,7 +8,6 @@ use shardline_bench::Part;
 use shardline_bench::invariants::Stored;
 use shardline_bench::workload::Workload;
 use shardline_client::Failure;
-use shardline_transaction::Node;
 use shardline_transaction::replication::Status;
 use shardline_value::Value;
 
@@ -36,7 +35,7 @@ impl Cluster {
     /// Waits as `shardline cluster wait` does.
     pub fn wait_until_healthy(&mut self) -> Result<()> {
         self.wait_until(|cluster| {
-            let statuses = cluster.each(|machine| machine.node().map(Node::status));
+            let statuses = cluster.each(|machine| machine.status());
             Status::problems(&Vec::from_iter(statuses.into_iter().flatten())).into_iter().next()
         })
     }

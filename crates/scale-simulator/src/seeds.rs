@@ -3,6 +3,7 @@
 //! Faults overlap, so nothing is demanded of latency. The invariants must hold, every acknowledged
 //! commit must be stored exactly once, and the cluster must be healthy again at the end.
 
+use std::num::NonZero;
 use std::time::Duration;
 
 use anyhow::{Result, ensure};
@@ -30,6 +31,8 @@ const CHAIN_CHECKS: [&str; 2] = [
 /// Only the larger ones have enough peers to use relays, and to report to the balancer through others.
 const NODES: [usize; 7] = [3, 30, 4, 5, 21, 8, 40];
 const SECONDS: u64 = 5;
+/// From here on a node has one to four shards, and another number after a restart.
+pub const FIRST_SHARDED_SEED: u64 = 1_000_000;
 
 impl Experiment {
     pub fn of_fault_seed(seed: u64) -> Experiment {
@@ -54,6 +57,9 @@ impl Experiment {
         if variant == VARIANTS.len() - 1 {
             experiment.without = vec!["refund".into(), "group_fare".into()];
             experiment.checks = CHAIN_CHECKS.map(String::from).into();
+        }
+        if seed >= FIRST_SHARDED_SEED {
+            (experiment.cores, experiment.vary_cores) = (const { NonZero::new(4).unwrap() }, true);
         }
         experiment.choice.riders = Some(2000);
         experiment

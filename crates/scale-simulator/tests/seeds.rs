@@ -3,7 +3,7 @@
 
 use std::thread;
 
-use shardline_scale_simulator::{Experiment, Report, run_fault_seed};
+use shardline_scale_simulator::{Experiment, FIRST_SHARDED_SEED, Report, run_fault_seed};
 
 /// Enough for every variant and every size of cluster.
 const SEEDS: u64 = 7;
@@ -14,6 +14,17 @@ fn payments_survive_faults_on_small_and_large_clusters() {
     let threads = Vec::from_iter((0..SEEDS).map(|seed| thread::spawn(move || run(seed))));
     let reports: Vec<Report> = threads.into_iter().map(|thread| thread.join().unwrap()).collect();
     for event in ["failover", "checkpoint", "message_aggregated"] {
+        assert!(reports.iter().any(|it| it.events().contains_key(event)), "no seed had a {event}");
+    }
+}
+
+#[test]
+fn payments_survive_faults_on_nodes_with_several_shards() {
+    let run = |seed| run_fault_seed(seed).unwrap_or_else(|error| panic!("seed {seed}: {error}"));
+    let seeds = FIRST_SHARDED_SEED + 1..FIRST_SHARDED_SEED + 5;
+    let threads = Vec::from_iter(seeds.map(|seed| thread::spawn(move || run(seed))));
+    let reports: Vec<Report> = threads.into_iter().map(|thread| thread.join().unwrap()).collect();
+    for event in ["failover", "backup_changed_shards"] {
         assert!(reports.iter().any(|it| it.events().contains_key(event)), "no seed had a {event}");
     }
 }

@@ -313,7 +313,7 @@ fn slow_shards_do_not_pass_a_ping_around_for_ever() {
         for step in 0..400 {
             for index in 1..=slow {
                 cluster.processes[primary].node.shards[index].is_stuck =
-                    (step + index * period / slow) % period != 0;
+                    !(step + index * period / slow).is_multiple_of(period);
             }
             cluster.step();
         }

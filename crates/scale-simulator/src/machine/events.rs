@@ -4,7 +4,7 @@ use std::cmp::Reverse;
 use std::collections::BinaryHeap;
 use std::time::Duration;
 
-use shardline_transaction::replication::{Incarnation, LogWrite};
+use shardline_transaction::replication::{Incarnation, LogWrite, Peer, ShardId};
 
 use super::generator::ClientEvent;
 use super::{MachineId, Message};
@@ -15,8 +15,10 @@ pub enum Event {
     /// A packet reaches the tunnel, and then leaves it.
     Arrive(MachineId, Message),
     Deliver(MachineId, Message),
-    Timer,
-    Turn,
+    Timer(ShardId),
+    Turn(ShardId),
+    /// A packet from one of the node's shards reaches the queue of another.
+    Sibling(Peer, ShardId, Vec<u8>),
     Append(Incarnation, Vec<LogWrite>),
     Synced(u64),
     Client(ClientEvent),

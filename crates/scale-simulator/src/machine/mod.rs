@@ -11,6 +11,7 @@ mod process;
 mod transaction;
 
 use std::collections::BTreeMap;
+use std::ops::RangeInclusive;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -42,7 +43,9 @@ pub struct Machine {
     configure: Configure,
     /// The share of its CPU time that its host takes.
     steal: f64,
-    node_thread: Thread,
+    /// The node draws its number of shards from these at each start.
+    pub cores: RangeInclusive<u16>,
+    shard_threads: Vec<Thread>,
     process: Option<Process>,
     has_power: bool,
     disk: Disk,
@@ -90,7 +93,8 @@ impl Machine {
             directory,
             configure,
             steal: 0.0,
-            node_thread: Thread::default(),
+            cores: 1..=1,
+            shard_threads: Vec::new(),
             process: None,
             has_power: true,
             disk: Disk::default(),
@@ -107,8 +111,9 @@ impl Machine {
                 Event::Transmit(messages) => self.transmit(messages),
                 Event::Arrive(from, message) => self.arrive(from, message),
                 Event::Deliver(from, message) => self.deliver(from, message),
-                Event::Timer => self.on_timer(),
-                Event::Turn => self.turn(),
+                Event::Timer(shard) => self.on_timer(shard),
+                Event::Turn(shard) => self.turn(shard),
+                Event::Sibling(from, shard, bytes) => self.on_sibling_packet(from, shard, bytes),
                 Event::Append(incarnation, writes) => self.append(incarnation, writes),
                 Event::Synced(number) => self.on_synced(number),
                 Event::Client(event) => self.on_client_event(event),
@@ -129,7 +134,7 @@ impl Machine {
     pub fn take_usage(&mut self) -> Usage {
         self.collect_counts();
         Usage {
-            node_cpu: std::mem::take(&mut self.node_thread.busy),
+            node_cpu: self.shard_threads.iter_mut().map(|it| std::mem::take(&mut it.busy)).sum(),
             tunnel_cpu: std::mem::take(&mut self.network.tunnel.busy),
             ..std::mem::take(&mut self.usage)
         }

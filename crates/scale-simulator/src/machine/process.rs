@@ -5,7 +5,9 @@
 
 use std::cell::Cell;
 use std::collections::BTreeMap;
+use std::hash::BuildHasher;
 use std::mem::take;
+use std::num::NonZero;
 use std::rc::Rc;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
@@ -13,11 +15,13 @@ use std::task::Wake;
 use std::time::Duration;
 
 use rand::Rng;
-use rustc_hash::FxHashMap;
+use rustc_hash::{FxBuildHasher, FxHashMap};
 use shardline_sql::SqlEngine;
 use shardline_store::Space;
-use shardline_transaction::replication::{Config, Hello, Incarnation, Peer, Time, WriteNumber};
-use shardline_transaction::{Catalog, Distribution, Engine, Halt, Node, Task, Txn};
+use shardline_transaction::replication::{
+    Config, Hello, Incarnation, Peer, ShardId, Status, Time, WriteNumber,
+};
+use shardline_transaction::{Catalog, Distribution, Engine, Halt, Node, ShardSeed, Task, Txn};
 
 use super::gateway::{ConnectionId, Gateway};
 use super::network::PeerMessage;
@@ -33,6 +37,7 @@ const MACHINES_TO_REPORT_STEAL: usize = 20;
 
 pub enum Input {
     Peer(MachineId, PeerMessage),
+    Sibling(Vec<u8>),
     Synced(WriteNumber),
     Request { connection: ConnectionId, is_first: bool, command: Command },
     HangUp(ConnectionId),
@@ -44,25 +49,32 @@ enum Link {
     Closed { since: Duration },
 }
 
-pub struct Process {
+/// What one of the node's threads runs.
+struct Shard {
     /// Declared before the node, so that its sessions are dropped while the node is still whole.
     gateway: Gateway,
     node: Node,
-    me: Peer,
     woken: Arc<Flag>,
-    jobs: Rc<Cell<u32>>,
-    links: FxHashMap<MachineId, Link>,
     inbox: Vec<Input>,
-    outbox: Vec<(MachineId, Message)>,
     /// When the node wants its next turn, and when the earliest timer that is set rings.
     deadline: Duration,
     timer: Duration,
     next_turn: Option<Duration>,
+    /// The node's counts when they were last collected.
+    counted: BTreeMap<&'static str, u64>,
+}
+
+pub struct Process {
+    shards: Vec<Shard>,
+    me: Peer,
+    jobs: Rc<Cell<u32>>,
+    links: FxHashMap<MachineId, Link>,
+    outbox: Vec<(MachineId, Message)>,
+    /// When the latest write reaches the disk. No shard's may overtake another's.
+    appended_at: Duration,
     paused_until: Duration,
     next_chores: Duration,
     average_steal: f32,
-    /// The node's counts when they were last collected.
-    counted: BTreeMap<&'static str, u64>,
 }
 
 #[derive(Default)]
@@ -113,33 +125,44 @@ impl Machine {
             return;
         }
         let (profile, incarnation) = (profile(self.id), Incarnation(self.rng.random()));
-        let (engine, jobs, woken) = (SqlEngine::new(), Rc::default(), Arc::<Flag>::default());
-        let metered = Rc::new(Metered(engine.clone(), Rc::clone(&jobs)));
         let mut config = Config::new(profile, incarnation);
         config.split_bytes = Some(2 << 30);
         (self.configure)(&mut config);
-        let node = Node::new(config, self.disk.replay(), metered, time(self.now));
-        let me = node.hello().peer();
-        node.set_waker(woken.clone().into());
+        let count = match self.cores.len() {
+            1 => *self.cores.start(),
+            _ => self.rng.random_range(self.cores.clone()),
+        };
+        let (count, jobs) = (NonZero::new(count).expect("a node has a shard"), Rc::default());
+        let seeds = ShardSeed::all(config, self.disk.replay(), count, time(self.now));
+        let shards = Vec::from_iter(seeds.into_iter().map(|seed| {
+            let (engine, woken) = (SqlEngine::new(), Arc::<Flag>::default());
+            let node = Node::from_seed(seed, Rc::new(Metered(engine.clone(), Rc::clone(&jobs))));
+            node.set_waker(woken.clone().into());
+            Shard {
+                gateway: Gateway::new(node.client(), engine, self.rng.random()),
+                node,
+                woken,
+                inbox: Vec::new(),
+                deadline: self.now,
+                timer: Duration::MAX,
+                next_turn: None,
+                counted: BTreeMap::new(),
+            }
+        }));
+        self.shard_threads.resize_with((*self.cores.end()).into(), Default::default);
         self.has_power = true;
         self.process = Some(Process {
-            gateway: Gateway::new(node.client(), engine, self.rng.random()),
-            node,
-            me,
-            woken,
+            me: shards[0].node.me(),
+            shards,
             jobs,
             links: FxHashMap::default(),
-            inbox: Vec::new(),
             outbox: Vec::new(),
-            deadline: self.now,
-            timer: Duration::MAX,
-            next_turn: None,
+            appended_at: self.now,
             paused_until: self.now,
             next_chores: self.now,
             average_steal: 0.0,
-            counted: BTreeMap::new(),
         });
-        self.wake();
+        self.shard_ids().for_each(|shard| self.wake(shard));
     }
 
     /// The kernel closes the connections of a process that is killed.
@@ -147,7 +170,11 @@ impl Machine {
         let Some(process) = self.stop() else { return };
         let resets = process.links.keys().map(|&peer| (peer, Message::Peer(PeerMessage::Reset)));
         self.schedule(self.now, Event::Transmit(resets.collect()));
-        process.gateway.connections().for_each(|connection| self.refuse(connection));
+        process
+            .shards
+            .iter()
+            .flat_map(|it| it.gateway.connections())
+            .for_each(|connection| self.refuse(connection));
     }
 
     pub fn cut_power(&mut self) {
@@ -168,12 +195,24 @@ impl Machine {
     }
 
     pub fn node(&self) -> Option<&Node> {
-        self.process.as_ref().map(|process| &process.node)
+        self.process.as_ref().map(Process::node)
+    }
+
+    pub fn status(&self) -> Option<Status> {
+        self.process.as_ref()?.shards.iter().map(|it| it.node.status()).reduce(Status::merge)
+    }
+
+    fn shard_ids(&self) -> impl Iterator<Item = ShardId> + use<> {
+        (0..self.process.as_ref().map_or(0, |it| it.shards.len() as u16)).map(ShardId)
+    }
+
+    fn shard(&mut self, id: ShardId) -> Option<&mut Shard> {
+        self.process.as_mut()?.shards.get_mut(id.index())
     }
 
     /// Gives the node an operator's command, and the turn that it is owed after any input.
     pub fn command<T>(&mut self, command: impl FnOnce(&Node) -> T) -> Option<T> {
-        self.wake();
+        self.wake(ShardId::FIRST);
         self.node().map(command)
     }
 
@@ -189,126 +228,176 @@ impl Machine {
 
     pub(super) fn collect_counts(&mut self) {
         let Some(process) = &mut self.process else { return };
-        for (event, count) in process.node.counts() {
-            let before = process.counted.insert(event, count).unwrap_or(0);
-            *self.usage.events.entry(event).or_default() += count - before;
+        for Shard { node, counted, .. } in &mut process.shards {
+            for (event, count) in node.counts() {
+                let before = counted.insert(event, count).unwrap_or(0);
+                *self.usage.events.entry(event).or_default() += count - before;
+            }
         }
     }
 
     pub(super) fn feed(&mut self, input: Input) {
-        if let Some(process) = &mut self.process {
-            process.inbox.push(input);
-            self.wake();
+        let Some(process) = &self.process else { return };
+        let count = process.shards.len() as u64;
+        self.usage.packets_received +=
+            u64::from(matches!(input, Input::Peer(_, PeerMessage::Packet { .. })));
+        match input {
+            Input::Peer(machine, PeerMessage::Packet { from, to, bytes }) if count > 1 => {
+                for (shard, bytes) in process.node().dealer().deal(&bytes).expect("a peer's packet")
+                {
+                    self.feed_shard(
+                        shard,
+                        Input::Peer(machine, PeerMessage::Packet { from, to, bytes }),
+                    );
+                }
+            }
+            Input::Synced(write) => {
+                self.shard_ids().for_each(|it| self.feed_shard(it, Input::Synced(write)));
+            }
+            Input::Request { connection, .. } | Input::HangUp(connection) => {
+                let shard = FxBuildHasher.hash_one(connection) % count;
+                self.feed_shard(ShardId(shard as u16), input);
+            }
+            input => self.feed_shard(ShardId::FIRST, input),
         }
     }
 
-    fn wake(&mut self) {
-        let Some(process) = self.process.as_mut().filter(|it| it.next_turn.is_none()) else {
-            return;
-        };
-        let runnable = self.now.max(process.paused_until);
-        let start = self.node_thread.start(runnable, self.steal, &mut self.rng);
-        process.next_turn = Some(start);
-        self.schedule(start, Event::Turn);
+    pub(super) fn on_sibling_packet(&mut self, from: Peer, to: ShardId, bytes: Vec<u8>) {
+        if self.incarnation() == Some(from.incarnation) {
+            self.feed_shard(to, Input::Sibling(bytes));
+        }
     }
 
-    pub(super) fn on_timer(&mut self) {
-        let Some(process) = self.process.as_mut().filter(|it| it.timer == self.now) else { return };
-        process.timer = Duration::MAX;
-        self.set_timer();
+    fn feed_shard(&mut self, id: ShardId, input: Input) {
+        if let Some(shard) = self.shard(id) {
+            shard.inbox.push(input);
+            self.wake(id);
+        }
     }
 
-    fn set_timer(&mut self) {
+    fn wake(&mut self, id: ShardId) {
         let Some(process) = &mut self.process else { return };
-        let deadline = process.deadline;
-        if deadline <= self.now {
-            self.wake();
-        } else if deadline < process.timer {
-            process.timer = deadline;
-            self.schedule(deadline, Event::Timer);
+        let next_turn @ None = &mut process.shards[id.index()].next_turn else { return };
+        let runnable = self.now.max(process.paused_until);
+        let start = self.shard_threads[id.index()].start(runnable, self.steal, &mut self.rng);
+        *next_turn = Some(start);
+        self.schedule(start, Event::Turn(id));
+    }
+
+    pub(super) fn on_timer(&mut self, id: ShardId) {
+        let now = self.now;
+        let Some(shard) = self.shard(id).filter(|it| it.timer == now) else { return };
+        shard.timer = Duration::MAX;
+        self.set_timer(id);
+    }
+
+    fn set_timer(&mut self, id: ShardId) {
+        let now = self.now;
+        let Some(shard) = self.shard(id) else { return };
+        let deadline = shard.deadline;
+        if deadline <= now {
+            self.wake(id);
+        } else if deadline < shard.timer {
+            shard.timer = deadline;
+            self.schedule(deadline, Event::Timer(id));
         }
     }
 
-    pub(super) fn turn(&mut self) {
+    pub(super) fn turn(&mut self, id: ShardId) {
         let now = self.now;
-        let Some(mut process) = self.process.take_if(|it| it.next_turn == Some(now)) else {
+        if self.shard(id).and_then(|it| it.next_turn.take_if(|at| *at == now)).is_none() {
             return;
+        }
+        let Some(mut process) = self.process.take_if(|it| now >= it.paused_until) else {
+            return self.wake(id);
         };
-        process.next_turn = None;
-        if now < process.paused_until {
-            self.process = Some(process);
-            return self.wake();
-        }
         let mut cpu = cost::TURN;
-        for input in take(&mut process.inbox) {
-            cpu += self.take_input(&mut process, input);
+        for input in take(&mut process.shards[id.index()].inbox) {
+            cpu += self.take_input(&mut process, id, input);
         }
-        if now >= process.next_chores {
+        if id == ShardId::FIRST && now >= process.next_chores {
             self.do_chores(&mut process);
         }
-        process.gateway.run(now);
-        process.woken.take();
-        let wanted = process.node.turn(time(now));
-        process.gateway.run(now);
-        let pause = if process.woken.take() { Duration::ZERO } else { wanted - time(now) };
-        process.deadline = now + pause.min(process.next_chores - now);
-
-        let computed = self.node_thread.work(now, cpu + cost::JOB * process.jobs.take());
-        let writes = Vec::from_iter(std::iter::from_fn(|| process.node.poll_write()));
-        if !writes.is_empty() {
-            self.schedule(computed, Event::Append(process.me.incarnation, writes));
+        let shard = &mut process.shards[id.index()];
+        shard.gateway.run(now);
+        shard.woken.take();
+        let wanted = shard.node.turn(time(now));
+        shard.gateway.run(now);
+        shard.deadline = if shard.woken.take() { now } else { now + (wanted - time(now)) };
+        if id == ShardId::FIRST {
+            shard.deadline = shard.deadline.min(process.next_chores);
         }
-        self.send_output(&mut process, computed);
+
+        let computed =
+            self.shard_threads[id.index()].work(now, cpu + cost::JOB * process.jobs.take());
+        let writes = Vec::from_iter(std::iter::from_fn(|| shard.node.poll_write()));
+        if !writes.is_empty() {
+            process.appended_at = process.appended_at.max(computed);
+            self.schedule(process.appended_at, Event::Append(process.me.incarnation, writes));
+        }
+        self.send_output(&mut process, id, computed);
         self.process = Some(process);
-        self.set_timer();
+        self.set_timer(id);
+        for other in self.shard_ids().filter(|&it| it != id) {
+            if self.shard(other).is_some_and(|it| it.woken.take()) {
+                self.wake(other);
+            }
+        }
     }
 
     /// Returns the CPU time that it takes.
-    fn take_input(&mut self, process: &mut Process, input: Input) -> Duration {
+    fn take_input(&mut self, process: &mut Process, id: ShardId, input: Input) -> Duration {
+        let Shard { node, gateway, .. } = &mut process.shards[id.index()];
         match input {
             Input::Peer(from, PeerMessage::Connect(hello)) => {
-                let accept = PeerMessage::Accept(Box::new(process.node.hello()));
+                let accept = PeerMessage::Accept(Box::new(process.node().hello()));
                 process.outbox.push((from, Message::Peer(accept)));
                 process.open(from, *hello, self.now);
             }
             Input::Peer(from, PeerMessage::Accept(hello)) => process.open(from, *hello, self.now),
             Input::Peer(from, PeerMessage::Reset) => process.close(from, self.now),
             Input::Peer(_, PeerMessage::Packet { from, bytes, .. }) => {
-                self.usage.packets_received += 1;
-                process.node.receive(time(self.now), from, &bytes).expect("a peer's packet");
+                node.receive(time(self.now), from, &bytes).expect("a peer's packet");
                 return cost::RECEIVE + cost::BYTE * bytes.len() as u32;
             }
-            Input::Synced(write) => process.node.synced(time(self.now), write),
+            Input::Sibling(bytes) => {
+                node.receive(time(self.now), process.me, &bytes).expect("its own packet");
+                return cost::BYTE * bytes.len() as u32;
+            }
+            Input::Synced(write) => node.synced(time(self.now), write),
             Input::Request { connection, is_first, command } => {
-                if !process.gateway.request(connection, is_first, command) {
+                if !gateway.request(connection, is_first, command) {
                     self.refuse(connection);
                 }
                 return cost::STATEMENT;
             }
-            Input::HangUp(connection) => process.gateway.hang_up(connection, self.now),
+            Input::HangUp(connection) => gateway.hang_up(connection, self.now),
         }
         Duration::ZERO
     }
 
     fn do_chores(&mut self, process: &mut Process) {
         process.next_chores = self.now + CHORE_INTERVAL;
-        if self.id != 0 && process.node.hello().cluster.is_none() {
+        if self.id != 0 && process.node().hello().cluster.is_none() {
             process.connect(0, Vec::new(), self.now);
         }
         process.average_steal += 0.056 * (self.steal as f32 - process.average_steal);
         let is_reported = process.average_steal > REPORTED_STEAL
-            && process.node.machine_count() >= MACHINES_TO_REPORT_STEAL;
-        process.node.set_cpu_steal(if is_reported { process.average_steal } else { 0.0 });
+            && process.node().machine_count() >= MACHINES_TO_REPORT_STEAL;
+        process.node().set_cpu_steal(if is_reported { process.average_steal } else { 0.0 });
     }
 
-    fn send_output(&mut self, process: &mut Process, computed: Duration) {
-        while let Some(packet) = process.node.poll_packet() {
+    fn send_output(&mut self, process: &mut Process, id: ShardId, computed: Duration) {
+        while let Some((to, bytes)) = process.shards[id.index()].node.poll_sibling_packet() {
+            self.schedule(computed, Event::Sibling(process.me, to, bytes));
+        }
+        while let Some(packet) = process.shards[id.index()].node.poll_packet() {
             let to = self.directory[&packet.to];
-            if process.links.contains_key(&to) || process.node.address_of(packet.to).is_some() {
+            if process.links.contains_key(&to) || process.node().address_of(packet.to).is_some() {
                 process.send(to, packet.bytes, self.now);
             }
         }
-        for (connection, response) in process.gateway.take_responses() {
+        for (connection, response) in process.shards[id.index()].gateway.take_responses() {
             match connection.machine {
                 Some(to) => process.outbox.push((to, Message::Response(connection, response))),
                 None => self.responses.push((connection.number, response)),
@@ -321,13 +410,18 @@ impl Machine {
                 self.usage.bytes_sent += bytes.len() as u64;
                 cpu += cost::BYTE * bytes.len() as u32;
             }
-            let sent = self.node_thread.work(computed, cpu);
+            let sent = self.shard_threads[id.index()].work(computed, cpu);
             self.send_at(sent, to, message);
         }
     }
 }
 
 impl Process {
+    /// Whatever concerns the whole node goes to its first shard.
+    fn node(&self) -> &Node {
+        &self.shards[0].node
+    }
+
     fn send(&mut self, to: MachineId, bytes: Vec<u8>, now: Duration) {
         match self.links.get_mut(&to) {
             Some(&mut Link::Open(incarnation)) => {
@@ -344,12 +438,12 @@ impl Process {
 
     fn connect(&mut self, to: MachineId, waiting: Vec<Vec<u8>>, now: Duration) {
         self.links.insert(to, Link::Connecting { since: now, waiting });
-        self.outbox.push((to, Message::Peer(PeerMessage::Connect(Box::new(self.node.hello())))));
+        self.outbox.push((to, Message::Peer(PeerMessage::Connect(Box::new(self.node().hello())))));
     }
 
     fn open(&mut self, peer: MachineId, hello: Hello, now: Duration) {
         let incarnation = hello.incarnation;
-        self.node.on_hello(hello).expect("there is only one cluster");
+        self.node().on_hello(hello).expect("there is only one cluster");
         if let Some(Link::Connecting { waiting, .. }) =
             self.links.insert(peer, Link::Open(incarnation))
         {
@@ -360,7 +454,7 @@ impl Process {
     fn close(&mut self, peer: MachineId, now: Duration) {
         if !matches!(self.links.get(&peer), None | Some(Link::Closed { .. })) {
             self.links.insert(peer, Link::Closed { since: now });
-            self.node.link_broken(profile(peer).id());
+            self.node().link_broken(profile(peer).id());
         }
     }
 }

@@ -56,7 +56,7 @@ pub use log::queue::LogQueue;
 pub use log::replay::Replay;
 pub use net::packet::{Frame, frames};
 pub use old_disks::ancestry::{Ancestor, Progress};
-pub use replica::Barrier;
+pub use replica::{Barrier, LogPosition, PrimaryLink};
 pub use replication::Replication;
 pub use shard::dealer::Dealer;
 pub use status::*;

@@ -46,6 +46,7 @@ pub use catalog::{Catalog, CatalogVersion};
 pub use counter::draw::Drawer;
 pub use engine::*;
 pub use gateway::client::Client;
+pub use gateway::confirmations::Shows;
 pub use gateway::interactive::Interactive;
 pub use gateway::requests::Request;
 pub use gateway::rpc::Rpc;

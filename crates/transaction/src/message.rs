@@ -10,7 +10,7 @@ use std::borrow::Cow;
 use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
-use shardline_replication::{EpochNumber, Incarnation, PartitionId, Peer};
+use shardline_replication::{EpochNumber, Incarnation, LogPosition, PartitionId, Peer};
 use shardline_store::Space;
 
 use crate::catalog::locks::LockRequest;
@@ -57,6 +57,13 @@ pub(crate) enum Message<'a> {
     /// Since cluster version 3. From a backup to its primaries and the placement driver, for as long
     /// as it is at its memory limit.
     MemoryShort,
+    /// From a gateway, beside work that ends with [`Finish::Attest`]. Since cluster version 4.
+    IsBackup {
+        partition: PartitionId,
+        epoch: EpochNumber,
+        attempt: AttemptId,
+        step: u32,
+    },
 }
 
 #[derive(Debug, Deserialize, Serialize)]
@@ -174,6 +181,11 @@ pub(crate) enum ToCoordinator {
         length: Option<u64>,
         done: Box<Done>,
     },
+    /// The answer to `IsBackup`. Since cluster version 4.
+    Attested {
+        step: u32,
+        is_backup: bool,
+    },
 }
 
 /// Of a big reply; see `participant::big_replies`. Since cluster version 3.
@@ -216,6 +228,12 @@ pub(crate) enum Report {
     /// It is too bulky to prepare early, and must be asked again when no work can follow.
     /// Since cluster version 3.
     Bulky,
+    /// It has confirmed or attested. Since cluster version 4.
+    Position(LogPosition),
+    /// It has prepared, but a cut may have pinned it before that. Since cluster version 4.
+    MetCut,
+    /// It has confirmed in place of preparing. Since cluster version 4.
+    OnlyRead,
 }
 
 /// A possible last agent. The greatest is chosen.
@@ -539,6 +557,13 @@ pub(crate) enum Finish {
     Lend {
         coordinator: PartitionId,
         terms: LoanTerms,
+    },
+    /// As `Confirm`, but the sender asks the backup itself. Since cluster version 4.
+    Attest,
+    /// As a `Prepare` that is not early, but one that has only read confirms instead; see
+    /// `coordinator::readers`. Since cluster version 4.
+    PrepareWrites {
+        coordinator: PartitionId,
     },
 }
 

@@ -237,6 +237,9 @@ impl Node {
                 acks.into_iter().for_each(|ack| state.on_ack(ack));
             }
             Message::WantCatalog { version, have } => state.on_want_catalog(from, version, &[have]),
+            Message::IsBackup { partition, epoch, attempt, step } => {
+                state.on_is_backup(from, (attempt, partition, step), epoch);
+            }
             Message::MemoryShort => state.on_memory_short(from.peer.node),
             Message::Transfer(message) => state.on_transfer_message(from, message),
             Message::Catalog { version, base, changes, delta } => {

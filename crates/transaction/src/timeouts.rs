@@ -44,6 +44,11 @@ pub fn queueing_threshold(replication: &Replication) -> Duration {
     TICK + replication.retry_delay() / 2
 }
 
+/// How much later than the primary a backup may answer, when both are asked at once.
+pub fn backup_lag(replication: &Replication) -> Duration {
+    queueing_threshold(replication) / 2
+}
+
 /// How long the leader of a cut keeps commits paused for a node that does not reply.
 pub fn pause_limit(replication: &Replication, usual: Duration, tries: u32) -> Duration {
     (commit_time(replication).max(3 * usual) * (1 << tries.min(4))).min(FAILOVER / 6)

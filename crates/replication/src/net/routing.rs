@@ -25,6 +25,8 @@ pub(crate) struct Routing {
     askers: FxHashMap<PartitionId, (BTreeSet<NodeId>, Time)>,
     /// Nodes whose connection has just broken, or that have just become a primary.
     loss_suspected_until: FxHashMap<NodeId, Time>,
+    /// How often each node has connected.
+    pub connections: FxHashMap<NodeId, u64>,
 }
 
 impl Routing {

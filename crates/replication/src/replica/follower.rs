@@ -37,7 +37,7 @@ pub(super) fn checksum_of(batch: &[u8]) -> u64 {
 
 impl Replica {
     /// The stream that a message belongs to, unless this node is fenced off from it.
-    fn stream(&self, from: Peer, number: EpochNumber) -> Option<Following> {
+    pub(super) fn stream(&self, from: Peer, number: EpochNumber) -> Option<Following> {
         self.following.filter(|Following { epoch, .. }| {
             (epoch.primary, epoch.number) == (from, number) && self.epoch_state.permits(number)
         })

@@ -10,6 +10,7 @@
 //! One rule orders disk and network throughout: a message that acknowledges anything on disk leaves
 //! only after the log has fsynced everything appended before it.
 
+mod attest;
 mod failover;
 mod follower;
 mod primary;
@@ -18,6 +19,7 @@ mod switchover;
 pub(crate) mod transfer;
 mod witness;
 
+pub use attest::{LogPosition, PrimaryLink};
 pub use primary::Barrier;
 pub(crate) use primary::Leader;
 use rustc_hash::FxHashMap;

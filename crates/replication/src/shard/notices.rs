@@ -109,6 +109,7 @@ impl Control<'_> {
                     self.cx.follow_node_entry();
                 }
                 Notice::Connected(peer) => {
+                    *self.routing.connections.entry(peer.node).or_default() += 1;
                     self.replicas.values_mut().for_each(|it| it.on_connection(&mut self.cx, peer));
                 }
                 Notice::LinkBroken(node) => {

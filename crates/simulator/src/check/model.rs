@@ -156,6 +156,7 @@ impl Run<'_> {
             | Step::Follow { .. }
             | Step::ExpectReadOnly
             | Step::Pipeline
+            | Step::ShowOwnReads
             | Step::CheckDefinition(_)
             | Step::KeepDefinition { .. }
             | Step::Post { .. }

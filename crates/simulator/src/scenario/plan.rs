@@ -218,6 +218,7 @@ impl Plan {
             payments: 0.0,
             catalog_work: 0.0,
             pipelined: 0.0,
+            own_reads: 0.0,
             defined: 0.0,
             feed: has_feed,
             founded_with: splits.then(|| rng.within(1..=3)),
@@ -252,6 +253,7 @@ impl Plan {
         }
         if pipelines {
             (repertoire.pipelined, repertoire.blocks) = (0.5, 0.7);
+            repertoire.own_reads = rng.pick(&[0.0, 0.9]);
         }
         let rest = millis(rng.pick(&[200, 600]) * u64::from(clients));
         let think = millis(rng.pick(if stormy { &[1, 10, 600] } else { &[1, 5] }));

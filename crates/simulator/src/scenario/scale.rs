@@ -63,6 +63,7 @@ impl Scenario {
             payments: 0.0,
             catalog_work: 0.0,
             pipelined: 0.0,
+            own_reads: 0.0,
             defined: 0.0,
             length: 1,
             blocks: 0.0,

@@ -52,6 +52,8 @@ pub struct Repertoire {
     pub catalog_work: f64,
     /// The share of the steps of blocks whose results the client does not look at yet.
     pub pipelined: f64,
+    /// The same for steps that show only their own reads.
+    pub own_reads: f64,
     /// The share of blocks that use the definition, and so keep it until they commit.
     pub defined: f64,
     /// Whether each node has one more client, which only reads.

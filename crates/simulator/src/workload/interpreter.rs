@@ -9,7 +9,7 @@ use shardline_store::{Batch, Space};
 use shardline_transaction::feed::{Event, Events, Position, Timestamp};
 use shardline_transaction::{
     Abort, Catalog, Claim, Distribution, Drawer, Engine, FIRST_ENGINE_SPACE, Halt, Mode,
-    PartitionId, SchemaLocks, SchemaPriority, Task, Txn,
+    PartitionId, SchemaLocks, SchemaPriority, Shows, Task, Txn,
 };
 
 use super::Workload;
@@ -160,7 +160,8 @@ impl Run {
                 }
             }
             Step::ExpectReadOnly => self.txn.expect_read_only(),
-            Step::Pipeline => self.txn.set_pipelined(true),
+            Step::Pipeline => self.txn.set_shows(Shows::Acknowledgement),
+            Step::ShowOwnReads => self.txn.set_shows(Shows::OwnReads),
             Step::WriteReference => {
                 let (space, key) = SETTINGS;
                 let catalog = self.txn.lock_reference_rows(space, &[key], Mode::Exclusive).await?;

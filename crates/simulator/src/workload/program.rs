@@ -154,6 +154,9 @@ pub enum Step {
     Publish(Published, u32),
     /// After an `Alter`: sets a deadline, and publishes it in a partition.
     CommitWithin(Duration, PartitionId),
+
+    /// Added by a session. Begins a step of a block that need not show the earlier ones to be still true.
+    ShowOwnReads,
 }
 
 #[derive(Clone, Copy, Debug, Deserialize, Serialize)]

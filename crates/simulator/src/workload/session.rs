@@ -131,12 +131,16 @@ impl Session {
             let is_pipelined = pipelined > 0.0 && self.rng.chance(pipelined);
             let mut hint = Vec::from_iter(is_one_step.then_some(Step::ExpectReadOnly));
             hint.extend(is_pipelined.then_some(Step::Pipeline));
+            let own_reads = self.workload.repertoire.own_reads;
+            let shows_own_reads = !is_pipelined && own_reads > 0.0 && self.rng.chance(own_reads);
+            hint.extend(shows_own_reads.then_some(Step::ShowOwnReads));
             hint.extend(check(&report).into_iter().chain(keep.clone()));
             let job = encode(&Job { id: done.id, steps: [hint, steps.clone()].concat() });
             done.steps.push(Step::Try { steps, undo });
             // The block still holds its locks, so all that it has seen must be true now.
             let entry = self.begin(Kind::Step, done.clone());
-            if draft.frozen {
+            // Or at some instant of the block.
+            if draft.frozen || shows_own_reads {
                 self.workload.history.borrow_mut().backdate(entry, whole);
             }
             let has_failed = match self.step(&mut block, job, undo).await {

@@ -8,7 +8,7 @@ use std::rc::Rc;
 
 use rustc_hash::FxBuildHasher;
 use shardline_fiber::{afford, guard, guard_future, step};
-use shardline_transaction::{Abort, Halt, Txn};
+use shardline_transaction::{Abort, Halt, Shows, Txn};
 use shardline_value::{Result, SqlError, Value, row};
 use smallvec::SmallVec;
 
@@ -436,8 +436,8 @@ impl Run {
         if !Rc::ptr_eq(&settings, &self.settings()) && (reply.error.is_none() || has_rows()) {
             reply.assigned = Some(self.session.assigned().clone());
         }
-        if self.here.is_none() {
-            self.txn.set_pipelined(reply.only_acknowledges() && !is_outdated);
+        if self.here.is_none() && (is_outdated || !reply.only_acknowledges()) {
+            self.txn.show_reads();
         }
         let encoded = match reply.error {
             Some(_) => Err(reply.to_halt(self.txn.cluster_version())),
@@ -515,7 +515,11 @@ impl Run {
             self.outdate_reads_ahead(planned.plan.as_ref());
         }
         if self.here.is_none() {
-            self.txn.set_pipelined(planned.tag.is_write() && planned.columns.is_none());
+            self.txn.set_shows(match &planned.plan {
+                _ if planned.tag.is_write() && planned.columns.is_none() => Shows::Acknowledgement,
+                Some(_) if !planned.footprint.scatters => Shows::OwnReads,
+                _ => Shows::Everything,
+            });
         }
         if let Some(piece) = piece {
             self.plan_draws(&planned.footprint);

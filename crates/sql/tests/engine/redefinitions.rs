@@ -851,7 +851,7 @@ fn a_block_that_has_read_the_catalog_needs_only_the_partitions_of_its_rows() {
 }
 
 #[test]
-fn a_read_of_the_catalog_costs_a_block_of_several_partitions_no_round_trip() {
+fn a_read_of_the_catalog_costs_a_block_of_several_partitions_one_round_trip() {
     let [plain, noted] = ["SELECT", "SELECT current_schema()"].map(|first| {
         let node = TestNode::with_peers(4, 7);
         let _sessions = Sessions::start(&node.engine, node.node.client(), drop);
@@ -862,5 +862,5 @@ fn a_read_of_the_catalog_costs_a_block_of_several_partitions_no_round_trip() {
         assert_eq!(node.wait(node.step(&mut block, "SELECT n FROM v WHERE id = 1")).error, None);
         (node.now.get() - began).div_duration_f64(node.round_trip)
     });
-    assert!(noted < plain + 0.5, "{noted} round trips, not {plain}");
+    assert!(plain < 1.5 && noted < 2.5, "{plain} and {noted} round trips");
 }

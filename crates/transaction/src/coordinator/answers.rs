@@ -25,9 +25,11 @@ impl Attempt {
         let participant = self.participants.get_mut(&partition);
         let Some(participant) = participant.filter(|it| step >= it.answered) else { return Ok(()) };
         participant.read_set = None;
-        let mut is_news = false;
+        participant.is_unlogged = matches!(report, Report::OnlyRead);
+        let (mut is_news, mut has_met_cut) = (false, false);
         match report {
-            Report::Nothing => {}
+            Report::Nothing | Report::Position(_) | Report::OnlyRead => {}
+            Report::MetCut => has_met_cut = true,
             Report::Bulky => participant.is_bulky = true,
             Report::Catalog(version) => self.schema.report_stale(version, from.into()),
             Report::ReadSet(read_set) => participant.read_set = Some(read_set),
@@ -35,6 +37,9 @@ impl Attempt {
                 participant.registration = Some(registration);
                 is_news = self.note_speculation();
             }
+        }
+        if let Some(readers) = &mut self.participants.unlogged_readers {
+            readers.has_met_cut |= has_met_cut;
         }
         match result {
             // An interactive transaction runs just the step again.
@@ -100,6 +105,12 @@ impl State {
                 };
                 self.on_coordinator_message(from, id, partition, answer);
             }
+            (ToCoordinator::Attested { step, is_backup }, _) => {
+                attempt.make_rare().confirmations.on_attested(partition, step, is_backup);
+                if attempt.participants.unanswered == 0 {
+                    attempt.wake();
+                }
+            }
             (ToCoordinator::HoldsUpMove, _) => self.on_holding_up_move(id, partition),
             (ToCoordinator::HoldsUpShare, _) => self.abort(id, Abort::Mispredicted),
             (ToCoordinator::IsRunning, _) | (_, None) => {}
@@ -132,6 +143,9 @@ impl State {
                 if let Some(offer) = done.offer.take() {
                     self.offers.accept((*offer).clone(), now);
                     attempt.make_rare().shares.keep_offer(offer);
+                }
+                if let Some(rare) = attempt.rare_mut() {
+                    rare.confirmations.on_done(&self.replication, partition, &done);
                 }
                 if let Err(why) = attempt.on_done(from, partition, done, now) {
                     return self.abort(id, why);

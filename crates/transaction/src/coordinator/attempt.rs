@@ -55,7 +55,7 @@ pub(crate) struct Attempt {
     pub deferred: Deferred,
     pub snapshot: SnapshotUse,
     pub standing: Standing,
-    rare: Option<Box<Rare>>,
+    pub(super) rare: Option<Box<Rare>>,
 }
 
 /// The state of the features that a plain payment does not use.

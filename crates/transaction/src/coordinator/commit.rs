@@ -10,6 +10,7 @@ use shardline_store::Batch;
 
 use super::decision::Decision;
 use super::participants::Participant;
+use super::readers::UnloggedReaders;
 use super::replies::record_reply;
 use crate::feed::Timestamp;
 use crate::feed::width::FEW_EVENTS;
@@ -103,12 +104,27 @@ impl Txn {
 
     /// Has every participant prepare that has not, or has had more work since.
     fn send_prepares(&self, is_speculative: bool) -> Result<(), Abort> {
+        let spares_readers = {
+            let state = self.shared.state();
+            state.cuts.watch.spares_readers(&state.replication) && !state.cuts.member.is_paused()
+        } && !self.with_branch(|branch| branch.publishes())?;
         self.with_attempt(|attempt, replication| {
             let queued = || attempt.participants.values().flat_map(|it| &it.unsent);
             let may_lock_more = attempt.participants.unanswered() > 0
                 || queued().any(|op| matches!(op, Op::Assumed(_) | Op::InShare(_)));
             let early = is_speculative || may_lock_more;
-            let prepare = Finish::Prepare { coordinator: self.partition(), early };
+            let mut prepare = Finish::Prepare { coordinator: self.partition(), early };
+            if spares_readers
+                && !early
+                && !attempt.participants.have_published
+                && attempt.participants.values().any(|it| !it.wrote)
+            {
+                replication.count("readers_asked_to_confirm");
+                let asked_at = replication.now();
+                attempt.participants.unlogged_readers =
+                    Some(UnloggedReaders { asked_at, has_met_cut: false });
+                prepare = Finish::PrepareWrites { coordinator: self.partition() };
+            }
             attempt
                 .send_to(replication, prepare, |_, it| !it.is_ready && it.registration.is_none());
         })
@@ -130,6 +146,9 @@ impl Txn {
             (attempt.participants.have_published, attempt.tries.is_some())
         })?;
         let publishes = others_publish || self.with_branch(|branch| branch.publishes())?;
+        if self.must_readers_log(publishes) {
+            Box::pin(self.log_readers()).await?;
+        }
         let mut stamp = None;
         if publishes {
             // One that can be run again had better wait without its locks.
@@ -153,12 +172,14 @@ impl Txn {
             self.check_definitions()?;
         }
         if self.with_branch(|branch| branch.writes.is_empty())? && !others_wrote {
+            self.with_attempt(|attempt, node| attempt.release_readers(node))?;
             return self.release_coordinator();
         }
         let (here, state) = (self.partition(), &mut *self.shared.state());
         let stamp = stamp.unwrap_or_else(|| state.stamp(here));
         state.attempts[&self.attempt].catalog.check_deadline(stamp.timestamp)?;
         let attempt = state.attempts.remove(&self.attempt).expect("the attempt was just seen");
+        attempt.release_readers(&mut state.replication);
         let primary = state.primaries.get_mut(&here).expect("the branch was just seen");
         let prepared = attempt.participants.iter().filter(|(_, it)| it.is_prepared);
         let mut prepared: Vec<PartitionId> = prepared.map(|(&partition, _)| partition).collect();

@@ -9,6 +9,7 @@ pub mod moves;
 pub mod overdue;
 pub mod participants;
 pub mod poller;
+pub mod readers;
 pub mod replies;
 pub mod request;
 pub mod retry;

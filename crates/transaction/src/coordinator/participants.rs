@@ -11,6 +11,7 @@ use smallvec::SmallVec;
 use super::attempt::{Attempt, Phase};
 use super::flow_control::FlowControl;
 use super::poller::Poller;
+use super::readers::UnloggedReaders;
 use crate::message::{Bytes, Finish, Message, Op, Outcome, Registration, ToPrimary, Work};
 use crate::participant::work::refusal;
 use crate::state::tell;
@@ -30,6 +31,7 @@ pub(crate) struct Participants {
     pub(super) have_published: bool,
     /// Whether the job has returned, so that only the commit sends them anything.
     pub(super) are_ending: bool,
+    pub(super) unlogged_readers: Option<UnloggedReaders>,
 }
 
 impl Participants {
@@ -141,6 +143,8 @@ pub(crate) struct Participant {
     pub is_ready: bool,
     /// Whether it has declined that, for being bulky.
     pub is_bulky: bool,
+    /// Whether it has only read, and has confirmed that in place of preparing.
+    pub is_unlogged: bool,
     /// How many events it has said that it has published. It says nothing of a few.
     pub events: u32,
     pub registration: Option<Registration>,
@@ -227,7 +231,6 @@ impl Attempt {
         let Participants { all, unanswered, flow_control, .. } = &mut self.participants;
         let participant = &mut *all[place].1;
         let (step, ops) = (participant.steps, std::mem::take(&mut participant.unsent));
-        let is_alone = *unanswered == (step - participant.answered) as usize;
         participant.snapshot_at = self.snapshot.cut().and_then(|cut| cut.holder_of(partition));
         *unanswered += 1;
         participant.poller = Poller::default();
@@ -238,6 +241,15 @@ impl Attempt {
             (node.now(), node.now() + POLL + fan_out(breadth));
         let (attempt, age, policy, breadth) = (self.id, self.age, self.policy, breadth as u32);
         let cut = self.snapshot.cut().map(|cut| cut.id);
+        let finish = match self.rare.as_deref_mut().filter(|_| self.coordinator.is_none()) {
+            Some(rare) => rare.confirmations.on_send(
+                node,
+                (attempt, partition, step),
+                !ops.is_empty(),
+                finish,
+            ),
+            None => finish,
+        };
         let work = Work { attempt, age, step, catalog, cut, policy, breadth, ops, finish };
         let flow_control = flow_control.as_ref().filter(|_| step == 0);
         let awaits_first = match cut {
@@ -254,9 +266,6 @@ impl Attempt {
             participant.later.push(work);
         } else if !participant.is_held_back {
             participant.deliver(node, partition, work);
-        }
-        if self.coordinator.is_none() {
-            self.make_rare().confirmations.note_sent(partition, finish, is_alone);
         }
         step
     }

@@ -142,6 +142,8 @@ impl Interactive {
         let now = self.shared.state().now();
         let mut attempt = Attempt::new(id, self.age, None, txn.catalog.clone(), now);
         attempt.policy.is_cheap_to_retry = retries.policy().is_cheap_to_retry;
+        attempt.make_rare().confirmations =
+            Confirmations::new(self.shared.state().gateway.sightings.clone());
         self.shared.state().attempts.insert(id, Box::new(attempt));
         txn
     }
@@ -315,14 +317,6 @@ impl Drop for Interactive {
 }
 
 impl Txn {
-    /// Says whether this step tells its client only that a write has been taken. Such a step is
-    /// *pipelined*: only the partitions that it reaches confirm it, so it rests on no stale row. That
-    /// the earlier ones still have their locks is left to the next step that tells more, or to the
-    /// commit. It must be said before the step's work is sent, and can be taken back afterwards.
-    pub fn set_pipelined(&self, is_pipelined: bool) {
-        let _ = self.with_attempt(|it, _| it.make_rare().confirmations.set_pipelined(is_pipelined));
-    }
-
     /// See [`Client::settled_catalog`].
     pub fn settled_catalog(&self) -> Option<Rc<Catalog>> {
         Client(self.shared.clone()).settled_catalog()
@@ -437,14 +431,12 @@ impl Txn {
         Err(Abort::StaleCatalog)
     }
 
-    /// What a step shows is confirmed by every partition in the transaction, after its last lock.
-    /// Otherwise a failover could let it show new rows beside old ones.
     async fn try_step(
         &self,
         job: Option<&[u8]>,
         finish: Finish,
     ) -> Result<Result<Vec<u8>, Vec<u8>>, Abort> {
-        self.with_attempt(|it, _| it.make_rare().confirmations = Confirmations::default())?;
+        self.with_attempt(|it, _| it.make_rare().confirmations.begin_step())?;
         let engine = self.shared.state().engine.clone();
         let result = match job {
             Some(job) => engine.run(self.clone(), job.to_vec()).await,
@@ -456,22 +448,16 @@ impl Txn {
             Err(Halt::Error(error)) => Err(error),
             Err(Halt::Abort(why)) => return Err(why),
         };
-        // It has read the catalog, if nothing else, and any partition can vouch for that.
+        if self.with_attempt(|attempt, _| attempt.is_snapshot())? {
+            return Ok(result);
+        } else if finish == Finish::Confirm {
+            self.confirm_step(result.is_ok()).await?;
+            return Ok(result);
+        }
         let witness = self.any_participant()?;
         self.with_attempt(|attempt, replication| {
-            let confirmations = attempt.make_rare().confirmations;
-            // Only a transaction that has written is validated by its commit.
-            let is_pipelined = confirmations.is_pipelined()
-                && result.is_ok()
-                && !attempt.schema.is_unchecked()
-                && confirmations.cover_all_work()
-                && attempt.participants.values().any(|participant| participant.wrote);
-            if is_pipelined {
-                replication.count("step_pipelined");
-            } else if !attempt.is_snapshot() && !confirmations.are_complete() {
-                attempt.participants.enlist(witness);
-                attempt.send_to(replication, finish, |id, _| confirmations.is_needed_from(id));
-            }
+            attempt.participants.enlist(witness);
+            attempt.send_to(replication, finish, |_, _| true);
         })?;
         Ok(result)
     }

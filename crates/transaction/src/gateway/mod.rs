@@ -6,3 +6,4 @@ pub mod handoff;
 pub mod interactive;
 pub mod requests;
 pub mod rpc;
+pub mod sightings;

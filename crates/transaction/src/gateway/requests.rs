@@ -2,13 +2,16 @@
 //! A failover is only a delay to the client. See `coordinator::request` for why sending again is safe.
 
 use std::borrow::Cow;
+use std::cell::RefCell;
 use std::pin::Pin;
+use std::rc::Rc;
 use std::task::{Context, Poll, Waker};
 
 use rustc_hash::{FxHashMap, FxHashSet};
 use shardline_replication::{PartitionId, Peer, Replication, Time};
 
 use super::rpc::Rpcs;
+use super::sightings::Sightings;
 use crate::coordinator::poller::Poller;
 use crate::coordinator::retry::Casualties;
 use crate::counter::trips::Trips;
@@ -29,6 +32,7 @@ pub(crate) struct Gateway {
     pub committing: FxHashSet<AttemptId>,
     pub trips: Trips,
     pub rpcs: Rpcs,
+    pub sightings: Rc<RefCell<Sightings>>,
 }
 
 struct Pending {

@@ -100,7 +100,7 @@ impl State {
             // An interactive transaction's coordinator may have an older route than its gateway had,
             // and then the branch is safe at the present primary.
             _ => {
-                matches!(work.finish, Finish::Prepare { .. })
+                matches!(work.finish, Finish::Prepare { .. } | Finish::PrepareWrites { .. })
                     && !work.policy.is_cheap_to_retry
                     && !self.primaries.contains_key(&partition)
             }
@@ -241,12 +241,18 @@ impl Txn {
     /// Returns the answer, and whether the branch will take no more work.
     async fn serve_step(&mut self, work: Work, sender: Address) -> (Done, bool) {
         let Work { step, catalog, ops, finish, policy, .. } = work;
+        let (finish, may_only_confirm) = match finish {
+            Finish::PrepareWrites { coordinator } => {
+                (Finish::Prepare { coordinator, early: false }, true)
+            }
+            finish => (finish, false),
+        };
         let began = self.shared.state().now();
         let was_to_register = matches!(ops[..], [Op::Register]);
         // A coordinator forgets no definer, so a vote need not repeat those that came with the work.
         let known = if let Finish::Prepare { .. } = finish { catalog.definers.len() } else { 0 };
         let mut result = self.run_ops(ops, catalog, sender).await;
-        if finish == Finish::Confirm
+        if matches!(finish, Finish::Confirm | Finish::Attest)
             && !matches!(result, Err(Halt::Abort(_)))
             && let Err(abort) = self.wait_for_redefinition().await
         {
@@ -279,15 +285,31 @@ impl Txn {
             {
                 Finish::Release
             }
+            Finish::Prepare { .. } if may_only_confirm && !wrote && !is_prepared => Finish::Confirm,
             finish => finish,
         };
         if let Err(abort) = self.finish(finish).await {
             result = Err(abort.into());
         }
+        let has_met_cut = may_only_confirm && wrote && {
+            let since = self.with_branch(|it| it.began_at).ok().filter(|_| step > 0);
+            self.shared.state().cuts.watch.has_cut_since(since.unwrap_or_default())
+        };
         let report = self.with_primary(|primary, replication| match (&result, finish) {
             (Err(Halt::Abort(Abort::StaleCatalog)), _) => Report::Catalog(primary.catalog.version),
             (Err(Halt::Abort(_)), _) => Report::Nothing,
             _ if is_bulky => Report::Bulky,
+            (_, Finish::Confirm) if may_only_confirm => Report::OnlyRead,
+            _ if has_met_cut => Report::MetCut,
+            (_, Finish::Confirm | Finish::Attest)
+                if policy.hot_rows == HotRows::Lock
+                    && replication.version() >= ClusterVersion::RELEASE_0_4 =>
+            {
+                let seen = primary.branch(self.attempt).seen;
+                replication
+                    .log_position(primary.partition, seen)
+                    .map_or(Report::Nothing, Report::Position)
+            }
             (_, Finish::Prepare { early: true, .. } | Finish::Lend { .. })
                 if policy.hot_rows != HotRows::Lock =>
             {
@@ -468,6 +490,10 @@ impl Txn {
                 }
                 replication.read_index(primary.partition, seen)
             })?,
+            Finish::Attest => {
+                self.with_primary(|primary, node| node.durability_of(primary.branch(attempt).seen))?
+            }
+            Finish::PrepareWrites { .. } => unreachable!("it has become one of the others"),
             Finish::Prepare { coordinator, early } => {
                 if !early {
                     self.save_slices().await?;

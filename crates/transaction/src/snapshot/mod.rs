@@ -33,6 +33,7 @@ use shardline_replication::{
     Address, Destination, EpochNumber, Incarnation, NodeId, PartitionId, Peer, ShardId,
 };
 
+use crate::coordinator::readers::CutWatch;
 use crate::feed::Timestamp;
 use crate::ids::AttemptId;
 use crate::message::Message;
@@ -45,6 +46,7 @@ pub(crate) struct Cuts {
     pub leader: leader::Leader,
     pub member: pause::Member,
     pub reader: reader::Reader,
+    pub watch: CutWatch,
     /// The branches that read snapshots, while they have work. They need no primary.
     pub branches: FxHashMap<(PartitionId, AttemptId), Branch>,
 }

@@ -183,6 +183,7 @@ impl State {
         members: Vec<Stamp>,
         readers: Vec<Address>,
     ) {
+        self.cuts.watch.note_cut(self.replication.now());
         let member = &mut self.cuts.member;
         member.writers.drain(..).for_each(Waker::wake);
         let pause = member.pauses.extract_if(.., |it| it.cut == cut).next();

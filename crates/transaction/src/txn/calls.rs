@@ -91,12 +91,10 @@ impl Txn {
     pub(crate) fn send_op(&self, partition: PartitionId, op: Op, finish: Option<Finish>) -> Call {
         let step = self.with_attempt(|attempt, replication| {
             attempt.queue(partition, op);
-            // A step ends by confirming every participant. While there is only one, that can go with the work.
-            // A pipelined step confirms only those that it sends work to.
+            let count = attempt.participants.len();
             let confirms = attempt.coordinator.is_none()
                 && !attempt.is_snapshot()
-                && (attempt.participants.len() == 1
-                    || attempt.make_rare().confirmations.is_pipelined());
+                && attempt.make_rare().confirmations.go_with_work(count);
             let finish = finish.unwrap_or(if confirms { Finish::Confirm } else { Finish::Nothing });
             let step = attempt.send(replication, partition, finish);
             attempt.participants.expect_reply(partition, step);

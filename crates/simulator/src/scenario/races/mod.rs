@@ -5,6 +5,7 @@
 //! formats. It asserts nothing about the protocol: the usual check of the history is the judge.
 //! Each names the mutants that it must catch, which is how to tell that it still reaches its target.
 
+mod blocks;
 mod catalog;
 mod copies;
 mod cuts;
@@ -48,6 +49,9 @@ pub enum Race {
     ForgottenGateway,
     DeposedCounter,
     DelayedStamps,
+    DeposedAttestation,
+    WriteBetweenReads,
+    CutBehindReader,
 }
 
 impl Race {
@@ -63,7 +67,7 @@ impl Race {
         let nodes = match self {
             // With three, who takes which role after a failover is certain.
             ForkUnderCatchUp | ForkUnderRewind => 3,
-            DeposedCoordinator => rng.within(6..=7),
+            DeposedCoordinator | CutBehindReader => rng.within(6..=7),
             _ => rng.within(5..=6),
         };
         (plan.theme, plan.machines) = (Theme::Race(self), (0..nodes as usize).collect());
@@ -72,7 +76,7 @@ impl Race {
             OvertakenRedefinition => 0.6,
             DelayedStamps => 1.0,
             // Their writes must not wait for the oracle.
-            ForkUnderCatchUp | ForkUnderRewind => 0.0,
+            ForkUnderCatchUp | ForkUnderRewind | CutBehindReader => 0.0,
             _ => 0.2,
         });
         match self {
@@ -83,6 +87,7 @@ impl Race {
             DelayedStamps => parameters.chunk_bytes = 64 << 10,
             // So that a new node is given primaries.
             BlocksDuringMoves => repertoire.partitions *= 3,
+            WriteBetweenReads => repertoire.own_reads = 1.0,
             _ => {}
         }
     }
@@ -93,7 +98,7 @@ impl Race {
         match self {
             BlocksDuringMoves | ForgottenGateway => 1,
             CommitBetweenPauses | OvertakenRedefinition => 24,
-            DeposedCoordinator => 12,
+            DeposedCoordinator | CutBehindReader => 12,
             DelayedStamps => 2,
             _ => 6,
         }
@@ -121,6 +126,9 @@ impl Scenario {
                 Race::DeposedParticipant => self.depose_participant().await,
                 Race::DeposedCounter => self.depose_counter().await,
                 Race::DelayedStamps => self.delay_stamps().await,
+                Race::DeposedAttestation => self.attest_deposed().await,
+                Race::WriteBetweenReads => self.write_between_reads().await,
+                Race::CutBehindReader => self.cut_behind_reader().await,
                 Race::LateConfirmation => self.confirm_late().await,
                 Race::CommitBetweenPauses => self.commit_between_pauses().await,
                 Race::DeciderMissesCut => self.decide_after_missing_cut().await,

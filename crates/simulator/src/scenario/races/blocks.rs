@@ -1,0 +1,78 @@
+//! An interactive transaction loses its read locks in a failover, and is not told.
+
+use super::{DROPS, LOOK, Scenario, TOUCH, WAIT, at};
+use crate::rng::millis;
+use crate::workload::program::Step;
+use crate::world::Effect;
+
+impl Scenario {
+    /// A gateway asks a deposed primary for a row that its successor has written: `attest-backup`.
+    pub(super) async fn attest_deposed(&self) -> Option<()> {
+        let [cast] = self.casts_apart()?;
+        let gateway =
+            self.rng.pick_any(&self.hosts_but(&[cast.primary, cast.backup, cast.arbiter]))?;
+        let read = || self.submit_block(gateway, vec![vec![at(cast.partition, LOOK)]]);
+        self.within(WAIT, read()).await?;
+        let unaware = [cast.primary, gateway];
+        self.block(&self.hosts_but(&unaware), &unaware, DROPS);
+        self.fail_over(cast).await?;
+        let write = vec![at(cast.partition, TOUCH), Step::Sign(cast.partition)];
+        self.transact(cast.backup, cast.partition, write, WAIT).await?;
+        self.unblock(&[cast.backup], &[gateway]);
+        self.within(8 * self.moment(), read()).await;
+        Some(())
+    }
+
+    /// Between two reads, the first's partition is failed over and both rows are written:
+    /// `reconfirm-new-rows`.
+    pub(super) async fn write_between_reads(&self) -> Option<()> {
+        let [old, new] = self.casts_apart()?;
+        let later = vec![Step::Sleep(millis(200)), at(new.partition, LOOK)];
+        let block = self.submit_block(new.primary, vec![vec![at(old.partition, LOOK)], later]);
+        self.sleep(4 * self.moment()).await;
+        self.block(&self.hosts_but(&[old.primary]), &[old.primary], DROPS);
+        self.fail_over(old).await?;
+        let write =
+            vec![at(old.partition, TOUCH), at(new.partition, TOUCH), Step::Sign(old.partition)];
+        self.transact(old.backup, old.partition, write, WAIT).await?;
+        self.within(WAIT, block).await
+    }
+
+    /// A row that a committing block has read is overwritten, and a cut comes before the block's decision.
+    /// That reaches the coordinator in one of three ways: `readers-pause`, `readers-vote`, `readers-question`.
+    pub(super) async fn cut_behind_reader(&self) -> Option<()> {
+        let [read, written, home] = self.casts_apart()?;
+        let (coordinator, others) = ([home.primary], self.hosts_but(&[home.primary, read.primary]));
+        let parts = vec![
+            vec![at(read.partition, LOOK), at(written.partition, TOUCH)],
+            vec![at(home.partition, TOUCH), Step::Sign(home.partition)],
+        ];
+        _ = self.submit_block(home.primary, parts);
+        self.await_step_on(home.primary, "readers_asked_to_confirm").await?;
+        let (has_prepared, is_member) =
+            self.rng.pick(&[(true, false), (false, false), (false, true)]);
+        match has_prepared || is_member {
+            true => self.block(&[read.primary], &coordinator, Effect::Parks),
+            false => self.block(&coordinator, &[written.primary], Effect::Parks),
+        }
+        self.sleep(3 * self.moment()).await;
+        if has_prepared {
+            self.block(&others, &coordinator, DROPS);
+        }
+        self.block(&self.hosts_but(&[read.primary]), &[read.primary], DROPS);
+        self.fail_over(read).await?;
+        let write = vec![at(read.partition, TOUCH), Step::Sign(read.partition)];
+        self.transact(read.backup, read.partition, write, WAIT).await?;
+        if !is_member {
+            self.block(&others, &coordinator, DROPS);
+        }
+        // The coordinator's own writes are not prepared, so their reader asks nothing.
+        let missed = at(if is_member { home.partition } else { written.partition }, LOOK);
+        let report =
+            vec![Step::Freeze, Step::Sleep(self.moment()), at(read.partition, LOOK), missed];
+        let report = self.submit(read.backup, read.partition, report);
+        self.await_step_on(read.backup, "snapshot").await?;
+        self.unblock(&others, &coordinator);
+        self.within(millis(100), report).await.map(drop)
+    }
+}

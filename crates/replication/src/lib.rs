@@ -26,6 +26,7 @@
 //! passed in; packets and log writes are polled out. A *turn* is one iteration of the caller's
 //! event loop. Timeouts affect liveness only, never safety.
 
+mod clock;
 mod cluster;
 mod context;
 mod control;
@@ -42,6 +43,7 @@ mod shard;
 mod status;
 pub mod timeouts;
 
+pub use clock::Clock;
 pub use cluster::balancer::*;
 pub use cluster::member::*;
 pub use cluster::placement::*;

@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
-use shardline_store::{Batch, Rows};
+use shardline_store::{Batch, Rows, clock_header};
 
 use crate::context::Context;
 use crate::control::Control;
@@ -22,9 +22,9 @@ use crate::shard::lock::Shared;
 use crate::shard::notices::Notice;
 use crate::timeouts::SUSPICION;
 use crate::{
-    Address, Barrier, Config, Dealer, Epoch, EpochNumber, Event, LogQueue, LogWrite, Lsn,
-    Malformed, MemberState, NodeId, Packet, PartitionId, Peer, Placement, Recipient, ShardId,
-    Status, Time, WriteNumber,
+    Address, Barrier, Clock, ClusterVersion, Config, Dealer, Epoch, EpochNumber, Event, LogQueue,
+    LogWrite, Lsn, Malformed, MemberState, NodeId, Packet, PartitionId, Peer, Placement, Recipient,
+    ShardId, Status, Time, WriteNumber,
 };
 
 /// One shard of a node. What concerns the whole node, such as a hello or an operator's order, is for
@@ -111,6 +111,9 @@ impl Replication {
             } else if same_cluster {
                 self.control(|node| node.adopt_version(frame.version));
             }
+        }
+        if same_cluster && frame.version >= ClusterVersion::RELEASE_0_4 {
+            self.local.clock.on_packet(frame.sent);
         }
         if self.awaits_raise() && from != self.local.me {
             return Ok(None);
@@ -314,13 +317,14 @@ impl Replication {
         if self.local.joined_in > self.local.log.synced() {
             return None;
         }
-        let sent = self.local.next_logical_time();
+        let sent = self.local.outbox.has_packet().then(|| self.local.packet_time())?;
         self.local.outbox.poll_packet(sent)
     }
 
     /// What the node has sent to itself, to be received like any other packet.
     pub fn poll_own_packet(&mut self) -> Option<Vec<u8>> {
-        self.local.outbox.poll_own_packet()
+        let sent = self.local.outbox.has_own_packet().then(|| self.local.packet_time())?;
+        self.local.outbox.poll_own_packet(sent)
     }
 
     /// Puts what this shard has logged into the node's [`LogQueue`]. Call it after every turn.
@@ -391,7 +395,22 @@ impl Replication {
     /// For a record that nobody waits for. It is durable with the next one, or at the next tick,
     /// and so costs no fsync or packet of its own.
     pub fn append_lazily(&mut self, partition: PartitionId, batch: Batch) -> Barrier {
-        Barrier::for_write(self.led(partition).1.apply_pending(batch.into_bytes()))
+        let mut record = batch.into_bytes();
+        if self.version() >= ClusterVersion::RELEASE_0_4 {
+            record.splice(..0, clock_header(self.local.clock.get()));
+        }
+        Barrier::for_write(self.led(partition).1.apply_pending(record))
+    }
+
+    pub fn clock(&self) -> &Clock {
+        &self.local.clock
+    }
+
+    /// Returns a reading of the clock. Once the barrier has passed, the partition's records up to that
+    /// reading are all durable and below the barrier's LSN. No primary will ever add another.
+    pub fn close_clock(&mut self, partition: PartitionId) -> (u64, Barrier) {
+        let closed = self.local.clock.tick() - 1;
+        (closed, self.append(partition, Batch::new()))
     }
 
     /// For a read just made. Its barrier passes when everything up to `seen` is durable, and the

@@ -2,6 +2,8 @@
 //!
 //! A change is a tag, a space, then its key and value, each behind its length. There is no header,
 //! so two batches joined end to end are a batch, and no bytes at all are the empty one.
+//!
+//! Since cluster version 4, a log record or an image's first chunk is a clock and then a batch.
 
 use crate::{Space, varint};
 
@@ -9,6 +11,7 @@ const PUT: u8 = 1;
 const DELETE: u8 = 2;
 const CLEAR: u8 = 3;
 const SWAP: u8 = 4;
+const CLOCK: u8 = 5;
 
 #[derive(Clone, Copy, Debug, Eq, PartialEq)]
 pub enum Change<'a> {
@@ -84,8 +87,27 @@ impl Batch {
     }
 }
 
+/// What goes before the changes of a record that is made at this reading of a clock.
+pub fn clock_header(clock: u64) -> [u8; 9] {
+    let mut header = [CLOCK; 9];
+    header[1..].copy_from_slice(&clock.to_le_bytes());
+    header
+}
+
+/// An epoch's first record has none, and nor has any from before cluster version 4.
+#[inline]
+pub fn clock_of(record: &[u8]) -> Option<u64> {
+    record.strip_prefix(&[CLOCK])?.first_chunk().copied().map(u64::from_le_bytes)
+}
+
+#[inline]
+fn without_clock(record: &[u8]) -> &[u8] {
+    if clock_of(record).is_some() { &record[9..] } else { record }
+}
+
 /// The changes of a batch, in order. They end early where the bytes are malformed.
 pub fn changes(mut batch: &[u8]) -> impl Iterator<Item = Change<'_>> {
+    batch = without_clock(batch);
     std::iter::from_fn(move || {
         let (change, rest) = split_change(batch)?;
         batch = rest;
@@ -95,6 +117,7 @@ pub fn changes(mut batch: &[u8]) -> impl Iterator<Item = Change<'_>> {
 
 /// Whether the bytes are whole changes and nothing else.
 pub fn is_valid(mut batch: &[u8]) -> bool {
+    batch = without_clock(batch);
     while let Some((_, rest)) = split_change(batch) {
         batch = rest;
     }

@@ -2,7 +2,7 @@
 //!
 //! Rows come in order, so whoever applies them only ever appends, and ends up with full leaves.
 
-use crate::{Batch, Rows, Space, Tree};
+use crate::{Batch, Rows, Space, Tree, clock_header};
 
 #[derive(Clone, Debug)]
 pub struct Image {
@@ -20,11 +20,13 @@ impl Image {
     /// A batch that puts the next rows: as many as fit in `max_bytes`, but at least one while any
     /// remains.
     pub fn next_chunk(&mut self, max_bytes: usize) -> Vec<u8> {
-        let mut chunk = Batch::with_capacity(max_bytes.min(self.remaining.bytes()));
+        let mut header = Vec::with_capacity(max_bytes.min(self.remaining.bytes()));
+        header.extend(self.remaining.clock.take().into_iter().flat_map(clock_header));
+        let (header_bytes, mut chunk) = (header.len(), Batch::from(header));
         while let Some(space) = self.current_space() {
             for (key, value) in self.remaining.tree(space).range(&self.next_key, None) {
                 let size = chunk.as_bytes().len() + Batch::size_of_put(space, key, value);
-                if size > max_bytes && !chunk.is_empty() {
+                if size > max_bytes && chunk.as_bytes().len() > header_bytes {
                     self.next_key = key.to_vec();
                     return chunk.into_bytes();
                 }

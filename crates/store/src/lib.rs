@@ -14,7 +14,7 @@ mod rows;
 mod tree;
 mod varint;
 
-pub use batch::{Batch, Change, changes, is_valid};
+pub use batch::{Batch, Change, changes, clock_header, clock_of, is_valid};
 pub use image::Image;
 pub use mode::Mode;
 pub use rows::{FIRST_ENGINE_SPACE, Rows, Space, Undo};

@@ -2,7 +2,7 @@
 
 use serde::{Deserialize, Serialize};
 
-use crate::{Batch, Change, Tree, changes};
+use crate::{Batch, Change, Tree, changes, clock_of};
 
 const FEW_SPACES: usize = 16;
 
@@ -14,10 +14,17 @@ pub struct Space(pub u32);
 pub const FIRST_ENGINE_SPACE: Space = Space(16);
 
 /// A clone is a pinned view: it copies one pointer a space, and never sees later changes.
-#[derive(Clone, Debug, Default, Eq, PartialEq)]
+#[derive(Clone, Debug, Default, Eq)]
 pub struct Rows {
     /// In order of space. None is empty, so an idle partition holds no memory.
     trees: Vec<(Space, Tree)>,
+    pub(crate) clock: Option<u64>,
+}
+
+impl PartialEq for Rows {
+    fn eq(&self, other: &Rows) -> bool {
+        self.trees == other.trees
+    }
 }
 
 /// What takes one batch back.
@@ -57,7 +64,13 @@ impl Rows {
         self.trees.iter().map(|(space, tree)| tree.bytes_apart_from(other.tree(*space))).sum()
     }
 
+    /// The highest of all the records that have been applied, even if they were then taken back.
+    pub fn clock(&self) -> Option<u64> {
+        self.clock
+    }
+
     pub fn apply(&mut self, batch: &[u8]) {
+        self.clock = self.clock.max(clock_of(batch));
         for change in changes(batch) {
             self.apply_change(change);
         }
@@ -72,6 +85,7 @@ impl Rows {
     }
 
     pub fn apply_with_undo(&mut self, batch: &[u8]) -> Undo {
+        self.clock = self.clock.max(clock_of(batch));
         // Old values are mostly about as long as new ones.
         let mut opposites = Batch::with_capacity(batch.len() + batch.len() / 8);
         let mut cleared = Vec::new();

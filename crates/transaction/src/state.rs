@@ -59,11 +59,11 @@ pub(crate) struct State {
 impl State {
     pub fn new(replication: Replication, engine: Rc<dyn Engine>) -> State {
         State {
+            clock: Clock::of(&replication),
             replication,
             engine,
             primaries: Table::default(),
             cuts: Cuts::default(),
-            clock: Clock::default(),
             feed: Feed::default(),
             memory: Memory::default(),
             attempts: Table::default(),

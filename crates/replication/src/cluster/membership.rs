@@ -192,7 +192,7 @@ impl Control<'_> {
         let mut outbox = Outbox::new(self.cx.me.node, self.cx.version());
         outbox.cluster = self.cx.directory.cluster();
         outbox.push(node, Kind::Replication, |bytes| encode(&message, bytes));
-        outbox.poll_packet(self.cx.next_logical_time())
+        outbox.poll_packet(self.cx.packet_time())
     }
 
     pub fn outlast(&mut self, rival: Member) {

@@ -4,7 +4,8 @@
 //! followed by frames. A frame is a kind, a length and a body. A node's frames to itself take the
 //! same path, without leaving the process.
 //!
-//! Since cluster version 4, a body may start with an [`Addressing`], if a bit of its kind says so.
+//! Since cluster version 4, that time is the sending shard's [`crate::Clock`],
+//! and a body may start with an [`Addressing`], if a bit of its kind says so.
 
 use std::ops::Range;
 
@@ -192,8 +193,7 @@ impl Outbox {
     pub fn poll_packet(&mut self, sent: LogicalTime) -> Option<Packet> {
         let mut packet = self.packets.pop()?;
         self.packet_for.remove(&packet.to);
-        packet.bytes[8..16].copy_from_slice(&sent.0.to_le_bytes());
-        packet.bytes[16..HEADER_BYTES].copy_from_slice(&self.version.0.to_le_bytes());
+        self.finish_header(&mut packet.bytes, sent);
         Some(packet)
     }
 
@@ -201,7 +201,18 @@ impl Outbox {
         !self.own.is_empty()
     }
 
-    pub fn poll_own_packet(&mut self) -> Option<Vec<u8>> {
-        (!self.own.is_empty()).then(|| std::mem::take(&mut self.own))
+    pub fn has_packet(&self) -> bool {
+        !self.packets.is_empty()
+    }
+
+    pub fn poll_own_packet(&mut self, sent: LogicalTime) -> Option<Vec<u8>> {
+        let mut packet = self.has_own_packet().then(|| std::mem::take(&mut self.own))?;
+        self.finish_header(&mut packet, sent);
+        Some(packet)
+    }
+
+    fn finish_header(&self, packet: &mut [u8], sent: LogicalTime) {
+        packet[8..16].copy_from_slice(&sent.0.to_le_bytes());
+        packet[16..HEADER_BYTES].copy_from_slice(&self.version.0.to_le_bytes());
     }
 }

@@ -258,6 +258,7 @@ impl Replica {
         let history = self.history.as_mut().expect("a primary has a copy");
         let leader = self.leader.get_or_insert_with(|| {
             history.truncate(epoch.inherits.lsn);
+            cx.clock.observe(history.rows().and_then(|rows| rows.clock()).unwrap_or(0));
             cx.events.push_back(Event::Leading(self.partition, epoch.number));
             Leader {
                 since: epoch.number,

@@ -35,8 +35,8 @@ use crate::net::relay::Relays;
 use crate::shard::cache::NodeCache;
 use crate::timeouts::TICK;
 use crate::{
-    ClusterVersion, Config, Epoch, Event, Incarnation, LogicalTime, NodeId, PartitionId, Peer,
-    ShardId, Time, WriteNumber,
+    Clock, ClusterVersion, Config, Epoch, Event, Incarnation, LogicalTime, NodeId, PartitionId,
+    Peer, ShardId, Time, WriteNumber,
 };
 
 /// What all of a shard's replicas share, and no other shard sees.
@@ -68,6 +68,7 @@ pub(crate) struct Local {
     /// Reads and writes per second, over all the partitions of which it is primary.
     pub load: u32,
     pub memory_is_short: bool,
+    pub clock: Clock,
     pub logical_time: LogicalTime,
     /// For each node, the logical time of its last message for the layer above, and when that
     /// arrived.
@@ -105,6 +106,7 @@ impl Local {
             outgoing: None,
             load: 0,
             memory_is_short: false,
+            clock: Clock::default(),
             logical_time: LogicalTime(shard.0.into()),
             heard: FxHashMap::default(),
             relays: Relays::default(),
@@ -151,6 +153,14 @@ impl Local {
     pub fn next_logical_time(&mut self) -> LogicalTime {
         self.logical_time.0 += u64::from(self.shard_count);
         self.logical_time
+    }
+
+    /// For the header of a packet that leaves now.
+    pub fn packet_time(&mut self) -> LogicalTime {
+        match self.version() >= ClusterVersion::RELEASE_0_4 {
+            true => self.clock.for_packet(),
+            false => self.next_logical_time(),
+        }
     }
 
     /// Records a message for the layer above. Returns whether it is the first of its packet.

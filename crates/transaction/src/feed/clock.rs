@@ -4,14 +4,13 @@
 //! any lock is freed. So of two transactions that conflict, the later has the higher timestamp,
 //! however wrong the physical clocks are. Those only keep timestamps near the time of day.
 //!
-//! A partition logs a *ceiling* on its node's clock, from which its next primary starts.
+//! A partition's *ceiling* is a reading from which its next primary starts. Since cluster version 4
+//! that is the clock of its last record, and only the oracle keeps a row for it.
 
-use std::cell::Cell;
-use std::rc::Rc;
 use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
-use shardline_replication::{PartitionId, Replication};
+use shardline_replication::{ClusterVersion, PartitionId, Replication};
 use shardline_store::{Batch, Rows};
 
 use super::Width;
@@ -53,30 +52,33 @@ impl Timestamp {
     }
 }
 
-/// One for each node, which its primaries share.
-#[derive(Clone, Default)]
-pub(crate) struct Clock(Rc<Cell<Timestamp>>);
+/// One for each shard, which its primaries share.
+#[derive(Clone)]
+pub(crate) struct Clock(pub(super) shardline_replication::Clock);
 
 impl Clock {
+    pub fn of(replication: &Replication) -> Clock {
+        Clock(replication.clock().clone())
+    }
+
     pub fn get(&self) -> Timestamp {
-        self.0.get()
+        Timestamp(self.0.get())
     }
 
     pub fn observe(&self, seen: Timestamp) {
-        self.0.set(self.get().max(seen));
+        self.0.observe(seen.0);
     }
 
     /// A value that it has not had before.
     pub fn tick(&self) -> Timestamp {
-        self.observe(Timestamp(self.get().0.saturating_add(1)));
-        self.get()
+        Timestamp(self.0.tick())
     }
 
     /// For a partition whose term begins. Returns its ceiling.
     pub fn take_up(&self, rows: &Rows) -> Timestamp {
         let ceiling = Timestamp::stored_in(rows, CEILING).unwrap_or_default();
         self.observe(ceiling);
-        ceiling
+        ceiling.max(Timestamp(rows.clock().unwrap_or(0)))
     }
 }
 
@@ -107,9 +109,11 @@ impl Primary {
     /// For every record; returns whether it has. Slack saves most of these writes, but makes the next
     /// primary's clock jump ahead of the others'. So there is none while anybody reads the feed, except
     /// at the oracle, where commits would wait for them with their locks held.
-    pub fn raise_ceiling(&mut self, batch: &mut Batch) -> bool {
+    pub fn raise_ceiling(&mut self, version: ClusterVersion, batch: &mut Batch) -> bool {
         let is_due = self.clock.get() > self.ceiling;
-        if is_due {
+        if version >= ClusterVersion::RELEASE_0_4 && self.partition != PartitionId::SYSTEM {
+            self.ceiling = self.clock.get();
+        } else if is_due {
             let is_exact = self.outbox.is_read && self.partition != PartitionId::SYSTEM;
             let slack = if is_exact { Duration::ZERO } else { 4 * TICK };
             self.ceiling = self.clock.get().plus(slack);

@@ -199,7 +199,7 @@ impl Primary {
 
     pub fn append(&mut self, node: &mut Replication, mut batch: Batch, awaited: bool) -> Barrier {
         self.decisions.forget_into(&mut batch);
-        let has_ceiling = self.raise_ceiling(&mut batch);
+        let has_ceiling = self.raise_ceiling(node.version(), &mut batch);
         if let Some(tail) = self.tail.upgrade() {
             tail.borrow_mut().extend(batch.as_bytes());
         }

@@ -118,7 +118,7 @@ impl Replication {
         if self.awaits_raise() && from != self.local.me {
             return Ok(None);
         }
-        self.local.disk_samples.has_worked |= frame.kind != Kind::Replication;
+        self.local.has_worked |= frame.kind != Kind::Replication;
         match frame.kind {
             Kind::Replication => {}
             _ if !same_cluster => return Ok(None),
@@ -209,9 +209,8 @@ impl Replication {
     /// Every shard is to be told, or at least those that have a write among these.
     pub fn synced(&mut self, write: WriteNumber) {
         let local = &mut self.local;
-        if let Some(waited) = local.log.set_synced(write, local.now) {
-            local.disk_samples.on_sync(local.excess_wait(waited), local.now);
-        }
+        local.log.set_synced(write, local.now);
+        local.has_worked = false;
         self.ship(|_, cx| cx.release_gated());
     }
 

@@ -575,6 +575,11 @@ impl Node {
         self.shared.state().replication.set_cpu_steal(share);
     }
 
+    /// See [`Replication::hand_over_backup`].
+    pub fn hand_over_backup(&self, partition: PartitionId, to: ShardId) -> bool {
+        self.shared.state().replication.hand_over_backup(partition, to)
+    }
+
     pub fn machine_count(&self) -> usize {
         self.shared.state().replication.machine_count()
     }

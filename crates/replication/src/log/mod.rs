@@ -193,11 +193,14 @@ impl Log {
         WriteNumber(self.queue.lock().issued.0 + u64::from(!self.buffer.is_empty()))
     }
 
-    /// Takes one of the queue's numbers. Returns how long the fsync was awaited, unless another shard has
-    /// been told that.
-    pub fn set_synced(&mut self, write: WriteNumber, now: Time) -> Option<Duration> {
+    /// Takes one of the queue's numbers.
+    pub fn set_synced(&mut self, write: WriteNumber, now: Time) {
         while self.unsynced.pop_front_if(|number| *number <= write).is_some() {}
-        self.queue.lock().set_synced(write, now)
+        self.queue.lock().set_synced(write, now);
+    }
+
+    pub fn report_syncs(&self, mut report: impl FnMut(Duration, Time)) {
+        self.queue.lock().samples.drain(..).for_each(|(waited, at)| report(waited, at));
     }
 
     /// How long the node's oldest write has waited for the disk.

@@ -30,6 +30,9 @@ pub(super) struct Queue {
     /// When each write that is not yet fsynced was issued, oldest first.
     pub unsynced: VecDeque<Time>,
     unpolled: VecDeque<LogWrite>,
+    /// For the health monitor, which needs them in order: how long each fsync's oldest write had
+    /// waited, and when it ended.
+    pub samples: Vec<(Duration, Time)>,
 }
 
 impl LogQueue {
@@ -82,20 +85,19 @@ impl Queue {
         self.unsynced.front().map_or(Duration::ZERO, |&issued| now - issued)
     }
 
-    /// Every shard reports each fsync. The first is told how long its oldest write had waited.
-    pub fn set_synced(&mut self, write: WriteNumber, now: Time) -> Option<Duration> {
+    /// Every shard reports each fsync. Only the first report counts.
+    pub fn set_synced(&mut self, write: WriteNumber, now: Time) {
         let later = self
             .issued
             .0
             .checked_sub(write.0)
             .expect("the disk synced a write that was never issued");
-        let count = self.unsynced.len().checked_sub(later as usize).filter(|&count| count > 0)?;
-        let waited = self.wait(now);
+        let Some(count @ 1..) = self.unsynced.len().checked_sub(later as usize) else { return };
+        self.samples.push((self.wait(now), now));
         self.suspected_at = None;
         if !std::mem::take(&mut self.padding_is_exempt) {
             self.end.bytes += PADDING_BYTES;
         }
         self.unsynced.drain(..count);
-        Some(waited)
     }
 }

@@ -84,27 +84,6 @@ pub(crate) struct HealthMonitor {
     stolen: Average,
 }
 
-/// What a shard has seen since it last held the node's lock.
-#[derive(Default)]
-pub(crate) struct DiskSamples {
-    /// How long each fsync's oldest write had waited, and when it ended.
-    syncs: Vec<(Duration, Time)>,
-    /// Whether it has had a part in any transaction since the last of them.
-    pub has_worked: bool,
-}
-
-impl DiskSamples {
-    pub fn on_sync(&mut self, waited: Duration, now: Time) {
-        self.syncs.push((waited, now));
-        self.has_worked = false;
-    }
-
-    pub fn drain_into(&mut self, monitor: &mut HealthMonitor) {
-        self.syncs.drain(..).for_each(|(waited, at)| monitor.on_sync(waited, at));
-        monitor.has_worked |= std::mem::take(&mut self.has_worked);
-    }
-}
-
 struct Path {
     /// The node there that answered last.
     node: NodeId,
@@ -336,6 +315,10 @@ impl HealthMonitor {
         took > SLOW_SYNC && self.syncs.value <= SLOW_SYNC
             || matters && now - at >= REFRESH
             || self.has_worked && now - at >= FAILOVER
+    }
+
+    pub fn note_work(&mut self, has_worked: bool) {
+        self.has_worked |= has_worked;
     }
 
     /// Takes the end of an fsync, whose oldest write had waited this long.

@@ -149,7 +149,7 @@ impl Replica {
         round: u64,
     ) {
         if self.stream(from, epoch).is_some() {
-            cx.disk_samples.has_worked = true;
+            cx.has_worked = true;
             cx.tell(from.node, self.partition, Topic::ReadIndexAck { epoch, round });
         } else {
             cx.tell_route(from.node, self.partition);

@@ -26,7 +26,8 @@ impl Control<'_> {
             self.with_replica(partition, Replica::end_term);
             return true;
         }
-        self.surplus(Role::Backup).is_some_and(|partition| self.hand_over(partition, Role::Backup))
+        self.surplus(Role::Backup)
+            .is_some_and(|partition| self.hand_over_surplus(partition, Role::Backup))
     }
 
     /// The last by number, so that the system partition stays.
@@ -36,11 +37,17 @@ impl Control<'_> {
         steady.map(|it| it.partition).filter(|&it| Role::of(&self.cx, it) == role).max()
     }
 
-    fn hand_over(&mut self, partition: PartitionId, role: Role) -> bool {
-        let to = self.dealer.better_shard(self.cx.shard, role);
+    fn hand_over_surplus(&mut self, partition: PartitionId, role: Role) -> bool {
+        self.dealer
+            .better_shard(self.cx.shard, role)
+            .is_some_and(|to| self.hand_over(partition, role, to))
+    }
+
+    fn hand_over(&mut self, partition: PartitionId, role: Role, to: ShardId) -> bool {
         // One that has yet to hear of an earlier epoch would make a second replica for it.
-        let has_heard = |it: &ShardId| !self.notices[it.index()].iter().any(Notice::may_give_role);
-        let Some(to) = to.filter(has_heard) else { return false };
+        if self.notices[to.index()].iter().any(Notice::may_give_role) {
+            return false;
+        }
         let replica = self.replicas.remove(&partition).expect("it was just seen");
         self.summaries.replicas.insert(partition, replica.summary());
         self.in_transit.insert(partition, replica);
@@ -70,6 +77,18 @@ impl Control<'_> {
 }
 
 impl Replication {
+    /// Hands a steady backup to another shard though the node is even, so that a test can choose the
+    /// moment. Returns whether it has.
+    pub fn hand_over_backup(&mut self, partition: PartitionId, to: ShardId) -> bool {
+        self.control(|node| {
+            to != node.cx.shard
+                && to.0 < node.cx.usable_shards()
+                && node.replicas.get(&partition).is_some_and(|it| it.is_steady(&node.cx))
+                && Role::of(&node.cx, partition) == Role::Backup
+                && node.hand_over(partition, Role::Backup, to)
+        })
+    }
+
     /// In each turn, since the next term may begin before the next tick.
     #[inline]
     pub(crate) fn hand_over_primary(&mut self) {
@@ -78,7 +97,8 @@ impl Replication {
             && is_due(self.replicas.get(&partition))
         {
             self.control(|node| {
-                is_due(node.replicas.get(&partition)) && node.hand_over(partition, Role::Primary)
+                is_due(node.replicas.get(&partition))
+                    && node.hand_over_surplus(partition, Role::Primary)
             });
         }
     }

@@ -46,7 +46,9 @@ impl Shared {
         let node = &mut *self.lock();
         node.now = node.now.max(local.now);
         local.now = node.now;
-        local.disk_samples.drain_into(&mut node.common.monitor);
+        let monitor = &mut node.common.monitor;
+        local.log.report_syncs(|waited, at| monitor.on_sync(local.excess_wait(waited), at));
+        monitor.note_work(std::mem::take(&mut local.has_worked));
         if local.relays != node.relays {
             local.relays.clone_from(&node.relays);
         }

@@ -29,7 +29,6 @@ use rustc_hash::FxHashMap;
 use crate::cluster::directory::Directory;
 use crate::log::Log;
 use crate::message::Message;
-use crate::net::health::DiskSamples;
 use crate::net::packet::Outbox;
 use crate::net::relay::Relays;
 use crate::shard::cache::NodeCache;
@@ -64,7 +63,8 @@ pub(crate) struct Local {
     /// For each partition, the latest epoch known to be chosen. The shard acts in no other.
     pub routes: Vec<Epoch>,
     pub cache: NodeCache,
-    pub disk_samples: DiskSamples,
+    /// Whether it has had a part in any transaction since the last fsync, and not yet told the monitor.
+    pub has_worked: bool,
     /// Reads and writes per second, over all the partitions of which it is primary.
     pub load: u32,
     pub memory_is_short: bool,
@@ -98,7 +98,7 @@ impl Local {
             rng: fastrand::Rng::with_seed(config.incarnation.0 ^ u64::from(shard.0) << 48),
             routes: directory.replicated().to_vec(),
             cache: NodeCache::new(directory),
-            disk_samples: DiskSamples::default(),
+            has_worked: false,
             must_submit: false,
             changed_in: WriteNumber::default(),
             joined_in: WriteNumber::default(),

@@ -322,3 +322,52 @@ fn slow_shards_do_not_pass_a_ping_around_for_ever() {
     let all = [8, 12, 16, 20, 30, 40, 60].map(|it| (it * 5, is_deposed(1, it), is_deposed(4, it)));
     assert!(all.iter().all(|(_, one, four)| one == four), "(ms a turn, one slow, four): {all:?}");
 }
+
+#[test]
+fn a_backup_that_has_changed_shards_acknowledges_only_what_is_fsynced() {
+    let mut cluster = Cluster::sharded(16, RELEASE);
+    let [primary, backup] = cluster.primary_and_backup();
+    let node = &cluster.processes[backup].node;
+    let is_empty = |&shard: &usize| partitions().all(|it| node.owner(it) != shard);
+    let (from, to) = (node.owner(PARTITION), (1..16).find(is_empty).unwrap());
+    cluster.slow_disks.insert(node.me().node, None);
+    let write = cluster.processes[primary].node.append(PARTITION, Batch::new());
+    cluster.run_in_no_time();
+    let shard = &mut cluster.processes[backup].node.shards[from].replication;
+    assert!(shard.hand_over_backup(PARTITION, ShardId(to as u16)));
+    // Long enough for the primary to ask how far it is.
+    cluster.run(FAILOVER / 6);
+    assert!(!cluster.processes[primary].node.has_passed(PARTITION, write));
+}
+
+#[test]
+fn a_message_follows_its_partition_to_another_shard() {
+    let mut cluster = Cluster::sharded(4, RELEASE);
+    let [primary, backup] = cluster.primary_and_backup();
+    let [from, to] = [primary, backup].map(|rank| cluster.processes[rank].node.address());
+    let old = cluster.processes[backup].node.owner(PARTITION);
+    let new = ShardId((old as u16 + 1) % 4);
+    cluster.run_in_no_time();
+    cluster.processes[backup].node.shards[old].is_stuck = true;
+    let node = &mut cluster.processes[primary].node;
+    node.send(Destination::partition_on(to.peer.node, PARTITION), &7u8);
+    let write = node.append(PARTITION, Batch::new());
+    cluster.run_in_no_time();
+    let shard = &mut cluster.processes[backup].node.shards[old];
+    assert!(shard.replication.hand_over_backup(PARTITION, new));
+    shard.is_stuck = false;
+    cluster.run_in_no_time();
+    assert_eq!(cluster.processes[backup].node.received, [(new, from, vec![7])]);
+    assert!(cluster.processes[primary].node.has_passed(PARTITION, write));
+}
+
+#[test]
+fn a_question_to_the_node_does_not_move_a_shards_clock() {
+    let mut cluster = Cluster::sharded(2, RELEASE);
+    let (peer, now) = (cluster.processes[1].node.me(), cluster.now);
+    let node = &mut cluster.processes[0].node;
+    node.shards[1].replication.set_time(now + STEP);
+    node.shards[1].replication.probe(peer.node);
+    node.probe(peer.node);
+    assert_eq!(node.now(), now);
+}

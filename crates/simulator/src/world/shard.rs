@@ -12,7 +12,7 @@ use std::time::Duration;
 
 use futures::StreamExt;
 use futures::stream::FuturesUnordered;
-use shardline_transaction::replication::{ShardId, Time};
+use shardline_transaction::replication::{PartitionId, ShardId, Time};
 use shardline_transaction::{Node, Task};
 
 use super::agenda::Event;
@@ -22,6 +22,8 @@ use crate::rng::micros;
 
 /// The share of its turns after which one of several shards loses its CPU, with its output unsent.
 const STALLS: f64 = 0.02;
+/// The same for trying to hand a backup over. By themselves they seldom go in the middle of a fault.
+const HANDOVERS: f64 = 0.05;
 
 pub(super) struct Shard {
     /// Declared before the node, so that they are dropped while it is still whole.
@@ -177,8 +179,16 @@ impl World {
         if !owed {
             return;
         }
+        let count = self.shards(host).count();
+        if count > 1 && self.rng.chance(HANDOVERS) {
+            let partition =
+                PartitionId(self.rng.below(self.workload.repertoire.partitions as usize) as u32);
+            let to = ShardId(self.rng.below(count) as u16);
+            self.shard_mut(host, id).node.hand_over_backup(partition, to);
+        }
+        let shard = self.shard_mut(host, id);
         shard.deadline = shard.node.turn(time);
-        if self.shards(host).count() > 1 && self.rng.chance(STALLS) {
+        if count > 1 && self.rng.chance(STALLS) {
             let until = self.agenda.now() + self.rng.span(micros(20), self.parameters.shard_stall);
             self.shard_mut(host, id).stalled_until = Some(until);
         } else {

@@ -4,6 +4,7 @@
 //! - `bind` resolves names and types, as a session's `settings` make them look;
 //! - `plan` decides which keys to read, under which locks, and which parts to send to which partitions;
 //! - `plpgsql` does both for the body of a function;
+//! - `code` compiles functions, and statements on one row, to flat programs;
 //! - `system` declares the built-in tables and functions;
 //! - `cache` keeps the plans that a node has made for the current schema.
 
@@ -11,6 +12,7 @@ pub mod access;
 pub mod bind;
 pub mod cache;
 pub mod catalog;
+pub mod code;
 pub mod plan;
 pub mod plpgsql;
 pub mod settings;

@@ -16,7 +16,7 @@ use shardline_value::{Context, Result, SqlError, Type, Value, key, row};
 use crate::access::{DATABASE_ID, Privilege};
 use crate::cache::{self, Cache, Database};
 use crate::catalog::{KeyHash, KeyHashes, Load, Oid, SCHEMA_SPACE, Schema, Scope, Stamp};
-use crate::execute::{self, Frame, SequenceBlocks, Upgrades};
+use crate::execute::{self, Frame, Pool, SequenceBlocks, Upgrades};
 use crate::plan::{Expr, Slot, Stake};
 use crate::script::Entry;
 use crate::{
@@ -60,6 +60,7 @@ struct Caches {
     /// For the schema that a split last asked about.
     key_hashes: RefCell<(Stamp, KeyHashes)>,
     sequence_blocks: SequenceBlocks,
+    pool: Pool,
     upgrades: Upgrades,
     sweeps: Sweeps,
     feed_metrics: Cell<FeedMetrics>,
@@ -513,6 +514,11 @@ impl SqlEngine {
 
     pub fn feed_metrics(&self) -> &Cell<FeedMetrics> {
         &self.0.feed_metrics
+    }
+
+    #[inline]
+    pub(crate) fn pool(&self) -> &Pool {
+        &self.0.pool
     }
 
     pub(crate) fn upgrades(&self) -> &Upgrades {

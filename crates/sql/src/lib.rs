@@ -6,7 +6,7 @@
 //! - `parse`: PostgreSQL's own grammar;
 //! - `bind`: names and types, against the schema in `catalog`;
 //! - `plan`: which keys to read, under which locks, and which parts to send to which partitions;
-//! - `execute`: with `plpgsql` for functions and `ddl` for changes of schema.
+//! - `execute`: with its `machine` for compiled code and `ddl` for changes of schema.
 //!
 //! Only the last step is in this crate, and only it is repeated: every node keeps the plans that it
 //! has made for the current schema. What is not supported is refused with SQLSTATE 0A000, never ignored.
@@ -17,7 +17,6 @@ mod execute;
 mod expiry;
 mod feed;
 mod job;
-mod plpgsql;
 mod reply;
 mod script;
 mod session;
@@ -54,6 +53,6 @@ pub use settings::{
 };
 use shardline_parse as parse;
 pub use shardline_planner::plpgsql::program::Severity;
-use shardline_planner::{access, bind, cache, catalog, plan, settings};
+use shardline_planner::{access, bind, cache, catalog, plan, plpgsql, settings};
 pub use shardline_value::Column;
 use shardline_value::{bail, error, refuse};

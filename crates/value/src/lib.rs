@@ -43,7 +43,7 @@ pub use cast::{Cast, Coercion};
 pub use context::Context;
 pub use error::{ErrorFields, Result, SqlError};
 pub use function::{
-    EXTENSIONS, Extension, Function, Volatility, function_signatures, is_function,
+    EXTENSIONS, Extension, Function, IntegerOperator, Volatility, function_signatures, is_function,
     is_partition_hashable, partition_hash, quote_identifier, quote_literal, resolve_function,
     resolve_operator,
 };

@@ -15,6 +15,7 @@ use super::{Binder, Rows, Typed, Variable, names_for};
 use crate::access::{Need, Privilege};
 use crate::cache::Database;
 use crate::catalog::{Oid, Operation, Schema, Table};
+use crate::code::Code;
 use crate::parse::lexer::{Kind, Lexer, Token};
 use crate::parse::tree::{self, Tree};
 use crate::plan::{
@@ -47,6 +48,8 @@ pub struct Planned {
     pub text: String,
     /// `None` for DDL and the like, which are worked out as they run.
     pub plan: Option<Plan>,
+    /// `None` unless the plan is of one row.
+    pub code: Option<Code>,
     /// The one for a cursor or a loop, if that differs. See `bind::recheck`.
     pub fetched: Option<Plan>,
     pub tag: Tag,
@@ -256,7 +259,11 @@ pub fn plan_statement(
     untyped.extend((0..declared.len()).filter(needs_reading).map(in_place));
     let exchanged = columns.as_deref().or(copied.as_deref()).unwrap_or_default();
     let shape = Digest::new(exchanged);
+    let code = plan.as_ref().and_then(|plan| {
+        Code::of_statement(database, plan, &binder.needs, Slot(binder.slots.0), columns.is_some())
+    });
     Ok(Planned {
+        code,
         text: text.into(),
         calls_for_each_row: fetched.is_some()
             || plan.as_ref().is_some_and(Plan::calls_for_each_row),

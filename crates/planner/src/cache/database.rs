@@ -15,6 +15,7 @@ use crate::access::{Privilege, Rights};
 use crate::bind::{self, Planned};
 use crate::cache::{self, Cache, Memo};
 use crate::catalog::{DEFAULT_SEARCH_PATH, FunctionId, Oid, Schema, Scope, Stamp, Table};
+use crate::code::Code;
 use crate::plan::{Piece, Row};
 use crate::plpgsql::Function;
 use crate::settings::Settings;
@@ -43,7 +44,7 @@ pub struct Database {
     /// Who is compiling what. One that has been set aside is nothing to the others.
     compiling: Rc<RefCell<Vec<Compilation>>>,
     statements: Cache<Rc<Planned>>,
-    pieces: Cache<Rc<Piece>>,
+    pieces: Cache<Rc<(Piece, Option<Code>)>>,
     rights: RefCell<FxHashMap<Oid, Rc<Rights>>>,
     /// See [`Database::may_use_rows`].
     row_users: RefCell<FxHashMap<Oid, bool>>,
@@ -165,8 +166,12 @@ impl Database {
         self.plan_text(text, &types)
     }
 
-    pub fn piece(&self, bytes: &[u8]) -> Result<Rc<Piece>> {
-        self.pieces.get_or_make(bytes, || codec::decode(bytes).map(Rc::new))
+    pub fn piece(&self, bytes: &[u8]) -> Result<Rc<(Piece, Option<Code>)>> {
+        self.pieces.get_or_make(bytes, || {
+            let piece = codec::decode(bytes)?;
+            let code = Code::of_piece(self, &piece);
+            Ok(Rc::new((piece, code)))
+        })
     }
 
     pub fn rights(&self, role: Oid) -> Rc<Rights> {

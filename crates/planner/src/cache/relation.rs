@@ -15,6 +15,11 @@ use crate::bind;
 use crate::catalog::{Check, Definition, Index, Oid, Operation, PartitionLevel, Presence, Table};
 use crate::plan::{Evaluator, Expr, Scan, Write};
 
+/// A row's values by column, which need not lie side by side.
+pub trait Columns: std::ops::Index<usize, Output = Value> {}
+
+impl<T: std::ops::Index<usize, Output = Value> + ?Sized> Columns for T {}
+
 pub struct Relation {
     pub table: Table,
     /// The columns in a stored row, in order.
@@ -30,7 +35,7 @@ pub struct Relation {
     /// If it has such columns and many rows: hashes of the keys that a write must take care over.
     pub suspect_keys: RefCell<Option<BTreeSet<u64>>>,
     /// The columns that hold the labels of enums, each with what gives it today's.
-    labeled: Vec<(usize, Expr)>,
+    pub labeled: Vec<(usize, Expr)>,
     pub not_null: Vec<usize>,
     /// The bounds that its rows are known to be within.
     pub partition_levels: Vec<PartitionLevel>,
@@ -214,7 +219,7 @@ impl Relation {
     /// A key is decoded by its column's type. If a bug has given a value another, this statement
     /// fails, and not every later one that reads the row.
     #[inline]
-    fn encode_key(&self, values: &[Value], column: usize, bytes: &mut Vec<u8>) {
+    fn encode_key(&self, values: &(impl Columns + ?Sized), column: usize, bytes: &mut Vec<u8>) {
         let (start, ty) = (bytes.len(), self.table.columns[column].ty);
         key::encode(&values[column], bytes);
         if !(ty.is_integer() && matches!(values[column], Value::Int(_))) {
@@ -224,7 +229,7 @@ impl Relation {
         }
     }
 
-    pub fn append_key(&self, values: &[Value], bytes: &mut Vec<u8>) {
+    pub fn append_key(&self, values: &(impl Columns + ?Sized), bytes: &mut Vec<u8>) {
         self.table.key.iter().for_each(|&column| self.encode_key(values, column, bytes));
     }
 
@@ -234,39 +239,47 @@ impl Relation {
         bytes
     }
 
-    pub fn append_row(&self, values: &[Value], bytes: &mut Vec<u8>) {
+    pub fn append_row(&self, values: &(impl Columns + ?Sized), bytes: &mut Vec<u8>) {
         for &column in &self.stored {
             match self.table.columns[column].presence {
                 Presence::Dropped => row::push(&Value::Null, bytes),
-                _ => self.encode_value(values, column, bytes),
+                _ => self.encode_value(&values[column], column, bytes),
             }
         }
     }
 
     /// As for a key, a value of another type must not outlast its statement.
     #[inline]
-    fn encode_value(&self, values: &[Value], column: usize, bytes: &mut Vec<u8>) {
-        let (value, ty) = (&values[column], self.table.columns[column].ty);
+    fn encode_value(&self, value: &Value, column: usize, bytes: &mut Vec<u8>) {
+        let ty = self.table.columns[column].ty;
         assert!(value.is_of(ty), "a value is not of its column's type");
         row::push(value, bytes);
     }
 
     /// Appends a stored row with some of its columns replaced, without decoding the others.
-    pub fn append_changed(
+    #[inline]
+    pub fn append_changed<'v>(
         &self,
         old: &[u8],
-        is_changed: impl Fn(usize) -> bool,
-        values: &[Value],
+        changed: impl Fn(usize) -> Option<&'v Value>,
         bytes: &mut Vec<u8>,
     ) {
-        let mut reader = row::Reader::new(old);
+        let (mut reader, mut uncopied) = (row::Reader::new(old), old);
         for &column in &self.stored {
-            match reader.next_raw() {
-                _ if is_changed(column) => self.encode_value(values, column, bytes),
-                Some(unchanged) => bytes.extend_from_slice(unchanged),
+            let unchanged = uncopied.len() - reader.rest().len();
+            let (is_present, value) = (reader.next_raw().is_some(), changed(column));
+            if is_present && value.is_none() {
+                continue;
+            } else if unchanged > 0 {
+                bytes.extend_from_slice(&uncopied[..unchanged]);
+            }
+            uncopied = reader.rest();
+            match value {
+                Some(value) => self.encode_value(value, column, bytes),
                 None => row::push(&self.table.columns[column].missing, bytes),
             }
         }
+        bytes.extend_from_slice(&uncopied[..uncopied.len() - reader.rest().len()]);
     }
 
     /// The checks that an update could break.

@@ -1,6 +1,6 @@
 //! Evaluates the expressions that need not wait, which is nearly all of them.
 
-use std::cell::RefCell;
+use std::cell::{Ref, RefCell};
 
 use shardline_fiber::step;
 use shardline_value::{Context, Record, Result, SqlError, Value, array, partition_hash};
@@ -80,11 +80,14 @@ impl<'a> Evaluator<'a> {
         Evaluator { context, variables: RefCell::new(variables) }
     }
 
-    /// Gives the slots that have no value yet the ones in `initial`.
-    pub fn fill(&self, initial: &[Value]) {
-        let mut variables = self.variables.borrow_mut();
-        let rest = initial.get(variables.len()..).unwrap_or_default();
-        variables.extend_from_slice(rest);
+    #[inline]
+    pub fn registers(&self) -> Ref<'_, Vec<Value>> {
+        self.variables.borrow()
+    }
+
+    #[inline]
+    pub fn registers_mut(&mut self) -> &mut Vec<Value> {
+        self.variables.get_mut()
     }
 
     #[inline]

@@ -124,6 +124,12 @@ impl Scan {
         }
     }
 
+    /// The same, if its own partition must be told. An exclusive lock on one key is a row lock as it is.
+    pub fn lock_to_declare(&self, table: &Table) -> Option<Mode> {
+        let declared = self.declared_lock().filter(|it| it.is_read() || !self.is_point(table));
+        declared.filter(|_| self.index.is_none() && !table.is_reference())
+    }
+
     /// Whether it is for `FOR UPDATE` or `FOR SHARE`, for a write, or has a clause about others' locks.
     pub fn locks_explicitly(&self) -> bool {
         self.mode != Mode::Shared || self.wait != Wait::Block || self.intent == Intent::Share

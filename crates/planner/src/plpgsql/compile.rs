@@ -18,6 +18,7 @@ use crate::bind::{
 };
 use crate::cache::Database;
 use crate::catalog::{Language, Oid, Returns, Routine, named_by};
+use crate::code::Code;
 use crate::parse::QualifiedName;
 use crate::parse::lexer::Lexer;
 use crate::parse::tree::{self, Tree};
@@ -36,6 +37,9 @@ pub struct Function {
     /// Whether such calls have been the last work that their transactions sent anywhere.
     pub finality: Rc<Credit>,
     pub program: Program,
+    pub code: Code,
+    /// Whether a call needs nothing but registers: no other role or settings, and no reads ahead.
+    pub is_plain: bool,
     /// One for each of the program's declarations.
     pub variables: Vec<Variable>,
     pub initial_values: Vec<Value>,
@@ -171,7 +175,13 @@ impl Function {
         let footprint = compiler.footprint(&mut units, &is_known);
         let opening_reads = opening_reads(&program, &units, is_known);
         let (routine, variables, credit) = (routine.clone(), compiler.variables, Credit::default());
-        Ok(Function {
+        let is_plain = !(routine.is_definer || routine.is_procedure || program.has_rollback)
+            && routine.settings.is_empty()
+            && firing.is_none()
+            && opening_reads.is_empty();
+        let mut function = Function {
+            code: Code::default(),
+            is_plain,
             routine,
             firing,
             footprint,
@@ -186,7 +196,17 @@ impl Function {
             opening_reads,
             received,
             successor: RefCell::default(),
-        })
+        };
+        function.code = Code::of_function(database, &function);
+        function.program.body = Vec::new();
+        Ok(function)
+    }
+
+    /// Whether a statement may write, though the function is declared not to.
+    pub fn must_refuse(&self, unit: &Unit) -> bool {
+        self.routine.is_stable
+            && self.footprint.writes
+            && unit.plan.as_ref().is_none_or(Plan::writes_or_locks)
     }
 
     pub fn plans(&self) -> impl Iterator<Item = &Plan> {

@@ -11,6 +11,7 @@ pub struct Program {
     /// One for each slot. The arguments come first.
     pub declarations: Vec<Declaration>,
     pub fragments: Vec<Fragment>,
+    /// Empty once it has been compiled.
     pub body: Vec<Statement>,
     pub precedence: Precedence,
     /// The `OUT` parameters.
@@ -132,6 +133,7 @@ pub enum Kind {
     },
 }
 
+#[derive(Clone)]
 pub enum Source {
     Query(FragmentId),
     /// Expressions for the text of a statement and for its parameters.
@@ -141,6 +143,7 @@ pub enum Source {
     },
 }
 
+#[derive(Clone)]
 pub enum CursorAction {
     Open {
         source: Source,
@@ -181,6 +184,7 @@ pub struct Handler {
     pub body: Vec<Statement>,
 }
 
+#[derive(Clone)]
 pub enum Iteration {
     Forever,
     While(FragmentId),
@@ -202,6 +206,7 @@ pub enum Iteration {
     },
 }
 
+#[derive(Clone)]
 pub struct Raise {
     /// `None` for an exception.
     pub severity: Option<Severity>,
@@ -212,6 +217,7 @@ pub struct Raise {
     pub options: Vec<(String, FragmentId)>,
 }
 
+#[derive(Clone)]
 pub struct Execute {
     pub source: Source,
     pub into: Option<FragmentId>,

@@ -150,7 +150,11 @@ impl Backfill {
             if !hidden.is_empty() {
                 relation.derive(&frame, &mut row)?;
                 let mut updated = Vec::new();
-                relation.append_changed(stored, |it| hidden.contains(&it), &row, &mut updated);
+                relation.append_changed(
+                    stored,
+                    |it| hidden.contains(&it).then(|| &row[it]),
+                    &mut updated,
+                );
                 run.txn.put(table.space, key, &updated);
             }
             rows.push(row);

@@ -31,7 +31,7 @@ pub async fn run_block(run: &Run, block: &DoStmt) -> Flow<Tag> {
     if function.footprint.needs_session && run.calls.awaits_procedure() {
         run.go_to_session()?;
     }
-    plpgsql::invoke(run, function, &run.frame(Vec::new())).await?;
+    run.invoke(function, Vec::new()).await?;
     Ok("DO".into())
 }
 

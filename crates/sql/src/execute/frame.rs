@@ -46,6 +46,12 @@ impl<'a> Frame<'a> {
         }
     }
 
+    #[inline]
+    pub(super) fn registers_mut(&mut self) -> &mut Vec<Value> {
+        self.evaluator.registers_mut()
+    }
+
+    #[inline]
     pub fn into_variables(self) -> Vec<Value> {
         self.evaluator.into_variables()
     }

@@ -13,6 +13,7 @@ mod cursor;
 mod event;
 mod frame;
 mod ledger;
+mod machine;
 mod memory;
 mod operators;
 mod read;
@@ -24,12 +25,12 @@ mod validate;
 mod wait;
 mod write;
 
-use std::cell::Cell;
 use std::pin::Pin;
 use std::rc::Rc;
 
 pub use cursor::suspend::{Suspended, Unfetched};
 pub use frame::Frame;
+pub use machine::{Pool, Procedure};
 pub use memory::{Buffer, Bulk};
 pub use read::scan::AFTER_ALL;
 pub use read::upgrades::Upgrades;
@@ -45,7 +46,6 @@ pub use write::Change;
 use crate::cache::Database;
 use crate::catalog::BucketWidth;
 pub use crate::plan::{Row, ShortRow};
-use crate::plpgsql::Calls;
 use crate::{Assigned, SqlEngine, TransactionModes, bail};
 
 fn nulls(width: usize) -> ShortRow {
@@ -96,8 +96,6 @@ pub struct Run {
     pub map: PartitionMap,
     /// Whether it may call other partitions.
     is_coordinator: bool,
-    /// Lent to each statement for its key and its row.
-    scratch: Cell<Vec<u8>>,
 
     pub session: session::SessionState,
     pub script: serve::ScriptState,
@@ -107,7 +105,7 @@ pub struct Run {
     writes: write::WriteState,
     remote: remote::RemoteState,
     pub events: event::Events,
-    pub calls: Calls,
+    pub calls: machine::Calls,
     pub cursors: cursor::CursorState,
     draws: sequence::Draws,
 }
@@ -144,13 +142,6 @@ impl Drop for Attempt<'_> {
 }
 
 impl Run {
-    fn take_scratch(&self) -> Vec<u8> {
-        let mut bytes = self.scratch.take();
-        bytes.clear();
-        bytes.reserve(128);
-        bytes
-    }
-
     pub fn check_writable(&self, action: &str) -> Result<()> {
         if self.modes.read_only && !self.events.is_finishing() {
             bail!(READ_ONLY_SQL_TRANSACTION, "cannot execute {action} in a read-only transaction");

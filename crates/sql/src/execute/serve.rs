@@ -12,6 +12,7 @@ use shardline_transaction::{Abort, Halt, Shows, Txn};
 use shardline_value::{Result, SqlError, Value, row};
 use smallvec::SmallVec;
 
+use super::machine::Calls;
 use super::remote::RemoteState;
 use super::remote::access::Answer;
 use super::session::SessionState;
@@ -23,7 +24,6 @@ use crate::catalog::Definer;
 use crate::feed::Order;
 use crate::job::{self, CopyPiece, Header, Job, Step};
 use crate::parse::lexer::Lexer;
-use crate::plpgsql::Calls;
 use crate::{
     Backfill, Notice, Outcome, Reply, Sequences, Severity, SqlEngine, Tag, Unfetched, bail, ddl,
     error,
@@ -95,7 +95,6 @@ pub async fn run_job(engine: SqlEngine, txn: Txn, bytes: Vec<u8>) -> Result<Vec<
         here: txn.here(),
         modes: header.modes,
         map: txn.partition_map(),
-        scratch: Cell::default(),
         session: SessionState::new(pid, backend, header.context.into_owned(), current),
         script: ScriptState {
             may_leave_backfill: Cell::new(matches!(
@@ -240,9 +239,10 @@ impl Run {
         values: SmallVec<[Value; 4]>,
         must_find_one: bool,
     ) -> Flow<Vec<u8>> {
-        let piece = self.view.unscoped().piece(bytes)?;
+        let compiled = self.view.unscoped().piece(bytes)?;
+        let (piece, code) = &*compiled;
         self.require(&piece.needs)?;
-        let frame = self.frame(Vec::new());
+        let frame = self.frame(self.engine.pool().registers());
         piece.variables.iter().zip(values).rev().for_each(|(&slot, value)| frame.set(slot, value));
         let (mut rows, mut count) = (Vec::new(), 0);
         let mut append = |values: &[Value]| {
@@ -254,7 +254,11 @@ impl Run {
             step(rows.len() - before);
             Ok(true)
         };
-        self.stream_inline(&frame, &piece.plan, &mut append).await?;
+        if let Some(code) = code {
+            self.run_code((code, &piece.plan), frame.into_variables(), &mut append).await?;
+        } else {
+            self.stream(&frame, &piece.plan, &mut append).await?;
+        }
         if must_find_one && count != 1 { Err(misjudged()) } else { Ok(rows) }
     }
 
@@ -500,7 +504,7 @@ impl Run {
         }
         if let Some(checks) = &planned.domain_checks {
             let frame = self.frame(planned.arguments(values.clone(), &self.context())?);
-            Box::pin(self.stream_inline(&frame, checks, &mut |_: &[Value]| Ok(true))).await?;
+            self.stream(&frame, checks, &mut |_: &[Value]| Ok(true)).await?;
         }
         if let Some(backend) = self.session.backend()
             && planned.footprint.writes
@@ -578,6 +582,19 @@ impl Run {
             return Ok(outcome(ddl::run(self, &planned.text, Some((&environment, &frame))).await?));
         };
         let frame = self.frame(planned.arguments(values, &self.context())?);
+        if let (Some(code), None) = (&planned.code, asked) {
+            let (mut registers, mut rows) = (self.engine.pool().registers(), Vec::new());
+            registers.append(&mut frame.into_variables());
+            let mut keep = |row: &[Value]| {
+                if planned.columns.is_some() {
+                    size.as_mut().map_or(Ok(()), |size| size.add(row))?;
+                    rows = vec![row.to_vec()];
+                }
+                Ok(true)
+            };
+            let count = self.run_code((code, plan), registers, &mut keep).await?;
+            return Ok(Outcome { rows, ..outcome(planned.tag.with_count(count)) });
+        }
         let plan = asked.and(planned.fetched.as_ref()).unwrap_or(plan);
         if planned.footprint.scatters {
             Box::pin(self.wait_before_scans(&frame, plan)).await?;
@@ -611,7 +628,7 @@ impl Run {
                     size.unfetched = left;
                 }
             }
-            None => _ = self.stream_inline(&frame, plan, &mut keep).await?,
+            None => _ = self.stream(&frame, plan, &mut keep).await?,
         }
         Ok(Outcome {
             tag: planned.tag.with_count(rows.len() as u64),

@@ -15,7 +15,7 @@ use super::notify::{Inbox, Notification};
 use super::queue::Lock;
 use super::{LocalReply, LocalRequest, ReadsAhead, Sessions};
 use crate::catalog::Oid;
-use crate::plpgsql::Procedure;
+use crate::execute::Procedure;
 use crate::settings::Settings;
 use crate::{Backfill, BatchDone, error};
 

@@ -40,6 +40,7 @@ use serde::{Deserialize, Deserializer, Serialize, Serializer, de};
 use self::define::{Definition, Table};
 pub use self::extension::{EXTENSIONS, Extension};
 pub use self::hash::{is_partition_hashable, partition_hash};
+pub use self::number::IntegerOperator;
 pub use self::quoting::{quote_identifier, quote_literal};
 pub(crate) use self::string::{LONGEST_STRING, check_length};
 use crate::overload::{Parameter, choose, shared_element};
@@ -68,6 +69,10 @@ impl Function {
             return Ok(Value::Null);
         }
         work::call(self.0.body, arguments, context)
+    }
+
+    pub fn integer_operator(self) -> Option<IntegerOperator> {
+        IntegerOperator::of(self.0)
     }
 
     pub fn name(self) -> &'static str {

@@ -70,6 +70,62 @@ fn define_integers<Int: for<'a> SqlType<Rust<'a> = i64>>(table: &mut Table) {
     }
 }
 
+/// The usual case of an operator on integers, for those who can spare the call.
+#[derive(Clone, Copy)]
+pub struct IntegerOperator {
+    arithmetic: Arithmetic,
+    /// How many of the 64 bits its result's type lacks.
+    spare_bits: u8,
+}
+
+#[derive(Clone, Copy, PartialEq)]
+enum Arithmetic {
+    Add,
+    Subtract,
+    Multiply,
+    Divide,
+    Remainder,
+    Negate,
+}
+
+impl IntegerOperator {
+    pub(super) fn of(definition: &Definition) -> Option<IntegerOperator> {
+        let is_integer = |it: &Parameter| it.concrete().is_some_and(Type::is_integer);
+        definition.parameters.iter().all(is_integer).then_some(())?;
+        let arithmetic = match (definition.name, definition.parameters.len()) {
+            ("+", 2) => Arithmetic::Add,
+            ("-", 2) => Arithmetic::Subtract,
+            ("*", 2) => Arithmetic::Multiply,
+            ("/", 2) => Arithmetic::Divide,
+            ("%" | "mod", 2) => Arithmetic::Remainder,
+            ("-", 1) => Arithmetic::Negate,
+            _ => return None,
+        };
+        let widths = [(Type::INT2, 48), (Type::INT4, 32), (Type::INT8, 0)];
+        let (_, spare_bits) =
+            widths.into_iter().find(|it| definition.result == Parameter::Of(it.0))?;
+        Some(IntegerOperator { arithmetic, spare_bits })
+    }
+
+    pub fn arity(self) -> usize {
+        if self.arithmetic == Arithmetic::Negate { 1 } else { 2 }
+    }
+
+    /// `None` if the function itself must be called, as for its error.
+    #[inline]
+    pub fn apply(self, left: i64, right: i64) -> Option<i64> {
+        let result = match self.arithmetic {
+            Arithmetic::Add => left.checked_add(right),
+            Arithmetic::Subtract => left.checked_sub(right),
+            Arithmetic::Multiply => left.checked_mul(right),
+            Arithmetic::Divide => left.checked_div(right),
+            Arithmetic::Remainder => left.checked_rem(right),
+            Arithmetic::Negate => left.checked_neg(),
+        };
+        result.filter(|&it| it << self.spare_bits >> self.spare_bits == it)
+    }
+}
+
 fn nonzero(divisor: i64) -> Result<i64> {
     if divisor == 0 { Err(SqlError::division_by_zero()) } else { Ok(divisor) }
 }

@@ -42,6 +42,11 @@ impl CursorState {
         self.0.get_or_init(Box::default)
     }
 
+    #[inline]
+    pub(super) fn are_in_use(&self) -> bool {
+        self.0.get().is_some()
+    }
+
     pub fn open(&self) -> RefMut<'_, Cursors> {
         self.state().open.borrow_mut()
     }

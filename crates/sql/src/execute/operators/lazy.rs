@@ -8,6 +8,7 @@
 use std::cell::RefCell;
 use std::collections::VecDeque;
 use std::future::poll_fn;
+use std::ops::Deref;
 use std::rc::Rc;
 use std::task::Poll;
 
@@ -145,10 +146,15 @@ fn shows_settings(plan: &Plan) -> bool {
 
 impl Run {
     /// The plan sees the variables as they are now.
-    pub fn lazy_rows<'a>(&'a self, frame: &Frame<'a>, plan: &'a Plan) -> LazyRows<'a> {
+    pub fn lazy_rows<'a>(
+        &'a self,
+        frame: &Frame<'a>,
+        plan: impl Deref<Target = Plan> + 'a,
+    ) -> LazyRows<'a> {
         let (frame, rows) = (frame.fork(), Rc::<RefCell<Buffer>>::default());
         let kept = rows.clone();
         let producer = Box::pin(async move {
+            let plan = &*plan;
             let mut keep = |row: &[Value]| {
                 self.pacing.demand.set(Demand::Met);
                 kept.borrow_mut().keep(row)
@@ -172,9 +178,10 @@ impl Run {
     pub async fn open_portal<'a>(
         &'a self,
         frame: &Frame<'a>,
-        plan: &'a Plan,
+        owner: impl Deref<Target = Plan> + 'a,
         reader: &Footprint,
     ) -> Flow<Portal<'a>> {
+        let plan = &*owner;
         refuse_locks_at_each_fetch(plan)?;
         if plan.is_repeatable() && !shows_settings(plan) || plan.writes_anywhere() {
             if (reader.changes_settings || reader.may_change_settings)
@@ -191,17 +198,18 @@ impl Run {
             return Ok(Portal { rows, rest: None, zoned: None, rechecks: false });
         }
         let recheck = self.open_recheck(plan)?;
-        let snapshot = self.take_snapshot()?;
-        let rows = LazyRows { recheck, ..self.lazy_rows(frame, plan) };
+        let (snapshot, rechecks) = (self.take_snapshot()?, recheck.is_some());
+        let rows = LazyRows { recheck, ..self.lazy_rows(frame, owner) };
         if snapshot.is_some() {
             self.txn.set_command(rows.command.without_snapshot());
         }
-        Ok(Portal {
-            rows: VecDeque::new(),
-            rest: Some((rows, snapshot)),
-            zoned: None,
-            rechecks: plan.rechecks(),
-        })
+        Ok(Portal { rows: VecDeque::new(), rest: Some((rows, snapshot)), zoned: None, rechecks })
+    }
+
+    /// Whether [`Run::await_demand`] would not wait.
+    #[inline]
+    pub(crate) fn is_in_demand(&self) -> bool {
+        self.pacing.demand.get() == Demand::Unmet
     }
 
     /// Comes before any effect: waits until the rows that have been made so far have been used.

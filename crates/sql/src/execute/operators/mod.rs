@@ -18,7 +18,7 @@ use shardline_value::{Function, Interval, Result, SqlError, Value};
 
 use super::{Boxed, Buffer, Bulk, Flow, Frame, Row, Run, Sink, Stop, breathe};
 use crate::plan::{
-    Action, DomainConstraint, Expr, Generator, Op, Operator, Plan, Route, Slot, Wait, only_reads,
+    Action, DomainConstraint, Expr, Generator, Op, Operator, Plan, Slot, Wait, only_reads,
     only_scan,
 };
 use crate::{bail, system};
@@ -118,43 +118,8 @@ impl Run {
                 (Action::UpdateInPlace, Operator::Scan(scan)) => {
                     Box::pin(self.update_in_place(frame, write, scan, sink))
                 }
-                (Action::Insert, Operator::Values(rows))
-                    if rows.len() == 1
-                        && write.triggers.is_empty()
-                        && write.leaves.is_none()
-                        && !write.is_shared =>
-                {
-                    Box::pin(self.insert_one(frame, write, &rows[0], sink))
-                }
                 _ => Box::pin(self.write(frame, write, &inputs[0], sink)),
             },
-        }
-    }
-
-    /// Like `stream`, for the top of a plan. What nearly every plan starts with is done within the
-    /// caller's own future, which spares a statement on one row most of its allocations.
-    #[inline]
-    pub async fn stream_inline(
-        &self,
-        frame: &Frame<'_>,
-        mut plan: &Plan,
-        sink: Sink<'_>,
-    ) -> Flow<bool> {
-        if let Operator::Gather(gather) = &plan.operator
-            && let Route::One(value) = &gather.route
-            && Some(self.partition_of(&frame.eval(value, &[])?)) == self.here
-        {
-            plan = &plan.inputs[0];
-        }
-        match &plan.operator {
-            _ if self.is_catalog_read(frame, plan) => self.read_catalogs(frame, plan, sink).await,
-            Operator::Project(exprs) if !exprs.iter().any(Expr::waits) => {
-                self.project(frame, &plan.inputs[0], exprs, sink).await
-            }
-            Operator::Values(rows) if rows.len() == 1 && plan.width == 1 => {
-                Ok(sink(&[self.evaluate(frame, &rows[0][0], &[]).await?])?)
-            }
-            _ => self.stream(frame, plan, sink).await,
         }
     }
 

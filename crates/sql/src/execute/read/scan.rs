@@ -118,17 +118,12 @@ impl Run {
             }
             let relation = self.relation(frame, scan.table)?;
             let (table, mut reader) = (&relation.table, Reader::new(frame, &relation, scan));
-            let is_point = scan.is_point(table);
-            if scan.index.is_none() && !table.is_reference() {
-                // An exclusive lock on one key is a row lock as it is.
-                let declared = scan.declared_lock().filter(|mode| !is_point || mode.is_read());
-                reader.declares = declared.map(|mode| (&self.txn, mode));
-            }
-            if is_point {
-                let mut key = self.take_scratch();
+            reader.declares = scan.lock_to_declare(table).map(|mode| (&self.txn, mode));
+            if scan.is_point(table) {
+                let mut key = self.engine.pool().bytes();
                 let wants_more = !append_key(frame, scan, &mut key)?
                     || self.read_key(&mut reader, &key, sink).await?;
-                self.scratch.set(key);
+                self.engine.pool().keep_bytes(key);
                 return Ok(wants_more);
             }
             let ranges = self.key_ranges(frame, scan, table)?;
@@ -269,26 +264,32 @@ impl Run {
     }
 
     async fn read_key(&self, reader: &mut Reader<'_>, key: &[u8], sink: Sink<'_>) -> Flow<bool> {
-        let table = &reader.relation.table;
-        Ok(if table.is_reference() {
-            let (spans, scan) = (&[(key, None)], reader.scan);
-            self.share_references(table, scan, spans).await?;
-            let (_, catalog) = self.lock_references(table.space, spans, scan.mode).await?;
-            catalog
-                .rows
-                .get(table.space, key)
-                .map_or(Ok(true), |row| reader.read(key, row, sink))?
-        } else {
-            let Reader { frame, relation, scan, .. } = *reader;
-            let row = match self.row_lock(relation, scan, true) {
-                Mode::KeyShare if relation.reads_counters(scan) => {
-                    Box::pin(self.read_pinning(frame, relation, scan, key)).await?
-                }
-                mode => self.get(table.space, key, mode).await?,
-            };
-            let row = self.visible_row(table.space, key, row);
-            row.map_or(Ok(true), |row| reader.read(key, &row, sink))?
-        })
+        let Reader { frame, relation, scan, .. } = *reader;
+        self.share_references(&relation.table, scan, &[(key, None)]).await?;
+        let row = self.read_row(frame, relation, scan, key).await?;
+        Ok(row.map_or(Ok(true), |row| reader.read(key, &row, sink))?)
+    }
+
+    /// Locks one key of a scan, and gives the row that the statement sees.
+    pub(crate) async fn read_row(
+        &self,
+        frame: &Frame<'_>,
+        relation: &Relation,
+        scan: &Scan,
+        key: &[u8],
+    ) -> Flow<Option<shardline_transaction::Row>> {
+        let space = relation.table.space;
+        if relation.table.is_reference() {
+            let (_, catalog) = self.lock_references(space, &[(key, None)], scan.mode).await?;
+            return Ok(catalog.rows.get(space, key).map(shardline_transaction::Row::from_slice));
+        }
+        let row = match self.row_lock(relation, scan, true) {
+            Mode::KeyShare if relation.reads_counters(scan) => {
+                Box::pin(self.read_pinning(frame, relation, scan, key)).await?
+            }
+            mode => self.get(space, key, mode).await?,
+        };
+        Ok(self.visible_row(space, key, row))
     }
 
     /// A reader's own lock is in one partition's copy, where other lockers would not meet it.

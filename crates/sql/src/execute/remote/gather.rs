@@ -13,11 +13,11 @@ use shardline_transaction::{Call, Halt, PartitionId};
 use shardline_value::{Result, SqlError, Value, row};
 
 use crate::access::Privilege;
+use crate::bail;
 use crate::catalog::{BucketWidth, Definer, FunctionId, Table};
 use crate::execute::{Boxed, Flow, Frame, ITEM_STEPS, Run, ShortRow, Sink, Stop, breathe};
 use crate::job::{self, Header, Job};
 use crate::plan::{Credit, Expr, Gather, Op, Operator, Plan, Reach, Route};
-use crate::{bail, plpgsql};
 
 /// What the copies of one piece may weigh together, with their values.
 const MOST_SCATTERED_BYTES: usize = 256 << 20;
@@ -268,34 +268,17 @@ impl Run {
             let arguments = self.evaluate_all(frame, arguments, &[]).await?;
             return Box::pin(self.call(*routine, arguments, false)).await.map(|_| 1);
         }
-        let mut credit = None;
-        if let Operator::Gather(gather) = &plan.operator
-            && let Route::One(value) = &gather.route
-            && self.is_coordinator
-            && let value = frame.eval(value, &[])?
-            && let partition = self.partition_of(&value)
-            && Some(partition) != self.here
-            && plan.writes()
-            && !self.has_older_references()
-        {
-            if !gather.reads_clock && self.may_defer(&gather.credit) {
-                self.defer(
-                    partition,
-                    Some(shardline_value::key::distribution_hash(&value)),
-                    &self.piece_job(frame, gather, &plan.inputs[0], is_count_needed)?,
-                );
-                gather.credit.record(true);
-                return Ok(1);
-            }
-            credit = Some(&gather.credit);
+        if self.try_to_defer(frame, plan, is_count_needed)? {
+            return Ok(1);
         }
+        let credit = self.remote_write(frame, plan)?.map(|(gather, _)| &gather.credit);
         let mut count = 0;
         let mut tally = |_: &[Value]| {
             count += 1;
             Ok(true)
         };
         let events = self.events.count();
-        let outcome = self.stream_inline(frame, plan, &mut tally).await;
+        let outcome = self.stream(frame, plan, &mut tally).await;
         if let (Some(credit), Ok(_) | Err(Stop::Error(_))) = (credit, &outcome) {
             credit.record(
                 outcome.is_ok()
@@ -304,6 +287,38 @@ impl Run {
             );
         }
         outcome.map(|_| count)
+    }
+
+    /// If a whole plan is a write for one other partition: its seam, and the hash that it goes by.
+    fn remote_write<'p>(&self, frame: &Frame, plan: &'p Plan) -> Result<Option<(&'p Gather, u64)>> {
+        if let Operator::Gather(gather) = &plan.operator
+            && let Route::One(value) = &gather.route
+            && self.is_coordinator
+            && let hash = shardline_value::key::distribution_hash(&frame.eval(value, &[])?)
+            && Some(self.map.partition_of(hash)) != self.here
+            && plan.writes()
+            && !self.has_older_references()
+        {
+            return Ok(Some((gather, hash)));
+        }
+        Ok(None)
+    }
+
+    /// Defers a plan whose rows are not needed, if that can be done. It then counts as one row.
+    pub(crate) fn try_to_defer(
+        &self,
+        frame: &Frame,
+        plan: &Plan,
+        is_count_needed: bool,
+    ) -> Result<bool> {
+        let Some((gather, hash)) = self.remote_write(frame, plan)? else { return Ok(false) };
+        if gather.reads_clock || !self.may_defer(&gather.credit) {
+            return Ok(false);
+        }
+        let job = self.piece_job(frame, gather, &plan.inputs[0], is_count_needed)?;
+        self.defer(self.map.partition_of(hash), Some(hash), &job);
+        gather.credit.record(true);
+        Ok(true)
     }
 
     fn perform_command<'a>(
@@ -365,7 +380,7 @@ impl Run {
         };
         let partition = partition.map(|value| self.partition_of(&value));
         let Some(partition) = partition.filter(|&partition| Some(partition) != self.here) else {
-            return plpgsql::invoke(self, function.clone(), &frame).await;
+            return self.invoke(function.clone(), frame.into_variables()).await;
         };
         self.note_sent_work(&function.footprint);
         let job = Job::Call { function: routine, arguments: frame.into_variables() };

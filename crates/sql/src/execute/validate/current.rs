@@ -5,7 +5,7 @@ use std::rc::Rc;
 use shardline_value::{Result, Value};
 
 use crate::cache::{Database, Relation};
-use crate::catalog::{Oid, Scope};
+use crate::catalog::Oid;
 use crate::error;
 use crate::execute::{Frame, Run};
 use crate::plan::{Operator, Plan};
@@ -18,11 +18,6 @@ impl Run {
             .database
             .borrow()
             .seen_by(self.view.acting.get(), &self.session.assigned().current)
-    }
-
-    #[inline]
-    pub fn scope(&self) -> Scope {
-        Scope::new(self.view.acting.get(), &self.session.assigned().current)
     }
 
     pub fn frame(&self, variables: Vec<Value>) -> Frame<'_> {

@@ -5,12 +5,14 @@ mod current;
 mod names;
 mod rights;
 mod schema;
+mod settled;
 pub(super) mod uses;
 
 use std::cell::{Cell, Ref, RefCell};
 use std::collections::BTreeMap;
 use std::rc::Rc;
 
+pub(super) use settled::Basis;
 use shardline_value::SqlError;
 
 #[cfg(doc)]

@@ -27,6 +27,15 @@ impl Drop for Acting<'_> {
     }
 }
 
+/// What a statement with these needs relies on.
+#[inline]
+pub(super) fn definers_of(role: Oid, needs: &[Need]) -> impl Iterator<Item = Definer<'static>> {
+    let granted = if role == SUPERUSER_ID { &[] } else { needs };
+    let rights = granted.iter().map(move |&(object, _)| Definer::Right { object, role });
+    let objects = needs.iter().map(|&(object, _)| Definer::Object(object));
+    objects.chain(rights).chain(granted.first().map(|_| Definer::Object(role)))
+}
+
 impl Run {
     pub fn act_as(&self, role: Oid) -> Acting<'_> {
         Acting { acting: &self.view.acting, before: self.view.acting.replace(Some(role)) }
@@ -215,12 +224,10 @@ impl Run {
 
     #[inline]
     pub fn require_of(&self, role: Oid, needs: &[Need]) -> Result<()> {
-        self.rely_on(needs.iter().map(|&(object, _)| Definer::Object(object)));
+        self.rely_on(definers_of(role, needs));
         if role == SUPERUSER_ID || needs.is_empty() {
             return Ok(());
         }
-        let rights = needs.iter().map(|&(object, _)| Definer::Right { object, role });
-        self.rely_on(rights.chain([Definer::Object(role)]));
         let database = self.view.database.borrow();
         let required = database.rights(role).require(&database.schema, needs);
         required.inspect_err(|error| self.note_refused_right(role, needs, error))

@@ -35,16 +35,30 @@ impl Run {
         wanted: impl Fn(usize) -> bool,
         row: &mut [Value],
     ) -> Flow<Tried> {
+        let space = relation.table.space;
+        let Some(stored) = self.get(space, key, Mode::Escrow).await? else {
+            return Ok(Tried::Absent);
+        };
+        relation.decode(key, &stored, wanted, row);
+        let is_done = self.claim(frame, relation, (escrow, guards), key, row)?;
+        Ok(if is_done { Tried::Done } else { Tried::Refused })
+    }
+
+    /// The same for a row that has been read under an escrow lock. False if it needs an exclusive one.
+    pub(crate) fn claim(
+        &self,
+        frame: &Frame<'_>,
+        relation: &Relation,
+        (escrow, guards): (&Escrow, &[Expr]),
+        key: &[u8],
+        row: &[Value],
+    ) -> Flow<bool> {
         for column in escrow.columns() {
             if !relation.escrowed.borrow().contains(&column) {
                 relation.escrowed.borrow_mut().push(column);
             }
         }
         let space = relation.table.space;
-        let Some(stored) = self.get(space, key, Mode::Escrow).await? else {
-            return Ok(Tried::Absent);
-        };
-        relation.decode(key, &stored, wanted, row);
         Ok(match (Claimant { frame, relation, row }).claims(escrow, guards) {
             // Adding 0 records no write, which a cursor that has locked the row must see.
             Some(claims)
@@ -52,15 +66,15 @@ impl Run {
                     && self.txn.command() != CommandId::default()
                     && self.txn.is_exclusive(space, key) =>
             {
-                Tried::Refused
+                false
             }
             Some(claims) if self.txn.claim(space, key, &claims) => {
                 if relation.published.contains(&Operation::Update) {
                     self.publish_addition(relation, key, &claims)?;
                 }
-                Tried::Done
+                true
             }
-            _ => Tried::Refused,
+            _ => false,
         })
     }
 

@@ -15,20 +15,19 @@ mod upsert;
 use std::cell::Cell;
 
 use shardline_store::Space;
-use shardline_transaction::Mode;
 use shardline_transaction::replication::ClusterVersion;
 use shardline_value::{Result, SqlError, Value};
 
 use super::event::Cause;
 use super::operators::Seen;
 use super::remote::access::{Access, Answer, Place, ROWS_AN_ACCESS, Spot, Verb};
-use super::{Buffer, Bulk, Flow, Frame, Row, Run, ShortRow, Sink, breathe};
+use super::{Buffer, Bulk, Flow, Frame, Row, Run, Sink, breathe};
 use crate::access::Privilege;
 use crate::cache::Relation;
-use crate::catalog::{ForeignKey, Index, KeyEnd, Oid, Operation};
+use crate::catalog::{ForeignKey, Index, KeyEnd, Oid};
 use crate::error;
 use crate::feed::Order;
-use crate::plan::{Action, Credit, Expr, Plan, Write};
+use crate::plan::{Action, Credit, Plan, Write};
 
 /// What one write of a job leaves for the next.
 pub struct WriteState {
@@ -239,66 +238,6 @@ impl Run {
             self.after_rows(write, relation, &changes, first).await?;
         }
         Ok(())
-    }
-
-    /// The commonest insert needs no lists: one row, on this partition, with nothing else to keep in step.
-    pub(super) async fn insert_one(
-        &self,
-        frame: &Frame<'_>,
-        write: &Write,
-        exprs: &[Expr],
-        sink: Sink<'_>,
-    ) -> Flow<bool> {
-        self.check_writable("INSERT")?;
-        let mut row = ShortRow::new();
-        for expr in exprs {
-            row.push(if expr.waits() {
-                self.evaluate(frame, expr, &[]).await?
-            } else {
-                frame.eval(expr, &[])?
-            });
-        }
-        let relation = self.relation(frame, write.table)?;
-        relation.derive(frame, &mut row)?;
-        let table = &relation.table;
-        let is_plain = relation.outdated.is_empty()
-            && table.foreign_keys.is_empty()
-            && table.indexes.iter().all(|i| i.space.is_none());
-        let partition = table
-            .distribution_column()
-            .map(|column| self.partition_in(table.bucket_width(column), &row[column]));
-        if !is_plain || partition.is_none() || partition != self.here {
-            Box::pin(self.make_changes(
-                frame,
-                &relation,
-                &[Change::insert(&row)],
-                &write.credit,
-                false,
-            ))
-            .await?;
-            self.queue_exclusions(&relation, &[Change::insert(&row)]);
-            return Ok(sink(&row)?);
-        }
-        self.check_row(frame, &relation, &row)?;
-        let mut bytes = self.take_scratch();
-        relation.append_key(&row, &mut bytes);
-        let key_length = bytes.len();
-        relation.append_row(&row, &mut bytes);
-        self.check_size(bytes.len())?;
-        self.check_room().or_else(|full| match self.session.assigned().current.is_sweep {
-            true => self.check_room_to_replace(bytes.len()),
-            false => Err(full),
-        })?;
-        let (key, stored) = bytes.split_at(key_length);
-        if self.get(table.space, key, Mode::Exclusive).await?.is_some() {
-            return Err(self.duplicate(&relation, &row, None).into());
-        }
-        self.txn.put(table.space, key, stored);
-        if relation.published.contains(&Operation::Insert) {
-            self.publish_put(&relation, key, None, stored)?;
-        }
-        self.scratch.set(bytes);
-        Ok(sink(&row)?)
     }
 
     pub(super) async fn assign(

@@ -114,7 +114,7 @@ impl Run {
 
     /// For a row of this partition: an insert, or with the row as it was, an update.
     #[cold]
-    pub(super) fn publish_put(
+    pub(crate) fn publish_put(
         &self,
         relation: &Relation,
         key: &[u8],

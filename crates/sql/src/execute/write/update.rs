@@ -27,10 +27,10 @@ impl Run {
         if !scan.is_point(&relation.table) {
             return Box::pin(self.update_listed(frame, &relation, write, scan, sink)).await;
         }
-        let mut key = self.take_scratch();
+        let mut key = self.engine.pool().bytes();
         let wants_more = !append_key(frame, scan, &mut key)?
             || self.update_row(frame, &relation, write, scan, &mut key, sink).await?;
-        self.scratch.set(key);
+        self.engine.pool().keep_bytes(key);
         Ok(wants_more)
     }
 
@@ -106,21 +106,34 @@ impl Run {
         let old = write.triggers.queue_events().then(|| row.to_vec());
         let is_allowed = assign(frame, relation, write, &mut row)?;
         let key_length = bytes.len();
-        relation.append_changed(&stored, |column| write.assigns_any(&[column]), &row, bytes);
-        self.check_size(bytes.len())?;
-        let (key, updated) = bytes.split_at(key_length);
-        if !is_allowed {
-            self.check_row(frame, relation, &relation.decode_whole(key, updated))?;
-        }
-        self.check_growth(&stored, updated)?;
-        self.txn.put(space, key, updated);
-        if relation.published.contains(&Operation::Update) {
-            self.publish_put(relation, key, Some(&stored), updated)?;
-        }
+        relation.append_changed(&stored, |at| write.assigns_any(&[at]).then(|| &row[at]), bytes);
+        self.replace_row(frame, relation, &stored, bytes.split_at(key_length), is_allowed)?;
         if let Some(old) = old {
             Box::pin(self.after_update(write, relation, &old, &row)).await?;
         }
         Ok(sink(&row)?)
+    }
+
+    /// Writes a row that is locked. Unless it `is_checked`, all its constraints are tested in order.
+    #[inline]
+    pub(crate) fn replace_row(
+        &self,
+        frame: &Frame,
+        relation: &Relation,
+        old: &[u8],
+        (key, new): (&[u8], &[u8]),
+        is_checked: bool,
+    ) -> Flow<()> {
+        self.check_size(key.len() + new.len())?;
+        if !is_checked {
+            self.check_row(frame, relation, &relation.decode_whole(key, new))?;
+        }
+        self.check_growth(old, new)?;
+        self.txn.put(relation.table.space, key, new);
+        if relation.published.contains(&Operation::Update) {
+            self.publish_put(relation, key, Some(old), new)?;
+        }
+        Ok(())
     }
 
     async fn after_update(

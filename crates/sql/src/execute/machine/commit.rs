@@ -7,13 +7,15 @@
 use std::cell::{Cell, RefCell};
 use std::rc::Rc;
 
-use shardline_value::{SqlError, Value};
+use shardline_planner::code::{Instruction, Other};
+use shardline_value::{Result, SqlError, Value};
 
-use super::compile::{Function, is_plain_procedure};
-use super::interpreter::{Interpreter, interpret};
-use crate::execute::{Flow, Row, Run};
-use crate::plan::Slot;
-use crate::{Column, bail, refuse};
+use super::Machine;
+use super::control::Control;
+use super::loops::{Loop, Progress};
+use crate::execute::{Flow, Run};
+use crate::plpgsql::compile::{Function, is_plain_procedure};
+use crate::{bail, refuse};
 
 /// A session's call that is between two of its transactions.
 #[derive(Default)]
@@ -33,34 +35,15 @@ pub struct Procedure {
 pub(super) struct Suspended {
     function: Rc<Function>,
     variables: Vec<Value>,
-    /// The innermost first.
-    pub path: Vec<Place>,
-    pub handling: Vec<SqlError>,
+    mark: usize,
+    /// The outermost first.
+    open: Vec<Open>,
 }
 
-/// One step of the way from a body down to a statement in it.
-#[derive(Clone)]
-pub(super) enum Place {
-    Statement(usize),
-    /// Of an `IF`, or a block's handler. `None` for `ELSE`, or the block's body.
-    Branch(Option<usize>),
+/// A [`Control`] that can outlast its transaction.
+enum Open {
     Loop(Progress),
-}
-
-#[derive(Clone, Default)]
-pub(super) struct Progress {
-    pub rounds: i64,
-    /// The first value of a counter, its last, and its step.
-    pub range: (i64, i64, i64),
-    pub held: Option<HeldRows>,
-}
-
-/// Rows that a loop has read ahead.
-#[derive(Clone)]
-pub(super) struct HeldRows {
-    pub columns: Rc<[Column]>,
-    pub rows: Rc<[Row]>,
-    pub next: usize,
+    Handler(SqlError),
 }
 
 impl Procedure {
@@ -88,27 +71,18 @@ impl Procedure {
         self.begin_attempt();
         let Some(suspended) = self.start.borrow().clone() else { return Ok(None) };
         let function = Rc::new(suspended.function.compiled_again(&run.database())?);
-        let frame = run.frame(suspended.variables.clone());
-        Box::pin(interpret(run, function, &frame, Some(&suspended))).await.map(Some)
+        let variables = suspended.variables.clone();
+        Box::pin(run.run_function(function, variables, Some(&suspended))).await.map(Some)
     }
 }
 
-impl Run {
-    /// Until the result is dropped, what is called counts as unable to commit, if `is_atomic`.
-    pub(super) fn enter(&self, is_atomic: bool) -> impl Drop {
-        let step = u32::from(is_atomic);
-        self.calls.atomic_depth.update(|depth| depth + step);
-        scopeguard::guard((), move |()| self.calls.atomic_depth.update(|depth| depth - step))
-    }
-}
-
-impl Interpreter<'_> {
-    pub(super) fn check_may_end_transaction(&self) -> Flow<()> {
-        let is_plain = is_plain_procedure(&self.function.borrow().routine);
+impl Machine<'_> {
+    pub(super) async fn prepare_to_suspend(&mut self) -> Flow<()> {
+        let is_plain = is_plain_procedure(&self.function().routine);
         let Procedure { is_alone, is_top_level, .. } = &self.run.backend()?.procedure;
         if !is_plain || !(is_alone.get() || is_top_level.get() && self.is_outermost) {
             bail!(INVALID_TRANSACTION_TERMINATION, "invalid transaction termination");
-        } else if self.subtransactions.get() > 0 {
+        } else if self.rare().controls.iter().any(|it| matches!(it, Control::Try { .. })) {
             bail!(
                 INVALID_TRANSACTION_TERMINATION,
                 "cannot commit while a subtransaction is active"
@@ -118,15 +92,46 @@ impl Interpreter<'_> {
         } else if !is_alone.get() {
             refuse!("ending the transaction in a procedure that is called in a pipeline");
         }
+        self.hold_rows().await
+    }
+
+    pub(super) fn suspend(&mut self) -> Result<()> {
+        let (function, mark) = (self.function().clone(), self.mark());
+        let variables = self.frame.registers_mut()[..function.variables.len()].to_vec();
+        let open = self.rare().controls.drain(..).map(|control| match control {
+            Control::Loop(open) => Open::Loop(open.progress),
+            Control::Handler(error) => Open::Handler(error),
+            Control::Try { .. } => unreachable!("it may not commit there"),
+        });
+        let suspended = Suspended { function, variables, mark, open: open.collect() };
+        self.run.backend()?.procedure.reached.replace(Some(Rc::new(suspended)));
         Ok(())
     }
 
-    pub(super) fn suspend(&self) -> Flow<()> {
-        let function = self.function.borrow().clone();
-        let variables = (0..function.variables.len()).map(|at| self.frame.get(Slot(at))).collect();
-        let (path, handling) = (self.path.take(), self.handling.take());
-        let suspended = Suspended { function, variables, path, handling };
-        self.run.backend()?.procedure.reached.replace(Some(Rc::new(suspended)));
+    /// Goes to where a call has left its last transaction. The schema may have changed since.
+    pub(super) fn resume(&mut self, suspended: &Suspended) -> Result<()> {
+        self.follow_types();
+        for open in &suspended.open {
+            let control = match open {
+                Open::Handler(error) => Control::Handler(error.clone()),
+                Open::Loop(progress @ Progress { held: Some(held), .. }) => {
+                    let code = &self.function().clone().code;
+                    self.call.position = code.marks[held.mark];
+                    let rows = match &code.instructions[self.call.position] {
+                        Instruction::Other(it) if let Other::Loop(iteration) = &**it => {
+                            Some(self.targets(iteration, held.columns.clone())?)
+                        }
+                        _ => unreachable!("all versions have the same loops"),
+                    };
+                    Control::Loop(Loop { progress: progress.clone(), rows })
+                }
+                Open::Loop(progress) => {
+                    Control::Loop(Loop { progress: progress.clone(), rows: None })
+                }
+            };
+            self.rare().controls.push(control);
+        }
+        self.call.position = self.function().code.marks[suspended.mark] + 1;
         Ok(())
     }
 }

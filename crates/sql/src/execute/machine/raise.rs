@@ -2,9 +2,9 @@
 
 use shardline_value::{SqlError, SqlState, Value};
 
-use super::interpreter::Interpreter;
-use super::program::{Handler, Raise};
+use super::Machine;
 use crate::execute::Flow;
+use crate::plpgsql::program::Raise;
 use crate::{Severity, bail, error};
 
 const OUR_LIMITS: [SqlState; 4] = [
@@ -19,18 +19,18 @@ const RAISED: &str = "RAISE statement";
 
 /// A function must not go on as if its statement had failed on its merits, where PostgreSQL would
 /// have run it. So nothing catches our refusals and bugs, and `OTHERS` lets our limits pass.
-pub fn catches(handler: &Handler, error: &SqlError) -> bool {
+pub fn catches(conditions: &[Option<SqlState>], error: &SqlError) -> bool {
     let is_raised = error.context.as_deref().is_some_and(|it| it.starts_with(RAISED));
     let is_exempt = [SqlState::QUERY_CANCELED, SqlState::ASSERT_FAILURE].contains(&error.code)
         || OUR_LIMITS.contains(&error.code) && !is_raised;
     (is_raised || !error.is_ours())
-        && handler.conditions.iter().any(|condition| match condition {
+        && conditions.iter().any(|condition| match condition {
             Some(condition) => condition.catches(error.code),
             None => !is_exempt,
         })
 }
 
-/// The values of [`super::program::ERROR_ITEMS`].
+/// The values of [`crate::plpgsql::program::ERROR_ITEMS`].
 pub fn error_items(error: &SqlError) -> impl Iterator<Item = Value> {
     let details = [
         &error.detail,
@@ -44,8 +44,8 @@ pub fn error_items(error: &SqlError) -> impl Iterator<Item = Value> {
     [error.code.as_str(), &error.message].into_iter().chain(details).map(Value::from)
 }
 
-impl Interpreter<'_> {
-    pub(super) async fn raise(&self, raise: &Raise) -> Flow<()> {
+impl Machine<'_> {
+    pub(super) async fn raise(&mut self, raise: &Raise) -> Flow<()> {
         let arguments = self.in_turn(&raise.arguments).await?;
         let texts = arguments.iter().map(|value| match value {
             Value::Null => "<NULL>".into(),

@@ -5,21 +5,24 @@
 
 use std::rc::Rc;
 
+use shardline_planner::code::Expected;
 use shardline_value::{Result, SqlError, Type, Value};
 
-use super::compile::{self, Function, is_packed};
-use super::interpreter::{Interpreter, check_count, check_reads_only};
-use super::program::*;
+use super::Machine;
+use super::advance::check_count;
+use super::fragments::check_reads_only;
 use crate::bind::{self, Binder, Planned, Shape, Typed, Variable};
 use crate::catalog::Oid;
 use crate::execute::{Buffer, Flow, Frame};
 use crate::plan::{Expr, Slot};
+use crate::plpgsql::compile::{self, Function, is_packed};
+use crate::plpgsql::program::*;
 use crate::{Column, Cursor, CursorOptions, Outcome, Unfetched, bail, error, parse, refuse};
 
-impl Interpreter<'_> {
+impl<'a> Machine<'a> {
     /// The outcome of the last statement, with its columns.
     async fn outcome(
-        &self,
+        &mut self,
         source: &Source,
         is_cursor: bool,
     ) -> Flow<Option<(Outcome, Unfetched)>> {
@@ -31,7 +34,7 @@ impl Interpreter<'_> {
                 let mut rows = Buffer::default();
                 let mut keep = |row: &[Value]| rows.keep(row);
                 let left =
-                    self.run.open_cursor(self.frame, plan, unit.free_slot, &mut keep).await?;
+                    self.run.open_cursor(&self.frame, plan, unit.free_slot, &mut keep).await?;
                 let rows = rows.into_rows().collect();
                 let (tag, columns) = (unit.tag.clone(), Some(unit.columns[..].into()));
                 return Ok(Some((Outcome { tag, columns, rows, notices: Vec::new() }, left)));
@@ -49,7 +52,7 @@ impl Interpreter<'_> {
 
     /// The text of an `EXECUTE`, its parameters and their types, and the transition tables among them.
     async fn statement_text(
-        &self,
+        &mut self,
         text: FragmentId,
         arguments: &[FragmentId],
     ) -> Flow<(String, Vec<Value>, Vec<Type>, Vec<Variable>)> {
@@ -81,21 +84,21 @@ impl Interpreter<'_> {
             }
             false => self.run.rely_on_failed_plan(error),
         })?;
-        let is_stable = self.function.borrow().routine.is_stable;
+        let is_stable = self.function().routine.is_stable;
         if is_stable {
             check_reads_only(planned.plan.as_ref())?;
         }
         self.run.check_asked_for(planned.plan.as_ref(), is_stable)?;
-        self.run.note_dynamic(&self.function.borrow().routine, &planned);
+        self.run.note_dynamic(&self.function().routine, &planned);
         Ok(planned)
     }
 
     /// The query of `FOR … IN EXECUTE`, with a frame for it.
     pub(super) async fn loop_query(
-        &self,
+        &mut self,
         text: FragmentId,
         arguments: &[FragmentId],
-    ) -> Flow<(Rc<Planned>, Frame<'_>)> {
+    ) -> Flow<(Rc<Planned>, Frame<'a>)> {
         let (text, values, types, tables) = self.statement_text(text, arguments).await?;
         let [statement] = Vec::from_iter(crate::parse::split(&text))[..] else {
             bail!(INVALID_CURSOR_DEFINITION, "cannot open multi-query plan as cursor")
@@ -115,8 +118,7 @@ impl Interpreter<'_> {
         values: &mut Vec<Value>,
     ) -> Vec<Variable> {
         let is_table = |it: &&Variable| matches!(it.shape, Shape::Table(_)) && !it.name.is_empty();
-        let mut tables =
-            Vec::from_iter(self.function.borrow().variables.iter().filter(is_table).cloned());
+        let mut tables = Vec::from_iter(self.function().variables.iter().filter(is_table).cloned());
         tables.retain(|_| bind::count_parameters(text) <= types.len());
         for table in &mut tables {
             values.push(self.frame.get(table.slot));
@@ -127,7 +129,7 @@ impl Interpreter<'_> {
     }
 
     async fn rows(
-        &self,
+        &mut self,
         source: &Source,
         is_cursor: bool,
     ) -> Flow<(Rc<[Column]>, Vec<Vec<Value>>, Unfetched)> {
@@ -139,12 +141,12 @@ impl Interpreter<'_> {
 
     /// How rows of these columns go into the targets of a [`Purpose::Receive`].
     pub(super) fn stores(
-        &self,
+        &mut self,
         into: FragmentId,
         columns: &Rc<[Column]>,
     ) -> Result<Vec<(Slot, Expr)>> {
         let (mut function, database) = (self.current()?, self.run.database());
-        let Purpose::Receive(targets) = &self.program.fragments[into.0].purpose else {
+        let Purpose::Receive(targets) = &function.program.fragments[into.0].purpose else {
             unreachable!("the parser makes a receiver for these rows")
         };
         if !targets.iter().any(|target| function.variables[target.slot.0].is_record()) {
@@ -153,13 +155,13 @@ impl Interpreter<'_> {
         }
         if function.received.get(&into.0) != Some(columns) {
             function = Function::receiving(&function, &database, into, columns)?;
-            self.function.replace(function.clone());
+            self.change_version(function.clone());
         }
         Ok(self.unit(&function, into)?.stores.clone())
     }
 
     async fn store_first(
-        &self,
+        &mut self,
         into: FragmentId,
         columns: &Rc<[Column]>,
         row: Option<&Vec<Value>>,
@@ -173,40 +175,37 @@ impl Interpreter<'_> {
 
     /// Stores the NULLs that stand for no row. Unlike a column's values, they have passed no domain.
     pub(super) async fn store_missing(&self, stores: &[(Slot, Expr)], width: usize) -> Flow<()> {
-        let (function, row) = (self.function.borrow().clone(), vec![Value::Null; width]);
+        let (function, row) = (self.function().clone(), vec![Value::Null; width]);
         for (slot, value) in stores {
-            let value = self.run.evaluate(self.frame, value, &row).await?;
-            let is_null = value.is_null();
+            let value = self.run.evaluate(&self.frame, value, &row).await?;
             if let Shape::Scalar(ty) = function.variables[slot.0].shape
                 && ty.domain().is_some()
-                && is_null
+                && value.is_null()
             {
                 let null = Typed::new(Expr::NULL, Type::UNKNOWN);
                 let check = Binder::new(&self.run.database(), Vec::new()).convert(null, ty)?;
-                self.run.evaluate(self.frame, &check, &[]).await?;
+                self.run.evaluate(&self.frame, &check, &[]).await?;
             }
-            self.assign(*slot, value, is_null)?;
+            self.assign(*slot, value)?;
         }
         Ok(())
     }
 
-    pub(super) async fn execute(&self, execute: &Execute) -> Flow<()> {
-        let _statement = self.run.enter(true);
+    pub(super) async fn execute(&mut self, execute: &Execute) -> Flow<()> {
+        let _statement = self.run.calls.atomic();
         let Some((outcome, _)) = self.outcome(&execute.source, false).await? else { return Ok(()) };
-        if let Some((_, row_count)) = self.program.counters {
-            self.frame.set(row_count, Value::Int(outcome.tag.count() as i64));
-        }
+        self.set_row_count(outcome.tag.count());
         let Some(into) = execute.into else { return Ok(()) };
         let Some(columns) = &outcome.columns else {
             bail!(SYNTAX_ERROR, "INTO used with a command that cannot return data")
         };
         if execute.is_strict {
-            check_count(outcome.rows.len() as u64, true)?;
+            check_count(outcome.rows.len() as u64, Expected::Strict)?;
         }
         self.store_first(into, columns, outcome.rows.first()).await
     }
 
-    pub(super) async fn return_dynamic(&self, source: &Source) -> Flow<()> {
+    pub(super) async fn return_dynamic(&mut self, source: &Source) -> Flow<()> {
         let (columns, rows, _) = self.rows(source, false).await?;
         let current = self.current()?;
         let routine = &current.routine;
@@ -239,14 +238,14 @@ impl Interpreter<'_> {
             _ => return Err(mismatch().into()),
         };
         for row in &rows {
-            let row = self.run.evaluate_all(self.frame, &values, row).await?;
-            self.results.borrow_mut().push(row);
+            let row = self.run.evaluate_all(&self.frame, &values, row).await?;
+            self.rare().results.push(row);
         }
-        self.count(rows.len() as u64);
+        self.set_counters(rows.len() as u64);
         Ok(())
     }
 
-    pub(super) async fn use_cursor(&self, variable: Slot, action: &CursorAction) -> Flow<()> {
+    pub(super) async fn use_cursor(&mut self, variable: Slot, action: &CursorAction) -> Flow<()> {
         if matches!(action, CursorAction::Open { .. }) && self.frame.get(variable).is_null() {
             // The job does not know the session's other cursors, so it cannot count on from them.
             let number = self.run.context().random() >> 16;
@@ -254,7 +253,7 @@ impl Interpreter<'_> {
         }
         let name = self.frame.get(variable);
         let Some(name) = name.as_str() else {
-            let variable = &self.program.declarations[variable.0].name;
+            let variable = &self.function().program.declarations[variable.0].name;
             bail!(NULL_VALUE_NOT_ALLOWED, "cursor variable \"{variable}\" is null")
         };
         let (cursors, opens) = (&self.run.cursors, matches!(action, CursorAction::Open { .. }));
@@ -294,7 +293,7 @@ impl Interpreter<'_> {
                 if let Some(into) = into {
                     self.store_first(*into, &columns, first.as_ref()).await?;
                 }
-                self.count(count as u64);
+                self.set_counters(count as u64);
             }
             CursorAction::Close => cursors.open().close(name)?,
         }

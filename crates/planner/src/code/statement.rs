@@ -1,0 +1,291 @@
+//! Compiles the plans that give at most one row: a list of values, or one key's read, update or insert.
+
+use std::rc::Rc;
+
+use shardline_store::Mode;
+
+use super::builder::Builder;
+use super::{Code, Instruction, Label, Lookup, NewRow, Operand, Patch, Registers};
+use crate::access::Need;
+use crate::cache::{Database, Relation};
+use crate::plan::{
+    Action, Credit, Expr, Intent, KeyPart, Op, Operator, Piece, Plan, Route, Scan, Slot, Wait,
+    Write,
+};
+
+/// What is wanted of a plan.
+#[derive(Clone, Copy)]
+pub(super) enum Wanted {
+    Row { looks_further: bool },
+    Count { is_needed: bool },
+}
+
+/// Where a plan's one row comes from.
+enum Source<'p> {
+    Values(&'p [Expr]),
+    Read(Rc<Relation>, &'p Scan),
+    Update(Rc<Relation>, &'p Write, &'p Scan),
+    Insert(Rc<Relation>, &'p [Expr]),
+}
+
+struct Point<'p> {
+    route: Option<&'p Expr>,
+    source: Source<'p>,
+    /// Projections and filters, the outermost first.
+    stages: Vec<&'p Operator>,
+}
+
+impl<'p> Point<'p> {
+    fn recognize(database: &Database, mut plan: &'p Plan) -> Option<Point<'p>> {
+        let (mut route, mut stages) = (None, Vec::new());
+        if let Operator::Gather(gather) = &plan.operator {
+            let (Route::One(value), None) = (&gather.route, &gather.top) else { return None };
+            (route, plan) = (Some(value), &plan.inputs[0]);
+        }
+        while let Operator::Project(exprs) | Operator::Filter(exprs) = &plan.operator
+            && !exprs.iter().any(Expr::waits)
+        {
+            stages.push(&plan.operator);
+            plan = &plan.inputs[0];
+        }
+        let source = match (&plan.operator, &plan.inputs[..]) {
+            (Operator::Scan(scan), _) => {
+                let relation = database.relation(scan.table).ok()?;
+                let is_for_catalog = relation.table.is_reference() && scan.locks_explicitly();
+                (scan.wait == Wait::Block && scan.is_point(&relation.table) && !is_for_catalog)
+                    .then_some(Source::Read(relation, scan))?
+            }
+            (Operator::Write(write), [input]) => Source::of_write(database, write, input)?,
+            _ => {
+                // A block must note a read of the system catalogs as a whole.
+                let is_subquery = |it: &Expr| matches!(it, Expr::Apply(Op::Subquery(_), _));
+                let row = plan.as_row()?;
+                (!row.iter().any(|it| it.contains(&is_subquery))).then_some(Source::Values(row))?
+            }
+        };
+        Some(Point { route, source, stages })
+    }
+}
+
+impl<'p> Source<'p> {
+    fn of_write(database: &Database, write: &'p Write, input: &'p Plan) -> Option<Source<'p>> {
+        if !write.triggers.is_empty() || write.leaves.is_some() || write.is_shared {
+            return None;
+        }
+        let relation = database.relation(write.table).ok()?;
+        match (&write.action, &input.operator) {
+            (Action::UpdateInPlace, Operator::Scan(scan)) if scan.is_point(&relation.table) => {
+                Some(Source::Update(relation, write, scan))
+            }
+            (Action::Insert, _) => Some(Source::Insert(relation, input.as_row()?)),
+            _ => None,
+        }
+    }
+
+    /// Whether a read-only transaction must refuse it.
+    fn locks(&self) -> bool {
+        match self {
+            Source::Values(_) => false,
+            Source::Read(_, scan) => scan.mode != Mode::Shared || scan.intent == Intent::Share,
+            Source::Update(..) | Source::Insert(..) => true,
+        }
+    }
+}
+
+impl Code {
+    /// `None` if all of it is for the general operators.
+    pub fn of_statement(
+        database: &Database,
+        plan: &Plan,
+        needs: &[Need],
+        free_slot: Slot,
+        returns_rows: bool,
+    ) -> Option<Code> {
+        let point = Point::recognize(database, plan)?;
+        let mut builder = Builder::new(database, free_slot.0);
+        builder.begin_statement(needs);
+        builder.add_certain_needs(needs).then_some(())?;
+        let wanted = match returns_rows {
+            true => Wanted::Row { looks_further: true },
+            false => Wanted::Count { is_needed: true },
+        };
+        let row = builder.point_or_general(0, plan.width, Some(point), wanted);
+        builder.emit(Instruction::Finish(row));
+        Some(builder.finish())
+    }
+
+    pub fn of_piece(database: &Database, piece: &Piece) -> Option<Code> {
+        let mut free_slot = piece.variables.iter().max().map_or(0, |slot| slot.0 + 1);
+        piece.plan.visit_exprs(&mut |expr| {
+            if let Expr::Variable(slot) | Expr::Apply(Op::Assign(slot), _) = expr {
+                free_slot = free_slot.max(slot.0 + 1);
+            }
+        });
+        Code::of_statement(database, &piece.plan, &piece.needs, Slot(free_slot), true)
+    }
+}
+
+impl Builder<'_> {
+    /// Leaves the machine with a count. If that is not 0, the registers hold the first row.
+    pub fn plan(&mut self, fragment: u32, plan: &Plan, wanted: Wanted) -> Registers {
+        self.point_or_general(fragment, plan.width, Point::recognize(self.database, plan), wanted)
+    }
+
+    fn point_or_general(
+        &mut self,
+        fragment: u32,
+        width: usize,
+        point: Option<Point>,
+        wanted: Wanted,
+    ) -> Registers {
+        let first = self.temporaries(if let Wanted::Row { .. } = wanted { width } else { 0 });
+        let (otherwise, end) = (self.label(), self.label());
+        if let Some(point) = point {
+            let is_anywhere = matches!(point, Point { route: None, source: Source::Values(_), .. });
+            if !is_anywhere {
+                let route = point.route.map(|value| self.value(value, &[]));
+                self.emit(Instruction::Enter { route, locks: point.source.locks(), otherwise });
+            }
+            let row = self.point(point, wanted, end);
+            for (from, to) in row.into_iter().zip(first.iter()) {
+                self.emit(Instruction::Move { from, to });
+            }
+            self.emit(Instruction::Found(end));
+        }
+        self.place(otherwise);
+        self.emit(match wanted {
+            Wanted::Row { looks_further } => Instruction::Query { fragment, first, looks_further },
+            Wanted::Count { is_needed } => {
+                Instruction::Perform { fragment, is_count_needed: is_needed }
+            }
+        });
+        self.place(end);
+        first
+    }
+
+    fn point(&mut self, point: Point, wanted: Wanted, absent: Label) -> Vec<Operand> {
+        let mut row = match point.source {
+            Source::Values([Expr::Apply(Op::Routine(function), arguments)])
+                if point.stages.is_empty() && matches!(wanted, Wanted::Count { .. }) =>
+            {
+                self.call(*function, arguments, &[], None);
+                Vec::new()
+            }
+            Source::Values(exprs) => self.values(exprs, &[]),
+            Source::Read(relation, scan) => self.read(relation, scan, absent),
+            Source::Update(relation, write, scan) => self.update(relation, write, scan, absent),
+            Source::Insert(relation, exprs) => self.insert(relation, exprs),
+        };
+        for stage in point.stages.into_iter().rev() {
+            match stage {
+                Operator::Project(exprs) => row = self.values(exprs, &row),
+                _ => stage.exprs().into_iter().for_each(|it| self.unless_true(it, &row, absent)),
+            }
+        }
+        row
+    }
+
+    fn lookup(&mut self, relation: Rc<Relation>, scan: &Scan, absent: Label) -> Rc<Lookup> {
+        for KeyPart::Is(part) | KeyPart::In(part) in &scan.prefix {
+            let part = self.value(part, &[]);
+            self.emit(Instruction::Key { part, absent });
+        }
+        let row = self.temporaries(relation.width());
+        Rc::new(Lookup { relation, scan: scan.clone(), row })
+    }
+
+    /// The row that has just been read, if it meets the scan's conditions.
+    fn decode(&mut self, lookup: &Rc<Lookup>, absent: Label) -> Vec<Operand> {
+        self.emit(Instruction::Decode { lookup: lookup.clone(), absent });
+        let columns = lookup.row.iter().zip(&lookup.scan.wanted);
+        let row = columns.map(|(it, &is_wanted)| if is_wanted { it.into() } else { Operand::NULL });
+        let row = Vec::from_iter(row);
+        lookup.scan.conditions.iter().for_each(|it| self.unless_true(it, &row, absent));
+        row
+    }
+
+    fn read(&mut self, relation: Rc<Relation>, scan: &Scan, absent: Label) -> Vec<Operand> {
+        let lookup = self.lookup(relation, scan, absent);
+        self.emit(Instruction::Read(lookup.clone()));
+        let (row, table) = (self.decode(&lookup, absent), &lookup.relation.table);
+        if let Some(mode) = scan.lock_to_declare(table) {
+            self.emit(Instruction::DeclareRowLock { space: table.space, mode });
+        }
+        row
+    }
+
+    fn update(
+        &mut self,
+        relation: Rc<Relation>,
+        write: &Write,
+        scan: &Scan,
+        absent: Label,
+    ) -> Vec<Operand> {
+        let lookup = self.lookup(relation.clone(), scan, absent);
+        let (space, done) = (relation.table.space, self.label());
+        if let Some(escrow) = &write.escrow {
+            self.emit(Instruction::Lock { space, mode: Mode::Escrow });
+            self.emit(Instruction::Decode { lookup: lookup.clone(), absent });
+            let escrow = Box::new(escrow.clone());
+            self.emit(Instruction::Add { lookup: lookup.clone(), escrow, done });
+        }
+        self.emit(Instruction::Lock { space, mode: Mode::Exclusive });
+        let old = self.decode(&lookup, absent);
+        let mut new = old.clone();
+        for (column, value) in &write.assignments {
+            new[*column] = self.value(value, &old);
+        }
+        for (column, current) in &relation.labeled {
+            if new[*column] != Operand::NULL {
+                new[*column] = self.value(current, &new);
+            }
+        }
+        self.checks(relation.checks_concerning(write), &new);
+        let values = (0..new.len()).map(|at| write.assigns_any(&[at]).then_some(new[at]));
+        let values = Box::from_iter(values);
+        let not_null = relation.not_null.iter().filter_map(|&column| values[column]).collect();
+        self.emit(Instruction::Patch(Box::new(Patch { relation, values, not_null })));
+        self.place(done);
+        // Nothing reads a counter that escrow has changed.
+        if write.escrow.is_some() { old } else { new }
+    }
+
+    fn insert(&mut self, relation: Rc<Relation>, exprs: &[Expr]) -> Vec<Operand> {
+        let values = if relation.derived.is_empty() && relation.labeled.is_empty() {
+            self.values(exprs, &[])
+        } else {
+            let row = self.temporaries(exprs.len());
+            exprs.iter().zip(row.iter()).for_each(|(expr, to)| self.assign(expr, &[], to));
+            self.emit(Instruction::Derive { relation: relation.clone(), row });
+            row.operands()
+        };
+        let row = NewRow { relation, values: values[..].into(), credit: Credit::default() };
+        let (row, elsewhere, done) = (Rc::new(row), self.label(), self.label());
+        let (relation, table) = (&row.relation, &row.relation.table);
+        let stands_alone = relation.outdated.is_empty()
+            && !table.is_reference()
+            && table.foreign_keys.is_empty()
+            && table.indexes.iter().all(|index| index.space.is_none());
+        if stands_alone {
+            self.checks(relation.checks.iter(), &values);
+            self.emit(Instruction::Encode { row: row.clone(), elsewhere });
+            self.emit(Instruction::Lock { space: table.space, mode: Mode::Exclusive });
+            self.emit(Instruction::Insert { row: row.clone(), done });
+        }
+        self.place(elsewhere);
+        self.emit(Instruction::Store(row));
+        self.place(done);
+        values
+    }
+
+    /// Only passes a row. One that is not passed is checked in the general way, which has the errors.
+    fn checks<'c>(&mut self, checks: impl Iterator<Item = &'c Expr>, row: &[Operand]) {
+        let (checks, start, end) = (Vec::from_iter(checks), self.position(), self.label());
+        if checks.iter().all(|check| check.is_movable()) {
+            checks.into_iter().for_each(|check| self.if_false(check, row, end));
+            self.emit(Instruction::Checked);
+            self.code.checks.push(start..self.position());
+        }
+        self.place(end);
+    }
+}

@@ -1,0 +1,220 @@
+//! Entering and leaving functions.
+
+use std::cell::Cell;
+use std::mem::replace;
+use std::rc::Rc;
+
+use shardline_planner::code::{Call, Code, Register, Settled};
+use shardline_value::{Result, Value};
+
+use super::advance::Break;
+use super::commit::Suspended;
+use super::registers::{copy, extend};
+use super::{Activation, Body, End, Machine};
+use crate::catalog::{Definer, Language, Returns};
+use crate::execute::read::snapshot::Latest;
+use crate::execute::{Flow, ITEM_STEPS, Run, Stop};
+use crate::plan::{Expr, Reach};
+use crate::plpgsql::compile::{Function, is_plain_procedure};
+
+/// What decides whether a procedure that a job calls may commit.
+pub struct Calls {
+    /// Whether a procedure that starts now is the one that the client's statement calls.
+    awaits_procedure: Cell<bool>,
+    /// How many calls and blocks it is in, within which PostgreSQL lets no procedure commit.
+    atomic_depth: Cell<u32>,
+}
+
+/// While it lives, what is called counts as unable to commit.
+pub(super) struct Atomic<'a>(&'a Calls);
+
+impl Calls {
+    pub fn new(is_coordinator: bool) -> Calls {
+        let atomic_depth = Cell::new(u32::from(!is_coordinator));
+        Calls { awaits_procedure: Cell::default(), atomic_depth }
+    }
+
+    pub fn begin_statement(&self, may_call: bool) {
+        self.awaits_procedure.set(may_call);
+    }
+
+    pub fn awaits_procedure(&self) -> bool {
+        self.awaits_procedure.get()
+    }
+
+    pub(super) fn atomic(&self) -> Atomic<'_> {
+        self.atomic_depth.update(|depth| depth + 1);
+        Atomic(self)
+    }
+}
+
+impl Drop for Atomic<'_> {
+    fn drop(&mut self) {
+        self.0.atomic_depth.update(|depth| depth - 1);
+    }
+}
+
+/// Code that waits for a plain function, with all that is restored when that returns.
+pub(super) struct Caller<'a> {
+    call: Activation<'a>,
+    registers: Vec<Value>,
+    result: Register,
+    schema_changes: u32,
+    awaits_procedure: bool,
+    _atomic: Atomic<'a>,
+    _latest: Option<Latest<'a>>,
+}
+
+impl Run {
+    /// Runs a function here, in a machine of its own.
+    pub fn invoke(
+        &self,
+        function: Rc<Function>,
+        arguments: Vec<Value>,
+    ) -> impl Future<Output = Flow<Value>> {
+        self.run_function(function, arguments, None)
+    }
+
+    pub(super) async fn run_function(
+        &self,
+        function: Rc<Function>,
+        mut registers: Vec<Value>,
+        suspended: Option<&Suspended>,
+    ) -> Flow<Value> {
+        let settled = self.begin_call(&function, &mut registers);
+        let settled = if self.is_watched() { Settled::NOTHING } else { settled };
+        let is_outermost = self.calls.awaits_procedure.take();
+        // A function among the procedure's arguments comes before it.
+        scopeguard::defer!(self.calls.awaits_procedure.set(is_outermost));
+        let _atomic = (!is_plain_procedure(&function.routine)).then(|| self.calls.atomic());
+        let start =
+            (is_outermost && function.program.has_rollback).then(|| Box::new(self.attempt()));
+        let mut machine = Machine::new(self, Body::Function(function.clone()), registers, settled);
+        machine.is_outermost = is_outermost;
+        machine.is_atomic = self.calls.atomic_depth.get() > 0;
+        match suspended {
+            None => machine.ahead.send(self, &machine.frame, &function)?,
+            Some(suspended) => machine.resume(suspended).map_err(|it| machine.locate(it))?,
+        }
+        let end = machine.finish().await;
+        if !machine.ahead.is_empty() && !matches!(end, Err(Stop::Abort(_))) {
+            Box::pin(machine.ahead.abandon(self)).await?;
+        }
+        match end? {
+            End::Returned(result) => Ok(result),
+            End::Suspended { commits } => {
+                start.filter(|_| !commits).map_or(Ok(()), |start| start.undo())?;
+                Ok(machine.suspend().map(|()| Value::Null)?)
+            }
+            End::Finished(_) => unreachable!("a function's code returns"),
+        }
+    }
+
+    /// The registers hold the arguments.
+    fn begin_call(&self, function: &Function, registers: &mut Vec<Value>) -> Settled {
+        shardline_fiber::step(ITEM_STEPS);
+        let variables = function.initial_values.get(registers.len()..).unwrap_or_default();
+        registers.extend(variables.iter().map(copy));
+        extend(registers, function.code.registers);
+        self.plan_draws(&function.footprint);
+        if !function.declared_by.is_empty() {
+            self.rely_on(function.declared_by.iter().map(|&id| Definer::Object(id)));
+        }
+        if self.settle(&function.code) { function.code.certain } else { Settled::CURRENT }
+    }
+}
+
+impl Machine<'_> {
+    pub(super) fn arguments(&mut self, call: &Call, code: &Code) -> Vec<Value> {
+        let (mut values, registers) =
+            (self.run.engine.pool().registers(), self.frame.registers_mut());
+        values.extend(call.arguments.iter().map(|it| copy(it.read(registers, &code.constants))));
+        values
+    }
+
+    /// Starts a plain function that is to run here. All else is left to [`Run::call`].
+    pub(super) fn enter_call(&mut self, call: &Call, code: &Code) -> Result<Break> {
+        let run = self.run;
+        let is_current = self.call.settled.includes(Settled::CURRENT);
+        if !(call.is_direct && is_current && run.is_in_demand()) || self.call.basis.is_sweep() {
+            return Ok(Break::Wait);
+        }
+        let function = run.database().function(call.function)?;
+        let mut arguments = call.arguments.iter();
+        if !function.is_plain
+            || function.routine.is_strict && arguments.any(|&it| self.get(it, code).is_null())
+            || run.is_coordinator && self.is_for_elsewhere(&function, call, code)
+        {
+            return Ok(Break::Wait);
+        }
+        let mut registers = self.arguments(call, code);
+        let (settled, basis) = (run.begin_call(&function, &mut registers), self.call.basis.clone());
+        let _latest = (!function.routine.is_stable).then(|| run.see_latest());
+        let body = Body::Function(function);
+        let callee = Activation { body, position: 0, settled, basis, rare: None };
+        self.callers.push(Caller {
+            call: replace(&mut self.call, callee),
+            registers: replace(self.frame.registers_mut(), registers),
+            result: call.to,
+            schema_changes: self.frame.schema_changes.get(),
+            awaits_procedure: run.calls.awaits_procedure.take(),
+            _atomic: run.calls.atomic(),
+            _latest,
+        });
+        Ok(Break::Switch)
+    }
+
+    /// Whether another partition holds all the rows that a call needs.
+    fn is_for_elsewhere(&mut self, function: &Function, call: &Call, code: &Code) -> bool {
+        match function.footprint.reach() {
+            Reach::One(Expr::Variable(slot)) => !self.is_here(call.arguments[slot.0], code),
+            Reach::One(place) => {
+                let frame = self.run.frame(self.arguments(call, code));
+                let partition = frame.eval(place, &[]).map(|it| self.run.partition_of(&it));
+                self.run.engine.pool().keep_registers(frame.into_variables());
+                partition.is_ok_and(|it| Some(it) != self.run.here)
+            }
+            Reach::Nowhere | Reach::Many => false,
+        }
+    }
+
+    pub(super) fn leave_call(&mut self, returned: Option<Value>) -> Break {
+        let result = match returned {
+            Some(value) if !self.function().routine.returns_set => value,
+            _ => self.implied_result(),
+        };
+        let Some(register) = self.return_to_caller() else {
+            return Break::End(End::Returned(result));
+        };
+        self.set(register, result);
+        self.call.position += 1;
+        self.follow_basis();
+        Break::Switch
+    }
+
+    fn implied_result(&mut self) -> Value {
+        let function = self.function().clone();
+        let mut outputs = function.program.outputs.iter().map(|&slot| self.frame.get(slot));
+        match function.routine.returns {
+            _ if function.routine.returns_set => {
+                std::mem::take(&mut self.rare().results).into_value()
+            }
+            Returns::Nothing if function.routine.language == Language::Sql => Value::Null,
+            Returns::Nothing => "".into(),
+            Returns::Row(_) => Value::Array(outputs.collect()),
+            _ => outputs.next_back().unwrap_or(Value::Null),
+        }
+    }
+
+    /// Ends the call that is running, unless it is the outermost. Says where its result goes.
+    pub(super) fn return_to_caller(&mut self) -> Option<Register> {
+        let Caller { call, registers, result, schema_changes, awaits_procedure, _atomic, _latest } =
+            self.callers.pop()?;
+        self.close_all();
+        self.call = call;
+        self.run.engine.pool().keep_registers(replace(self.frame.registers_mut(), registers));
+        self.frame.schema_changes.set(schema_changes);
+        self.run.calls.awaits_procedure.set(awaits_procedure);
+        Some(result)
+    }
+}

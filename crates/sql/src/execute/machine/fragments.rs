@@ -1,0 +1,241 @@
+//! A function's fragments where their code is not enough: when their rights or the schema must be
+//! looked at again, and when the general operators run them.
+
+use std::rc::Rc;
+
+use shardline_planner::code::{Expected, Settled};
+use shardline_transaction::Call;
+use shardline_value::{Result, SqlError, Value};
+
+use super::advance::check_count;
+use super::registers::extend;
+use super::{Body, Machine};
+use crate::bind::Shape;
+use crate::catalog::{Language, Oid};
+use crate::execute::{Flow, Row, ShortRow, breathe};
+use crate::plan::{Expr, Plan, Slot};
+use crate::plpgsql::compile::{Function, Unit};
+use crate::plpgsql::program::FragmentId;
+use crate::{bail, ddl, refuse};
+
+impl Machine<'_> {
+    /// Comes after whatever may have changed the schema, the role or the settings, or opened a cursor.
+    #[inline]
+    pub(super) fn follow_basis(&mut self) {
+        if !self.run.still_has(&self.call.basis, &self.frame) || self.run.cursors.are_in_use() {
+            self.call.settled = Settled::NOTHING;
+        }
+    }
+
+    /// For a fragment that is not settled, or that must pause first.
+    pub(super) async fn begin(&mut self, fragment: u32, needs: Settled) -> Flow<()> {
+        breathe!(self.run, 0);
+        if self.follow_schema()? {
+            return Ok(());
+        }
+        self.unit(self.function(), FragmentId(fragment as usize))?;
+        if !self.run.is_watched() {
+            self.call.settled = self.call.settled.with(needs);
+        }
+        self.call.position += 1;
+        Ok(())
+    }
+
+    /// Compiles the function again if names may now mean something else, and says whether it has.
+    pub(super) fn follow_schema(&mut self) -> Result<bool> {
+        if self.run.still_has(&self.call.basis, &self.frame) {
+            return Ok(false);
+        }
+        let was = std::mem::replace(&mut self.call.basis, self.run.basis()).scope();
+        let is = self.call.basis.scope();
+        self.call.settled = Settled::NOTHING;
+        // PostgreSQL resolves all the names of a function in SQL before it runs any of it.
+        let has_moved = match self.function().routine.language {
+            Language::PlPgSql => was != is,
+            Language::Sql => was.is_replica != is.is_replica,
+        };
+        if !(self.run.has_outdated(&self.frame) || has_moved) {
+            return Ok(false);
+        }
+        self.change_version(Rc::new(self.function().compiled_again(&self.run.database())?));
+        self.follow_types();
+        Ok(true)
+    }
+
+    pub(super) fn change_version(&mut self, function: Rc<Function>) {
+        self.call.position = function.code.marks[self.mark()];
+        self.call.settled = Settled::NOTHING;
+        let registers = self.frame.registers_mut();
+        registers.truncate(function.variables.len());
+        extend(registers, function.code.registers);
+        self.call.body = Body::Function(function);
+    }
+
+    /// The function as compiled for the schema of this moment.
+    pub(super) fn current(&mut self) -> Result<Rc<Function>> {
+        self.follow_schema()?;
+        Ok(self.function().clone())
+    }
+
+    /// A value carries its enum's labels, and they may have been renamed.
+    pub(super) fn follow_types(&self) {
+        let schema = &self.run.database().schema;
+        for variable in &self.function().variables {
+            if let Shape::Scalar(ty) = variable.shape
+                && ty.user_oid().is_some_and(|id| schema.types.contains_key(&Oid(id)))
+                && let Ok(layout) = schema.layout(ty)
+                && let Ok(value) = layout.read(&self.frame.get(variable.slot), &self.run.context())
+            {
+                self.frame.set(variable.slot, value);
+            }
+        }
+    }
+
+    /// A fragment that is about to run.
+    pub(super) fn unit<'f>(
+        &self,
+        function: &'f Function,
+        fragment: FragmentId,
+    ) -> Result<&'f Unit> {
+        let unit = match &function.units[fragment.0] {
+            Ok(unit) => unit,
+            Err(_) if function.has_mistaken(fragment, &self.frame) => {
+                refuse!("a record whose columns depend on the path taken to it")
+            }
+            Err(error) => {
+                self.run.rely_on_failed_plan(error);
+                return Err(error.clone());
+            }
+        };
+        if unit.environment.is_some() || unit.plan.is_some() {
+            self.run.check_asked_for(unit.plan.as_ref(), function.routine.is_stable)?;
+        }
+        if function.must_refuse(unit) {
+            check_reads_only(None)?;
+        }
+        self.run.require(&unit.needs)?;
+        self.run.note_uses(&unit.needs);
+        self.run.note_needs(&unit.needs);
+        Ok(unit)
+    }
+
+    pub(super) fn planned<'f>(
+        &self,
+        function: &'f Function,
+        fragment: FragmentId,
+    ) -> Result<(&'f Unit, &'f Plan)> {
+        let unit = self.unit(function, fragment)?;
+        let no_plan = || SqlError::internal("a statement without a plan was asked for rows");
+        Ok((unit, unit.plan.as_ref().ok_or_else(no_plan)?))
+    }
+
+    /// The first row, or else NULLs. Counts whether there were none, one, or (if that is asked) two.
+    pub(super) async fn first_row(
+        &mut self,
+        plan: &Plan,
+        sent: Option<Call>,
+        looks_further: bool,
+    ) -> Flow<ShortRow> {
+        let (mut first, mut count) = (ShortRow::new(), 0);
+        let mut take = |row: &[Value]| {
+            if count == 0 {
+                first.extend(row.iter().cloned());
+            }
+            count += 1;
+            Ok(looks_further && count < 2)
+        };
+        match sent {
+            Some(call) => Box::pin(self.run.receive(call, plan.width, &mut take)).await?,
+            None => self.run.stream(&self.frame, plan, &mut take).await?,
+        };
+        if count == 0 {
+            first.resize(plan.width, Value::Null);
+        }
+        self.count = count;
+        Ok(first)
+    }
+
+    /// Each is a statement of its own, and sees what the functions of the earlier ones have written.
+    pub(super) async fn in_turn(&mut self, expressions: &[FragmentId]) -> Flow<Row> {
+        let mut values = Row::new();
+        for &expression in expressions {
+            let function = self.current()?;
+            let (_, plan) = self.planned(&function, expression)?;
+            values.extend(self.first_row(plan, None, true).await?);
+            check_count(self.count, Expected::Value)?;
+        }
+        Ok(values)
+    }
+
+    pub(super) async fn value(&mut self, expression: FragmentId) -> Flow<Value> {
+        Ok(self.in_turn(&[expression]).await?.pop().unwrap_or(Value::Null))
+    }
+
+    pub(super) async fn store(&self, stores: &[(Slot, Expr)], row: &[Value]) -> Flow<()> {
+        for (slot, value) in stores {
+            self.assign(*slot, self.run.evaluate(&self.frame, value, row).await?)?;
+        }
+        Ok(())
+    }
+
+    pub(super) fn assign(&self, slot: Slot, value: Value) -> Result<()> {
+        if value.is_null() {
+            self.check_nullable(slot)?;
+        }
+        self.frame.set(slot, value);
+        Ok(())
+    }
+
+    pub(super) fn check_nullable(&self, slot: Slot) -> Result<()> {
+        let declaration = &self.function().program.declarations[slot.0];
+        if declaration.not_null {
+            bail!(
+                NULL_VALUE_NOT_ALLOWED,
+                "null value cannot be assigned to variable \"{}\" declared NOT NULL",
+                declaration.name
+            );
+        }
+        Ok(())
+    }
+
+    pub(super) fn set_row_count(&self, rows: u64) {
+        if let Some((_, row_count)) = self.function().program.counters {
+            self.frame.set(row_count, Value::Int(rows as i64));
+        }
+    }
+
+    pub(super) fn set_counters(&self, rows: u64) {
+        if let Some((found, _)) = self.function().program.counters {
+            self.frame.set(found, (rows > 0).into());
+        }
+        self.set_row_count(rows);
+    }
+
+    pub(super) async fn define(&mut self, statement: FragmentId) -> Flow<()> {
+        let function = self.function();
+        let environment = self.unit(function, statement)?.environment.as_deref();
+        let sql = &function.program.fragments[statement.0].sql;
+        let tag = ddl::run(self.run, sql, environment.map(|it| (it, &self.frame))).await?;
+        self.set_row_count(tag.count());
+        Ok(())
+    }
+
+    pub(super) async fn return_query(&mut self, query: FragmentId) -> Flow<()> {
+        let function = self.function().clone();
+        let (_, plan) = self.planned(&function, query)?;
+        let results = &mut self.call.rare.get_or_insert_default().results;
+        let earlier = results.len();
+        self.run.stream(&self.frame, plan, &mut |row| results.keep(row)).await?;
+        let count = results.len() - earlier;
+        self.set_counters(count as u64);
+        Ok(())
+    }
+}
+
+/// A statement without a plan changes the schema.
+pub(super) fn check_reads_only(plan: Option<&Plan>) -> Result<()> {
+    if plan.is_none_or(Plan::writes_or_locks) {
+        bail!(FEATURE_NOT_SUPPORTED, "a write is not allowed in a non-volatile function");
+    }
+    Ok(())
+}

@@ -1,0 +1,294 @@
+//! Runs [compiled code](shardline_planner::code): functions, and statements on one row.
+//!
+//! [`Machine::advance`] is a plain loop, which stops at an instruction that must wait. One small future
+//! does the waiting. A call of a plain function stays in that loop, so a payment boxes nothing.
+
+mod advance;
+mod ahead;
+mod calls;
+mod commit;
+mod control;
+mod dynamic;
+mod fragments;
+mod loops;
+mod raise;
+mod registers;
+mod rows;
+
+use std::mem::take;
+use std::rc::Rc;
+
+pub use calls::Calls;
+pub use commit::Procedure;
+pub use registers::Pool;
+use shardline_planner::code::{Code, Instruction, Other, Registers, Settled};
+use shardline_value::Value;
+use smallvec::SmallVec;
+
+use self::ahead::Ahead;
+use self::calls::Caller;
+use self::control::Control;
+use super::validate::Basis;
+use super::{Boxed, Buffer, Flow, Frame, Run, Sink, Stop};
+use crate::plan::Plan;
+use crate::plpgsql::Function;
+
+struct Machine<'a> {
+    run: &'a Run,
+    /// Its variables are the registers of the call that is running.
+    frame: Frame<'a>,
+    call: Activation<'a>,
+    /// The outermost first.
+    callers: SmallVec<[Caller<'a>; 2]>,
+    /// A key, and then perhaps its new row.
+    bytes: Vec<u8>,
+    key_length: usize,
+    stored: Option<shardline_transaction::Row>,
+    /// How many rows the last statement had.
+    count: u64,
+    /// See [`Instruction::Checked`].
+    is_checked: bool,
+    /// The integer that was last found to hash to this partition.
+    local: Option<i64>,
+    /// These three are about the outermost call.
+    ahead: Ahead,
+    /// Whether it is the call that a client's `CALL` or `DO` makes.
+    is_outermost: bool,
+    /// Whether its kind, or that of a caller, keeps it from committing.
+    is_atomic: bool,
+}
+
+#[derive(Clone)]
+enum Body<'a> {
+    Statement(&'a Code, &'a Plan),
+    /// Compiled again if the call changes the schema, or gives a record other fields.
+    Function(Rc<Function>),
+}
+
+/// One run of some code.
+struct Activation<'a> {
+    body: Body<'a>,
+    position: usize,
+    /// Holds for as long as the job has this `basis`.
+    settled: Settled,
+    basis: Basis,
+    rare: Option<Box<Rare<'a>>>,
+}
+
+#[derive(Default)]
+struct Rare<'a> {
+    /// The innermost last.
+    controls: Vec<Control<'a>>,
+    /// The rows of a function that returns a set.
+    results: Buffer,
+}
+
+/// Why the outermost code has stopped.
+enum End {
+    Finished(Registers),
+    Returned(Value),
+    /// Out of the transaction.
+    Suspended {
+        commits: bool,
+    },
+}
+
+impl Body<'_> {
+    #[inline]
+    fn code(&self) -> &Code {
+        match self {
+            Body::Statement(code, _) => code,
+            Body::Function(function) => &function.code,
+        }
+    }
+
+    fn plan(&self, fragment: u32) -> &Plan {
+        match self {
+            Body::Statement(_, plan) => plan,
+            Body::Function(function) => {
+                let unit = function.units[fragment as usize].as_ref().ok();
+                unit.and_then(|it| it.plan.as_ref()).expect("its code was made from its plan")
+            }
+        }
+    }
+}
+
+impl Run {
+    /// Runs a statement whose rights have been checked. Its variables are the first of the
+    /// [`Pool::registers`]. Returns its count.
+    pub(super) async fn run_code(
+        &self,
+        (code, plan): (&Code, &Plan),
+        registers: Vec<Value>,
+        sink: Sink<'_>,
+    ) -> Flow<u64> {
+        let settled = if self.is_watched() { Settled::NOTHING } else { Settled::CURRENT };
+        let mut machine = Machine::new(self, Body::Statement(code, plan), registers, settled);
+        if let End::Finished(row) = machine.finish().await?
+            && machine.count > 0
+        {
+            sink(&machine.frame.registers_mut()[row.range()])?;
+        }
+        Ok(machine.count)
+    }
+}
+
+impl<'a> Machine<'a> {
+    #[inline]
+    fn new(run: &'a Run, body: Body<'a>, mut variables: Vec<Value>, settled: Settled) -> Self {
+        registers::extend(&mut variables, body.code().registers);
+        Machine {
+            run,
+            frame: run.frame(variables),
+            call: Activation { body, position: 0, settled, basis: run.basis(), rare: None },
+            callers: SmallVec::new(),
+            bytes: run.engine.pool().bytes(),
+            key_length: 0,
+            stored: None,
+            count: 0,
+            is_checked: false,
+            local: None,
+            ahead: Ahead::default(),
+            is_outermost: false,
+            is_atomic: true,
+        }
+    }
+
+    fn function(&self) -> &Rc<Function> {
+        match &self.call.body {
+            Body::Function(function) => function,
+            Body::Statement(..) => unreachable!("only a function has this instruction"),
+        }
+    }
+
+    fn rare(&mut self) -> &mut Rare<'a> {
+        self.call.rare.get_or_insert_default()
+    }
+
+    async fn finish(&mut self) -> Flow<End> {
+        loop {
+            let outcome = match self.advance() {
+                Ok(Some(end)) => return Ok(end),
+                Ok(None) => self.wait().await,
+                Err(stop) => Err(stop),
+            };
+            match outcome {
+                Ok(()) => {}
+                Err(Stop::Error(error)) => self.catch(error)?,
+                Err(abort) => return Err(abort),
+            }
+        }
+    }
+
+    /// Runs the instruction that [`Machine::advance`] has stopped at.
+    async fn wait(&mut self) -> Flow<()> {
+        let body = self.call.body.clone();
+        match &body.code().instructions[self.call.position] {
+            &Instruction::Lock { space, mode } => {
+                self.stored = self.run.get(space, &self.bytes, mode).await?
+            }
+            Instruction::Read(it) => {
+                let read = self.run.read_row(&self.frame, &it.relation, &it.scan, &self.bytes);
+                self.stored = read.await?
+            }
+            other => {
+                self.start(&body, other).await?;
+                self.follow_basis();
+                return Ok(());
+            }
+        }
+        self.call.position += 1;
+        Ok(())
+    }
+
+    /// For the instructions that may do anything at all. Each is boxed by itself, and moves on.
+    fn start<'s>(&'s mut self, body: &'s Body, instruction: &'s Instruction) -> Boxed<'s, ()> {
+        let run = self.run;
+        match instruction {
+            &Instruction::Begin { fragment, needs, .. } => Box::pin(self.begin(fragment, needs)),
+            &Instruction::NextRow { end } => Box::pin(self.next_row(end)),
+            // It is run again.
+            Instruction::Round { .. } => run.pause(),
+            Instruction::Evaluate { expr, to } => self.then_next(async move |it| {
+                let value = run.evaluate(&it.frame, expr, &[]).await?;
+                it.set(*to, value);
+                Ok(())
+            }),
+            Instruction::Call(call) => self.then_next(async move |it| {
+                let arguments = it.arguments(call, body.code());
+                if call.is_result_needed {
+                    run.await_demand().await;
+                }
+                let result = run.call(call.function, arguments, call.is_result_needed).await?;
+                it.set(call.to, result);
+                Ok(())
+            }),
+            &Instruction::Query { fragment, first, looks_further } => {
+                self.then_next(async move |it| {
+                    let sent = it.callers.is_empty().then(|| it.ahead.take(fragment)).flatten();
+                    let row = it.first_row(body.plan(fragment), sent, looks_further).await?;
+                    let registers = &mut it.frame.registers_mut()[first.range()];
+                    registers.iter_mut().zip(row).for_each(|(register, value)| *register = value);
+                    Ok(())
+                })
+            }
+            &Instruction::Perform { fragment, is_count_needed } => {
+                self.then_next(async move |it| {
+                    it.count = run.perform(&it.frame, body.plan(fragment), is_count_needed).await?;
+                    Ok(())
+                })
+            }
+            Instruction::Store(row) => {
+                self.then_next(async move |it| it.store_anywhere(row, body.code()).await)
+            }
+            &Instruction::StoreMissing { fragment } => self.then_next(async move |it| {
+                let function = it.function().clone();
+                let unit = function.units[fragment as usize].as_ref().map_err(Clone::clone)?;
+                it.store_missing(&unit.stores, body.plan(fragment).width).await
+            }),
+            Instruction::Other(other) => match self.follow_schema() {
+                Ok(false) => self.start_other(other),
+                // It starts again in the new version.
+                outcome => Box::pin(async move { Ok(outcome.map(drop)?) }),
+            },
+            _ => unreachable!("it never waits"),
+        }
+    }
+
+    fn start_other<'s>(&'s mut self, other: &'s Other) -> Boxed<'s, ()> {
+        match other {
+            Other::Loop(iteration) => self.then_next(async |it| it.open_loop(iteration).await),
+            Other::Define(statement) => self.then_next(async |it| it.define(*statement).await),
+            Other::ReturnQuery(query) => self.then_next(async |it| it.return_query(*query).await),
+            Other::ReturnDynamic(rows) => self.then_next(async |it| it.return_dynamic(rows).await),
+            Other::Raise(raise) => self.then_next(async |it| it.raise(raise).await),
+            Other::RaiseAgain => self.then_next(async |it| Err(it.error_in_hand().into())),
+            Other::Execute(execute) => self.then_next(async |it| it.execute(execute).await),
+            Other::Cursor(variable, action) => {
+                self.then_next(async |it| it.use_cursor(*variable, action).await)
+            }
+            Other::EndTransaction => self.then_next(async |it| it.prepare_to_suspend().await),
+        }
+    }
+
+    fn then_next<'s>(
+        &'s mut self,
+        work: impl AsyncFnOnce(&mut Machine<'a>) -> Flow<()> + 's,
+    ) -> Boxed<'s, ()> {
+        Box::pin(async move {
+            work(self).await?;
+            self.call.position += 1;
+            Ok(())
+        })
+    }
+}
+
+/// What the calls and their blocks have changed in the job is undone from the inside out.
+impl Drop for Machine<'_> {
+    fn drop(&mut self) {
+        while self.return_to_caller().is_some() {}
+        self.close_all();
+        self.run.engine.pool().keep_registers(take(self.frame.registers_mut()));
+        self.run.engine.pool().keep_bytes(take(&mut self.bytes));
+    }
+}

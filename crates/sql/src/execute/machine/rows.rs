@@ -1,0 +1,138 @@
+//! The instructions that read and write one row of this partition.
+
+use std::mem::take;
+use std::ops::Index;
+
+use shardline_planner::code::{Code, Lookup, NewRow, Operand, Patch, Registers};
+use shardline_value::{Result, Value, key};
+
+use super::Machine;
+use crate::cache::Relation;
+use crate::catalog::{BucketWidth, Operation};
+use crate::execute::{Change, Flow, ShortRow};
+use crate::plan::Escrow;
+
+/// A row whose values are wherever they were worked out.
+struct Scattered<'a> {
+    operands: &'a [Operand],
+    registers: &'a [Value],
+    constants: &'a [Value],
+}
+
+impl Index<usize> for Scattered<'_> {
+    type Output = Value;
+
+    #[inline]
+    fn index(&self, column: usize) -> &Value {
+        self.operands[column].read(self.registers, self.constants)
+    }
+}
+
+impl Machine<'_> {
+    /// Whether a value hashes to this partition.
+    #[inline]
+    pub(super) fn is_here(&mut self, value: Operand, code: &Code) -> bool {
+        let value = value.read(self.frame.registers_mut(), &code.constants);
+        if value.as_int().is_some_and(|it| self.local == Some(it)) {
+            return true;
+        }
+        let is_here = Some(self.run.partition_of(value)) == self.run.here;
+        if is_here {
+            self.local = value.as_int();
+        }
+        is_here
+    }
+
+    #[inline]
+    pub(super) fn extend_key(&mut self, part: Operand, code: &Code) -> bool {
+        let value = part.read(self.frame.registers_mut(), &code.constants);
+        key::encode(value, &mut self.bytes);
+        !value.is_null()
+    }
+
+    pub(super) fn decode(&mut self, Lookup { relation, scan, row }: &Lookup) -> bool {
+        let Some(stored) = &self.stored else { return false };
+        shardline_fiber::step(stored.len());
+        let row = &mut self.frame.registers_mut()[row.range()];
+        relation.decode(&self.bytes, stored, |column| scan.wanted[column], row);
+        true
+    }
+
+    pub(super) fn add(
+        &self,
+        Lookup { relation, scan, row }: &Lookup,
+        escrow: &Escrow,
+    ) -> Flow<bool> {
+        let row = &self.frame.registers()[row.range()];
+        self.run.claim(&self.frame, relation, (escrow, &scan.conditions), &self.bytes, row)
+    }
+
+    pub(super) fn patch(&mut self, patch: &Patch, code: &Code) -> Flow<()> {
+        let stored = self.stored.as_deref().expect("it has been decoded");
+        let (registers, key_length) = (&self.frame.registers_mut()[..], self.bytes.len());
+        let read = |operand: Operand| operand.read(registers, &code.constants);
+        let is_checked =
+            take(&mut self.is_checked) && !patch.not_null.iter().any(|&it| read(it).is_null());
+        patch.relation.append_changed(stored, |at| patch.values[at].map(read), &mut self.bytes);
+        let new = self.bytes.split_at(key_length);
+        self.run.replace_row(&self.frame, &patch.relation, stored, new, is_checked)
+    }
+
+    pub(super) fn derive(&mut self, relation: &Relation, row: Registers) -> Result<()> {
+        let mut values = ShortRow::from(&self.frame.registers_mut()[row.range()]);
+        relation.derive(&self.frame, &mut values)?;
+        self.frame.registers_mut()[row.range()].swap_with_slice(&mut values);
+        Ok(())
+    }
+
+    pub(super) fn encode(&mut self, row: &NewRow, code: &Code) -> Result<bool> {
+        let (run, relation, table) = (self.run, &*row.relation, &row.relation.table);
+        let is_checked = take(&mut self.is_checked);
+        let is_here = table.distribution_column().is_some_and(|at| match table.bucket_width(at) {
+            BucketWidth::ONE => self.is_here(row.values[at], code),
+            width => Some(run.partition_in(width, self.get(row.values[at], code))) == run.here,
+        });
+        if !is_here {
+            return Ok(false);
+        }
+        run.check_current(&self.frame, table.id)?;
+        let mut not_null = relation.not_null.iter();
+        if !is_checked || not_null.any(|&at| self.get(row.values[at], code).is_null()) {
+            let values: ShortRow = self.copies(&row.values, code);
+            run.check_row(&self.frame, relation, &values)?;
+        }
+        let (registers, constants) = (self.frame.registers_mut(), &code.constants);
+        let values = Scattered { operands: &row.values, registers, constants };
+        relation.append_key(&values, &mut self.bytes);
+        self.key_length = self.bytes.len();
+        relation.append_row(&values, &mut self.bytes);
+        run.check_size(self.bytes.len())?;
+        run.check_room().or_else(|full| match run.session.assigned().current.is_sweep {
+            true => run.check_room_to_replace(self.bytes.len()),
+            false => Err(full),
+        })?;
+        Ok(true)
+    }
+
+    pub(super) fn insert(&mut self, row: &NewRow, code: &Code) -> Flow<()> {
+        let relation = &*row.relation;
+        if self.stored.is_some() {
+            let values: ShortRow = self.copies(&row.values, code);
+            return Err(self.run.duplicate(relation, &values, None).into());
+        }
+        let (key, stored) = self.bytes.split_at(self.key_length);
+        self.run.txn.put(relation.table.space, key, stored);
+        if relation.published.contains(&Operation::Insert) {
+            self.run.publish_put(relation, key, None, stored)?;
+        }
+        Ok(())
+    }
+
+    pub(super) async fn store_anywhere(&mut self, row: &NewRow, code: &Code) -> Flow<()> {
+        let values: ShortRow = self.copies(&row.values, code);
+        let changes = [Change::insert(&values)];
+        self.run.make_changes(&self.frame, &row.relation, &changes, &row.credit, false).await?;
+        self.run.queue_exclusions(&row.relation, &changes);
+        Ok(())
+    }
+}

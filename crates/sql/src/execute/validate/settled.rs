@@ -1,0 +1,83 @@
+//! Checking compiled code once as it starts, and telling for how long that holds.
+
+use std::rc::Rc;
+
+use shardline_planner::code::{Code, Definers};
+
+use crate::Settings;
+use crate::cache::Database;
+use crate::catalog::{Definer, Oid, Scope};
+use crate::execute::validate::rights::definers_of;
+use crate::execute::{Frame, Run};
+
+/// For how many roles some code remembers its checks.
+const MOST_ROLES: usize = 8;
+
+/// All that a job's rights, and the meanings of its names, depend on.
+#[derive(Clone)]
+pub struct Basis {
+    database: Rc<Database>,
+    settings: Rc<Settings>,
+    acting: Option<Oid>,
+}
+
+impl Basis {
+    pub fn scope(&self) -> Scope {
+        Scope::new(self.acting, &self.settings)
+    }
+
+    #[inline]
+    pub fn is_sweep(&self) -> bool {
+        self.settings.is_sweep
+    }
+}
+
+impl Run {
+    #[inline]
+    pub(crate) fn basis(&self) -> Basis {
+        let database = self.view.unscoped().clone();
+        Basis { database, settings: self.settings(), acting: self.view.acting() }
+    }
+
+    #[inline]
+    pub(crate) fn still_has(&self, basis: &Basis, frame: &Frame) -> bool {
+        Rc::ptr_eq(&basis.database, &self.view.unscoped())
+            && Rc::ptr_eq(&basis.settings, &self.session.assigned().current)
+            && basis.acting == self.view.acting()
+            && frame.schema_changes.get() == self.view.schema_changes.get()
+    }
+
+    /// Whether a cursor may have to know of each statement that runs.
+    #[inline]
+    pub(crate) fn is_watched(&self) -> bool {
+        self.cursors.are_in_use() || self.session.backend().is_some() && self.has_reads_ahead()
+    }
+
+    /// [Requires](Run::require) all of some code's certain needs at once, if the role has them. Not in
+    /// a block, which would fail for a change of what it has not really used.
+    pub(crate) fn settle(&self, code: &Code) -> bool {
+        if self.is_in_block() {
+            return false;
+        }
+        let role = self.current_role();
+        if let Some((_, definers)) = code.definers.borrow().iter().find(|it| it.0 == role) {
+            definers.iter().for_each(|it| self.rely_on_numbers(it.iter().copied()));
+            return definers.is_some();
+        }
+        let definers = self.check_in_advance(code, role);
+        let mut known = code.definers.borrow_mut();
+        known.truncate(MOST_ROLES - 1);
+        known.insert(0, (role, definers));
+        drop(known);
+        self.settle(code)
+    }
+
+    #[cold]
+    fn check_in_advance(&self, code: &Code, role: Oid) -> Option<Definers> {
+        let (rights, needs) = (self.view.unscoped().rights(role), &code.certain_needs);
+        let mut numbers = Vec::from_iter(definers_of(role, needs).map(Definer::number));
+        numbers.sort_unstable();
+        numbers.dedup();
+        needs.iter().all(|&need| rights.has(need)).then(|| numbers.into())
+    }
+}

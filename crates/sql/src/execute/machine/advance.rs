@@ -113,6 +113,9 @@ impl Machine<'_> {
                     )
                 }
                 Instruction::Key { part, absent } => jump_if!(!self.extend_key(part, code), absent),
+                Instruction::Lock { space, mode } if self.try_lock(space, mode)? => {}
+                Instruction::Read(ref lookup) if self.try_read(lookup)? => {}
+                Instruction::Lock { .. } | Instruction::Read(_) => return Ok(Break::Wait),
                 Instruction::Decode { ref lookup, absent } => {
                     jump_if!(!self.decode(lookup), absent)
                 }
@@ -183,8 +186,6 @@ impl Machine<'_> {
                 }
 
                 Instruction::Evaluate { .. }
-                | Instruction::Read(_)
-                | Instruction::Lock { .. }
                 | Instruction::Store(_)
                 | Instruction::Query { .. }
                 | Instruction::StoreMissing { .. }

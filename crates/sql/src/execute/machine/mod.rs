@@ -22,6 +22,7 @@ pub use calls::Calls;
 pub use commit::Procedure;
 pub use registers::Pool;
 use shardline_planner::code::{Code, Instruction, Other, Registers, Settled};
+use shardline_transaction::{Mode, RowHandle};
 use shardline_value::Value;
 use smallvec::SmallVec;
 
@@ -43,7 +44,12 @@ struct Machine<'a> {
     /// A key, and then perhaps its new row.
     bytes: Vec<u8>,
     key_length: usize,
-    stored: Option<shardline_transaction::Row>,
+    /// The row under that key, if it `is_present`.
+    stored: Vec<u8>,
+    is_present: bool,
+    lock: Option<RowHandle>,
+    /// The mode of a lock that was not free.
+    awaited: Option<Mode>,
     /// How many rows the last statement had.
     count: u64,
     /// See [`Instruction::Checked`].
@@ -144,7 +150,10 @@ impl<'a> Machine<'a> {
             callers: SmallVec::new(),
             bytes: run.engine.pool().bytes(),
             key_length: 0,
-            stored: None,
+            stored: run.engine.pool().bytes(),
+            is_present: false,
+            lock: None,
+            awaited: None,
             count: 0,
             is_checked: false,
             local: None,
@@ -169,42 +178,25 @@ impl<'a> Machine<'a> {
         loop {
             let outcome = match self.advance() {
                 Ok(Some(end)) => return Ok(end),
-                Ok(None) => self.wait().await,
+                Ok(None) => self.start(&self.call.body.clone()).await,
                 Err(stop) => Err(stop),
             };
             match outcome {
-                Ok(()) => {}
+                Ok(()) => self.follow_basis(),
                 Err(Stop::Error(error)) => self.catch(error)?,
                 Err(abort) => return Err(abort),
             }
         }
     }
 
-    /// Runs the instruction that [`Machine::advance`] has stopped at.
-    async fn wait(&mut self) -> Flow<()> {
-        let body = self.call.body.clone();
-        match &body.code().instructions[self.call.position] {
-            &Instruction::Lock { space, mode } => {
-                self.stored = self.run.get(space, &self.bytes, mode).await?
-            }
-            Instruction::Read(it) => {
-                let read = self.run.read_row(&self.frame, &it.relation, &it.scan, &self.bytes);
-                self.stored = read.await?
-            }
-            other => {
-                self.start(&body, other).await?;
-                self.follow_basis();
-                return Ok(());
-            }
-        }
-        self.call.position += 1;
-        Ok(())
-    }
-
-    /// For the instructions that may do anything at all. Each is boxed by itself, and moves on.
-    fn start<'s>(&'s mut self, body: &'s Body, instruction: &'s Instruction) -> Boxed<'s, ()> {
+    /// Runs the instruction that [`Machine::advance`] has stopped at, and moves on.
+    fn start<'s>(&'s mut self, body: &'s Body) -> Boxed<'s, ()> {
         let run = self.run;
-        match instruction {
+        match &body.code().instructions[self.call.position] {
+            &Instruction::Lock { space, .. } => {
+                self.then_next(async move |it| it.wait_for_lock(space).await)
+            }
+            Instruction::Read(lookup) => self.then_next(async |it| it.wait_to_read(lookup).await),
             &Instruction::Begin { fragment, needs, .. } => Box::pin(self.begin(fragment, needs)),
             &Instruction::NextRow { end } => Box::pin(self.next_row(end)),
             // It is run again.
@@ -290,5 +282,6 @@ impl Drop for Machine<'_> {
         self.close_all();
         self.run.engine.pool().keep_registers(take(self.frame.registers_mut()));
         self.run.engine.pool().keep_bytes(take(&mut self.bytes));
+        self.run.engine.pool().keep_bytes(take(&mut self.stored));
     }
 }

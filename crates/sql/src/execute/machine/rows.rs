@@ -4,6 +4,8 @@ use std::mem::take;
 use std::ops::Index;
 
 use shardline_planner::code::{Code, Lookup, NewRow, Operand, Patch, Registers};
+use shardline_store::Space;
+use shardline_transaction::{Abort, Mode, RowHandle};
 use shardline_value::{Result, Value, key};
 
 use super::Machine;
@@ -47,11 +49,68 @@ impl Machine<'_> {
     pub(super) fn extend_key(&mut self, part: Operand, code: &Code) -> bool {
         let value = part.read(self.frame.registers_mut(), &code.constants);
         key::encode(value, &mut self.bytes);
+        self.key_length = self.bytes.len();
         !value.is_null()
     }
 
+    /// Locks the key and reads its row, if that needs no wait.
+    pub(super) fn try_lock(&mut self, space: Space, mode: Mode) -> Result<bool, Abort> {
+        let key = &self.bytes[..self.key_length];
+        let mode = self.run.lock_mode(space, key, None, mode);
+        let Some(lock) = self.run.txn.try_lock_row(space, key, mode)? else {
+            self.awaited = Some(mode);
+            return Ok(false);
+        };
+        self.load(lock).map(|()| true)
+    }
+
+    pub(super) async fn wait_for_lock(&mut self, space: Space) -> Flow<()> {
+        let mode = self.awaited.take().expect("it has been tried");
+        let lock = self.run.txn.lock_row(space, &self.bytes[..self.key_length], mode).await?;
+        Ok(self.load(lock)?)
+    }
+
+    #[inline]
+    fn load(&mut self, lock: RowHandle) -> Result<(), Abort> {
+        self.run.txn.read_row(&lock, |row| self.keep(row))?;
+        self.lock = Some(lock);
+        Ok(())
+    }
+
+    #[inline]
+    fn keep(&mut self, row: Option<&[u8]>) {
+        self.is_present = row.is_some();
+        self.stored.clear();
+        row.inspect(|row| self.stored.extend_from_slice(row));
+    }
+
+    fn lock(&self) -> &RowHandle {
+        self.lock.as_ref().expect("a write comes after its lock")
+    }
+
+    pub(super) fn try_read(&mut self, lookup: &Lookup) -> Result<bool, Abort> {
+        match self.run.plain_row_lock(&lookup.relation, &lookup.scan) {
+            Some(mode) if !self.run.has_snapshot() => {
+                self.try_lock(lookup.relation.table.space, mode)
+            }
+            _ => Ok(false),
+        }
+    }
+
+    pub(super) async fn wait_to_read(
+        &mut self,
+        Lookup { relation, scan, .. }: &Lookup,
+    ) -> Flow<()> {
+        if self.awaited.is_some() {
+            return self.wait_for_lock(relation.table.space).await;
+        }
+        let row = self.run.read_row(&self.frame, relation, scan, &self.bytes).await?;
+        self.keep(row.as_deref());
+        Ok(())
+    }
+
     pub(super) fn decode(&mut self, Lookup { relation, scan, row }: &Lookup) -> bool {
-        let Some(stored) = &self.stored else { return false };
+        let Some(stored) = self.is_present.then_some(&self.stored) else { return false };
         shardline_fiber::step(stored.len());
         let row = &mut self.frame.registers_mut()[row.range()];
         relation.decode(&self.bytes, stored, |column| scan.wanted[column], row);
@@ -64,18 +123,24 @@ impl Machine<'_> {
         escrow: &Escrow,
     ) -> Flow<bool> {
         let row = &self.frame.registers()[row.range()];
-        self.run.claim(&self.frame, relation, (escrow, &scan.conditions), &self.bytes, row)
+        self.run.claim(
+            &self.frame,
+            relation,
+            (escrow, &scan.conditions),
+            (&self.bytes, self.lock()),
+            row,
+        )
     }
 
     pub(super) fn patch(&mut self, patch: &Patch, code: &Code) -> Flow<()> {
-        let stored = self.stored.as_deref().expect("it has been decoded");
+        let stored = &self.stored[..];
         let (registers, key_length) = (&self.frame.registers_mut()[..], self.bytes.len());
         let read = |operand: Operand| operand.read(registers, &code.constants);
         let is_checked =
             take(&mut self.is_checked) && !patch.not_null.iter().any(|&it| read(it).is_null());
         patch.relation.append_changed(stored, |at| patch.values[at].map(read), &mut self.bytes);
         let new = self.bytes.split_at(key_length);
-        self.run.replace_row(&self.frame, &patch.relation, stored, new, is_checked)
+        self.run.replace_row(&self.frame, &patch.relation, (stored, self.lock()), new, is_checked)
     }
 
     pub(super) fn derive(&mut self, relation: &Relation, row: Registers) -> Result<()> {
@@ -116,12 +181,12 @@ impl Machine<'_> {
 
     pub(super) fn insert(&mut self, row: &NewRow, code: &Code) -> Flow<()> {
         let relation = &*row.relation;
-        if self.stored.is_some() {
+        if self.is_present {
             let values: ShortRow = self.copies(&row.values, code);
             return Err(self.run.duplicate(relation, &values, None).into());
         }
         let (key, stored) = self.bytes.split_at(self.key_length);
-        self.run.txn.put(relation.table.space, key, stored);
+        self.run.txn.put_row(self.lock(), stored);
         if relation.published.contains(&Operation::Insert) {
             self.run.publish_put(relation, key, None, stored)?;
         }

@@ -283,13 +283,18 @@ impl Run {
             let (_, catalog) = self.lock_references(space, &[(key, None)], scan.mode).await?;
             return Ok(catalog.rows.get(space, key).map(shardline_transaction::Row::from_slice));
         }
-        let row = match self.row_lock(relation, scan, true) {
-            Mode::KeyShare if relation.reads_counters(scan) => {
-                Box::pin(self.read_pinning(frame, relation, scan, key)).await?
-            }
-            mode => self.get(space, key, mode).await?,
+        let row = match self.plain_row_lock(relation, scan) {
+            Some(mode) => self.get(space, key, mode).await?,
+            None => Box::pin(self.read_pinning(frame, relation, scan, key)).await?,
         };
         Ok(self.visible_row(space, key, row))
+    }
+
+    /// The lock for a scan's one key, unless it is a reference table's or must come with pins.
+    pub(crate) fn plain_row_lock(&self, relation: &Relation, scan: &Scan) -> Option<Mode> {
+        let mode = self.row_lock(relation, scan, true);
+        let needs_pins = mode == Mode::KeyShare && relation.reads_counters(scan);
+        (!relation.table.is_reference() && !needs_pins).then_some(mode)
     }
 
     /// A reader's own lock is in one partition's copy, where other lockers would not meet it.

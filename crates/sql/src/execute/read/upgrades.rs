@@ -11,7 +11,7 @@ use std::rc::Rc;
 
 use rustc_hash::FxHashMap;
 use shardline_store::Space;
-use shardline_transaction::{Abort, Mode, Row};
+use shardline_transaction::{Abort, Mode, Row, RowHandle};
 use smallvec::SmallVec;
 
 use crate::access::Privilege;
@@ -106,8 +106,19 @@ impl Run {
         self.txn.get(space, key, self.lock_mode(space, key, None, mode))
     }
 
+    /// The same, for a row that may then be written.
+    pub(crate) async fn get_to_change(
+        &self,
+        space: Space,
+        key: &[u8],
+        mode: Mode,
+    ) -> Result<Option<(Row, RowHandle)>, Abort> {
+        let lock = self.txn.lock_row(space, key, self.lock_mode(space, key, None, mode)).await?;
+        Ok(self.txn.read_row(&lock, |row| row.map(Row::from_slice))?.zip(Some(lock)))
+    }
+
     #[inline]
-    pub(super) fn lock_mode(
+    pub(crate) fn lock_mode(
         &self,
         space: Space,
         from: &[u8],

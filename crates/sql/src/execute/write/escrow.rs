@@ -3,7 +3,7 @@
 //! Escrow only ever says yes. If anything is out of the ordinary, or a claim is refused, the caller
 //! takes an exclusive lock and goes by the exact value; so every error and every zero comes from that.
 
-use shardline_transaction::{Claim, CommandId, Mode};
+use shardline_transaction::{Claim, CommandId, Mode, RowHandle};
 use shardline_value::{Kind, Type, Value};
 use smallvec::SmallVec;
 
@@ -36,11 +36,11 @@ impl Run {
         row: &mut [Value],
     ) -> Flow<Tried> {
         let space = relation.table.space;
-        let Some(stored) = self.get(space, key, Mode::Escrow).await? else {
+        let Some((stored, lock)) = self.get_to_change(space, key, Mode::Escrow).await? else {
             return Ok(Tried::Absent);
         };
         relation.decode(key, &stored, wanted, row);
-        let is_done = self.claim(frame, relation, (escrow, guards), key, row)?;
+        let is_done = self.claim(frame, relation, (escrow, guards), (key, &lock), row)?;
         Ok(if is_done { Tried::Done } else { Tried::Refused })
     }
 
@@ -50,7 +50,7 @@ impl Run {
         frame: &Frame<'_>,
         relation: &Relation,
         (escrow, guards): (&Escrow, &[Expr]),
-        key: &[u8],
+        (key, lock): (&[u8], &RowHandle),
         row: &[Value],
     ) -> Flow<bool> {
         for column in escrow.columns() {
@@ -68,7 +68,7 @@ impl Run {
             {
                 false
             }
-            Some(claims) if self.txn.claim(space, key, &claims) => {
+            Some(claims) if self.txn.claim_row(lock, &claims) => {
                 if relation.published.contains(&Operation::Update) {
                     self.publish_addition(relation, key, &claims)?;
                 }

@@ -2,7 +2,7 @@
 //! Only the columns that matter are decoded; the others are copied as they are.
 
 use shardline_store::Space;
-use shardline_transaction::Mode;
+use shardline_transaction::{Mode, RowHandle};
 use shardline_value::{Result, Value};
 use smallvec::SmallVec;
 
@@ -94,7 +94,7 @@ impl Run {
                 Tried::Refused => {}
             }
         }
-        let Some(stored) = self.get(space, bytes, Mode::Exclusive).await? else {
+        let Some((stored, lock)) = self.get_to_change(space, bytes, Mode::Exclusive).await? else {
             return Ok(true);
         };
         // Its function may have been replaced by the time that a deferred trigger fires.
@@ -107,7 +107,13 @@ impl Run {
         let is_allowed = assign(frame, relation, write, &mut row)?;
         let key_length = bytes.len();
         relation.append_changed(&stored, |at| write.assigns_any(&[at]).then(|| &row[at]), bytes);
-        self.replace_row(frame, relation, &stored, bytes.split_at(key_length), is_allowed)?;
+        self.replace_row(
+            frame,
+            relation,
+            (&stored, &lock),
+            bytes.split_at(key_length),
+            is_allowed,
+        )?;
         if let Some(old) = old {
             Box::pin(self.after_update(write, relation, &old, &row)).await?;
         }
@@ -120,7 +126,7 @@ impl Run {
         &self,
         frame: &Frame,
         relation: &Relation,
-        old: &[u8],
+        (old, lock): (&[u8], &RowHandle),
         (key, new): (&[u8], &[u8]),
         is_checked: bool,
     ) -> Flow<()> {
@@ -129,7 +135,7 @@ impl Run {
             self.check_row(frame, relation, &relation.decode_whole(key, new))?;
         }
         self.check_growth(old, new)?;
-        self.txn.put(relation.table.space, key, new);
+        self.txn.put_row(lock, new);
         if relation.published.contains(&Operation::Update) {
             self.publish_put(relation, key, Some(old), new)?;
         }

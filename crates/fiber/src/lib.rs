@@ -35,7 +35,7 @@ pub use budget::{
     set_headroom, set_memory_limit, weigh,
 };
 pub use group::run_in_group;
-pub use guard::{Failure, Interrupt, contain_panic, guard, guard_future};
+pub use guard::{Failure, Interrupt, contain_panic, guard, guard_future, raise};
 pub use meter::Metered;
 pub use stack::unbroken;
 use stack::{Fiber, Stop};

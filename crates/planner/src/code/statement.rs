@@ -141,8 +141,8 @@ impl Builder<'_> {
         let first = self.temporaries(if let Wanted::Row { .. } = wanted { width } else { 0 });
         let (otherwise, end) = (self.label(), self.label());
         if let Some(point) = point {
-            let is_anywhere = matches!(point, Point { route: None, source: Source::Values(_), .. });
-            if !is_anywhere {
+            let is_list = matches!(point.source, Source::Values(_)) && point.stages.is_empty();
+            if !is_list || point.route.is_some() {
                 let route = point.route.map(|value| self.value(value, &[]));
                 self.emit(Instruction::Enter { route, locks: point.source.locks(), otherwise });
             }

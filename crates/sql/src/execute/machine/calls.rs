@@ -4,6 +4,7 @@ use std::cell::Cell;
 use std::mem::replace;
 use std::rc::Rc;
 
+use shardline_fiber::{Failure, Interrupt};
 use shardline_planner::code::{Call, Code, Register, Settled};
 use shardline_value::{Result, Value};
 
@@ -17,12 +18,18 @@ use crate::execute::{Flow, ITEM_STEPS, Run, Stop};
 use crate::plan::{Expr, Reach};
 use crate::plpgsql::compile::{Function, is_plain_procedure};
 
+/// Whenever the innermost call waits, all are polled again, so a runaway recursion takes quadratic
+/// time. The stack would not stop it soon enough.
+const DEEPEST: u32 = 2500;
+
 /// What decides whether a procedure that a job calls may commit.
 pub struct Calls {
     /// Whether a procedure that starts now is the one that the client's statement calls.
     awaits_procedure: Cell<bool>,
     /// How many calls and blocks it is in, within which PostgreSQL lets no procedure commit.
     atomic_depth: Cell<u32>,
+    /// How many functions are running in machines of their own.
+    depth: Cell<u32>,
 }
 
 /// While it lives, what is called counts as unable to commit.
@@ -31,7 +38,7 @@ pub(super) struct Atomic<'a>(&'a Calls);
 impl Calls {
     pub fn new(is_coordinator: bool) -> Calls {
         let atomic_depth = Cell::new(u32::from(!is_coordinator));
-        Calls { awaits_procedure: Cell::default(), atomic_depth }
+        Calls { awaits_procedure: Cell::default(), atomic_depth, depth: Cell::default() }
     }
 
     pub fn begin_statement(&self, may_call: bool) {
@@ -81,6 +88,11 @@ impl Run {
         mut registers: Vec<Value>,
         suspended: Option<&Suspended>,
     ) -> Flow<Value> {
+        let depth = self.calls.depth.replace(self.calls.depth.get() + 1);
+        scopeguard::defer!(self.calls.depth.update(|depth| depth - 1));
+        if depth >= DEEPEST {
+            shardline_fiber::raise(Failure::Interrupted(Interrupt::StackTooDeep));
+        }
         let settled = self.begin_call(&function, &mut registers);
         let settled = if self.is_watched() { Settled::NOTHING } else { settled };
         let is_outermost = self.calls.awaits_procedure.take();

@@ -12,8 +12,13 @@ pub fn encode(value: &impl Serialize) -> Vec<u8> {
 
 /// Makes room first, since growing a big buffer is one long copy.
 pub fn encode_big(value: &impl Serialize, expected_bytes: usize) -> Vec<u8> {
-    let out = Charged(Vec::with_capacity(expected_bytes + 256));
-    postcard::serialize_with_flavor(value, out).expect("our own types always encode")
+    append(value, Vec::with_capacity(expected_bytes + 256))
+}
+
+/// Appends to bytes that have been encoded already.
+#[inline]
+pub fn append(value: &impl Serialize, bytes: Vec<u8>) -> Vec<u8> {
+    postcard::serialize_with_flavor(value, Charged(bytes)).expect("our own types always encode")
 }
 
 /// Grows a big buffer with pauses, where it would otherwise grow by one long copy.

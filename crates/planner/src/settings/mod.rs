@@ -16,7 +16,9 @@ use shardline_value::{Context, Result, SqlState, TimeZone};
 use self::parameters::{MEANINGFUL, MESSAGE_LEVELS, unrecognized};
 pub use self::parameters::{on_or_off, parameters};
 use crate::access::{Access, DATABASE_ID, Role, SUPERUSER, SUPERUSER_ID, no_such_role};
+use crate::catalog::Definer;
 use crate::catalog::{DEFAULT_SEARCH_PATH, Oid, PG_TEMP, Temporary};
+use crate::parse::names_in;
 use crate::plan::SessionUse;
 use crate::{bail, codec, refuse};
 
@@ -53,6 +55,8 @@ pub struct Settings {
     parsed: OnceCell<Parsed>,
     #[serde(skip)]
     bytes: OnceCell<Vec<u8>>,
+    #[serde(skip)]
+    definers: OnceCell<Vec<u32>>,
 }
 
 /// The values that are needed too often to be looked up.
@@ -177,6 +181,7 @@ impl Settings {
             values,
             parsed,
             bytes,
+            definers: OnceCell::new(),
         }
     }
 
@@ -207,7 +212,7 @@ impl Settings {
             Ok(Some(parameter)) if parameter.default == value => self.at_login.remove(name),
             _ => self.at_login.insert(name.into(), value.into()),
         };
-        (self.parsed, self.bytes) = Default::default();
+        (self.parsed, self.bytes, self.definers) = Default::default();
     }
 
     /// Takes a table from which it deletes no row but those that it knows the slots to have.
@@ -275,7 +280,7 @@ impl Settings {
             Assignment::Role(role) => self.role = role,
             Assignment::User(user) => (self.user, self.role) = (user, None),
         }
-        (self.parsed, self.bytes) = Default::default();
+        (self.parsed, self.bytes, self.definers) = Default::default();
     }
 
     /// As in PostgreSQL, an application's own parameter stays defined, with an empty value.
@@ -307,6 +312,24 @@ impl Settings {
 
     pub fn bytes(&self) -> &[u8] {
         cached(&self.bytes, || codec::encode(self)).as_slice()
+    }
+
+    /// The [`Definer`]s that every statement relies on, while it has a role's rights.
+    pub fn definers_as(&self, role: Oid) -> Vec<u32> {
+        let user = self.user().id;
+        let membership = (user != role).then_some(Definer::Right { object: role, role: user });
+        let path = names_in(self.search_path.as_deref().unwrap_or("public"));
+        let roles = [user, role].map(Definer::Object).into_iter().chain(membership);
+        let all = roles.chain(path.iter().map(|name| Definer::OnPath(name)));
+        let mut numbers = Vec::from_iter(all.map(Definer::number));
+        numbers.dedup();
+        numbers
+    }
+
+    /// The same for the session's own role.
+    #[inline]
+    pub fn definers(&self) -> &[u32] {
+        cached(&self.definers, || self.definers_as(self.role().id)).as_slice()
     }
 
     /// The usual spelling of a parameter's name, and its value.

@@ -95,6 +95,11 @@ impl Draws {
         change(self.by_counter.borrow_mut().entry(sequence.counter).or_default())
     }
 
+    #[inline]
+    pub(super) fn are_unfinished(&self) -> bool {
+        !self.by_counter.borrow().is_empty() || !self.owed.borrow().is_empty()
+    }
+
     pub(super) fn last_numbers(&self) -> RefMut<'_, Sequences> {
         self.last_numbers.borrow_mut()
     }

@@ -24,6 +24,7 @@ use crate::catalog::Definer;
 use crate::feed::Order;
 use crate::job::{self, CopyPiece, Header, Job, Step};
 use crate::parse::lexer::Lexer;
+use crate::reply::ReplyWriter;
 use crate::{
     Backfill, Notice, Outcome, Reply, Sequences, Severity, SqlEngine, Tag, Unfetched, bail, ddl,
     error,
@@ -157,7 +158,7 @@ pub async fn run_job(engine: SqlEngine, txn: Txn, bytes: Vec<u8>) -> Result<Vec<
         Job::Session(operation) => Box::pin(operation.run(&run.txn)).await,
         Job::Feed(operation) => Box::pin(operation.run(&run.txn)).await,
         Job::Piece { piece, values, must_find_one } => {
-            run.piece(piece, values, must_find_one).await
+            run.piece(piece, values, must_find_one, header.is_assumed).await
         }
         Job::Call { function, arguments } => {
             Box::pin(run.call(function, arguments, true)).await.map(|result| job::encode(&result))
@@ -166,6 +167,7 @@ pub async fn run_job(engine: SqlEngine, txn: Txn, bytes: Vec<u8>) -> Result<Vec<
             Ok(answers) if header.is_assumed && answers.contains(&Answer::Failed) => {
                 Err(misjudged())
             }
+            Ok(_) if header.is_assumed => Ok(Vec::new()),
             answers => answers.map(|answers| job::encode(&answers)),
         },
     };
@@ -238,26 +240,35 @@ impl Run {
         bytes: &[u8],
         values: SmallVec<[Value; 4]>,
         must_find_one: bool,
+        is_assumed: bool,
     ) -> Flow<Vec<u8>> {
         let compiled = self.view.unscoped().piece(bytes)?;
         let (piece, code) = &*compiled;
-        self.require(&piece.needs)?;
-        let frame = self.frame(self.engine.pool().registers());
-        piece.variables.iter().zip(values).rev().for_each(|(&slot, value)| frame.set(slot, value));
+        if !code.as_ref().is_some_and(|code| self.settle(code)) {
+            self.require(&piece.needs)?;
+        }
+        let mut variables = self.engine.pool().registers();
+        for (slot, value) in piece.variables.iter().zip(values) {
+            variables.resize_with(variables.len().max(slot.0 + 1), Value::default);
+            variables[slot.0] = value;
+        }
         let (mut rows, mut count) = (Vec::new(), 0);
         let mut append = |values: &[Value]| {
+            count += 1;
+            if is_assumed {
+                return Ok(true);
+            }
             job::make_room(&mut rows, 1 << 20);
             let before = rows.len();
             let values = if values.is_empty() { &[Value::Null] } else { values };
             values.iter().for_each(|value| row::push(value, &mut rows));
-            count += 1;
             step(rows.len() - before);
             Ok(true)
         };
         if let Some(code) = code {
-            self.run_code((code, &piece.plan), frame.into_variables(), &mut append).await?;
+            self.run_code((code, &piece.plan), variables, &mut append).await?;
         } else {
-            self.stream(&frame, &piece.plan, &mut append).await?;
+            self.stream(&self.frame(variables), &piece.plan, &mut append).await?;
         }
         if must_find_one && count != 1 { Err(misjudged()) } else { Ok(rows) }
     }
@@ -270,22 +281,26 @@ impl Run {
         commits: bool,
     ) -> Result<Vec<u8>, Halt> {
         let settings = self.settings();
-        *self.draws.last_numbers() = sequences.clone();
-        self.rely_on_scope();
-        let mut reply = Reply::default();
+        self.draws.last_numbers().0.extend(&sequences.0);
+        let (mut reply, mut outcomes) = (Reply::default(), ReplyWriter::new());
         let travels = self.here.is_some();
         let mut size = ReplySize::up_to(if travels { LARGEST_REPLY_BYTES } else { usize::MAX });
         let is_whole = self.here.is_some() || is_only_step;
         self.txn.note_rights(self.view.unscoped().may_use_rows(self.session_role()));
+        let mut first = match steps.first() {
+            Some(Step::Statement { key, .. }) if is_whole => self.database().plan(key).ok(),
+            _ => None,
+        };
+        self.settle_script(first.as_ref().and_then(|it| it.code.as_ref()));
         if is_whole {
-            self.plan_reads(&steps)?;
+            self.plan_reads(first.as_ref(), &steps)?;
         } else if self.modes.read_only && !self.modes.may_write_later {
             // It may be left open, and must hold up nobody.
             self.txn.require_snapshot()?;
         }
         if !is_whole {
             self.resume_deferred();
-            self.validate_uses().await.map_err(|stop| match stop {
+            Box::pin(self.validate_uses()).await.map_err(|stop| match stop {
                 Stop::Error(error) => Reply::from(error).to_halt(self.txn.cluster_version()),
                 Stop::Abort(abort) => abort.into(),
             })?;
@@ -294,7 +309,7 @@ impl Run {
         let mut shown_under = SmallVec::<[_; 2]>::new();
         let (count, mut timeout) = (steps.len(), settings.statement_timeout);
         for (number, step) in steps.into_iter().map(Some).chain(end).enumerate() {
-            let is_end = step.is_none();
+            let (is_end, earlier_bytes) = (step.is_none(), size.bytes);
             self.script.times_rest.set(number + 1 < count);
             let statement_key = match step {
                 Some(Step::Statement { key, .. }) => Some(key),
@@ -317,7 +332,7 @@ impl Run {
                         backend.procedure.begin_statement(number);
                     }
                     let statement = pin!(self.statement(
-                        key,
+                        (key, first.take()),
                         shape,
                         values.into_owned(),
                         piece,
@@ -351,7 +366,7 @@ impl Run {
                     return Err(needs_gateway());
                 }
                 Ok(_) if is_end => reply.notices = self.script.notices.take(),
-                Ok(outcome) => {
+                Ok(mut outcome) => {
                     if let (Some(_), Some(backend)) = (size.asked.take(), self.session.backend()) {
                         let left = take(&mut size.unfetched);
                         backend.reply.borrow_mut().unfetched.insert(number, left);
@@ -359,7 +374,9 @@ impl Run {
                     if !outcome.rows.is_empty() {
                         shown_under.push((number, self.settings()));
                     }
-                    reply.outcomes.push(Outcome { notices: self.script.notices.take(), ..outcome });
+                    outcome.notices = self.script.notices.take();
+                    outcomes.push(&outcome, size.bytes - earlier_bytes);
+                    self.engine.pool().keep_result(outcome.rows);
                     let now = self.session.assigned().current.statement_timeout;
                     if replace(&mut timeout, now) != now && number + 1 < count {
                         let time = now.map(|each| each * (count - number - 1) as u32);
@@ -395,7 +412,9 @@ impl Run {
             None if travels && !shown_under.is_empty() => return Err(needs_gateway()),
             None => {}
         }
-        if let Err(Stop::Abort(abort)) = self.finish_draws(is_whole && reply.error.is_none()).await
+        if self.draws.are_unfinished()
+            && let Err(Stop::Abort(abort)) =
+                Box::pin(self.finish_draws(is_whole && reply.error.is_none())).await
         {
             return Err(abort.into());
         }
@@ -405,8 +424,8 @@ impl Run {
             self.note_relied_on(commits);
             if self.leaves_catalog_reads_to_commit() {
                 // A bare write stays pipelined, and so is no proof that there has been no failover.
-                let is_silent = reply.outcomes.is_empty() && reply.error.is_none();
-                let shows = !is_silent && !reply.only_acknowledges();
+                let is_silent = outcomes.is_empty() && reply.error.is_none();
+                let shows = !is_silent && !outcomes.only_acknowledges(&reply);
                 is_outdated = match Box::pin(self.has_outlasted_catalog_reads(shows)).await {
                     Err(Stop::Abort(abort)) => return Err(abort.into()),
                     known => known.unwrap_or(true),
@@ -419,6 +438,7 @@ impl Run {
             !is_whole && (self.suspend_deferred() || self.has_commit_actions());
         self.note_finality(true);
         reply.backfill = self.script.backfill.take();
+        let bytes_of_outcomes = size.bytes;
         if !is_whole && reply.error.is_none() {
             reply.cursors = self.cursors.take_all();
             for cursor in &mut reply.cursors {
@@ -436,28 +456,25 @@ impl Run {
         reply.sequences =
             Some(take(&mut *self.draws.last_numbers())).filter(|now| now != sequences);
         // After an error, they are still needed to write the rows that came before it.
-        let has_rows = || reply.outcomes.iter().any(|outcome| !outcome.rows.is_empty());
-        if !Rc::ptr_eq(&settings, &self.settings()) && (reply.error.is_none() || has_rows()) {
+        if !Rc::ptr_eq(&settings, &self.settings())
+            && (reply.error.is_none() || outcomes.has_rows())
+        {
             reply.assigned = Some(self.session.assigned().clone());
         }
-        if self.here.is_none() && (is_outdated || !reply.only_acknowledges()) {
+        if self.here.is_none() && (is_outdated || !outcomes.only_acknowledges(&reply)) {
             self.txn.show_reads();
         }
-        let encoded = match reply.error {
-            Some(_) => Err(reply.to_halt(self.txn.cluster_version())),
-            None => Ok(job::encode_big(&reply, size.bytes)),
-        };
-        reply.outcomes.into_iter().for_each(|outcome| drop(Bulk(outcome.rows)));
-        encoded
+        outcomes.finish(&reply, size.bytes - bytes_of_outcomes, self.txn.cluster_version())
     }
 
     /// Has a whole transaction that only reads use a snapshot: at once if it would lock every
     /// partition, and otherwise if it meets a writer.
-    fn plan_reads(&self, steps: &[Step]) -> Result<(), Abort> {
-        let (database, mut is_wide) = (self.database(), false);
+    fn plan_reads(&self, mut first: Option<&Rc<Planned>>, steps: &[Step]) -> Result<(), Abort> {
+        let mut is_wide = false;
         for step in steps {
             let Step::Statement { key, .. } = step else { return Ok(()) };
-            let Ok(planned) = database.plan(key) else { return Ok(()) };
+            let planned = first.take().cloned().or_else(|| self.database().plan(key).ok());
+            let Some(planned) = planned else { return Ok(()) };
             if planned.footprint.writes && !self.modes.read_only
                 || self.require(&planned.needs).is_err()
             {
@@ -472,15 +489,15 @@ impl Run {
 
     async fn statement(
         &self,
-        key: &[u8],
+        (key, known): (&[u8], Option<Rc<Planned>>),
         shape: Option<u32>,
         mut values: Vec<Value>,
         piece: Option<CopyPiece>,
         is_alone: bool,
         size: &mut ReplySize,
     ) -> Flow<Outcome> {
-        let mut planned =
-            self.database().plan(key).inspect_err(|it| self.note_failed_plan(key, it))?;
+        let plan = || self.database().plan(key).inspect_err(|it| self.note_failed_plan(key, it));
+        let mut planned = known.map_or_else(plan, Ok)?;
         // Its values may be refused before it runs.
         self.rely_on(planned.needs.iter().map(|&(object, _)| Definer::Object(object)));
         if shape.is_some() && planned.infers_parameters {
@@ -572,9 +589,35 @@ impl Run {
         asked: Option<usize>,
         mut size: Option<&mut ReplySize>,
     ) -> Flow<Outcome> {
-        self.require(&planned.needs)?;
+        if !planned.code.as_ref().is_some_and(|code| self.settle(code)) {
+            self.require(&planned.needs)?;
+        }
         self.note_uses(&planned.needs);
         self.plan_draws(&planned.footprint);
+        let (Some(code), Some(plan), None) = (&planned.code, &planned.plan, asked) else {
+            return Box::pin(self.execute_plan(planned, values, asked, size)).await;
+        };
+        let (mut registers, mut rows) = (self.engine.pool().registers(), Vec::new());
+        registers.append(&mut planned.arguments(values, &self.context())?);
+        let mut keep = |row: &[Value]| {
+            if planned.columns.is_some() {
+                size.as_mut().map_or(Ok(()), |size| size.add(row))?;
+                rows = self.engine.pool().result(row);
+            }
+            Ok(true)
+        };
+        let count = self.run_code((code, plan), registers, &mut keep).await?;
+        Ok(Outcome { tag: planned.tag.with_count(count), columns: None, rows, notices: Vec::new() })
+    }
+
+    /// For a statement that has no code.
+    async fn execute_plan(
+        &self,
+        planned: &Planned,
+        values: Vec<Value>,
+        asked: Option<usize>,
+        mut size: Option<&mut ReplySize>,
+    ) -> Flow<Outcome> {
         let Some(plan) = &planned.plan else {
             let frame = self.frame(planned.arguments(values, &self.context())?);
             let environment =
@@ -582,19 +625,6 @@ impl Run {
             return Ok(outcome(ddl::run(self, &planned.text, Some((&environment, &frame))).await?));
         };
         let frame = self.frame(planned.arguments(values, &self.context())?);
-        if let (Some(code), None) = (&planned.code, asked) {
-            let (mut registers, mut rows) = (self.engine.pool().registers(), Vec::new());
-            registers.append(&mut frame.into_variables());
-            let mut keep = |row: &[Value]| {
-                if planned.columns.is_some() {
-                    size.as_mut().map_or(Ok(()), |size| size.add(row))?;
-                    rows = vec![row.to_vec()];
-                }
-                Ok(true)
-            };
-            let count = self.run_code((code, plan), registers, &mut keep).await?;
-            return Ok(Outcome { rows, ..outcome(planned.tag.with_count(count)) });
-        }
         let plan = asked.and(planned.fetched.as_ref()).unwrap_or(plan);
         if planned.footprint.scatters {
             Box::pin(self.wait_before_scans(&frame, plan)).await?;

@@ -9,6 +9,7 @@ use shardline_planner::code::{Code, Operand, Register};
 use shardline_value::Value;
 
 use super::Machine;
+use crate::execute::{Bulk, Row};
 
 /// Only a statement that waits keeps its buffers from the next.
 const MOST_KEPT: usize = 64;
@@ -19,6 +20,8 @@ const MOST_BYTES_KEPT: usize = 4096;
 pub struct Pool {
     registers: RefCell<Vec<Vec<Value>>>,
     bytes: RefCell<Vec<Vec<u8>>>,
+    /// A result of one row, emptied.
+    result: RefCell<Vec<Row>>,
 }
 
 impl Pool {
@@ -30,6 +33,19 @@ impl Pool {
     pub(crate) fn keep_registers(&self, mut registers: Vec<Value>) {
         registers.drain(..).for_each(discard);
         keep(&self.registers, registers, MOST_REGISTERS_KEPT);
+    }
+
+    pub(crate) fn result(&self, row: &[Value]) -> Vec<Row> {
+        let mut rows = self.result.take();
+        rows.resize_with(1, Row::new);
+        rows[0].extend(row.iter().map(copy));
+        rows
+    }
+
+    pub(crate) fn keep_result(&self, mut rows: Vec<Row>) {
+        let [row] = &mut rows[..] else { return drop(Bulk(rows)) };
+        row.clear();
+        self.result.replace(rows);
     }
 
     #[inline]

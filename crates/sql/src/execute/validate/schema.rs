@@ -6,7 +6,7 @@ use shardline_value::{SqlError, SqlState};
 
 use super::names::mentioned_in;
 use crate::bail;
-use crate::catalog::{Definer, IdRange, Locks, Oid, RowChange, Schema, names_in};
+use crate::catalog::{Definer, IdRange, Locks, Oid, RowChange, Schema};
 use crate::execute::{Flow, Run};
 use crate::feed::Event;
 
@@ -100,6 +100,7 @@ impl Run {
             }
         }
         if known.len() > count {
+            known[count..].sort_unstable();
             self.txn.rely_on(&known[count..]);
         }
     }
@@ -110,14 +111,7 @@ impl Run {
 
     /// What every statement of the session relies on, as its settings are now.
     pub(crate) fn rely_on_scope(&self) {
-        let settings = self.settings();
-        let (user, role) = (settings.user().id, self.current_role());
-        let membership = (user != role).then_some(Definer::Right { object: role, role: user });
-        self.rely_on([user, role].map(Definer::Object).into_iter().chain(membership));
-        match &settings.search_path {
-            Some(path) => self.rely_on(names_in(path).iter().map(|name| Definer::OnPath(name))),
-            None => self.rely_on([Definer::OnPath("public")]),
-        }
+        self.rely_on_numbers(self.settings().definers_as(self.current_role()));
     }
 
     /// That something is missing, or forbidden, is a fact about the schema like any other.

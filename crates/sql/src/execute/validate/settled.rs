@@ -56,12 +56,24 @@ impl Run {
     /// [Requires](Run::require) all of some code's certain needs at once, if the role has them. Not in
     /// a block, which would fail for a change of what it has not really used.
     pub(crate) fn settle(&self, code: &Code) -> bool {
+        self.settle_with(code, &[])
+    }
+
+    /// The same for a script's first statement, with what all its statements rely on.
+    pub(crate) fn settle_script(&self, first: Option<&Code>) {
+        let settings = self.settings();
+        if !first.is_some_and(|code| self.settle_with(code, settings.definers())) {
+            self.rely_on_numbers(settings.definers().iter().copied());
+        }
+    }
+
+    fn settle_with(&self, code: &Code, more: &[u32]) -> bool {
         if self.is_in_block() {
             return false;
         }
         let role = self.current_role();
         if let Some((_, definers)) = code.definers.borrow().iter().find(|it| it.0 == role) {
-            definers.iter().for_each(|it| self.rely_on_numbers(it.iter().copied()));
+            definers.iter().for_each(|it| self.rely_on_numbers(it.iter().chain(more).copied()));
             return definers.is_some();
         }
         let definers = self.check_in_advance(code, role);
@@ -69,7 +81,7 @@ impl Run {
         known.truncate(MOST_ROLES - 1);
         known.insert(0, (role, definers));
         drop(known);
-        self.settle(code)
+        self.settle_with(code, more)
     }
 
     #[cold]

@@ -7,7 +7,7 @@ use std::borrow::Cow;
 
 use serde::{Deserialize, Serialize};
 use shardline_transaction::CommandId;
-pub use shardline_value::codec::{append, decode, encode, make_room};
+pub use shardline_value::codec::{append, decode, encode, encode_big, make_room};
 use shardline_value::{Context, Value};
 use smallvec::SmallVec;
 

@@ -198,7 +198,6 @@ impl Function {
             successor: RefCell::default(),
         };
         function.code = Code::of_function(database, &function);
-        function.program.body = Vec::new();
         Ok(function)
     }
 

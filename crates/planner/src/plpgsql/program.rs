@@ -11,7 +11,6 @@ pub struct Program {
     /// One for each slot. The arguments come first.
     pub declarations: Vec<Declaration>,
     pub fragments: Vec<Fragment>,
-    /// Empty once it has been compiled.
     pub body: Vec<Statement>,
     pub precedence: Precedence,
     /// The `OUT` parameters.

@@ -20,7 +20,7 @@ use crate::plpgsql::compile::{Function, is_plain_procedure};
 
 /// Whenever the innermost call waits, all are polled again, so a runaway recursion takes quadratic
 /// time. The stack would not stop it soon enough.
-const DEEPEST: u32 = 2500;
+const DEEPEST: u32 = 1500;
 
 /// What decides whether a procedure that a job calls may commit.
 pub struct Calls {

@@ -7,6 +7,8 @@ use shardline_replication::Incarnation;
 use shardline_store::Space;
 use smallvec::SmallVec;
 
+use crate::packed::Packed;
+
 /// One row in each partition: the version of the catalog that it goes by.
 pub(crate) const CATALOG_NAME: Space = Space(0);
 /// In the system partition only: the catalog itself.
@@ -97,28 +99,20 @@ impl Age {
 
 pub type Row = SmallVec<[u8; 64]>;
 
-const INLINE_KEY: usize = 24;
-
 /// A space and a key within it, packed so that keys order by space first.
-#[derive(Debug, Eq, Hash, Ord, PartialEq, PartialOrd, Serialize)]
-pub(crate) struct Key(#[serde(with = "as_bytes")] SmallVec<[u8; INLINE_KEY]>);
+#[derive(Clone, Debug, Eq, Hash, Ord, PartialEq, PartialOrd, Serialize)]
+pub(crate) struct Key(#[serde(with = "as_bytes")] Packed);
 
 impl<'a> Deserialize<'a> for Key {
     fn deserialize<D: serde::Deserializer<'a>>(from: D) -> Result<Key, D::Error> {
-        let key =
-            Some(Key(as_bytes::deserialize(from)?)).filter(|key| key.0.len() >= size_of::<Space>());
+        let parts = <&[u8]>::deserialize(from)?.split_first_chunk();
+        let key = parts.map(|(space, rest)| Key(Packed::new(*space, rest)));
         key.ok_or_else(|| serde::de::Error::custom("a key starts with its space"))
     }
 }
 
-/// The derived one copies a byte at a time.
-impl Clone for Key {
-    fn clone(&self) -> Key {
-        Key(SmallVec::from_slice(&self.0))
-    }
-}
-
 impl Key {
+    #[inline]
     pub fn catalog_name() -> Key {
         Key::new(CATALOG_NAME, &[])
     }
@@ -129,19 +123,19 @@ impl Key {
     }
 
     /// Locked in every partition while a change of the schema commits.
+    #[inline]
     pub fn schema_commit() -> Key {
         Key::new(CATALOG_NAME, b"commit")
     }
 
-    #[inline]
+    #[inline(always)]
     pub fn new(space: Space, key: &[u8]) -> Key {
-        let (space, mut inline) = (space.0.to_be_bytes(), [0; INLINE_KEY]);
-        let Some(rest) = inline[4..].get_mut(..key.len()) else {
-            return Key(SmallVec::from_vec([&space, key].concat()));
-        };
-        rest.copy_from_slice(key);
-        inline[..4].copy_from_slice(&space);
-        Key(SmallVec::from_buf_and_len(inline, 4 + key.len()))
+        Key(Packed::new(space.0.to_be_bytes(), key))
+    }
+
+    #[inline]
+    pub fn digest(&self) -> u32 {
+        self.0.digest()
     }
 
     /// The end of a range: a key, or else a point beyond every key of the space.
@@ -174,8 +168,9 @@ impl Key {
         }
     }
 
+    #[inline]
     pub fn space(&self) -> Space {
-        Space(u32::from_be_bytes(*self.0.first_chunk().expect("a key starts with its space")))
+        Space(u32::from_be_bytes(self.0.head()))
     }
 
     /// With its space.
@@ -183,6 +178,7 @@ impl Key {
         &self.0
     }
 
+    #[inline]
     pub fn bytes(&self) -> &[u8] {
         &self.0[4..]
     }

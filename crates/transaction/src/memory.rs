@@ -76,6 +76,7 @@ impl State {
         }
     }
 
+    #[inline]
     pub fn is_backup_short(&self, partition: PartitionId) -> bool {
         let backup = || self.replication.route(partition).backup;
         !self.memory.short_backups.is_empty()

@@ -486,7 +486,10 @@ impl Node {
             state.primaries.values_mut().for_each(|p| p.sweep_slices(&mut state.replication));
             for primary in state.primaries.values_mut() {
                 primary.lower_counter_ceilings(&mut state.replication, false);
+                primary.locks.trim();
+                primary.branches.trim();
             }
+            state.attempts.trim();
         }
         if due(&self.swept_at, GIVE_UP) {
             state.primaries.values_mut().for_each(|p| p.sweep_replies(&mut state.replication));

@@ -80,6 +80,7 @@ impl State {
         }
     }
 
+    #[inline]
     pub fn now(&self) -> Time {
         self.replication.now()
     }
@@ -95,6 +96,7 @@ impl State {
     }
 
     /// An attempt's branch at a partition's primary, or in a snapshot.
+    #[inline]
     pub fn branch(&mut self, partition: PartitionId, attempt: AttemptId) -> Option<&mut Branch> {
         let primary = self.primaries.get_mut(&partition);
         let branch = primary.and_then(|primary| primary.branches.get_mut(&attempt));
@@ -130,6 +132,7 @@ impl Shared {
         Shared(Rc::new(RefCell::new(state)))
     }
 
+    #[inline]
     pub fn state(&self) -> RefMut<'_, State> {
         self.0.borrow_mut()
     }

@@ -1,73 +1,109 @@
 //! A map that remembers where its last key was.
 //!
-//! A task works on one attempt, and asks for that, its partition, its branch and its locks dozens of
+//! A task works on one attempt, and asks for that, its partition, its branch and its locks several
 //! times in a row. Only the first of those is a hash lookup. The remembered place is checked against
-//! the key, so it needs no care when entries move or go.
+//! the key, so it needs no care when entries go.
 
 use std::cell::Cell;
-use std::hash::Hash;
+use std::hash::{BuildHasher, Hash};
 use std::ops::Index;
 
-use indexmap::{IndexMap, map};
 use rustc_hash::FxBuildHasher;
 
+use crate::slab::{Place, Slab};
+
 pub(crate) struct Table<K, V> {
-    entries: IndexMap<K, V, FxBuildHasher>,
-    last: Cell<usize>,
+    entries: Slab<Option<(K, V)>>,
+    last: Cell<Place>,
 }
 
 impl<K, V> Default for Table<K, V> {
     fn default() -> Self {
-        Table { entries: IndexMap::default(), last: Cell::new(0) }
+        Table { entries: Slab::default(), last: Cell::new(0) }
     }
 }
 
+#[inline]
+fn hash(key: impl Hash) -> u32 {
+    FxBuildHasher.hash_one(key) as u32
+}
+
 impl<K: Copy + Eq + Hash, V> Table<K, V> {
+    #[inline(always)]
+    fn is_last(&self, key: K) -> bool {
+        matches!(self.entries.get(self.last.get()), Some(Some((found, _))) if *found == key)
+    }
+
     #[inline]
-    fn place_of(&self, key: &K) -> Option<usize> {
-        let last = self.last.get();
-        match self.entries.get_index(last) {
-            Some((found, _)) if found == key => Some(last),
-            _ => self.look_up(key),
-        }
+    fn place_of(&self, key: K) -> Option<Place> {
+        let place = self.entries.find(hash(key), |it| matches!(it, Some((it, _)) if *it == key));
+        place.inspect(|&place| self.last.set(place))
     }
 
     #[inline(never)]
-    fn look_up(&self, key: &K) -> Option<usize> {
-        self.entries.get_index_of(key).inspect(|&place| self.last.set(place))
+    fn look_up(&self, key: K) -> Option<&V> {
+        self.entries[self.place_of(key)?].as_ref().map(|(_, value)| value)
     }
 
-    #[inline]
+    #[inline(never)]
+    fn look_up_mut(&mut self, key: K) -> Option<&mut V> {
+        let place = self.place_of(key)?;
+        self.entries[place].as_mut().map(|(_, value)| value)
+    }
+
+    #[inline(always)]
     pub fn get(&self, key: &K) -> Option<&V> {
-        self.place_of(key).map(|place| &self.entries[place])
+        match self.is_last(*key) {
+            true => self.entries[self.last.get()].as_ref().map(|(_, value)| value),
+            false => self.look_up(*key),
+        }
+    }
+
+    #[inline(always)]
+    pub fn get_mut(&mut self, key: &K) -> Option<&mut V> {
+        match self.is_last(*key) {
+            true => self.entries[self.last.get()].as_mut().map(|(_, value)| value),
+            false => self.look_up_mut(*key),
+        }
     }
 
     #[inline]
-    pub fn get_mut(&mut self, key: &K) -> Option<&mut V> {
-        self.place_of(key).map(|place| &mut self.entries[place])
-    }
-
     pub fn contains_key(&self, key: &K) -> bool {
-        self.place_of(key).is_some()
+        self.get(key).is_some()
     }
 
-    pub fn insert(&mut self, key: K, value: V) -> &mut V {
-        self.last.set(self.entries.insert_full(key, value).0);
+    /// The place of a key, which is empty if that is new.
+    #[inline]
+    fn entry(&mut self, key: K) -> &mut Option<(K, V)> {
+        if !self.is_last(key) && self.place_of(key).is_none() {
+            self.last.set(self.entries.occupy(hash(key)).0);
+        }
         &mut self.entries[self.last.get()]
     }
 
+    #[inline]
+    pub fn insert(&mut self, key: K, value: V) -> &mut V {
+        &mut self.entry(key).insert((key, value)).1
+    }
+
+    #[inline]
     pub fn get_or_default(&mut self, key: K) -> &mut V
     where
         V: Default,
     {
-        match self.place_of(&key) {
-            Some(place) => &mut self.entries[place],
-            None => self.insert(key, V::default()),
-        }
+        &mut self.entry(key).get_or_insert_with(|| (key, V::default())).1
     }
 
+    #[inline]
     pub fn remove(&mut self, key: &K) -> Option<V> {
-        self.entries.swap_remove_index(self.place_of(key)?).map(|(_, value)| value)
+        let place = if self.is_last(*key) { self.last.get() } else { self.place_of(*key)? };
+        self.entries.vacate(place);
+        self.entries[place].take().map(|(_, value)| value)
+    }
+
+    /// See [`Slab::trim`].
+    pub fn trim(&mut self) {
+        self.entries.trim();
     }
 
     pub fn len(&self) -> usize {
@@ -78,24 +114,24 @@ impl<K: Copy + Eq + Hash, V> Table<K, V> {
         self.entries.is_empty()
     }
 
-    pub fn iter(&self) -> map::Iter<'_, K, V> {
-        self.entries.iter()
+    pub fn iter(&self) -> impl Iterator<Item = (&K, &V)> + Clone {
+        self.entries.values().flatten().map(|(key, value)| (key, value))
     }
 
-    pub fn iter_mut(&mut self) -> map::IterMut<'_, K, V> {
-        self.entries.iter_mut()
+    pub fn iter_mut(&mut self) -> impl Iterator<Item = (&K, &mut V)> {
+        self.entries.values_mut().flatten().map(|(key, value)| (&*key, value))
     }
 
-    pub fn keys(&self) -> map::Keys<'_, K, V> {
-        self.entries.keys()
+    pub fn keys(&self) -> impl Iterator<Item = &K> + Clone {
+        self.iter().map(|(key, _)| key)
     }
 
-    pub fn values(&self) -> map::Values<'_, K, V> {
-        self.entries.values()
+    pub fn values(&self) -> impl Iterator<Item = &V> + Clone {
+        self.iter().map(|(_, value)| value)
     }
 
-    pub fn values_mut(&mut self) -> map::ValuesMut<'_, K, V> {
-        self.entries.values_mut()
+    pub fn values_mut(&mut self) -> impl Iterator<Item = &mut V> {
+        self.iter_mut().map(|(_, value)| value)
     }
 }
 

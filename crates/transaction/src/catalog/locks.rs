@@ -303,7 +303,7 @@ impl Primary {
             *exclusion = 0..0;
         }
         let end = exclusion.end;
-        let fixed = self.locks.targets_of(attempt).iter().take(end).map(Target::start);
+        let fixed = self.locks.targets_of(attempt).take(end).map(Target::start);
         let fixed = FxHashSet::from_iter(fixed);
         let is_free = |key: &Key| {
             matches!(self.locks.mode_of(attempt, key), Some(LockMode::Shared | LockMode::Escrow))

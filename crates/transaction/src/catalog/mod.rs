@@ -54,12 +54,24 @@ fn space_of(definer: u32) -> Space {
     Space(FIRST_DEFINER | definer)
 }
 
+#[inline]
 fn add_definers(to: &mut Definers, more: &[Space]) {
-    for definer in more {
-        if !to.contains(definer) {
-            to.push(*definer);
-        }
+    if !more.is_empty() {
+        add_all(to, more.iter().copied());
     }
+}
+
+/// Returns whether any is new. Those that come in ascending order need not be compared with each other.
+fn add_all(to: &mut Definers, more: impl Iterator<Item = Space>) -> bool {
+    let (known, mut highest) = (to.len(), None);
+    for definer in more {
+        let candidates = if highest < Some(definer) { &to[..known] } else { &to[..] };
+        if candidates.iter().all(|&it| it != definer) {
+            to.push(definer);
+        }
+        highest = highest.max(Some(definer));
+    }
+    to.len() > known
 }
 
 /// Names one content of the catalog. The default names the empty one.
@@ -141,13 +153,17 @@ impl Pointer {
         postcard::from_bytes(row).expect("a pointer is as it was written")
     }
 
+    #[inline]
     pub fn has_altered(&self, space: Space, since: u64) -> bool {
         let mut later = self.altered.iter().rev().take_while(|it| it.at > since);
         self.horizon > since || later.any(|it| (it.first..=it.last).contains(&space.0))
     }
 
+    #[inline]
     pub fn has_redefined(&self, definers: &[Space], since: u64) -> bool {
-        self.horizon > since || definers.iter().any(|&it| self.has_altered(it, since))
+        self.horizon > since
+            || self.altered.last().is_some_and(|it| it.at > since)
+                && definers.iter().any(|&it| self.has_altered(it, since))
     }
 
     fn advanced(&self, version: CatalogVersion, altered: &[Space], retired: &[Space]) -> Pointer {

@@ -6,10 +6,11 @@ use shardline_replication::{Address, PartitionId};
 use shardline_store::Space;
 
 use super::{
-    Catalog, CatalogVersion, Definers, FIRST_DEFINER, Pointer, SCHEMA, add_definers, space_of,
+    Catalog, CatalogVersion, Definers, FIRST_DEFINER, Pointer, SCHEMA, add_all, add_definers,
+    space_of,
 };
 use crate::ids::{AttemptId, CATALOG, Key};
-use crate::locks::Target;
+use crate::locks::{Grant, IfBlocked, LockMode, Target};
 use crate::message::{Body, Op, Versions, encode};
 use crate::participant::branch::{Branch, BranchState};
 use crate::participant::primary::Primary;
@@ -46,7 +47,7 @@ impl Primary {
     /// The change of the schema that may have its place in the serial order already. That takes this
     /// partition's vote or, if it is the coordinator, a request to the timestamp oracle.
     fn schema_change_in_doubt(&self) -> Option<(AttemptId, &Branch)> {
-        let change = self.locks.writer_of(&Key::schema_commit())?;
+        let change = self.locks.schema_changer()?;
         let branch = &*self.branches[&change];
         branch.may_be_decided().then_some((change, branch))
     }
@@ -129,13 +130,13 @@ impl Txn {
 
     /// Says that this statement, or this piece of it, uses these definitions.
     pub fn rely_on(&self, definers: &[u32]) {
-        let definers = Definers::from_iter(definers.iter().copied().map(space_of));
+        let definers = definers.iter().copied().map(space_of);
         if self.here().is_some() {
-            let _ = self.with_branch(|branch| branch.plan.rely_on(&definers));
+            let _ = self.with_branch(|branch| add_all(&mut branch.plan.definers, definers.clone()));
         }
         let _ = self.with_attempt(|attempt, _| {
             // What the step has read so far may be newer than the definition.
-            if attempt.schema.rely_on(&definers)
+            if add_all(&mut attempt.schema.definers, definers)
                 && let Some(rare) = attempt.rare_mut()
             {
                 rare.confirmations.outdate();
@@ -259,7 +260,7 @@ impl Txn {
                 // It lags only while the outcome is on its way, unless it has lost rows.
                 let disagrees = own != base
                     && own.sequence <= base.sequence
-                    && primary.locks.writer_of(&Key::catalog_name()).is_none();
+                    && primary.locks.catalog_changer().is_none();
                 disagrees || must_be_latest && primary.has_altered(SCHEMA, base.sequence)
             })?;
             if is_stale {
@@ -271,6 +272,28 @@ impl Txn {
             self.catalog = Box::pin(self.shared.catalog(version, Some(sender.into()))).await?;
         }
         Ok(())
+    }
+
+    /// Locks one reference row for reading, if that needs no wait. True means that the job's own catalog
+    /// has it as it is. On false, await `lock_reference_rows`.
+    pub fn try_lock_reference_row(&self, space: Space, key: &[u8]) -> Result<bool, Abort> {
+        if self.here().is_none() || self.is_shadow() {
+            return Ok(false);
+        }
+        self.note_observation();
+        let target = Target::Key(Key::new(space, key));
+        match self.request_lock(&target, LockMode::Shared, IfBlocked::Refuse) {
+            Ok(Grant::Refused) | Err(_) => Ok(false),
+            Ok(_) => self.note_reference_read(target.start()),
+        }
+    }
+
+    /// Returns whether the partition's catalog is no later than the job's.
+    fn note_reference_read(&self, key: &Key) -> Result<bool, Abort> {
+        self.with_primary(|primary, _| {
+            let planned_for = primary.note_read(self.attempt, key, false)?.plan.sequence;
+            Ok(primary.catalog.version.sequence <= planned_for)
+        })?
     }
 
     /// Locks keys of a space of the catalog. Returns a catalog in which those are current, with this
@@ -364,10 +387,7 @@ impl Txn {
         }
         let key = target.start().clone();
         self.lock(target, mode, self.lock_timeout.get()).await?;
-        let is_current = self.with_primary(|primary, _| {
-            let planned_for = primary.note_read(self.attempt, &key, false)?.plan.sequence;
-            Ok::<_, Abort>(primary.catalog.version.sequence <= planned_for)
-        })??;
+        let is_current = self.note_reference_read(&key)?;
         if is_current {
             return Ok(self.catalog());
         }

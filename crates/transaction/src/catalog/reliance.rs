@@ -10,7 +10,7 @@ use super::{CatalogVersion, Definers, add_definers};
 #[derive(Default)]
 pub(crate) struct SchemaUse {
     /// Those of its statement, or of all of it if it is whole.
-    definers: Definers,
+    pub(super) definers: Definers,
     /// Whether some partition has yet to say that the schema is the latest.
     is_unchecked: bool,
     /// Whether it goes by one schema from start to end, as an interactive transaction does not.
@@ -45,11 +45,8 @@ impl SchemaUse {
         &self.definers
     }
 
-    /// Returns whether any of them is new.
-    pub fn rely_on(&mut self, definers: &[Space]) -> bool {
-        let known = self.definers.len();
+    pub fn rely_on(&mut self, definers: &[Space]) {
         add_definers(&mut self.definers, definers);
-        self.definers.len() > known
     }
 
     pub fn forget_definers(&mut self) {

@@ -14,7 +14,7 @@ use super::readers::UnloggedReaders;
 use super::replies::record_reply;
 use crate::feed::Timestamp;
 use crate::feed::width::FEW_EVENTS;
-use crate::ids::Key;
+
 use crate::message::{Finish, Op, RequestId};
 use crate::participant::primary::Then;
 use crate::state::State;
@@ -186,7 +186,7 @@ impl Txn {
         // It then hears the outcome like any participant. So a bulky commit can take many records,
         // and no node ever goes by a catalog that is not durable.
         let prepares_too = primary.branch(self.attempt).writes.slices > 0
-            || primary.locks.writer_of(&Key::catalog_name()) == Some(self.attempt);
+            || primary.locks.catalog_changer() == Some(self.attempt);
         prepared.extend(prepares_too.then_some(here));
         let (mut batch, spans) = (Batch::with_capacity(250), !prepared.is_empty());
         record_reply(&mut batch, request, reply);

@@ -58,6 +58,7 @@ pub struct Drawer {
 impl Txn {
     /// Says that the job may have learnt something from outside. Locks, reads, calls and sleeps do so
     /// by themselves.
+    #[inline]
     pub fn note_observation(&self) {
         self.progress.observations.update(|it| it + 1);
     }

@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use shardline_replication::{NodeId, PartitionId};
 
-use crate::ids::{Age, Key};
+use crate::ids::Age;
 use crate::message::{Body, Bytes, Finish};
 use crate::state::{Shared, State};
 use crate::{Catalog, Failure, Interactive, PartitionMap, Request};
@@ -79,7 +79,7 @@ impl Client {
     pub fn settled_catalog(&self) -> Option<Rc<Catalog>> {
         let state = self.0.state();
         let primary = state.mapped_primaries().next()?;
-        let is_changing = primary.locks.writer_of(&Key::schema_commit()).is_some();
+        let is_changing = primary.locks.schema_changer().is_some();
         state.catalogs.get(primary.catalog.version).filter(|_| !is_changing)
     }
 

@@ -91,6 +91,11 @@ impl HotKeys {
         self.keys.get(key).and_then(Heat::usable_rank).is_some()
     }
 
+    #[inline]
+    pub fn is_empty(&self) -> bool {
+        self.keys.is_empty()
+    }
+
     pub fn count_divergence(&mut self, key: &Key) {
         if let Some(heat) = self.keys.get_mut(key) {
             heat.divergences += 1;

@@ -328,6 +328,7 @@ impl Txn {
     }
 
     /// Whether this handle is on a shadow, rather than on a real branch.
+    #[inline]
     pub(crate) fn is_shadow(&self) -> bool {
         self.rerun.as_ref().is_some_and(|rerun| Some(rerun.agent) != self.here())
     }

@@ -80,6 +80,7 @@ impl Primary {
     }
 
     /// Returns whether a branch is to go without a lock, and if so remembers that.
+    #[inline]
     pub fn speculates(
         &mut self,
         replication: &mut Replication,
@@ -89,9 +90,26 @@ impl Primary {
         timeout: Option<Duration>,
     ) -> Result<bool, Abort> {
         let heat = match target {
-            Target::Key(key) => self.hot_keys.visit(key, mode, replication),
-            Target::Range(_) => None,
+            Target::Key(key) if !self.hot_keys.is_empty() => {
+                self.hot_keys.visit(key, mode, replication)
+            }
+            Target::Key(_) | Target::Range(_) => None,
         };
+        if heat.is_none() && !self.branches[&attempt].is_speculative() {
+            return Ok(false);
+        }
+        self.skip_lock(replication, attempt, target, mode, timeout, heat)
+    }
+
+    fn skip_lock(
+        &mut self,
+        replication: &mut Replication,
+        attempt: AttemptId,
+        target: &Target,
+        mode: Mode,
+        timeout: Option<Duration>,
+        heat: Option<u8>,
+    ) -> Result<bool, Abort> {
         let begins = heat.is_some() && self.may_speculate(attempt, target.start());
         let branch = self.branches.get_mut(&attempt).expect("the branch was just seen");
         if begins && branch.policy.is_read_only && branch.sender.is_some() {

@@ -33,7 +33,7 @@ impl LockTable {
         claims: &[Claim],
         value_of: impl Fn(u16) -> Option<i128>,
     ) -> bool {
-        let Some(queue) = self.keys.of_mut(key).get_mut(key) else { return false };
+        let Some(queue) = self.keys.get_mut(key) else { return false };
         let Some(before) = queue.add_claims(attempt, claims) else { return false };
         let admitted = claims.iter().all(|&Claim { column, .. }| {
             value_of(column).is_some_and(|value| queue.claims_hold(column, value))
@@ -45,18 +45,18 @@ impl LockTable {
     }
 
     pub fn claims_of(&self, attempt: AttemptId, key: &Key) -> impl Iterator<Item = Claim> {
-        let holder = self.keys.of(key).get(key).and_then(|queue| queue.holders.get(attempt));
+        let holder = self.keys.get(key).and_then(|queue| queue.holders.get(attempt));
         holder.into_iter().flat_map(|holder| holder.claims.iter().copied())
     }
 
     /// Whether another has held an escrow lock on the key together with this owner.
     pub fn has_overlapped(&self, attempt: AttemptId, key: &Key) -> bool {
-        let holder = self.keys.of(key).get(key).and_then(|queue| queue.holders.get(attempt));
+        let holder = self.keys.get(key).and_then(|queue| queue.holders.get(attempt));
         holder.is_some_and(|holder| holder.has_overlapped)
     }
 
     pub fn forget_overlap(&mut self, attempt: AttemptId, key: &Key) {
-        let queue = self.keys.of_mut(key).get_mut(key);
+        let queue = self.keys.get_mut(key);
         if let Some(holder) = queue.and_then(|queue| queue.holders.get_mut(attempt)) {
             holder.has_overlapped = false;
         }
@@ -64,7 +64,7 @@ impl LockTable {
 
     /// Puts back claims that an earlier primary admitted, once their lock is back.
     pub fn restore_claims(&mut self, attempt: AttemptId, key: &Key, claims: &[Claim]) {
-        if let Some(queue) = self.keys.of_mut(key).get_mut(key) {
+        if let Some(queue) = self.keys.get_mut(key) {
             queue.add_claims(attempt, claims);
         }
     }

@@ -53,6 +53,7 @@ impl Holders {
         self.first.iter().chain(self.others.iter().flat_map(|others| others.by_place.values()))
     }
 
+    #[inline]
     pub fn first(&self) -> Option<&Request> {
         self.first.as_ref().map(|holder| &holder.request)
     }
@@ -61,6 +62,7 @@ impl Holders {
         self.iter().map(|holder| &holder.request)
     }
 
+    #[inline]
     pub fn get(&self, attempt: AttemptId) -> Option<&Holder> {
         self.first.as_ref().filter(|first| first.attempt() == attempt).or_else(|| {
             let others = self.others.as_ref()?;
@@ -68,6 +70,7 @@ impl Holders {
         })
     }
 
+    #[inline]
     pub fn get_mut(&mut self, attempt: AttemptId) -> Option<&mut Holder> {
         self.first.as_mut().filter(|first| first.attempt() == attempt).or_else(|| {
             let others = self.others.as_mut()?;
@@ -78,6 +81,22 @@ impl Holders {
     /// Whether two of them hold more than a key-share lock.
     pub fn has_two_sharers(&self) -> bool {
         self.iter().nth(1).is_some_and(|second| !second.is_key_sharer())
+    }
+
+    /// For a key that nobody holds.
+    #[inline]
+    pub fn grant_first(&mut self, request: Request) {
+        self.first = Some(Holder { request, claims: Vec::new(), has_overlapped: false });
+    }
+
+    /// Drops the holder, if there is just one.
+    #[inline]
+    pub fn remove_only(&mut self) -> bool {
+        let is_alone = self.others.as_ref().is_none_or(|others| others.places.is_empty());
+        if is_alone {
+            *self = Holders::default();
+        }
+        is_alone
     }
 
     /// Adds a holder or strengthens its lock. Returns whether it is new.

@@ -27,13 +27,13 @@ use shardline_replication::{EpochNumber, PartitionId};
 use shardline_store::Space;
 use smallvec::SmallVec;
 
-use crate::Mode;
 use crate::ids::{Age, AttemptId, Key};
-use crate::pool::Pool;
+use crate::{Claim, Mode};
+
 use crate::table::Table;
 use escrow::Envelope;
 use holders::Holders;
-use keys::Keys;
+use keys::{Keys, Spot};
 use ranges::Ranges;
 
 /// Ordered as in a queue.
@@ -89,11 +89,16 @@ struct RangeLock {
     request: Request,
 }
 
+enum Held {
+    Key(Spot),
+    Range(Box<Target>),
+}
+
 #[derive(Default)]
 struct Holdings {
     /// The owner of a barrier has been found to wait for it.
     passes_barriers: bool,
-    held: SmallVec<[Target; 3]>,
+    held: SmallVec<[Held; 4]>,
     /// How many of those are ranges.
     ranges: usize,
     wanted: Option<Box<(Target, Request)>>,
@@ -110,7 +115,8 @@ pub(crate) struct LockTable {
     /// Each holds up younger requests as a waiter does, but is never granted.
     barriers: Vec<(Rc<[Target]>, Request)>,
     owners: Table<AttemptId, Holdings>,
-    spare_queues: Pool<Queue>,
+    /// How many owners are queued.
+    waiting: usize,
 }
 
 #[derive(Clone, Copy, Debug, Eq, PartialEq)]
@@ -118,7 +124,18 @@ pub(crate) enum Grant {
     Alone,
     /// Granted, but other owners hold the key too.
     Together,
+    /// Granted, and the owner has no more locks than before.
+    Again,
     Queued,
+    /// It would have had to queue.
+    Refused,
+}
+
+/// What a request does if it cannot be granted at once.
+#[derive(Clone, Copy, Eq, PartialEq)]
+pub(crate) enum IfBlocked {
+    Queue,
+    Refuse,
 }
 
 impl From<Mode> for LockMode {
@@ -179,6 +196,7 @@ impl Target {
         Target::range(Key::new(space, &[]), Key::end(space, None))
     }
 
+    #[inline]
     pub fn start(&self) -> &Key {
         match self {
             Target::Key(key) => key,
@@ -232,43 +250,85 @@ impl Queue {
         self.waiters.partition_point(|waiter| waiter.owner < owner)
     }
 
+    /// Whether nobody waits, and the request goes with every holder. None is stronger than the first.
+    fn welcomes(&self, request: &Request) -> bool {
+        let goes_with = |first: &Request| match first.owner.attempt == request.owner.attempt {
+            true => self.holders.count() == 1,
+            false => !first.mode.conflicts_with(request.mode),
+        };
+        self.waiters.is_empty() && self.holders.first().is_some_and(goes_with)
+    }
+
+    #[inline]
     fn is_unused(&self) -> bool {
-        self.holders.count() == 0 && self.waiters.is_empty()
+        self.holders.first().is_none() && self.waiters.is_empty()
     }
 }
 
 impl LockTable {
     /// Grants a lock, or queues for it. An owner waits for one lock at a time.
-    pub fn acquire(&mut self, owner: Owner, target: Target, mut mode: LockMode) -> Grant {
-        let mut grant = Grant::Alone;
-        let queue = match &target {
-            Target::Key(key) => self.keys.of(key).get(key),
-            Target::Range(_) => None,
+    pub fn acquire(&mut self, owner: Owner, target: Target, mode: LockMode) -> Grant {
+        self.request(owner, &target, mode, IfBlocked::Queue)
+    }
+
+    #[inline]
+    pub fn request(
+        &mut self,
+        owner: Owner,
+        target: &Target,
+        mode: LockMode,
+        if_blocked: IfBlocked,
+    ) -> Grant {
+        let request = Request { owner, mode, yields: false };
+        let Target::Key(key) = target else {
+            return self.contend(target, None, request, if_blocked);
         };
-        if let Some(queue) = queue {
+        match self.keys.find(key) {
+            Err(digest) if !self.has_ranges() && self.barriers.is_empty() => {
+                let (spot, queue) = self.keys.add(key, digest);
+                queue.holders.grant_first(request);
+                self.owners.get_or_default(owner.attempt).held.push(Held::Key(spot));
+                Grant::Alone
+            }
+            found => self.contend(target, found.ok(), request, if_blocked),
+        }
+    }
+
+    /// For a request that may meet other locks, be they only its owner's.
+    #[inline(never)]
+    fn contend(
+        &mut self,
+        target: &Target,
+        spot: Option<Spot>,
+        mut request: Request,
+        if_blocked: IfBlocked,
+    ) -> Grant {
+        let (owner, mut grant) = (request.owner, Grant::Alone);
+        let mut is_unopposed = false;
+        if let Some(queue) = spot.map(|spot| &self.keys[spot].queue) {
             match queue.mode_of(owner.attempt) {
-                Some(held) if held.join(mode) == held => return Grant::Alone,
-                Some(held) => mode = held.join(mode),
+                Some(held) if held.join(request.mode) == held => return Grant::Again,
+                Some(held) => (request.mode, grant) = (held.join(request.mode), Grant::Again),
                 None => grant = Grant::Together,
             }
+            is_unopposed =
+                queue.welcomes(&request) && !self.has_ranges() && self.barriers.is_empty();
         }
-        let unopposed = queue.is_none()
-            && !self.has_ranges()
-            && self.barriers.is_empty()
-            && matches!(target, Target::Key(_));
         // A claim is kept with its key, so an escrow lock is taken even under the owner's range.
-        if mode != LockMode::Escrow && self.has_range_over(owner.attempt, &target, mode) {
-            return Grant::Alone;
-        }
-
-        let request = Request { owner, mode, yields: false };
-        if unopposed || !self.is_blocked(&target, &request) {
-            self.grant(target, request);
+        if request.mode != LockMode::Escrow
+            && self.has_range_over(owner.attempt, target, request.mode)
+        {
+            return Grant::Again;
+        } else if is_unopposed || !self.is_blocked(target, &request) {
+            self.grant(target, spot, request);
             return grant;
+        } else if if_blocked == IfBlocked::Refuse {
+            return Grant::Refused;
         }
-        match &target {
+        match target {
             Target::Key(key) => {
-                let queue = self.keys.of_mut(key).entry(key.clone()).or_default();
+                let spot = self.keys.find_or_add(key);
+                let queue = &mut self.keys[spot].queue;
                 queue.waiters.insert(queue.place_of(owner), request);
             }
             Target::Range(_) => {
@@ -276,8 +336,9 @@ impl LockTable {
             }
         }
         let wanted = &mut self.owners.get_or_default(owner.attempt).wanted;
-        let earlier = wanted.replace(Box::new((target, request)));
+        let earlier = wanted.replace(Box::new((target.clone(), request)));
         assert!(earlier.is_none(), "an owner waits for one lock at a time");
+        self.waiting += 1;
         Grant::Queued
     }
 
@@ -323,41 +384,44 @@ impl LockTable {
         })
     }
 
+    #[inline]
     fn has_ranges(&self) -> bool {
         !self.ranges.is_empty() || !self.wanted_ranges.is_empty()
     }
 
     fn has_range_over(&self, attempt: AttemptId, target: &Target, mode: LockMode) -> bool {
-        self.ranges.near(target).any(|RangeLock { target: range, request }| {
-            request.owner.attempt == attempt
-                && request.mode.join(mode) == request.mode
-                && range.covers(target)
-        })
+        !self.ranges.is_empty()
+            && self.ranges.near(target).any(|RangeLock { target: range, request }| {
+                request.owner.attempt == attempt
+                    && request.mode.join(mode) == request.mode
+                    && range.covers(target)
+            })
     }
 
-    fn grant(&mut self, target: Target, request: Request) {
-        match &target {
+    /// `spot` is that of the key, if it is known.
+    fn grant(&mut self, target: &Target, spot: Option<Spot>, request: Request) {
+        let holdings = self.owners.get_or_default(request.owner.attempt);
+        match target {
             Target::Key(key) => {
-                let entry = self.keys.of_mut(key).entry(key.clone());
-                let queue = entry.or_insert_with(|| self.spare_queues.take().unwrap_or_default());
-                if !queue.holders.grant(request) {
-                    return;
+                let spot = spot.unwrap_or_else(|| self.keys.find_or_add(key));
+                if self.keys[spot].queue.holders.grant(request) {
+                    holdings.held.push(Held::Key(spot));
                 }
             }
             Target::Range(_) => {
                 self.ranges.push(RangeLock { target: target.clone(), request });
-                self.owners.get_or_default(request.owner.attempt).ranges += 1;
+                holdings.ranges += 1;
+                holdings.held.push(Held::Range(Box::new(target.clone())));
             }
         }
-        self.owners.get_or_default(request.owner.attempt).held.push(target);
     }
 
     fn queues<'a>(&'a self, target: &'a Target) -> impl Iterator<Item = (&'a Key, &'a Queue)> {
         let (one, many) = match target {
-            Target::Key(key) => (self.keys.of(key).get_key_value(key), None),
+            Target::Key(key) => (self.keys.get(key).map(|queue| (key, queue)), None),
             Target::Range(_) => (None, Some(self.keys.within(target))),
         };
-        one.into_iter().chain(many.into_iter().flatten()).map(|(key, queue)| (key, &**queue))
+        one.into_iter().chain(many.into_iter().flatten())
     }
 
     fn conflicting_holders<'a>(
@@ -371,7 +435,7 @@ impl LockTable {
     /// A request passes the waiters for anything that its owner holds, since they may be waiting
     /// for it.
     fn is_blocked(&self, target: &Target, request: &Request) -> bool {
-        let held = || self.targets_of(request.owner.attempt).iter();
+        let held = || self.targets_of(request.owner.attempt);
         let waits_for_key = |(key, queue): (&Key, &Queue)| {
             let mut older = queue.waiters.iter().take_while(|it| it.owner < request.owner);
             older.any(|it| it.holds_up(request)) && !held().any(|mine| mine.contains(key))
@@ -391,7 +455,8 @@ impl LockTable {
         let older = self.barriers.iter().filter(|(_, barrier)| barrier.holds_up(request));
         older.flat_map(|(targets, _)| targets.iter()).any(|barred| {
             let has_passed = |it: &Holdings| {
-                it.passes_barriers || it.held.iter().any(|mine| mine.overlaps(barred))
+                it.passes_barriers
+                    || it.held.iter().any(|mine| self.target_of(mine).overlaps(barred))
             };
             barred.overlaps(target)
                 && !self.owners.get(&request.owner.attempt).is_some_and(has_passed)
@@ -418,14 +483,14 @@ impl LockTable {
 
     /// Whether one that conflicts with a request, and is older, waits for a key. It may be yielding.
     pub fn has_older_waiter(&self, owner: Owner, key: &Key, mode: LockMode) -> bool {
-        let of_key = self.keys.of(key).get(key).into_iter().flat_map(|queue| &queue.waiters);
+        let of_key = self.keys.get(key).into_iter().flat_map(|queue| &queue.waiters);
         let ranges = self.wanted_ranges.iter().filter(|it| it.target.contains(key));
         let mut all = of_key.chain(ranges.map(|range| &range.request));
         all.any(|it| it.owner < owner && it.mode.conflicts_with(mode))
     }
 
     pub fn has_waiters(&self) -> bool {
-        self.owners.values().any(|holdings| holdings.wanted.is_some())
+        self.waiting > 0
     }
 
     /// The lock that an owner is queued for.
@@ -457,23 +522,56 @@ impl LockTable {
     }
 
     pub fn held_by(&self, attempt: AttemptId) -> impl Iterator<Item = (&Target, LockMode)> {
-        let keys = self.targets_of(attempt).iter().filter_map(move |target| match target {
-            Target::Key(key) => Some((target, self.keys.of(key)[key].mode_of(attempt)?)),
-            Target::Range(_) => None,
+        self.locks_of(attempt).map(|(target, mode, _)| (target, mode))
+    }
+
+    /// The same, with the claims made under each.
+    pub fn locks_of(
+        &self,
+        attempt: AttemptId,
+    ) -> impl Iterator<Item = (&Target, LockMode, &[Claim])> {
+        let holdings = self.owners.get(&attempt);
+        let held = holdings.map_or(&[][..], |it| &it.held).iter();
+        let keys = held.filter_map(move |held| {
+            let Held::Key(spot) = *held else { return None };
+            let entry = &self.keys[spot];
+            let holder = entry.queue.holders.get(attempt)?;
+            Some((&entry.target, holder.request.mode, &holder.claims[..]))
         });
-        let ranges = self.ranges.held_by(attempt);
-        keys.chain(ranges.map(|range| (&range.target, range.request.mode)))
+        let ranges = match holdings.is_some_and(|it| it.ranges > 0) {
+            true => self.ranges.held_by(attempt).collect(),
+            false => Vec::new(),
+        };
+        keys.chain(ranges.into_iter().map(|range| (&range.target, range.request.mode, &[][..])))
+    }
+
+    fn target_of<'a>(&'a self, held: &'a Held) -> &'a Target {
+        match held {
+            Held::Key(spot) => &self.keys[*spot].target,
+            Held::Range(range) => range,
+        }
     }
 
     /// In the order granted.
-    pub fn targets_of(&self, attempt: AttemptId) -> &[Target] {
-        self.owners.get(&attempt).map_or(&[], |holdings| &holdings.held)
+    #[inline]
+    pub fn targets_of(&self, attempt: AttemptId) -> impl ExactSizeIterator<Item = &Target> {
+        let held = self.owners.get(&attempt).map_or(&[][..], |holdings| &holdings.held);
+        held.iter().map(|held| self.target_of(held))
+    }
+
+    pub fn holds_nothing(&self, attempt: AttemptId) -> bool {
+        self.owners.get(&attempt).is_none_or(|holdings| holdings.held.is_empty())
+    }
+
+    /// Frees the room that a big transaction or a burst has left.
+    pub fn trim(&mut self) {
+        self.keys.trim();
+        self.owners.trim();
     }
 
     /// Those who hold a key, if they hold it in this mode.
     pub fn holders(&self, key: &Key, mode: LockMode) -> impl Iterator<Item = AttemptId> {
-        let holders =
-            self.keys.of(key).get(key).into_iter().flat_map(|queue| queue.holders.requests());
+        let holders = self.keys.get(key).into_iter().flat_map(|queue| queue.holders.requests());
         holders.take_while(move |held| held.mode == mode).map(|held| held.owner.attempt)
     }
 
@@ -486,20 +584,28 @@ impl LockTable {
     }
 
     pub fn mode_of(&self, attempt: AttemptId, key: &Key) -> Option<LockMode> {
-        self.keys.of(key).get(key)?.mode_of(attempt)
-    }
-
-    pub fn is_unopposed(&self, key: &Key) -> bool {
-        !self.is_in_use(key) && !self.has_ranges() && self.barriers.is_empty()
+        self.keys.get(key)?.mode_of(attempt)
     }
 
     pub fn is_in_use(&self, key: &Key) -> bool {
-        self.keys.of(key).contains_key(key)
+        self.keys.get(key).is_some()
     }
 
     pub fn writer_of(&self, key: &Key) -> Option<AttemptId> {
-        let first = self.keys.of(key).get(key)?.holders.first()?;
+        let first = self.keys.get(key)?.holders.first()?;
         (first.mode == LockMode::Exclusive).then_some(first.owner.attempt)
+    }
+
+    /// The change of the schema that is committing here.
+    #[inline]
+    pub fn schema_changer(&self) -> Option<AttemptId> {
+        if self.keys.has_schemas() { self.writer_of(&Key::schema_commit()) } else { None }
+    }
+
+    /// The same for any change of the catalog.
+    #[inline]
+    pub fn catalog_changer(&self) -> Option<AttemptId> {
+        if self.keys.has_schemas() { self.writer_of(&Key::catalog_name()) } else { None }
     }
 
     pub fn range_count(&self, attempt: AttemptId) -> usize {

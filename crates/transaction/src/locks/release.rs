@@ -1,25 +1,31 @@
 //! Giving up locks and places in queues, and granting what that frees. Each of these returns the
 //! waiters that it has granted a lock.
 
-use std::collections::hash_map::Entry;
 use std::ops::Range;
 
 use rustc_hash::FxHashSet;
 
-use super::{Holdings, LockMode, LockTable, Owner, Queue, Request, Target};
+use super::{Held, Holdings, LockMode, LockTable, Owner, Queue, Request, Target};
 use crate::ids::{AttemptId, Key};
+
+/// After an owner with more locks than this, their room is freed at once.
+const MANY_LOCKS: usize = 256;
 
 impl LockTable {
     /// Frees all of an owner's locks, and its place in any queue.
     pub fn release(&mut self, attempt: AttemptId) -> Vec<AttemptId> {
-        let mut hopeful = Vec::new();
-        self.dequeue(attempt, &mut hopeful);
-        self.remove_barriers(attempt, &mut hopeful);
-        if let Some(Holdings { held, .. }) = self.owners.remove(&attempt) {
-            held.into_iter().for_each(|target| self.unlock(attempt, target, &mut hopeful));
+        let (mut hopeful, is_contended) = (Vec::new(), self.has_waiters());
+        if is_contended || !self.barriers.is_empty() {
+            self.dequeue(attempt, &mut hopeful);
+            self.remove_barriers(attempt, &mut hopeful);
         }
-        self.keys.shrink();
-        self.grant_all(hopeful)
+        if let Some(Holdings { held, .. }) = &self.owners.remove(&attempt) {
+            held.iter().rev().for_each(|held| self.unlock(attempt, held, &mut hopeful));
+            if held.len() > MANY_LOCKS {
+                self.trim();
+            }
+        }
+        if is_contended { self.grant_all(hopeful) } else { Vec::new() }
     }
 
     /// Frees all but the first so many. Locking stays two-phase if nothing was read under them.
@@ -27,9 +33,9 @@ impl LockTable {
         let mut hopeful = Vec::new();
         self.dequeue(attempt, &mut hopeful);
         while let Some(holdings) = self.owners.get_mut(&attempt).filter(|it| it.held.len() > count)
-            && let Some(target) = holdings.held.pop()
+            && let Some(held) = holdings.held.pop()
         {
-            self.unlock(attempt, target, &mut hopeful);
+            self.unlock(attempt, &held, &mut hopeful);
         }
         self.grant_all(hopeful)
     }
@@ -41,11 +47,15 @@ impl LockTable {
             let many = (keys.len() > 16).then(|| FxHashSet::from_iter(keys));
             let has =
                 |key: &Key| many.as_ref().map_or_else(|| keys.contains(key), |it| it.contains(key));
-            let is_listed = |it: &Target| matches!(it, Target::Key(key) if has(key));
-            freed.extend(held.iter().filter(|it| is_listed(it)).cloned());
-            held.retain(|it| !is_listed(it));
+            held.retain(|held| match *held {
+                Held::Key(spot) if has(self.keys[spot].target.start()) => {
+                    freed.push(Held::Key(spot));
+                    false
+                }
+                Held::Key(_) | Held::Range(_) => true,
+            });
         }
-        freed.into_iter().for_each(|target| self.unlock(attempt, target, &mut hopeful));
+        freed.iter().for_each(|held| self.unlock(attempt, held, &mut hopeful));
         self.grant_all(hopeful)
     }
 
@@ -54,7 +64,7 @@ impl LockTable {
         let holdings = self.owners.get_mut(&attempt);
         let freed = holdings.map(|it| Vec::from_iter(it.held.drain(places))).unwrap_or_default();
         let mut hopeful = Vec::new();
-        freed.into_iter().for_each(|target| self.unlock(attempt, target, &mut hopeful));
+        freed.iter().for_each(|held| self.unlock(attempt, held, &mut hopeful));
         self.grant_all(hopeful)
     }
 
@@ -66,8 +76,7 @@ impl LockTable {
         let (target, request, mut hopeful) = (target.clone(), *request, Vec::new());
         match &target {
             Target::Key(key) => {
-                let queue =
-                    self.keys.of_mut(key).get_mut(key).expect("a waiter is in its key's queue");
+                let queue = self.keys.get_mut(key).expect("a waiter is in its key's queue");
                 let place = queue.place_of(request.owner);
                 queue.waiters[place] = request;
             }
@@ -107,19 +116,20 @@ impl LockTable {
         if let Some((target, request)) = self.take_wanted(attempt) {
             self.collect_waiters(&target, &request, hopeful);
             if let Target::Key(key) = target
-                && self.keys.of(&key)[&key].is_unused()
+                && let Ok(spot) = self.keys.find(&key)
+                && self.keys[spot].queue.is_unused()
             {
-                self.keys.of_mut(&key).remove(&key);
+                self.keys.remove(spot);
             }
         }
     }
 
     fn take_wanted(&mut self, attempt: AttemptId) -> Option<(Target, Request)> {
         let (target, request) = *self.owners.get_mut(&attempt)?.wanted.take()?;
+        self.waiting -= 1;
         match &target {
             Target::Key(key) => {
-                let queue =
-                    self.keys.of_mut(key).get_mut(key).expect("a waiter is in its key's queue");
+                let queue = self.keys.get_mut(key).expect("a waiter is in its key's queue");
                 queue.waiters.remove(queue.place_of(request.owner));
             }
             Target::Range(_) => {
@@ -136,20 +146,35 @@ impl LockTable {
         hopeful.extend(waiters.filter(|it| it.conflicts_with(request)).map(|it| it.owner));
     }
 
-    fn unlock(&mut self, attempt: AttemptId, target: Target, hopeful: &mut Vec<Owner>) {
-        let Target::Key(key) = target else {
-            let request = self.ranges.remove(attempt, &target).expect("it holds the range").request;
-            if let Some(holdings) = self.owners.get_mut(&attempt) {
-                holdings.ranges -= 1;
+    #[inline]
+    fn unlock(&mut self, attempt: AttemptId, held: &Held, hopeful: &mut Vec<Owner>) {
+        if let Held::Key(spot) = *held
+            && let queue = &mut self.keys[spot].queue
+            && queue.waiters.is_empty()
+            && queue.holders.remove_only()
+        {
+            return self.keys.remove(spot);
+        }
+        self.unlock_among_others(attempt, held, hopeful);
+    }
+
+    #[inline(never)]
+    fn unlock_among_others(&mut self, attempt: AttemptId, held: &Held, hopeful: &mut Vec<Owner>) {
+        let spot = match held {
+            Held::Key(spot) => *spot,
+            Held::Range(range) => {
+                let request =
+                    self.ranges.remove(attempt, range).expect("it holds the range").request;
+                if let Some(holdings) = self.owners.get_mut(&attempt) {
+                    holdings.ranges -= 1;
+                }
+                return self.collect_waiters(range, &request, hopeful);
             }
-            return self.collect_waiters(&target, &request, hopeful);
         };
-        let has_ranges = self.has_ranges();
-        let Entry::Occupied(mut entry) = self.keys.of_mut(&key).entry(key) else { return };
-        let queue = entry.get_mut();
+        let (has_ranges, queue) = (self.has_ranges(), &mut self.keys[spot].queue);
         queue.holders.remove(attempt);
         // While two sharers are left, whoever waited for the holders still does.
-        if !queue.holders.has_two_sharers() {
+        if !queue.waiters.is_empty() && !queue.holders.has_two_sharers() {
             // Nobody passes an exclusive waiter but those who hold the key, or a range over it.
             let is_barrier = |it: &Request| it.mode == LockMode::Exclusive && !it.yields;
             let barrier = queue.waiters.iter().position(is_barrier);
@@ -160,7 +185,7 @@ impl LockTable {
             hopeful.extend(waiters.map(|(_, waiter)| waiter.owner));
         }
         if queue.is_unused() {
-            self.spare_queues.give(entry.remove(), |queue| *queue = Queue::default());
+            self.keys.remove(spot);
         }
     }
 
@@ -187,13 +212,14 @@ impl LockTable {
         if let Some((Target::Key(key), Request { mode, .. })) = self.wanted(first)
             && *mode != LockMode::Exclusive
         {
-            let alike = self.keys.of(key)[key].waiters.iter().filter(|it| it.mode == *mode);
+            let queue = self.keys.get(key).expect("a waiter is in its key's queue");
+            let alike = queue.waiters.iter().filter(|it| it.mode == *mode);
             phase.extend(alike.map(|it| it.owner.attempt).filter(|&it| it != first));
         }
         for attempt in phase {
             if self.holders_blocking(attempt).next().is_none() {
                 let (target, request) = self.take_wanted(attempt).expect("it is waiting");
-                self.grant(target, request);
+                self.grant(&target, None, request);
                 granted.push(attempt);
             }
         }

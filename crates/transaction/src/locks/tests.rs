@@ -12,7 +12,6 @@ use std::fmt::Write;
 use shardline_replication::Incarnation;
 
 use super::*;
-use crate::Claim;
 
 fn owner(name: &str) -> Owner {
     let number = name[1..].parse().unwrap();
@@ -110,6 +109,10 @@ fn nobody_waits_behind_nobody() {
             } else {
                 table.acquire(who, Target::Key(from), mode);
             }
+            assert_eq!(
+                table.waiting,
+                table.owners.values().filter(|it| it.wanted.is_some()).count()
+            );
             for (&one, holdings) in table.owners.iter() {
                 let is_blocked = table.wanted(one).is_some_and(|it| table.is_blocked(&it.0, &it.1));
                 assert_eq!(holdings.wanted.is_some(), is_blocked, "seed {seed}");

@@ -56,6 +56,7 @@ fn slice_bytes(config: &Config) -> usize {
 
 impl Writes {
     /// From about 4,000 rows, or a megabyte of them.
+    #[inline]
     pub fn are_bulky(&self, config: &Config) -> bool {
         self.mark() > config.chunk_bytes / 16 || self.bytes() > 4 * slice_bytes(config)
     }
@@ -81,10 +82,16 @@ pub(crate) struct LockWeight {
 impl LockWeight {
     /// Whether to lock a whole space, because even saving or freeing a lock for each row would take too
     /// long. That is from about 130,000 rows, but for the spaces where it takes only 1,000 more.
+    #[inline]
     pub fn is_outgrown_in(&self, space: Space, config: &Config) -> bool {
-        self.excess.get(&space).is_some_and(|&bytes| bytes > config.chunk_bytes / 64 * ITEM_BYTES)
+        !self.excess.is_empty()
+            && self
+                .excess
+                .get(&space)
+                .is_some_and(|&bytes| bytes > config.chunk_bytes / 64 * ITEM_BYTES)
     }
 
+    #[inline]
     pub fn add(&mut self, key: &Key, config: &Config) {
         let bytes = key.bytes().len().max(ITEM_BYTES);
         self.all += bytes;
@@ -96,6 +103,7 @@ impl LockWeight {
 
 impl Branch {
     /// See [`Writes::are_heavy`].
+    #[inline]
     pub fn is_heavy(&self) -> bool {
         let bytes = self.writes.bytes() + self.writes.claimed_bytes;
         self.lock_weight.is_wide

@@ -78,7 +78,7 @@ impl State {
         let own = self.attempts.get(&initiator.attempt).filter(|_| branch.sender.is_none());
         // One that holds no lock is in no cycle.
         if own.is_some_and(|it| it.participants.is_empty())
-            && primary.locks.targets_of(initiator.attempt).is_empty()
+            && primary.locks.holds_nothing(initiator.attempt)
         {
             return;
         }

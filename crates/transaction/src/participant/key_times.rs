@@ -3,9 +3,6 @@
 //! Keys share a fixed number of buckets by their hashes, so an answer may be later than the truth.
 //! That costs a wait or a second run, and is never wrong.
 
-use std::hash::BuildHasher;
-
-use rustc_hash::FxBuildHasher;
 use shardline_replication::Lsn;
 
 use crate::ids::Key;
@@ -16,18 +13,23 @@ const BUCKETS: usize = 512;
 #[derive(Default)]
 pub(crate) struct KeyTimes(Vec<Lsn>);
 
+#[inline]
 fn bucket(key: &Key) -> usize {
-    FxBuildHasher.hash_one(key) as usize % BUCKETS
+    key.digest() as usize % BUCKETS
 }
 
 impl KeyTimes {
+    #[inline]
     pub fn write(&mut self, key: &Key, record: Lsn) {
-        self.0.resize(BUCKETS, Lsn::default());
+        if self.0.is_empty() {
+            self.0 = vec![Lsn::default(); BUCKETS];
+        }
         self.0[bucket(key)] = record;
     }
 
     /// The last record that may have written a key. A read of a quiet row then need not wait for
     /// other rows' syncs.
+    #[inline]
     pub fn written_at(&self, key: &Key) -> Lsn {
         self.0.get(bucket(key)).copied().unwrap_or_default()
     }

@@ -17,10 +17,10 @@ use super::deadlock::FAN_OUT;
 use super::primary::Primary;
 use crate::ids::{AttemptId, Key};
 use crate::last_agent::loans::Loan;
-use crate::locks::{Grant, LockMode, Owner, Target};
+use crate::locks::{Grant, IfBlocked, LockMode, Owner, Target};
 use crate::message::WaitId;
 use crate::timeouts::{FAILOVER, GIVE_UP, POLL, TICK, commit_time};
-use crate::{Abort, FIRST_ENGINE_SPACE, Mode, Txn};
+use crate::{Abort, Engine, FIRST_ENGINE_SPACE, Mode, Txn};
 
 /// So many rounds of probes follow each other closely, which is for about 200 ms.
 const EAGER_ROUNDS: u8 = 12;
@@ -75,48 +75,46 @@ impl Branch {
 }
 
 impl Primary {
-    /// Returns whether the branch has to wait. A bulky one locks whole spaces, but for the one with
-    /// the schema's number: the engine's own rows are there, which the branch's session may need.
+    /// A bulky branch locks whole spaces, but for the one with the schema's number: the engine's own
+    /// rows are there, which the branch's session may need.
+    #[inline]
     pub fn request_lock(
         &mut self,
-        replication: &Replication,
+        (replication, engine): (&Replication, &dyn Engine),
         attempt: AttemptId,
         target: &Target,
-        mut mode: LockMode,
-        schema_space: Option<Space>,
-    ) -> Result<bool, Abort> {
-        let branch = self.branch(attempt);
+        mode: LockMode,
+        if_blocked: IfBlocked,
+    ) -> Result<Grant, Abort> {
+        let branch = self.branches.get_mut(&attempt).expect("the branch was just seen");
         if matches!(branch.state, BranchState::Snapshot(_)) {
             return Err(Abort::Mispredicted);
         }
         let (owner, key) = (Owner { age: branch.age, attempt }, target.start());
-        if key.bytes().len() > ENTRY_BYTES {
+        let space = key.space();
+        if branch.lock_weight.is_outgrown_in(space, replication.config())
+            && !matches!(mode, LockMode::Lent(_))
+            && Some(space) != engine.schema_space()
+        {
+            let mode = if mode.access().is_read() { LockMode::Shared } else { LockMode::Exclusive };
+            return Ok(self.locks.request(owner, &Target::space(space), mode, if_blocked));
+        }
+        let grant = self.locks.request(owner, target, mode, if_blocked);
+        if matches!(grant, Grant::Again | Grant::Refused) {
+            return Ok(grant);
+        } else if key.bytes().len() > ENTRY_BYTES {
             branch.lock_weight.long_keys += key.bytes().len();
         }
-        let target = if branch.lock_weight.is_outgrown_in(key.space(), replication.config())
-            && !matches!(mode, LockMode::Lent(_))
-            && Some(key.space()) != schema_space
-        {
-            mode = if mode.access().is_read() { LockMode::Shared } else { LockMode::Exclusive };
-            Target::space(key.space())
-        } else {
-            target.clone()
-        };
-        let is_row = matches!(target, Target::Key(_)) && key.space() >= FIRST_ENGINE_SPACE;
-        let held = self.locks.targets_of(attempt).len();
-        let grant = self.locks.acquire(owner, target, mode);
-        if is_row && (grant == Grant::Queued || self.locks.targets_of(attempt).len() > held) {
-            self.branch(attempt).lock_weight.add(key, replication.config());
+        if matches!(target, Target::Key(_)) && space >= FIRST_ENGINE_SPACE {
+            branch.lock_weight.add(key, replication.config());
+            if grant == Grant::Queued && mode == LockMode::Exclusive {
+                self.hot_keys.count_conflict(key, replication);
+            }
+            if grant == Grant::Queued || grant == Grant::Together && mode != LockMode::Shared {
+                self.contention.count(key.clone(), replication.now());
+            }
         }
-        if grant == Grant::Queued && mode == LockMode::Exclusive && is_row {
-            self.hot_keys.count_conflict(key, replication);
-        }
-        if is_row
-            && (grant == Grant::Queued || grant == Grant::Together && mode != LockMode::Shared)
-        {
-            self.contention.count(key.clone(), replication.now());
-        }
-        Ok(grant == Grant::Queued)
+        Ok(grant)
     }
 
     /// Frees what the branch's last op has locked.
@@ -129,7 +127,8 @@ impl Primary {
 
     /// Says that what the branch's last op has locked is only for its change of the catalog.
     pub fn note_exclusion(&mut self, attempt: AttemptId) {
-        let (end, rare) = (self.locks.targets_of(attempt).len(), self.branch(attempt).make_rare());
+        let end = self.locks.targets_of(attempt).len();
+        let rare = self.branch(attempt).make_rare();
         rare.change.set_exclusion(rare.tentative.lock_mark.unwrap_or(end)..end);
     }
 
@@ -137,7 +136,7 @@ impl Primary {
     pub fn bytes_held_by(&self, attempt: AttemptId) -> usize {
         let Some(branch) = self.branches.get(&attempt) else { return 0 };
         let entries = self.locks.targets_of(attempt).len() + branch.writes.mark();
-        // The lock table has each key twice, and a write has it once more.
+        // The lock table has each key once, and the writes have it twice.
         ENTRY_BYTES * entries + 3 * branch.lock_weight.long_keys + branch.writes.bytes()
     }
 
@@ -272,13 +271,21 @@ impl Txn {
         timeout: Option<Duration>,
         leaves: impl Fn(&Primary, AttemptId) -> bool,
     ) -> Result<(), Abort> {
-        let spared = self.shared.state().engine.schema_space();
-        if self
-            .with_primary(|it, node| it.request_lock(node, self.attempt, &target, mode, spared))??
-        {
+        if self.request_lock(&target, mode, IfBlocked::Queue)? == Grant::Queued {
             Box::pin(self.wait_for_lock(timeout, leaves)).await?;
         }
         Ok(())
+    }
+
+    pub(crate) fn request_lock(
+        &self,
+        target: &Target,
+        mode: LockMode,
+        if_blocked: IfBlocked,
+    ) -> Result<Grant, Abort> {
+        self.with_engine(|it, node, engine| {
+            it.request_lock((node, engine), self.attempt, target, mode, if_blocked)
+        })?
     }
 
     /// Takes all the locks, and holds none of them while it waits long for another. With `gives_way`,

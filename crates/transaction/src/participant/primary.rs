@@ -172,12 +172,14 @@ impl Primary {
         self.branches.insert(attempt, branch)
     }
 
+    #[inline]
     pub fn branch(&mut self, attempt: AttemptId) -> &mut Branch {
         self.branches.get_mut(&attempt).expect("the branch was just seen")
     }
 
     /// Notes that a branch reads a key, or a range that starts there. Its lock keeps the space's
     /// definition from changing, but that may have happened since the attempt was planned.
+    #[inline]
     pub fn note_read(
         &mut self,
         attempt: AttemptId,
@@ -239,11 +241,8 @@ impl Primary {
     }
 
     pub fn held_locks(&self, attempt: AttemptId) -> Vec<HeldLock<&Target>> {
-        let locks = self.locks.held_by(attempt).map(|(target, mode)| {
-            let claims = self.locks.claims_of(attempt, target.start());
-            (target, mode, claims.filter(|_| matches!(target, Target::Key(_))).collect())
-        });
-        locks.collect()
+        let locks = self.locks.locks_of(attempt);
+        locks.map(|(target, mode, claims)| (target, mode, claims.to_vec())).collect()
     }
 
     /// Adds a branch's writes and all its locks to a record. From now on only `decider` can end it.
@@ -387,7 +386,9 @@ impl Primary {
 
     pub fn unlock(&mut self, attempt: AttemptId) {
         let granted = self.locks.release(attempt);
-        self.wake_all(granted);
+        if !granted.is_empty() {
+            self.wake_all(granted);
+        }
     }
 
     /// Frees all but a branch's first so many locks. It must have read nothing under the others.

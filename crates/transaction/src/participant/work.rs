@@ -267,8 +267,7 @@ impl Txn {
         if !matches!(result, Err(Halt::Abort(_))) && self.is_redefined() {
             result = Err(Abort::StaleCatalog.into());
         }
-        let holds_nothing =
-            || self.with_primary(|it, _| it.locks.targets_of(self.attempt).is_empty());
+        let holds_nothing = || self.with_primary(|it, _| it.locks.holds_nothing(self.attempt));
         let is_bulky = matches!(finish, Finish::Prepare { early: true, .. })
             && !is_speculative
             && self.with_primary(|primary, node| {

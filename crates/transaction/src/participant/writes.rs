@@ -1,5 +1,6 @@
 //! What a transaction has written in one partition. It reaches the rows only when it commits.
 
+use std::borrow::Cow;
 use std::collections::{BTreeMap, BTreeSet};
 
 use serde::{Deserialize, Serialize};
@@ -30,16 +31,18 @@ impl Change {
         match self {
             Change::Put(row) => Some(Row::from_slice(row)),
             Change::Delete => None,
-            Change::Add(deltas) => Some(add(row.expect("a claimed row stays"), deltas, engine)),
+            Change::Add(deltas) => Some(Row::from_vec(
+                add(row.expect("a claimed row stays"), deltas, engine).into_owned(),
+            )),
         }
     }
 }
 
-fn add(row: &[u8], deltas: &[(u16, i128)], engine: &dyn Engine) -> Row {
-    let add_one = |row: Row, &(column, delta): &(u16, i128)| {
-        Row::from_vec(engine.add_to_counter(&row, column, delta))
+fn add<'a>(row: &'a [u8], deltas: &[(u16, i128)], engine: &dyn Engine) -> Cow<'a, [u8]> {
+    let add_one = |row: Cow<[u8]>, &(column, delta): &(u16, i128)| {
+        Cow::Owned(engine.add_to_counter(&row, column, delta))
     };
-    deltas.iter().fold(Row::from_slice(row), add_one)
+    deltas.iter().fold(Cow::Borrowed(row), add_one)
 }
 
 /// Whether claims hold on a row to which nobody else can be adding.
@@ -149,6 +152,7 @@ impl Writes {
         self.bytes
     }
 
+    #[inline]
     fn position(&self, key: &Key) -> Option<usize> {
         match self.index.is_empty() {
             true => self.changes.iter().rposition(|written| written.key == *key),
@@ -156,6 +160,7 @@ impl Writes {
         }
     }
 
+    #[inline]
     pub fn get(&self, key: &Key) -> Option<&Change> {
         self.position(key).map(|at| &self.changes[at].change)
     }
@@ -267,6 +272,7 @@ impl Writes {
     }
 
     /// The row that its changes apply to.
+    #[inline]
     pub fn base<'a>(&'a self, rows: &'a Rows, key: &Key) -> Option<&'a [u8]> {
         let found = self.found.iter().find(|(it, _)| it == key).map(|(_, row)| &row[..]);
         found.or_else(|| rows.get(key.space(), key.bytes()))
@@ -274,11 +280,24 @@ impl Writes {
 
     /// A row as this transaction sees it.
     pub fn read(&self, rows: &Rows, key: &Key, engine: &dyn Engine) -> Option<Row> {
-        let committed = || self.base(rows, key);
+        self.view(rows, key, engine).map(|row| Row::from_slice(&row))
+    }
+
+    /// The same, which is copied only if it has been added to.
+    #[inline]
+    pub fn view<'a>(
+        &'a self,
+        rows: &'a Rows,
+        key: &Key,
+        engine: &dyn Engine,
+    ) -> Option<Cow<'a, [u8]>> {
         match self.get(key) {
-            None => committed().map(Row::from_slice),
-            Some(change @ Change::Add(_)) => change.applied_to(committed(), engine),
-            Some(change) => change.applied_to(None, engine),
+            None => self.base(rows, key).map(Cow::Borrowed),
+            Some(Change::Put(row)) => Some(Cow::Borrowed(row)),
+            Some(Change::Delete) => None,
+            Some(Change::Add(deltas)) => {
+                Some(add(self.base(rows, key).expect("a claimed row stays"), deltas, engine))
+            }
         }
     }
 

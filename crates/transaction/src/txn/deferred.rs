@@ -81,10 +81,15 @@ impl Txn {
 
     /// Runs the ops that were deferred for the coordinator, before anything else reads its rows.
     pub(crate) async fn run_deferred_here(&self) -> Result<(), Abort> {
-        if self.leads && self.with_attempt(|attempt, _| attempt.deferred.has_ops_here())? {
+        if self.has_deferred_here()? {
             Box::pin(self.apply_deferred()).await?;
         }
         Ok(())
+    }
+
+    #[inline]
+    pub(crate) fn has_deferred_here(&self) -> Result<bool, Abort> {
+        Ok(self.leads && self.with_attempt(|attempt, _| attempt.deferred.has_ops_here())?)
     }
 
     async fn apply_deferred(&self) -> Result<(), Abort> {

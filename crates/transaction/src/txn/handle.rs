@@ -1,49 +1,162 @@
-//! A job's handle on one row that it has locked.
+//! A job's handle on one row that it has locked. A lock that is free is had without a future, and its
+//! row is read where it lies.
 
 use std::time::Duration;
 
 use shardline_store::Space;
 
-use crate::ids::Key;
-use crate::locks::Target;
+use crate::ids::{AttemptId, Key};
+use crate::locks::{Grant, IfBlocked, Target, join};
+use crate::message::HotRows;
+use crate::participant::branch::BranchState;
+use crate::participant::bulk::ITEM_BYTES;
+use crate::participant::primary::Primary;
+use crate::participant::writes::{Change, hold_alone};
 use crate::{Abort, Claim, Mode, Row, Txn};
 
 /// Good for the [`Txn`] that gave it, until its job ends.
 #[derive(Clone)]
 pub struct RowHandle {
     key: Key,
+    /// The row, if it is a snapshot's.
     pinned: Option<Box<Option<Row>>>,
+}
+
+impl Primary {
+    /// If the read is refused, it gives back a lock that `is_new`. A step that is run again may need
+    /// another mode, and two that both upgraded would deadlock.
+    #[inline]
+    fn note_locked_read(
+        &mut self,
+        attempt: AttemptId,
+        target: &Target,
+        is_new: bool,
+    ) -> Result<(), Abort> {
+        let noted =
+            self.note_read(attempt, target.start(), matches!(target, Target::Range(_))).map(drop);
+        if noted.is_err() && is_new {
+            let held = self.locks.targets_of(attempt).len();
+            self.unlock_after(attempt, held - 1);
+        }
+        noted
+    }
 }
 
 impl Txn {
     /// Locks a key, present or not, if that needs no wait. On None, await `lock_row`.
+    #[inline]
     pub fn try_lock_row(
         &self,
         space: Space,
         key: &[u8],
-        mut mode: Mode,
+        mode: Mode,
     ) -> Result<Option<RowHandle>, Abort> {
-        if self.is_shadow()
-            || self.lock_timeout.get() == Some(Duration::ZERO)
-            || self.leads && self.with_attempt(|attempt, _| attempt.deferred.has_ops_here())?
-            || self.pin(mode)?.is_some()
-        {
-            return Ok(None);
+        let target = Target::Key(Key::new(space, key));
+        match (self.protect_if_free(&target, mode)?, target) {
+            (true, Target::Key(key)) => Ok(Some(RowHandle { key, pinned: None })),
+            _ => Ok(None),
         }
-        let key = Key::new(space, key);
-        let (is_free, held) = self.with_primary(|it, _| {
-            (it.locks.is_unopposed(&key), it.locks.targets_of(self.attempt).len())
-        })?;
-        let is_locked = is_free && self.try_protect(&Target::Key(key.clone()), &mut mode, held)?;
-        Ok(is_locked.then_some(RowHandle { key, pinned: None }))
     }
 
     pub async fn lock_row(&self, space: Space, key: &[u8], mode: Mode) -> Result<RowHandle, Abort> {
-        let row = self.get(space, key, mode).await?;
-        Ok(RowHandle { key: Key::new(space, key), pinned: self.pin(mode)?.map(|_| Box::new(row)) })
+        self.run_deferred_here().await?;
+        let mut row = RowHandle { key: Key::new(space, key), pinned: None };
+        let target = Target::Key(row.key.clone());
+        match self.pin(mode)? {
+            Some(pin) => {
+                let tree = Box::pin(self.read_pin(&pin, target)).await?;
+                row.pinned = Some(Box::new(tree.get(key).map(Row::from_slice)));
+            }
+            None => self.protect(&target, mode).await?,
+        }
+        Ok(row)
     }
 
-    /// Shows a row with this transaction's own writes. `see` must not use the transaction.
+    /// Makes it safe to read a target: locks it, or notes that a last agent will.
+    pub(super) async fn protect(&self, target: &Target, mut mode: Mode) -> Result<(), Abort> {
+        if self.is_shadow() {
+            return self.require_in_shadow(target, mode);
+        }
+        let timeout = self.lock_timeout.get();
+        if timeout == Some(Duration::ZERO) {
+            Box::pin(self.require_free(target, mode)).await?;
+        }
+        let count = |primary: &Primary| primary.locks.targets_of(self.attempt).len();
+        while !self.try_protect(target, &mut mode, IfBlocked::Queue)? {
+            let held = self.with_primary(|primary, _| count(primary))?;
+            if Box::pin(self.wait_for_lock(timeout, Primary::had_better_speculate)).await? {
+                return self.with_primary(|it, _| {
+                    it.note_locked_read(self.attempt, target, count(it) > held)
+                })?;
+            }
+        }
+        Ok(())
+    }
+
+    /// The same without a wait. Returns whether it has.
+    fn protect_if_free(&self, target: &Target, mut mode: Mode) -> Result<bool, Abort> {
+        if self.has_deferred_here()? {
+            Ok(false)
+        } else if self.is_shadow() {
+            self.require_in_shadow(target, mode).map(|()| true)
+        } else {
+            Ok(self.lock_timeout.get() != Some(Duration::ZERO)
+                && self.try_protect(target, &mut mode, IfBlocked::Refuse)?)
+        }
+    }
+
+    fn require_in_shadow(&self, target: &Target, mode: Mode) -> Result<(), Abort> {
+        self.with_shadow(|it| it.holds(target, mode))?.then_some(()).ok_or(Abort::Diverged)
+    }
+
+    fn try_protect(
+        &self,
+        target: &Target,
+        mode: &mut Mode,
+        if_blocked: IfBlocked,
+    ) -> Result<bool, Abort> {
+        let protected = self.with_engine(|primary, node, engine| {
+            let (branch, mut grant) = (&primary.branches[&self.attempt], Grant::Again);
+            let hot_rows = branch.policy.hot_rows;
+            if matches!(branch.state, BranchState::Snapshot(_)) && if_blocked == IfBlocked::Refuse {
+                return Ok(false);
+            } else if !primary.speculates(
+                node,
+                self.attempt,
+                target,
+                *mode,
+                self.lock_timeout.get(),
+            )? {
+                if hot_rows == HotRows::SpeculateWithoutEscrow
+                    || *mode == Mode::Escrow
+                        && primary.counters.upgraded.contains(target.start(), node.now())
+                {
+                    *mode = join(*mode, Mode::Shared);
+                }
+                grant = primary.request_lock(
+                    (node, engine),
+                    self.attempt,
+                    target,
+                    (*mode).into(),
+                    if_blocked,
+                )?;
+            }
+            match grant {
+                Grant::Queued | Grant::Refused => Ok(false),
+                _ => primary
+                    .note_locked_read(self.attempt, target, grant != Grant::Again)
+                    .map(|()| true),
+            }
+        });
+        // A snapshot's branch need not be at a primary.
+        protected.unwrap_or_else(|lost| {
+            if if_blocked == IfBlocked::Refuse { Ok(false) } else { Err(lost) }
+        })
+    }
+
+    /// Shows a row with this transaction's own writes. Under `Escrow` or `KeyShare` its counters may
+    /// be changing: rely on one only by a claim. `see` must neither use the transaction nor panic.
+    #[inline]
     pub fn read_row<T>(
         &self,
         row: &RowHandle,
@@ -52,20 +165,81 @@ impl Txn {
         match &row.pinned {
             Some(row) => Ok(see(row.as_deref())),
             None => {
-                self.with_rows(|it, rows, engine| see(it.read(rows, &row.key, engine).as_deref()))
+                self.with_rows(|it, rows, engine| see(it.view(rows, &row.key, engine).as_deref()))
             }
         }
     }
 
+    /// For a row that is locked exclusively.
     pub fn put_row(&self, row: &RowHandle, bytes: &[u8]) {
-        self.put(row.key.space(), row.key.bytes(), bytes);
+        self.write(&row.key, Some(bytes));
     }
 
     pub fn delete_row(&self, row: &RowHandle) {
-        self.delete(row.key.space(), row.key.bytes());
+        self.write(&row.key, None);
     }
 
+    /// See [`Txn::claim`].
     pub fn claim_row(&self, row: &RowHandle, claims: &[Claim]) -> bool {
-        self.claim(row.key.space(), row.key.bytes(), claims)
+        self.claim_key(&row.key, claims)
+    }
+
+    pub(super) fn write(&self, key: &Key, row: Option<&[u8]>) {
+        let command = self.command();
+        let change = || row.map_or(Change::Delete, |row| Change::Put(Row::from_slice(row)));
+        let is_locked = match self.is_shadow() {
+            true => self.with_shadow(|shadow| {
+                let is_locked = shadow.holds(&Target::Key(key.clone()), Mode::Exclusive);
+                is_locked.then(|| shadow.writes.set_by(command, key.clone(), change()))
+            }),
+            false => self.with_primary(|primary, _| {
+                let is_locked = primary.locks.is_exclusive(self.attempt, key);
+                let branch = primary.branch(self.attempt);
+                (is_locked || branch.is_speculative())
+                    .then(|| branch.writes.set_by(command, key.clone(), change()))
+            }),
+        };
+        // If the branch is gone, the job hears of it at its next read or at its commit.
+        assert!(!matches!(is_locked, Ok(None)), "a write needs its lock");
+    }
+
+    pub(super) fn claim_key(&self, key: &Key, claims: &[Claim]) -> bool {
+        let command = self.command();
+        if self.is_shadow() {
+            let engine = &*self.shared.state().engine;
+            return self.with_shadow(|it| it.claim(command, key.clone(), claims, engine))
+                == Ok(Some(()));
+        }
+        let admitted = self.with_engine(|primary, replication, engine| {
+            let rows = primary.rows(replication);
+            let branch = primary.branches.get_mut(&self.attempt)?;
+            branch.writes.have_room_for_claims(replication.config()).then_some(())?;
+            let (row, deltas) = (branch.writes.base(rows, key)?, branch.writes.deltas(key)?);
+            let holds = match branch.is_speculative() {
+                true => hold_alone(row, &deltas, claims, engine),
+                false => {
+                    primary.locks.claim(self.attempt, key, claims, |it| engine.counter(row, it))
+                }
+            };
+            holds.then_some(())?;
+            let adds = claims.iter().any(|claim| claim.delta != 0);
+            let bytes =
+                claims.len() * ITEM_BYTES + if adds { key.bytes().len() + row.len() } else { 0 };
+            let is_unlocked = branch.is_speculative() && adds;
+            if is_unlocked && branch.writes.found.iter().all(|(found, _)| found != key) {
+                let row = Row::from_slice(row);
+                branch.writes.found.push((key.clone(), row));
+            }
+            branch.writes.claimed_bytes += bytes;
+            branch.writes.add(command, key.clone(), deltas, claims);
+            Some(())
+        });
+        let admitted = matches!(admitted, Ok(Some(())));
+        self.shared.state().replication.count(if admitted {
+            "claim_admitted"
+        } else {
+            "claim_refused"
+        });
+        admitted
     }
 }

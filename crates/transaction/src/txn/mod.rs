@@ -27,6 +27,7 @@ use crate::participant::branch::Branch;
 use crate::participant::primary::Primary;
 use crate::participant::writes::Writes;
 use crate::state::{Shared, State};
+use crate::table::Table;
 use crate::timeouts::POLL;
 use crate::{Abort, Activity, CommandId, Engine, Halt, PartitionMap, Task};
 
@@ -66,10 +67,12 @@ impl Txn {
     }
 
     /// The partition whose rows this job can reach directly. None in an interactive transaction.
+    #[inline]
     pub fn here(&self) -> Option<PartitionId> {
         self.here
     }
 
+    #[inline]
     pub(crate) fn partition(&self) -> PartitionId {
         self.here.expect("an interactive transaction reaches rows only by calls")
     }
@@ -81,6 +84,7 @@ impl Txn {
     }
 
     /// Which formats may be sent or stored.
+    #[inline]
     pub fn cluster_version(&self) -> ClusterVersion {
         self.shared.state().replication.version()
     }
@@ -122,6 +126,7 @@ impl Txn {
     }
 
     /// Runs `act` if the attempt is still under way.
+    #[inline]
     pub(crate) fn with_attempt<T>(
         &self,
         act: impl FnOnce(&mut Attempt, &mut Replication) -> T,
@@ -136,17 +141,20 @@ impl Txn {
     }
 
     /// The partition of its real branch: in a last agent's run, the agent's.
+    #[inline]
     fn branch_partition(&self) -> PartitionId {
         self.rerun.as_ref().map_or_else(|| self.partition(), |rerun| rerun.agent)
     }
 
     /// Why the branch is gone.
+    #[cold]
     fn loss(&self, state: &State) -> Abort {
         let aborted = state.attempts.get(&self.attempt).and_then(|it| it.check_alive().err());
         aborted.unwrap_or(Abort::Lost(self.branch_partition()))
     }
 
     /// Runs `act` if this attempt still has its branch.
+    #[inline]
     pub(crate) fn with_primary<T>(
         &self,
         act: impl FnOnce(&mut Primary, &mut Replication) -> T,
@@ -154,22 +162,43 @@ impl Txn {
         self.in_state(&mut self.shared.state(), act)
     }
 
+    #[inline]
     pub(crate) fn in_state<T>(
         &self,
         state: &mut State,
         act: impl FnOnce(&mut Primary, &mut Replication) -> T,
     ) -> Result<T, Abort> {
-        match state.primaries.get_mut(&self.branch_partition()) {
-            Some(primary)
-                if primary.branches.get(&self.attempt).is_some_and(|it| it.task == self.task) =>
-            {
-                Ok(act(primary, &mut state.replication))
-            }
-            _ => Err(self.loss(state)),
+        match self.primary_among(&mut state.primaries) {
+            Some(primary) => Ok(act(primary, &mut state.replication)),
+            None => Err(self.loss(state)),
         }
     }
 
+    /// As `with_primary`.
+    #[inline]
+    pub(crate) fn with_engine<T>(
+        &self,
+        act: impl FnOnce(&mut Primary, &mut Replication, &dyn Engine) -> T,
+    ) -> Result<T, Abort> {
+        let state = &mut *self.shared.state();
+        match self.primary_among(&mut state.primaries) {
+            Some(primary) => Ok(act(primary, &mut state.replication, &*state.engine)),
+            None => Err(self.loss(state)),
+        }
+    }
+
+    /// The one that has its branch.
+    #[inline]
+    fn primary_among<'a>(
+        &self,
+        primaries: &'a mut Table<PartitionId, Primary>,
+    ) -> Option<&'a mut Primary> {
+        let primary = primaries.get_mut(&self.branch_partition())?;
+        (primary.branches.get(&self.attempt)?.task == self.task).then_some(primary)
+    }
+
     /// The same, for what a snapshot can do as well.
+    #[inline]
     pub(crate) fn with_branch<T>(&self, act: impl FnOnce(&mut Branch) -> T) -> Result<T, Abort> {
         let state = &mut *self.shared.state();
         match state.branch(self.branch_partition(), self.attempt).filter(|it| it.task == self.task)
@@ -188,17 +217,16 @@ impl Txn {
     }
 
     /// The same, with the committed rows beneath them.
+    #[inline]
     pub(crate) fn with_rows<T>(
         &self,
         act: impl FnOnce(&Writes, &Rows, &dyn Engine) -> T,
     ) -> Result<T, Abort> {
         self.note_observation();
-        let state = &mut *self.shared.state();
-        let engine = state.engine.clone();
         match self.is_shadow() {
-            true => self.with_shadow(|shadow| act(&shadow.writes, &shadow.rows, &*engine)),
-            false => self.in_state(state, |primary, replication| {
-                act(&primary.branches[&self.attempt].writes, primary.rows(replication), &*engine)
+            true => self.with_shadow(|it| act(&it.writes, &it.rows, &*self.shared.state().engine)),
+            false => self.with_engine(|primary, replication, engine| {
+                act(&primary.branches[&self.attempt].writes, primary.rows(replication), engine)
             }),
         }
     }

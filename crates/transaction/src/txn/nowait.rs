@@ -11,7 +11,7 @@ use shardline_replication::{ClusterVersion, Replication};
 use shardline_store::Space;
 
 use crate::ids::{AttemptId, Key, Row};
-use crate::locks::{Owner, Target};
+use crate::locks::{Grant, IfBlocked, Owner, Target};
 use crate::message::{Body, HotRows, ToPrimary};
 use crate::participant::branch::BranchState;
 use crate::participant::primary::Primary;
@@ -166,11 +166,8 @@ impl Txn {
         mode: Mode,
         may_give_way: bool,
     ) -> Result<bool, Abort> {
-        let spared = self.shared.state().engine.schema_space();
-        let is_queued = self.with_primary(|primary, node| {
-            Ok(primary.would_queue(self.attempt, target, mode)
-                && primary.request_lock(node, self.attempt, target, mode.into(), spared)?)
-        })??;
+        let is_queued = self.with_primary(|it, _| it.would_queue(self.attempt, target, mode))?
+            && self.request_lock(target, mode.into(), IfBlocked::Queue)? == Grant::Queued;
         if !is_queued {
             return Ok(true);
         }
@@ -219,7 +216,7 @@ impl Txn {
         let prepared = self.with_primary(|Primary { branches, locks, .. }, _| {
             let others =
                 branches.iter().filter(|&(&id, it)| id != self.attempt && it.is_prepared());
-            let uses_space = |id| locks.targets_of(id).iter().any(|it| it.start().space() == space);
+            let uses_space = |id| locks.targets_of(id).any(|it| it.start().space() == space);
             Vec::from_iter(others.map(|(&id, _)| id).filter(|&id| uses_space(id)))
         })?;
         let have_ended = |it: &Primary| !prepared.iter().any(|id| it.branches.contains_key(id));

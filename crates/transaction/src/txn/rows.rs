@@ -6,12 +6,10 @@ use std::time::Duration;
 use shardline_store::{Space, Tree};
 
 use crate::ids::{Key, Row};
-use crate::locks::{Target, join};
-use crate::message::HotRows;
+use crate::locks::Target;
+
 use crate::participant::big_replies::part_bytes;
-use crate::participant::bulk::ITEM_BYTES;
-use crate::participant::primary::Primary;
-use crate::participant::writes::{Change, hold_alone};
+
 use crate::snapshot::pin::SharedPin;
 use crate::{Abort, Claim, Mode, Txn};
 
@@ -19,61 +17,6 @@ use crate::{Abort, Claim, Mode, Txn};
 const MANY_RANGES: usize = 64;
 
 impl Txn {
-    /// Makes it safe to read a target: locks it, or notes that a last agent will.
-    async fn protect(&self, target: &Target, mut mode: Mode) -> Result<(), Abort> {
-        if self.is_shadow() {
-            return self
-                .with_shadow(|it| it.holds(target, mode))?
-                .then_some(())
-                .ok_or(Abort::Diverged);
-        }
-        let timeout = self.lock_timeout.get();
-        if timeout == Some(Duration::ZERO) {
-            Box::pin(self.require_free(target, mode)).await?;
-        }
-        let held = self.with_primary(|it, _| it.locks.targets_of(self.attempt).len())?;
-        while !self.try_protect(target, &mut mode, held)? {
-            if Box::pin(self.wait_for_lock(timeout, Primary::had_better_speculate)).await? {
-                return self.with_primary(|primary, _| self.note_read(primary, target, held))?;
-            }
-        }
-        Ok(())
-    }
-
-    /// Returns false if it has been queued instead.
-    pub(super) fn try_protect(
-        &self,
-        target: &Target,
-        mode: &mut Mode,
-        held: usize,
-    ) -> Result<bool, Abort> {
-        let (spared, timeout) =
-            (self.shared.state().engine.schema_space(), self.lock_timeout.get());
-        self.with_primary(|primary, node| {
-            if !primary.speculates(node, self.attempt, target, *mode, timeout)? {
-                let hot_rows = primary.branch(self.attempt).policy.hot_rows;
-                if hot_rows == HotRows::SpeculateWithoutEscrow
-                    || *mode == Mode::Escrow
-                        && primary.counters.upgraded.contains(target.start(), node.now())
-                {
-                    *mode = join(*mode, Mode::Shared);
-                }
-                if primary.request_lock(node, self.attempt, target, (*mode).into(), spared)? {
-                    return Ok(false);
-                }
-            }
-            self.note_read(primary, target, held).map(|()| true)
-        })?
-    }
-
-    /// If the read is refused, it keeps only the locks that it `held` before. A step that is run again
-    /// may need another mode, and two that both upgraded would deadlock.
-    fn note_read(&self, primary: &mut Primary, target: &Target, held: usize) -> Result<(), Abort> {
-        let is_range = matches!(target, Target::Range(_));
-        let noted = primary.note_read(self.attempt, target.start(), is_range).map(drop);
-        noted.inspect_err(|_| primary.unlock_after(self.attempt, held))
-    }
-
     /// What to read instead, if the attempt has a snapshot. That cannot be written.
     pub(super) fn pin(&self, mode: Mode) -> Result<Option<SharedPin>, Abort> {
         match self.with_branch(|branch| branch.pin())? {
@@ -85,14 +28,11 @@ impl Txn {
     /// Locks a key, present or not, and reads it with this transaction's own writes.
     /// Under `Escrow` or `KeyShare` its counters may be changing: rely on one only by a claim.
     pub async fn get(&self, space: Space, key: &[u8], mode: Mode) -> Result<Option<Row>, Abort> {
-        self.run_deferred_here().await?;
-        let target = Target::Key(Key::new(space, key));
-        if let Some(pin) = self.pin(mode)? {
-            let tree = Box::pin(self.read_pin(&pin, target)).await?;
-            return Ok(tree.get(key).map(Row::from_slice));
-        }
-        self.protect(&target, mode).await?;
-        self.with_rows(|writes, rows, engine| writes.read(rows, target.start(), engine))
+        let row = match self.try_lock_row(space, key, mode)? {
+            Some(row) => row,
+            None => Box::pin(self.lock_row(space, key, mode)).await?,
+        };
+        self.read_row(&row, |row| row.map(Row::from_slice))
     }
 
     /// Locks `from..to` and returns a pinned tree that is right within that range, own writes included.
@@ -211,29 +151,11 @@ impl Txn {
 
     /// Writes a key that `get` or `scan` has locked exclusively.
     pub fn put(&self, space: Space, key: &[u8], row: &[u8]) {
-        self.write(Key::new(space, key), Change::Put(Row::from_slice(row)));
+        self.write(&Key::new(space, key), Some(row));
     }
 
     pub fn delete(&self, space: Space, key: &[u8]) {
-        self.write(Key::new(space, key), Change::Delete);
-    }
-
-    fn write(&self, key: Key, change: Change) {
-        let command = self.command();
-        let is_locked = match self.is_shadow() {
-            true => self.with_shadow(|shadow| {
-                let is_locked = shadow.holds(&Target::Key(key.clone()), Mode::Exclusive);
-                is_locked.then(|| shadow.writes.set_by(command, key, change))
-            }),
-            false => self.with_primary(|primary, _| {
-                let is_locked = primary.locks.is_exclusive(self.attempt, &key);
-                let branch = primary.branch(self.attempt);
-                (is_locked || branch.is_speculative())
-                    .then(|| branch.writes.set_by(command, key, change))
-            }),
-        };
-        // If the branch is gone, the job hears of it at its next read or at its commit.
-        assert_ne!(is_locked, Ok(None), "a write needs its lock");
+        self.write(&Key::new(space, key), None);
     }
 
     /// Whether it already has an exclusive lock on a row. A run on copies has all of the first run's.
@@ -249,37 +171,6 @@ impl Txn {
     /// Makes all the claims or none, on a row just read under `Escrow`, or under `KeyShare` if they
     /// add nothing. On false, `get` it under a stronger lock and go by its exact value.
     pub fn claim(&self, space: Space, key: &[u8], claims: &[Claim]) -> bool {
-        let (key, state) = (Key::new(space, key), &mut *self.shared.state());
-        let (engine, command) = (state.engine.clone(), self.command());
-        if self.is_shadow() {
-            return self.with_shadow(|it| it.claim(command, key, claims, &*engine)) == Ok(Some(()));
-        }
-        let admitted = self.in_state(state, |primary, replication| {
-            let rows = primary.rows(replication);
-            let branch = primary.branches.get_mut(&self.attempt)?;
-            branch.writes.have_room_for_claims(replication.config()).then_some(())?;
-            let (row, deltas) = (branch.writes.base(rows, &key)?, branch.writes.deltas(&key)?);
-            let holds = match branch.is_speculative() {
-                true => hold_alone(row, &deltas, claims, &*engine),
-                false => {
-                    primary.locks.claim(self.attempt, &key, claims, |it| engine.counter(row, it))
-                }
-            };
-            holds.then_some(())?;
-            let adds = claims.iter().any(|claim| claim.delta != 0);
-            let bytes =
-                claims.len() * ITEM_BYTES + if adds { key.bytes().len() + row.len() } else { 0 };
-            let is_unlocked = branch.is_speculative() && adds;
-            if is_unlocked && branch.writes.found.iter().all(|(found, _)| *found != key) {
-                let row = Row::from_slice(row);
-                branch.writes.found.push((key.clone(), row));
-            }
-            branch.writes.claimed_bytes += bytes;
-            branch.writes.add(command, key, deltas, claims);
-            Some(())
-        });
-        let admitted = admitted == Ok(Some(()));
-        state.replication.count(if admitted { "claim_admitted" } else { "claim_refused" });
-        admitted
+        self.claim_key(&Key::new(space, key), claims)
     }
 }

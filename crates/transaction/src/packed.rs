@@ -1,0 +1,133 @@
+//! The bytes of a key. A short one is padded to a fixed size, so that it is copied, compared and
+//! hashed in a few instructions, without a loop or a call.
+
+use std::cmp::Ordering;
+use std::fmt;
+use std::hash::{BuildHasher, Hash, Hasher};
+use std::ops::Deref;
+
+use rustc_hash::FxBuildHasher;
+
+const SIZE: usize = 32;
+
+#[derive(Clone, Eq, PartialEq)]
+pub(crate) enum Packed {
+    /// The bytes, then zeroes, and in the last place the length.
+    Short(Padded),
+    Long(Box<[u8]>),
+}
+
+#[derive(Clone, Copy, Eq, PartialEq)]
+#[repr(align(8))]
+pub(crate) struct Padded([u8; SIZE]);
+
+impl Packed {
+    #[inline(always)]
+    pub fn new(head: [u8; 4], rest: &[u8]) -> Packed {
+        let (mut bytes, length) = ([0; SIZE], head.len() + rest.len());
+        if length >= SIZE {
+            return Packed::long(head, rest);
+        }
+        bytes[..head.len()].copy_from_slice(&head);
+        bytes[head.len()..length].copy_from_slice(rest);
+        bytes[SIZE - 1] = length as u8;
+        Packed::Short(Padded(bytes))
+    }
+
+    #[inline(never)]
+    fn long(head: [u8; 4], rest: &[u8]) -> Packed {
+        Packed::Long([&head, rest].concat().into())
+    }
+
+    #[inline]
+    pub fn head(&self) -> [u8; 4] {
+        let bytes = match self {
+            Packed::Short(Padded(bytes)) => &bytes[..],
+            Packed::Long(bytes) => bytes,
+        };
+        *bytes.first_chunk().expect("it was made with a head")
+    }
+
+    #[inline]
+    pub fn digest(&self) -> u32 {
+        let bytes = match self {
+            Packed::Short(Padded(bytes)) => bytes,
+            Packed::Long(bytes) => return FxBuildHasher.hash_one(bytes) as u32,
+        };
+        // As in wyhash: the two halves of a product, folded.
+        let mix = |one: u64, other: u64| {
+            let product =
+                u128::from(one ^ 0x243f_6a88_85a3_08d3) * u128::from(other ^ 0x9e37_79b9_7f4a_7c15);
+            product as u64 ^ (product >> 64) as u64
+        };
+        let word = |at: usize| u64::from_le_bytes(bytes.as_chunks().0[at]);
+        mix(mix(word(0), word(1)) ^ word(2), word(3)) as u32
+    }
+}
+
+impl Deref for Packed {
+    type Target = [u8];
+
+    #[inline]
+    fn deref(&self) -> &[u8] {
+        match self {
+            Packed::Short(Padded(bytes)) => &bytes[..usize::from(bytes[SIZE - 1]) % SIZE],
+            Packed::Long(bytes) => bytes,
+        }
+    }
+}
+
+impl Hash for Packed {
+    fn hash<H: Hasher>(&self, state: &mut H) {
+        state.write_u32(self.digest());
+    }
+}
+
+impl Ord for Packed {
+    fn cmp(&self, other: &Packed) -> Ordering {
+        self[..].cmp(&other[..])
+    }
+}
+
+impl PartialOrd for Packed {
+    fn partial_cmp(&self, other: &Packed) -> Option<Ordering> {
+        Some(self.cmp(other))
+    }
+}
+
+impl fmt::Debug for Packed {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        self[..].fmt(f)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::collections::BTreeSet;
+
+    use shardline_store::Space;
+
+    use crate::ids::Key;
+    use crate::message::encode;
+
+    #[test]
+    fn keys_of_any_length_are_ordered_and_encoded_as_their_bytes() {
+        let zeroes = Vec::from_iter((0..40).map(|length| Key::new(Space(7), &vec![0; length])));
+        assert!(zeroes.is_sorted_by(|one, next| one < next && one != next));
+        for (length, key) in zeroes.iter().enumerate() {
+            let encoded = [&[4 + length as u8, 0, 0, 0, 7], &vec![0; length][..]].concat();
+            assert_eq!(encode(key), encoded);
+            assert_eq!(postcard::from_bytes(&encoded).as_ref(), Ok(key));
+        }
+    }
+
+    #[test]
+    fn a_counter_anywhere_in_a_key_spreads_over_the_buckets() {
+        for offset in 0..30 {
+            let key =
+                |n: u32| Key::new(Space(16), &[&vec![0; offset], &n.to_be_bytes()[..]].concat());
+            let buckets = BTreeSet::from_iter((0..512).map(|n| key(n).digest() % 512));
+            assert!(buckets.len() > 290, "{} at {offset}", buckets.len());
+        }
+    }
+}

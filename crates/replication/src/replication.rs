@@ -306,6 +306,11 @@ impl Replication {
         self.local.events.pop_front()
     }
 
+    #[inline]
+    pub fn has_events(&self) -> bool {
+        !self.local.events.is_empty()
+    }
+
     /// Whether there are events or own packets to poll.
     pub fn has_pending(&self) -> bool {
         !self.local.events.is_empty() || self.local.outbox.has_own_packet()
@@ -422,6 +427,18 @@ impl Replication {
     pub fn has_passed(&self, partition: PartitionId, barrier: Barrier) -> bool {
         let leader = self.replicas.get(&partition).and_then(|replica| replica.leader.as_ref());
         leader.is_some_and(|leader| leader.has_passed(barrier))
+    }
+
+    /// The same for many barriers, while the term that began with this epoch lasts.
+    #[inline]
+    pub fn barrier_judge(
+        &self,
+        partition: PartitionId,
+        term: EpochNumber,
+    ) -> Option<impl Fn(Barrier) -> bool> {
+        let leader =
+            self.replicas.get(&partition)?.leader.as_ref().filter(|it| it.since == term)?;
+        Some(move |barrier| leader.has_passed(barrier))
     }
 
     /// Whether a transaction may start on this node in this partition.

@@ -19,7 +19,7 @@ use crate::last_agent::delegation::decide;
 use crate::last_agent::handover::Verdict;
 use crate::message::{Ack, Message, RequestId, ToPrimary};
 use crate::participant::primary::{Primary, Then};
-use crate::participant::work::serve;
+
 use crate::runtime::tasks::Tasks;
 use crate::shards::ShardSeed;
 use crate::snapshot::Stamp;
@@ -262,14 +262,12 @@ impl Node {
                 drop(state);
                 if let Some(context) = self.shared.on_request(from, partition, &request) {
                     let body = request.into_owned().body;
-                    self.tasks.borrow_mut().spawn(Box::pin(async { _ = context.run(body).await }));
+                    self.tasks.borrow_mut().spawn(context.start(body));
                 }
             }
             ToPrimary::Work(work) => {
-                let attempt = work.attempt;
-                if let Some(number) = state.on_work(from, partition, work) {
-                    let task = serve(self.shared.clone(), partition, attempt, number);
-                    self.tasks.borrow_mut().spawn(Box::pin(task));
+                if let Some(step) = state.on_work(from, partition, work) {
+                    self.tasks.borrow_mut().spawn(step.serve(self.shared.clone()));
                 }
                 // After the work has bounced, or its sender would ask the new primary for it in vain.
                 if !leads {
@@ -416,7 +414,10 @@ impl Node {
             self.shared.state().take_events();
             while self.tasks.borrow_mut().run_one() {}
             let mut state = self.shared.state();
-            if let Some(task) = state.scheduler.take_spawned() {
+            if let Some(step) = state.scheduler.take_step() {
+                self.tasks.borrow_mut().resume(step.serve(self.shared.clone()));
+                continue;
+            } else if let Some(task) = state.scheduler.take_spawned() {
                 self.tasks.borrow_mut().spawn(task);
                 continue;
             }
@@ -649,7 +650,14 @@ impl State {
             && branches.all(|branch| branch.poll_delay(true) >= TIDY)
     }
 
+    #[inline]
     pub fn take_events(&mut self) {
+        if self.replication.has_events() {
+            self.act_on_events();
+        }
+    }
+
+    fn act_on_events(&mut self) {
         let mut rerouted = VecDeque::new();
         loop {
             match self.replication.poll_event() {
@@ -688,7 +696,10 @@ impl State {
 
     fn on_deposed(&mut self, partition: PartitionId) {
         if let Some(primary) = self.primaries.remove(&partition) {
-            primary.close();
+            for mut step in primary.close() {
+                step.fail(Abort::Lost(partition));
+                self.answer_step(&mut step);
+            }
             self.leave_last_stamp(partition);
         }
         let deposed =
@@ -703,8 +714,11 @@ impl State {
 
     fn on_advanced(&mut self, partition: PartitionId) {
         let Some(primary) = self.primaries.get_mut(&partition) else { return };
-        let replication = &mut self.replication;
-        for then in primary.take_passed(replication) {
+        let mut passed = std::mem::take(&mut self.passed);
+        primary.take_passed(&self.replication, &mut passed);
+        for then in passed.drain(..) {
+            let primary = self.primaries.get_mut(&partition).expect("it was just seen");
+            let replication = &mut self.replication;
             match then {
                 Then::Wake(waker) => waker.wake(),
                 Then::Send(to, message) => replication.send(to, &message),
@@ -715,7 +729,10 @@ impl State {
                 Then::Ack(attempt, coordinator) => {
                     self.acks.add(replication, Ack { attempt, coordinator, participant: partition })
                 }
+                Then::Vote(mut step) => self.answer_step(&mut step),
+                Then::Answer(answer) => primary.answer(replication, answer),
             }
         }
+        self.passed = passed;
     }
 }

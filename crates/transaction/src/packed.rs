@@ -61,7 +61,7 @@ impl Packed {
             product as u64 ^ (product >> 64) as u64
         };
         let word = |at: usize| u64::from_le_bytes(bytes.as_chunks().0[at]);
-        mix(mix(word(0), word(1)) ^ word(2), word(3)) as u32
+        mix(mix(word(0), word(1)), mix(word(2), word(3))) as u32
     }
 }
 

@@ -2,8 +2,6 @@
 
 /// Each partition has pools of its own, so they are small.
 const MOST_SPARE: usize = 8;
-/// A buffer with room for more items is freed.
-const LARGEST_BUFFER: usize = 8;
 
 pub(crate) struct Pool<T>(Vec<Box<T>>);
 
@@ -25,9 +23,4 @@ impl<T> Pool<T> {
             self.0.push(spare);
         }
     }
-}
-
-pub(crate) fn emptied<T>(mut buffer: Vec<T>) -> Vec<T> {
-    buffer.clear();
-    if buffer.capacity() <= LARGEST_BUFFER { buffer } else { Vec::new() }
 }

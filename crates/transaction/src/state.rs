@@ -54,6 +54,8 @@ pub(crate) struct State {
     pub is_driving_splits: bool,
     pub scheduler: Scheduler,
     pub ages: Ages,
+    /// Empty, and kept for its room.
+    pub passed: Vec<Then>,
 }
 
 impl State {
@@ -77,6 +79,7 @@ impl State {
             is_driving_splits: false,
             scheduler: Scheduler::default(),
             ages: Ages::default(),
+            passed: Vec::new(),
         }
     }
 

@@ -161,9 +161,13 @@ impl Pointer {
 
     #[inline]
     pub fn has_redefined(&self, definers: &[Space], since: u64) -> bool {
-        self.horizon > since
-            || self.altered.last().is_some_and(|it| it.at > since)
-                && definers.iter().any(|&it| self.has_altered(it, since))
+        self.has_altered_any(since)
+            && (self.horizon > since || definers.iter().any(|&it| self.has_altered(it, since)))
+    }
+
+    #[inline]
+    pub fn has_altered_any(&self, since: u64) -> bool {
+        self.horizon > since || self.altered.last().is_some_and(|it| it.at > since)
     }
 
     fn advanced(&self, version: CatalogVersion, altered: &[Space], retired: &[Space]) -> Pointer {

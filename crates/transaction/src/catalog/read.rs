@@ -81,10 +81,14 @@ impl Txn {
     /// coordinator can say that it has not, and then this is like any attempt that began before it.
     /// One that the change is likely to refuse had better wait for it.
     async fn wait_for_schema(&self, is_concerned: impl Fn() -> bool) -> Result<(), Abort> {
-        let key = Key::schema_commit();
-        if self.with_primary(|primary, _| primary.locks.writer_of(&key))?.is_none() {
-            return Ok(());
+        if self.with_primary(|primary, _| primary.locks.schema_changer())?.is_some() {
+            Box::pin(self.wait_for_change(is_concerned)).await?;
         }
+        Ok(())
+    }
+
+    async fn wait_for_change(&self, is_concerned: impl Fn() -> bool) -> Result<(), Abort> {
+        let key = Key::schema_commit();
         let patience = 2 * commit_time(&self.shared.state().replication);
         let target = Target::Key(key.clone());
         match Box::pin(self.lock_for_an_instant(target, Mode::Shared, Some(patience))).await {
@@ -190,7 +194,16 @@ impl Txn {
     /// For a whole transaction that has all its locks and is about to end. It went by the old
     /// definitions, so it must end before a redefinition is decided, or a snapshot could show that
     /// without it.
+    #[inline]
     pub(crate) fn check_definitions(&self) -> Result<(), Abort> {
+        let may_differ = self.with_primary(|primary, _| {
+            let since = primary.branch(self.attempt).plan.sequence;
+            primary.catalog.has_altered_any(since) || primary.locks.schema_changer().is_some()
+        })?;
+        if may_differ { self.compare_definitions() } else { Ok(()) }
+    }
+
+    fn compare_definitions(&self) -> Result<(), Abort> {
         let relied_on = self
             .with_attempt(|it, _| Definers::from_slice(it.schema.definers()))
             .unwrap_or_default();
@@ -217,10 +230,10 @@ impl Txn {
     /// The same for a block's step, which may be the last that is heard of the block. It waits for the
     /// outcome, since it would otherwise be run again under the same schema.
     pub(crate) async fn wait_for_redefinition(&self) -> Result<(), Abort> {
-        let key = Key::schema_commit();
-        let is_changing = self.with_primary(|it, _| it.locks.writer_of(&key).is_some()) == Ok(true);
+        let is_changing =
+            self.with_primary(|it, _| it.locks.schema_changer().is_some()) == Ok(true);
         match is_changing && self.check_definitions() == Err(Abort::StaleCatalog) {
-            true => Box::pin(self.wait_for_writer(key)).await,
+            true => Box::pin(self.wait_for_writer(Key::schema_commit())).await,
             false => Ok(()),
         }
     }
@@ -237,17 +250,36 @@ impl Txn {
         Err(Abort::Lost(PartitionId::SYSTEM))
     }
 
-    /// At a participant: takes up the catalog that some work was planned for.
+    /// At a participant: notes what some work was planned for. Returns whether that is the catalog that
+    /// it has, and its partition too, with no change under way. If not, `adopt_catalog` must follow.
+    #[inline]
+    pub(crate) fn plan_for(&self, versions: &mut Versions) -> Result<bool, Abort> {
+        self.with_branch(|branch| {
+            branch.plan.sequence = versions.base.sequence;
+            std::mem::swap(&mut branch.plan.definers, &mut versions.definers);
+        })?;
+        Ok(versions.draft.is_none()
+            && versions.base == self.catalog.version
+            && self.has_settled_catalog())
+    }
+
+    #[inline]
+    fn has_settled_catalog(&self) -> bool {
+        let is_settled = |it: &Primary| {
+            it.catalog.version == self.catalog.version && it.locks.schema_changer().is_none()
+        };
+        matches!(self.with_primary(|primary, _| is_settled(primary)), Ok(true))
+    }
+
+    /// Takes up the catalog that some work was planned for.
     pub(crate) async fn adopt_catalog(
         &mut self,
-        Versions { base, draft, must_be_latest, definers }: Versions,
+        &Versions { base, draft, must_be_latest, .. }: &Versions,
         runs_jobs: bool,
         sender: Address,
     ) -> Result<(), Abort> {
-        let is_snapshot = self.with_branch(|branch| {
-            (branch.plan.sequence, branch.plan.definers) = (base.sequence, definers);
-            matches!(branch.state, BranchState::Snapshot(_))
-        })?;
+        let is_snapshot =
+            self.with_branch(|branch| matches!(branch.state, BranchState::Snapshot(_)))?;
         if !is_snapshot && (runs_jobs || must_be_latest) {
             // If it wrote here before the partition heard of its schema, the old one could meet its rows.
             if self.with_primary(|it, _| it.catalog.version < base)? {

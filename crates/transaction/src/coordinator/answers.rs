@@ -26,7 +26,8 @@ impl Attempt {
         let Some(participant) = participant.filter(|it| step >= it.answered) else { return Ok(()) };
         participant.read_set = None;
         participant.is_unlogged = matches!(report, Report::OnlyRead);
-        let (mut is_news, mut has_met_cut) = (false, false);
+        let (reply, mut is_news, mut has_met_cut) =
+            (participant.place_of_reply(step), false, false);
         match report {
             Report::Nothing | Report::Position(_) | Report::OnlyRead => {}
             Report::MetCut => has_met_cut = true,
@@ -44,8 +45,7 @@ impl Attempt {
         match result {
             // An interactive transaction runs just the step again.
             Err(Halt::Abort(Abort::StaleCatalog)) if self.coordinator.is_none() => {}
-            Err(Halt::Abort(Abort::LockTimeout))
-                if self.participants.replies.contains_key(&(partition, step)) => {}
+            Err(Halt::Abort(Abort::LockTimeout)) if reply.is_some() => {}
             Err(Halt::Abort(why)) => return Err(why),
             Ok(_) | Err(Halt::Error(_)) => self.schema.set_unchecked(false),
         }
@@ -55,11 +55,11 @@ impl Attempt {
         }
         (participant.answered, participant.wrote, participant.heard_at) = (step + 1, wrote, now);
         participant.is_prepared |= vote.is_some();
+        if let Some(place) = reply {
+            (participant.replies[place].1, is_news) = (result.map(|reply| reply.0), true);
+        }
         self.participants.unanswered -= 1;
         self.participants.answered_at = now;
-        if let Some(reply) = self.participants.replies.get_mut(&(partition, step)) {
-            (*reply, is_news) = (result.map(|reply| reply.0), true);
-        }
         if is_news || self.participants.unanswered == 0 {
             self.wake();
         }

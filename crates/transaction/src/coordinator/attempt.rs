@@ -71,6 +71,7 @@ pub(crate) struct Rare {
 }
 
 impl Attempt {
+    #[inline]
     pub fn new(
         id: AttemptId,
         age: Age,
@@ -110,6 +111,7 @@ impl Attempt {
         self.rare.get_or_insert_default()
     }
 
+    #[inline]
     pub fn check_alive(&self) -> Result<(), Abort> {
         match self.phase {
             Phase::Aborted(why) => Err(why),
@@ -129,6 +131,7 @@ impl Attempt {
 }
 
 impl State {
+    #[inline]
     pub fn new_attempt_id(&mut self) -> AttemptId {
         AttemptId::new(self.replication.me().incarnation, self.next_number())
     }

@@ -1,7 +1,7 @@
 //! The partitions that an attempt has work for: what it has sent them, and what it has yet to.
 
 use std::cell::RefCell;
-use std::collections::BTreeMap;
+use std::collections::VecDeque;
 use std::ops::Index;
 use std::rc::Rc;
 
@@ -22,8 +22,7 @@ use crate::{Abort, Halt};
 #[derive(Default)]
 pub(crate) struct Participants {
     all: SmallVec<[(PartitionId, Box<Participant>); 2]>,
-    /// By partition and step, for the calls that the job has yet to await.
-    pub(super) replies: BTreeMap<(PartitionId, u32), Result<Vec<u8>, Halt>>,
+
     /// If the attempt may be held back.
     pub(super) flow_control: Option<Rc<RefCell<FlowControl>>>,
     pub(super) unanswered: usize,
@@ -102,7 +101,7 @@ impl Participants {
     }
 
     pub fn expect_reply(&mut self, partition: PartitionId, step: u32) {
-        self.replies.insert((partition, step), Ok(Vec::new()));
+        self.enlist(partition).replies.push_back((step, Ok(Vec::new())));
     }
 
     /// None until it has come.
@@ -111,12 +110,13 @@ impl Participants {
         partition: PartitionId,
         step: u32,
     ) -> Option<Result<Vec<u8>, Halt>> {
-        self.get(&partition).filter(|it| it.answered > step)?;
-        Some(self.replies.remove(&(partition, step)).expect("awaited once"))
+        let participant = self.get_mut(&partition).filter(|it| it.answered > step)?;
+        let place = participant.place_of_reply(step).expect("awaited once");
+        participant.replies.remove(place).map(|(_, reply)| reply)
     }
 
     pub fn forget_replies(&mut self) {
-        self.replies.clear();
+        self.iter_mut().for_each(|(_, it)| it.replies.clear());
     }
 }
 
@@ -149,6 +149,8 @@ pub(crate) struct Participant {
     pub events: u32,
     pub registration: Option<Registration>,
     pub read_set: Option<Bytes>,
+    /// In the order of their steps, for the calls that the job has yet to await.
+    pub(super) replies: VecDeque<(u32, Result<Vec<u8>, Halt>)>,
     /// What has come of its next reply, if that is a big one.
     pub reply_parts: Vec<u8>,
     /// Who was sent its latest work.
@@ -177,6 +179,10 @@ impl Participant {
 
     pub fn is_awaited(&self) -> bool {
         self.answered < self.steps
+    }
+
+    pub(super) fn place_of_reply(&self, step: u32) -> Option<usize> {
+        self.replies.binary_search_by_key(&step, |&(step, _)| step).ok()
     }
 
     pub(super) fn tell(&self, node: &mut Replication, partition: PartitionId, message: ToPrimary) {

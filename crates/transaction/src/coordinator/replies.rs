@@ -11,7 +11,7 @@
 
 use std::collections::BTreeMap;
 
-use rustc_hash::{FxHashMap, FxHashSet};
+use rustc_hash::FxHashSet;
 use serde::{Deserialize, Serialize};
 use shardline_replication::{EpochNumber, Incarnation, NodeId, Peer, Replication, Time};
 use shardline_store::{Batch, ROW_OVERHEAD, Rows};
@@ -31,12 +31,31 @@ const MERGED_TOMBSTONE: &[u8] = &[];
 
 #[derive(Default)]
 pub(crate) struct Slots {
-    /// The latest request and try seen in each slot.
-    pub seen: Table<(Peer, u32), (u64, u32)>,
-    /// Those not yet answered.
-    pub running: FxHashMap<(Peer, u32), Running>,
+    pub seen: Table<(Peer, u32), Seen>,
     /// What the last sweep found expendable, by key and request number, and this one deletes.
     expiring: FxHashSet<([u8; 20], u64)>,
+}
+
+/// The latest request and try in a slot.
+#[derive(Default)]
+pub(crate) struct Seen {
+    pub number: u64,
+    pub try_number: u32,
+    /// Until it is answered.
+    pub running: Option<Running>,
+}
+
+impl Slots {
+    /// Unless its gateway has moved on.
+    #[inline]
+    pub fn latest(&mut self, id: RequestId) -> Option<&mut Seen> {
+        self.seen.get_mut(&id.slot()).filter(|seen| seen.number == id.number)
+    }
+
+    #[inline]
+    pub fn running(&mut self, id: RequestId) -> Option<&mut Running> {
+        self.latest(id)?.running.as_mut()
+    }
 }
 
 pub(crate) struct Running {
@@ -199,7 +218,8 @@ impl Primary {
 
     /// Cancels the requests that their gateways no longer ask after, and returns their attempts.
     pub fn forsaken_attempts(&mut self, now: Time) -> Vec<AttemptId> {
-        let forsaken = self.slots.running.values_mut().filter(|it| now - it.heard_at > 3 * GIVE_UP);
+        let running = self.slots.seen.values_mut().filter_map(|it| it.running.as_mut());
+        let forsaken = running.filter(|it| now - it.heard_at > 3 * GIVE_UP);
         let cancel = |running: &mut Running| {
             running.canceled = true;
             running.attempt

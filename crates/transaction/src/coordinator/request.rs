@@ -27,7 +27,7 @@ use crate::message::{
 use crate::participant::primary::{Primary, Then};
 use crate::state::{Shared, State};
 use crate::timeouts::{GIVE_UP, TICK};
-use crate::{Abort, Failure, Halt, Txn};
+use crate::{Abort, Failure, Halt, Task, Txn};
 
 /// One request, for as long as this term works on it.
 pub(crate) struct RequestContext {
@@ -51,6 +51,7 @@ enum Job<'a> {
 
 impl Shared {
     /// Takes a request, and returns the context for a task to run it if it is not running already.
+    #[inline]
     pub fn on_request(
         &self,
         from: Address,
@@ -78,16 +79,16 @@ impl Shared {
         let (id, heard_at) = (RequestId { gateway, slot, number }, state.now());
         let slots = &mut state.primaries.get_mut(&here)?.slots;
         let seen = slots.seen.get_or_default(id.slot());
-        if (number, try_number) <= *seen {
+        if (number, try_number) <= (seen.number, seen.try_number) {
             return None;
         }
-        let (earlier, _) = std::mem::replace(seen, (number, try_number));
-        if earlier == number && slots.running.contains_key(&id.slot()) {
+        let is_running = seen.number == number && seen.running.is_some();
+        (seen.number, seen.try_number) = (number, try_number);
+        if is_running {
             state.on_poll(from, here, id, canceled);
             return None;
         }
-        let given_up =
-            slots.running.insert(id.slot(), Running { attempt: None, canceled, heard_at });
+        let given_up = seen.running.replace(Running { attempt: None, canceled, heard_at });
         if let Some(attempt) = given_up.and_then(|running| running.attempt) {
             state.abort(attempt, Abort::Canceled);
         }
@@ -100,8 +101,7 @@ impl State {
     pub fn on_poll(&mut self, from: Address, here: PartitionId, id: RequestId, cancel: bool) {
         let (RequestId { gateway, number, .. }, now) = (id, self.now());
         if let Some(primary) = self.primaries.get_mut(&here)
-            && primary.slots.seen.get(&id.slot()).is_some_and(|&(latest, _)| latest == number)
-            && let Some(running) = primary.slots.running.get_mut(&id.slot())
+            && let Some(running) = primary.slots.running(id)
         {
             running.heard_at = now;
             running.canceled |= cancel;
@@ -116,24 +116,68 @@ impl State {
     }
 }
 
+/// A request's answer, while that waits for the log.
+pub(crate) struct Answer {
+    id: RequestId,
+    shard: ShardId,
+    recorded: bool,
+    result: Result<Vec<u8>, Failure>,
+}
+
+impl Primary {
+    pub fn answer(
+        &mut self,
+        replication: &mut Replication,
+        Answer { id, shard, recorded, result }: Answer,
+    ) {
+        let Some(seen) = self.slots.latest(id) else { return };
+        seen.running = None;
+        let answer =
+            ToGateway::Answer { try_number: seen.try_number, recorded, result: result.map(Bytes) };
+        let to = Address { peer: id.gateway, shard };
+        replication.send(to, &Message::Re(id.gateway.incarnation, id.number, answer));
+    }
+}
+
 impl RequestContext {
     /// Runs `act`, unless the term is over or the gateway has moved on.
+    #[inline]
     fn with_primary<T>(&self, act: impl FnOnce(&mut Primary, &mut Replication) -> T) -> Option<T> {
         let state = &mut *self.shared.state();
-        let primary = state.primaries.get_mut(&self.here).filter(|primary| {
-            let latest = primary.slots.seen.get(&self.id.slot()).map(|&(number, _)| number);
-            primary.term == self.term && latest == Some(self.id.number)
-        })?;
+        let primary = state.primaries.get_mut(&self.here).filter(|it| it.term == self.term)?;
+        primary.slots.latest(self.id)?;
         Some(act(primary, &mut state.replication))
     }
 
-    pub async fn run(self, body: Body) -> Option<()> {
+    /// A first try has no earlier one to look for.
+    #[inline]
+    pub fn start(self, body: Body) -> Task<()> {
+        match body {
+            Body::Run(job) if self.first_epoch.is_none() => Box::pin(async move {
+                if let Some(ending) = self.run_job(Job::Engine(&job.0)).await {
+                    self.answer(ending);
+                }
+            }),
+            body => self.start_any(body),
+        }
+    }
+
+    #[inline(never)]
+    fn start_any(self, body: Body) -> Task<()> {
+        Box::pin(async move {
+            if let Some(ending) = self.run(body).await {
+                self.answer(ending);
+            }
+        })
+    }
+
+    async fn run(&self, body: Body) -> Option<Ending> {
         self.with_primary(|_, _| ())?;
         let saved = match self.first_epoch {
             None => Saved::Nothing,
             Some(first_epoch) => Box::pin(self.saved_reply(first_epoch)).await?,
         };
-        let (result, Decided { barrier, recorded }) = match (saved, body) {
+        let ending = match (saved, body) {
             (Saved::Reply(reply), _) => self.ending(Ok(reply), true)?,
             (Saved::Forgotten, _) => {
                 self.ending(Err(Failure::Unknown { partition: self.here }), false)?
@@ -166,8 +210,7 @@ impl RequestContext {
                 (Ok(Vec::new()), Decided { barrier: Barrier::default(), recorded: false })
             }
         };
-        self.shared.passed(self.here, barrier).await.ok()?;
-        self.answer(result, recorded)
+        Some(ending)
     }
 
     /// What an earlier try has left. One that is with its last agent is waited for.
@@ -184,15 +227,14 @@ impl RequestContext {
         })
     }
 
-    fn answer(&self, result: Result<Vec<u8>, Failure>, recorded: bool) -> Option<()> {
+    fn answer(&self, (result, Decided { barrier, recorded }): Ending) {
+        let answer = Answer { id: self.id, shard: self.gateway_shard, recorded, result };
         self.with_primary(|primary, replication| {
-            primary.slots.running.remove(&self.id.slot());
-            let (_, try_number) = primary.slots.seen[&self.id.slot()];
-            let answer = ToGateway::Answer { try_number, recorded, result: result.map(Bytes) };
-            let RequestId { gateway, number, .. } = self.id;
-            let to = Address { peer: gateway, shard: self.gateway_shard };
-            replication.send(to, &Message::Re(gateway.incarnation, number, answer));
-        })
+            match replication.has_passed(self.here, barrier) {
+                true => primary.answer(replication, answer),
+                false => primary.after(barrier, Then::Answer(answer)),
+            }
+        });
     }
 
     /// An answer that needs no new record. It is still a read of the slot's row, and is confirmed.
@@ -214,7 +256,7 @@ impl RequestContext {
     /// Ties an attempt to the request, unless that has been canceled. Returns whether it has.
     fn adopt(&self, attempt: AttemptId) -> Option<bool> {
         self.with_primary(|primary, _| {
-            let running = primary.slots.running.get_mut(&self.id.slot())?;
+            let running = primary.slots.running(self.id)?;
             running.attempt = (!running.canceled).then_some(attempt);
             Some(running.canceled)
         })?
@@ -240,27 +282,32 @@ impl RequestContext {
         }
     }
 
+    /// Begins an attempt, and its branch here.
+    fn open(&self, id: AttemptId, retries: &Retries) -> Result<Txn, Abort> {
+        let (txn, policy) = (Txn::new(&self.shared, id, Some(self.here), true), retries.policy());
+        let opened = self.with_primary(|primary, replication| {
+            (retries.count == 0 || replication.accepts_work(self.here))
+                .then(|| primary.open(id, self.age, replication.now()).policy = policy)
+        });
+        opened.flatten().ok_or(Abort::Lost(self.here))?;
+        let state = &mut *self.shared.state();
+        let mut attempt =
+            Box::new(Attempt::new(id, self.age, Some(self.here), txn.catalog.clone(), state.now()));
+        (attempt.tries, attempt.policy) = (Some(retries.count), policy);
+        attempt.deferred.allow(retries.may_defer);
+        attempt.snapshot.allow(retries.may_snapshot);
+        attempt.participants.flow_control = (!retries.has_room).then(|| state.flow_control.clone());
+        state.attempts.insert(id, attempt);
+        Ok(txn)
+    }
+
     async fn attempt(
         &self,
         id: AttemptId,
         job: Job<'_>,
         retries: &Retries,
     ) -> Result<Ending, Abort> {
-        let mut txn = Txn::new(&self.shared, id, Some(self.here), true);
-        let (policy, now) = (retries.policy(), self.shared.state().now());
-        let opened = self.with_primary(|primary, replication| {
-            (retries.count == 0 || replication.accepts_work(self.here))
-                .then(|| primary.open(id, self.age, now).policy = policy)
-        });
-        opened.flatten().ok_or(Abort::Lost(self.here))?;
-        let mut attempt = Attempt::new(id, self.age, Some(self.here), txn.catalog.clone(), now);
-        (attempt.tries, attempt.policy) = (Some(retries.count), policy);
-        attempt.deferred.allow(retries.may_defer);
-        attempt.snapshot.allow(retries.may_snapshot);
-        attempt.participants.flow_control =
-            (!retries.has_room).then(|| self.shared.state().flow_control.clone());
-        self.shared.state().attempts.insert(id, Box::new(attempt));
-
+        let mut txn = self.open(id, retries)?;
         let result = match job {
             Job::Engine(job) => {
                 if let Some(locks) = &retries.schema_locks {

@@ -44,11 +44,6 @@ impl LockTable {
         admitted
     }
 
-    pub fn claims_of(&self, attempt: AttemptId, key: &Key) -> impl Iterator<Item = Claim> {
-        let holder = self.keys.get(key).and_then(|queue| queue.holders.get(attempt));
-        holder.into_iter().flat_map(|holder| holder.claims.iter().copied())
-    }
-
     /// Whether another has held an escrow lock on the key together with this owner.
     pub fn has_overlapped(&self, attempt: AttemptId, key: &Key) -> bool {
         let holder = self.keys.get(key).and_then(|queue| queue.holders.get(attempt));

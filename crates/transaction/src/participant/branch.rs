@@ -98,8 +98,30 @@ impl Branch {
 
     /// Keeps only its buffers.
     pub(super) fn reset(&mut self) {
-        let (writes, inbox) = (self.writes.recycle(), self.inbox.recycle());
-        *self = Branch { writes, inbox, ..Branch::new(self.age, self.began_at) };
+        let Branch {
+            state,
+            policy,
+            plan,
+            writes,
+            lock_weight,
+            seen,
+            floor,
+            sender,
+            inbox,
+            task,
+            wait,
+            waker,
+            row_locks,
+            rare,
+            age: _,
+            began_at: _,
+            since: _,
+            watch: _,
+        } = self;
+        writes.clear();
+        *state = BranchState::Active;
+        (*policy, *plan, *lock_weight, *seen, *floor, *inbox) = Default::default();
+        (*sender, *task, *wait, *waker, *row_locks, *rare) = Default::default();
     }
 
     /// Makes one that has been reset the same as a new one.

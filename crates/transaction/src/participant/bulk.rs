@@ -150,16 +150,11 @@ impl Txn {
 
     /// Saves a bulky branch's rows as slices, at the pace of the disks. No work may follow.
     pub(crate) async fn save_slices(&self) -> Result<(), Abort> {
-        let is_bulky = |primary: &mut Primary, replication: &mut Replication| {
-            let (rows, writes) =
-                (primary.rows(replication), &mut primary.branch(self.attempt).writes);
-            let is_bulky = writes.are_bulky(replication.config());
-            if is_bulky {
-                writes.settle_replaced_additions(rows);
-            }
-            is_bulky
-        };
-        if self.with_primary(is_bulky)? {
+        if self.is_bulky()? {
+            self.with_primary(|primary, replication| {
+                let rows = primary.rows(replication);
+                primary.branch(self.attempt).writes.settle_replaced_additions(rows);
+            })?;
             while let Some(barrier) =
                 self.with_primary(|p, node| p.save_slice(node, self.attempt))?
             {
@@ -168,6 +163,11 @@ impl Txn {
             }
         }
         Ok(())
+    }
+
+    #[inline]
+    pub(crate) fn is_bulky(&self) -> Result<bool, Abort> {
+        self.with_primary(|it, node| it.branch(self.attempt).writes.are_bulky(node.config()))
     }
 }
 

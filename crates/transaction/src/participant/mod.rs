@@ -10,6 +10,7 @@ pub mod lock_wait;
 pub mod orphans;
 pub mod primary;
 pub mod row_locks;
+pub mod step;
 pub mod switchover;
 pub mod work;
 pub mod writes;

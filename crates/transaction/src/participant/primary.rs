@@ -20,12 +20,14 @@ use shardline_store::{Batch, Rows, Space};
 use super::activity::Contention;
 use super::branch::{Branch, BranchState};
 use super::key_times::KeyTimes;
+use super::step::Step;
 use super::switchover::WaitingMove;
 use super::writes::Writes;
 use crate::catalog::Pointer;
 use crate::catalog::alterations::Alterations;
 use crate::coordinator::decision::Decisions;
 use crate::coordinator::replies::Slots;
+use crate::coordinator::request::Answer;
 use crate::counter::owner::Counters;
 use crate::feed::Timestamp;
 use crate::feed::clock::Clock;
@@ -87,6 +89,10 @@ pub(crate) enum Then {
     Announce(AttemptId),
     /// A participant's commit is durable, so its coordinator may forget the decision.
     Ack(AttemptId, PartitionId),
+    /// What a step has prepared is durable, or what it has read is confirmed.
+    Vote(Box<Step>),
+    /// The same for a request.
+    Answer(Answer),
 }
 
 /// A lock as it is logged, or sent to a last agent.
@@ -235,9 +241,10 @@ impl Primary {
         self.waiting.push((barrier, then));
     }
 
-    pub fn take_passed(&mut self, replication: &Replication) -> Vec<Then> {
-        let has_passed = |it: &mut (Barrier, Then)| replication.has_passed(self.partition, it.0);
-        self.waiting.extract_if(.., has_passed).map(|(_, then)| then).collect()
+    pub fn take_passed(&mut self, replication: &Replication, passed: &mut Vec<Then>) {
+        if let Some(has_passed) = replication.barrier_judge(self.partition, self.term) {
+            passed.extend(self.waiting.extract_if(.., |it| has_passed(it.0)).map(|(_, then)| then));
+        }
     }
 
     pub fn held_locks(&self, attempt: AttemptId) -> Vec<HeldLock<&Target>> {
@@ -414,14 +421,18 @@ impl Primary {
         }
     }
 
-    /// Wakes everything that waits here, to find that the term is over.
-    pub fn close(mut self) {
+    /// Wakes everything that waits here, to find that the term is over. Returns the steps that
+    /// have yet to be answered.
+    pub fn close(mut self) -> impl Iterator<Item = Box<Step>> {
         self.break_pins();
         self.branches.values_mut().for_each(|branch| branch.wake());
-        for (_, then) in self.waiting {
+        for (_, then) in &self.waiting {
             if let Then::Wake(waker) = then {
-                waker.wake();
+                waker.wake_by_ref();
             }
         }
+        self.waiting
+            .into_iter()
+            .filter_map(|(_, it)| if let Then::Vote(step) = it { Some(step) } else { None })
     }
 }

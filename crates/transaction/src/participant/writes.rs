@@ -10,7 +10,7 @@ use smallvec::SmallVec;
 use crate::ids::{CATALOG, EVENTS, Key, Row, SHARES, as_bytes};
 use crate::message::encode;
 use crate::participant::bulk::ITEM_BYTES;
-use crate::pool::emptied;
+
 use crate::snapshot::Stamp;
 use crate::snapshot::pin::Effect;
 use crate::split::copy::shadow_of;
@@ -124,9 +124,44 @@ impl Written {
 }
 
 impl Writes {
-    /// An empty one with the same buffer, unless that has grown large.
-    pub(super) fn recycle(&mut self) -> Writes {
-        Writes { changes: emptied(std::mem::take(&mut self.changes)), ..Writes::default() }
+    /// Keeps only its buffer, unless that has grown large.
+    pub(super) fn clear(&mut self) {
+        let Writes {
+            changes,
+            dropped,
+            shadowed,
+            slices,
+            published,
+            bytes,
+            event_count,
+            event_bytes,
+            new_event_bytes,
+            topic_bytes,
+            claimed_bytes,
+            found,
+            index,
+            sliced,
+            latest_command,
+        } = self;
+        let is_plain = changes.capacity() <= FEW
+            && dropped.capacity() + shadowed.capacity() + found.capacity() == 0
+            && published.is_none()
+            && topic_bytes.is_empty()
+            && index.is_empty();
+        if !is_plain {
+            return *self = Writes::default();
+        }
+        changes.clear();
+        (
+            *slices,
+            *bytes,
+            *event_count,
+            *event_bytes,
+            *new_event_bytes,
+            *claimed_bytes,
+            *sliced,
+            *latest_command,
+        ) = Default::default();
     }
 
     pub fn event_bytes(&self) -> usize {

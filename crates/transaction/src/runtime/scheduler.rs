@@ -7,11 +7,14 @@ use std::task::Waker;
 use shardline_replication::Time;
 
 use crate::Task;
+use crate::participant::step::Step;
 
 #[derive(Default)]
 pub(crate) struct Scheduler {
     /// Tasks that the node has yet to take up.
     spawned: Vec<Task<()>>,
+    /// The same, for steps that have waited for their branches' earlier ones.
+    steps: VecDeque<Box<Step>>,
     driver: Option<Waker>,
     /// Whether a turn is under way, or the driver has been woken for one.
     is_turn_due: Cell<bool>,
@@ -35,6 +38,14 @@ impl Scheduler {
 
     pub fn take_spawned(&mut self) -> Option<Task<()>> {
         self.spawned.pop()
+    }
+
+    pub fn serve(&mut self, step: Box<Step>) {
+        self.steps.push_back(step);
+    }
+
+    pub fn take_step(&mut self) -> Option<Box<Step>> {
+        self.steps.pop_front()
     }
 
     pub fn set_driver(&mut self, waker: Waker) {

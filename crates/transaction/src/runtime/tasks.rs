@@ -30,13 +30,24 @@ impl Tasks {
     }
 
     pub fn spawn(&mut self, task: Task<()>) {
+        let index = self.place(task);
+        self.unbegun.push_back(index);
+        self.begin_some();
+    }
+
+    /// For a task that carries on with what another has begun, and so does not count as new.
+    pub fn resume(&mut self, task: Task<()>) {
+        let index = self.place(task);
+        self.slots[index].1.wake_by_ref();
+    }
+
+    fn place(&mut self, task: Task<()>) -> usize {
         let index = self.free.pop().unwrap_or_else(|| {
             self.slots.push((None, self.ready.waker(self.slots.len())));
             self.slots.len() - 1
         });
         self.slots[index].0 = Some(task);
-        self.unbegun.push_back(index);
-        self.begin_some();
+        index
     }
 
     fn begin_some(&mut self) {

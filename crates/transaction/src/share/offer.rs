@@ -11,7 +11,7 @@ use crate::message::Op;
 use crate::participant::branch::Branch;
 use crate::participant::primary::Primary;
 use crate::timeouts::{FAILOVER, GIVE_UP};
-use crate::{PartitionMap, Txn};
+use crate::{Catalog, Engine, PartitionMap};
 
 const MOST_SHARES: u32 = 32;
 /// So many that no holder gets enough packets to need aggregators of its own.
@@ -131,27 +131,25 @@ impl Primary {
             )
         })
     }
-}
 
-impl Txn {
     /// For a branch that has just voted.
-    pub(crate) fn offer(&self) -> Option<Box<Offer>> {
-        let found = self.with_primary(|primary, replication| {
-            let passed_on =
-                primary.branch(self.attempt).rare_mut().and_then(|it| it.share.offer.take());
-            (passed_on, primary.overloaded_counter(replication, self.attempt))
-        });
-        let (key, shares) = match found.ok()? {
-            (passed_on @ Some(_), _) => return passed_on,
-            (None, counter) => counter?,
+    pub fn offer(
+        &mut self,
+        node: &Replication,
+        attempt: AttemptId,
+        (engine, catalog): (&dyn Engine, &Catalog),
+    ) -> Option<Box<Offer>> {
+        if let Some(passed_on) =
+            self.branch(attempt).rare_mut().and_then(|it| it.share.offer.take())
+        {
+            return Some(passed_on);
+        }
+        let (key, shares) = self.overloaded_counter(node, attempt)?;
+        let hash = match self.shares.offered.as_ref().filter(|it| it.key == key) {
+            Some(latest) => latest.hash,
+            None => engine.distribution(catalog, key.space())?(key.bytes()),
         };
-        let latest = self.with_primary(|primary, _| primary.shares.offered.clone()).ok()?;
-        let hash = latest.filter(|it| it.key == key).map(|it| it.hash).or_else(|| {
-            let engine = self.shared.state().engine.clone();
-            Some(engine.distribution(&self.catalog(), key.space())?(key.bytes()))
-        })?;
-        let offer = Offer { owner: self.partition(), key, hash, shares };
-        self.with_primary(|primary, _| primary.shares.offered = Some(offer.clone())).ok()?;
-        Some(Box::new(offer))
+        let offer = Offer { owner: self.partition, key, hash, shares };
+        Some(Box::new(self.shares.offered.insert(offer).clone()))
     }
 }

@@ -140,11 +140,8 @@ impl State {
 
     /// At a request's coordinator: passes a trace to its current attempt.
     pub fn trace_request(&mut self, here: PartitionId, request: RequestId, trace: Trace) {
-        let slots = self.primaries.get(&here).map(|primary| &primary.slots);
-        let attempt = slots.and_then(|slots| {
-            slots.seen.get(&request.slot()).filter(|&&(latest, _)| latest == request.number)?;
-            slots.running.get(&request.slot())?.attempt
-        });
+        let attempt =
+            self.primaries.get_mut(&here).and_then(|it| it.slots.running(request)?.attempt);
         attempt.into_iter().for_each(|attempt| self.forward_trace(attempt, trace));
     }
 

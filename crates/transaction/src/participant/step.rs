@@ -1,0 +1,347 @@
+//! One step of a branch, from its ops to its answer.
+//!
+//! A task runs the ops, and logs or asks for what the answer must wait for. It then ends, and the
+//! step waits with its barrier. The branch counts as at work until it has answered.
+
+use std::rc::Rc;
+use std::time::Duration;
+
+use shardline_replication::{Address, Barrier, ClusterVersion, PartitionId, Time};
+use shardline_store::Batch;
+
+use super::big_replies::part_bytes;
+use super::branch::{Branch, BranchState};
+use super::primary::Then;
+use crate::catalog::{Catalog, Definers};
+use crate::feed::width::FEW_EVENTS;
+use crate::message::{Bytes, Done, Finish, HotRows, Message, Op, Report, ToCoordinator, Work};
+use crate::state::{Shared, State};
+use crate::{Abort, Halt, Task, Txn};
+
+pub(crate) struct Step {
+    work: Work,
+    partition: PartitionId,
+    sender: Address,
+    /// See `Branch::task`.
+    task: u64,
+    began: Time,
+    result: Result<Vec<u8>, Halt>,
+    /// What it has come to rely on, and its coordinator may not know.
+    definers: Definers,
+    catalog: Option<Rc<Catalog>>,
+    is_to_register: bool,
+    /// Whether it need not prepare if it has only read.
+    may_only_confirm: bool,
+    wrote: bool,
+    was_prepared: bool,
+    /// Whether it has declined to prepare early.
+    is_bulky: bool,
+}
+
+impl Step {
+    #[inline]
+    pub fn new(work: Work, partition: PartitionId, sender: Address, task: u64) -> Box<Step> {
+        Box::new(Step {
+            is_to_register: matches!(work.ops[..], [Op::Register]),
+            work,
+            partition,
+            sender,
+            task,
+            began: Time::default(),
+            result: Ok(Vec::new()),
+            definers: Definers::new(),
+            catalog: None,
+            may_only_confirm: false,
+            wrote: false,
+            was_prepared: false,
+            is_bulky: false,
+        })
+    }
+
+    pub fn serve(mut self: Box<Step>, shared: Shared) -> Task<()> {
+        Box::pin(async move {
+            let mut txn = Txn::new(&shared, self.work.attempt, Some(self.partition), false);
+            txn.task = Some(self.task);
+            if txn.with_branch(|branch| branch.sender.is_some()) != Ok(true) {
+                return;
+            }
+            self.began = shared.state().now();
+            if let Finish::PrepareWrites { coordinator } = self.work.finish {
+                (self.work.finish, self.may_only_confirm) =
+                    (Finish::Prepare { coordinator, early: false }, true);
+            }
+            // A coordinator forgets no definer, so a vote need not repeat those that came with the work.
+            let is_vote = matches!(self.work.finish, Finish::Prepare { .. });
+            let known = if is_vote { self.work.catalog.definers.len() } else { 0 };
+            self.result = txn.run_ops(&mut self.work, self.sender).await;
+            if matches!(self.work.finish, Finish::Confirm | Finish::Attest)
+                && !self.has_aborted()
+                && let Err(abort) = txn.wait_for_redefinition().await
+            {
+                self.fail(abort);
+            }
+            let finished = match self.choose_finish(&txn, known) {
+                Pace::AtOnce => txn.finish_at_once(self.work.finish),
+                Pace::InTurns => Box::pin(txn.finish_in_turns(self.work.finish)).await,
+            };
+            let barrier = finished.unwrap_or_else(|abort| {
+                self.fail(abort);
+                None
+            });
+            self.catalog = Some(txn.catalog.clone());
+            let most = part_bytes(shared.state().replication.config());
+            match self.result.as_ref().is_ok_and(|reply| reply.len() > most) {
+                true => Box::pin(self.answer_in_parts(&txn, barrier)).await,
+                false => shared.state().answer_step_after(barrier, self),
+            }
+        })
+    }
+
+    fn has_aborted(&self) -> bool {
+        matches!(self.result, Err(Halt::Abort(_)))
+    }
+
+    pub fn fail(&mut self, why: Abort) {
+        self.result = Err(why.into());
+    }
+
+    /// Settles what follows the ops, which is not always what was asked for. The branch's first
+    /// definers are `known` to its coordinator.
+    fn choose_finish(&mut self, txn: &Txn, known: usize) -> Pace {
+        let (mut is_speculative, mut is_heavy) = (false, false);
+        _ = txn.with_branch(|it| {
+            if let Some(new @ [_, ..]) = it.plan.definers().get(known..) {
+                self.definers = Definers::from_slice(new);
+            }
+            (self.wrote, self.was_prepared) = (!it.writes.is_empty(), it.is_prepared());
+            (is_speculative, is_heavy) = (it.is_speculative(), it.is_heavy());
+        });
+        if !self.has_aborted() && txn.is_redefined() {
+            self.fail(Abort::StaleCatalog);
+        }
+        let holds_nothing = || txn.with_primary(|it, _| it.locks.holds_nothing(txn.attempt));
+        let (asked, is_prepared, are_bulky) =
+            (self.work.finish, self.was_prepared, txn.is_bulky() == Ok(true));
+        self.is_bulky =
+            matches!(asked, Finish::Prepare { early: true, .. }) && !is_speculative && are_bulky;
+        self.work.finish = match asked {
+            _ if self.has_aborted() => Finish::Nothing,
+            Finish::Prepare { .. } if is_speculative || self.is_bulky => Finish::Nothing,
+            // The locks in a prepare record stay until the coordinator says otherwise.
+            Finish::Release if is_prepared => Finish::Confirm,
+            Finish::Prepare { early: false, .. }
+                if !self.wrote && !is_prepared && holds_nothing() == Ok(true) =>
+            {
+                Finish::Release
+            }
+            Finish::Prepare { .. } if self.may_only_confirm && !self.wrote && !is_prepared => {
+                Finish::Confirm
+            }
+            finish => finish,
+        };
+        match is_heavy || are_bulky || matches!(asked, Finish::Lend { .. }) {
+            true => Pace::InTurns,
+            false => Pace::AtOnce,
+        }
+    }
+
+    async fn answer_in_parts(mut self: Box<Step>, txn: &Txn, barrier: Option<Barrier>) {
+        if let Some(barrier) = barrier
+            && let Err(abort) = txn.shared.passed(self.partition, barrier).await
+        {
+            self.fail(abort);
+        }
+        let (mut done, events) = txn.shared.state().conclude(&mut self);
+        let sent_ahead = txn.send_reply_ahead(self.sender, &mut done).await;
+        txn.shared.state().send_answer(&self, done, events, sent_ahead);
+    }
+
+    /// Whether the branch will take no more work after this answer.
+    fn is_last(&self, done: &Done) -> bool {
+        self.work.finish == Finish::Release || done.result.as_ref().is_err_and(Halt::ends_branch)
+    }
+}
+
+enum Pace {
+    AtOnce,
+    InTurns,
+}
+
+impl State {
+    fn answer_step_after(&mut self, barrier: Option<Barrier>, mut step: Box<Step>) {
+        match barrier.filter(|&it| !self.replication.has_passed(step.partition, it)) {
+            Some(barrier) => {
+                let primary =
+                    self.primaries.get_mut(&step.partition).expect("it has just given the barrier");
+                primary.after(barrier, Then::Vote(step));
+            }
+            None => self.answer_step(&mut step),
+        }
+    }
+
+    pub fn answer_step(&mut self, step: &mut Step) {
+        let (done, events) = self.conclude(step);
+        self.send_answer(step, done, events, None);
+    }
+
+    #[inline]
+    fn branch_of(&mut self, step: &Step) -> Option<&mut Branch> {
+        self.branch(step.partition, step.work.attempt).filter(|it| it.task == Some(step.task))
+    }
+
+    /// The answer, and how many events the branch has published, if it publishes.
+    #[inline]
+    fn conclude(&mut self, step: &mut Step) -> (Done, Option<u32>) {
+        let Work { attempt, finish, policy, .. } = step.work;
+        let has_voted =
+            step.was_prepared || matches!(finish, Finish::Prepare { .. } | Finish::Lend { .. });
+        let (mut report, mut offer, mut events) = (Report::Nothing, None, None);
+        if let Some(primary) = self.primaries.get_mut(&step.partition)
+            && let Some(branch) = primary.branches.get(&attempt)
+            && branch.task == Some(step.task)
+        {
+            events = branch.publishes().then(|| branch.event_count());
+            let since = if step.work.step > 0 { branch.began_at } else { Time::default() };
+            let read_set = || {
+                primary
+                    .read_set(&self.replication, attempt)
+                    .map_or(Report::Nothing, Report::ReadSet)
+            };
+            report = match (&step.result, finish) {
+                (Err(Halt::Abort(Abort::StaleCatalog)), _) => {
+                    Report::Catalog(primary.catalog.version)
+                }
+                (Err(Halt::Abort(_)), _) => Report::Nothing,
+                _ if step.is_bulky => Report::Bulky,
+                (_, Finish::Confirm) if step.may_only_confirm => Report::OnlyRead,
+                _ if step.may_only_confirm
+                    && step.wrote
+                    && self.cuts.watch.has_cut_since(since) =>
+                {
+                    Report::MetCut
+                }
+                (_, Finish::Confirm | Finish::Attest)
+                    if policy.hot_rows == HotRows::Lock
+                        && self.replication.version() >= ClusterVersion::RELEASE_0_4 =>
+                {
+                    let position = self.replication.log_position(step.partition, branch.seen);
+                    position.map_or(Report::Nothing, Report::Position)
+                }
+                (_, Finish::Prepare { early: true, .. } | Finish::Lend { .. })
+                    if policy.hot_rows != HotRows::Lock =>
+                {
+                    read_set()
+                }
+                // It has declined, so its vote stands.
+                _ if step.is_to_register && step.was_prepared => read_set(),
+                _ => primary.registration(attempt).map_or(Report::Nothing, Report::Speculative),
+            };
+            if let Some(catalog) = step.catalog.as_ref().filter(|_| has_voted) {
+                offer = primary.offer(&self.replication, attempt, (&*self.engine, catalog));
+            }
+        }
+        let done = Done {
+            step: step.work.step,
+            result: std::mem::replace(&mut step.result, Ok(Vec::new())).map(Bytes),
+            wrote: step.wrote,
+            vote: has_voted.then(|| self.clock.get()),
+            micros: self.now().0.saturating_sub(step.began.0).try_into().unwrap_or(u32::MAX),
+            report,
+            offer,
+            definers: std::mem::take(&mut step.definers),
+        };
+        (done, events)
+    }
+
+    /// Then ends the branch, or starts its next step.
+    #[inline]
+    fn send_answer(
+        &mut self,
+        step: &Step,
+        done: Done,
+        events: Option<u32>,
+        sent_ahead: Option<u64>,
+    ) {
+        let (attempt, partition, is_last) =
+            (step.work.attempt, step.partition, step.is_last(&done));
+        let answer = match (sent_ahead, events) {
+            (length, Some(events))
+                if events > FEW_EVENTS
+                    && self.replication.version() >= ClusterVersion::RELEASE_0_4 =>
+            {
+                ToCoordinator::PublishedMany { events, length, done: Box::new(done) }
+            }
+            (Some(length), _) => {
+                ToCoordinator::AfterParts { length, done, publishes: events.is_some() }
+            }
+            (None, Some(_)) => ToCoordinator::Published(done),
+            (None, None) => ToCoordinator::Done(done),
+        };
+        let answer = Message::About(attempt, partition, answer);
+        self.answer_work(step.sender, step.work.policy.hot_rows, &answer);
+
+        let Some(branch) = self.branch_of(step) else { return };
+        if !is_last && let Some(next) = branch.inbox.take_next() {
+            return self.scheduler.serve(next);
+        }
+        branch.task = None;
+        if matches!(branch.state, BranchState::Snapshot(_)) {
+            self.cuts.branches.remove(&(partition, attempt));
+        } else if is_last {
+            // A branch that has prepared takes no more work, but only its coordinator can end it.
+            branch.sender = None;
+            if !branch.is_prepared() {
+                let primary = self.primaries.get_mut(&partition).expect("it has the branch");
+                primary.abort(&mut self.replication, attempt);
+            }
+        }
+    }
+}
+
+impl Txn {
+    pub(crate) async fn finish(&self, finish: Finish) -> Result<(), Abort> {
+        match self.finish_in_turns(finish).await? {
+            Some(barrier) => self.shared.passed(self.partition(), barrier).await,
+            None => Ok(()),
+        }
+    }
+
+    /// For a branch that may have locks to take, or more to log or free than one turn should.
+    async fn finish_in_turns(&self, finish: Finish) -> Result<Option<Barrier>, Abort> {
+        match finish {
+            Finish::Lend { coordinator, terms } => {
+                return self.prepare(coordinator, self.lend(terms).await?).map(Some);
+            }
+            Finish::Prepare { early: false, .. } => self.save_slices().await?,
+            _ => {}
+        }
+        if matches!(finish, Finish::Release | Finish::Prepare { .. })
+            && self.with_branch(|branch| branch.is_heavy())?
+        {
+            self.take_turn(Duration::ZERO).await?;
+        }
+        self.finish_at_once(finish)
+    }
+
+    /// Returns what the answer must wait for.
+    fn finish_at_once(&self, finish: Finish) -> Result<Option<Barrier>, Abort> {
+        match finish {
+            Finish::Nothing => self.with_branch(|_| None),
+            Finish::Confirm | Finish::Release => self.with_primary(|primary, replication| {
+                let seen = primary.branch(self.attempt).seen;
+                if finish == Finish::Release {
+                    primary.unlock(self.attempt);
+                }
+                Some(replication.read_index(primary.partition, seen))
+            }),
+            Finish::Prepare { coordinator, .. } => {
+                self.prepare(coordinator, Batch::with_capacity(250)).map(Some)
+            }
+            Finish::Attest => self.with_primary(|primary, node| {
+                Some(node.durability_of(primary.branch(self.attempt).seen))
+            }),
+            Finish::PrepareWrites { .. } => unreachable!("it has become one of the others"),
+            Finish::Lend { .. } => unreachable!("a lender has locks to take first"),
+        }
+    }
+}

@@ -66,7 +66,7 @@ impl Stage {
         let config = Config { checkpoint_bytes: 1 << 40, ..config };
         let node = Node::new(config, Replay::default(), Rc::new(engine.clone()), Time(0));
         node.bootstrap(1).map_err(|refusal| anyhow!("could not start a node: {refusal:?}"))?;
-        let _sessions = Sessions::start(&engine, node.client(), drop);
+        let _sessions = Sessions::start(&engine, node.client(), Default::default(), drop);
         let stage = Stage { engine, node, _sessions, began, extent };
         while !Status::problems(&[stage.node.status()]).is_empty() {
             stage.turn();

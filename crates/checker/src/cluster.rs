@@ -201,6 +201,7 @@ impl Cluster {
 
     fn command(&self, arguments: &[&str]) -> Result<()> {
         let mut command = Command::new(&self.binaries[fastrand::usize(..self.binaries.len())]);
+        crate::cores::vary(&mut command);
         command.args(["cluster", arguments[0], "--dir"]).arg(&self.directory).args(&arguments[1..]);
         let output = command.output().with_context(|| format!("cannot run {command:?}"))?;
         let said = [output.stdout, output.stderr].concat();

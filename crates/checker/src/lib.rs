@@ -12,6 +12,7 @@ pub mod bystanders;
 pub mod check;
 pub mod client;
 mod cluster;
+pub mod cores;
 pub mod deliveries;
 pub mod editions;
 pub mod families;

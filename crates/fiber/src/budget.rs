@@ -27,6 +27,16 @@ thread_local! {
     static LIMIT: Cell<usize> = const { Cell::new(usize::MAX) };
 }
 
+crate::tally! {
+    /// What statements have been allowed in this turn. Until it is touched, the headroom does not show it.
+    static RESERVED;
+}
+
+/// Call it between turns.
+pub fn end_reservations() {
+    RESERVED.with(|it| it.change(it.own(), 0));
+}
+
 pub fn set_memory_limit(bytes: usize) {
     LIMIT.set(bytes);
 }
@@ -62,7 +72,12 @@ pub fn afford(bytes: usize) {
     if bytes > ALLOWANCE.unsigned_abs() && guard::may_unwind() {
         let wanted = isize::try_from(bytes).unwrap_or(isize::MAX);
         let growth = wanted - guard::share().held;
-        if growth > ALLOWANCE && (wanted > CEILING || growth > headroom() / 2) {
+        let free = || {
+            RESERVED.with(|it| it.change(it.own(), growth.unsigned_abs()));
+            headroom().saturating_sub_unsigned(RESERVED.with(crate::Tally::of_others))
+        };
+        if growth > ALLOWANCE && (wanted > CEILING || growth > free() / 2) {
+            end_reservations();
             guard::raise(Failure::Interrupted(Interrupt::OutOfMemory { held_bytes: bytes }));
         }
     }

@@ -1,6 +1,6 @@
 //! Keeps one statement from harming the node whose thread it shares.
 //!
-//! A node has one thread, and a future gives it up only at an `await`. A parser, a planner and a
+//! A shard has one thread, and a future gives it up only at an `await`. A parser, a planner and a
 //! string function have none. So [`run`] polls a future on a stack of its own, a *fiber*, and code
 //! counts its work with [`step`]. Every few thousand steps is a *checkpoint*, where the fiber
 //!
@@ -21,6 +21,7 @@ mod budget;
 mod group;
 mod guard;
 mod meter;
+mod shares;
 mod stack;
 mod workers;
 
@@ -31,12 +32,13 @@ use std::task::{Context, Poll, Waker};
 use std::time::{Duration, Instant};
 
 pub use budget::{
-    Headroom, adopt, afford, allow, disown, headroom, measure, memory_limit, parked_bytes, release,
-    set_headroom, set_memory_limit, weigh,
+    Headroom, adopt, afford, allow, disown, end_reservations, headroom, measure, memory_limit,
+    parked_bytes, release, set_headroom, set_memory_limit, weigh,
 };
 pub use group::run_in_group;
 pub use guard::{Failure, Interrupt, contain_panic, guard, guard_future, raise};
 pub use meter::Metered;
+pub use shares::{Tally, set_shard_count, shard_share};
 pub use stack::unbroken;
 use stack::{Fiber, Stop};
 pub use workers::aside;

@@ -2,12 +2,15 @@
 
 use std::cell::{Cell, RefCell};
 use std::ptr::NonNull;
+use std::sync::atomic::AtomicBool;
+use std::sync::atomic::Ordering::Relaxed;
 use std::time::{Duration, Instant};
 
 use corosensei::stack::DefaultStack;
 use corosensei::{Coroutine, CoroutineResult};
 
 use crate::guard::{self, SCOPE, Scope};
+use crate::shares::has_other_shards;
 use crate::{Interrupt, SLICE_START, STEPS, yield_for};
 
 /// Far more than a checkpoint allows, for recursion that has none, as in dropping a parse tree.
@@ -24,6 +27,9 @@ const STACKLESS_LIMIT: Duration = Duration::from_millis(100);
 
 type Yielder = corosensei::Yielder<Option<Interrupt>, Duration>;
 
+/// Address space is the process's, so one shard's shortage is that of all.
+static HAS_RUN_OUT: AtomicBool = AtomicBool::new(false);
+
 thread_local! {
     /// The innermost fiber's. Set only while that fiber's own code runs.
     static YIELDER: Cell<Option<NonNull<Yielder>>> = const { Cell::new(None) };
@@ -31,7 +37,6 @@ thread_local! {
     static BASE: Cell<usize> = const { Cell::new(0) };
     static HAS_BEEN_DEEP: Cell<bool> = const { Cell::new(false) };
     static SPARE: RefCell<Vec<DefaultStack>> = const { RefCell::new(Vec::new()) };
-    static HAS_RUN_OUT: Cell<bool> = const { Cell::new(false) };
     /// When the running call began, if it cannot yield for lack of a stack.
     static STACKLESS_SINCE: Cell<Option<Instant>> = const { Cell::new(None) };
 }
@@ -41,7 +46,9 @@ thread_local! {
 pub fn could_yield() -> bool {
     SPARE.with_borrow_mut(|spare| {
         if spare.is_empty() {
-            spare.extend(DefaultStack::new(STACK_BYTES).inspect_err(|_| HAS_RUN_OUT.set(true)));
+            spare.extend(
+                DefaultStack::new(STACK_BYTES).inspect_err(|_| HAS_RUN_OUT.store(true, Relaxed)),
+            );
         }
         !spare.is_empty() || current().is_some()
     })
@@ -50,7 +57,7 @@ pub fn could_yield() -> bool {
 /// Whether the kernel has ever refused a stack, as it does under `ulimit -v`.
 #[inline]
 pub fn are_scarce() -> bool {
-    HAS_RUN_OUT.get()
+    HAS_RUN_OUT.load(Relaxed)
 }
 
 /// Whether this is within the poll of another [`run`](crate::run).
@@ -101,7 +108,8 @@ impl<T> Fiber<T> {
             CoroutineResult::Yield(rest) => Stop::Paused(Fiber(Some(coroutine)), rest),
             CoroutineResult::Return(output) => {
                 SPARE.with_borrow_mut(|spare| {
-                    if spare.len() < STACKS_KEPT && !has_been_deep {
+                    let kept = if are_scarce() && has_other_shards() { 1 } else { STACKS_KEPT };
+                    if spare.len() < kept && !has_been_deep {
                         spare.push(coroutine.into_stack());
                     }
                 });

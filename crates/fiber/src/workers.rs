@@ -15,9 +15,10 @@ use crate::budget::HEADROOM;
 use crate::stack::{STACK_BYTES, mark_base};
 use crate::{CHECKPOINT_STEPS, Interrupt, SLICE, adopt, current, guard, meter, step, wait};
 
-const WORKERS: usize = 2;
-/// With those that are finishing calls for which nobody waits.
-const MOST_THREADS: usize = 16;
+const FEWEST_WORKERS: usize = 2;
+const SHARDS_A_WORKER: usize = 2;
+/// How many more may be finishing calls for which nobody waits.
+const MOST_REPLACED: isize = 14;
 
 /// Returns whether its worker has been replaced.
 type Call = Box<dyn FnOnce() -> bool + Send>;
@@ -26,6 +27,7 @@ static QUEUE: LazyLock<(Sender<Call>, Mutex<Receiver<Call>>)> = LazyLock::new(||
     let (queue, calls) = mpsc::channel();
     (queue, Mutex::new(calls))
 });
+static WORKERS: AtomicUsize = AtomicUsize::new(FEWEST_WORKERS);
 static THREADS: AtomicUsize = AtomicUsize::new(0);
 static REPLACED: AtomicUsize = AtomicUsize::new(0);
 
@@ -87,6 +89,10 @@ pub fn aside<T: Send + 'static>(call: impl FnOnce() -> T + Send + 'static) -> T 
     }
 }
 
+pub fn serve_shards(count: usize) {
+    WORKERS.fetch_max(count / SHARDS_A_WORKER, Relaxed);
+}
+
 pub fn cancellation() -> Option<Interrupt> {
     let is_abandoned =
         CALLER.with_borrow(|it| it.as_ref().is_some_and(|it| it.strong_count() == 0));
@@ -95,8 +101,9 @@ pub fn cancellation() -> Option<Interrupt> {
 
 /// Starts those that are missing. False if there is no thread, and none could be started.
 fn start_workers() -> bool {
-    let is_missing =
-        |threads| threads < MOST_THREADS.min(WORKERS.wrapping_add(REPLACED.load(Relaxed)));
+    // It is negative for a moment if a worker leaves before its caller has counted it.
+    let replaced = || REPLACED.load(Relaxed).cast_signed().min(MOST_REPLACED);
+    let is_missing = |threads| threads < WORKERS.load(Relaxed).saturating_add_signed(replaced());
     while THREADS.fetch_update(Relaxed, Relaxed, |it| is_missing(it).then_some(it + 1)).is_ok() {
         let worker = std::thread::Builder::new().name("worker".into()).stack_size(STACK_BYTES);
         if worker.spawn(serve).is_err() {

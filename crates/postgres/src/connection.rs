@@ -46,11 +46,11 @@ impl<'a> Connection<'a> {
         frontend: &'a Frontend,
         link: &'a mut Link,
         alarm: &'a Alarm,
-        Login { settings, is_replication, subscriber }: Login,
+        Login { seat, settings, is_replication, subscriber }: Login,
         addresses: [SocketAddr; 2],
     ) -> Connection<'a> {
         let settings = frontend.engine.share_settings(settings);
-        let session = Session::new(frontend, alarm, settings.clone(), addresses);
+        let session = Session::new(frontend, alarm, seat, settings.clone(), addresses);
         link.flush_wanted = true;
         Connection {
             pipeline: Pipeline { session, link, batch: Batch::default() },

@@ -1,10 +1,10 @@
-//! What the client connections of one node share.
+//! What the client connections of one shard share.
 
 use std::cell::RefCell;
 use std::rc::Rc;
 use std::sync::Arc;
 
-use shardline_sql::{Sessions, SqlEngine};
+use shardline_sql::{Roster, Sessions, SqlEngine};
 use shardline_transaction::Client;
 use tokio::task::spawn_local;
 
@@ -12,7 +12,7 @@ use crate::admission::{Admission, RowQueues};
 use crate::metrics::Metrics;
 use crate::session::statements::SharedStatements;
 
-/// How many of its clients' transactions a node works on at once. The rest wait their turn.
+/// How many of its clients' transactions a shard works on at once. The rest wait their turn.
 const RUNNING_MAX: usize = 256;
 
 /// What an operator chooses about client connections.
@@ -23,15 +23,17 @@ pub struct Options {
     /// Lets the built-in superuser in without a password from anywhere, and makes TLS optional.
     pub insecure: bool,
     pub max_connections: usize,
+    /// What that limits. All the shards of a node must have the same one.
+    pub roster: Arc<Roster>,
 }
 
 impl Default for Options {
     fn default() -> Options {
-        Options { tls: None, insecure: false, max_connections: 10_000 }
+        Options { tls: None, insecure: false, max_connections: 10_000, roster: Arc::default() }
     }
 }
 
-/// What all the client connections of one node share.
+/// What all the client connections of one shard share.
 pub struct Frontend {
     pub client: Client,
     pub engine: SqlEngine,
@@ -46,7 +48,9 @@ pub struct Frontend {
 impl Frontend {
     pub fn new(client: Client, engine: SqlEngine, options: Options) -> Frontend {
         Frontend {
-            sessions: Sessions::start(&engine, client.clone(), |task| _ = spawn_local(task)),
+            sessions: Sessions::start(&engine, client.clone(), options.roster.clone(), |task| {
+                _ = spawn_local(task)
+            }),
             client,
             engine,
             admission: Rc::new(Admission::new(RUNNING_MAX)),

@@ -1,4 +1,4 @@
-//! What the connections of one node have done, for `/metrics` and the console.
+//! What the connections of one shard have done, for `/metrics` and the console.
 
 use std::time::Duration;
 
@@ -22,6 +22,24 @@ pub struct Metrics {
     pub unknown: u64,
     /// Of committed transactions, from the first statement's arrival to the outcome.
     pub latency: Histogram,
+}
+
+impl Metrics {
+    /// Adds those of another shard.
+    pub fn merge(mut self, other: Metrics) -> Metrics {
+        self.connections += other.connections;
+        self.running += other.running;
+        self.waiting += other.waiting;
+        self.connections_accepted += other.connections_accepted;
+        self.logins_failed += other.logins_failed;
+        self.committed += other.committed;
+        self.refused += other.refused;
+        self.shed += other.shed;
+        self.unknown += other.unknown;
+        self.latency.sum += other.latency.sum;
+        self.latency.counts.iter_mut().zip(other.latency.counts).for_each(|(own, it)| *own += it);
+        self
+    }
 }
 
 /// Durations in buckets that are at most an eighth as wide as their lower bound.

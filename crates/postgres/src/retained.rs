@@ -7,6 +7,7 @@
 use std::cell::Cell;
 use std::rc::Rc;
 
+use shardline_fiber::Tally;
 use shardline_value::{Result, SqlError, SqlState, Value};
 
 /// What they may share on a node that is full of rows.
@@ -19,10 +20,13 @@ pub const SLIGHT_BYTES: usize = 16 << 10;
 /// The most prepared statements, portals or savepoints that one connection may have.
 const NAMES_MAX: usize = 50_000;
 
-thread_local! {
-    static TOTAL: Cell<usize> = const { Cell::new(0) };
+shardline_fiber::tally! {
+    static TOTAL;
     /// The same, with no holder counted for more than [`OWN_BYTES`].
-    static OWN_TOTAL: Cell<usize> = const { Cell::new(0) };
+    static OWN_TOTAL;
+}
+
+thread_local! {
     /// How far that may grow, whatever the greedy hold.
     static OWN_SHARE: Cell<usize> = const { Cell::new(usize::MAX) };
 }
@@ -31,15 +35,17 @@ thread_local! {
 /// a sixteenth of the limit to what they had, which is half of what statements leave free.
 pub fn set_room_for_connections(room: usize) {
     let limit = shardline_fiber::memory_limit();
-    let share = (OWN_TOTAL.get() + room / 2 + limit / 16).min(limit / 4);
+    let share = (OWN_TOTAL.with(Tally::total) + room / 2 + limit / 16).min(limit / 4);
     OWN_SHARE.set(if room > 0 { share } else { share.min(OWN_SHARE.get()) });
 }
 
 /// Notes a change in what one holder has.
 #[inline]
 fn recount(old: usize, new: usize) {
-    TOTAL.set(TOTAL.get() - old + new);
-    OWN_TOTAL.set(OWN_TOTAL.get() - old.min(OWN_BYTES) + new.min(OWN_BYTES));
+    if old != new {
+        TOTAL.with(|it| it.change(old, new));
+        OWN_TOTAL.with(|it| it.change(old.min(OWN_BYTES), new.min(OWN_BYTES)));
+    }
 }
 
 /// One connection's part.
@@ -108,19 +114,19 @@ pub fn size_of_values(values: &[Value]) -> usize {
     size_of_val(values) + values.iter().map(Value::heap_size).sum::<usize>()
 }
 
-/// What this thread's connections keep beyond what they may share even on a full node.
+/// What the node's connections keep beyond what they may share even on a full node.
 pub fn retained_excess() -> usize {
-    TOTAL.get().saturating_sub(SHARED_BYTES)
+    TOTAL.with(Tally::total).saturating_sub(SHARED_BYTES)
 }
 
 #[inline]
 fn check_room_for(own: usize) -> Result<()> {
-    let is_modest = || own <= OWN_BYTES && OWN_TOTAL.get() <= OWN_SHARE.get();
+    let is_modest = || own <= OWN_BYTES && OWN_TOTAL.with(Tally::total) <= OWN_SHARE.get();
     if own <= SLIGHT_BYTES || is_modest() { Ok(()) } else { check_room_for_rows() }
 }
 
 pub fn check_room_for_rows() -> Result<()> {
-    let total = TOTAL.get();
+    let total = TOTAL.with(Tally::total);
     if total <= SHARED_BYTES || shardline_fiber::headroom() >= total as isize {
         return Ok(());
     }
@@ -138,7 +144,7 @@ pub fn check_room(count: usize, what: &str) -> Result<()> {
 pub fn no_room() -> SqlError {
     let what = "Cursors, prepared statements and unfinished messages";
     SqlError::new(SqlState::OUT_OF_MEMORY, "out of memory")
-        .with_detail(format!("{what} hold {} MiB.", TOTAL.get() >> 20))
+        .with_detail(format!("{what} hold {} MiB.", TOTAL.with(Tally::total) >> 20))
         .with_hint("Close those that are no longer needed.")
 }
 

@@ -11,7 +11,7 @@ use base64::engine::general_purpose::STANDARD as BASE64;
 use bytes::Bytes;
 use ring::hmac;
 use shardline_sql::{
-    Assignment, DATABASE, Identity, MOST_SESSIONS, REPLICATION_ROLE, Role, SUPERUSER, Scopes,
+    Assignment, DATABASE, Identity, MOST_SESSIONS, REPLICATION_ROLE, Role, SUPERUSER, Scopes, Seat,
     Settings, Subscriber, Verifier, boolean,
 };
 use shardline_transaction::Catalog;
@@ -36,6 +36,7 @@ const TLS_REQUEST: u32 = 80877103;
 const GSS_REQUEST: u32 = 80877104;
 
 pub struct Login {
+    pub seat: Seat,
     pub settings: Rc<Settings>,
     /// With `replication=database`.
     pub is_replication: bool,
@@ -49,6 +50,10 @@ pub async fn log_in(
 ) -> Result<Login, Closed> {
     let startup = Startup { frontend, link, peer, encrypted: false };
     within(Some(LOGIN_TIME_MAX), Box::pin(startup.run())).await.ok_or(Closed::Gone)?
+}
+
+fn too_many_clients() -> SqlError {
+    SqlError::new(SqlState::TOO_MANY_CONNECTIONS, "sorry, too many clients already")
 }
 
 struct Startup<'a> {
@@ -109,10 +114,13 @@ impl Startup<'_> {
         let stored = shared.iter().chain(&entry.settings).filter(|it| !is_asked(&it.0));
         let stale = Vec::from_iter(stored.filter_map(|(name, value)| set(name, value, true).err()));
         parameters.iter().try_for_each(|(name, value)| set(name, value, false))?;
+        let Frontend { options, client, .. } = self.frontend;
+        let seat = options.roster.take_seat(client.node(), self.most_sessions(entry.superuser));
+        let seat = seat.ok_or_else(too_many_clients)?;
         self.link.output.authentication(Authentication::Ok, "");
         stale.iter().for_each(|error| self.link.output.notice("WARNING", error));
         let subscriber = Subscriber::recognize(&parameters).map(Box::new);
-        Ok(Login { settings: scopes.current, is_replication, subscriber })
+        Ok(Login { seat, settings: scopes.current, is_replication, subscriber })
     }
 
     /// Answers special requests until the startup message comes.
@@ -166,14 +174,15 @@ impl Startup<'_> {
                 SqlError::new(SqlState::CANNOT_CONNECT_NOW, "this node is not in a cluster");
             return Err(error.with_hint("Start it with --join, or run \"shardline cluster init\"."));
         }
-        let limit = self.frontend.options.max_connections.min(MOST_SESSIONS - RESERVED_CONNECTIONS);
-        if self.frontend.sessions.count()
-            >= limit + RESERVED_CONNECTIONS * usize::from(is_superuser)
-        {
-            let message = "sorry, too many clients already";
-            return Err(SqlError::new(SqlState::TOO_MANY_CONNECTIONS, message));
+        if self.frontend.options.roster.count() >= self.most_sessions(is_superuser) {
+            return Err(too_many_clients());
         }
         Ok(())
+    }
+
+    fn most_sessions(&self, is_superuser: bool) -> usize {
+        let limit = self.frontend.options.max_connections.min(MOST_SESSIONS - RESERVED_CONNECTIONS);
+        limit + RESERVED_CONNECTIONS * usize::from(is_superuser)
     }
 
     /// Returns the role, and the catalog that has it.

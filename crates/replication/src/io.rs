@@ -154,6 +154,8 @@ pub struct Packet {
 #[derive(Debug)]
 pub struct LogWrite {
     pub number: WriteNumber,
+    /// The one that has queued it, and must be told when it is fsynced.
+    pub shard: ShardId,
     pub bytes: Vec<u8>,
     /// Once this write is fsynced, only so many need be kept: it, and the latest before it.
     pub keep: Option<u64>,

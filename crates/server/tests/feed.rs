@@ -1071,10 +1071,10 @@ fn a_row_that_expiry_moves_to_another_partition_leaves_the_old_one() {
     assert_eq!(reader.next().unwrap().changes.len(), 2);
 }
 
-/// The second sweep begins only when the first has ended.
+/// The second sweep begins only when the first has ended. Each core sweeps by itself, so each gets rows.
 fn sweep_twice(client: &mut postgres::Client) {
     for _ in 0..2 {
-        let restart = "INSERT INTO private VALUES (now());
+        let restart = "INSERT INTO private SELECT now() FROM generate_series(1, 100);
             ALTER TABLE private SET (ttl_expiration_expression = 'at')";
         client.batch_execute(restart).unwrap();
         eventually("a sweep has run", || ask(client, "SELECT count(*) FROM private") == "0");

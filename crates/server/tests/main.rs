@@ -17,6 +17,7 @@ mod by_address;
 mod catalog;
 mod clients;
 mod console;
+mod cores;
 mod databases;
 mod expiry;
 mod feed;

@@ -45,7 +45,8 @@ pub use reply::{Notice, Outcome, Reply};
 pub use script::{Prepared, Script, SettingsUse};
 pub use session::{
     Backend, Commit, Cursor, Cursors, DrawnAhead, HeldSlot, LocalReply, LocalRequest,
-    MOST_SESSIONS, Notification, Registration, Sequences, Session, Sessions, State, Subscriber,
+    MOST_SESSIONS, Notification, Registration, Roster, Seat, Sequences, Session, Sessions, State,
+    Subscriber,
 };
 pub use settings::{
     Assigned, Assignment, Identity, REPLICATION_ROLE, RESTORING, Scopes, Settings,

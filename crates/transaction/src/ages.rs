@@ -1,5 +1,9 @@
 //! Giving transactions their ages.
 
+use std::sync::Arc;
+use std::sync::atomic::AtomicU64;
+use std::sync::atomic::Ordering::Relaxed;
+
 use shardline_replication::Address;
 
 use crate::ids::Age;
@@ -13,6 +17,8 @@ use crate::timeouts::TIDY;
 pub(crate) struct Ages {
     offset: Option<u64>,
     last: u64,
+    /// The latest that any of the node's shards has given to an interactive transaction.
+    pub last_of_blocks: Arc<AtomicU64>,
 }
 
 impl State {
@@ -28,6 +34,14 @@ impl State {
         }
         self.ages.last = self.age_clock().max(self.ages.last + 1);
         Age { micros: self.ages.last, tie }
+    }
+
+    /// A client sees which of two blocks is a deadlock's victim, so a node's are in the order they began.
+    pub fn new_block_age(&mut self) -> Age {
+        self.ages.last = self.ages.last.max(self.ages.last_of_blocks.load(Relaxed));
+        let age = self.new_age();
+        self.ages.last_of_blocks.fetch_max(self.ages.last, Relaxed);
+        age
     }
 
     /// For a transaction that holds no locks.

@@ -13,7 +13,6 @@ use shardline_replication::{
     Replay, ShardId, Status, Time, WriteNumber, frames,
 };
 
-use crate::catalog::siblings::NodeCatalogs;
 use crate::ids::{Age, AttemptId};
 use crate::last_agent::delegation::decide;
 use crate::last_agent::handover::Verdict;
@@ -45,16 +44,16 @@ pub struct Node {
 impl Node {
     /// Starts from what a log held, with one shard.
     pub fn new(config: Config, recovery: Replay, engine: Rc<dyn Engine>, now: Time) -> Node {
-        Node::from_seed(ShardSeed(recovery.finish(config, now), NodeCatalogs::default()), engine)
+        Node::from_seed(ShardSeed(recovery.finish(config, now), Default::default()), engine)
     }
 
     /// Starts one of several shards, on the thread that is to drive it. What concerns the whole node,
     /// such as a hello or an operator's order, is for the first.
-    pub fn from_seed(ShardSeed(replication, catalogs): ShardSeed, engine: Rc<dyn Engine>) -> Node {
+    pub fn from_seed(ShardSeed(replication, of_node): ShardSeed, engine: Rc<dyn Engine>) -> Node {
         let (tasks, now) =
             (RefCell::new(Tasks::new(replication.config().polls_per_turn)), replication.now());
         let shared = Shared::new(State::new(replication, engine));
-        shared.state().catalogs.of_node = catalogs;
+        shared.state().join_node(of_node);
         let [polled_at, tidied_at, swept_at] = [now; 3].map(Cell::new);
         let was_idle = Cell::new(true);
         Node {

@@ -5,20 +5,41 @@
 //! is named by a peer and a number takes a number that no other shard can have.
 
 use std::num::NonZero;
+use std::sync::Arc;
+use std::sync::atomic::AtomicU64;
 
-use shardline_replication::{Config, Incarnation, Replay, Replication, ShardId, Time};
+use shardline_replication::{
+    Config, Dealer, Incarnation, LogQueue, Replay, Replication, ShardId, Time,
+};
 
 use crate::catalog::siblings::NodeCatalogs;
+use crate::feed::siblings::NodeEvents;
 use crate::state::State;
 
 /// A shard that has yet to be started, by [`crate::Node::from_seed`]. It can be sent to its thread.
-pub struct ShardSeed(pub(crate) Replication, pub(crate) NodeCatalogs);
+pub struct ShardSeed(pub(crate) Replication, pub(crate) OfNode);
+
+/// What the shards of a node have in common in this layer.
+#[derive(Clone, Default)]
+pub(crate) struct OfNode {
+    catalogs: NodeCatalogs,
+    events: NodeEvents,
+    last_block_age: Arc<AtomicU64>,
+}
 
 impl ShardSeed {
     /// Divides what a log held among so many shards.
     pub fn all(config: Config, replay: Replay, shards: NonZero<u16>, now: Time) -> Vec<ShardSeed> {
-        let (all, catalogs) = (replay.finish_sharded(config, shards, now), NodeCatalogs::default());
-        all.into_iter().map(|it| ShardSeed(it, catalogs.clone())).collect()
+        let (all, of_node) = (replay.finish_sharded(config, shards, now), OfNode::default());
+        all.into_iter().map(|it| ShardSeed(it, of_node.clone())).collect()
+    }
+
+    pub fn dealer(&self) -> Arc<Dealer> {
+        self.0.dealer()
+    }
+
+    pub fn log_queue(&self) -> Arc<LogQueue> {
+        self.0.log_queue()
     }
 }
 
@@ -34,6 +55,12 @@ pub(crate) fn owner_of(replication: &Replication, number: u64) -> ShardId {
 }
 
 impl State {
+    pub fn join_node(&mut self, node: OfNode) {
+        self.catalogs.of_node = node.catalogs;
+        self.feed.siblings.node = node.events;
+        self.ages.last_of_blocks = node.last_block_age;
+    }
+
     /// Tells this shard's clock from all others in the cluster, as surely as incarnations differ.
     pub fn shard_name(&self) -> Incarnation {
         Incarnation(

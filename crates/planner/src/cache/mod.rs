@@ -43,9 +43,9 @@ thread_local! {
     static ALL: RefCell<Vec<Weak<dyn Evict>>> = const { RefCell::new(Vec::new()) };
 }
 
-/// What a node's caches may take together. Its old schemas may take as much again.
+/// What a shard's caches may take together. Its old schemas may take as much again.
 pub fn allowance() -> usize {
-    shardline_fiber::memory_limit() / 8
+    shardline_fiber::shard_share(shardline_fiber::memory_limit() / 8)
 }
 
 /// Comes before something is made for a cache, and first lets another job finish that is making it. So

@@ -47,13 +47,14 @@ impl<'a> Session<'a> {
     pub fn new(
         frontend: &'a Frontend,
         alarm: &'a Alarm,
+        seat: shardline_sql::Seat,
         settings: Rc<Settings>,
         addresses: [SocketAddr; 2],
     ) -> Session<'a> {
         Session {
             frontend,
             alarm,
-            backend: frontend.sessions.register(&settings, addresses),
+            backend: frontend.sessions.register(seat, &settings, addresses),
             settings: Scopes::new(settings.clone()),
             initial_settings: settings,
             sequences: Sequences::default(),

@@ -242,6 +242,6 @@ impl Log {
         let next = Vec::with_capacity((2 * self.buffer.len()).clamp(1000, 64 << 10));
         let bytes = std::mem::replace(&mut self.buffer, next);
         let is_only_copy = std::mem::take(&mut self.is_only_copy);
-        self.unsynced.push_back(queue.push(self.version, bytes, is_only_copy, now));
+        self.unsynced.push_back(queue.push(self.shard, self.version, bytes, is_only_copy, now));
     }
 }

@@ -5,7 +5,7 @@ use std::sync::{Mutex, MutexGuard};
 use std::time::Duration;
 
 use crate::log::RedoPoint;
-use crate::{ClusterVersion, LogWrite, Time, WriteNumber};
+use crate::{ClusterVersion, LogWrite, ShardId, Time, WriteNumber};
 
 /// Each group commit is padded to a whole block of the disk, which wastes about this much.
 const PADDING_BYTES: u64 = 2048;
@@ -49,6 +49,15 @@ impl LogQueue {
     pub fn poll(&self) -> Option<LogWrite> {
         self.lock().unpolled.pop_front()
     }
+
+    /// Polls all that there are.
+    pub fn take_all(&self) -> VecDeque<LogWrite> {
+        std::mem::take(&mut self.lock().unpolled)
+    }
+
+    pub fn is_empty(&self) -> bool {
+        self.lock().unpolled.is_empty()
+    }
 }
 
 impl Queue {
@@ -63,6 +72,7 @@ impl Queue {
     /// `bytes` starts with room for the version.
     pub fn push(
         &mut self,
+        shard: ShardId,
         version: ClusterVersion,
         mut bytes: Vec<u8>,
         is_only_copy: bool,
@@ -76,7 +86,7 @@ impl Queue {
         let trims = self.can_trim();
         (self.end, self.kept) = (self.end.after(&bytes), self.needed_by_any());
         let keep = trims.then(|| self.end.writes - self.kept.writes);
-        self.unpolled.push_back(LogWrite { number: self.issued, bytes, keep, is_only_copy });
+        self.unpolled.push_back(LogWrite { number: self.issued, shard, bytes, keep, is_only_copy });
         self.issued
     }
 

@@ -5,13 +5,13 @@ use std::time::Duration;
 
 use axum::extract::State;
 use axum::http::StatusCode;
-use axum::routing::{MethodRouter, get, post};
+use axum::routing::{get, post};
 use axum::{Json, Router};
 use serde::{Deserialize, Serialize};
 use shardline_replication::timeouts::TICK;
 use shardline_replication::{MemberState, NodeId, Refusal, Status};
-use shardline_transaction::Node;
 
+use super::add_counts;
 use crate::node::{Handle, Server};
 
 pub const STATUS: &str = "/admin/status";
@@ -43,26 +43,33 @@ pub enum Order {
 }
 
 pub fn routes() -> Router<Handle> {
+    let placements = async |State(node): State<Handle>| {
+        Json(node.ask(|server| server.shard.node().placements()).await)
+    };
+    let resilience = async |State(node): State<Handle>| {
+        Json(node.ask(|server| server.shard.node().resilience()).await)
+    };
+    let activity = async |State(node): State<Handle>| {
+        let join = |all: Vec<_>, more| all.into_iter().chain(more).collect();
+        Json(node.gather(|shard| shard.node().activity(), join).await)
+    };
+    let counts = async |State(node): State<Handle>| {
+        Json(node.gather(|shard| shard.node().counts(), add_counts).await)
+    };
     Router::new()
-        .route(STATUS, report(Node::status))
-        .route(BRIEF_STATUS, report(brief_status))
-        .route(RESILIENCE, report(Node::resilience))
-        .route("/admin/placements", report(Node::placements))
-        .route("/admin/activity", report(Node::activity))
-        .route("/admin/counts", report(Node::counts))
+        .route(STATUS, get(async |State(node): State<Handle>| Json(node.status().await)))
+        .route(BRIEF_STATUS, get(brief_status))
+        .route(RESILIENCE, get(resilience))
+        .route("/admin/placements", get(placements))
+        .route("/admin/activity", get(activity))
+        .route("/admin/counts", get(counts))
         .route(ORDER, post(obey))
 }
 
-fn report<T: Serialize + Send + 'static>(read: fn(&Node) -> T) -> MethodRouter<Handle> {
-    get(move |State(node): State<Handle>| async move {
-        Json(node.ask(move |server| read(server.shard.node())).await)
-    })
-}
-
-fn brief_status(node: &Node) -> Status {
-    let mut status = node.status();
+async fn brief_status(State(node): State<Handle>) -> Json<Status> {
+    let mut status = node.status().await;
     status.members.retain(|member| member.profile.name == status.profile.name);
-    status
+    Json(status)
 }
 
 async fn obey(State(node): State<Handle>, Json(order): Json<Order>) -> (StatusCode, String) {
@@ -79,8 +86,7 @@ async fn obey(State(node): State<Handle>, Json(order): Json<Order>) -> (StatusCo
         return rebuild(node).await;
     }
     let is_stop = matches!(order, Order::Stop);
-    let logged =
-        |server: &Server| carry_out(server, order).map(|()| server.shard.node().log_horizon());
+    let logged = |server: &Server| carry_out(server, order).map(|()| server.log_horizon());
     let write = match node.ask(logged).await {
         Ok(write) => write,
         Err(refusal) => return (StatusCode::CONFLICT, refusal.to_string()),
@@ -88,7 +94,7 @@ async fn obey(State(node): State<Handle>, Json(order): Json<Order>) -> (StatusCo
     // Or a restart could undo an order that has been confirmed. But nothing is written before a raise,
     // which may need several members to be forgotten first.
     let is_unsynced = move |server: &Server| {
-        server.disk.synced() < write && server.shard.node().awaited_for_raise().is_empty()
+        server.common.disk.synced() < write && server.shard.node().awaited_for_raise().is_empty()
     };
     while !is_stop && node.ask(is_unsynced).await {
         tokio::time::sleep(TICK).await;

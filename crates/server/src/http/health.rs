@@ -12,17 +12,17 @@ use crate::node::Handle;
 type Verdict = Result<&'static str, (StatusCode, String)>;
 
 const TIMEOUT: Duration = Duration::from_secs(5);
-const STUCK: &str = "the node's thread does not answer";
+const STUCK: &str = "one of the node's threads does not answer";
 
 /// Fails only if restarting the node might help.
 pub async fn is_alive(State(node): State<Handle>) -> Verdict {
-    timeout(TIMEOUT, node.ask(|_| ())).await.map_err(|_| unavailable(STUCK))?;
+    timeout(TIMEOUT, node.gather(|_| (), |(), ()| ())).await.map_err(|_| unavailable(STUCK))?;
     Ok("ok\n")
 }
 
 /// Fails if clients would do better to connect to another node.
 pub async fn is_ready(State(node): State<Handle>) -> Verdict {
-    let status = timeout(TIMEOUT, node.ask(|server| server.shard.node().status())).await;
+    let status = timeout(TIMEOUT, node.status()).await;
     match obstacle(&status.map_err(|_| unavailable(STUCK))?) {
         None => Ok("ok\n"),
         Some(obstacle) => Err(unavailable(obstacle)),

@@ -1,4 +1,4 @@
-//! `/metrics`, for Prometheus. The node's thread keeps plain counters, and a scrape replicas them.
+//! `/metrics`, for Prometheus. Each shard keeps plain counters, and a scrape adds them up.
 
 use std::collections::BTreeMap;
 use std::fmt;
@@ -12,14 +12,18 @@ use prometheus_client::collector::Collector;
 use prometheus_client::encoding::{DescriptorEncoder, NoLabelSet, text};
 use prometheus_client::metrics::MetricType::{self, Counter, Gauge};
 use prometheus_client::registry::Registry;
-use shardline_postgres::Histogram;
-use shardline_replication::{CopyState, Outlook, Resilience};
+use shardline_postgres::{Histogram, Metrics};
+use shardline_replication::{CopyState, Outlook, Resilience, Status};
+use shardline_sql::{ExpiryMetrics, FeedMetrics};
 
-use crate::node::{Handle, Server};
+use super::add_counts;
+use crate::node::{Handle, Server, Shard};
 
 pub async fn scrape(State(node): State<Handle>) -> impl IntoResponse {
+    let shards = node.gather(Shards::take, Shards::merge).await;
+    let snapshot = node.ask(|server| Snapshot::take(server, shards)).await;
     let mut registry = Registry::with_prefix("shardline");
-    registry.register_collector(Box::new(node.ask(Snapshot::take).await));
+    registry.register_collector(Box::new(snapshot));
     let mut body = String::new();
     text::encode_registry(&mut body, &registry).expect("writing to a string cannot fail");
     ([(header::CONTENT_TYPE, "text/plain; version=0.0.4; charset=utf-8")], body)
@@ -36,13 +40,52 @@ struct Snapshot {
     fsync_time: Duration,
 }
 
+/// The figures of one shard, or the sums of several.
+struct Shards {
+    count: u64,
+    sql: Metrics,
+    expiry: ExpiryMetrics,
+    feed: FeedMetrics,
+    status: Status,
+    events: BTreeMap<&'static str, u64>,
+}
+
+impl Shards {
+    fn take(shard: &Shard) -> Shards {
+        Shards {
+            count: 1,
+            sql: shard.frontend.metrics(),
+            expiry: shard.engine.sweeps().metrics(),
+            feed: shard.engine.feed_metrics().get(),
+            status: shard.node().status(),
+            events: shard.node().counts(),
+        }
+    }
+
+    fn merge(self, other: Shards) -> Shards {
+        Shards {
+            count: self.count + other.count,
+            sql: self.sql.merge(other.sql),
+            expiry: ExpiryMetrics {
+                deleted: self.expiry.deleted + other.expiry.deleted,
+                failed: self.expiry.failed + other.expiry.failed,
+                lag: self.expiry.lag.max(other.expiry.lag),
+            },
+            // Only one shard in the cluster counts the slots.
+            feed: if other.feed.slots > self.feed.slots { other.feed } else { self.feed },
+            status: self.status.merge(other.status),
+            events: add_counts(self.events, other.events),
+        }
+    }
+}
+
 impl Snapshot {
-    fn take(server: &Server) -> Snapshot {
-        let (sql, peers) = (server.shard.frontend.metrics(), server.peers.traffic());
-        let (disk, memory) = (server.disk.progress(), &server.memory);
-        let expiry = server.shard.engine.sweeps().metrics();
-        let feed = server.shard.engine.feed_metrics().get();
-        let status = server.shard.node().status();
+    fn take(
+        server: &Server,
+        Shards { count, sql, expiry, feed, status, events }: Shards,
+    ) -> Snapshot {
+        let (disk, memory) = (server.common.disk.progress(), &server.memory);
+        let peers = server.peers.traffic();
         let read = |number: &AtomicU64| number.load(Ordering::Relaxed);
         let row_bytes = status.copies.iter().map(|copy| copy.bytes).sum();
         let nodes = status.members.iter().filter(|member| member.is_present()).count() as u64;
@@ -58,6 +101,7 @@ impl Snapshot {
             (Counter, "transactions_shed_total", "Refused because of overload", sql.shed),
             (Counter, "transactions_unknown_total", "Answered with SQLSTATE 08007", sql.unknown),
             (Gauge, "nodes", "Nodes that the cluster expects to be running", nodes),
+            (Gauge, "cores", "Threads that hold rows and serve clients", count),
             (Gauge, "peer_links", "Open connections to other nodes", peers.links),
             (Counter, "peer_links_broken_total", "Connections to other nodes lost", peers.links_broken),
             (Counter, "peer_packets_sent_total", "Packets sent to nodes", peers.packets_sent),
@@ -84,7 +128,6 @@ impl Snapshot {
             *replicas.entry(state_label(&copy.state)).or_default() += 1;
         }
         let fsync_time = Duration::from_micros(read(&disk.sync_micros));
-        let events = server.shard.node().counts();
         let resilience = server.shard.node().resilience();
         Snapshot { plain, replicas, events, resilience, latency: sql.latency, fsync_time }
     }

@@ -10,6 +10,7 @@ mod console;
 mod health;
 mod metrics;
 
+use std::collections::BTreeMap;
 use std::path::Path;
 use std::sync::Arc;
 
@@ -21,6 +22,11 @@ use tokio::net::TcpListener;
 
 use crate::certs::NodeCredentials;
 use crate::node::Handle;
+
+fn add_counts<K: Ord>(mut sums: BTreeMap<K, u64>, more: BTreeMap<K, u64>) -> BTreeMap<K, u64> {
+    more.into_iter().for_each(|(key, count)| *sums.entry(key).or_default() += count);
+    sums
+}
 
 pub fn start(
     listener: std::net::TcpListener,

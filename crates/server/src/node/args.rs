@@ -8,6 +8,7 @@ use bytesize::ByteSize;
 use shardline_replication::{Profile, Release};
 use shardline_wal::Route;
 
+use super::process::cores;
 use crate::ports;
 
 #[derive(clap::Args)]
@@ -27,6 +28,11 @@ pub struct Args {
     /// The peer addresses of some nodes of the cluster. The node's own may be among them.
     #[arg(long, value_name = "HOST:PORT", value_delimiter = ',', value_parser = host_and_port)]
     pub join: Vec<String>,
+    /// How many threads hold rows and serve clients. It can change at any restart [default: most
+    /// of the CPUs, divided by --nodes-on-disk, and at most one for each 512 MiB of --memory-limit]
+    #[arg(long, value_name = "COUNT", env = "SHARDLINE_CORES")]
+    #[arg(value_parser = clap::value_parser!(u16).range(1..=i64::from(cores::MOST)))]
+    pub cores: Option<u16>,
     /// Writes the log through the page cache, as on a file system without direct I/O.
     #[arg(long)]
     no_direct_io: bool,
@@ -71,8 +77,8 @@ pub struct Args {
     /// The most SQL connections at once.
     #[arg(long, value_name = "COUNT", default_value_t = 10_000, help_heading = "Limits")]
     pub max_connections: usize,
-    /// How many nodes have their data on this node's disk. The more, the larger its group commits;
-    /// and beyond 32, the longer it waits for a silent partner.
+    /// How many nodes have their data on this node's disk. The more, the fewer cores it takes; and
+    /// beyond 32, the longer it waits for a silent partner.
     #[arg(long, value_name = "COUNT", default_value_t = 1, help_heading = "Limits")]
     pub nodes_on_disk: u32,
     /// The log grows by at least this much between checkpoints.

@@ -1,8 +1,8 @@
 //! `shardline node`. The [`process`] has what there is one of: the directory, the log, the ports, the
 //! links to peers and the memory limit. A [`shard`] is a thread with its own rows and clients.
 //!
-//! There is one shard so far, and the process's tasks run on its thread. The disk and HTTP have a
-//! thread each, and reach that one only through queues.
+//! The process's tasks run on the first shard's thread. The disk and HTTP have a thread each, and
+//! reach the shards only through queues.
 //!
 //! There is no orderly shutdown. A node must survive a power cut anyway, so every stop is one, and
 //! recovery is tested each time that it starts.
@@ -17,10 +17,12 @@ use std::io::IsTerminal;
 use std::process::ExitCode;
 
 use anyhow::Result;
+use shardline_replication::ShardId;
 use tracing::error;
 
 pub use args::{Args, zone_label};
 pub use process::{Directory, Handle, Server};
+pub use shard::Shard;
 
 use crate::tuning::huge_pages;
 use args::LogFormat;
@@ -50,5 +52,7 @@ fn serve(args: Args) -> Result<Infallible> {
         rustix::process::setsid()?;
     }
     let setup = Setup::claim(args)?;
-    shard::spawn_thread(move || process::serve(setup))?.join().expect("a panic aborts")
+    shard::spawn_thread(ShardId::FIRST, move || process::serve(setup))?
+        .join()
+        .expect("a panic aborts")
 }

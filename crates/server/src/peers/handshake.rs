@@ -17,9 +17,10 @@ use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt};
 use tokio::net::{TcpSocket, TcpStream};
 use tokio::task::JoinSet;
 use tokio::time::{sleep, timeout};
-use tokio_rustls::{TlsAcceptor, TlsConnector};
+use tokio_rustls::{TlsAcceptor, TlsConnector, TlsStream};
 
 use super::frame::{self, Kind};
+use super::wire::Wire;
 use crate::certs::{NodeCredentials, PEER_NAME};
 
 /// TCP repeats a lost SYN after one second, then two, then four. A fresh attempt this often finds a
@@ -31,15 +32,37 @@ const ANSWER_TIMEOUT: Duration = Duration::from_secs(10);
 /// Not the clients' thread, so that a failover does not wait behind a pool that reconnects.
 static THREAD: HandshakeThread = HandshakeThread::named("peer-tls");
 
-pub trait Stream: AsyncRead + AsyncWrite + AsRawFd + Unpin {}
-impl<S: AsyncRead + AsyncWrite + AsRawFd + Unpin> Stream for S {}
+trait Stream: AsyncRead + AsyncWrite + Unpin {
+    fn into_wire(self: Box<Self>) -> io::Result<Wire>;
+}
+
+impl Stream for TcpStream {
+    fn into_wire(self: Box<Self>) -> io::Result<Wire> {
+        Wire::new(*self, None)
+    }
+}
+
+impl Stream for TlsStream<TcpStream> {
+    fn into_wire(self: Box<Self>) -> io::Result<Wire> {
+        match *self {
+            TlsStream::Client(stream) => {
+                let (socket, tls) = stream.into_inner();
+                Wire::new(socket, Some(tls.into()))
+            }
+            TlsStream::Server(stream) => {
+                let (socket, tls) = stream.into_inner();
+                Wire::new(socket, Some(tls.into()))
+            }
+        }
+    }
+}
 
 /// With credentials, each end proves to the other that it is one of the cluster's nodes.
 pub type Tls = Option<Arc<NodeCredentials>>;
 
 /// A connection whose other end has sent its hello.
 pub struct Opened {
-    pub stream: Box<dyn Stream>,
+    pub wire: Wire,
     pub hello: Hello,
     /// Whether this end dialled, in which case it has yet to send its hello.
     pub dialled: bool,
@@ -85,11 +108,11 @@ async fn attempt(address: String, tls: Tls) -> io::Result<Opened> {
         Some(tls) => {
             let name = ServerName::try_from(PEER_NAME).expect("a valid name");
             let handshake = TlsConnector::from(tls.peer_client.clone()).connect(name, connected?);
-            Box::new(THREAD.run(handshake).await?)
+            Box::new(TlsStream::from(THREAD.run(handshake).await?))
         }
     };
     let hello = read_hello(&mut stream).await?;
-    Ok(Opened { stream, hello, dialled: true })
+    Ok(Opened { wire: stream.into_wire()?, hello, dialled: true })
 }
 
 async fn connect(address: SocketAddr) -> io::Result<TcpStream> {
@@ -110,13 +133,13 @@ pub async fn answer(socket: TcpStream, tls: &Tls, own: Hello) -> io::Result<Open
             None => Box::new(socket),
             Some(tls) => {
                 let handshake = TlsAcceptor::from(tls.peer_server.clone()).accept(socket);
-                Box::new(THREAD.run(handshake).await?)
+                Box::new(TlsStream::from(THREAD.run(handshake).await?))
             }
         };
         stream.write_all(&opening(&own)).await?;
         stream.flush().await?;
         let hello = read_hello(&mut stream).await?;
-        Ok(Opened { stream, hello, dialled: false })
+        Ok(Opened { wire: stream.into_wire()?, hello, dialled: false })
     };
     timeout(ANSWER_TIMEOUT, exchange).await?
 }

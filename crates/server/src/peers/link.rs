@@ -1,19 +1,20 @@
-//! One open connection to another node, used in both directions.
+//! One open connection to another node, used in both directions by all shards.
 //!
-//! Whoever sends writes to the socket at once, so a packet does not wait behind the client replies
-//! of the same turn. The link's own task reads, and writes what the socket had no room for.
+//! No thread waits for another's system call. One that finds the socket being read or written
+//! leaves a note, and the thread that has it goes round once more.
 
-use std::cell::{Cell, RefCell};
+use std::collections::VecDeque;
 use std::io;
-use std::pin::Pin;
-use std::task::{Context, Poll, Waker, ready};
+use std::mem::{swap, take};
+use std::os::fd::{AsFd, AsRawFd, BorrowedFd};
+use std::task::{Context, Poll, Waker};
 use std::time::{Duration, Instant};
 
-use shardline_replication::Peer;
-use tokio::io::{AsyncRead, AsyncWrite, ReadBuf};
+use parking_lot::{Mutex, MutexGuard};
+use shardline_replication::{Malformed, Peer};
 
-use super::frame::{self, Kind};
-use super::handshake::Stream;
+use super::frame::{self, Kind, Splitter};
+use super::wire::Wire;
 
 /// Bytes that arrive are answered after about this long, with `Heard` if with nothing else.
 const ANSWER_AFTER: Duration = Duration::from_millis(200);
@@ -23,7 +24,7 @@ const DEAD_AFTER: Duration = Duration::from_secs(10);
 /// The most that may wait for a peer that does not answer, and for one that does.
 pub const SILENT_BACKLOG_BYTES: usize = 64 << 20;
 const BACKLOG_BYTES: usize = frame::MAX_PACKET_BYTES + SILENT_BACKLOG_BYTES;
-/// The most memory that a link keeps for an empty outbox, and for how long.
+/// The most memory that a link keeps for each empty buffer, and for how long.
 const KEPT_BYTES: usize = 128 << 10;
 const KEPT_FOR: Duration = Duration::from_secs(1);
 
@@ -31,104 +32,242 @@ pub struct Link {
     pub peer: Peer,
     pub dialled: bool,
     pub opened: Instant,
-    /// Another process has its peer's name, and would seem to have failed if this one were heard.
-    pub is_ignored: Cell<bool>,
-    socket: RefCell<Socket>,
-    /// When a packet last went either way.
-    used: Cell<Instant>,
-    awaiting_answer_since: Cell<Option<Instant>>,
-    owing_answer_since: Cell<Option<Instant>>,
-    said_goodbye: Cell<bool>,
-    /// As `new_segments` last found them.
-    segments: Cell<(u32, u32)>,
+    wire: Wire,
+    state: Mutex<State>,
 }
 
-struct Socket {
-    stream: Box<dyn Stream>,
-    outbox: Vec<u8>,
-    /// How much of the outbox has been written.
-    written: usize,
+struct State {
+    sending: Sending,
+    receiving: Receiving,
+    /// When a packet last went either way.
+    used: Instant,
+    awaiting_answer_since: Option<Instant>,
+    owing_answer_since: Option<Instant>,
+    /// As `new_segments` last found them.
+    segments: (u32, u32),
     failure: Option<io::Error>,
-    /// The link's task.
-    waker: Waker,
+    task: Waker,
+}
+
+#[derive(Default)]
+struct Sending {
+    outbox: Vec<u8>,
+    /// What has left the outbox, and how much of it is written. A thread takes it while it writes.
+    current: Option<(Vec<u8>, usize)>,
+    flushed_at: Option<Instant>,
+    is_flush_wanted: bool,
+    /// Whether the socket has had an event since the last write began.
+    may_have_room: bool,
+    is_blocked: bool,
+    said_goodbye: bool,
+}
+
+#[derive(Default)]
+struct Receiving {
+    /// A thread takes it while it reads.
+    splitter: Option<Splitter>,
+    is_readable: bool,
+    has_hung_up: bool,
+    /// Another process has the peer's name, and would seem to have failed if this one were heard.
+    is_ignored: bool,
+    /// A hello or a goodbye, and all that has come since. The link's task handles them in order.
+    held: Option<VecDeque<(Kind, Vec<u8>)>>,
+}
+
+/// What a link's task is to do next.
+pub enum Step {
+    Handle(Kind, Vec<u8>),
+    End(io::Result<()>),
 }
 
 impl Link {
     /// `outbox` is what to send first.
-    pub fn new(stream: Box<dyn Stream>, peer: Peer, dialled: bool, outbox: Vec<u8>) -> Link {
-        let (now, waker) = (Instant::now(), Waker::noop().clone());
-        Link {
-            peer,
-            dialled,
-            opened: now,
-            is_ignored: Cell::new(false),
-            used: Cell::new(now),
-            awaiting_answer_since: Cell::new((!outbox.is_empty()).then_some(now)),
-            owing_answer_since: Cell::new((!dialled).then_some(now)),
-            said_goodbye: Cell::new(false),
-            segments: Cell::default(),
-            socket: RefCell::new(Socket { stream, outbox, written: 0, failure: None, waker }),
-        }
+    pub fn new(wire: Wire, peer: Peer, dialled: bool, outbox: Vec<u8>) -> Link {
+        let now = Instant::now();
+        let state = State {
+            used: now,
+            awaiting_answer_since: (!outbox.is_empty()).then_some(now),
+            owing_answer_since: (!dialled).then_some(now),
+            sending: Sending { outbox, current: Some((Vec::new(), 0)), ..Sending::default() },
+            receiving: Receiving { splitter: Some(Splitter::default()), ..Receiving::default() },
+            segments: (0, 0),
+            failure: None,
+            task: Waker::noop().clone(),
+        };
+        Link { peer, dialled, opened: now, wire, state: Mutex::new(state) }
     }
 
     pub fn send(&self, now: Instant, kind: Kind, body: &[u8]) {
+        self.queue(now, kind, body);
+        self.flush(now);
+    }
+
+    /// Adds a frame to the next flush. Returns false if it comes after the goodbye.
+    pub fn queue(&self, now: Instant, kind: Kind, body: &[u8]) -> bool {
+        let state = &mut *self.state.lock();
         match kind {
+            _ if state.sending.said_goodbye => return false,
             Kind::Packet | Kind::Hello => {
-                self.used.set(now);
-                self.awaiting_answer_since.update(|since| since.or(Some(now)));
+                state.used = now;
+                state.awaiting_answer_since.get_or_insert(now);
             }
-            Kind::Goodbye => self.said_goodbye.set(true),
+            Kind::Goodbye => state.sending.said_goodbye = true,
             Kind::Heard => {}
         }
-        self.owing_answer_since.set(None);
-        let limit = if self.is_silent(now) { SILENT_BACKLOG_BYTES } else { BACKLOG_BYTES };
-        let sent = self.socket.borrow_mut().send(kind, body, limit);
-        if let Err(error) = sent {
-            self.close(error);
+        state.owing_answer_since = None;
+        let limit = if state.is_silent(now) { SILENT_BACKLOG_BYTES } else { BACKLOG_BYTES };
+        let Sending { outbox, current, .. } = &mut state.sending;
+        if outbox.len() + current.as_ref().map_or(0, |(bytes, done)| bytes.len() - done) > limit {
+            state.fail(io::Error::other("it does not read what is sent to it"));
+        } else {
+            frame::append(outbox, kind, body);
+        }
+        true
+    }
+
+    pub fn flush(&self, now: Instant) {
+        self.flush_spaced(now, Duration::ZERO);
+    }
+
+    /// Flushes, unless the last flush was less than `spacing` ago. Returns false if frames wait for that.
+    pub fn flush_spaced(&self, now: Instant, spacing: Duration) -> bool {
+        let mut state = self.state.lock();
+        let Sending { outbox, flushed_at, is_blocked, .. } = &mut state.sending;
+        if outbox.is_empty() || *is_blocked {
+            return true;
+        } else if flushed_at.is_some_and(|last| now - last < spacing) {
+            return false;
+        }
+        *flushed_at = Some(now);
+        self.write(&mut state);
+        true
+    }
+
+    fn write(&self, state: &mut MutexGuard<State>) {
+        state.sending.is_flush_wanted = true;
+        let Some((mut bytes, mut written)) = state.sending.current.take() else { return };
+        while take(&mut state.sending.is_flush_wanted) {
+            if bytes.is_empty() {
+                swap(&mut bytes, &mut state.sending.outbox);
+            }
+            state.sending.is_flush_wanted = !state.sending.outbox.is_empty();
+            state.sending.may_have_room = false;
+            match MutexGuard::unlocked(state, || self.wire.write(&bytes, &mut written)) {
+                Ok(()) => {
+                    written = 0;
+                    bytes.clear();
+                    bytes.shrink_to(KEPT_BYTES);
+                }
+                Err(error) if error.kind() == io::ErrorKind::WouldBlock => {
+                    let sending = &mut state.sending;
+                    sending.is_flush_wanted = sending.may_have_room;
+                    sending.is_blocked = !sending.may_have_room;
+                }
+                Err(error) => return state.fail(error),
+            }
+        }
+        state.sending.current = Some((bytes, written));
+        if state.sending.said_goodbye {
+            state.task.wake_by_ref();
+        }
+    }
+
+    /// For an event of its socket: writes what had no room, and reads about one `buffer`.
+    /// Returns false if more is left to read.
+    pub fn on_event(
+        &self,
+        has_hung_up: bool,
+        buffer: &mut [u8],
+        receive: &mut impl FnMut(Instant, &[u8]) -> Result<(), Malformed>,
+    ) -> bool {
+        let mut state = self.state.lock();
+        state.sending.may_have_room = true;
+        if take(&mut state.sending.is_blocked) {
+            self.write(&mut state);
+        }
+        state.receiving.is_readable = true;
+        state.receiving.has_hung_up |= has_hung_up;
+        let Some(mut splitter) = state.receiving.splitter.take() else { return true };
+        let mut total = 0;
+        while total < buffer.len() && take(&mut state.receiving.is_readable) {
+            match MutexGuard::unlocked(&mut state, || self.read(&mut splitter, buffer, receive)) {
+                Ok(0) => {}
+                Ok(count) => {
+                    total += count;
+                    // The end of the stream has no event of its own if it came with the last bytes.
+                    state.receiving.is_readable |= count == buffer.len()
+                        || state.receiving.has_hung_up
+                        || !self.wire.reads_all_at_once();
+                }
+                Err(error) => {
+                    state.fail(error);
+                    return true;
+                }
+            }
+        }
+        state.receiving.splitter = Some(splitter);
+        !state.receiving.is_readable
+    }
+
+    fn read(
+        &self,
+        splitter: &mut Splitter,
+        buffer: &mut [u8],
+        receive: &mut impl FnMut(Instant, &[u8]) -> Result<(), Malformed>,
+    ) -> io::Result<usize> {
+        let count @ 1.. = self.wire.read(buffer)? else { return Ok(0) };
+        let now = Instant::now();
+        self.state.lock().awaiting_answer_since = None;
+        splitter.feed(&buffer[..count], |kind, body| {
+            let is_due = self.state.lock().take_frame(now, kind, body);
+            if is_due { receive(now, body).map_err(frame::invalid) } else { Ok(()) }
+        })?;
+        if splitter.is_in_mid_frame() {
+            self.state.lock().owe_answer(now);
+        }
+        Ok(count)
+    }
+
+    /// For the link's task. Once that has heard a goodbye, the link ends when all is written.
+    pub fn poll_step(&self, cx: &mut Context<'_>, heard_goodbye: bool) -> Poll<Step> {
+        let State { sending, receiving, failure, task, .. } = &mut *self.state.lock();
+        task.clone_from(cx.waker());
+        if let Some((kind, body)) = receiving.held.as_mut().and_then(VecDeque::pop_front) {
+            return Poll::Ready(Step::Handle(kind, body));
+        }
+        receiving.held = None;
+        let is_written =
+            sending.outbox.is_empty() && sending.current.is_some() && !sending.is_blocked;
+        match failure.take() {
+            Some(error) => Poll::Ready(Step::End(Err(error))),
+            None if heard_goodbye && is_written => Poll::Ready(Step::End(Ok(()))),
+            None => Poll::Pending,
         }
     }
 
     /// Makes the link's task end with this error.
     pub fn close(&self, error: io::Error) {
-        let mut socket = self.socket.borrow_mut();
-        socket.failure.get_or_insert(error);
-        socket.waker.wake_by_ref();
+        self.state.lock().fail(error);
     }
 
-    /// For the link's task. Ready when all that was sent has been written.
-    pub fn poll_flush(&self, cx: &mut Context<'_>) -> Poll<io::Result<()>> {
-        let mut socket = self.socket.borrow_mut();
-        socket.waker.clone_from(cx.waker());
-        match socket.failure.take() {
-            Some(error) => Poll::Ready(Err(error)),
-            None => socket.poll_flush(cx),
-        }
-    }
-
-    /// For the link's task. Never reads nothing: the end of the stream is an error.
-    pub fn poll_read(&self, cx: &mut Context<'_>, into: &mut ReadBuf) -> Poll<io::Result<()>> {
-        ready!(Pin::new(&mut self.socket.borrow_mut().stream).poll_read(cx, into))?;
-        if into.filled().is_empty() {
-            return Poll::Ready(Err(io::ErrorKind::UnexpectedEof.into()));
-        }
-        self.awaiting_answer_since.set(None);
-        Poll::Ready(Ok(()))
-    }
-
-    /// Notes that something arrived whose sender awaits an answer.
-    pub fn owe_answer(&self, now: Instant) {
-        self.used.set(now);
-        self.owing_answer_since.update(|since| since.or(Some(now)));
+    /// Drops the packets and hellos that come from now on.
+    pub fn ignore(&self) {
+        let receiving = &mut self.state.lock().receiving;
+        receiving.is_ignored = true;
+        receiving.held.iter_mut().for_each(|held| held.retain(|it| it.0 == Kind::Goodbye));
     }
 
     /// Answers what is still unanswered, and gives up on a peer that has long been silent.
     pub fn maintain(&self, now: Instant) {
-        if lasted(&self.awaiting_answer_since, now, DEAD_AFTER) {
-            self.close(io::ErrorKind::TimedOut.into());
-        } else if lasted(&self.owing_answer_since, now, ANSWER_AFTER) {
+        let mut state = self.state.lock();
+        if lasted(state.awaiting_answer_since, now, DEAD_AFTER) {
+            state.fail(io::ErrorKind::TimedOut.into());
+        } else if lasted(state.owing_answer_since, now, ANSWER_AFTER) {
+            drop(state);
             self.send(now, Kind::Heard, &[]);
-        } else if self.idle_for(now) > KEPT_FOR {
-            self.socket.borrow_mut().outbox.shrink_to_fit();
+        } else if now - state.used > KEPT_FOR {
+            state.sending.outbox.shrink_to_fit();
+            state.sending.current.iter_mut().for_each(|(bytes, _)| bytes.shrink_to_fit());
         }
     }
 
@@ -137,57 +276,67 @@ impl Link {
         if self.idle_for(now) > SILENT_AFTER {
             return None;
         }
-        let (sent, resent) = crate::ports::segments(self.socket.borrow().stream.as_raw_fd())?;
-        let before = self.segments.get();
+        let (sent, resent) = crate::ports::segments(self.as_fd().as_raw_fd())?;
+        let segments = &mut self.state.lock().segments;
+        let before = *segments;
         // It falls when a retransmission turns out to have been needless.
         let resent = resent.max(before.1);
-        self.segments.set((sent, resent));
+        *segments = (sent, resent);
         (sent != before.0).then(|| (sent.wrapping_sub(before.0), resent - before.1))
     }
 
     pub fn is_silent(&self, now: Instant) -> bool {
-        lasted(&self.awaiting_answer_since, now, SILENT_AFTER)
+        self.state.lock().is_silent(now)
     }
 
     pub fn idle_for(&self, now: Instant) -> Duration {
-        now - self.used.get()
+        now - self.state.lock().used
     }
 
     pub fn has_said_goodbye(&self) -> bool {
-        self.said_goodbye.get()
+        self.state.lock().sending.said_goodbye
     }
 }
 
-fn lasted(since: &Cell<Option<Instant>>, now: Instant, span: Duration) -> bool {
-    since.get().is_some_and(|since| now - since >= span)
+impl AsFd for Link {
+    fn as_fd(&self) -> BorrowedFd<'_> {
+        self.wire.as_fd()
+    }
 }
 
-impl Socket {
-    fn send(&mut self, kind: Kind, body: &[u8], backlog_limit: usize) -> io::Result<()> {
-        if self.outbox.len() - self.written > backlog_limit {
-            return Err(io::Error::other("it does not read what is sent to it"));
+fn lasted(since: Option<Instant>, now: Instant, span: Duration) -> bool {
+    since.is_some_and(|since| now - since >= span)
+}
+
+impl State {
+    /// Returns whether it is a packet that its reader is to hand over.
+    fn take_frame(&mut self, now: Instant, kind: Kind, body: &[u8]) -> bool {
+        match kind {
+            Kind::Heard => return false,
+            Kind::Packet | Kind::Hello if self.receiving.is_ignored => return false,
+            Kind::Packet | Kind::Hello => self.owe_answer(now),
+            Kind::Goodbye => {}
         }
-        frame::append(&mut self.outbox, kind, body);
-        let waker = self.waker.clone();
-        match self.poll_flush(&mut Context::from_waker(&waker)) {
-            Poll::Ready(written) => written,
-            Poll::Pending => Ok(()),
+        if kind == Kind::Packet && self.receiving.held.is_none() {
+            return true;
         }
+        self.receiving.held.get_or_insert_default().push_back((kind, body.to_vec()));
+        self.task.wake_by_ref();
+        false
     }
 
-    fn poll_flush(&mut self, cx: &mut Context<'_>) -> Poll<io::Result<()>> {
-        while self.written < self.outbox.len() {
-            if self.written > self.outbox.len() / 2 {
-                self.outbox.drain(..std::mem::take(&mut self.written));
-            }
-            match ready!(Pin::new(&mut self.stream).poll_write(cx, &self.outbox[self.written..]))? {
-                0 => return Poll::Ready(Err(io::ErrorKind::WriteZero.into())),
-                count => self.written += count,
-            }
-        }
-        self.written = 0;
-        self.outbox.clear();
-        self.outbox.shrink_to(KEPT_BYTES);
-        Pin::new(&mut self.stream).poll_flush(cx)
+    /// Notes that something arrived whose sender awaits an answer.
+    fn owe_answer(&mut self, now: Instant) {
+        self.used = now;
+        self.owing_answer_since.get_or_insert(now);
+    }
+
+    fn is_silent(&self, now: Instant) -> bool {
+        lasted(self.awaiting_answer_since, now, SILENT_AFTER)
+    }
+
+    fn fail(&mut self, error: io::Error) {
+        self.failure.get_or_insert(error);
+        self.task.wake_by_ref();
     }
 }

@@ -7,35 +7,41 @@
 //! A cut network sends no error, and after it heals TCP may sleep for as long as the cut lasted. So
 //! a link that stays silent is replaced by whichever fresh connection gets through first. It is kept
 //! until then, since its peer may only be slow.
+//!
+//! [`Peers`] opens and closes links, on the first shard's thread. Each shard uses them through a [`Port`].
 
 mod frame;
 mod handshake;
 mod join;
 mod link;
+mod network;
 mod rivals;
 #[cfg(test)]
 mod tests;
+mod wire;
 
-use std::cell::{Cell, RefCell};
+use std::cell::Cell;
 use std::future::poll_fn;
 use std::io;
-use std::mem::{MaybeUninit, take};
+use std::mem::take;
 use std::rc::Rc;
-use std::task::{Context, Poll, ready};
+use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-use rustc_hash::FxHashMap;
 use shardline_replication::{ClusterId, Hello, Malformed, NodeId, Packet, Peer, Profile, Refusal};
-use tokio::io::ReadBuf;
+use tokio::io::Interest;
+use tokio::io::unix::AsyncFd;
 use tokio::net::TcpListener;
+use tokio::sync::mpsc::{UnboundedReceiver, unbounded_channel};
 use tokio::task::spawn_local;
 use tokio::time::sleep;
-use tracing::{debug, error, info, warn};
+use tracing::{debug, info, warn};
 
 use crate::ports::{self, Callers};
-use frame::{Kind, Splitter};
+use frame::Kind;
 use handshake::{Opened, Tls};
-use link::Link;
+use link::{Link, Step};
+pub use network::{Network, Port};
 
 /// How often `Peers::maintain` should be called.
 pub const MAINTENANCE_INTERVAL: Duration = Duration::from_millis(200);
@@ -49,8 +55,6 @@ const YOUNG: Duration = Duration::from_secs(1);
 const GOODBYE_TIMEOUT: Duration = Duration::from_secs(5);
 const FIRST_BACK_OFF: Duration = Duration::from_millis(5);
 const LAST_BACK_OFF: Duration = Duration::from_millis(200);
-/// The most that is read from one link before others have their turn.
-const READ_BYTES: usize = 256 << 10;
 
 /// The node that the packets are from and for.
 pub trait Endpoint {
@@ -83,18 +87,15 @@ pub struct Peers {
     endpoint: Rc<dyn Endpoint>,
     id: NodeId,
     tls: Tls,
-    routes: RefCell<FxHashMap<NodeId, Route>>,
+    pub network: Arc<Network>,
     /// The cluster that this node last named to all its peers.
     announced: Cell<Option<ClusterId>>,
-    /// All links read into this one buffer.
-    read_buffer: RefCell<Box<[MaybeUninit<u8>]>>,
-    traffic: RefCell<Traffic>,
 }
 
 /// The way to one peer.
 #[derive(Default)]
 struct Route {
-    link: Option<Rc<Link>>,
+    link: Option<Arc<Link>>,
     /// Frames that wait for a link.
     waiting: Vec<u8>,
     dialling: bool,
@@ -102,39 +103,23 @@ struct Route {
 }
 
 impl Peers {
-    pub fn start(endpoint: Rc<dyn Endpoint>, listener: TcpListener, tls: Tls) -> Rc<Peers> {
-        let hello = endpoint.hello();
-        let peers = Rc::new(Peers {
-            endpoint,
-            id: hello.profile.id(),
-            tls,
-            routes: RefCell::default(),
-            announced: Cell::new(hello.cluster),
-            read_buffer: RefCell::new(Box::new_uninit_slice(READ_BYTES)),
-            traffic: RefCell::default(),
-        });
+    pub fn start(
+        endpoint: Rc<dyn Endpoint>,
+        listener: TcpListener,
+        tls: Tls,
+    ) -> io::Result<Rc<Peers>> {
+        let (hello, (to_dial, wanted)) = (endpoint.hello(), unbounded_channel());
+        let network = Arc::new(Network::new(to_dial)?);
+        // SAFETY: the network owns its descriptor for life, and the `AsyncFd` keeps it alive.
+        #[expect(unsafe_code, reason = "tokio has no safe way to watch an epoll set")]
+        let input =
+            unsafe { AsyncFd::register_with_interest(network.clone(), Interest::READABLE) }?;
+        let (id, announced) = (hello.profile.id(), Cell::new(hello.cluster));
+        let peers = Rc::new(Peers { endpoint, id, tls, network, announced });
         spawn_local(peers.clone().accept(listener));
-        peers
-    }
-
-    pub fn send(self: &Rc<Self>, now: Instant, Packet { to, bytes }: Packet) {
-        if bytes.len() > frame::MAX_PACKET_BYTES {
-            let peer = self.endpoint.name_of(to);
-            return error!(peer, bytes = bytes.len(), "dropped a packet that is too long to send");
-        }
-        let mut traffic = self.traffic.borrow_mut();
-        traffic.packets_sent += 1;
-        traffic.bytes_sent += bytes.len() as u64;
-
-        let mut routes = self.routes.borrow_mut();
-        let route = routes.entry(to).or_default();
-        if let Some(link) = &route.link {
-            return link.send(now, Kind::Packet, &bytes);
-        }
-        if route.waiting.len() < link::SILENT_BACKLOG_BYTES {
-            frame::append(&mut route.waiting, Kind::Packet, &bytes);
-        }
-        self.start_dialling(to, route);
+        spawn_local(peers.clone().dial_on_demand(wanted));
+        spawn_local(peers.clone().read_when_woken(input));
+        Ok(peers)
     }
 
     /// Keeps the links healthy, and tells peers when this node has come to belong to a cluster.
@@ -142,35 +127,40 @@ impl Peers {
         let hello = self.endpoint.hello();
         let changed = (self.announced.replace(hello.cluster) != hello.cluster)
             .then(|| frame::encode_hello(&hello));
-        let mut routes = self.routes.borrow_mut();
+        let mut routes = self.network.routes.lock();
         routes
             .retain(|_, route| route.link.is_some() || route.dialling || !route.back_off.is_zero());
         let idle_after = if routes.len() > MANY_LINKS { IDLE_AMONG_MANY } else { IDLE_AFTER };
+        let (mut idle, mut used) = (Vec::new(), Vec::new());
         for (&node, route) in routes.iter_mut() {
-            if let Some(link) = route.link.take_if(|link| link.idle_for(now) > idle_after) {
-                retire(&link);
+            idle.extend(route.link.take_if(|link| link.idle_for(now) > idle_after));
+            used.extend(route.link.clone());
+            if route.link.as_ref().is_some_and(|link| link.is_silent(now)) {
+                self.network.start_dialling(node, route);
             }
-            let Some(link) = &route.link else { continue };
+        }
+        // Other shards need the routes, and the rest makes system calls.
+        drop(routes);
+        idle.iter().for_each(retire);
+        for link in used {
             if let Some(hello) = &changed {
                 link.send(now, Kind::Hello, hello);
             }
             link.maintain(now);
             if let Some((sent, resent)) = link.new_segments(now) {
-                self.endpoint.on_segments(node, sent, resent);
-            }
-            if link.is_silent(now) {
-                self.start_dialling(node, route);
+                self.endpoint.on_segments(link.peer.node, sent, resent);
             }
         }
     }
 
     pub fn traffic(&self) -> Traffic {
-        let links = self.routes.borrow().values().filter(|route| route.link.is_some()).count();
-        Traffic { links: links as u64, ..*self.traffic.borrow() }
+        let links =
+            self.network.routes.lock().values().filter(|route| route.link.is_some()).count();
+        Traffic { links: links as u64, ..*self.network.traffic.lock() }
     }
 
-    fn working_link(&self, node: NodeId) -> Option<Rc<Link>> {
-        let link = self.routes.borrow().get(&node)?.link.clone();
+    fn working_link(&self, node: NodeId) -> Option<Arc<Link>> {
+        let link = self.network.routes.lock().get(&node)?.link.clone();
         link.filter(|link| !link.is_silent(Instant::now()))
     }
 
@@ -197,22 +187,20 @@ impl Peers {
         }
     }
 
-    fn start_dialling(self: &Rc<Self>, node: NodeId, route: &mut Route) {
-        if route.dialling {
-            return;
+    async fn dial_on_demand(self: Rc<Self>, mut wanted: UnboundedReceiver<(NodeId, Duration)>) {
+        while let Some((node, back_off)) = wanted.recv().await {
+            let peers = self.clone();
+            spawn_local(async move {
+                if !back_off.is_zero() {
+                    sleep(back_off).await;
+                }
+                let outcome = peers.dial(node).await;
+                peers.network.routes.lock().entry(node).or_default().dialling = false;
+                if let Err(error) = outcome {
+                    peers.dial_failed(node, error);
+                }
+            });
         }
-        route.dialling = true;
-        let (peers, back_off) = (self.clone(), route.back_off);
-        spawn_local(async move {
-            if !back_off.is_zero() {
-                sleep(back_off).await;
-            }
-            let outcome = peers.dial(node).await;
-            peers.routes.borrow_mut().entry(node).or_default().dialling = false;
-            if let Err(error) = outcome {
-                peers.dial_failed(node, error);
-            }
-        });
     }
 
     async fn dial(self: &Rc<Self>, node: NodeId) -> io::Result<()> {
@@ -233,38 +221,44 @@ impl Peers {
         if self.working_link(node).is_some() {
             return;
         }
-        let mut routes = self.routes.borrow_mut();
+        let mut routes = self.network.routes.lock();
         let route = routes.entry(node).or_default();
         route.waiting = Vec::new();
-        if route.back_off < 2 * FIRST_BACK_OFF {
+        let is_news = route.back_off < 2 * FIRST_BACK_OFF;
+        let is_silent = error.kind() == io::ErrorKind::TimedOut;
+        let link = route.link.clone();
+        if is_silent {
+            route.back_off = 2 * FIRST_BACK_OFF;
+        } else if link.is_none() {
+            route.back_off_further();
+        }
+        drop(routes);
+        if is_news {
             let address = self.endpoint.address_of(node);
             warn!(peer = self.endpoint.name_of(node), address, %error, "could not reach a peer");
         }
-        if error.kind() == io::ErrorKind::TimedOut {
+        match link {
             // Silence is no proof of anything, and the node has its own pings for it.
-            route.back_off = 2 * FIRST_BACK_OFF;
-        } else if let Some(link) = &route.link {
-            link.close(error);
-        } else {
-            route.back_off_further();
-            self.endpoint.link_broken(node);
+            _ if is_silent => {}
+            Some(link) => link.close(error),
+            None => self.endpoint.link_broken(node),
         }
     }
 
     /// Makes a link of a connection, if the node accepts its hello.
-    fn adopt(self: &Rc<Self>, Opened { stream, hello, dialled }: Opened) -> io::Result<()> {
+    fn adopt(self: &Rc<Self>, Opened { wire, hello, dialled }: Opened) -> io::Result<()> {
         let peer = hello.peer();
         if peer.node == self.id {
             return Err(frame::invalid("it has the same name as this node"));
         }
         self.endpoint.on_hello(hello).map_err(frame::invalid)?;
 
-        let mut routes = self.routes.borrow_mut();
+        let mut routes = self.network.routes.lock();
         let route = routes.entry(peer.node).or_default();
         let mut outbox =
             if dialled { handshake::opening(&self.endpoint.hello()) } else { Vec::new() };
         outbox.append(&mut take(&mut route.waiting));
-        let link = Rc::new(Link::new(stream, peer, dialled, outbox));
+        let link = Arc::new(Link::new(wire, peer, dialled, outbox));
         spawn_local(self.clone().carry(link.clone()));
 
         // A peer that dials again has given up on the old link. But if both ends dialled at once,
@@ -274,90 +268,69 @@ impl Peers {
             crossed && link.opened - old.opened < YOUNG && old.dialled == (self.id < peer.node)
         });
         let spare = if keeps_old { Some(link) } else { route.link.replace(link) };
-        spare.inspect(retire).inspect(|spare| spare.is_ignored.set(spare.peer != peer));
+        drop(routes);
+        spare.inspect(retire).filter(|spare| spare.peer != peer).inspect(|spare| spare.ignore());
         Ok(())
     }
 
     // ---- Open links ----
 
+    /// Reads what no shard was awake to read.
+    async fn read_when_woken(self: Rc<Self>, input: AsyncFd<Arc<Network>>) {
+        let mut port = self.network.port();
+        while let Ok(mut readiness) = input.readable().await {
+            let has_more = port.poll(|now, from, packet| self.endpoint.receive(now, from, packet));
+            port.report();
+            if has_more { tokio::task::yield_now().await } else { readiness.clear_ready() }
+        }
+    }
+
     /// A link's task, from its hello to its end.
-    async fn carry(self: Rc<Self>, link: Rc<Link>) {
-        let (mut splitter, mut heard_goodbye) = (Splitter::default(), false);
-        let ended = poll_fn(|cx| {
-            let flushed = link.poll_flush(cx)?;
-            if heard_goodbye {
-                return flushed.map(Ok);
-            }
-            self.poll_frames(cx, &link, &mut splitter, &mut heard_goodbye)
-        });
-        if let Err(error) = ended.await
+    async fn carry(self: Rc<Self>, link: Arc<Link>) {
+        let ended = self.attend(&link).await;
+        self.network.unwatch(&link);
+        if let Err(error) = ended
             && self.stop_using(&link)
         {
             info!(peer = self.endpoint.name_of(link.peer.node), %error, "lost the connection to a peer");
-            self.traffic.borrow_mut().links_broken += 1;
+            self.network.traffic.lock().links_broken += 1;
             self.endpoint.link_broken(link.peer.node);
         }
     }
 
-    /// Hands over what has arrived. It is ready only with an error.
-    fn poll_frames(
-        &self,
-        cx: &mut Context<'_>,
-        link: &Rc<Link>,
-        splitter: &mut Splitter,
-        heard_goodbye: &mut bool,
-    ) -> Poll<io::Result<()>> {
-        let mut buffer = self.read_buffer.borrow_mut();
-        let mut read = 0;
-        while read < READ_BYTES && !*heard_goodbye {
-            let mut bytes = ReadBuf::uninit(&mut buffer);
-            ready!(link.poll_read(cx, &mut bytes))?;
-            read += bytes.filled().len();
-            let now = Instant::now();
-            splitter.feed(bytes.filled(), |kind, body| {
-                *heard_goodbye |= kind == Kind::Goodbye;
-                self.take_frame(now, link, kind, body)
-            })?;
-            if splitter.is_in_mid_frame() {
-                link.owe_answer(now);
-            }
-        }
-        cx.waker().wake_by_ref();
-        Poll::Pending
-    }
-
-    fn take_frame(&self, now: Instant, link: &Rc<Link>, kind: Kind, body: &[u8]) -> io::Result<()> {
-        match kind {
-            Kind::Packet | Kind::Hello if link.is_ignored.get() => Ok(()),
-            Kind::Packet => {
-                link.owe_answer(now);
-                let mut traffic = self.traffic.borrow_mut();
-                traffic.packets_received += 1;
-                traffic.bytes_received += body.len() as u64;
-                self.endpoint.receive(now, link.peer, body).map_err(frame::invalid)
-            }
-            Kind::Hello => {
-                link.owe_answer(now);
-                let hello = frame::decode_hello(body)?;
-                if hello.peer() != link.peer {
-                    return Err(frame::invalid("it changed its name"));
+    async fn attend(&self, link: &Arc<Link>) -> io::Result<()> {
+        self.network.watch(link)?;
+        link.flush(Instant::now());
+        let mut heard_goodbye = false;
+        loop {
+            match poll_fn(|cx| link.poll_step(cx, heard_goodbye)).await {
+                Step::Handle(Kind::Packet, body) => {
+                    let received = self.endpoint.receive(Instant::now(), link.peer, &body);
+                    received.map_err(frame::invalid)?;
                 }
-                self.endpoint.on_hello(hello).map_err(frame::invalid)
-            }
-            Kind::Heard => Ok(()),
-            Kind::Goodbye => {
-                self.stop_using(link);
-                retire(link);
-                Ok(())
+                Step::Handle(Kind::Hello, body) => {
+                    let hello = frame::decode_hello(&body)?;
+                    if hello.peer() != link.peer {
+                        return Err(frame::invalid("it changed its name"));
+                    }
+                    self.endpoint.on_hello(hello).map_err(frame::invalid)?;
+                }
+                Step::Handle(Kind::Heard, _) => {}
+                Step::Handle(Kind::Goodbye, _) => {
+                    heard_goodbye = true;
+                    self.stop_using(link);
+                    retire(link);
+                }
+                Step::End(outcome) => return outcome,
             }
         }
     }
 
     /// Returns whether packets were being sent on this link.
-    fn stop_using(&self, link: &Rc<Link>) -> bool {
-        let mut routes = self.routes.borrow_mut();
+    fn stop_using(&self, link: &Arc<Link>) -> bool {
+        let mut routes = self.network.routes.lock();
         let route = routes.entry(link.peer.node).or_default();
-        if route.link.take_if(|used| Rc::ptr_eq(used, link)).is_none() {
+        if route.link.take_if(|used| Arc::ptr_eq(used, link)).is_none() {
             return false;
         }
         if link.opened.elapsed() < YOUNG {
@@ -376,12 +349,12 @@ impl Route {
 }
 
 /// Ends a link that is no longer sent on, once what is on its way in either direction has arrived.
-fn retire(link: &Rc<Link>) {
+fn retire(link: &Arc<Link>) {
     if link.has_said_goodbye() {
         return;
     }
     link.send(Instant::now(), Kind::Goodbye, &[]);
-    let link = Rc::downgrade(link);
+    let link = Arc::downgrade(link);
     spawn_local(async move {
         sleep(GOODBYE_TIMEOUT).await;
         link.upgrade().inspect(|link| link.close(io::ErrorKind::TimedOut.into()));

@@ -2,6 +2,7 @@
 
 use std::io;
 use std::rc::Rc;
+use std::sync::Arc;
 use std::time::Instant;
 
 use shardline_replication::Hello;
@@ -44,10 +45,10 @@ impl Peers {
     }
 
     /// Tells it whom to look for, so that it stops.
-    fn turn_away(self: &Rc<Self>, Opened { stream, hello, dialled }: Opened) {
+    fn turn_away(self: &Rc<Self>, Opened { wire, hello, dialled }: Opened) {
         let outbox = if dialled { handshake::opening(&self.endpoint.hello()) } else { Vec::new() };
-        let link = Rc::new(Link::new(stream, hello.peer(), dialled, outbox));
-        link.is_ignored.set(true);
+        let link = Arc::new(Link::new(wire, hello.peer(), dialled, outbox));
+        link.ignore();
         if let Some(listing) = self.endpoint.listing_for(link.peer.node) {
             link.send(Instant::now(), Kind::Packet, &listing.bytes);
         }

@@ -1,6 +1,6 @@
 //! Peers over real sockets, with a recorder in place of each node.
 
-use std::sync::Arc;
+use std::cell::RefCell;
 
 use shardline_replication::ClusterVersion;
 use shardline_replication::{Incarnation, Profile};
@@ -70,7 +70,7 @@ impl End {
     async fn new(name: &'static str, tls: Tls) -> End {
         let (listener, address) = listener().await;
         let node = Rc::new(Recorder { name, ..Recorder::default() });
-        End { peers: Peers::start(node.clone(), listener, tls), node, address }
+        End { peers: Peers::start(node.clone(), listener, tls).unwrap(), node, address }
     }
 
     async fn pair(tls_a: Tls, tls_b: Tls) -> (End, End) {
@@ -81,7 +81,9 @@ impl End {
     }
 
     fn send(&self, to: &str, bytes: &[u8]) {
-        self.peers.send(Instant::now(), Packet { to: NodeId::named(to), bytes: bytes.to_vec() });
+        let mut port = self.peers.network.port();
+        port.queue(Instant::now(), &Packet { to: NodeId::named(to), bytes: bytes.to_vec() });
+        port.flush(Duration::ZERO);
     }
 
     fn has(&self, packet: &[u8]) -> bool {
@@ -127,6 +129,39 @@ fn nodes_that_dial_each_other_at_once_lose_nothing_and_share_one_link() {
             })
             .await;
             assert_eq!((a.node.broken.get(), b.node.broken.get()), (0, 0));
+        });
+    }
+}
+
+#[test]
+fn threads_that_share_a_link_lose_nothing_and_keep_their_order() {
+    const THREADS: u8 = 4;
+    const PACKETS: u32 = 3000;
+    for tls in [None, credentials()] {
+        run(async {
+            let (a, b) = End::pair(tls.clone(), tls).await;
+            let senders = Vec::from_iter((0..THREADS).map(|thread| {
+                let mut port = a.peers.network.port();
+                std::thread::spawn(move || {
+                    for number in 0..PACKETS {
+                        let mut bytes = number.to_le_bytes().to_vec();
+                        // Some are more than the socket has room for.
+                        bytes.resize(if number % 500 == 7 { 5 << 20 } else { 100 }, thread);
+                        port.queue(Instant::now(), &Packet { to: NodeId::named("b"), bytes });
+                        port.flush(Duration::from_micros(50));
+                        port.poll(|_, _, _| Ok(()));
+                    }
+                    port.flush(Duration::ZERO);
+                })
+            }));
+            until(|| b.node.received.borrow().len() == THREADS as usize * PACKETS as usize).await;
+            senders.into_iter().for_each(|sender| sender.join().unwrap());
+            for thread in 0..THREADS {
+                let received = b.node.received.borrow();
+                let own = received.iter().filter(|it| it[4..].iter().all(|&byte| byte == thread));
+                let numbers = own.map(|it| u32::from_le_bytes(*it.first_chunk().unwrap()));
+                assert!(numbers.eq(0..PACKETS));
+            }
         });
     }
 }

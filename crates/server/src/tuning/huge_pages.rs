@@ -11,6 +11,7 @@
 
 use std::cell::Cell;
 use std::ops::Range;
+use std::sync::LazyLock;
 use std::sync::mpsc::{SyncSender, sync_channel};
 use std::{fs, ptr, thread};
 
@@ -29,12 +30,19 @@ enum Job {
     PrefaultFrom(usize),
 }
 
-/// The node's end of the thread that does the jobs.
+/// A shard's end of the thread that does the jobs.
 struct Prefaulter {
     jobs: SyncSender<Job>,
     /// Pages that the allocator has reached, by number. It fills several parts of the heap at once.
     reached: [Cell<usize>; 4096],
 }
+
+static JOBS: LazyLock<SyncSender<Job>> = LazyLock::new(|| {
+    let (jobs, queue) = sync_channel(256);
+    let work = || queue.into_iter().for_each(do_job);
+    _ = thread::Builder::new().name("huge pages".into()).spawn(work);
+    jobs
+});
 
 thread_local! {
     static PREFAULTER: Cell<Option<&'static Prefaulter>> = const { Cell::new(None) };
@@ -54,13 +62,16 @@ pub fn allow(allow: bool) {
     mimalloc::option_set(mimalloc::sys::mi_option_arena_purge_min_size, kibibytes as _);
 }
 
-/// Allows huge pages, moves the heap onto them, and keeps ahead of the calling thread from now on.
+/// Allows huge pages, and moves the heap onto them.
 pub fn enable() {
     allow(true);
+    _ = JOBS.try_send(Job::MoveHeap);
+}
+
+pub fn keep_ahead_of_this_thread() {
     let prefaulter = PREFAULTER.get().unwrap_or_else(start_prefaulter);
     PREFAULTER.set(Some(prefaulter));
     prefaulter.reached.iter().for_each(|page| page.set(0));
-    _ = prefaulter.jobs.try_send(Job::MoveHeap);
 }
 
 /// For the allocator, which has handed out this block. It does not allocate.
@@ -76,10 +87,7 @@ pub fn reach(address: usize, size: usize) {
 }
 
 fn start_prefaulter() -> &'static Prefaulter {
-    let (jobs, queue) = sync_channel(64);
-    let work = || queue.into_iter().for_each(do_job);
-    _ = thread::Builder::new().name("huge pages".into()).spawn(work);
-    Box::leak(Box::new(Prefaulter { jobs, reached: [const { Cell::new(0) }; _] }))
+    Box::leak(Box::new(Prefaulter { jobs: JOBS.clone(), reached: [const { Cell::new(0) }; _] }))
 }
 
 fn do_job(job: Job) {

@@ -13,6 +13,7 @@ use std::process::{Command, Output};
 use std::time::{Duration, Instant};
 
 use rustix::process::{Pid, Signal, kill_process};
+use shardline_checker::cores;
 pub use shardline_checker::ports::Ports;
 use tempfile::TempDir;
 
@@ -27,7 +28,9 @@ const MAX_NODES: u16 = 20;
 pub const PROGRAM: &str = env!("CARGO_BIN_EXE_shardline");
 
 pub fn shardline() -> Command {
-    Command::new(PROGRAM)
+    let mut command = Command::new(PROGRAM);
+    cores::vary(&mut command);
+    command
 }
 
 /// Runs a command that must succeed, and returns what it printed.
@@ -106,6 +109,7 @@ impl Cluster {
     /// The nodes that it starts run that program too.
     pub fn command_by(&self, program: &Path, words: &[&str]) -> Command {
         let mut command = Command::new(program);
+        cores::vary(&mut command);
         command.args(["cluster", words[0], "--dir"]).arg(self.dir());
         if !words.contains(&"--timeout") {
             command.args(["--timeout", "120"]);

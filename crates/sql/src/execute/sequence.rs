@@ -222,10 +222,12 @@ impl Run {
     }
 
     /// A second attempt at a transaction draws the same random numbers, but must not get the counter
-    /// that the first has drawn from.
+    /// that the first has drawn from, wherever that ran.
     pub fn unused_counter(&self) -> u64 {
         let made = &self.engine.sequence_blocks().counters_made;
-        self.context().random().wrapping_add(made.replace(made.get() + 1))
+        let client = self.txn.client();
+        let own = client.node().0 ^ u64::from(client.shard().0) << 40;
+        self.context().random().wrapping_add(own).wrapping_add(made.replace(made.get() + 1))
     }
 
     pub async fn next_value(&self, sequence: &Sequence) -> Flow<i64> {

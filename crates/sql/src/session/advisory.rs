@@ -320,7 +320,7 @@ impl Sessions {
     async fn remove(self: &Rc<Self>, entry: Entry) -> Result<()> {
         let dequeue = Operation::Dequeue { key: entry.lock.key, entry };
         for next in self.submit::<Vec<Entry>>(dequeue).await? {
-            self.tell(next.lease.node, &Request::Wake(next.pid));
+            self.tell(next.lease, &Request::Wake(next.pid));
         }
         Ok(())
     }

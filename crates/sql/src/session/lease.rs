@@ -1,11 +1,11 @@
-//! A node's lease, under which its sessions hold advisory locks and listen for notifications.
+//! A shard's lease, under which its sessions hold advisory locks and listen for notifications.
 //!
 //! A lease is one row, and never expires by itself. Whoever needs something of a node that stays
 //! silent *revokes* its lease, and may then take its locks. No clock has to be right: a transaction
 //! that writes while its session holds a lock reads the lease's row before it commits, so it either
 //! comes before the revocation or fails. A node that finds its lease gone closes those sessions.
 //!
-//! One task of each node, the keeper, takes the lease, checks it, and fetches the node's mail.
+//! One task of each shard, the keeper, takes the lease, checks it, and fetches the shard's mail.
 
 use std::cell::{Cell, RefCell};
 use std::collections::BTreeSet;
@@ -17,7 +17,7 @@ use std::time::Duration;
 
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
-use shardline_transaction::replication::NodeId;
+use shardline_transaction::replication::{NodeId, ShardId};
 use shardline_value::{Result, SqlError};
 
 use super::Sessions;
@@ -34,6 +34,7 @@ const PROBES_BEFORE_REVOKING: u32 = 12;
 
 #[derive(Clone, Copy, Debug, Deserialize, Eq, Ord, PartialEq, PartialOrd, Serialize)]
 pub struct Lease {
+    /// The node's id plus the shard's number. Ids are 64-bit hashes, so those of two nodes are far apart.
     pub node: NodeId,
     token: u64,
 }
@@ -90,7 +91,7 @@ impl Keeper {
 }
 
 impl Sessions {
-    /// The node's lease, which is taken if it has none.
+    /// The shard's lease, which is taken if it has none.
     pub(super) async fn lease(self: &Rc<Self>) -> Result<Lease> {
         loop {
             match self.keeper.lease.get() {
@@ -142,7 +143,8 @@ impl Sessions {
 
     async fn run_round(self: &Rc<Self>, round: u64) -> Result<()> {
         let (keeper, is_new) = (&self.keeper, self.keeper.lease.get().is_none());
-        let new = || Lease { node: self.client.node(), token: rand::random() };
+        let node = NodeId(self.client.node().0.wrapping_add(self.client.shard().0.into()));
+        let new = || Lease { node, token: rand::random() };
         let lease = keeper.lease.get().unwrap_or_else(new);
         let (listen, unlisten) = keeper.channels.borrow_mut().changes(is_new);
         let delivered = keeper.delivered.borrow().clone();
@@ -172,6 +174,15 @@ impl Sessions {
         }
     }
 
+    /// Only the shard that has the very lease ever speaks for it, so a wrong guess here is safe.
+    pub(super) fn holder_of(&self, lease: Lease) -> (NodeId, ShardId) {
+        let shard_of = |node: NodeId| {
+            Some((node, ShardId(lease.node.0.wrapping_sub(node.0).try_into().ok()?)))
+        };
+        let other = || self.client.nodes().into_iter().find_map(shard_of);
+        shard_of(self.client.node()).or_else(other).unwrap_or((lease.node, ShardId::FIRST))
+    }
+
     /// Asks the holder of a lease. `None` means that the lease has been revoked, perhaps just now.
     pub(super) async fn ask_holder<T: DeserializeOwned>(
         self: &Rc<Self>,
@@ -179,7 +190,7 @@ impl Sessions {
         request: &Request,
     ) -> Result<Option<T>> {
         for _ in 0..PROBES_BEFORE_REVOKING {
-            if let Some(response) = self.ask(lease.node, request, PROBE_TIMEOUT).await {
+            if let Some(response) = self.ask(self.holder_of(lease), request, PROBE_TIMEOUT).await {
                 return Ok(Some(response));
             } else if !self.submit::<bool>(Operation::Check(lease)).await? {
                 return Ok(None);
@@ -194,7 +205,7 @@ impl Sessions {
         lease: Lease,
         request: &Request,
     ) -> Result<Option<T>> {
-        let (mut gone, mut answer) = (pin!(self.client.until_gone(lease.node)), None);
+        let (mut gone, mut answer) = (pin!(self.client.until_gone(self.holder_of(lease).0)), None);
         let asked = async { answer = Some(self.ask_holder(lease, request).await) };
         unless(asked, |cx| gone.as_mut().poll(cx).is_ready()).await;
         match answer {

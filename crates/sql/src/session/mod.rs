@@ -1,8 +1,8 @@
 //! What lasts from one statement of a connection to the next, as far as statements can see it.
 //!
 //! A session's settings and sequences are values, which travel with its jobs. The rest stays on its
-//! node, in a [`Backend`]: what it is doing, its advisory locks and its channels. A whole transaction
-//! that needs those is run on that node, even if that shows only once it has begun elsewhere.
+//! shard, in a [`Backend`]: what it is doing, its advisory locks and its channels. A whole transaction
+//! that needs those is run on that shard, even if that shows only once it has begun elsewhere.
 
 mod advisory;
 mod backend;
@@ -12,6 +12,7 @@ mod local;
 mod notify;
 mod queue;
 mod registry;
+mod roster;
 mod rows;
 mod slots;
 
@@ -25,7 +26,8 @@ pub use cursors::{Cursor, Cursors};
 pub use local::{LocalReply, LocalRequest};
 pub use notify::{Commit, Notification};
 pub(crate) use queue::{KeyKind, Lock, LockKey};
-pub use registry::{MOST_SESSIONS, Registration, Sessions};
+pub use registry::{Registration, Sessions};
+pub use roster::{MOST_SESSIONS, Roster, Seat};
 pub(crate) use rows::Operation;
 use serde::{Deserialize, Serialize};
 use shardline_value::{Context, Result, SqlError};

@@ -1,16 +1,16 @@
 //! `LISTEN` and `NOTIFY`.
 //!
-//! A node subscribes to its sessions' channels with one row each. A transaction's last work is to put
-//! its notifications in the mailbox of each subscribed node, so they commit with it or not at all.
-//! Those nodes are then told to fetch their mail, which they also do unasked every second.
+//! A shard subscribes to its sessions' channels with one row each. A transaction's last work is to put
+//! its notifications in the mailbox of each subscribed shard, so they commit with it or not at all.
+//! Those shards are then told to fetch their mail, which they also do unasked every second.
 
-use std::cell::Cell;
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::ops::Deref;
 use std::rc::Rc;
 
 use rustc_hash::FxHashSet;
 use serde::{Deserialize, Serialize};
+use shardline_fiber::shard_share;
 use shardline_value::Result;
 
 use super::backend::{Effect, Transaction, now};
@@ -40,16 +40,16 @@ pub struct Notification {
     pub payload: String,
 }
 
-thread_local! {
-    static UNREAD_BYTES: Cell<usize> = const { Cell::new(0) };
+shardline_fiber::tally! {
+    static UNREAD_BYTES;
 }
 
-/// A notification that is in some inboxes, and counts once against the node.
+/// A notification that is in some inboxes, and counts once against its shard.
 pub struct Unread(Notification);
 
 impl Drop for Unread {
     fn drop(&mut self) {
-        UNREAD_BYTES.set(UNREAD_BYTES.get() - self.0.bytes());
+        UNREAD_BYTES.with(|it| it.change(self.0.bytes(), 0));
     }
 }
 
@@ -70,7 +70,7 @@ pub(super) struct Inbox {
     is_overrun: bool,
 }
 
-/// One node's channels, by their [`qualified`] names.
+/// One shard's channels, by their [`qualified`] names.
 #[derive(Default)]
 pub(super) struct Channels {
     /// Who listens to each, or is about to.
@@ -266,7 +266,9 @@ impl Backend {
             return Ok(());
         }
         let total: usize = self.sessions.all().iter().map(|backend| backend.held_bytes()).sum();
-        if total <= 2 * MOST_SENT_BYTES || shardline_fiber::headroom() >= total as isize {
+        if total <= shard_share(2 * MOST_SENT_BYTES)
+            || total <= shard_share(shardline_fiber::headroom().try_into().unwrap_or(0))
+        {
             return Ok(());
         }
         let held = format!("Channels and unsent notifications hold {} MiB.", total >> 20);
@@ -345,10 +347,11 @@ impl Sessions {
             let message = "terminating connection because it has too many unread notifications";
             backend.terminate(error!(PROGRAM_LIMIT_EXCEEDED, "{message}"));
         };
-        UNREAD_BYTES.set(UNREAD_BYTES.get() + notification.bytes());
+        UNREAD_BYTES.with(|it| it.change(0, notification.bytes()));
         let (channels, notification) =
             (self.keeper.channels.borrow(), Rc::new(Unread(notification)));
-        if UNREAD_BYTES.get() > (shardline_fiber::memory_limit() / 8).max(2 * MOST_SENT_BYTES)
+        let allowed = (shardline_fiber::memory_limit() / 8).max(2 * MOST_SENT_BYTES);
+        if UNREAD_BYTES.with(|it| it.total() > allowed && it.own() > shard_share(allowed))
             && let Some(slowest) = self.all().iter().max_by_key(|it| it.inbox.borrow().unread_bytes)
             && slowest.has_notifications()
         {
@@ -370,7 +373,7 @@ impl Sessions {
     /// Also revokes the lease of a node that is gone, so that its mail does not pile up.
     fn announce_mail(self: &Rc<Self>, lease: Lease) {
         if !self.keeper.awaited.borrow_mut().insert(lease) {
-            return self.tell(lease.node, &Request::Fetch(lease));
+            return self.tell(lease, &Request::Fetch(lease));
         }
         let sessions = self.clone();
         self.spawn(async move {

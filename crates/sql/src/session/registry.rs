@@ -1,16 +1,18 @@
-//! The sessions of one node, and what other nodes may ask about them.
+//! The sessions of one shard, and what others may ask about them.
 
-use std::cell::{Cell, RefCell};
+use std::cell::RefCell;
 use std::collections::BTreeSet;
 use std::net::SocketAddr;
 use std::ops::Deref;
 use std::rc::Rc;
+use std::sync::Arc;
 use std::time::Duration;
 
+use futures_util::future::join_all;
 use rustc_hash::FxHashMap;
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
-use shardline_transaction::replication::NodeId;
+use shardline_transaction::replication::{ClusterVersion, NodeId, ShardId};
 use shardline_transaction::{Catalog, Client, Task};
 use shardline_value::Result;
 
@@ -18,33 +20,31 @@ use super::Backend;
 use super::backend::{Activity, now};
 use super::lease::{Keeper, Lease};
 use super::queue::Entry;
+use super::roster::{Roster, Seat, may_be_on};
 use crate::catalog::Oid;
 use crate::settings::Settings;
 use crate::{Query, Script, Session, SqlEngine, error, job};
 
-/// A pid is a hash of its node's id above this many bits that the node counts. So any node can tell
-/// where to look for a session, and a login needs no message.
-const LOCAL_BITS: u32 = 17;
-const NODE_BITS: u32 = 31 - LOCAL_BITS;
-pub const MOST_SESSIONS: usize = 1 << (LOCAL_BITS - 1);
 const RESPONSE_TIMEOUT: Duration = Duration::from_secs(1);
 
 pub struct Sessions {
     pub(super) client: Client,
     spawn: Box<dyn Fn(Task<()>)>,
     backends: RefCell<FxHashMap<u32, Rc<Backend>>>,
-    counter: Cell<u32>,
-    pub(crate) started_at: i64,
+    pub(crate) roster: Arc<Roster>,
     pub(super) keeper: Keeper,
 }
 
 /// A connection's entry in the registry, until it is dropped.
-pub struct Registration(Rc<Backend>);
+pub struct Registration {
+    backend: Rc<Backend>,
+    _seat: Seat,
+}
 
 impl Registration {
     #[inline]
     pub fn share(&self) -> Rc<Backend> {
-        self.0.clone()
+        self.backend.clone()
     }
 }
 
@@ -65,7 +65,7 @@ pub(crate) enum Request {
     Probe(Entry),
     /// The session's advisory lock may have been granted.
     Wake(u32),
-    /// There are notifications to fetch. Answered by whether the lease is the node's current one.
+    /// There are notifications to fetch. Answered by whether the lease is the shard's current one.
     Fetch(Lease),
     /// Answered by the snapshot that a session of this database has exported under this name.
     Snapshot {
@@ -79,47 +79,34 @@ pub(crate) enum Request {
     Time,
     /// Answered by the transactions in which a session is at work. Since cluster version 3.
     Running(u32),
-}
-
-fn tag_of(node: NodeId) -> u32 {
-    (node.0 % ((1 << NODE_BITS) - 1)) as u32 + 1
+    /// Answered by how many shards the node has. Since cluster version 4.
+    CountShards,
 }
 
 impl Sessions {
-    /// `spawn` runs a task on the node's thread.
+    /// `spawn` runs a task on the shard's thread.
     pub fn start(
         engine: &SqlEngine,
         client: Client,
+        roster: Arc<Roster>,
         spawn: impl Fn(Task<()>) + 'static,
     ) -> Rc<Sessions> {
-        let sessions = Rc::new(Sessions {
-            client,
-            spawn: Box::new(spawn),
-            backends: RefCell::default(),
-            counter: Cell::new(rand::random_range(0..1 << LOCAL_BITS)),
-            started_at: now(),
-            keeper: Keeper::default(),
-        });
+        let (spawn, backends, keeper) = (Box::new(spawn), RefCell::default(), Keeper::default());
+        let sessions = Rc::new(Sessions { client, spawn, backends, roster, keeper });
         engine.serve_sessions(&sessions);
         sessions
     }
 
-    /// There must be fewer than [`MOST_SESSIONS`]. The addresses are the client's and this node's.
+    /// The addresses are the client's and this node's.
     pub fn register(
         self: &Rc<Self>,
+        seat: Seat,
         settings: &Settings,
         addresses: [SocketAddr; 2],
     ) -> Registration {
-        let pid = loop {
-            let local = self.counter.replace((self.counter.get() + 1) % (1 << LOCAL_BITS));
-            let pid = tag_of(self.client.node()) << LOCAL_BITS | local;
-            if self.find(pid).is_none() {
-                break pid;
-            }
-        };
-        let backend = Rc::new(Backend::new(self.clone(), pid, settings, addresses));
-        self.backends.borrow_mut().insert(pid, backend.clone());
-        Registration(backend)
+        let backend = Rc::new(Backend::new(self.clone(), seat.pid, settings, addresses));
+        self.backends.borrow_mut().insert(seat.pid, backend.clone());
+        Registration { backend, _seat: seat }
     }
 
     /// Drops a session's temporary objects, if it has any. None of its other settings may hinder that.
@@ -169,7 +156,7 @@ impl Sessions {
     fn nodes_for(&self, pid: Option<u32>) -> Vec<NodeId> {
         let mut nodes = self.client.nodes();
         nodes.extend(Some(self.client.node()).filter(|own| !nodes.contains(own)));
-        nodes.retain(|&node| pid.is_none_or(|pid| pid >> LOCAL_BITS == tag_of(node)));
+        nodes.retain(|&node| pid.is_none_or(|pid| may_be_on(pid, node)));
         nodes
     }
 
@@ -190,50 +177,65 @@ impl Sessions {
     ) -> (Vec<(NodeId, Activity)>, usize) {
         let responses = self.ask_all::<Vec<Activity>>(nodes.clone(), request).await;
         let silent = responses.iter().filter(|response| response.is_none()).count();
-        let of_node =
-            |(node, all): (_, Option<Vec<_>>)| all.into_iter().flatten().map(move |it| (node, it));
+        let of_node = |(node, all): (_, Option<Vec<Vec<_>>>)| {
+            all.into_iter().flatten().flatten().map(move |it| (node, it))
+        };
         (nodes.into_iter().zip(responses).flat_map(of_node).collect(), silent)
     }
 
     /// The time of day on each of these nodes that answers.
     pub(crate) async fn clocks(&self, nodes: BTreeSet<NodeId>) -> Vec<(NodeId, i64)> {
-        let nodes = Vec::from_iter(nodes);
-        let times = self.ask_all(nodes.clone(), &Request::Time).await;
-        nodes.into_iter().zip(times).filter_map(|(node, time)| Some((node, time?))).collect()
+        let ask = async |node| {
+            Some((node, self.ask((node, ShardId::FIRST), &Request::Time, RESPONSE_TIMEOUT).await?))
+        };
+        join_all(nodes.into_iter().map(ask)).await.into_iter().flatten().collect()
     }
 
     /// Returns whether the node has confirmed it.
     pub(crate) async fn signal(&self, node: NodeId, pid: u32, terminates: bool) -> bool {
         let request = Request::Signal { pid, terminates };
-        self.ask::<()>(node, &request, RESPONSE_TIMEOUT).await.is_some()
+        self.ask_shards::<()>(node, &request).await.is_some()
     }
 
-    /// Sends a request whose answer is not needed.
-    pub(super) fn tell(&self, node: NodeId, request: &Request) {
-        drop(self.client.rpc(node, job::encode(request)));
+    /// Sends the holder of a lease a request whose answer is not needed.
+    pub(super) fn tell(&self, lease: Lease, request: &Request) {
+        let (node, shard) = self.holder_of(lease);
+        drop(self.client.rpc_to(node, shard, job::encode(request)));
     }
 
     pub(super) async fn ask<T: DeserializeOwned>(
         &self,
-        node: NodeId,
+        (node, shard): (NodeId, ShardId),
         request: &Request,
         timeout: Duration,
     ) -> Option<T> {
-        job::decode(&self.client.rpc(node, job::encode(request)).response(timeout).await?).ok()
+        job::decode(&self.client.rpc_to(node, shard, job::encode(request)).response(timeout).await?)
+            .ok()
     }
 
     async fn ask_all<T: DeserializeOwned>(
         &self,
         nodes: Vec<NodeId>,
         request: &Request,
-    ) -> Vec<Option<T>> {
-        let rpcs = nodes.into_iter().map(|node| self.client.rpc(node, job::encode(request)));
-        let (mut responses, start) = (Vec::new(), std::time::Instant::now());
-        for rpc in rpcs.collect::<Vec<_>>() {
-            let response = rpc.response(RESPONSE_TIMEOUT.saturating_sub(start.elapsed())).await;
-            responses.push(response.and_then(|bytes| job::decode(&bytes).ok()));
-        }
-        responses
+    ) -> Vec<Option<Vec<T>>> {
+        join_all(nodes.into_iter().map(|node| self.ask_shards(node, request))).await
+    }
+
+    /// The answers of all of a node's shards, or else none.
+    async fn ask_shards<T: DeserializeOwned>(
+        &self,
+        node: NodeId,
+        request: &Request,
+    ) -> Option<Vec<T>> {
+        let count_shards = async || match self.client.cluster_version() {
+            version if version < ClusterVersion::RELEASE_0_4 => Some(1),
+            _ => self.ask((node, ShardId::FIRST), &Request::CountShards, RESPONSE_TIMEOUT).await,
+        };
+        let count: u16 = count_shards().await?;
+        let ask = |shard| self.ask((node, ShardId(shard)), request, RESPONSE_TIMEOUT);
+        let answers = join_all((0..count).map(ask)).await.into_iter().collect::<Option<_>>()?;
+        // Meanwhile it may have restarted with another number, or have told this node of version 4.
+        (count_shards().await? == count).then_some(answers)
     }
 
     pub(crate) fn respond(self: &Rc<Self>, request: Request) -> Vec<u8> {
@@ -265,6 +267,7 @@ impl Sessions {
                 let exported = backend.and_then(|it| it.exported.borrow().clone());
                 return job::encode(&exported.filter(|(own, _)| *own == name).map(|(_, it)| it));
             }
+            Request::CountShards => return job::encode(&self.client.shard_count()),
             Request::Time => return job::encode(&now()),
             Request::Fetch(lease) => return job::encode(&self.fetch_for(lease)),
             Request::Signal { pid, terminates: true } => {
@@ -293,7 +296,7 @@ impl Backend {
         let request = Request::Snapshot { pid, database: self.database, name: name.into() };
         let nodes = self.sessions.nodes_for(Some(pid));
         let answers = self.sessions.ask_all::<Option<Vec<u8>>>(nodes, &request).await;
-        let found = answers.into_iter().flatten().flatten().next();
+        let found = answers.into_iter().flatten().flatten().flatten().next();
         found.ok_or_else(|| {
             error!(INVALID_PARAMETER_VALUE, "invalid snapshot identifier: \"{name}\"")
         })
@@ -302,12 +305,12 @@ impl Backend {
 
 impl Registration {
     pub fn shared(&self) -> Rc<Backend> {
-        self.0.clone()
+        self.backend.clone()
     }
 
     /// Tells whether the running statement should stop, and leaves a cancel request where it is.
     pub fn interruption_check(&self) -> impl Fn() -> bool + use<> {
-        let backend = self.0.clone();
+        let backend = self.backend.clone();
         move || backend.is_canceled.get() || backend.termination().is_some()
     }
 }
@@ -316,7 +319,7 @@ impl Deref for Registration {
     type Target = Backend;
 
     fn deref(&self) -> &Backend {
-        &self.0
+        &self.backend
     }
 }
 

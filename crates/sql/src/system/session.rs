@@ -79,7 +79,7 @@ pub async fn call(function: Function, run: &Run, arguments: &[Value]) -> Flow<Va
             return Ok(Value::Int(address(run, is_client)?.port().into()));
         }
         Function::StartTime => {
-            return Ok(Value::TimestampTz(run.backend().and(run.sessions())?.started_at));
+            return Ok(Value::TimestampTz(run.backend().and(run.sessions())?.roster.started_at));
         }
         Function::ClearSnapshot => {}
     }

@@ -784,7 +784,7 @@ fn a_deposed_node_shows_a_block_no_row_that_came_with_a_table_that_it_missed() {
     for far in 1..4 {
         let node = TestNode::with_peers(4, 7);
         let client = node.node.client();
-        let _sessions = Sessions::start(&node.engine, client.clone(), drop);
+        let _sessions = Sessions::start(&node.engine, client.clone(), Default::default(), drop);
         ask(&node, "CREATE TABLE v (id int PRIMARY KEY, n int)");
         ask(&node, "INSERT INTO v SELECT generate_series(1, 99), 0");
         let id = |end| {
@@ -834,7 +834,7 @@ fn a_deposed_node_shows_a_block_no_row_that_came_with_a_table_that_it_missed() {
 fn a_block_that_has_read_the_catalog_needs_only_the_partitions_of_its_rows() {
     for far in 1..4 {
         let node = TestNode::with_peers(4, 7);
-        let _sessions = Sessions::start(&node.engine, node.node.client(), drop);
+        let _sessions = Sessions::start(&node.engine, node.node.client(), Default::default(), drop);
         ask(&node, "CREATE TABLE v (id int PRIMARY KEY, n int)");
         ask(&node, "INSERT INTO v SELECT generate_series(1, 99), 0");
         let row =
@@ -854,7 +854,7 @@ fn a_block_that_has_read_the_catalog_needs_only_the_partitions_of_its_rows() {
 fn a_read_of_the_catalog_costs_a_block_of_several_partitions_one_round_trip() {
     let [plain, noted] = ["SELECT", "SELECT current_schema()"].map(|first| {
         let node = TestNode::with_peers(4, 7);
-        let _sessions = Sessions::start(&node.engine, node.node.client(), drop);
+        let _sessions = Sessions::start(&node.engine, node.node.client(), Default::default(), drop);
         ask(&node, "CREATE TABLE v (id int PRIMARY KEY, n int)");
         let mut block = open(&node, "INSERT INTO v SELECT generate_series(1, 99), 0");
         node.wait(node.step(&mut block, first));

@@ -21,6 +21,7 @@ pub(crate) mod outbox;
 mod overflow;
 mod read;
 mod shared;
+pub(crate) mod siblings;
 pub(crate) mod width;
 
 pub use clock::Timestamp;
@@ -37,8 +38,9 @@ pub(crate) struct Feed {
     stamp_queue: order::StampQueue,
     /// What to add to this node's own time to get the wall clock's, if it has been told.
     wall_offset: Option<u64>,
-    /// How many bytes of events its primaries may hold.
+    /// How many bytes of events the primaries of all the node's shards may hold.
     event_limit: usize,
+    pub siblings: siblings::Siblings,
     /// How many bytes of them small transactions have added since it held under twice that.
     events_over_limit: usize,
     is_dropping_events: bool,
@@ -52,6 +54,7 @@ impl Default for Feed {
             stamp_queue: order::StampQueue::default(),
             wall_offset: None,
             event_limit: 1 << 30,
+            siblings: siblings::Siblings::default(),
             events_over_limit: 0,
             is_dropping_events: false,
             keeps_events_until: Time::default(),

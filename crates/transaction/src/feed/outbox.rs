@@ -182,8 +182,11 @@ impl Txn {
         let state = self.shared.state();
         let branches = state.primaries.values().filter_map(|it| it.branches.get(&self.attempt));
         let topics = branches.flat_map(|branch| &branch.writes.topic_bytes);
+        let own: usize = topics.clone().map(|it| it.1).sum();
         let read = topics.filter(|(topic, _)| topic.is_none_or(&is_read));
-        read.map(|it| it.1).sum::<usize>() > state.feed.event_limit / 2
+        // On the node's other shards, its topics are taken to be in the same proportions.
+        let scale = state.events_of_attempt(self.attempt, own) as f64 / own.max(1) as f64;
+        read.map(|it| it.1).sum::<usize>() as f64 * scale > (state.feed.event_limit / 2) as f64
     }
 
     /// For the end of a job that may have published. Waits until this node has room for more events.
@@ -204,6 +207,8 @@ impl Txn {
                 let branches = primaries.clone().filter_map(|it| it.branches.get(&self.attempt));
                 let own: usize = branches.map(|branch| branch.writes.event_bytes()).sum();
                 let held: usize = primaries.map(|it| it.droppable_bytes(&state.replication)).sum();
+                let (own, held) =
+                    (state.events_of_attempt(self.attempt, own), state.events_of_node(held, new));
                 // The other half is for what commits while the readers fetch this.
                 let fits = own <= limit / 2;
                 // Payments have room of their own, however far bulk writes have passed the limit.
@@ -211,7 +216,7 @@ impl Txn {
                 if held <= limit.saturating_mul(2) {
                     state.feed.events_over_limit = 0;
                 }
-                if is_small && state.feed.events_over_limit <= limit {
+                if is_small && state.feed.events_over_limit <= state.part_of(limit) {
                     state.feed.events_over_limit += new;
                     return Ok(Room::Enough);
                 } else if held <= limit {
@@ -354,7 +359,7 @@ impl State {
         let held = self.primaries.values().map(|it| it.droppable_bytes(&self.replication));
         // Its backup replicas hold as much again, and freed rows' memory is not reused at once.
         let room = self.memory_room_for(partition) / 4;
-        held.sum::<usize>() <= room.max(self.feed.event_limit / SHARE_WHEN_FULL)
+        held.sum::<usize>() <= room.max(self.part_of(self.feed.event_limit / SHARE_WHEN_FULL))
     }
 
     /// Returns whether the node is over its limit, and has events that are old enough to drop.
@@ -377,6 +382,9 @@ impl State {
         }
         let limit =
             self.feed.event_limit / if self.memory.is_short() { SHARE_WHEN_FULL } else { 1 };
-        total > limit && has_overdue && !has_garbage && self.now() >= self.feed.keeps_events_until
+        self.exchange_event_bytes(total);
+        // A shard with less than its part may have only the topics of readers that keep up.
+        let is_over = total + self.feed.siblings.held > limit && total > self.part_of(limit);
+        is_over && has_overdue && !has_garbage && self.now() >= self.feed.keeps_events_until
     }
 }

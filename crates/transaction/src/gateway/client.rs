@@ -111,7 +111,7 @@ impl Client {
 
     /// After an abort, pass the old transaction's age so that the retry cannot starve.
     pub fn begin(&self, age: Option<Age>) -> Interactive {
-        let age = age.unwrap_or_else(|| self.0.state().new_age());
+        let age = age.unwrap_or_else(|| self.0.state().new_block_age());
         Interactive::new(self.0.clone(), age)
     }
 }

@@ -121,7 +121,7 @@ impl Interactive {
             };
             let result = step.await;
             if txn.with_attempt(|attempt, _| attempt.forfeits_age()) == Ok(true) {
-                self.age = self.shared.state().new_age();
+                self.age = self.shared.state().new_block_age();
             }
             match result {
                 Ok(result) => {

@@ -60,7 +60,9 @@ pub fn routes(certs: Option<&Path>) -> Result<Router<Handle>> {
     let mut router = Router::new()
         .route(
             NODE_STATS,
-            get(async |State(node): State<Handle>| Json(node.ask(NodeStats::take).await)),
+            get(async |State(node): State<Handle>| {
+                Json(node.gather(NodeStats::take, NodeStats::merge).await)
+            }),
         )
         .route("/console/view", get(move |State(node)| view(node, console.clone())));
     for (path, kind, text) in FILES {
@@ -71,7 +73,7 @@ pub fn routes(certs: Option<&Path>) -> Result<Router<Handle>> {
 }
 
 async fn view(node: Handle, console: Arc<Mutex<Console>>) -> impl IntoResponse {
-    let status = node.ask(|server| server.shard.node().status()).await;
+    let status = node.status().await;
     // Off this thread, which must stay free to give this node's own stats.
     let look = move || console.lock().expect("a panic aborts").look(status);
     let json = tokio::task::spawn_blocking(look).await.expect("a panic aborts");

@@ -6,7 +6,8 @@ use std::collections::BTreeMap;
 use serde::{Deserialize, Serialize};
 use shardline_replication::{CopyStatus, Resilience};
 
-use crate::node::Server;
+use crate::http::add_counts;
+use crate::node::Shard;
 
 pub const HOT_ROWS_SHOWN: usize = 6;
 
@@ -35,14 +36,14 @@ pub struct HotRow {
 }
 
 impl NodeStats {
-    pub fn take(server: &Server) -> NodeStats {
-        let (node, sql) = (server.shard.node(), server.shard.frontend.metrics());
+    pub fn take(shard: &Shard) -> NodeStats {
+        let (node, sql) = (shard.node(), shard.frontend.metrics());
         let status = node.status();
         let mut hot: Vec<_> = node.activity().into_iter().flat_map(|seen| seen.hot_rows).collect();
         hot.sort_by_key(|row| Reverse(row.meetings_per_second));
         let catalog = node.client().catalog();
         let hot_rows = hot.iter().filter_map(|row| {
-            let (table, key) = server.shard.engine.describe_key(&catalog, row.space, &row.key)?;
+            let (table, key) = shard.engine.describe_key(&catalog, row.space, &row.key)?;
             Some(HotRow {
                 table,
                 key,
@@ -53,7 +54,7 @@ impl NodeStats {
         let waits = sql.latency.buckets().filter(|(_, count)| *count > 0);
         NodeStats {
             incarnation: node.hello().incarnation.0,
-            millis: server.shard.driver.uptime().as_millis() as u64,
+            millis: shard.driver.uptime().as_millis() as u64,
             commits: sql.committed,
             refusals: sql.refused,
             failovers: node.counts().get("failover").copied().unwrap_or(0),
@@ -62,5 +63,19 @@ impl NodeStats {
             copies: status.copies,
             resilience: node.resilience(),
         }
+    }
+
+    /// Adds those of another shard.
+    pub fn merge(mut self, other: NodeStats) -> NodeStats {
+        self.commits += other.commits;
+        self.refusals += other.refusals;
+        self.failovers += other.failovers;
+        self.waits = add_counts(self.waits, other.waits);
+        self.copies.extend(other.copies);
+        self.copies.sort_by_key(|copy| copy.partition);
+        self.hot_rows.extend(other.hot_rows);
+        self.hot_rows.sort_by_key(|row| Reverse(row.rate));
+        self.hot_rows.truncate(HOT_ROWS_SHOWN);
+        self
     }
 }

@@ -1,23 +1,25 @@
 //! A node's write-ahead log: replay at startup, and the group-commit thread.
 //!
-//! The thread fsyncs whatever was queued during the last fsync, so groups grow with the
-//! load. On a disk of its own nothing waits on a timer. Nodes that share one would between them sync
-//! as fast as it can go, which buys no time and costs much, so there each keeps to its share.
+//! The thread fsyncs whatever any shard has queued during the last fsync, so groups grow with the
+//! load, and nothing waits on a timer.
 
 use std::io::{
     self,
     ErrorKind::{QuotaExceeded, StorageFull},
 };
 use std::path::Path;
+use std::rc::Rc;
+use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
-use std::sync::{Arc, mpsc};
 use std::task::Waker;
+use std::thread::{self, Thread};
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, bail};
 use rustix::thread::CpuSet;
-use shardline_replication::{Config, LogWrite, Replay, WriteNumber};
-use shardline_transaction::Node;
+use shardline_replication::{Config, LogQueue, Replay, WriteNumber};
+use shardline_sql::SqlEngine;
+use shardline_transaction::{Node, ShardSeed};
 use shardline_wal::{Error, Log, Route};
 
 use super::replay::{self, Opened};
@@ -34,7 +36,7 @@ pub fn is_disk_failure(error: &anyhow::Error) -> bool {
         || error.downcast_ref().is_some_and(is_full)
 }
 
-/// Rebuilds the node from its log; `start` makes a node of the replayed state.
+/// Rebuilds the node from its log; `start` makes its shards of the replayed state.
 ///
 /// What lies before damage is not known to be the latest state, so none of it is used. The node
 /// starts empty and takes its data from the other replicas, provided that there can be any.
@@ -43,8 +45,8 @@ pub fn recover(
     route: Route,
     config: &Config,
     sharers: u32,
-    start: impl Fn(Replay) -> Node,
-) -> Result<(Node, Log)> {
+    start: impl Fn(Replay) -> Vec<ShardSeed>,
+) -> Result<(Vec<ShardSeed>, Log)> {
     let Opened { log, replayed, version } = replay::open(directory, route, sharers);
     let damage = match log {
         Ok(log) => {
@@ -64,7 +66,8 @@ pub fn recover(
         Err(error) => return Err(error.into()),
     };
 
-    let members = replayed.map(|read| start(read).status().members).unwrap_or_default();
+    let first = |read| Node::from_seed(start(read).remove(0), Rc::new(SqlEngine::new()));
+    let members = replayed.map(|read| first(read).status().members).unwrap_or_default();
     let has_peers = members.iter().any(|m| m.is_present() && m.profile.id() != config.profile.id());
     if !has_peers && config.seeds.is_empty() {
         bail!(
@@ -83,7 +86,8 @@ pub fn recover(
 /// The node's end of the disk thread. The queue has no limit of its own: a transaction waits for its
 /// write, and checkpoints and copies pace themselves by what has been synced.
 pub struct Disk {
-    queue: mpsc::Sender<Vec<LogWrite>>,
+    queue: Arc<LogQueue>,
+    thread: Thread,
     progress: Arc<Progress>,
 }
 
@@ -98,32 +102,36 @@ pub struct Progress {
 }
 
 impl Disk {
-    /// `waker` is woken after each sync.
-    pub fn start(log: Log, sharers: u32, cpus: Option<CpuSet>, waker: Waker) -> Result<Disk> {
-        let (queue, queued) = mpsc::channel();
-        let disk = Disk { queue, progress: Arc::default() };
-        let progress = disk.progress.clone();
-        std::thread::Builder::new().name("disk".into()).spawn(move || {
+    /// Each shard's waker is woken after a sync that had a write of its own.
+    pub fn start(
+        log: Log,
+        queue: Arc<LogQueue>,
+        cpus: Option<CpuSet>,
+        wakers: Vec<Waker>,
+    ) -> Result<Disk> {
+        let progress = Arc::<Progress>::default();
+        let (queued, reported) = (queue.clone(), progress.clone());
+        let thread = thread::Builder::new().name("disk".into()).spawn(move || {
             affinity::pin_to(cpus);
             // After a failed sync the kernel may have dropped the pages, so trying again proves nothing.
-            if let Err(error) =
-                write_groups(log, FsyncPacer::among(sharers), &queued, &progress, &waker)
-            {
+            if let Err(error) = write_groups(log, &queued, &reported, &wakers) {
                 tracing::error!(%error, "the log cannot be written, so this node stops");
                 std::process::exit(DISK_FAILED.into());
             }
         })?;
-        Ok(disk)
+        Ok(Disk { queue, thread: thread.thread().clone(), progress })
     }
 
-    pub fn write(&self, writes: Vec<LogWrite>) {
-        self.queue.send(writes).expect("the disk thread ends only with the process");
+    pub fn wake(&self) {
+        if !self.queue.is_empty() {
+            self.thread.unpark();
+        }
     }
 
     /// See [`Log::stamp`].
     pub fn stamp_anew(&self) {
         self.progress.is_stamp_due.store(true, Ordering::Relaxed);
-        self.write(Vec::new());
+        self.thread.unpark();
     }
 
     pub fn synced(&self) -> WriteNumber {
@@ -141,50 +149,23 @@ pub fn longest_queue(sharers: u32) -> Duration {
     Duration::from_millis(5) * sharers.saturating_sub(32)
 }
 
-/// Limits a node to its share of the fsyncs of a shared disk.
-struct FsyncPacer {
-    interval: Duration,
-    next: Instant,
-}
-
-impl FsyncPacer {
-    /// Each other node on the disk lengthens the average time between syncs by this much.
-    const EACH: Duration = Duration::from_micros(70);
-    const LONGEST: Duration = Duration::from_millis(2);
-    /// Unused slots carry over for this long, so that a light load never waits.
-    const BURST: Duration = Duration::from_millis(20);
-
-    fn among(sharers: u32) -> FsyncPacer {
-        let interval = (FsyncPacer::EACH * sharers.saturating_sub(1)).min(FsyncPacer::LONGEST);
-        FsyncPacer { interval, next: Instant::now() }
-    }
-
-    fn wait_for_turn(&mut self) {
-        let now = Instant::now();
-        if self.next > now {
-            std::thread::sleep(self.next - now);
-        }
-        self.next =
-            self.next.max(now.checked_sub(FsyncPacer::BURST).unwrap_or(now)) + self.interval;
-    }
-}
-
 fn write_groups(
     mut log: Log,
-    mut pacer: FsyncPacer,
-    queued: &mpsc::Receiver<Vec<LogWrite>>,
+    queue: &LogQueue,
     progress: &Progress,
-    waker: &Waker,
+    wakers: &[Waker],
 ) -> Result<(), Error> {
     progress.log_bytes.store(log.bytes(), Ordering::Relaxed);
     let mut is_stamped = false;
-    while let Ok(mut group) = queued.recv() {
-        pacer.wait_for_turn();
-        group.extend(queued.try_iter().flatten());
+    loop {
+        let group = queue.take_all();
         if progress.is_stamp_due.swap(false, Ordering::Relaxed) && is_stamped {
             log.stamp();
         }
-        let Some(last) = group.last() else { continue };
+        let Some(last) = group.back() else {
+            thread::park();
+            continue;
+        };
         let batches: Vec<&[u8]> = group.iter().map(|write| &write.bytes[..]).collect();
         if !is_stamped {
             log.begin_stamping();
@@ -196,7 +177,7 @@ fn write_groups(
             false => log.append(&batches)?,
         };
         progress.synced.store(last.number.0, Ordering::Release);
-        waker.wake_by_ref();
+        group.iter().for_each(|write| wakers[write.shard.index()].wake_by_ref());
 
         let mut latest_first = group.iter().rev().zip(0..);
         if let Some(keep) = latest_first.find_map(|(write, later)| Some(write.keep? + later)) {
@@ -208,5 +189,4 @@ fn write_groups(
         progress.bytes_written.fetch_add(bytes, Ordering::Relaxed);
         progress.log_bytes.store(log.bytes(), Ordering::Relaxed);
     }
-    Ok(())
 }

@@ -58,7 +58,8 @@ pub async fn guard_identity(server: Rc<Server>, directory: Directory) -> Result<
         if is_copy
             && !node.is_copy()
             && !node.is_put_back()
-            && server.disk.synced() >= *settled_in.get_or_insert_with(|| node.log_horizon())
+            && server.common.disk.synced()
+                >= *settled_in.get_or_insert_with(|| server.log_horizon())
         {
             directory.record_place(&peer_address)?;
             node.on_place_recorded();
@@ -71,12 +72,12 @@ pub async fn guard_identity(server: Rc<Server>, directory: Directory) -> Result<
 /// While no third machine notes how far the logs have got, only their own stamps can show that
 /// older files have been written over them.
 pub async fn stamp_while_unwitnessed(server: Rc<Server>) {
-    let mut stamped = server.disk.synced();
+    let mut stamped = server.common.disk.synced();
     loop {
         tokio::time::sleep(REFRESH).await;
-        if server.disk.synced() > stamped && server.shard.node().lacks_witness() {
-            stamped = server.disk.synced();
-            server.disk.stamp_anew();
+        if server.common.disk.synced() > stamped && server.shard.node().lacks_witness() {
+            stamped = server.common.disk.synced();
+            server.common.disk.stamp_anew();
         }
     }
 }

@@ -1,20 +1,26 @@
 //! Questions from other threads.
 
 use std::rc::Rc;
+use std::sync::Arc;
 
+use shardline_replication::Status;
 use tokio::sync::{mpsc, oneshot};
 use tokio::task::spawn_local;
 
 use super::Server;
+use crate::node::shard::{Remote, Shard};
 
 type Query = Box<dyn FnOnce(&Server) + Send>;
 
 /// How other threads reach the node's.
 #[derive(Clone)]
-pub struct Handle(mpsc::Sender<Query>);
+pub struct Handle {
+    queries: mpsc::Sender<Query>,
+    shards: Arc<[Remote]>,
+}
 
 impl Handle {
-    pub(super) fn start(server: Rc<Server>) -> Handle {
+    pub(super) fn start(server: Rc<Server>, shards: &[Remote]) -> Handle {
         let (sender, mut queries) = mpsc::channel::<Query>(64);
         spawn_local(async move {
             while let Some(query) = queries.recv().await {
@@ -23,17 +29,34 @@ impl Handle {
                 tokio::task::yield_now().await;
             }
         });
-        Handle(sender)
+        Handle { queries: sender, shards: shards.into() }
     }
 
-    /// Runs `question` on the node's thread, where payments wait for it: it should only copy.
+    /// Runs `question` on the first shard's thread, where payments wait for it: it should only copy.
     pub async fn ask<T: Send + 'static>(
         &self,
         question: impl FnOnce(&Server) -> T + Send + 'static,
     ) -> T {
         let (reply, answer) = oneshot::channel();
         let query = Box::new(move |server: &Server| drop(reply.send(question(server))));
-        self.0.send(query).await.expect("the node's thread ends only with the process");
+        self.queries.send(query).await.expect("the node's thread ends only with the process");
         answer.await.expect("every query is run")
+    }
+
+    /// Asks every shard, and joins their answers in order.
+    pub async fn gather<T: Send + 'static>(
+        &self,
+        question: fn(&Shard) -> T,
+        join: fn(T, T) -> T,
+    ) -> T {
+        let mut answers = Vec::new();
+        for answer in Vec::from_iter(self.shards.iter().map(|shard| shard.ask(question))) {
+            answers.push(answer.await);
+        }
+        answers.into_iter().reduce(join).expect("a node has a shard")
+    }
+
+    pub async fn status(&self) -> Status {
+        self.gather(|shard| shard.node().status(), Status::merge).await
     }
 }

@@ -12,11 +12,12 @@ use std::sync::atomic::Ordering::{Acquire, Relaxed, Release};
 use std::sync::atomic::{AtomicBool, AtomicU32, AtomicU64};
 use std::thread;
 
+use parking_lot::Mutex;
 use shardline_replication::WriteNumber;
 use tracing::{info, warn};
 
 use super::capacity::Capacity;
-use crate::node::shard::{Budget, Room, Usage};
+use crate::node::shard::{Budget, Heap, Room, Usage};
 use crate::tuning::huge_pages;
 
 /// Huge pages and a stock of free memory make a big node faster, but would double a small one.
@@ -27,6 +28,8 @@ const CALM_CHECKS: u32 = 5;
 const CALM_AGAIN: u32 = 25;
 /// One that has been busy waits longer, since its next burst would pay for every page again.
 const CALM_ONCE_GROWN: u32 = 50;
+/// For each shard but the first.
+const LIMIT_FOR_HUGE_PAGES: u64 = 384 << 20;
 const LARGE: u64 = 512 << 20;
 /// What statements may share even on a node that is full of rows, so that those can be read and
 /// deleted. One that takes more is big.
@@ -36,12 +39,14 @@ const PURGE_AFTER_CHECKS: [u32; 3] = [1, 5, 25];
 
 pub struct MemoryWatch {
     pub limit: u64,
+    /// Each shard's heap takes huge pages of its own, which a low limit has no room for.
+    affords_huge_pages: bool,
     gauge: &'static Gauge,
     capacity: Cell<Capacity>,
     /// The size of the rows at the last check, if it was looked at.
     rows: Cell<Option<u64>>,
     short: Cell<bool>,
-    has_grown: Cell<bool>,
+    heap: Cell<Heap>,
     last: Cell<Sighting>,
 }
 
@@ -94,9 +99,37 @@ impl Sighting {
     }
 }
 
+/// Where the shards leave their usage and find their room. So one that is stuck holds up no other.
+pub struct Ledger(Mutex<(Vec<Usage>, Option<Room>)>);
+
+impl Ledger {
+    pub fn new(shards: usize) -> Ledger {
+        Ledger(Mutex::new((vec![Usage::default(); shards], None)))
+    }
+
+    pub fn report(&self, shard: usize, usage: Usage) {
+        self.0.lock().0[shard] = usage;
+    }
+
+    pub fn usage(&self) -> Usage {
+        self.0.lock().0.iter().copied().reduce(Usage::merge).expect("a node has a shard")
+    }
+
+    pub fn publish(&self, room: Room) {
+        self.0.lock().1 = Some(room);
+    }
+
+    pub fn room(&self) -> Option<Room> {
+        self.0.lock().1
+    }
+}
+
+pub fn default_limit() -> u64 {
+    available().map_or(u64::MAX, |bytes| bytes / 5 * 4)
+}
+
 impl MemoryWatch {
-    pub fn new(limit: Option<u64>) -> MemoryWatch {
-        let limit = limit.or_else(|| Some(available()? / 5 * 4)).unwrap_or(u64::MAX);
+    pub fn new(limit: u64, shards: usize) -> MemoryWatch {
         let statm = File::open("/proc/self/statm").ok();
         let gauge = Gauge::of(ThisProcess { statm });
         MemoryWatch {
@@ -105,23 +138,27 @@ impl MemoryWatch {
             capacity: Cell::default(),
             rows: Cell::new(None),
             short: Cell::new(false),
-            has_grown: Cell::new(false),
+            heap: Cell::default(),
+            affords_huge_pages: limit >= (shards as u64 - 1) * LIMIT_FOR_HUGE_PAGES,
             last: Cell::default(),
         }
     }
 
-    pub fn budget(&self) -> Budget {
+    pub fn budget(&self, feed_bytes: Option<u64>) -> Budget {
         let MemoryWatch { gauge, limit, .. } = *self;
         let headroom =
             self.resident().map(|_| &*Box::leak(Box::new(move || gauge.headroom(limit))) as _);
-        Budget { limit: limit as usize, headroom }
+        Budget {
+            limit: limit as usize,
+            feed_bytes: feed_bytes.unwrap_or(limit / 8) as usize,
+            headroom,
+        }
     }
 
-    /// `usage` is told whether to count the rows.
-    pub fn check(&self, written: WriteNumber, usage: impl FnOnce(bool) -> Usage) -> Room {
+    pub fn check(&self, written: WriteNumber, usage: Usage) -> Room {
         let (resident, limit) = (self.resident().unwrap_or(0), self.limit);
         self.stay_small(resident, written);
-        let Usage { rows, parked, retained } = usage(resident > limit / 8);
+        let Usage { rows, parked, retained, .. } = usage;
         if let Some((then, now)) = self.rows.replace(rows).zip(rows) {
             // Rows that have been stored are no statement's, however quickly they have come.
             self.gauge.settled.fetch_add(now.saturating_sub(then), Relaxed);
@@ -130,8 +167,7 @@ impl MemoryWatch {
         self.capacity.update(|it| it.next(rows.unwrap_or(0), resident, limit));
         let row_capacity = self.capacity.get().bytes;
         let short = resident > limit && rows >= Some(row_capacity);
-        let has_changed = self.short.replace(short) != short;
-        if has_changed {
+        if self.short.replace(short) != short {
             if short {
                 warn!(resident, limit, "at the memory limit; refusing writes that add data");
             } else {
@@ -142,7 +178,9 @@ impl MemoryWatch {
             for_connections: statements_limit(limit).saturating_sub(resident) as usize,
             for_rows: limit.saturating_sub(resident) as usize,
             row_capacity,
-            is_now_short: has_changed.then_some(short),
+            is_short: short,
+            wants_rows: resident > limit / 8,
+            heap: self.heap.get(),
         }
     }
 
@@ -150,15 +188,16 @@ impl MemoryWatch {
     fn stay_small(&self, resident: u64, written: WriteNumber) {
         self.last.update(|last| last.next(resident, written));
         let Sighting { is_writing, calm, .. } = self.last.get();
-        if resident > SMALL && is_writing && !self.has_grown.replace(true) {
+        let Heap { has_grown, trims } = self.heap.get();
+        if resident > SMALL && is_writing && !has_grown && self.affords_huge_pages {
+            self.heap.set(Heap { has_grown: true, trims });
             huge_pages::enable();
         } else if calm % CALM_AGAIN == CALM_CHECKS
             && resident < LARGE
-            && (calm > CALM_ONCE_GROWN || !self.has_grown.get())
+            && (calm > CALM_ONCE_GROWN || !has_grown)
         {
-            self.has_grown.set(false);
+            self.heap.set(Heap { has_grown: false, trims: trims.wrapping_add(1) });
             huge_pages::allow(false);
-            crate::tuning::allocator::give_back();
         }
     }
 
@@ -224,7 +263,7 @@ impl<P: Process + Default> Gauge<P> {
         }
     }
 
-    /// Returning a gigabyte takes too long for the node's own thread.
+    /// Returning a gigabyte takes too long for a shard's thread.
     fn purge(&'static self) {
         let purge = move || {
             self.process.return_free_memory();

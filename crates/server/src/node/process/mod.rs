@@ -3,10 +3,13 @@
 mod ancestry;
 mod background;
 mod capacity;
+mod clients;
+pub mod cores;
 mod directory;
 pub mod disk;
 mod guards;
 mod handle;
+mod host;
 mod memory;
 mod raise;
 mod replay;
@@ -14,12 +17,13 @@ mod setup;
 
 use std::convert::Infallible;
 use std::rc::Rc;
-use std::time::{Duration, Instant};
+use std::sync::Arc;
+use std::task::Waker;
+use std::time::Instant;
 
-use anyhow::Result;
-use shardline_replication::{LogWrite, Packet, Profile, WriteNumber};
-use shardline_sql::SqlEngine;
-use shardline_transaction::Node;
+use anyhow::{Context, Result};
+use shardline_replication::{Profile, ShardId, WriteNumber};
+use shardline_transaction::{Node, ShardSeed};
 use tokio::net::TcpListener;
 use tokio::task::spawn_local;
 use tracing::{info, warn};
@@ -28,36 +32,63 @@ pub use directory::Directory;
 pub use handle::Handle;
 pub use setup::Setup;
 
-use super::shard::{Clock, Host, Shard, Usage};
+use super::shard::{self, Clock, Fittings, Inboxes, Remote, Shard};
 use crate::peers::Peers;
-use crate::tuning::affinity::{self, Affinity};
+use crate::tuning::affinity::Affinity;
 use crate::{http, ports};
 use disk::Disk;
-use memory::MemoryWatch;
+use host::Common;
+use memory::{Ledger, MemoryWatch};
 
-/// The parts of a running process, and the shard whose thread they never leave.
+/// The parts of a running process, and its first shard, whose thread they never leave.
 pub struct Server {
     pub shard: Rc<Shard>,
     pub peers: Rc<Peers>,
-    pub disk: Disk,
+    pub common: Arc<Common>,
     pub memory: MemoryWatch,
 }
 
-/// Replays the log into a shard on this thread, and runs the process's tasks beside it.
+impl Server {
+    /// The write that holds the last of what has been logged for the node as a whole.
+    pub fn log_horizon(&self) -> WriteNumber {
+        self.shard.node().submit_write();
+        self.common.disk.wake();
+        self.shard.node().log_horizon()
+    }
+}
+
+/// Replays the log into the shards, and runs the first on this thread, beside the process's tasks.
 pub async fn serve(setup: Setup) -> Result<Infallible> {
-    let Setup { args, sockets, credentials, directory, config } = setup;
+    let Setup { args, sockets, credentials, directory, config, memory_limit, cores } = setup;
     let profile = &config.profile;
     let (began, clock) = (Instant::now(), Clock::start());
-    let engine = SqlEngine::new();
-    let start = |replay| {
-        Node::new(config.clone(), replay, Rc::new(engine.clone()), clock.time(Instant::now()))
-    };
-    let (node, log) =
+    let start = |replay| ShardSeed::all(config.clone(), replay, cores, clock.time(Instant::now()));
+    let (mut others, log) =
         disk::recover(&directory.log(), args.log_route(), &config, args.nodes_on_disk, start)?;
     info!(bytes = log.bytes(), seconds = began.elapsed().as_secs_f32(), "replayed the log");
 
-    ancestry::check(&node, args.certs.as_deref())?;
-    if !node.is_copy() {
+    let first = others.remove(0);
+    let (queue, count) = (first.log_queue(), usize::from(cores.get()));
+    let all = Vec::from_iter((0..count).map(|_| Arc::default()));
+    let inboxes = Arc::new(Inboxes { dealer: first.dealer(), all });
+    let wakers = inboxes.all.iter().cloned().map(Waker::from).collect();
+    let options = shardline_postgres::Options {
+        tls: credentials.as_ref().map(|credentials| credentials.public.clone()),
+        insecure: args.insecure,
+        max_connections: args.max_connections,
+        roster: Arc::default(),
+    };
+    let memory = MemoryWatch::new(memory_limit, count);
+    let fittings = Fittings {
+        clock,
+        inboxes,
+        options,
+        budget: memory.budget(args.max_feed_bytes.map(|it| it.as_u64())),
+    };
+    let shard = Shard::new(first, fittings.clone());
+
+    ancestry::check(shard.node(), args.certs.as_deref())?;
+    if !shard.node().is_copy() {
         directory.record_place(&profile.peer_address)?;
     }
 
@@ -66,43 +97,44 @@ pub async fn serve(setup: Setup) -> Result<Infallible> {
     let sql_listener = TcpListener::from_std(ports::listen(sockets.sql)?)?;
     let http_listener = ports::listen(sockets.http)?;
 
-    let options = shardline_postgres::Options {
-        tls: credentials.as_ref().map(|credentials| credentials.public.clone()),
-        insecure: args.insecure,
-        max_connections: args.max_connections,
-    };
-    let memory = MemoryWatch::new(args.memory_limit.map(|limit| limit.as_u64()));
-    let shard = Rc::new(Shard::new(node, engine, clock, options, memory.budget()));
+    let peers = Peers::start(shard.driver.clone(), peer_listener, credentials.clone())?;
+    args.join.into_iter().for_each(|address| peers.join(address));
     let cpus = Affinity::choose(&args.dir, args.nodes_on_disk);
-    let server = Rc::new(Server {
-        peers: Peers::start(shard.driver.clone(), peer_listener, credentials.clone()),
-        disk: Disk::start(log, args.nodes_on_disk, cpus.disk, shard.driver.waker())?,
-        memory,
-        shard: shard.clone(),
+    let common = Arc::new(Common {
+        disk: Disk::start(log, queue, cpus.disk, wakers)?,
+        network: peers.network.clone(),
+        memory: Ledger::new(count),
+        starvation: vec![0.0; count].into(),
+        shares_machine: args.nodes_on_disk > 1,
+        cpus,
     });
-    affinity::pin_to(cpus.node);
-    args.join.into_iter().for_each(|address| server.peers.join(address));
-    let feed_bytes = args.max_feed_bytes.map_or(server.memory.limit / 8, |it| it.as_u64());
-    shard.node().set_event_limit(feed_bytes as usize);
-    background::start(&shard);
-    spawn_local(guards::stamp_while_unwitnessed(server.clone()));
-    spawn_local(accept_clients(sql_listener, shard.clone()));
-    http::start(http_listener, Handle::start(server.clone()), credentials, args.certs.as_deref())?;
+    let (remote, jobs) = Remote::new();
+    let mut remotes = vec![remote];
+    for (seed, id) in others.into_iter().zip((1..).map(ShardId)) {
+        let ((remote, jobs), common, fittings) = (Remote::new(), common.clone(), fittings.clone());
+        remotes.push(remote);
+        shard::spawn_thread(id, || host::run(common, Shard::new(seed, fittings), jobs, None))
+            .with_context(|| format!("could not start {cores} threads; give fewer --cores"))?;
+    }
 
-    announce(profile, shard.node(), args.insecure);
+    let server = Rc::new(Server { shard: shard.clone(), peers, common: common.clone(), memory });
+    let handle = Handle::start(server.clone(), &remotes);
+    http::start(http_listener, handle, credentials, args.certs.as_deref())?;
+    spawn_local(guards::stamp_while_unwitnessed(server.clone()));
+    spawn_local(clients::accept(sql_listener, shard.clone(), remotes));
+
+    announce(profile, shard.node(), count, args.insecure);
     let guard = spawn_local(guards::guard_identity(server.clone(), directory));
-    // As a task, so that it queues behind the input and does not run ahead of it.
-    let turns = async move { shard.driver.run(&*server, args.nodes_on_disk > 1).await };
     tokio::select! {
-        ended = spawn_local(turns) => Ok(ended?),
+        ended = host::run(common, shard, jobs, Some(server)) => ended,
         ended = guard => ended?,
     }
 }
 
-fn announce(profile: &Profile, node: &Node, is_insecure: bool) {
+fn announce(profile: &Profile, node: &Node, cores: usize, is_insecure: bool) {
     info!(
         name = profile.name, machine = profile.machine, zone = profile.zone, sql = profile.sql_address,
-        peer = profile.peer_address, http = profile.http_address,
+        peer = profile.peer_address, http = profile.http_address, cores,
         incarnation = %node.hello().incarnation, version = env!("CARGO_PKG_VERSION"),
         "listening"
     );
@@ -117,37 +149,5 @@ fn announce(profile: &Profile, node: &Node, is_insecure: bool) {
             "the data directory may be an old copy: --join names nodes that it does not list. Waiting \
              for those nodes; if they are gone for good, remove them from --join"
         );
-    }
-}
-
-async fn accept_clients(listener: TcpListener, shard: Rc<Shard>) {
-    /// A pool that opens all its connections at once is slow to log them in.
-    const LOGIN_GRACE: Duration = Duration::from_secs(3);
-    let mut strangers = ports::Strangers::new(ports::BACKLOG, LOGIN_GRACE);
-    let mut lobby = ports::Lobby::default();
-    loop {
-        let (stream, from) = lobby.next(&listener, &mut strangers).await;
-        let closed = strangers.admit(from).await;
-        shard.serve_client(stream, closed);
-    }
-}
-
-impl Host for Server {
-    fn synced(&self) -> WriteNumber {
-        self.disk.synced()
-    }
-
-    fn write(&self, writes: Vec<LogWrite>) {
-        self.disk.write(writes);
-    }
-
-    fn send(&self, now: Instant, packet: Packet) {
-        self.peers.send(now, packet);
-    }
-
-    fn maintain(&self, now: Instant, synced: WriteNumber) {
-        self.peers.maintain(now);
-        let node = self.shard.node();
-        self.memory.check(synced, |with_rows| Usage::of(node, with_rows)).grant_to(node);
     }
 }

@@ -1,11 +1,12 @@
 //! What a process settles before it has a shard.
 
+use std::num::NonZero;
 use std::sync::Arc;
 
 use anyhow::Result;
 use shardline_replication::{Config, Incarnation};
 
-use super::{Directory, disk};
+use super::{Directory, cores, disk, memory};
 use crate::certs::NodeCredentials;
 use crate::node::args::{Args, Sockets};
 use crate::tuning::affinity;
@@ -16,6 +17,8 @@ pub struct Setup {
     pub credentials: Option<Arc<NodeCredentials>>,
     pub directory: Directory,
     pub config: Config,
+    pub memory_limit: u64,
+    pub cores: NonZero<u16>,
 }
 
 impl Setup {
@@ -41,6 +44,9 @@ impl Setup {
         }
         config.share_threshold = args.share_threshold.unwrap_or(config.share_threshold);
         config.split_bytes = (!args.no_splits).then(|| args.split_size.as_u64() as usize);
-        Ok(Setup { args, sockets, credentials, directory, config })
+        let memory_limit = args.memory_limit.map_or_else(memory::default_limit, |it| it.as_u64());
+        let cores = (args.cores.and_then(NonZero::new))
+            .unwrap_or_else(|| cores::by_default(args.nodes_on_disk, memory_limit));
+        Ok(Setup { args, sockets, credentials, directory, config, memory_limit, cores })
     }
 }

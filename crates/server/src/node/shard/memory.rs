@@ -1,18 +1,22 @@
 //! A shard's side of the memory limit: what it reports, and what it is told.
 
-use shardline_fiber::Headroom;
+use shardline_fiber::{Headroom, shard_share};
 use shardline_transaction::Node;
+
+use crate::tuning::{allocator, huge_pages};
 
 /// What bounds a shard's statements and caches.
 #[derive(Clone, Copy)]
 pub struct Budget {
     pub limit: usize,
+    pub feed_bytes: usize,
     /// Absent if resident memory cannot be read.
     pub headroom: Option<Headroom>,
 }
 
 impl Budget {
-    pub(super) fn apply_to_this_thread(self) {
+    pub(super) fn apply_to_this_thread(self, shards: usize) {
+        shardline_fiber::set_shard_count(shards);
         shardline_fiber::set_memory_limit(self.limit);
         if let Some(headroom) = self.headroom {
             shardline_fiber::set_headroom(headroom);
@@ -21,11 +25,12 @@ impl Budget {
 }
 
 /// What a shard holds, in bytes.
+#[derive(Clone, Copy, Default)]
 pub struct Usage {
     pub rows: Option<u64>,
     /// By big statements that are waiting.
     pub parked: u64,
-    /// By connections, beyond their allowances.
+    /// By all the node's connections, beyond their allowances.
     pub retained: u64,
 }
 
@@ -38,26 +43,50 @@ impl Usage {
             retained: shardline_postgres::retained_excess() as u64,
         }
     }
+
+    /// Adds that of a later shard.
+    pub fn merge(self, other: Usage) -> Usage {
+        Usage {
+            rows: self.rows.zip(other.rows).map(|(own, other)| own + other),
+            parked: self.parked + other.parked,
+            retained: self.retained,
+        }
+    }
 }
 
-/// How many more bytes a shard may take.
+/// How many more bytes the node may take, and what else follows from its size.
+#[derive(Clone, Copy)]
 pub struct Room {
     pub for_connections: usize,
     pub for_rows: usize,
     /// How many bytes of rows in all would bring the node to its limit.
     pub row_capacity: u64,
-    /// Whether the node is at its limit, if that has changed.
-    pub is_now_short: Option<bool>,
+    pub is_short: bool,
+    /// Whether the next [`Usage`] is to count them.
+    pub wants_rows: bool,
+    pub heap: Heap,
+}
+
+/// The process's verdicts on its heap, of which each thread has a part.
+#[derive(Clone, Copy, Default)]
+pub struct Heap {
+    pub has_grown: bool,
+    /// How often the shards have been asked to return their spare memory.
+    pub trims: u32,
 }
 
 impl Room {
-    /// Call it on the shard's thread.
-    pub fn grant_to(self, node: &Node) {
+    /// Call it on the shard's thread, with what that was granted before.
+    pub fn grant_to(self, node: &Node, before: Option<Room>) {
         shardline_postgres::set_room_for_connections(self.for_connections);
-        node.set_memory_room(self.for_rows);
+        node.set_memory_room(shard_share(self.for_rows));
         node.set_row_capacity(self.row_capacity);
-        if let Some(is_short) = self.is_now_short {
-            node.set_memory_short(is_short);
+        node.set_memory_short(self.is_short);
+        let before = before.map(|it| it.heap).unwrap_or_default();
+        if self.heap.has_grown && !before.has_grown {
+            huge_pages::keep_ahead_of_this_thread();
+        } else if self.heap.trims != before.trims {
+            allocator::give_back();
         }
     }
 }

@@ -5,24 +5,32 @@
 
 mod cpu_steal;
 mod driver;
+mod inbox;
 mod memory;
+mod polling;
+mod remote;
 mod starvation;
 
 use std::convert::Infallible;
 use std::io;
 use std::rc::Rc;
+use std::sync::Arc;
 use std::thread::{self, JoinHandle};
 
 use anyhow::Result;
 use shardline_postgres::{Frontend, Options};
+use shardline_replication::ShardId;
+use shardline_replication::timeouts::TICK;
 use shardline_sql::SqlEngine;
-use shardline_transaction::{Client, Node};
+use shardline_transaction::{Client, Node, ShardSeed};
 use tokio::net::TcpStream;
 use tokio::runtime::LocalRuntime;
 use tokio::task::spawn_local;
 
 pub use driver::{Clock, Driver, Host};
-pub use memory::{Budget, Room, Usage};
+pub use inbox::Inboxes;
+pub use memory::{Budget, Heap, Room, Usage};
+pub use remote::{Jobs, Remote};
 
 use super::panics;
 
@@ -31,9 +39,10 @@ const STACK_BYTES: usize = 512 << 20;
 
 /// Starts a thread that is fit for a shard. Being built there, the shard need not be `Send`.
 pub fn spawn_thread<F: Future<Output = Result<Infallible>>>(
+    id: ShardId,
     serve: impl FnOnce() -> F + Send + 'static,
 ) -> io::Result<JoinHandle<F::Output>> {
-    thread::Builder::new().name("node".into()).stack_size(STACK_BYTES).spawn(|| {
+    thread::Builder::new().name(format!("shard-{id}")).stack_size(STACK_BYTES).spawn(|| {
         let runtime = LocalRuntime::new()?;
         crate::tuning::allocator::reuse_on_this_thread();
         runtime.block_on(serve())
@@ -46,33 +55,52 @@ pub struct Shard {
     pub frontend: Rc<Frontend>,
 }
 
+/// What each of a node's shards is made with.
+#[derive(Clone)]
+pub struct Fittings {
+    pub clock: Clock,
+    pub inboxes: Arc<Inboxes>,
+    pub options: Options,
+    pub budget: Budget,
+}
+
 impl Shard {
-    /// Makes the calling thread the shard's. `engine` is the one that `node` was given.
-    pub fn new(
-        node: Node,
-        engine: SqlEngine,
-        clock: Clock,
-        options: Options,
-        budget: Budget,
-    ) -> Shard {
-        let driver = Rc::new(Driver::new(node, clock));
+    /// Makes the calling thread the shard's.
+    pub fn new(seed: ShardSeed, fittings: Fittings) -> Rc<Shard> {
+        let Fittings { clock, inboxes, options, budget } = fittings;
+        budget.apply_to_this_thread(inboxes.all.len());
+        let engine = SqlEngine::new();
+        let node = Node::from_seed(seed, Rc::new(engine.clone()));
+        node.set_event_limit(budget.feed_bytes);
+        let driver = Rc::new(Driver::new(node, clock, inboxes));
         panics::watch(driver.clone());
         let frontend = Rc::new(Frontend::new(driver.node.client(), engine.clone(), options));
-        budget.apply_to_this_thread();
-        Shard { driver, engine, frontend }
+        Rc::new(Shard { driver, engine, frontend })
     }
 
     pub fn node(&self) -> &Node {
         &self.driver.node
     }
 
-    /// `closed` ends if the client is to be sent away before it has logged in.
+    /// `closed` ends if the client is to be sent away before it has logged in. `held` is dropped
+    /// when it has left.
     pub fn serve_client(
         &self,
-        stream: TcpStream,
-        closed: impl Future<Output = ()> + Send + 'static,
+        stream: std::net::TcpStream,
+        closed: impl Future<Output = ()> + 'static,
+        held: impl Sized + 'static,
     ) {
-        spawn_local(shardline_postgres::serve(stream, self.frontend.clone(), closed));
+        let (driver, frontend) = (self.driver.clone(), self.frontend.clone());
+        spawn_local(async move {
+            let _held = held;
+            // The first shard may have heard of the version an instant before this one.
+            while !driver.node.takes_clients() {
+                tokio::time::sleep(TICK).await;
+            }
+            if let Ok(stream) = TcpStream::from_std(stream) {
+                shardline_postgres::serve(stream, frontend, closed).await;
+            }
+        });
     }
 }
 

@@ -7,6 +7,7 @@
 use std::fs;
 use std::time::Duration;
 
+use shardline_replication::ShardId;
 use shardline_transaction::Node;
 
 use super::cpu_steal::StealMonitor;
@@ -37,11 +38,16 @@ impl StarvationWatch {
         }
     }
 
-    pub fn check(&mut self, node: &Node, elapsed: Duration) {
-        let stolen = if self.shares_machine { 0.0 } else { self.steal.check(elapsed) };
+    /// The share of the time since the last check that has been lost.
+    pub fn check(&mut self, node: &Node, elapsed: Duration) -> f32 {
+        let stolen = if self.shares_machine || node.shard() != ShardId::FIRST {
+            0.0
+        } else {
+            self.steal.check(elapsed)
+        };
         let kept_waiting = self.kept_waiting(elapsed);
         let is_spared = stolen > kept_waiting && node.machine_count() >= MACHINES_TO_SPARE_ONE;
-        node.set_cpu_steal(if is_spared { stolen } else { kept_waiting });
+        if is_spared { stolen } else { kept_waiting }
     }
 
     /// The share of the time since the last check for which the calling thread was kept waiting.
@@ -57,9 +63,22 @@ impl StarvationWatch {
 
     /// The thread's total time that does not count as starvation.
     fn own_time(&self) -> Option<Duration> {
+        let ThreadTimes { running, queued } = ThreadTimes::read()?;
+        Some(if self.shares_machine { running + queued } else { running })
+    }
+}
+
+/// For how long the calling thread has had a CPU, and has waited for one.
+#[derive(Clone, Copy)]
+pub struct ThreadTimes {
+    pub running: Duration,
+    pub queued: Duration,
+}
+
+impl ThreadTimes {
+    pub fn read() -> Option<ThreadTimes> {
         let figures = fs::read_to_string("/proc/thread-self/schedstat").ok()?;
         let mut nanos = figures.split(' ').map(|figure| figure.parse().map(Duration::from_nanos));
-        let (running, queued) = (nanos.next()?.ok()?, nanos.next()?.ok()?);
-        Some(if self.shares_machine { running + queued } else { running })
+        Some(ThreadTimes { running: nanos.next()?.ok()?, queued: nanos.next()?.ok()? })
     }
 }

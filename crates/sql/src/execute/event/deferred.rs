@@ -37,7 +37,7 @@ pub(crate) struct EventLog {
 }
 
 thread_local! {
-    /// What all the logs on this node take.
+    /// What all the logs on this shard take.
     static LOGGED_BYTES: Cell<usize> = const { Cell::new(0) };
 }
 
@@ -119,7 +119,7 @@ impl Run {
         });
         // A payment is never refused for what others hold.
         let others = if bytes > 64 << 10 { LOGGED_BYTES.get().saturating_sub(bytes) } else { 0 };
-        if others > self.txn.memory_room().max(16 << 20) {
+        if others > self.txn.memory_room().max(shardline_fiber::shard_share(16 << 20)) {
             let held = format!("Other transactions' deferred events hold {} MiB.", others >> 20);
             return Err(crate::error!(OUT_OF_MEMORY, "out of memory").with_detail(held));
         }

@@ -547,8 +547,10 @@ impl Run {
 
     #[inline]
     fn check_room_to_grow(&self, bytes: usize) -> Result<(), SqlError> {
-        let is_slight =
-            || bytes <= SLIGHT_BYTES && self.txn.count_growth(bytes) <= ALL_SLIGHT_BYTES;
+        let is_slight = || {
+            bytes <= SLIGHT_BYTES
+                && self.txn.count_growth(bytes) <= shardline_fiber::shard_share(ALL_SLIGHT_BYTES)
+        };
         if bytes == 0 || !self.txn.memory_is_short() || is_slight() {
             Ok(())
         } else {
@@ -575,7 +577,8 @@ impl Run {
     #[inline]
     pub(crate) fn check_room_to_replace(&self, bytes: usize) -> Result<(), SqlError> {
         if bytes > 0 && self.txn.memory_is_short() {
-            if self.txn.count_growth(0) + bytes > ALL_SLIGHT_BYTES / 2 {
+            if self.txn.count_growth(0) + bytes > shardline_fiber::shard_share(ALL_SLIGHT_BYTES / 2)
+            {
                 return self.check_room();
             }
             self.txn.count_growth(bytes);
@@ -588,7 +591,7 @@ impl Run {
     pub(crate) fn check_room_to_hold(&self, bytes: usize) -> Result<(), SqlError> {
         // So much is allowed on a full node too, where rows must still be deleted.
         let allowed = (shardline_fiber::memory_limit() / 8).max(16 << 20);
-        if bytes <= allowed || bytes / 4 <= self.txn.memory_room() {
+        if bytes <= shardline_fiber::shard_share(allowed) || bytes / 4 <= self.txn.memory_room() {
             return Ok(());
         }
         Err(error!(OUT_OF_MEMORY, "out of memory")

@@ -1,0 +1,78 @@
+//! Decides for how long a shard with nothing to do looks for input before it sleeps.
+//!
+//! In a virtual machine, waking a thread costs its waker some microseconds and takes tens, at each
+//! of a payment's hops. As with Linux's halt polling, a shard polls only while its waits have been
+//! short, so an idle node stays idle. It also stops while threads queue for the CPUs.
+
+use std::time::Duration;
+
+use super::starvation::ThreadTimes;
+
+const WINDOW: Duration = Duration::from_micros(100);
+/// Each wait that polling would have ended earns a point, and each that it would not loses one.
+const MOST_CREDIT: u8 = 8;
+/// The CPUs are contended if the thread has queued for one for this part of the time that it has run.
+const CONTENDED: f32 = 0.05;
+/// For so many checks from then on, it does not poll.
+const CHECKS_OFF: u8 = 10;
+
+#[derive(Default)]
+pub struct Polling {
+    credit: u8,
+    has_polled: bool,
+    checks_off: u8,
+    /// At the last check. They are read only while it polls.
+    times: Option<ThreadTimes>,
+}
+
+impl Polling {
+    pub fn window(&mut self) -> Duration {
+        let polls = self.credit > MOST_CREDIT / 2 && self.checks_off == 0;
+        self.has_polled |= polls;
+        if polls { WINDOW } else { Duration::ZERO }
+    }
+
+    pub fn on_wait(&mut self, lasted: Duration) {
+        self.credit = match lasted < 2 * WINDOW {
+            // One that was slept through includes the time to wake up.
+            true => MOST_CREDIT.min(self.credit + 1),
+            false => self.credit.saturating_sub(1),
+        };
+    }
+
+    pub fn check(&mut self, read: impl FnOnce() -> Option<ThreadTimes>) {
+        self.checks_off = self.checks_off.saturating_sub(1);
+        let times = std::mem::take(&mut self.has_polled).then(read).flatten();
+        if let Some((then, now)) = std::mem::replace(&mut self.times, times).zip(times)
+            && now.queued - then.queued > (now.running - then.running).mul_f32(CONTENDED)
+        {
+            self.checks_off = CHECKS_OFF;
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn it_polls_only_while_waits_are_short_and_cpus_are_free() {
+        let mut polling = Polling::default();
+        let mut times = ThreadTimes { running: Duration::ZERO, queued: Duration::ZERO };
+        let mut polls_after = |wait, queued_millis, checks| {
+            for _ in 0..checks {
+                (0..MOST_CREDIT).for_each(|_| polling.on_wait(wait));
+                polling.window();
+                times.running += Duration::from_millis(100);
+                times.queued += Duration::from_millis(queued_millis);
+                polling.check(|| Some(times));
+            }
+            !polling.window().is_zero()
+        };
+        assert!(!polls_after(Duration::from_millis(5), 0, 2));
+        assert!(polls_after(WINDOW / 2, 0, 2));
+        assert!(!polls_after(WINDOW / 2, 50, 2));
+        assert!(polls_after(WINDOW / 2, 0, CHECKS_OFF));
+        assert!(!polls_after(Duration::from_millis(5), 0, 1));
+    }
+}

@@ -23,3 +23,11 @@ It travels as [the distribution does](the-catalog.md).
   so it was the host. What expiry adds to p99 on a quiet machine is not measured.
 - 50,000 rows a second for five minutes, 25 to a statement, each kept for 10 s: from the 80th second on a node's memory stayed
   between 92 and 96 MB. Sampled every 20 s, the oldest row was never more than 28 s overdue.
+
+## Keeping up
+
+Flat out, sweeps deleted a third of what was written. Their rests go by a transaction's latency, which on a busy node is mostly queueing. An old sweep that is behind its writers now hurries (`expiry/pace.rs`).
+And `created_at + interval '30 days'` was evaluated in 29 fixed offsets, twice for each row, though they all agree.
+
+With debug builds side by side on a crowded host, indexes and foreign keys, the two changes together took the deletes from 5,400 a second of 20,200 written to 9,600 of 17,800. That is not enough.
+What is left looks like the rule that one long job goes on in each turn, however long the turn is.

@@ -224,7 +224,7 @@ impl Op {
         self.volatility() == Volatility::Volatile
     }
 
-    fn volatility(&self) -> Volatility {
+    pub fn volatility(&self) -> Volatility {
         match self {
             Op::Function(function) | Op::Spread(function) => function.volatility(),
             Op::Read(layout) | Op::Populate(layout) if !layout.is_immutable() => Volatility::Stable,

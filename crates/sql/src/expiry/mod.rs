@@ -11,6 +11,7 @@
 //! Where a consumer may lack rows that no slot will deliver, expiry stops altogether (`pause`).
 
 mod clock;
+mod pace;
 mod pause;
 mod sweeper;
 
@@ -24,7 +25,7 @@ use serde::{Deserialize, Serialize};
 use serde_bytes::ByteBuf;
 use shardline_transaction::Mode;
 use shardline_transaction::feed::Timestamp;
-use shardline_value::{Context, Lsn, Result, SqlError, TimeZone, Value};
+use shardline_value::{Context, Lsn, Result, SqlError, TimeZone, Value, Volatility};
 pub(crate) use sweeper::Progress;
 pub use sweeper::{ExpiryMetrics, Sweeps, sweep_for_ever};
 use xxhash_rust::xxh3::xxh3_64_with_seed;
@@ -33,7 +34,7 @@ use crate::cache::Relation;
 use crate::catalog::{Oid, Schema};
 use crate::execute::{Flow, Frame, Run, breathe};
 use crate::feed::{Written, position_after};
-use crate::plan::Expr;
+use crate::plan::{Expr, Op};
 use crate::{Outcome, Reply, bail, bind, job};
 
 /// The most rows that one transaction reads, and that one deletes.
@@ -117,11 +118,21 @@ fn time_zones(schema: &Schema, expression: &Expr) -> Vec<TimeZone> {
         let stored = of_roles.chain(access.database_settings.get(&schema.database)).flatten();
         let stored = stored.filter(|(name, _)| name.eq_ignore_ascii_case("timezone"));
         names.extend(stored.map(|(_, zone)| zone.clone()));
-        names.extend((-MOST_HOURS..=MOST_HOURS).map(|hours| hours.to_string()));
+        if expression.contains(&depends_on_offset) {
+            names.extend((-MOST_HOURS..=MOST_HOURS).map(|hours| hours.to_string()));
+        }
         names.sort_unstable();
         names.dedup();
     }
     names.iter().filter_map(|name| TimeZone::parse(name).ok()).collect()
+}
+
+/// A day that is added to a `timestamptz` is as long in one fixed offset as in another.
+fn depends_on_offset(expression: &Expr) -> bool {
+    let Expr::Apply(op, arguments) = expression else { return false };
+    let adds_days = matches!(op, Op::Function(it) if it.name() == "+")
+        && matches!(&arguments[..], [_, Expr::Constant(Value::Interval(by))] if by.months == 0);
+    op.volatility() != Volatility::Immutable && !adds_days
 }
 
 impl ExpiryStep {

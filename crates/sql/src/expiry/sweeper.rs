@@ -1,8 +1,6 @@
 //! The background task that goes through a node's partitions, and what it tells of its progress.
 //!
-//! After each transaction it rests for a multiple of the time that the transaction took, so it slows
-//! down when the node is busy. The multiple shrinks as a sweep gets older, so that a big one still
-//! ends in time. Nothing here is saved: a new primary starts from the first row.
+//! Nothing here is saved: a new primary starts from the first row.
 
 use std::cell::{Cell, RefCell};
 use std::collections::{BTreeMap, BTreeSet};
@@ -10,8 +8,7 @@ use std::pin::pin;
 use std::rc::Rc;
 use std::time::{Duration, Instant};
 
-use futures_util::future::{Either, select};
-use futures_util::{StreamExt, stream};
+use futures_util::future::{Either, join_all, select};
 use serde::de::DeserializeOwned;
 use serde_bytes::ByteBuf;
 use shardline_fiber::guard;
@@ -19,7 +16,8 @@ use shardline_transaction::{Client, Failure, PartitionId};
 use shardline_value::{Context, Lsn, Result, SqlError};
 
 use super::clock::{ClusterTime, TOLERATED_MICROS, neighbourhood};
-use super::{Candidate, ExpiryStep, Found, PauseCause, Work};
+use super::pace::{MOST_LANES, Pace};
+use super::{Candidate, DELETED_ROWS, ExpiryStep, Found, PauseCause, Work};
 use crate::access::{DATABASE_ID, Role};
 use crate::catalog::{CALLER, DEFAULT_SEARCH_PATH, Oid, Schema};
 use crate::feed::{Written, timestamp_before};
@@ -33,10 +31,8 @@ const IDLE_POLL: Duration = Duration::from_secs(1);
 /// How often, and how many times, a sweep on a full node looks whether the outboxes have been trimmed.
 const TRIM_POLL: Duration = Duration::from_millis(100);
 const MOST_TRIM_POLLS: u32 = 10;
-const PARTITIONS_AT_ONCE: usize = 4;
-/// The multiple starts at this, and halves again and again until it is 1.
-const FIRST_REST: f64 = 16.0;
-const REST_HALF_LIFE: Duration = Duration::from_secs(3);
+/// How often a lane that is not needed yet looks again.
+const LANE_POLL: Duration = Duration::from_millis(250);
 /// How long a cascade or a trigger waits for a lock.
 const LOCK_TIMEOUT: &str = "100ms";
 /// So that a trigger that never returns cannot stop the sweeps of other tables.
@@ -74,6 +70,8 @@ pub(crate) struct Progress {
     pub error: Option<SqlError>,
     /// Where the last sweep gave up.
     from: ByteBuf,
+    /// How many records the partition had logged when that began.
+    records: u64,
 }
 
 /// Batches of expired rows that wait for the slots.
@@ -103,7 +101,11 @@ struct Sweep<'a> {
     sweeps: &'a Sweeps,
     expiring: &'a Expiring,
     partition: PartitionId,
-    began: Instant,
+    pace: &'a Pace,
+    /// The partition's records and the rows deleted, from which it counts whether it is behind.
+    baseline: (u64, u64),
+    /// Whether most of its time goes into deleting, and not into finding.
+    is_dense: bool,
     /// See [`earliest_time`].
     now: i64,
     progress: Progress,
@@ -147,31 +149,17 @@ pub async fn sweep_for_ever(engine: SqlEngine, client: Client) {
         sweeps.progress.borrow_mut().retain(|key, _| is_swept(key));
         sweeps.held.borrow_mut().retain(|key, _| is_swept(key));
         let all = tables.iter().flat_map(|table| partitions.iter().map(move |&it| (table, it)));
-        let each =
-            stream::iter(all).for_each_concurrent(PARTITIONS_AT_ONCE, |(expiring, partition)| {
-                let known = sweeps.progress.borrow().get(&(expiring.table, partition)).cloned();
-                let progress = Progress { failed: 0, error: None, ..known.unwrap_or_default() };
-                let held = sweeps
-                    .held
-                    .borrow_mut()
-                    .remove(&(expiring.table, partition))
-                    .unwrap_or_default();
-                let (undeleted, written) = Default::default();
-                Sweep {
-                    client,
-                    sweeps,
-                    expiring,
-                    partition,
-                    began,
-                    now,
-                    progress,
-                    held,
-                    undeleted,
-                    written,
+        let (all, pace) = (&RefCell::new(all.peekable()), &Pace::new(began));
+        let lanes = (0..MOST_LANES).map(async |lane| {
+            while all.borrow_mut().peek().is_some() {
+                let next = all.borrow_mut().next_if(|_| lane < pace.lanes(Instant::now()));
+                match next {
+                    Some(work) => Sweep::new(client, sweeps, work, pace, now).run().await,
+                    None => client.sleep(LANE_POLL).await,
                 }
-                .run()
-            });
-        each.await;
+            }
+        });
+        join_all(lanes).await;
         let is_paused = tables.iter().any(|it| it.pause.is_some());
         if !is_paused && !sweeps.held.borrow().values().any(|it| it.is_late) {
             sweeps.caught_up_at.set((!tables.is_empty()).then_some(began));
@@ -282,7 +270,32 @@ fn apply_stored_settings(settings: &mut Settings, schema: &Schema, owner: &Role)
     }
 }
 
-impl Sweep<'_> {
+impl<'a> Sweep<'a> {
+    fn new(
+        client: &'a Client,
+        sweeps: &'a Sweeps,
+        (expiring, partition): (&'a Expiring, PartitionId),
+        pace: &'a Pace,
+        now: i64,
+    ) -> Sweep<'a> {
+        let (key, records) = ((expiring.table, partition), client.records_logged(partition));
+        let last = sweeps.progress.borrow().get(&key).cloned().unwrap_or_default();
+        Sweep {
+            client,
+            sweeps,
+            expiring,
+            partition,
+            pace,
+            baseline: (if last.records == 0 { records } else { last.records }, last.deleted),
+            is_dense: false,
+            now,
+            progress: Progress { failed: 0, error: None, records, ..last },
+            held: sweeps.held.borrow_mut().remove(&key).unwrap_or_default(),
+            undeleted: 0,
+            written: Written::default(),
+        }
+    }
+
     async fn run(mut self) {
         if self.go_through().await.is_some() {
             self.progress.swept_at = Some(self.now);
@@ -316,6 +329,7 @@ impl Sweep<'_> {
             }
             let found = self.submit::<Found>(Work::Find(from)).await?;
             let found = found.map_err(|error| self.fail(0, error)).ok()?;
+            self.is_dense = found.expired.len() == DELETED_ROWS;
             found.failed.into_iter().for_each(|(rows, error)| self.fail(rows, error));
             if delivered.is_none() {
                 self.delete(&found.expired).await?;
@@ -331,6 +345,7 @@ impl Sweep<'_> {
 
     /// A batch that fails is halved until the rows at fault are alone.
     async fn delete(&mut self, batch: &[Candidate]) -> Option<()> {
+        self.is_dense = batch.len() == DELETED_ROWS;
         let mut batches = vec![batch];
         while let Some(rows) = batches.pop().filter(|rows| !rows.is_empty()) {
             if self.undeleted == MOST_FAILURES {
@@ -379,6 +394,12 @@ impl Sweep<'_> {
         }))
     }
 
+    /// Whether it has yet to delete a few rows for each record since its last sweep began.
+    fn is_behind(&self) -> bool {
+        let records = self.client.records_logged(self.partition).saturating_sub(self.baseline.0);
+        self.is_dense && self.progress.deleted - self.baseline.1 < 4 * records
+    }
+
     fn fail(&mut self, rows: u64, error: SqlError) {
         (self.progress.failed, self.progress.error) = (self.progress.failed + rows, Some(error));
         self.sweeps.totals.update(|it| ExpiryMetrics { failed: it.failed + rows, ..it });
@@ -402,8 +423,7 @@ impl Sweep<'_> {
                 return None;
             }
         };
-        let halvings = self.began.elapsed().div_duration_f64(REST_HALF_LIFE);
-        let rest = sent.elapsed().mul_f64((FIRST_REST / halvings.exp2()).max(1.0));
+        let rest = self.pace.rest(sent, Instant::now(), self.is_behind());
         // A transaction that was held up by a failover says nothing about the load.
         self.client.rest(rest.min(IDLE_POLL)).await;
         Some(ExpiryStep::answer_in(&Reply::decode(&reply)))

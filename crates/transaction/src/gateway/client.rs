@@ -59,6 +59,11 @@ impl Client {
         self.0.state().mapped_primaries().map(|primary| primary.partition).collect()
     }
 
+    /// How long the log of one of those has grown. 0 until this term has logged anything.
+    pub fn records_logged(&self, partition: PartitionId) -> u64 {
+        self.0.state().primaries.get(&partition).map_or(0, |primary| primary.tip.0)
+    }
+
     /// The node that has a partition's backup replica, which is never on its primary's machine.
     pub fn backup_of(&self, partition: PartitionId) -> Option<NodeId> {
         self.0.state().replication.route(partition).backup.map(|peer| peer.node)
@@ -107,6 +112,10 @@ impl Client {
     /// For a connection with long work of its own, which takes turns with the long jobs.
     pub async fn rest(&self, span: Duration) {
         self.0.rest(span).await;
+    }
+
+    pub async fn sleep(&self, span: Duration) {
+        self.0.sleep(span).await;
     }
 
     /// After an abort, pass the old transaction's age so that the retry cannot starve.

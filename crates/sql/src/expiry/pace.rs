@@ -1,0 +1,67 @@
+//! How hard a sweep works.
+//!
+//! After each transaction it rests for a multiple of the time that the transaction took, so it slows
+//! down when the node is busy. The multiple shrinks as a sweep gets older, so that a big one still
+//! ends in time. But the writers make a node busy, and would then outrun it. So an old sweep that is
+//! deleting less than they write *hurries*: it rests less still, and takes more partitions at once.
+//! A backlog that no writer adds to is never hurried, and nor is a scan that finds little.
+
+use std::cell::Cell;
+use std::time::{Duration, Instant};
+
+/// How many partitions are swept at once.
+const USUAL_LANES: u32 = 4;
+pub const MOST_LANES: u32 = 64;
+const FIRST_REST: f64 = 16.0;
+const REST_HALF_LIFE: Duration = Duration::from_secs(3);
+/// For how long after a partition has last been behind the others may be started early.
+const HURRY_LASTS: Duration = Duration::from_secs(1);
+
+pub struct Pace {
+    began: Instant,
+    behind_at: Cell<Option<Instant>>,
+}
+
+impl Pace {
+    pub fn new(began: Instant) -> Pace {
+        Pace { began, behind_at: Cell::new(None) }
+    }
+
+    fn multiple(&self, now: Instant) -> f64 {
+        FIRST_REST / (now - self.began).div_duration_f64(REST_HALF_LIFE).exp2()
+    }
+
+    /// After a transaction that was sent at the first instant.
+    pub fn rest(&self, sent: Instant, now: Instant, is_behind: bool) -> Duration {
+        if is_behind {
+            self.behind_at.set(Some(now));
+        }
+        (now - sent).mul_f64(self.multiple(now).max(if is_behind { 0.0 } else { 1.0 }))
+    }
+
+    pub fn lanes(&self, now: Instant) -> u32 {
+        match self.behind_at.get().is_some_and(|at| now - at < HURRY_LASTS) {
+            true => ((f64::from(USUAL_LANES) / self.multiple(now)) as u32)
+                .clamp(USUAL_LANES, MOST_LANES),
+            false => USUAL_LANES,
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn only_an_old_sweep_that_is_behind_its_writers_hurries() {
+        let (began, took) = (Instant::now(), Duration::from_millis(64));
+        let pace_at = |seconds, is_behind| {
+            let (pace, now) = (Pace::new(began), began + Duration::from_secs(seconds));
+            (pace.rest(now - took, now, is_behind).as_millis(), pace.lanes(now))
+        };
+        assert_eq!(pace_at(3, true), (512, 4));
+        assert_eq!(pace_at(24, false), (64, 4));
+        assert_eq!(pace_at(18, true), (16, 16));
+        assert_eq!(pace_at(600, true), (0, 64));
+    }
+}

@@ -90,6 +90,7 @@ const RARE_PATHS: &[&str] = &[
     "switchover_to_backup",
     "switchover_to_learner",
     "vote_withdrawn",
+    "read_set_fetched",
     "writer_undecided_at_cut",
 ];
 

@@ -54,10 +54,12 @@ impl AttemptId {
         self.number
     }
 
+    #[inline]
     pub fn key(self) -> [u8; 16] {
         (u128::from(self.incarnation) << 64 | u128::from(self.number)).to_be_bytes()
     }
 
+    #[inline]
     pub fn from_key(key: &[u8]) -> AttemptId {
         let both = u128::from_be_bytes(key.try_into().expect("an attempt's key"));
         AttemptId { incarnation: (both >> 64) as u64, number: both as u64 }

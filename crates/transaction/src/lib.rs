@@ -41,6 +41,7 @@ mod table;
 mod tests;
 mod timeouts;
 mod txn;
+mod wire;
 
 pub use catalog::locks::{SchemaLocks, SchemaPriority};
 pub use catalog::read::Span;

@@ -471,6 +471,9 @@ pub(crate) struct Work {
     pub breadth: u32,
     pub ops: Vec<Op>,
     pub finish: Finish,
+    /// See `last_agent::forecast`. Only the compact encoding has room for this.
+    #[serde(skip)]
+    pub omits_read_set: bool,
 }
 
 #[derive(Clone, Debug, Deserialize, Serialize)]

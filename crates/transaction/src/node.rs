@@ -24,7 +24,7 @@ use crate::shards::ShardSeed;
 use crate::snapshot::Stamp;
 use crate::state::{Shared, State};
 use crate::timeouts::{FAILOVER, GIVE_UP, TICK, TIDY, commit_time};
-use crate::{Abort, Activity, Client, Engine};
+use crate::{Abort, Activity, Client, Engine, wire};
 
 /// With thousands of branches they are looked over less often, or no time would be left to answer them.
 const TICK_A_BRANCH: Duration = Duration::from_micros(4);
@@ -199,7 +199,7 @@ impl Node {
             let upper = self.shared.state().replication.receive(from, frame?)?;
             self.shared.state().take_events();
             if let Some((from, bytes)) = upper {
-                self.handle(from, postcard::from_bytes(bytes).map_err(|_| Malformed)?);
+                self.handle(from, wire::decode(bytes).ok_or(Malformed)?);
             }
         }
         Ok(())
@@ -490,6 +490,7 @@ impl Node {
                 primary.branches.trim();
             }
             state.attempts.trim();
+            state.forecast.expire(now);
         }
         if due(&self.swept_at, GIVE_UP) {
             state.primaries.values_mut().for_each(|p| p.sweep_replies(&mut state.replication));

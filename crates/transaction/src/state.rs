@@ -19,6 +19,7 @@ use crate::feed::Feed;
 use crate::feed::clock::Clock;
 use crate::gateway::requests::Gateway;
 use crate::ids::AttemptId;
+use crate::last_agent::forecast::Forecast;
 use crate::memory::Memory;
 use crate::message::{Message, ToPrimary};
 use crate::participant::branch::Branch;
@@ -28,7 +29,7 @@ use crate::shards::own_number;
 use crate::share::offer::Offers;
 use crate::snapshot::Cuts;
 use crate::table::Table;
-use crate::{Abort, Engine, PartitionMap};
+use crate::{Abort, Engine, PartitionMap, wire};
 
 pub(crate) struct State {
     pub replication: Replication,
@@ -49,6 +50,7 @@ pub(crate) struct State {
     pub acks: Acks,
     pub flow_control: Rc<RefCell<FlowControl>>,
     pub offers: Offers,
+    pub forecast: Forecast,
     /// Partitions that wait for their transactions to finish before they move, and since when.
     pub quiescing: Vec<(PartitionId, Time)>,
     pub is_driving_splits: bool,
@@ -75,6 +77,7 @@ impl State {
             acks: Acks::default(),
             flow_control: Rc::default(),
             offers: Offers::default(),
+            forecast: Forecast::default(),
             quiescing: Vec::new(),
             is_driving_splits: false,
             scheduler: Scheduler::default(),
@@ -117,13 +120,14 @@ impl State {
     }
 
     pub fn send(&mut self, to: impl Into<Destination>, message: &Message) {
-        self.replication.send(to, message);
+        wire::send(&mut self.replication, to, message);
     }
 }
 
+#[inline]
 pub(crate) fn tell(replication: &mut Replication, partition: PartitionId, message: ToPrimary) {
     let primary = replication.primary_of(partition);
-    replication.send(primary, &Message::For(partition, message));
+    wire::send(replication, primary, &Message::For(partition, message));
 }
 
 /// A handle on the state. It is never borrowed across an `await`.

@@ -89,6 +89,19 @@ impl Replication {
         }
     }
 
+    /// Whether a message would go through no third node.
+    #[inline]
+    pub fn is_direct(&self, to: NodeId, may_aggregate: bool) -> bool {
+        !(may_aggregate && self.aggregation.has_path_to(to) || self.local.relays.contains_key(&to))
+    }
+
+    /// Lets the layer above write such a message into its packet.
+    #[inline]
+    pub fn send_directly(&mut self, to: Destination, write: impl FnOnce(&mut Vec<u8>)) {
+        let addressing = Addressing { from: self.local.shard, to: to.recipient };
+        self.local.outbox.push_addressed(to.node, Kind::Upper, addressing, write);
+    }
+
     /// Whether a message to this node would ride in a packet that is going anyway.
     pub fn has_packet_for(&self, to: NodeId) -> bool {
         self.local.outbox.has_packet_for(to)

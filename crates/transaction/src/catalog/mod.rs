@@ -83,7 +83,7 @@ pub struct CatalogVersion {
     pub(crate) sequence: u64,
     /// Tells drafts apart.
     #[serde(with = "postcard::fixint::le")]
-    nonce: u64,
+    pub(crate) nonce: u64,
     /// How many partitions have been split, which gives the map.
     pub(crate) splits: u32,
 }

@@ -140,6 +140,9 @@ impl State {
                     let is_late = queued > queueing_threshold(&self.replication);
                     self.flow_control.borrow_mut().on_reply(partition, attempt.age, is_late, now);
                 }
+                if matches!(done.report, Report::Speculative(_)) {
+                    self.forecast.note_speculation(partition, now);
+                }
                 if let Some(offer) = done.offer.take() {
                     self.offers.accept((*offer).clone(), now);
                     attempt.make_rare().shares.keep_offer(offer);

@@ -104,6 +104,10 @@ impl Txn {
 
     /// Has every participant prepare that has not, or has had more work since.
     fn send_prepares(&self, is_speculative: bool) -> Result<(), Abort> {
+        if self.with_attempt(|attempt, _| attempt.participants.is_empty())? {
+            return Ok(());
+        }
+        self.choose_read_sets();
         let spares_readers = {
             let state = self.shared.state();
             state.cuts.watch.spares_readers(&state.replication) && !state.cuts.member.is_paused()

@@ -22,6 +22,7 @@ use crate::participant::primary::{Primary, Then};
 use crate::snapshot::Stamp;
 use crate::state::{State, tell};
 use crate::timeouts::{FAILOVER, TIDY, fan_out};
+use crate::wire;
 
 #[derive(Default)]
 pub(crate) struct Decisions {
@@ -139,8 +140,11 @@ impl Acks {
         self.waiting.retain(|&(node, shard), (due, acks)| {
             let send = *due <= replication.now() || replication.has_packet_for(node);
             if send {
-                replication
-                    .send(Destination::shard_of(node, shard), &Message::Acks(std::mem::take(acks)));
+                wire::send(
+                    replication,
+                    Destination::shard_of(node, shard),
+                    &Message::Acks(std::mem::take(acks)),
+                );
             }
             !send
         });

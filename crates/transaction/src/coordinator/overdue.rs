@@ -10,11 +10,11 @@ use shardline_replication::{Destination, NodeId, PartitionId, Peer, Replication,
 
 use super::attempt::{Attempt, Phase};
 use super::participants::Participant;
-use crate::Abort;
 use crate::last_agent::handover::Verdict;
-use crate::message::{HotRows, Message, ToPrimary, Work};
+use crate::message::{Message, ToPrimary, Work};
 use crate::state::State;
 use crate::timeouts::{FAILOVER, GIVE_UP, POLL, TICK, TIDY, fan_out, work_timeout};
+use crate::{Abort, wire};
 
 impl Attempt {
     /// This node has not run for a while, so the participants' silence means nothing.
@@ -130,6 +130,7 @@ impl Participant {
         (is_recent && !replication.is_unreachable(node)).then_some(node)
     }
 
+    #[inline]
     pub(super) fn deliver(&mut self, node: &mut Replication, partition: PartitionId, work: Work) {
         let is_in_vain = match self.snapshot_at {
             // A cut can name a node that has only just joined.
@@ -143,13 +144,13 @@ impl Participant {
             self.hold(work, node.now());
         } else {
             (self.sent_to, self.questions) = (Some(node.route(partition).primary), 0);
-            if work.policy.hot_rows == HotRows::Lock {
-                // It may be an interactive transaction's, whose client would see its loss.
-                let to = self.snapshot_at.map_or(node.primary_of(partition), Destination::from);
-                node.send_unaggregated(to, &Message::For(partition, ToPrimary::Work(work)));
-            } else {
-                self.tell(node, partition, ToPrimary::Work(work));
-            }
+            let to = self.snapshot_at.map_or(node.primary_of(partition), Destination::from);
+            wire::send_by(
+                work.policy.hot_rows.path(),
+                node,
+                to,
+                &Message::For(partition, ToPrimary::Work(work)),
+            );
         }
     }
 

@@ -149,6 +149,8 @@ pub(crate) struct Participant {
     pub events: u32,
     pub registration: Option<Registration>,
     pub read_set: Option<Bytes>,
+    /// See `last_agent::forecast`.
+    pub omits_read_set: bool,
     /// In the order of their steps, for the calls that the job has yet to await.
     pub(super) replies: VecDeque<(u32, Result<Vec<u8>, Halt>)>,
     /// What has come of its next reply, if that is a big one.
@@ -256,7 +258,9 @@ impl Attempt {
             ),
             None => finish,
         };
-        let work = Work { attempt, age, step, catalog, cut, policy, breadth, ops, finish };
+        let omits_read_set = participant.omits_read_set && participant.is_ready;
+        let work =
+            Work { attempt, age, step, catalog, cut, policy, breadth, ops, finish, omits_read_set };
         let flow_control = flow_control.as_ref().filter(|_| step == 0);
         let awaits_first = match cut {
             Some(_) => participant.bounced.is_some() || !participant.later.is_empty(),

@@ -27,7 +27,7 @@ use crate::message::{
 use crate::participant::primary::{Primary, Then};
 use crate::state::{Shared, State};
 use crate::timeouts::{GIVE_UP, TICK};
-use crate::{Abort, Failure, Halt, Task, Txn};
+use crate::{Abort, Failure, Halt, Task, Txn, wire};
 
 /// One request, for as long as this term works on it.
 pub(crate) struct RequestContext {
@@ -135,7 +135,7 @@ impl Primary {
         let answer =
             ToGateway::Answer { try_number: seen.try_number, recorded, result: result.map(Bytes) };
         let to = Address { peer: id.gateway, shard };
-        replication.send(to, &Message::Re(id.gateway.incarnation, id.number, answer));
+        wire::send(replication, to, &Message::Re(id.gateway.incarnation, id.number, answer));
     }
 }
 

@@ -91,6 +91,7 @@ impl Txn {
         self.all_answered().await?;
         let (hottest, registration) = self.choose_agent().await?;
         let agent = registration.own.partition;
+        self.ask_for_read_sets()?;
         if agent != here && prepared.is_some_and(|(chosen, _)| chosen != agent) {
             self.shared.state().replication.count("last_agent_replaced");
             // The first choice is to prepare for the coordinator. If the coordinator's log still said

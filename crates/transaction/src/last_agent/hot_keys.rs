@@ -25,6 +25,7 @@ const HYSTERESIS: u32 = 4;
 pub(crate) struct HotKeys {
     window_end: Time,
     keys: FxHashMap<Key, Heat>,
+    has_any: bool,
 }
 
 #[derive(Default)]
@@ -65,6 +66,7 @@ impl HotKeys {
             heat.count += u32::from(heat.rank.is_none());
             if heat.count >= node.config().hot_conflicts {
                 heat.rank.get_or_insert(rank(heat.count));
+                self.has_any = true;
             }
         }
     }
@@ -91,9 +93,9 @@ impl HotKeys {
         self.keys.get(key).and_then(Heat::usable_rank).is_some()
     }
 
-    #[inline]
-    pub fn is_empty(&self) -> bool {
-        self.keys.is_empty()
+    /// Whether some key has been hot in this window.
+    pub fn has_any(&self) -> bool {
+        self.has_any
     }
 
     pub fn count_divergence(&mut self, key: &Key) {
@@ -133,6 +135,7 @@ impl HotKeys {
             heat.divergences >>= windows.min(31);
             heat.count > 0 || heat.rank.is_some()
         });
+        self.has_any = self.keys.values().any(|heat| heat.rank.is_some());
     }
 }
 

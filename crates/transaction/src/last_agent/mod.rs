@@ -23,6 +23,7 @@
 //! presumes abort. So a coordinator acts on a "no" only when it has since confirmed that it still leads.
 
 pub mod delegation;
+pub mod forecast;
 pub mod handover;
 pub mod hot_keys;
 pub mod loans;

@@ -90,7 +90,7 @@ impl Primary {
         timeout: Option<Duration>,
     ) -> Result<bool, Abort> {
         let heat = match target {
-            Target::Key(key) if !self.hot_keys.is_empty() => {
+            Target::Key(key) if self.hot_keys.has_any() => {
                 self.hot_keys.visit(key, mode, replication)
             }
             Target::Key(_) | Target::Range(_) => None,
@@ -201,7 +201,7 @@ impl Primary {
             return None;
         }
         let (stored, locks) = (self.rows(replication), self.held_locks(attempt));
-        let mut rows = Batch::new();
+        let mut rows = Batch::with_capacity(200);
         let mut put = |key: &Key, bytes: &[u8], row: &[u8]| {
             let fits = rows.as_bytes().len() + row.len() <= MOST_BYTES;
             fits.then(|| rows.put(key.space(), bytes, row))

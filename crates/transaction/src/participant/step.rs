@@ -29,7 +29,8 @@ pub(crate) struct Step {
     /// What it has come to rely on, and its coordinator may not know.
     definers: Definers,
     catalog: Option<Rc<Catalog>>,
-    is_to_register: bool,
+    /// Whether it is only for a last agent, who needs the read set of a branch that stays prepared.
+    is_for_agent: bool,
     /// Whether it need not prepare if it has only read.
     may_only_confirm: bool,
     wrote: bool,
@@ -42,7 +43,10 @@ impl Step {
     #[inline]
     pub fn new(work: Work, partition: PartitionId, sender: Address, task: u64) -> Box<Step> {
         Box::new(Step {
-            is_to_register: matches!(work.ops[..], [Op::Register]),
+            is_for_agent: matches!(
+                (&work.ops[..], work.finish),
+                ([Op::Register], _) | ([], Finish::Nothing)
+            ),
             work,
             partition,
             sender,
@@ -228,12 +232,11 @@ impl State {
                     position.map_or(Report::Nothing, Report::Position)
                 }
                 (_, Finish::Prepare { early: true, .. } | Finish::Lend { .. })
-                    if policy.hot_rows != HotRows::Lock =>
+                    if policy.hot_rows != HotRows::Lock && !step.work.omits_read_set =>
                 {
                     read_set()
                 }
-                // It has declined, so its vote stands.
-                _ if step.is_to_register && step.was_prepared => read_set(),
+                _ if step.is_for_agent && step.was_prepared => read_set(),
                 _ => primary.registration(attempt).map_or(Report::Nothing, Report::Speculative),
             };
             if let Some(catalog) = step.catalog.as_ref().filter(|_| has_voted) {

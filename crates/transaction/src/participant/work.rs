@@ -20,7 +20,7 @@ use crate::message::{Done, Finish, HotRows, Message, Op, Report, ToCoordinator, 
 
 use crate::state::State;
 use crate::timeouts::{POLL, TIDY};
-use crate::{Abort, Halt, Mode, Txn};
+use crate::{Abort, Halt, Mode, Txn, wire};
 
 /// The work that a branch has been sent.
 #[derive(Default)]
@@ -77,10 +77,7 @@ impl State {
     /// Answers by the way that the work came. An answer that is overtaken counts as lost, which an
     /// interactive transaction's client would see.
     pub(super) fn answer_work(&mut self, to: Address, hot_rows: HotRows, answer: &Message) {
-        match hot_rows == HotRows::Lock {
-            true => self.replication.send_unaggregated(to, answer),
-            false => self.send(to, answer),
-        }
+        wire::send_by(hot_rows.path(), &mut self.replication, to.into(), answer);
     }
 
     /// Returns the step if it is to be served now, and otherwise queues or refuses it.

@@ -57,7 +57,7 @@ pub(crate) struct CutId(Incarnation, u64);
 /// Who decided a commit, and when by its clock.
 #[derive(Clone, Copy, Debug, Eq, Ord, PartialEq, PartialOrd, Deserialize, Serialize)]
 pub(crate) struct Stamp {
-    node: Incarnation,
+    pub node: Incarnation,
     pub timestamp: Timestamp,
 }
 

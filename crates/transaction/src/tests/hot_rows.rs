@@ -41,6 +41,27 @@ fn an_addition_to_a_hot_row_can_be_read_whatever_becomes_of_the_row() {
     }
 }
 
+#[test]
+fn only_the_first_attempt_to_meet_a_hot_row_fetches_its_read_sets() {
+    let cluster = &mut Cluster::start();
+    let [here, cold, hot] = [0, 1, 2].map(|rank| cluster.partition_on(rank));
+    for partition in [cold, hot] {
+        cluster.transact(partition, cluster.putter(b"row", &[0]));
+    }
+    cluster.hot.push((hot, b"row"));
+    let adder = cluster.job(async |txn| add(txn, b"row").await.map(|()| Vec::new()));
+    let job = cluster.job(async move |txn| {
+        [cold, hot].into_iter().for_each(|it| txn.defer(it, adder.clone()));
+        Ok(Vec::new())
+    });
+    (0..3).for_each(|_| _ = cluster.transact(here, job.clone()));
+    let counts = ["commit_by_last_agent", "read_set_fetched", "abort_by_divergence"];
+    assert_eq!(counts.map(|it| cluster.count(it)), [3, 1, 0]);
+    for partition in [cold, hot] {
+        assert_eq!(cluster.transact(partition, cluster.getter(b"row", Mode::Shared)), [3]);
+    }
+}
+
 /// Ends only if the partition's row is as given.
 async fn loop_unless(txn: &Txn, expected: &[u8]) -> Result<Vec<u8>, Halt> {
     while txn.get(SPACE, b"second", Mode::Shared).await?.as_deref() != Some(expected) {

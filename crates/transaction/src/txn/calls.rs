@@ -65,6 +65,8 @@ impl Txn {
             return self.call(partition, job);
         };
         let prepare = Finish::Prepare { coordinator, early: true };
+        _ = self.with_attempt(|attempt, _| attempt.participants.enlist(partition).is_ready = false);
+        self.choose_read_sets();
         let call = self.send_op(partition, Op::Job(Bytes(job)), Some(prepare));
         let _ = self.with_attempt(|attempt, replication| {
             replication.count("prepare_with_last_call");

@@ -155,7 +155,8 @@ impl Txn {
     }
 
     /// Shows a row with this transaction's own writes. Under `Escrow` or `KeyShare` its counters may
-    /// be changing: rely on one only by a claim. `see` must neither use the transaction nor panic.
+    /// be changing: rely on one only by a claim, and lock it again after any wait.
+    /// `see` must neither use the transaction nor panic.
     #[inline]
     pub fn read_row<T>(
         &self,

@@ -1,0 +1,186 @@
+use fastrand::Rng;
+use shardline_replication::{EpochNumber, Incarnation};
+use shardline_store::Space;
+
+use super::*;
+use crate::catalog::{CatalogVersion, Definers};
+use crate::feed::Timestamp;
+use crate::message::Bytes;
+use crate::snapshot::Stamp;
+use crate::{Abort, Age, Failure};
+
+/// Makes the messages that may be compact, now and then with something that has no such form.
+struct Dice(Rng);
+
+impl Dice {
+    fn rarely(&mut self) -> bool {
+        self.0.u8(..12) == 0
+    }
+
+    fn small(&mut self) -> u32 {
+        self.0.u32(..) >> self.0.u8(..32)
+    }
+
+    fn partition(&mut self) -> PartitionId {
+        PartitionId(self.small())
+    }
+
+    fn bytes(&mut self) -> Bytes {
+        Bytes((0..self.0.u8(..) >> self.0.u8(..8)).map(|_| self.0.u8(..)).collect())
+    }
+
+    fn attempt(&mut self) -> AttemptId {
+        AttemptId::new(Incarnation(self.0.u64(..)), self.0.u64(..))
+    }
+
+    fn age(&mut self) -> Age {
+        Age { micros: self.0.u64(..), tie: self.0.u32(..) }
+    }
+
+    fn definers(&mut self) -> Definers {
+        (0..self.0.u8(..16)).map(|_| Space(self.small())).collect()
+    }
+
+    fn request(&mut self) -> Request {
+        let epoch = EpochNumber(u64::from(self.small()) * 3);
+        Request {
+            slot: self.small(),
+            number: self.0.u64(..),
+            try_number: 1 + u32::from(self.rarely()),
+            epoch,
+            first_epoch: if self.rarely() {
+                EpochNumber(u64::from(self.small()) * 3)
+            } else {
+                epoch
+            },
+            age: self.age(),
+            canceled: self.rarely(),
+            body: if self.rarely() { Body::Ready } else { Body::Run(self.bytes()) },
+        }
+    }
+
+    fn work(&mut self) -> Work {
+        let base = CatalogVersion {
+            sequence: self.0.u64(..),
+            nonce: self.0.u64(..),
+            splits: self.small(),
+        };
+        let [must_be_latest, is_cheap_to_retry, is_read_only, is_degraded, early] =
+            [(); 5].map(|()| self.0.bool());
+        let prepare = Finish::Prepare { coordinator: self.partition(), early };
+        let writes = Finish::PrepareWrites { coordinator: self.partition() };
+        let kinds = [HotRows::Speculate, HotRows::SpeculateWithoutEscrow, HotRows::Lock];
+        let hot_rows = self.0.choice(kinds).unwrap();
+        let op = |it: &mut Dice| match it.0.bool() {
+            _ if it.rarely() => Op::Unlock,
+            true => Op::Job(it.bytes()),
+            false => Op::Assumed(it.bytes()),
+        };
+        Work {
+            attempt: self.attempt(),
+            age: self.age(),
+            step: self.small(),
+            catalog: Versions {
+                base,
+                draft: self.rarely().then_some(base),
+                must_be_latest,
+                definers: self.definers(),
+            },
+            cut: None,
+            policy: Policy { hot_rows, is_cheap_to_retry, is_read_only, is_degraded },
+            breadth: self.small(),
+            ops: (0..self.0.u8(..4)).map(|_| op(self)).collect(),
+            finish: self
+                .0
+                .choice([
+                    Finish::Nothing,
+                    Finish::Confirm,
+                    Finish::Release,
+                    Finish::Attest,
+                    prepare,
+                    writes,
+                ])
+                .unwrap(),
+            omits_read_set: false,
+        }
+    }
+
+    fn done(&mut self) -> Done {
+        Done {
+            step: self.small(),
+            result: if self.rarely() { Err(Abort::Deadlock.into()) } else { Ok(self.bytes()) },
+            wrote: self.0.bool(),
+            vote: self.0.bool().then(|| Timestamp(self.0.u64(..))),
+            micros: self.small(),
+            report: match self.0.bool() {
+                _ if self.rarely() => Report::Bulky,
+                true => Report::ReadSet(self.bytes()),
+                false => Report::Nothing,
+            },
+            offer: None,
+            definers: self.definers(),
+        }
+    }
+
+    fn message(&mut self) -> Message<'static> {
+        let (attempt, partition, node) =
+            (self.attempt(), self.partition(), Incarnation(self.0.u64(..)));
+        match self.0.u8(..7) {
+            0 => Message::For(partition, ToPrimary::Request(Cow::Owned(self.request()))),
+            1 => Message::For(partition, ToPrimary::Work(self.work())),
+            2 => Message::About(attempt, partition, ToCoordinator::Done(self.done())),
+            3 => Message::About(attempt, partition, ToCoordinator::Published(self.done())),
+            4 => {
+                let stamp = Stamp { node, timestamp: Timestamp(self.0.u64(..)) };
+                let outcome = if self.rarely() { Outcome::Abort } else { Outcome::Commit(stamp) };
+                Message::For(
+                    partition,
+                    ToPrimary::Outcome { attempt, coordinator: self.partition(), outcome },
+                )
+            }
+            5 => {
+                let ack = |it: &mut Dice| Ack {
+                    attempt: it.attempt(),
+                    coordinator: it.partition(),
+                    participant: partition,
+                };
+                Message::Acks((0..self.0.u8(..4)).map(|_| ack(self)).collect())
+            }
+            _ => {
+                let result = if self.rarely() {
+                    Err(Failure::Unknown { partition })
+                } else {
+                    Ok(self.bytes())
+                };
+                let (try_number, recorded) = (1 + u32::from(self.rarely()), self.0.bool());
+                Message::Re(
+                    node,
+                    self.0.u64(..),
+                    ToGateway::Answer { try_number, recorded, result },
+                )
+            }
+        }
+    }
+}
+
+#[test]
+fn a_compact_message_says_what_the_derived_one_does() {
+    let (mut dice, mut kinds) = (Dice(Rng::with_seed(0)), std::collections::BTreeSet::new());
+    for _ in 0..20_000 {
+        let (message, mut packet) = (dice.message(), vec![7]);
+        encode(&message, &mut packet);
+        kinds.insert(packet[1]);
+        let derived = crate::message::encode(&message);
+        for bytes in [&packet[1..], &derived] {
+            assert_eq!(crate::message::encode(&decode(bytes).unwrap()), derived, "{message:?}");
+        }
+    }
+    assert!(kinds.into_iter().eq((0..3).chain(REQUEST..=ACKS)));
+}
+
+#[test]
+fn no_derived_message_starts_as_a_compact_one_does() {
+    for kind in REQUEST..=ACKS {
+        assert!(decode_derived(&[&[kind], &[0; 100][..]].concat()).is_none());
+    }
+}

@@ -252,7 +252,7 @@ impl Node {
         if let ToPrimary::Abandon(attempt) | ToPrimary::Outcome { attempt, .. } = message {
             state.cuts.branches.remove(&(partition, attempt));
         }
-        let leads = state.primaries.contains_key(&partition);
+        let leads = state.primaries.get_mut(&partition).is_some();
         if !leads && !matches!(message, ToPrimary::Work(_)) {
             state.replication.redirect(from.peer.node, partition);
         }
@@ -690,7 +690,7 @@ impl State {
                 self.replication.count("prepared_locks_restored");
             }
             primary.inherit_decisions(&mut self.replication);
-            self.primaries.insert(partition, primary);
+            self.primaries.insert(partition, Box::new(primary));
         }
     }
 

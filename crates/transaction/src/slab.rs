@@ -60,12 +60,6 @@ impl<T: Default> Slab<T> {
         }
     }
 
-    /// What is in a place, be that in use or not.
-    #[inline]
-    pub fn get(&self, place: Place) -> Option<&T> {
-        self.slots.get(place as usize).map(|slot| &slot.value)
-    }
-
     /// Takes a free place. Its value is as its last user left it.
     #[inline]
     pub fn occupy(&mut self, hash: u32) -> (Place, &mut T) {

@@ -35,7 +35,7 @@ pub(crate) struct State {
     pub replication: Replication,
     pub engine: Rc<dyn Engine>,
     /// The partitions that this node leads.
-    pub primaries: Table<PartitionId, Primary>,
+    pub primaries: Table<PartitionId, Box<Primary>>,
     pub cuts: Cuts,
     pub clock: Clock,
     pub feed: Feed,
@@ -93,7 +93,10 @@ impl State {
 
     /// Those that it leads, but for any that await their split.
     pub fn mapped_primaries(&self) -> impl Iterator<Item = &Primary> {
-        self.primaries.values().filter(|primary| primary.is_mapped(&self.replication))
+        self.primaries
+            .values()
+            .map(Box::as_ref)
+            .filter(|primary| primary.is_mapped(&self.replication))
     }
 
     /// By the latest catalog that this node has seen.
@@ -102,7 +105,7 @@ impl State {
     }
 
     /// An attempt's branch at a partition's primary, or in a snapshot.
-    #[inline]
+    #[inline(always)]
     pub fn branch(&mut self, partition: PartitionId, attempt: AttemptId) -> Option<&mut Branch> {
         let primary = self.primaries.get_mut(&partition);
         let branch = primary.and_then(|primary| primary.branches.get_mut(&attempt));
@@ -139,7 +142,7 @@ impl Shared {
         Shared(Rc::new(RefCell::new(state)))
     }
 
-    #[inline]
+    #[inline(always)]
     pub fn state(&self) -> RefMut<'_, State> {
         self.0.borrow_mut()
     }

@@ -1,10 +1,10 @@
-//! A map that remembers where its last key was.
+//! A map that keeps the entry in use in front.
 //!
-//! A task works on one attempt, and asks for that, its partition, its branch and its locks several
-//! times in a row. Only the first of those is a hash lookup. The remembered place is checked against
-//! the key, so it needs no care when entries go.
+//! A task works on one attempt, and asks for that, its partition, its branch and its locks many times
+//! in a row. Only the first of those is a hash lookup, and the others compare one key. An entry that is
+//! removed before another is used, as a payment in one partition is, never enters the slab. Entries
+//! move, so large values should be boxed.
 
-use std::cell::Cell;
 use std::hash::{BuildHasher, Hash};
 use std::ops::Index;
 
@@ -13,13 +13,15 @@ use rustc_hash::FxBuildHasher;
 use crate::slab::{Place, Slab};
 
 pub(crate) struct Table<K, V> {
-    entries: Slab<Option<(K, V)>>,
-    last: Cell<Place>,
+    front: Option<(K, V)>,
+    /// The place that is kept empty for it, if it has been in the slab.
+    home: Option<Place>,
+    others: Slab<Option<(K, V)>>,
 }
 
 impl<K, V> Default for Table<K, V> {
     fn default() -> Self {
-        Table { entries: Slab::default(), last: Cell::new(0) }
+        Table { front: None, home: None, others: Slab::default() }
     }
 }
 
@@ -30,41 +32,53 @@ fn hash(key: impl Hash) -> u32 {
 
 impl<K: Copy + Eq + Hash, V> Table<K, V> {
     #[inline(always)]
-    fn is_last(&self, key: K) -> bool {
-        matches!(self.entries.get(self.last.get()), Some(Some((found, _))) if *found == key)
+    fn is_in_front(&self, key: &K) -> bool {
+        matches!(&self.front, Some((found, _)) if found == key)
     }
 
-    #[inline]
-    fn place_of(&self, key: K) -> Option<Place> {
-        let place = self.entries.find(hash(key), |it| matches!(it, Some((it, _)) if *it == key));
-        place.inspect(|&place| self.last.set(place))
-    }
-
-    #[inline(never)]
-    fn look_up(&self, key: K) -> Option<&V> {
-        self.entries[self.place_of(key)?].as_ref().map(|(_, value)| value)
+    #[inline(always)]
+    fn place_of(&self, key: &K) -> Option<Place> {
+        if self.others.is_empty() {
+            return None;
+        }
+        self.others.find(hash(key), |it| matches!(it, Some((it, _)) if it == key))
     }
 
     #[inline(never)]
-    fn look_up_mut(&mut self, key: K) -> Option<&mut V> {
-        let place = self.place_of(key)?;
-        self.entries[place].as_mut().map(|(_, value)| value)
+    fn look_up(&self, key: &K) -> Option<&V> {
+        self.others[self.place_of(key)?].as_ref().map(|(_, value)| value)
+    }
+
+    #[inline(always)]
+    fn clear_front(&mut self) {
+        if let Some((key, _)) = &self.front {
+            let home = self.home.take().unwrap_or_else(|| self.others.occupy(hash(key)).0);
+            std::mem::swap(&mut self.others[home], &mut self.front);
+        }
+    }
+
+    /// Returns whether there is such an entry.
+    #[inline(never)]
+    fn bring_forward(&mut self, key: &K) -> bool {
+        let Some(place) = self.place_of(key) else { return false };
+        self.clear_front();
+        std::mem::swap(&mut self.others[place], &mut self.front);
+        self.home = Some(place);
+        true
     }
 
     #[inline(always)]
     pub fn get(&self, key: &K) -> Option<&V> {
-        match self.is_last(*key) {
-            true => self.entries[self.last.get()].as_ref().map(|(_, value)| value),
-            false => self.look_up(*key),
+        match &self.front {
+            Some((found, value)) if found == key => Some(value),
+            _ => self.look_up(key),
         }
     }
 
     #[inline(always)]
     pub fn get_mut(&mut self, key: &K) -> Option<&mut V> {
-        match self.is_last(*key) {
-            true => self.entries[self.last.get()].as_mut().map(|(_, value)| value),
-            false => self.look_up_mut(*key),
-        }
+        (self.is_in_front(key) || self.bring_forward(key)).then_some(())?;
+        self.front.as_mut().map(|(_, value)| value)
     }
 
     #[inline]
@@ -72,54 +86,63 @@ impl<K: Copy + Eq + Hash, V> Table<K, V> {
         self.get(key).is_some()
     }
 
-    /// The place of a key, which is empty if that is new.
-    #[inline]
-    fn entry(&mut self, key: K) -> &mut Option<(K, V)> {
-        if !self.is_last(key) && self.place_of(key).is_none() {
-            self.last.set(self.entries.occupy(hash(key)).0);
+    /// The entry of a key, which is empty if that is new.
+    #[inline(always)]
+    fn entry(&mut self, key: &K) -> &mut Option<(K, V)> {
+        if !self.is_in_front(key) && !self.bring_forward(key) {
+            self.clear_front();
         }
-        &mut self.entries[self.last.get()]
+        &mut self.front
     }
 
     #[inline]
     pub fn insert(&mut self, key: K, value: V) -> &mut V {
-        &mut self.entry(key).insert((key, value)).1
+        &mut self.entry(&key).insert((key, value)).1
     }
 
-    #[inline]
+    #[inline(always)]
     pub fn get_or_default(&mut self, key: K) -> &mut V
     where
         V: Default,
     {
-        &mut self.entry(key).get_or_insert_with(|| (key, V::default())).1
+        &mut self.entry(&key).get_or_insert_with(|| (key, V::default())).1
     }
 
     #[inline]
     pub fn remove(&mut self, key: &K) -> Option<V> {
-        let place = if self.is_last(*key) { self.last.get() } else { self.place_of(*key)? };
-        self.entries.vacate(place);
-        self.entries[place].take().map(|(_, value)| value)
+        let entry = match self.is_in_front(key) {
+            true => {
+                self.home.take().into_iter().for_each(|home| self.others.vacate(home));
+                &mut self.front
+            }
+            false => {
+                let place = self.place_of(key)?;
+                self.others.vacate(place);
+                &mut self.others[place]
+            }
+        };
+        entry.take().map(|(_, value)| value)
     }
 
     /// See [`Slab::trim`].
     pub fn trim(&mut self) {
-        self.entries.trim();
+        self.others.trim();
     }
 
     pub fn len(&self) -> usize {
-        self.entries.len()
+        self.others.len() + usize::from(self.front.is_some() && self.home.is_none())
     }
 
     pub fn is_empty(&self) -> bool {
-        self.entries.is_empty()
+        self.len() == 0
     }
 
     pub fn iter(&self) -> impl Iterator<Item = (&K, &V)> + Clone {
-        self.entries.values().flatten().map(|(key, value)| (key, value))
+        self.others.values().flatten().chain(&self.front).map(|(key, value)| (key, value))
     }
 
     pub fn iter_mut(&mut self) -> impl Iterator<Item = (&K, &mut V)> {
-        self.entries.values_mut().flatten().map(|(key, value)| (&*key, value))
+        self.others.values_mut().flatten().chain(&mut self.front).map(|(key, value)| (&*key, value))
     }
 
     pub fn keys(&self) -> impl Iterator<Item = &K> + Clone {
@@ -138,7 +161,7 @@ impl<K: Copy + Eq + Hash, V> Table<K, V> {
 impl<K: Copy + Eq + Hash, V> Index<&K> for Table<K, V> {
     type Output = V;
 
-    #[inline]
+    #[inline(always)]
     fn index(&self, key: &K) -> &V {
         self.get(key).expect("the key is in the table")
     }
@@ -146,17 +169,28 @@ impl<K: Copy + Eq + Hash, V> Index<&K> for Table<K, V> {
 
 #[cfg(test)]
 mod tests {
+    use std::collections::BTreeMap;
+
     use super::*;
 
     #[test]
-    fn an_entry_that_takes_the_remembered_place_is_not_mistaken_for_the_one_that_left() {
-        let mut table = Table::default();
-        for key in 0..3u32 {
-            table.insert(key, key * 10);
+    fn it_is_a_map_whichever_entry_is_in_front() {
+        let (mut dice, mut table) = (fastrand::Rng::with_seed(0), Table::default());
+        let mut map = BTreeMap::new();
+        for step in 0..20_000 {
+            let key = dice.u8(..6);
+            match dice.u8(..6) {
+                0 => _ = (table.insert(key, step), map.insert(key, step)),
+                1 => assert_eq!(table.get_or_default(key), map.entry(key).or_default()),
+                2 => assert_eq!(table.get(&key), map.get(&key)),
+                3 => assert_eq!(table.get_mut(&key), map.get_mut(&key)),
+                _ => assert_eq!(table.remove(&key), map.remove(&key)),
+            }
+            assert_eq!(
+                [table.len(), table.iter().count(), table.iter_mut().count()],
+                [map.len(); 3]
+            );
+            assert!(table.iter().all(|(key, value)| map[key] == *value));
         }
-        assert_eq!(table.remove(&0), Some(0));
-        assert_eq!([0, 2, 1].map(|key| table.get(&key).copied()), [None, Some(20), Some(10)]);
-        assert_eq!([table.remove(&1), table.remove(&1)], [Some(10), None]);
-        assert_eq!((*table.get_or_default(1), *table.get_or_default(2)), (0, 20));
     }
 }

@@ -164,7 +164,7 @@ impl State {
         // If this is the attempt's coordinator, a last agent has decided.
         let own = self.attempts.get_mut(&id).filter(|it| it.coordinator == Some(here));
         let is_prepared =
-            primary.branches.get(&id).is_some_and(|it| it.prepared_for() == Some(decider));
+            primary.branches.get_mut(&id).is_some_and(|it| it.prepared_for() == Some(decider));
         let (mut batch, mut passes_on) = (Batch::with_capacity(150), false);
         let stamp = match outcome {
             Outcome::Abort => {
@@ -267,7 +267,10 @@ impl State {
     }
 
     pub fn on_ack(&mut self, Ack { attempt, coordinator, participant }: Ack) {
-        let Some(Primary { decisions, .. }) = self.primaries.get_mut(&coordinator) else { return };
+        let Some(decisions) = self.primaries.get_mut(&coordinator).map(|it| &mut it.decisions)
+        else {
+            return;
+        };
         let Some(Decision { awaited, .. }) = decisions.open.get_mut(&attempt) else { return };
         if let Ok(rank) = awaited.binary_search(&participant) {
             awaited.remove(rank);

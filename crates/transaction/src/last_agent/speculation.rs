@@ -80,7 +80,7 @@ impl Primary {
     }
 
     /// Returns whether a branch is to go without a lock, and if so remembers that.
-    #[inline]
+    #[inline(always)]
     pub fn speculates(
         &mut self,
         replication: &mut Replication,

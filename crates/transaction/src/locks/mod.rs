@@ -271,7 +271,7 @@ impl LockTable {
         self.request(owner, &target, mode, IfBlocked::Queue)
     }
 
-    #[inline]
+    #[inline(always)]
     pub fn request(
         &mut self,
         owner: Owner,

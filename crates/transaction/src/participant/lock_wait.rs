@@ -77,7 +77,7 @@ impl Branch {
 impl Primary {
     /// A bulky branch locks whole spaces, but for the one with the schema's number: the engine's own
     /// rows are there, which the branch's session may need.
-    #[inline]
+    #[inline(always)]
     pub fn request_lock(
         &mut self,
         (replication, engine): (&Replication, &dyn Engine),

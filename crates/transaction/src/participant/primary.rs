@@ -178,14 +178,14 @@ impl Primary {
         self.branches.insert(attempt, branch)
     }
 
-    #[inline]
+    #[inline(always)]
     pub fn branch(&mut self, attempt: AttemptId) -> &mut Branch {
         self.branches.get_mut(&attempt).expect("the branch was just seen")
     }
 
     /// Notes that a branch reads a key, or a range that starts there. Its lock keeps the space's
     /// definition from changing, but that may have happened since the attempt was planned.
-    #[inline]
+    #[inline(always)]
     pub fn note_read(
         &mut self,
         attempt: AttemptId,

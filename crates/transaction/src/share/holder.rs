@@ -285,12 +285,12 @@ impl Shared {
             Some(_) => _ = state.attempts.remove(&id),
             None => state.discard(id),
         }
-        let Some(Primary { shares, .. }) = state.primaries.get_mut(&here) else { return };
-        let Some(holding) = shares.holdings.get_mut(&counter) else { return };
+        let Some(primary) = state.primaries.get_mut(&here) else { return };
+        let Some(holding) = primary.shares.holdings.get_mut(&counter) else { return };
         holding.is_renewing = false;
         holding.waiters.drain(..).for_each(Waker::wake);
         if share.is_none() {
-            shares.failures += 1;
+            primary.shares.failures += 1;
             // Its bounds may be out of date.
             demand.borrow_mut().clear();
         }

@@ -19,12 +19,12 @@ impl State {
     /// Decides the shares that admit no more, and whose transactions have ended. They may be those
     /// of an earlier primary.
     pub fn settle_shares(&mut self) {
-        let has_shares = |it: &&Primary| {
+        let has_shares = |it: &Primary| {
             !it.shares.holdings.is_empty() || !it.rows(&self.replication).tree(SHARES).is_empty()
         };
-        for here in
-            Vec::from_iter(self.primaries.values().filter(has_shares).map(|it| it.partition))
-        {
+        for here in Vec::from_iter(
+            self.primaries.values().filter(|it| has_shares(it)).map(|it| it.partition),
+        ) {
             let stamp = self.stamp(here);
             let primary = self.primaries.get_mut(&here).expect("it was just seen");
             primary.settle_shares(&mut self.replication, stamp);

@@ -51,7 +51,12 @@ fn only_the_first_attempt_to_meet_a_hot_row_fetches_its_read_sets() {
     cluster.hot.push((hot, b"row"));
     let adder = cluster.job(async |txn| add(txn, b"row").await.map(|()| Vec::new()));
     let job = cluster.job(async move |txn| {
-        [cold, hot].into_iter().for_each(|it| txn.defer(it, adder.clone()));
+        for partition in [cold, hot] {
+            match txn.may_defer() {
+                true => txn.defer(partition, adder.clone()),
+                false => _ = txn.call(partition, adder.clone()).await?,
+            }
+        }
         Ok(Vec::new())
     });
     (0..3).for_each(|_| _ = cluster.transact(here, job.clone()));

@@ -87,7 +87,7 @@ impl Txn {
         Ok(())
     }
 
-    #[inline]
+    #[inline(always)]
     pub(crate) fn has_deferred_here(&self) -> Result<bool, Abort> {
         Ok(self.leads && self.with_attempt(|attempt, _| attempt.deferred.has_ops_here())?)
     }

@@ -25,7 +25,7 @@ pub struct RowHandle {
 impl Primary {
     /// If the read is refused, it gives back a lock that `is_new`. A step that is run again may need
     /// another mode, and two that both upgraded would deadlock.
-    #[inline]
+    #[inline(always)]
     fn note_locked_read(
         &mut self,
         attempt: AttemptId,

@@ -126,7 +126,7 @@ impl Txn {
     }
 
     /// Runs `act` if the attempt is still under way.
-    #[inline]
+    #[inline(always)]
     pub(crate) fn with_attempt<T>(
         &self,
         act: impl FnOnce(&mut Attempt, &mut Replication) -> T,
@@ -154,7 +154,7 @@ impl Txn {
     }
 
     /// Runs `act` if this attempt still has its branch.
-    #[inline]
+    #[inline(always)]
     pub(crate) fn with_primary<T>(
         &self,
         act: impl FnOnce(&mut Primary, &mut Replication) -> T,
@@ -162,7 +162,7 @@ impl Txn {
         self.in_state(&mut self.shared.state(), act)
     }
 
-    #[inline]
+    #[inline(always)]
     pub(crate) fn in_state<T>(
         &self,
         state: &mut State,
@@ -175,7 +175,7 @@ impl Txn {
     }
 
     /// As `with_primary`.
-    #[inline]
+    #[inline(always)]
     pub(crate) fn with_engine<T>(
         &self,
         act: impl FnOnce(&mut Primary, &mut Replication, &dyn Engine) -> T,
@@ -188,17 +188,17 @@ impl Txn {
     }
 
     /// The one that has its branch.
-    #[inline]
+    #[inline(always)]
     fn primary_among<'a>(
         &self,
-        primaries: &'a mut Table<PartitionId, Primary>,
+        primaries: &'a mut Table<PartitionId, Box<Primary>>,
     ) -> Option<&'a mut Primary> {
         let primary = primaries.get_mut(&self.branch_partition())?;
-        (primary.branches.get(&self.attempt)?.task == self.task).then_some(primary)
+        (primary.branches.get_mut(&self.attempt)?.task == self.task).then_some(primary)
     }
 
     /// The same, for what a snapshot can do as well.
-    #[inline]
+    #[inline(always)]
     pub(crate) fn with_branch<T>(&self, act: impl FnOnce(&mut Branch) -> T) -> Result<T, Abort> {
         let state = &mut *self.shared.state();
         match state.branch(self.branch_partition(), self.attempt).filter(|it| it.task == self.task)

@@ -454,7 +454,7 @@ impl Node {
             state.gateway.restart_waits(now);
             state.attempts.values_mut().for_each(|attempt| attempt.restart_waits(now));
         }
-        state.scheduler.resume_one();
+        state.scheduler.resume_some();
         let due =
             |last: &Cell<Time>, period| now - last.get() >= period && last.replace(now) <= now;
         if due(&self.polled_at, self.poll_every.get()) {

@@ -210,7 +210,7 @@ impl Shared {
         .await
     }
 
-    /// Of all who wait for this, one goes on in each turn.
+    /// Of all who wait for this, only one or a few go on in each turn.
     pub async fn next_free_turn(&self) {
         let mut place = None;
         let resumed = self.until(|state, waker| {

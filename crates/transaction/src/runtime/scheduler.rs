@@ -9,6 +9,10 @@ use shardline_replication::Time;
 use crate::Task;
 use crate::participant::step::Step;
 
+/// Each request, attempt and step draws a number. So many take several times as long as one slice.
+const NUMBERS_FOR_A_SLICE: u64 = 48;
+const MOST_SLICES_IN_A_TURN: u64 = 8;
+
 #[derive(Default)]
 pub(crate) struct Scheduler {
     /// Tasks that the node has yet to take up.
@@ -18,12 +22,13 @@ pub(crate) struct Scheduler {
     driver: Option<Waker>,
     /// Whether a turn is under way, or the driver has been woken for one.
     is_turn_due: Cell<bool>,
-    /// Long jobs that have stepped aside. One goes on each turn.
+    /// Long jobs that have stepped aside.
     paused: VecDeque<Waker>,
     /// How many have gone on, in all.
     resumed: u64,
     alarms: BTreeMap<(Time, u64), Waker>,
     numbers: u64,
+    numbers_at_last_resume: u64,
 }
 
 impl Scheduler {
@@ -80,8 +85,12 @@ impl Scheduler {
         !self.paused.is_empty()
     }
 
-    pub fn resume_one(&mut self) {
-        if let Some(waker) = self.paused.pop_front() {
+    /// One long job goes on in each turn, and more after a busy one. Otherwise their share of the thread
+    /// would shrink as the turns grew, and expiry would fall ever further behind the writers.
+    pub fn resume_some(&mut self) {
+        let work = self.numbers - std::mem::replace(&mut self.numbers_at_last_resume, self.numbers);
+        for _ in 0..(1 + work / NUMBERS_FOR_A_SLICE).min(MOST_SLICES_IN_A_TURN) {
+            let Some(waker) = self.paused.pop_front() else { return };
             self.resumed += 1;
             waker.wake();
         }

@@ -49,6 +49,12 @@ impl Reply {
 
     /// Reads the result of a script's job, whether it succeeded or failed with the engine's error.
     pub fn decode(bytes: &[u8]) -> Reply {
+        // Most have nothing but outcomes, and each other field is then a zero.
+        if let Some(start) = bytes.strip_suffix(&[0; 8])
+            && let Ok((outcomes, [])) = postcard::take_from_bytes(start)
+        {
+            return Reply { outcomes, ..Reply::default() };
+        }
         let Ok((mut reply, rest)) = postcard::take_from_bytes::<Reply>(bytes) else {
             return SqlError::internal("malformed reply").into();
         };

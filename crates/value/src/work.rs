@@ -132,16 +132,33 @@ pub(crate) fn foresee(steps: usize) -> Result<()> {
 
 /// For `#[serde(with)]` on a list that may be very long, so that each item is charged.
 pub mod one_by_one {
+    use std::marker::PhantomData;
+
+    use serde::de::{SeqAccess, Visitor};
     use serde::{Deserialize, Deserializer, Serialize, Serializer};
 
     const ITEM_STEPS: usize = 64;
 
-    struct Charged<T>(T);
+    struct Charged<T>(PhantomData<T>);
 
-    impl<'de, T: Deserialize<'de>> Deserialize<'de> for Charged<T> {
-        fn deserialize<D: Deserializer<'de>>(deserializer: D) -> Result<Self, D::Error> {
+    impl<'de, T: Deserialize<'de>> Visitor<'de> for Charged<T> {
+        type Value = Vec<T>;
+
+        fn expecting(&self, out: &mut std::fmt::Formatter) -> std::fmt::Result {
+            out.write_str("a sequence")
+        }
+
+        #[inline]
+        fn visit_seq<A: SeqAccess<'de>>(self, mut sequence: A) -> Result<Vec<T>, A::Error> {
+            // Lists nest, and only a step looks at the depth of the stack.
             shardline_fiber::step(ITEM_STEPS);
-            T::deserialize(deserializer).map(Charged)
+            // The length comes from a peer.
+            let mut items = Vec::with_capacity(sequence.size_hint().unwrap_or(0).min(1 << 14));
+            while let Some(item) = sequence.next_element()? {
+                shardline_fiber::step(ITEM_STEPS);
+                items.push(item);
+            }
+            Ok(items)
         }
     }
 
@@ -149,13 +166,13 @@ pub mod one_by_one {
         out.collect_seq(items.iter().inspect(|_| shardline_fiber::step(ITEM_STEPS)))
     }
 
+    #[inline]
     pub fn deserialize<'de, D, T, List>(deserializer: D) -> Result<List, D::Error>
     where
         D: Deserializer<'de>,
         T: Deserialize<'de>,
         List: From<Vec<T>> + std::ops::Deref<Target = [T]>,
     {
-        let items = Vec::<Charged<T>>::deserialize(deserializer)?;
-        Ok(items.into_iter().map(|item| item.0).collect::<Vec<_>>().into())
+        deserializer.deserialize_seq(Charged(PhantomData)).map(List::from)
     }
 }

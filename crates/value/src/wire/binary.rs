@@ -88,7 +88,7 @@ impl Value {
         if !input.is_empty() {
             return Err(invalid("incorrect binary data format"));
         }
-        enforce(value, of, false)
+        if of.modifier() < 0 { Ok(value) } else { enforce(value, of, false) }
     }
 
     /// Writes nothing for NULL. The type gives an integer its width.

@@ -169,6 +169,7 @@ impl Control<'_> {
             | Message::Holdings(_)
             | Message::WantReport
             | Message::Invitation { .. }
+            | Message::Watermarks(..)
             | Message::About(..) => {}
         }
     }

@@ -4,17 +4,18 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
+use serde_bytes::Bytes;
 
 use crate::cluster::directory::{Delta, Summary};
 use crate::cluster::holdings::Holdings;
-use crate::log::RecordBatch;
+use crate::log::run::{RecordBatch, RecordRun};
 use crate::log::snapshot::Chunk;
 use crate::net::health::Health;
 use crate::net::relay::PathProbe;
 use crate::old_disks::quarantine::{Comparison, Progresses};
 use crate::{
     ClusterId, DiskState, Epoch, EpochNumber, Incarnation, NodeId, PartitionId, Peer, Placement,
-    Recipient, RecordId, Time,
+    Recipient, RecordId, ShardId, Time,
 };
 
 #[derive(Debug, Deserialize, Serialize)]
@@ -75,18 +76,23 @@ pub(crate) enum Message<'a> {
     Lossy,
     /// Since cluster version 4. Goes with a `Report`, and is about the same nodes.
     Holdings(BTreeMap<NodeId, Holdings>),
+    /// Since cluster version 4. `Watermark`s end to end, for the primaries on one shard.
+    Watermarks(ShardId, &'a Bytes),
 }
 
 impl Message<'_> {
-    /// The position of `About` among the variants.
+    /// Positions among the variants.
     const ABOUT: u8 = 6;
+    const WATERMARKS: u8 = 18;
 
     /// Which shard an encoded message is for, by its first few bytes.
     pub fn recipient(encoded: &[u8]) -> Recipient {
-        match postcard::take_from_bytes(encoded) {
-            Ok(((Message::ABOUT, partition), _)) => Recipient::Partition(partition),
-            _ => Recipient::Node,
-        }
+        let recipient = match encoded {
+            [Message::ABOUT, rest @ ..] => postcard::from_bytes(rest).map(Recipient::Partition),
+            [Message::WATERMARKS, rest @ ..] => postcard::from_bytes(rest).map(Recipient::Shard),
+            _ => Ok(Recipient::Node),
+        };
+        recipient.unwrap_or_default()
     }
 }
 
@@ -211,6 +217,13 @@ pub(crate) enum Topic<'a> {
     },
     /// Since cluster version 4. An operator has accepted the loss of these nodes' data.
     LossOrdered(BTreeSet<NodeId>),
+    /// Since cluster version 4, in place of `Append`. `shard` is the sender's, and gets the watermark.
+    Run {
+        epoch: EpochNumber,
+        shard: ShardId,
+        #[serde(borrow)]
+        run: RecordRun<'a>,
+    },
 }
 
 impl Topic<'_> {
@@ -218,10 +231,26 @@ impl Topic<'_> {
     pub fn is_shipping(&self) -> bool {
         matches!(
             self,
-            Topic::Append { .. }
+            Topic::Run { .. }
+                | Topic::Append { .. }
                 | Topic::Synced { .. }
                 | Topic::ReadIndex { .. }
                 | Topic::ReadIndexAck { .. }
         )
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn the_dealer_sees_whom_a_message_is_for() {
+        let recipient = |message| Message::recipient(&postcard::to_stdvec(&message).unwrap());
+        let (partition, shard) = (PartitionId(300), ShardId(3));
+        let about = Message::About(partition, Topic::RecoveryQuery);
+        assert_eq!(recipient(about), Recipient::Partition(partition));
+        assert_eq!(recipient(Message::Watermarks(shard, Bytes::new(&[]))), Recipient::Shard(shard));
+        assert_eq!(recipient(Message::Digest(3)), Recipient::Node);
     }
 }

@@ -10,16 +10,17 @@ use crate::control::Control;
 use crate::log::RedoPoint;
 use crate::log::checkpoint::{Checkpointer, log_directory};
 use crate::log::history::History;
-use crate::message::{Message, Topic};
+use crate::message::Message;
 use crate::net::aggregation::Aggregation;
 use crate::net::packet::{Addressing, Envelope, Frame, Kind, encode};
 use crate::net::routing::Routing;
 use crate::replica::transfer::Transfers;
 use crate::replica::{Leader, Replica, Replicas};
-use crate::shard::Local;
 use crate::shard::dealer::Role;
 use crate::shard::lock::Shared;
 use crate::shard::notices::Notice;
+use crate::shard::watermarks::Watermark;
+use crate::shard::{Local, Outlet};
 use crate::timeouts::SUSPICION;
 use crate::{
     Address, Barrier, Clock, ClusterVersion, Config, Dealer, Epoch, EpochNumber, Event, LogQueue,
@@ -148,21 +149,36 @@ impl Replication {
                 );
             }
         }
-        let message = postcard::from_bytes(frame.body).map_err(|_| Malformed)?;
-        match message {
-            Message::About(partition, topic)
-                if same_cluster
-                    && topic.is_shipping()
-                    && !self.local.cache.is_quarantined
-                    && self.replicas.contains_key(&partition) =>
-            {
-                self.on_shipping(from, partition, topic)
+        let may_ship = same_cluster && !self.local.cache.is_quarantined;
+        match postcard::from_bytes(frame.body).map_err(|_| Malformed)? {
+            Message::Watermarks(_, marks) => {
+                let mut rest = &marks[..];
+                while !rest.is_empty() {
+                    let mark: Watermark;
+                    (mark, rest) = postcard::take_from_bytes(rest).map_err(|_| Malformed)?;
+                    match self.replicas.get_mut(&mark.partition).filter(|_| may_ship) {
+                        Some(it) => {
+                            it.on_synced(&mut Outlet::new(&mut self.local, None), from, mark)
+                        }
+                        None => self.receive_locked(from, &frame, mark.alone()),
+                    }
+                }
             }
-            message => {
-                self.control(|node| node.on_message(from, frame.cluster, frame.version, message))
+            Message::About(partition, topic) if may_ship && topic.is_shipping() => {
+                match self.replicas.get_mut(&partition) {
+                    Some(it) => {
+                        it.handle_shipping(&mut Outlet::new(&mut self.local, None), from, topic)
+                    }
+                    None => self.receive_locked(from, &frame, Message::About(partition, topic)),
+                }
             }
+            message => self.receive_locked(from, &frame, message),
         }
         Ok(None)
+    }
+
+    fn receive_locked(&mut self, from: Peer, frame: &Frame, message: Message) {
+        self.control(|node| node.on_message(from, frame.cluster, frame.version, message));
     }
 
     /// Passes a message of the layer above to another shard, if its partition has gone there since it
@@ -190,15 +206,6 @@ impl Replication {
         Some((Address { peer: from, shard: addressing.from }, body))
     }
 
-    fn on_shipping(&mut self, from: Peer, partition: PartitionId, topic: Topic) {
-        let is_switching = self.ship(|replicas, cx| {
-            replicas.get_mut(&partition).is_some_and(|it| it.handle_shipping(cx, from, topic))
-        });
-        if is_switching {
-            self.control(|node| node.with_replica(partition, Replica::drive_switchover));
-        }
-    }
-
     pub fn link_broken(&mut self, node: NodeId) {
         self.control(|it| {
             it.cx.detector.on_broken(node, it.cx.now);
@@ -211,7 +218,10 @@ impl Replication {
         let local = &mut self.local;
         local.log.set_synced(write, local.now);
         local.has_worked = false;
-        self.ship(|_, cx| cx.release_gated());
+        self.ship(|replicas, cx| {
+            cx.release_gated();
+            cx.release_watermarks(replicas);
+        });
     }
 
     /// Takes how many segments the transport has sent to a node since the last call, and how many of
@@ -250,13 +260,23 @@ impl Replication {
         if self.awaits_raise() {
             return self.control(|node| node.try_to_raise());
         }
+        while let Some(partition) = self.local.watermarks.switching.pop() {
+            self.control(|node| {
+                if node.replicas.contains_key(&partition) {
+                    node.with_replica(partition, Replica::drive_switchover);
+                }
+            });
+        }
         self.flush();
-
         if self.local.now >= self.local.tick_at {
             self.control(|node| node.tick());
         }
         self.hand_over_primary();
         let more_rows = self.move_rows();
+        // Those of runs that added nothing to the log.
+        if self.local.has_watermarks_due() {
+            self.ship(|replicas, cx| cx.release_watermarks(replicas));
+        }
         if self.local.cache.is_quarantined {
             self.control(|node| node.ask_for_comparisons());
         }
@@ -377,7 +397,8 @@ impl Replication {
         Some((leader.since, leader.epoch.number))
     }
 
-    /// The rows of a complete replica, with every record appended so far, durable or not.
+    /// The rows of a complete replica. A primary's have every record appended so far, durable or not,
+    /// and so do those of the system partition.
     pub fn rows(&self, partition: PartitionId) -> Option<&Rows> {
         self.replicas.get(&partition)?.history.as_ref().and_then(History::rows)
     }
@@ -391,19 +412,17 @@ impl Replication {
     }
 
     /// Applies a record at once. Its barrier passes when it is durable.
-    pub fn append(&mut self, partition: PartitionId, batch: Batch) -> Barrier {
+    pub fn append(&mut self, partition: PartitionId, batch: impl AsRef<[u8]>) -> Barrier {
         self.dirty.push(partition);
         self.append_lazily(partition, batch)
     }
 
     /// For a record that nobody waits for. It is durable with the next one, or at the next tick,
     /// and so costs no fsync or packet of its own.
-    pub fn append_lazily(&mut self, partition: PartitionId, batch: Batch) -> Barrier {
-        let mut record = batch.into_bytes();
-        if self.version() >= ClusterVersion::RELEASE_0_4 {
-            record.splice(..0, clock_header(self.local.clock.get()));
-        }
-        Barrier::for_write(self.led(partition).1.apply_pending(record))
+    pub fn append_lazily(&mut self, partition: PartitionId, batch: impl AsRef<[u8]>) -> Barrier {
+        let header = clock_header(self.local.clock.get());
+        let header = if self.version() >= ClusterVersion::RELEASE_0_4 { &header[..] } else { &[] };
+        Barrier::for_write(self.led(partition).1.apply_pending(&[header, batch.as_ref()]))
     }
 
     pub fn clock(&self) -> &Clock {

@@ -5,7 +5,8 @@
 //!
 //! Since cluster version 4, a log record or an image's first chunk is a clock and then a batch.
 
-use crate::{Space, varint};
+use crate::Space;
+use crate::varint::{self, split_field};
 
 const PUT: u8 = 1;
 const DELETE: u8 = 2;
@@ -30,6 +31,12 @@ pub struct Batch(Vec<u8>);
 impl From<Vec<u8>> for Batch {
     fn from(bytes: Vec<u8>) -> Batch {
         Batch(bytes)
+    }
+}
+
+impl AsRef<[u8]> for Batch {
+    fn as_ref(&self) -> &[u8] {
+        &self.0
     }
 }
 
@@ -59,6 +66,15 @@ impl Batch {
         varint::encode(other.0 as usize, |byte| self.0.push(byte));
     }
 
+    /// Empties it, and keeps its buffer if that is no larger than this.
+    #[inline]
+    pub fn clear(&mut self, kept_bytes: usize) {
+        match self.0.capacity() <= kept_bytes {
+            true => self.0.clear(),
+            false => self.0 = Vec::new(),
+        }
+    }
+
     pub fn is_empty(&self) -> bool {
         self.0.is_empty()
     }
@@ -77,13 +93,11 @@ impl Batch {
     }
 
     fn push<const N: usize>(&mut self, tag: u8, space: Space, fields: [&[u8]; N]) {
-        self.0.reserve(size_of_change(space, fields));
+        let heads = 1 + (1 + N) * varint::LONGEST;
+        self.0.reserve(heads + fields.iter().map(|field| field.len()).sum::<usize>());
         self.0.push(tag);
-        varint::encode(space.0 as usize, |byte| self.0.push(byte));
-        for field in fields {
-            varint::encode(field.len(), |byte| self.0.push(byte));
-            self.0.extend_from_slice(field);
-        }
+        varint::push(&mut self.0, space.0 as usize);
+        fields.iter().for_each(|field| varint::push_field(&mut self.0, field));
     }
 }
 
@@ -145,10 +159,4 @@ fn split_change(bytes: &[u8]) -> Option<(Change<'_>, &[u8])> {
         SWAP => varint::decode(rest).map(|(other, rest)| (Change::Swap(space, Space(other)), rest)),
         _ => None,
     }
-}
-
-#[inline]
-fn split_field(bytes: &[u8]) -> Option<(&[u8], &[u8])> {
-    let (length, rest) = varint::decode(bytes)?;
-    rest.split_at_checked(length as usize)
 }

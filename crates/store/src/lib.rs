@@ -12,7 +12,7 @@ mod image;
 mod mode;
 mod rows;
 mod tree;
-mod varint;
+pub mod varint;
 
 pub use batch::{Batch, Change, changes, clock_header, clock_of, is_valid};
 pub use image::Image;

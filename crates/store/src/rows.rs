@@ -1,5 +1,7 @@
 //! The rows of one partition: a tree for each table and index that has any there.
 
+use std::ops::Range;
+
 use serde::{Deserialize, Serialize};
 
 use crate::{Batch, Change, Tree, changes, clock_of};
@@ -27,12 +29,28 @@ impl PartialEq for Rows {
     }
 }
 
-/// What takes one batch back.
+/// What takes some batches back. Each has a range of it.
 #[derive(Clone, Debug, Default)]
 pub struct Undo {
     /// The opposite of each change, first change first. A `Clear` stands for one of `cleared`.
     opposites: Batch,
-    cleared: Vec<Tree>,
+    /// Each with where its `Clear` starts.
+    cleared: Vec<(usize, Tree)>,
+}
+
+impl Undo {
+    /// Empties it, and keeps its buffer if that is no larger than this.
+    #[inline]
+    pub fn clear(&mut self, kept_bytes: usize) {
+        self.opposites.clear(kept_bytes);
+        self.cleared.clear();
+    }
+
+    /// Frees the spaces that were cleared by batches which will never be taken back.
+    #[inline]
+    pub fn forget_trees_before(&mut self, end: usize) {
+        self.cleared.retain(|(at, _)| *at >= end);
+    }
 }
 
 impl Rows {
@@ -76,19 +94,20 @@ impl Rows {
         }
     }
 
-    /// Starts loading the rows that some batches will change, so that their cache misses overlap.
-    pub fn prefetch<'a>(&self, batches: impl Iterator<Item = &'a [u8]>) {
-        Tree::prefetch(batches.flat_map(changes).filter_map(|change| match change {
+    /// Applies batches in order. It first starts loading their rows, so that the cache misses overlap.
+    pub fn apply_all<'a>(&mut self, batches: impl Iterator<Item = &'a [u8]> + Clone) {
+        Tree::prefetch(batches.clone().flat_map(changes).filter_map(|change| match change {
             Change::Put(space, key, _) => Some((self.tree(space), key)),
             Change::Delete(..) | Change::Clear(_) | Change::Swap(..) => None,
         }));
+        batches.for_each(|batch| self.apply(batch));
     }
 
-    pub fn apply_with_undo(&mut self, batch: &[u8]) -> Undo {
+    /// Returns the range that it has added to `undo`.
+    pub fn apply_with_undo(&mut self, batch: &[u8], undo: &mut Undo) -> Range<usize> {
         self.clock = self.clock.max(clock_of(batch));
-        // Old values are mostly about as long as new ones.
-        let mut opposites = Batch::with_capacity(batch.len() + batch.len() / 8);
-        let mut cleared = Vec::new();
+        let Undo { opposites, cleared } = undo;
+        let start = opposites.as_bytes().len();
         for change in changes(batch) {
             match change {
                 Change::Put(space, key, value) => self.edit(space, |tree| {
@@ -101,8 +120,9 @@ impl Rows {
                     tree.remove_seeing(key, |old| opposites.put(space, key, old));
                 }),
                 Change::Clear(space) => {
+                    let at = opposites.as_bytes().len();
                     opposites.clear_space(space);
-                    self.edit(space, |tree| cleared.push(std::mem::take(tree)));
+                    self.edit(space, |tree| cleared.push((at, std::mem::take(tree))));
                 }
                 Change::Swap(one, other) => {
                     opposites.swap_spaces(one, other);
@@ -110,13 +130,14 @@ impl Rows {
                 }
             }
         }
-        Undo { opposites, cleared }
+        start..opposites.as_bytes().len()
     }
 
     /// Takes a batch back. Every later batch must have been taken back already.
-    pub fn undo(&mut self, undo: &Undo) {
-        let opposites: Vec<Change> = changes(undo.opposites.as_bytes()).collect();
-        let mut cleared = undo.cleared.iter().rev();
+    pub fn undo(&mut self, undo: &Undo, range: Range<usize>) {
+        let opposites: Vec<Change> = changes(&undo.opposites.as_bytes()[range.clone()]).collect();
+        let mut cleared =
+            undo.cleared.iter().rev().filter(|(at, _)| range.contains(at)).map(|(_, tree)| tree);
         for opposite in opposites.into_iter().rev() {
             match opposite {
                 Change::Clear(space) => {

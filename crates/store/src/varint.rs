@@ -1,8 +1,9 @@
 //! Lengths in as few bytes as they need: seven bits a byte, lowest first (LEB128).
 
 const MORE: u8 = 0x80;
-const LONGEST: usize = 5;
+pub(crate) const LONGEST: usize = 5;
 
+#[inline]
 pub fn size(number: usize) -> usize {
     (number | 1).ilog2() as usize / 7 + 1
 }
@@ -27,4 +28,26 @@ pub fn decode(bytes: &[u8]) -> Option<(u32, &[u8])> {
     let (digits, rest) = bytes.split_at(size);
     let number = digits.iter().rev().fold(0, |high, &byte| high << 7 | u64::from(byte & !MORE));
     Some((number.try_into().ok()?, rest))
+}
+
+#[inline]
+pub fn push(bytes: &mut Vec<u8>, number: usize) {
+    match number < usize::from(MORE) {
+        true => bytes.push(number as u8),
+        false => encode(number, |byte| bytes.push(byte)),
+    }
+}
+
+/// Adds some bytes behind their length.
+#[inline]
+pub fn push_field(bytes: &mut Vec<u8>, field: &[u8]) {
+    push(bytes, field.len());
+    bytes.extend_from_slice(field);
+}
+
+/// The field that `bytes` start with, and what follows it.
+#[inline]
+pub fn split_field(bytes: &[u8]) -> Option<(&[u8], &[u8])> {
+    let (length, rest) = decode(bytes)?;
+    rest.split_at_checked(length as usize)
 }

@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 
 use proptest::collection::vec;
 use proptest::prelude::*;
-use shardline_store::{Batch, Image, Rows, Space, Tree, changes, is_valid};
+use shardline_store::{Batch, Image, Rows, Space, Tree, Undo, changes, is_valid};
 
 type Bytes = Vec<u8>;
 type Model = BTreeMap<Bytes, Bytes>;
@@ -171,19 +171,18 @@ proptest! {
     #[test]
     fn batches_apply_in_order_and_can_be_taken_back(batches in vec(edits(), 0..6)) {
         let (mut rows, mut models) = (Rows::default(), BTreeMap::new());
-        let mut history = Vec::new();
+        let (mut history, mut undo) = (Vec::new(), Undo::default());
         for edits in &batches {
             let batch = batch_of(edits, &mut models);
             assert!(is_valid(&batch));
             let (before, mut without_undo) = (rows.clone(), rows.clone());
-            history.push((rows.apply_with_undo(&batch), before));
+            history.push((rows.apply_with_undo(&batch, &mut undo), before));
             without_undo.apply(&batch);
             assert_eq!(rows, without_undo);
             assert!(rows.spaces().eq(models.keys().copied()));
             models.iter().for_each(|(space, model)| assert_same(rows.tree(*space), model));
         }
-        for (undo, before) in history.iter().rev() {
-            rows.undo(undo);
+        for (range, before) in history.iter().rev() { rows.undo(&undo, range.clone());
             assert_eq!((&rows, rows.bytes()), (before, before.bytes()));
         }
     }

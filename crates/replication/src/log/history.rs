@@ -1,46 +1,48 @@
 //! One replica of a partition: its rows, and the tail of the log that produced them.
 //!
-//! Records are applied when they are appended, before they are durable, so each keeps undo data
-//! until it falls below the *commit point*: the last LSN known to be durable *on two complete
-//! replicas*. The commit point stands still while a new backup waits for its snapshot. Every
-//! replica therefore has an unbroken log from a point at which two other disks have the rows, and
-//! either can complete it.
+//! The *commit point* is the last LSN known to be durable *on two complete replicas*. It stands still
+//! while a new backup waits for its snapshot. Every replica therefore has an unbroken log from a point
+//! at which two other disks have the rows, and either can complete it.
+//!
+//! A primary applies a record when it appends it, and keeps undo data until the commit point passes.
+//! A follower applies only what the commit point has passed, and so needs none, unless it must lead.
 
-use std::collections::VecDeque;
+use shardline_store::Rows;
 
-use shardline_store::{Rows, Undo};
-
+use super::run::RecordRun;
+use super::tail::Tail;
 use crate::{EpochNumber, Lsn, RecordId};
 
 const LONG_TAIL_BYTES: u64 = 4 << 20;
+/// A follower applies records once it has so many, or so many bytes, so that their cache misses overlap.
+const GROUP_RECORDS: usize = 8;
+const GROUP_BYTES: usize = 4 << 10;
+/// The epoch of a pending record, which keeps the tail in order.
+const UNSEQUENCED: EpochNumber = EpochNumber(u64::MAX);
 
 #[derive(Clone)]
 pub struct History {
     /// None until a snapshot has arrived. The tail is then kept, but not applied.
     rows: Option<Rows>,
-    /// The record before the first of the tail. It is at or below the commit point.
+    /// The record before the first of the tail. It is at or below the commit point, and applied.
     base: RecordId,
     commit_point: Lsn,
-    tail: VecDeque<Record>,
-    tail_bytes: usize,
-    /// A primary's latest records: applied, but not yet sequenced into an epoch, logged or sent.
-    pending: Vec<Record>,
-}
-
-#[derive(Clone)]
-struct Record {
-    epoch: EpochNumber,
-    batch: Vec<u8>,
-    undo: Undo,
+    /// The last record that the rows reflect. Any above the commit point have undo data.
+    applied: Lsn,
+    /// Any records after it are a primary's pending ones: applied, but not yet sequenced into an
+    /// epoch, logged or sent.
+    tip: RecordId,
+    tail: Tail,
 }
 
 impl History {
     /// A replica that starts after a record known to be at or below the commit point.
     pub fn new(base: RecordId, rows: Option<Rows>) -> History {
-        let (tail, pending) = Default::default();
-        History { rows, base, commit_point: base.lsn, tail, tail_bytes: 0, pending }
+        let tail = Tail::default();
+        History { rows, base, commit_point: base.lsn, applied: base.lsn, tip: base, tail }
     }
 
+    /// A follower's lack its latest records.
     pub fn rows(&self) -> Option<&Rows> {
         self.rows.as_ref()
     }
@@ -54,7 +56,7 @@ impl History {
     }
 
     pub fn tail_bytes(&self) -> u64 {
-        self.tail_bytes as u64
+        self.tail.bytes() as u64
     }
 
     /// Whether the tail has become a burden on memory, and on whoever must go through it.
@@ -71,14 +73,17 @@ impl History {
     }
 
     pub fn tip(&self) -> RecordId {
-        let lsn = Lsn(self.base.lsn.0 + self.tail.len() as u64);
-        RecordId { epoch: self.tail.back().map_or(self.base.epoch, |record| record.epoch), lsn }
+        self.tip
     }
 
+    #[inline]
     pub fn id_at(&self, lsn: Lsn) -> Option<RecordId> {
+        if lsn >= self.tip.lsn {
+            return Some(self.tip).filter(|tip| tip.lsn == lsn);
+        }
         let epoch = match lsn.0.checked_sub(self.base.lsn.0)? {
             0 => self.base.epoch,
-            count => self.tail.get(count as usize - 1)?.epoch,
+            count => self.tail.epoch(count as usize - 1),
         };
         Some(RecordId { epoch, lsn })
     }
@@ -96,17 +101,30 @@ impl History {
         (lsn.0 - self.base.lsn.0) as usize
     }
 
-    pub fn records_after(&self, lsn: Lsn) -> impl Iterator<Item = (EpochNumber, &[u8])> + Clone {
-        self.tail.range(self.count_through(lsn)..).map(|r| (r.epoch, r.batch.as_slice()))
+    pub fn records_after(&self, lsn: Lsn) -> impl Iterator<Item = (EpochNumber, &[u8])> {
+        let indexes = self.count_through(lsn)..self.count_through(self.tip.lsn);
+        indexes.map(|index| (self.tail.epoch(index), self.tail.batch(index)))
+    }
+
+    /// The next run after one of its records, and where that ends. It is empty only at the tip, and
+    /// stops once it has passed `room` bytes.
+    pub(crate) fn run_after(&self, after: RecordId, room: usize) -> (RecordRun<'_>, RecordId) {
+        let indexes = self.count_through(after.lsn)..self.count_through(self.tip.lsn);
+        let (epoch, (count, records)) = match indexes.is_empty() {
+            true => (after.epoch, (0, &[][..])),
+            false => (self.tail.epoch(indexes.start), self.tail.run(indexes, room)),
+        };
+        let end = RecordId { epoch, lsn: Lsn(after.lsn.0 + count as u64) };
+        (RecordRun::new(after, epoch, self.commit_point, records), end)
     }
 
     /// The base, then the last record id of each epoch in the tail.
     pub fn epoch_history(&self) -> Vec<RecordId> {
         let (mut epoch_history, mut count) = (vec![self.base], 0);
-        while let Some(record) = self.tail.get(count) {
-            count = self.tail.partition_point(|other| other.epoch <= record.epoch);
-            let lsn = Lsn(self.base.lsn.0 + count as u64);
-            epoch_history.push(RecordId { epoch: record.epoch, lsn });
+        while count < self.count_through(self.tip.lsn) {
+            let epoch = self.tail.epoch(count);
+            count = self.tail.count_through(epoch);
+            epoch_history.push(RecordId { epoch, lsn: Lsn(self.base.lsn.0 + count as u64) });
         }
         epoch_history
     }
@@ -122,29 +140,51 @@ impl History {
         shared.filter(|&record_id| record_id.lsn >= start && self.contains(record_id))
     }
 
-    /// Applies a primary's new record, and returns the LSN that it will have.
-    pub fn apply_pending(&mut self, batch: Vec<u8>) -> Lsn {
-        let undo = self.rows.as_mut().expect("a primary has rows").apply_with_undo(&batch);
-        self.pending.push(Record { epoch: EpochNumber::default(), batch, undo });
-        Lsn(self.tip().lsn.0 + self.pending.len() as u64)
+    /// Applies a primary's new record, which comes in parts, and returns the LSN that it will have.
+    #[inline]
+    pub fn apply_pending(&mut self, parts: &[&[u8]]) -> Lsn {
+        assert!(self.is_complete(), "a primary has rows");
+        self.tail.push(UNSEQUENCED, parts);
+        self.apply_all();
+        self.applied
+    }
+
+    /// Brings the rows up to the end of the tail.
+    pub(crate) fn apply_all(&mut self) {
+        self.apply_committed();
+        let first = self.count_through(self.applied);
+        let Some(rows) = &mut self.rows else { return };
+        (first..self.tail.len()).for_each(|index| self.tail.apply_with_undo(index, rows));
+        self.applied = Lsn(self.base.lsn.0 + self.tail.len() as u64);
+    }
+
+    #[inline]
+    fn apply_committed(&mut self) {
+        if self.applied < self.commit_point {
+            let indexes = self.count_through(self.applied)..self.count_through(self.commit_point);
+            let rows = self.rows.as_mut().expect("without rows, the commit point is the base");
+            rows.apply_all(indexes.map(|index| self.tail.batch(index)));
+            self.applied = self.commit_point;
+        }
     }
 
     pub fn sequence_pending(&mut self, epoch: EpochNumber) {
-        for record in self.pending.drain(..) {
-            self.tail_bytes += record.batch.len();
-            self.tail.push_back(Record { epoch, ..record });
+        if self.applied > self.tip.lsn {
+            self.tail.set_epochs(self.count_through(self.tip.lsn), epoch);
+            self.tip = RecordId { epoch, lsn: self.applied };
         }
     }
 
-    /// Undoes every record after an LSN, which is at or above the commit point, and those pending.
+    /// Drops every record after an LSN, which is at or above the commit point, and those pending.
     pub fn truncate(&mut self, lsn: Lsn) {
         assert!(lsn >= self.commit_point, "committed records are never dropped");
-        let dropped = self.tail.split_off(self.count_through(lsn));
-        self.tail_bytes -= dropped.iter().map(|record| record.batch.len()).sum::<usize>();
+        self.tip = self.id_at(lsn).expect("it is in the tail");
+        let undone = self.count_through(lsn)..self.count_through(self.applied);
         if let Some(rows) = &mut self.rows {
-            dropped.iter().chain(&self.pending).rev().for_each(|record| rows.undo(&record.undo));
+            undone.clone().rev().for_each(|index| self.tail.undo(index, rows));
         }
-        self.pending.clear();
+        self.applied = self.applied.min(lsn);
+        self.tail.truncate(undone.start);
     }
 
     /// Appends records that follow `after`, skipping duplicates and truncating a divergent suffix.
@@ -152,64 +192,83 @@ impl History {
     pub fn extend<'a>(
         &mut self,
         after: RecordId,
-        records: impl Iterator<Item = (EpochNumber, &'a [u8])> + Clone,
+        records: impl Iterator<Item = (EpochNumber, &'a [u8])>,
     ) -> Option<RecordId> {
         let mut last = Some(after).filter(|&after| self.contains(after))?;
-        if let Some(rows) = &self.rows {
-            rows.prefetch(records.clone().map(|(_, batch)| batch));
-        }
         for (epoch, batch) in records {
             let record_id = RecordId { epoch, lsn: Lsn(last.lsn.0.checked_add(1)?) };
             if !self.contains(record_id) {
                 if last.lsn < self.commit_point || epoch < last.epoch {
                     return None;
                 }
-                if last != self.tip() {
+                if self.count_through(last.lsn) < self.tail.len() {
                     self.truncate(last.lsn);
                 }
-                let undo = self.rows.as_mut().map(|rows| rows.apply_with_undo(batch));
-                let undo = undo.unwrap_or_default();
-                self.tail_bytes += batch.len();
-                self.tail.push_back(Record { epoch, batch: batch.to_vec(), undo });
+                self.tail.push(epoch, &[batch]);
+                self.tip = record_id;
             }
             last = record_id;
         }
         Some(last)
     }
 
+    /// `extend` for a follower or a replay, which also takes in the commit point.
+    pub(crate) fn follow(&mut self, run: RecordRun) -> Option<RecordId> {
+        let last = self.extend(run.after, run.iter())?;
+        self.advance_commit_point(run.commit_point().min(last.lsn));
+        if self.count_through(self.commit_point) >= GROUP_RECORDS
+            || self.tail.bytes() >= GROUP_BYTES
+        {
+            self.forget_through(self.commit_point);
+        }
+        Some(last)
+    }
+
     /// A replica without rows keeps its commit point, since it must keep its whole tail.
     pub fn advance_commit_point(&mut self, lsn: Lsn) {
-        let lsn = lsn.min(self.tip().lsn);
+        let lsn = lsn.min(self.tip.lsn);
         if self.is_complete() && lsn > self.commit_point {
-            let passed = self.count_through(self.commit_point)..self.count_through(lsn);
-            self.tail.range_mut(passed).for_each(|record| record.undo = Undo::default());
+            if self.applied > self.commit_point {
+                let passed = self.count_through(lsn.min(self.applied));
+                self.tail.forget_undo(self.count_through(self.commit_point)..passed);
+            }
             self.commit_point = lsn;
         }
     }
 
     /// Frees the records up to an LSN, or up to the commit point if that is lower.
     pub fn forget_through(&mut self, lsn: Lsn) {
-        while self.base.lsn < lsn.min(self.commit_point) {
-            let record = self.tail.pop_front().expect("the commit point is in the tail");
-            self.tail_bytes -= record.batch.len();
-            self.base = RecordId { epoch: record.epoch, lsn: Lsn(self.base.lsn.0 + 1) };
+        let lsn = lsn.min(self.commit_point);
+        if lsn > self.base.lsn {
+            self.apply_committed();
+            let base = self.id_at(lsn).expect("the commit point is in the tail");
+            self.tail.drop_front(self.count_through(lsn));
+            self.base = base;
         }
     }
 
-    /// Pins the rows as of the commit point, or as of `wanted` if that is later.
+    /// Frees the buffers that only a busy partition needs.
+    pub(crate) fn shrink(&mut self) {
+        self.tail.shrink();
+    }
+
+    /// Pins the rows as of `wanted`, or of a committed record after it.
     pub fn pin(&self, wanted: RecordId) -> Option<(RecordId, Rows)> {
-        let mut pinned = self.pin_tip()?;
+        let mut pinned = self.pin_applied()?;
         self.rewind(&mut pinned, wanted, usize::MAX).map(|_| pinned)
     }
 
-    pub fn pin_tip(&self) -> Option<(RecordId, Rows)> {
+    /// Pins the rows as they are, but for pending records.
+    pub fn pin_applied(&self) -> Option<(RecordId, Rows)> {
         let mut rows = self.rows.clone()?;
-        self.pending.iter().rev().for_each(|record| rows.undo(&record.undo));
-        Some((self.tip(), rows))
+        let pending = self.count_through(self.tip.lsn)..self.tail.len();
+        pending.rev().for_each(|index| self.tail.undo(index, &mut rows));
+        Some((self.id_at(self.applied.min(self.tip.lsn))?, rows))
     }
 
-    /// Rolls pinned rows back by about `bytes` of records, towards where `pin` would have them.
-    /// Returns whether they are there, or None if this replica no longer has the undo data.
+    /// Rolls pinned rows by about `bytes` of records, towards where `pin` would have them. That is
+    /// forwards only for a follower's. Returns whether they are there, or None if this replica no
+    /// longer has the records.
     pub fn rewind(
         &self,
         (at, rows): &mut (RecordId, Rows),
@@ -219,15 +278,23 @@ impl History {
         let goal = if wanted.lsn < self.commit_point { self.commit_point() } else { wanted };
         // A busy partition may meanwhile have committed and forgotten the record that they have
         // reached.
-        let is_ours = self.contains(*at) || at.epoch == self.base.epoch && *at < self.base;
+        let is_ours = self.contains(*at)
+            || at.epoch == self.base.epoch && (wanted.lsn..self.base.lsn).contains(&at.lsn);
         (self.is_complete() && self.contains(goal) && is_ours).then_some(())?;
-        while at.lsn > goal.lsn && bytes > 0 {
-            let record = &self.tail[self.count_through(at.lsn) - 1];
-            rows.undo(&record.undo);
-            bytes = bytes.saturating_sub(record.batch.len() + 1);
-            *at = self.id_at(Lsn(at.lsn.0 - 1))?;
+        let is_there = |at: &RecordId| (wanted.lsn..=goal.lsn).contains(&at.lsn);
+        while !is_there(at) && bytes > 0 {
+            let mut index = self.count_through(at.lsn);
+            if at.lsn > goal.lsn {
+                index -= 1;
+                self.tail.undo(index, rows);
+                *at = self.id_at(Lsn(at.lsn.0 - 1))?;
+            } else {
+                rows.apply(self.tail.batch(index));
+                *at = self.id_at(Lsn(at.lsn.0 + 1))?;
+            }
+            bytes = bytes.saturating_sub(self.tail.batch(index).len() + 1);
         }
-        Some(at.lsn <= goal.lsn)
+        Some(is_there(at))
     }
 
     /// Completes the replica with the rows as of one of its records.
@@ -246,16 +313,16 @@ impl History {
     ) -> Option<bool> {
         assert!(!self.is_complete());
         self.contains(*at).then_some(())?;
-        let done = self.count_through(at.lsn);
-        for record in self.tail.range_mut(done..) {
+        for index in self.count_through(at.lsn)..self.tail.len() {
             if bytes == 0 {
                 return Some(false);
             }
-            record.undo = rows.apply_with_undo(&record.batch);
-            bytes = bytes.saturating_sub(record.batch.len() + 1);
-            *at = RecordId { epoch: record.epoch, lsn: Lsn(at.lsn.0 + 1) };
+            self.tail.apply_with_undo(index, rows);
+            bytes = bytes.saturating_sub(self.tail.batch(index).len() + 1);
+            *at = RecordId { epoch: self.tail.epoch(index), lsn: Lsn(at.lsn.0 + 1) };
         }
-        (self.commit_point, self.rows) = (record_id.lsn, Some(std::mem::take(rows)));
+        (self.commit_point, self.applied) = (record_id.lsn, at.lsn);
+        self.rows = Some(std::mem::take(rows));
         self.forget_through(record_id.lsn);
         Some(true)
     }
@@ -272,7 +339,7 @@ mod tests {
         for _ in 0..records {
             let mut batch = Batch::new();
             batch.put(Space(0), &[], &[history.tip().lsn.0 as u8 + 1]);
-            history.apply_pending(batch.into_bytes());
+            history.apply_pending(&[batch.as_bytes()]);
             history.sequence_pending(EpochNumber(epoch));
         }
     }
@@ -281,7 +348,7 @@ mod tests {
     fn half_rewound() -> (History, (RecordId, Rows)) {
         let mut history = History::new(RecordId::default(), Some(Rows::default()));
         write(&mut history, 1, 10);
-        let mut pinned = history.pin_tip().unwrap();
+        let mut pinned = history.pin_applied().unwrap();
         assert_eq!(history.rewind(&mut pinned, RecordId::default(), 1), Some(false));
         (history, pinned)
     }
@@ -297,6 +364,54 @@ mod tests {
         commit_and_forget(&mut history);
         assert_eq!(history.rewind(&mut pinned, RecordId::default(), 1), Some(true));
         assert_eq!((pinned.0.lsn, pinned.1.get(Space(0), &[])), (Lsn(9), Some(&[9][..])));
+    }
+
+    /// A follower with the first ten records of a primary, of which five are committed.
+    fn following() -> (History, History) {
+        let [mut primary, mut follower] =
+            [(); 2].map(|()| History::new(RecordId::default(), Some(Rows::default())));
+        write(&mut primary, 1, 10);
+        primary.advance_commit_point(Lsn(5));
+        follower.follow(primary.run_after(RecordId::default(), usize::MAX).0).unwrap();
+        (primary, follower)
+    }
+
+    #[test]
+    fn a_follower_pins_rows_that_it_has_yet_to_apply() {
+        let (_, follower) = following();
+        assert_eq!(follower.rows(), Some(&Rows::default()));
+        for lsn in [5, 7] {
+            let (at, rows) = follower.pin(follower.id_at(Lsn(lsn)).unwrap()).unwrap();
+            assert_eq!((at.lsn, rows.get(Space(0), &[])), (Lsn(lsn), Some(&[lsn as u8][..])));
+        }
+    }
+
+    #[test]
+    fn a_follower_that_leads_applies_its_tail_and_can_still_take_it_back() {
+        let (primary, mut follower) = following();
+        assert_eq!(follower.apply_pending(&[]), Lsn(11));
+        assert_eq!(follower.rows(), primary.rows());
+        follower.truncate(Lsn(5));
+        assert_eq!(follower.rows().unwrap().get(Space(0), &[]), Some(&[5][..]));
+    }
+
+    #[test]
+    fn runs_end_with_an_epoch_or_a_segment_and_together_hold_every_record() {
+        let (mut primary, mut follower) = following();
+        primary.truncate(Lsn(7));
+        write(&mut primary, 2, 200);
+        for _ in 0..3 {
+            primary.apply_pending(&[&[0; 5000]]);
+        }
+        primary.sequence_pending(EpochNumber(3));
+        let (mut after, mut runs) = (primary.commit_point(), 0);
+        while after != primary.tip() {
+            let (run, end) = primary.run_after(after, usize::MAX);
+            assert_eq!(follower.follow(run), Some(end));
+            (after, runs) = (end, runs + 1);
+        }
+        assert_eq!(runs, 5);
+        assert!(follower.records_after(Lsn(5)).eq(primary.records_after(Lsn(5))));
     }
 
     #[test]

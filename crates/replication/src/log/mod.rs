@@ -5,20 +5,24 @@ pub(crate) mod checkpoint;
 pub(crate) mod history;
 pub(crate) mod queue;
 pub(crate) mod replay;
+pub(crate) mod run;
 pub(crate) mod snapshot;
+mod tail;
 
 use std::collections::VecDeque;
 use std::sync::Arc;
 use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
-use serde_bytes::Bytes;
 
 use crate::cluster::directory::Delta;
+use crate::log::history::History;
+use crate::log::run::{RecordBatch, RecordRun};
 use crate::log::snapshot::Chunk;
+use crate::net::packet::encode;
 use crate::{
-    Ancestor, ClusterId, ClusterVersion, EpochNumber, EpochState, LogQueue, Lsn, PartitionId,
-    RecordId, ShardId, Time, WriteNumber,
+    Ancestor, ClusterId, ClusterVersion, EpochState, LogQueue, PartitionId, RecordId, ShardId,
+    Time, WriteNumber,
 };
 
 /// An offset in the log, counted from the first write that the node found there.
@@ -31,42 +35,6 @@ pub(crate) struct RedoPoint {
 impl RedoPoint {
     pub fn after(self, write: &[u8]) -> RedoPoint {
         RedoPoint { writes: self.writes + 1, bytes: self.bytes + write.len() as u64 }
-    }
-}
-
-/// Consecutive records of one partition, as they go to the log and to a follower.
-#[derive(Deserialize, Serialize)]
-pub(crate) struct RecordBatch<'a> {
-    pub after: RecordId,
-    pub commit_point: Lsn,
-    #[serde(borrow)]
-    pub records: Vec<(EpochNumber, &'a Bytes)>,
-}
-
-/// Records may be secret, so a trace only counts them.
-impl std::fmt::Debug for RecordBatch<'_> {
-    fn fmt(&self, f: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
-        let RecordBatch { after, commit_point, records } = self;
-        write!(
-            f,
-            "RecordBatch {{ after: {after:?}, commit_point: {commit_point:?}, records: {} }}",
-            records.len()
-        )
-    }
-}
-
-impl<'a> RecordBatch<'a> {
-    pub fn new(
-        after: RecordId,
-        commit_point: Lsn,
-        records: impl Iterator<Item = (EpochNumber, &'a [u8])>,
-    ) -> RecordBatch<'a> {
-        let records = records.map(|(epoch, batch)| (epoch, Bytes::new(batch))).collect();
-        RecordBatch { after, commit_point, records }
-    }
-
-    pub fn iter(&self) -> impl Iterator<Item = (EpochNumber, &[u8])> + Clone {
-        self.records.iter().map(|(epoch, batch)| (*epoch, &batch[..]))
     }
 }
 
@@ -85,6 +53,8 @@ pub(crate) enum Entry<'a> {
     Fork(ClusterId),
     /// Since cluster version 3. Follows a checkpoint's directory.
     Ancestors(VecDeque<(PartitionId, Ancestor)>),
+    /// Since cluster version 4, in place of `Records`.
+    Run(PartitionId, #[serde(borrow)] RecordRun<'a>),
 }
 
 /// Gathers the entries of a shard's turn into one write, and knows which of its writes are fsynced.
@@ -142,7 +112,26 @@ impl Log {
 
     pub fn append(&mut self, entry: &Entry) {
         self.begin_write();
-        postcard::to_io(entry, &mut self.buffer).expect("writing to memory cannot fail");
+        encode(entry, &mut self.buffer);
+    }
+
+    pub fn append_run(&mut self, partition: PartitionId, run: RecordRun) {
+        match self.version >= ClusterVersion::RELEASE_0_4 {
+            true => self.append(&Entry::Run(partition, run)),
+            false => self.append(&Entry::Records(partition, run.into())),
+        }
+    }
+
+    /// Appends a replica's commit point, and all its records after one.
+    pub fn append_tail(&mut self, partition: PartitionId, history: &History, mut after: RecordId) {
+        loop {
+            let run;
+            (run, after) = history.run_after(after, usize::MAX);
+            self.append_run(partition, run);
+            if after == history.tip() {
+                return;
+            }
+        }
     }
 
     /// What lies before may be dropped once all that has been appended so far is fsynced.

@@ -11,6 +11,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use crate::cluster::directory::Directory;
 use crate::epoch::recovery::spans_a_lost_node;
 use crate::log::history::History;
+use crate::log::run::RecordRun;
 use crate::log::snapshot::SnapshotReceiver;
 use crate::log::{Entry, RedoPoint};
 use crate::{ClusterId, ClusterVersion, Epoch, EpochState, Incarnation, Malformed, PartitionId};
@@ -136,6 +137,7 @@ impl Replay {
             | Entry::Open(partition, _)
             | Entry::Reopen(partition, _)
             | Entry::Records(partition, _)
+            | Entry::Run(partition, _)
             | Entry::Chunk(partition, _)
             | Entry::Drop(partition) => partition,
         };
@@ -167,13 +169,10 @@ impl Recovered {
                 self.replace(Some(History::new(base, None)), at);
             }
             Entry::Reopen(..) => self.snapshot_began = at,
-            Entry::Records(_, run) => {
-                if let Some(history) = &mut self.history {
-                    history.extend(run.after, run.iter()).ok_or(Malformed)?;
-                    history.advance_commit_point(run.commit_point);
-                    history.forget_through(run.commit_point);
-                }
+            Entry::Records(_, runs) => {
+                runs.try_for_each_run(|run| self.follow(run)).ok_or(Malformed)?
             }
+            Entry::Run(_, run) => self.follow(run).ok_or(Malformed)?,
             Entry::Chunk(_, chunk) => {
                 if let Some(history) = &mut self.history {
                     self.receiver.take(&chunk, history);
@@ -185,6 +184,10 @@ impl Recovered {
             }
         }
         Ok(())
+    }
+
+    fn follow(&mut self, run: RecordRun) -> Option<()> {
+        self.history.as_mut().map_or(Some(()), |history| history.follow(run).map(drop))
     }
 
     /// This node may have promised the first epoch without a lost node, and never got its records.

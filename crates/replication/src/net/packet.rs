@@ -131,7 +131,34 @@ pub fn frames(packet: &[u8]) -> impl Iterator<Item = Result<Frame<'_>, Malformed
 }
 
 pub(crate) fn encode(value: &impl Serialize, into: &mut Vec<u8>) {
-    postcard::to_io(value, into).expect("writing to memory cannot fail");
+    postcard::serialize_with_flavor(value, Appending(into)).expect("writing to memory cannot fail");
+}
+
+/// Postcard hands over each integer as a slice, mostly of one byte. Its own flavors call `memcpy` for that.
+struct Appending<'a>(&'a mut Vec<u8>);
+
+impl postcard::ser_flavors::Flavor for Appending<'_> {
+    type Output = ();
+
+    #[inline]
+    fn try_push(&mut self, byte: u8) -> postcard::Result<()> {
+        self.0.push(byte);
+        Ok(())
+    }
+
+    #[inline]
+    fn try_extend(&mut self, bytes: &[u8]) -> postcard::Result<()> {
+        match *bytes {
+            [a] => self.0.push(a),
+            [a, b] => self.0.extend_from_slice(&[a, b]),
+            _ => self.0.extend_from_slice(bytes),
+        }
+        Ok(())
+    }
+
+    fn finalize(self) -> postcard::Result<()> {
+        Ok(())
+    }
 }
 
 pub(crate) struct Outbox {

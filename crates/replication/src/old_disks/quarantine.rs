@@ -89,7 +89,7 @@ impl Gate<'_> {
                 quarantine.empty.insert(to);
                 quarantine.empty.clone()
             }
-            Message::Delta(_) | Message::About(..) => {
+            Message::Delta(_) | Message::About(..) | Message::Watermarks(..) => {
                 if quarantine.awaits(to) {
                     return true;
                 }

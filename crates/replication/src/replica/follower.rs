@@ -11,18 +11,22 @@ use rustc_hash::FxBuildHasher;
 
 use super::Replica;
 use crate::context::Context;
+use crate::log::Entry;
 use crate::log::history::History;
+use crate::log::run::RecordRun;
 use crate::log::snapshot::{Chunk, SnapshotReceiver};
-use crate::log::{Entry, RecordBatch};
 use crate::message::Topic;
 use crate::replica::transfer::{CANCEL, THROTTLE_LOAD, slice_bytes};
 use crate::shard::Outlet;
+use crate::shard::watermarks::Watermark;
 use crate::timeouts::{EXPIRY, FAILURE, HEARTBEAT};
-use crate::{Epoch, EpochNumber, NodeId, Peer, RecordId};
+use crate::{Epoch, EpochNumber, NodeId, PartitionId, Peer, RecordId, ShardId};
 
 #[derive(Clone, Copy)]
 pub(super) struct Following {
     pub epoch: Epoch,
+    /// The primary's, as of its last run. Any other would pass a watermark on.
+    shard: ShardId,
     /// The last record known to be on the primary's history.
     matched: RecordId,
     /// The last record that has come, and its checksum.
@@ -37,8 +41,8 @@ pub(super) fn checksum_of(batch: &[u8]) -> u64 {
 
 impl Replica {
     /// The stream that a message belongs to, unless this node is fenced off from it.
-    pub(super) fn stream(&self, from: Peer, number: EpochNumber) -> Option<Following> {
-        self.following.filter(|Following { epoch, .. }| {
+    pub(super) fn stream(&self, from: Peer, number: EpochNumber) -> Option<&Following> {
+        self.following.as_ref().filter(|Following { epoch, .. }| {
             (epoch.primary, epoch.number) == (from, number) && self.epoch_state.permits(number)
         })
     }
@@ -77,46 +81,54 @@ impl Replica {
         }
         let shared = shared.unwrap_or(commit_point);
         let latest = self.following.and_then(|following| following.latest);
-        self.following = Some(Following { epoch, matched: shared, latest, is_paused: false });
+        let shard = ShardId::FIRST;
+        self.following =
+            Some(Following { epoch, shard, matched: shared, latest, is_paused: false });
         self.needed_at = cx.now;
         cx.tell(from.node, self.partition, Topic::Follow { epoch: epoch.number, shared });
     }
 
-    pub(super) fn on_append(
+    /// Returns None if it refuses the run.
+    pub(super) fn on_run(
         &mut self,
         cx: &mut Outlet,
-        from: Peer,
+        (from, shard): (Peer, ShardId),
         epoch: EpochNumber,
-        run: RecordBatch,
-    ) {
-        let stream = self.stream(from, epoch).filter(|stream| !stream.is_paused);
-        let Some((mut following, history)) = stream.zip(self.history.as_mut()) else {
-            return cx.tell(from.node, self.partition, Topic::Gap { epoch });
+        run: RecordRun,
+    ) -> Option<()> {
+        let is_open = self.stream(from, epoch).is_some_and(|stream| !stream.is_paused);
+        // A replay may have forgotten what is below the commit point, and could not fit such a run on.
+        let history = self.history.as_mut().filter(|it| run.after.lsn >= it.commit_point().lsn);
+        let last = history.filter(|_| is_open).and_then(|history| history.follow(run));
+        let Some((last, following)) = last.zip(self.following.as_mut()) else {
+            cx.tell(from.node, self.partition, Topic::Gap { epoch });
+            return None;
         };
-        let Some(last) = history.extend(run.after, run.iter()) else {
-            return cx.tell(from.node, self.partition, Topic::Gap { epoch });
-        };
-        if let Some((_, batch)) = run.records.last().filter(|_| last > following.matched) {
-            following.latest = Some((last, checksum_of(batch)));
+        if let Some((_, batch)) = run.iter().last() {
+            let commit_point = run.commit_point().min(last.lsn);
+            let logged = RecordRun::new(run.after, run.epoch, commit_point, run.records);
+            cx.log.append_run(self.partition, logged);
+            if last > following.matched {
+                following.latest = Some((last, checksum_of(batch)));
+            }
         }
-        let commit_point = run.commit_point.min(last.lsn);
-        history.advance_commit_point(commit_point);
-        history.forget_through(commit_point);
-        if !run.records.is_empty() {
-            cx.log.append(&Entry::Records(self.partition, RecordBatch { commit_point, ..run }));
-        }
+        (following.matched, following.shard) = (last.max(following.matched), shard);
         if last.epoch == epoch && self.epoch_state.advance_to(following.epoch) {
             self.log_epoch_state(cx);
         }
-        self.following = Some(Following { matched: last.max(following.matched), ..following });
+        // A node takes the catalog from any replica that it has.
+        if self.partition == PartitionId::SYSTEM {
+            self.history.iter_mut().for_each(History::apply_all);
+        }
         self.needed_at = cx.now;
         self.acknowledge(cx);
+        Some(())
     }
 
     /// A machine that is put back to a snapshot has to connect again. It then hears how far its
     /// followers are, before they confirm any read. An epoch that has just begun is too young for that.
     pub fn on_connection(&mut self, cx: &mut Context, peer: Peer) {
-        if let Some(Following { epoch, matched, latest, is_paused }) = &mut self.following
+        if let Some(Following { epoch, matched, latest, is_paused, .. }) = &mut self.following
             && epoch.primary == peer
             && cx.now - self.entered_at > FAILURE
         {
@@ -131,13 +143,14 @@ impl Replica {
     }
 
     fn acknowledge(&self, cx: &mut Outlet) {
-        if let Some((Following { epoch, matched, .. }, history)) =
-            self.following.zip(self.history.as_ref())
+        if let Some((Following { epoch, shard, matched, .. }, history)) =
+            self.following.as_ref().zip(self.history.as_ref())
             && self.epoch_state.permits(epoch.number)
         {
             let complete = history.is_complete();
-            let synced = Topic::Synced { epoch: epoch.number, record_id: matched, complete };
-            cx.tell_when_synced(epoch.primary.node, self.partition, synced);
+            let (partition, record_id) = (self.partition, *matched);
+            let mark = Watermark { partition, epoch: epoch.number, record_id, complete };
+            cx.mark_when_synced((epoch.primary.node, *shard), mark);
         }
     }
 

@@ -28,12 +28,14 @@ use shardline_store::Rows;
 use crate::context::{Context, LocalRef};
 use crate::log::history::History;
 use crate::log::snapshot::{SnapshotReader, SnapshotReceiver};
-use crate::log::{Entry, RecordBatch, RedoPoint};
+use crate::log::{Entry, RedoPoint};
 use crate::message::Topic;
+use crate::shard::watermarks::Watermark;
 use crate::shard::{Local, Outlet};
 use crate::timeouts::{ABSENCE, FAILOVER, HEARTBEAT};
 use crate::{
-    CopyState, CopyStatus, DiskState, Epoch, EpochState, NodeId, PartitionId, Peer, RecordId, Time,
+    CopyState, CopyStatus, DiskState, Epoch, EpochState, NodeId, PartitionId, Peer, RecordId,
+    ShardId, Time,
 };
 
 pub(crate) type Replicas = FxHashMap<PartitionId, Replica>;
@@ -60,6 +62,8 @@ pub(crate) struct Replica {
     rows_from: Option<NodeId>,
     detour_at: Time,
     reannounced_at: Time,
+    /// Where its log ended at the last tick.
+    ticked_tip: RecordId,
 }
 
 impl Replica {
@@ -82,21 +86,25 @@ impl Replica {
             rows_from: None,
             detour_at: Time::default(),
             reannounced_at: now,
+            ticked_tip: RecordId::default(),
         }
     }
 
-    /// Handles a message of which [`Topic::is_shipping`] holds. Returns whether a switchover waits to be driven on.
-    pub fn handle_shipping(&mut self, cx: &mut Outlet, from: Peer, topic: Topic) -> bool {
+    /// Handles a message of which [`Topic::is_shipping`] holds.
+    pub fn handle_shipping(&mut self, cx: &mut Outlet, from: Peer, topic: Topic) {
+        let partition = self.partition;
         match topic {
-            Topic::Append { epoch, run } => self.on_append(cx, from, epoch, run),
+            Topic::Run { epoch, shard, run } => _ = self.on_run(cx, (from, shard), epoch, run),
+            Topic::Append { epoch, run } => {
+                run.try_for_each_run(|run| self.on_run(cx, (from, ShardId::FIRST), epoch, run));
+            }
             Topic::Synced { epoch, record_id, complete } => {
-                return self.on_synced(cx, from, epoch, record_id, complete);
+                self.on_synced(cx, from, Watermark { partition, epoch, record_id, complete });
             }
             Topic::ReadIndex { epoch, round } => self.on_read_index(cx, from, epoch, round),
             Topic::ReadIndexAck { epoch, round } => self.on_read_index_ack(cx, from, epoch, round),
             _ => unreachable!("any other topic needs the node's state"),
         }
-        false
     }
 
     pub fn handle(&mut self, cx: &mut Context, from: Peer, topic: Topic) {
@@ -108,14 +116,11 @@ impl Replica {
                 self.on_follow(&mut cx.outlet(), from, epoch, shared)
             }
             Topic::Gap { epoch } => self.on_gap(&mut cx.outlet(), from, epoch),
-            Topic::Append { .. }
+            Topic::Run { .. }
+            | Topic::Append { .. }
             | Topic::Synced { .. }
             | Topic::ReadIndex { .. }
-            | Topic::ReadIndexAck { .. } => {
-                if self.handle_shipping(&mut cx.outlet(), from, topic) {
-                    self.drive_switchover(cx);
-                }
-            }
+            | Topic::ReadIndexAck { .. } => self.handle_shipping(&mut cx.outlet(), from, topic),
             Topic::Witness(durable) => self.on_witness(cx, from, durable),
             Topic::Witnessed(durable) => self.on_witnessed(from, durable),
             Topic::Chunk(chunk) => self.on_chunk(cx, from, chunk),
@@ -162,6 +167,7 @@ impl Replica {
         self.consider_failover(cx);
         self.repeat_proposal(cx);
         self.flush(&mut cx.outlet());
+        self.rest_if_idle();
         self.report_to_witness(cx);
         self.drive_switchover(cx);
         self.request_snapshot(cx);
@@ -169,6 +175,17 @@ impl Replica {
         self.proposal.is_some()
             || self.suspected_at.is_some_and(|since| cx.now - since < HEARTBEAT)
             || self.leader.as_ref().is_some_and(|leader| leader.switchover.is_some())
+    }
+
+    /// The commit point comes only with the next record. A follower does not wait for that for ever,
+    /// so that idle replicas have the same rows.
+    fn rest_if_idle(&mut self) {
+        if let Some(history) = &mut self.history
+            && std::mem::replace(&mut self.ticked_tip, history.tip()) == history.tip()
+        {
+            history.apply_all();
+            history.shrink();
+        }
     }
 
     /// Until an epoch is fully replicated, nodes that know it was chosen keep telling its members.
@@ -268,12 +285,7 @@ impl Replica {
         let history = self.history.as_ref()?;
         let commit_point = history.commit_point();
         cx.log.append(&Entry::Reopen(self.partition, commit_point));
-        let run = RecordBatch::new(
-            commit_point,
-            commit_point.lsn,
-            history.records_after(commit_point.lsn),
-        );
-        cx.log.append(&Entry::Records(self.partition, run));
+        cx.log.append_tail(self.partition, history, commit_point);
         Some(SnapshotReader::new(cx.rng.u64(..), history.pin(commit_point)?))
     }
 

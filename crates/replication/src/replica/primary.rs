@@ -15,12 +15,14 @@ use super::witness::Witness;
 use crate::cluster::directory::Delta;
 use crate::context::{Context, LocalRef};
 use crate::log::history::History;
-use crate::log::{Entry, RecordBatch};
 use crate::message::Topic;
+use crate::shard::watermarks::Watermark;
 use crate::shard::{Local, Outlet};
 use crate::timeouts::ABSENCE;
 use crate::timeouts::HEARTBEAT;
-use crate::{CopyState, Epoch, EpochNumber, Event, Lsn, PartitionId, Peer, RecordId, Time};
+use crate::{
+    ClusterVersion, CopyState, Epoch, EpochNumber, Event, Lsn, PartitionId, Peer, RecordId, Time,
+};
 
 /// The most that is sent to a follower beyond what it has fsynced.
 const WINDOW_BYTES: usize = 2 << 20;
@@ -88,6 +90,7 @@ pub(super) struct Follower {
     sent: Option<Lsn>,
     /// The end and size of each run that it has not yet fsynced.
     in_flight: VecDeque<(Lsn, usize)>,
+    bytes_in_flight: usize,
     retry_at: Time,
     pace: Option<Pace>,
 }
@@ -125,7 +128,16 @@ impl Follower {
 
     pub fn new(peer: Peer) -> Follower {
         let (synced, in_flight, retry_at) = Default::default();
-        Follower { peer, synced, complete: false, sent: None, in_flight, retry_at, pace: None }
+        Follower {
+            peer,
+            synced,
+            complete: false,
+            sent: None,
+            in_flight,
+            bytes_in_flight: 0,
+            retry_at,
+            pace: None,
+        }
     }
 
     pub fn is_caught_up(&self, durable: RecordId) -> bool {
@@ -157,29 +169,34 @@ impl Follower {
         epoch: EpochNumber,
         history: &History,
     ) {
-        let Some(after) = self.sent.and_then(|sent| history.id_at(sent)) else {
+        let Some(mut after) = self.sent.and_then(|sent| history.id_at(sent)) else {
             return self.sent = None;
         };
-        let used: usize = self.in_flight.iter().map(|(_, bytes)| bytes).sum();
         let window = self.pace.as_ref().map_or(WINDOW_BYTES, |pace| pace.window);
-        let Some(room) = window.checked_sub(used) else { return };
-        let mut bytes = 0;
-        let records = history.records_after(after.lsn).take_while(|(_, batch)| {
-            let fits = bytes <= room.min(4 * cx.config.chunk_bytes);
-            bytes += if fits { batch.len() + 1 } else { 0 };
-            fits
-        });
-        let run = RecordBatch::new(after, history.commit_point().lsn, records);
-        let end = Lsn(after.lsn.0 + run.records.len() as u64);
+        let Some(room) = window.checked_sub(self.bytes_in_flight) else { return };
+        let (room, shard, mut bytes) = (room.min(4 * cx.config.chunk_bytes), cx.shard, 0);
+        loop {
+            let run;
+            (run, after) = history.run_after(after, room - bytes);
+            bytes += run.records.len();
+            let topic = match cx.version() >= ClusterVersion::RELEASE_0_4 {
+                true => Topic::Run { epoch, shard, run },
+                false => Topic::Append { epoch, run: run.into() },
+            };
+            cx.tell(self.peer.node, id, topic);
+            if after == history.tip() || bytes > room {
+                break;
+            }
+        }
         if self.in_flight.is_empty() {
             self.retry_at = cx.now + HEARTBEAT;
         }
         if let Some(pace) = self.pace.as_mut().filter(|_| bytes > 0) {
-            pace.timed.get_or_insert((end, cx.now));
+            pace.timed.get_or_insert((after.lsn, cx.now));
         }
-        self.sent = Some(end);
-        self.in_flight.push_back((end, bytes));
-        cx.tell(self.peer.node, id, Topic::Append { epoch, run });
+        self.sent = Some(after.lsn);
+        self.in_flight.push_back((after.lsn, bytes));
+        self.bytes_in_flight += bytes;
     }
 }
 
@@ -258,6 +275,7 @@ impl Replica {
         let history = self.history.as_mut().expect("a primary has a copy");
         let leader = self.leader.get_or_insert_with(|| {
             history.truncate(epoch.inherits.lsn);
+            history.apply_all();
             cx.clock.observe(history.rows().and_then(|rows| rows.clock()).unwrap_or(0));
             cx.events.push_back(Event::Leading(self.partition, epoch.number));
             Leader {
@@ -289,7 +307,7 @@ impl Replica {
         // Inherited records become durable only with a record of this epoch, as with Raft's no-op.
         // Two disks may hold an older record while a third holds a divergent one of a later epoch,
         // which would win a recovery.
-        history.apply_pending(Vec::new());
+        history.apply_pending(&[]);
         self.flush(&mut cx.outlet());
     }
 
@@ -316,12 +334,11 @@ impl Replica {
         }
         let record_id = history.tip();
         if record_id != after {
-            let commit_point = history.commit_point().lsn;
-            let run = RecordBatch::new(after, commit_point, history.records_after(after.lsn));
-            cx.log.append(&Entry::Records(partition, run));
+            cx.log.append_tail(partition, history, after);
             cx.log.is_only_copy |= epoch.backup.is_none();
-            let synced = Topic::Synced { epoch: epoch.number, record_id, complete: true };
-            cx.tell_when_synced(cx.me.node, partition, synced);
+            let mark = Watermark { partition, epoch: epoch.number, record_id, complete: true };
+            let here = (cx.me.node, cx.shard);
+            cx.mark_when_synced(here, mark);
         }
         leader.followers().for_each(|follower| follower.flush(cx, partition, &epoch, history));
         leader.send_read_index(cx, partition);
@@ -345,6 +362,7 @@ impl Replica {
         {
             follower.sent = Some(shared.lsn);
             follower.in_flight.clear();
+            follower.bytes_in_flight = 0;
             // Even an empty run, since its answer may be the one that was lost.
             follower.send_records(cx, self.partition, epoch, history);
         }
@@ -388,21 +406,14 @@ impl Replica {
         }
     }
 
-    /// Returns whether a switchover is under way, which may now be able to go on.
-    pub(super) fn on_synced(
-        &mut self,
-        cx: &mut Outlet,
-        from: Peer,
-        epoch: EpochNumber,
-        record_id: RecordId,
-        complete: bool,
-    ) -> bool {
+    pub fn on_synced(&mut self, cx: &mut Outlet, from: Peer, mark: Watermark) {
+        let Watermark { epoch, record_id, complete, .. } = mark;
         self.check_for_revert(cx, record_id);
         let Some((leader, history)) = self.leader.as_mut().zip(self.history.as_mut()) else {
-            return false;
+            return;
         };
         if record_id.lsn > history.tip().lsn {
-            return false;
+            return;
         }
         let mut behind = false;
         if from == cx.me {
@@ -412,7 +423,9 @@ impl Replica {
             if (record_id, complete) > (follower.synced, follower.complete) {
                 (follower.synced, follower.complete) = (record_id, complete);
             }
-            while follower.in_flight.pop_front_if(|(end, _)| *end <= record_id.lsn).is_some() {
+            while let Some((_, bytes)) = follower.in_flight.pop_front_if(|it| it.0 <= record_id.lsn)
+            {
+                follower.bytes_in_flight -= bytes;
                 follower.retry_at = cx.now + HEARTBEAT;
             }
             if let Some(pace) = &mut follower.pace {
@@ -440,11 +453,12 @@ impl Replica {
                 cx.announce(Delta { replicated, ..Delta::default() }, leader.epoch.nodes());
             }
         }
-        let switching = leader.switchover.is_some();
+        if leader.switchover.is_some() {
+            cx.watermarks.switching.push(self.partition);
+        }
         if behind || begins {
             self.flush(cx);
         }
-        switching
     }
 
     pub(super) fn on_read_index_ack(

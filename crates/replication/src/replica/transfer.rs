@@ -148,7 +148,7 @@ impl Transfers {
         {
             let want = self.waiting.remove(next);
             let history = history_of(want.partition).filter(|_| cx.now - want.at < FAILURE);
-            self.active.extend(history.and_then(History::pin_tip).map(|pinned| Transfer {
+            self.active.extend(history.and_then(History::pin_applied).map(|pinned| Transfer {
                 want,
                 source: Source::Rewinding(pinned),
                 unsynced: VecDeque::new(),

@@ -19,6 +19,7 @@ pub(crate) mod notices;
 mod outlet;
 mod start;
 pub(crate) mod summaries;
+pub(crate) mod watermarks;
 
 use std::collections::VecDeque;
 use std::time::Duration;
@@ -32,6 +33,7 @@ use crate::message::Message;
 use crate::net::packet::Outbox;
 use crate::net::relay::Relays;
 use crate::shard::cache::NodeCache;
+use crate::shard::watermarks::Watermarks;
 use crate::timeouts::TICK;
 use crate::{
     Clock, ClusterVersion, Config, Epoch, Event, Incarnation, LogicalTime, NodeId, PartitionId,
@@ -77,7 +79,8 @@ pub(crate) struct Local {
     pub counts: FxHashMap<&'static str, u64>,
     pub ticked_at: Time,
     pub tick_at: Time,
-    /// Acknowledgements that wait for an fsync, each with the write that it depends on.
+    pub watermarks: Watermarks,
+    /// Other acknowledgements that wait for an fsync, each with the write that it depends on.
     gated: VecDeque<(WriteNumber, NodeId, Message<'static>)>,
 }
 
@@ -114,6 +117,7 @@ impl Local {
             counts: FxHashMap::default(),
             ticked_at: now,
             tick_at: now,
+            watermarks: Watermarks::default(),
             gated: VecDeque::new(),
             config,
             me,

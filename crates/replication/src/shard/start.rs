@@ -6,6 +6,7 @@ use std::sync::Arc;
 use crate::context::Common;
 use crate::control::NodeState;
 use crate::log::Log;
+use crate::log::history::History;
 use crate::log::replay::Recovered;
 use crate::replica::{Replica, Replicas};
 use crate::shard::Local;
@@ -65,6 +66,7 @@ impl Replay {
             let (local, replicas) = &mut parts[shard.index()];
             let mut replica = Replica::new(partition, epoch_state, local);
             (replica.history, replica.redo_point) = (history, redo_point);
+            replica.history.iter_mut().for_each(History::apply_all);
             node.summaries.replicas.insert(partition, replica.summary());
             replicas.insert(partition, replica);
         }

@@ -215,7 +215,7 @@ fn copy_on(disk: &mut Disk) -> &mut Log {
 }
 
 fn stamp_one(stream: &mut Log, epoch: &Epoch) {
-    stream.apply_pending(Vec::new());
+    stream.apply_pending(&[]);
     stream.sequence_pending(epoch.number);
 }
 

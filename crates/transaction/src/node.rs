@@ -8,16 +8,18 @@ use std::task::Waker;
 use std::time::Duration;
 
 use shardline_replication::{
-    self as replication, Address, ClusterVersion, Config, Dealer, Event, Hello, LogQueue, LogWrite,
-    Malformed, Member, MemberState, NodeId, Packet, PartitionId, Peer, Placement, Profile, Refusal,
-    Replay, ShardId, Status, Time, WriteNumber, frames,
+    self as replication, Address, ClusterVersion, Config, Dealer, Event, Hello, Incarnation,
+    LogQueue, LogWrite, Malformed, Member, MemberState, NodeId, Packet, PartitionId, Peer,
+    Placement, Profile, Refusal, Replay, ShardId, Status, Time, WriteNumber, frames,
 };
 
 use crate::ids::{Age, AttemptId};
 use crate::last_agent::delegation::decide;
 use crate::last_agent::handover::Verdict;
-use crate::message::{Ack, Message, RequestId, ToPrimary};
+use crate::message::{Ack, Done, Message, Outcome, Request, RequestId, ToGateway, ToPrimary, Work};
 use crate::participant::primary::{Primary, Then};
+use crate::participant::step::Step;
+use crate::wire::Reader;
 
 use crate::runtime::tasks::Tasks;
 use crate::shards::ShardSeed;
@@ -199,14 +201,14 @@ impl Node {
             let upper = self.shared.state().replication.receive(from, frame?)?;
             self.shared.state().take_events();
             if let Some((from, bytes)) = upper {
-                self.handle(from, wire::decode(bytes).ok_or(Malformed)?);
+                tracing::trace!(from = %from.peer.node, message = ?wire::decode(bytes));
+                wire::read(bytes, &mut Arrival { node: self, from }).ok_or(Malformed)?;
             }
         }
         Ok(())
     }
 
     fn handle(&self, from: Address, message: Message) {
-        tracing::trace!(from = %from.peer.node, ?message);
         let mut state = self.shared.state();
         match message {
             Message::For(partition, message) => {
@@ -217,9 +219,7 @@ impl Node {
                 state.on_coordinator_message(from, attempt, partition, message);
             }
             Message::Re(incarnation, number, message) => {
-                if incarnation == state.replication.me().incarnation {
-                    state.on_gateway_message(number, message);
-                }
+                state.on_answer(incarnation, number, message)
             }
             Message::Rpc(number, request) => {
                 drop(state);
@@ -252,26 +252,21 @@ impl Node {
         if let ToPrimary::Abandon(attempt) | ToPrimary::Outcome { attempt, .. } = message {
             state.cuts.branches.remove(&(partition, attempt));
         }
-        let leads = state.primaries.get_mut(&partition).is_some();
-        if !leads && !matches!(message, ToPrimary::Work(_)) {
-            state.replication.redirect(from.peer.node, partition);
-        }
-        match message {
-            ToPrimary::Request(request) => {
-                drop(state);
-                if let Some(context) = self.shared.on_request(from, partition, &request) {
-                    let body = request.into_owned().body;
-                    self.tasks.borrow_mut().spawn(context.start(body));
-                }
+        drop(state);
+        let mut arrival = Arrival { node: self, from };
+        let message = match message {
+            ToPrimary::Request(request) => return arrival.request(partition, request.into_owned()),
+            ToPrimary::Work(work) => return arrival.work(partition, work),
+            ToPrimary::Outcome { attempt, coordinator, outcome } => {
+                return arrival.outcome(partition, attempt, coordinator, outcome);
             }
-            ToPrimary::Work(work) => {
-                if let Some(step) = state.on_work(from, partition, work) {
-                    self.tasks.borrow_mut().spawn(step.serve(self.shared.clone()));
-                }
-                // After the work has bounced, or its sender would ask the new primary for it in vain.
-                if !leads {
-                    state.replication.redirect(from.peer.node, partition);
-                }
+            other => other,
+        };
+        let mut state = self.shared.state();
+        let leads = state.leads_or_redirects(from, partition);
+        match message {
+            ToPrimary::Request(_) | ToPrimary::Work(_) | ToPrimary::Outcome { .. } => {
+                unreachable!("it has been handled")
             }
             ToPrimary::Poll { slot, number, cancel } => state.on_poll(
                 from,
@@ -288,12 +283,7 @@ impl Node {
                     state.on_abandon(partition, attempt);
                 });
             }
-            ToPrimary::Outcome { attempt, coordinator, outcome } => {
-                state.acks.note_shard(coordinator, from.shard);
-                self.end_branch(&mut state, partition, attempt, outcome.stamp(), move |state| {
-                    state.on_outcome(partition, attempt, coordinator, outcome);
-                });
-            }
+
             ToPrimary::Ask { attempt, participant } => {
                 state.on_ask(from, partition, attempt, participant);
             }
@@ -338,7 +328,8 @@ impl Node {
         committed: Option<Stamp>,
         end: impl FnOnce(&mut State) + 'static,
     ) {
-        let branch = state.primaries[&partition].branches.get(&attempt);
+        let branch =
+            state.primaries.get_mut(&partition).and_then(|it| it.branches.get_mut(&attempt));
         if !branch.is_some_and(|branch| branch.is_heavy()) {
             return end(state);
         }
@@ -637,7 +628,85 @@ impl Node {
     }
 }
 
+/// Takes the messages of a payment, which are thus never put together as a [`Message`].
+struct Arrival<'a> {
+    node: &'a Node,
+    from: Address,
+}
+
+impl Reader for Arrival<'_> {
+    #[inline]
+    fn request(&mut self, partition: PartitionId, request: Request) {
+        let Node { shared, tasks, .. } = self.node;
+        if let Some(context) = shared.on_request(self.from, partition, &request) {
+            tasks.borrow_mut().spawn(context.start(request.body));
+        }
+    }
+
+    #[inline]
+    fn answer(&mut self, gateway: Incarnation, number: u64, answer: ToGateway) {
+        self.node.shared.state().on_answer(gateway, number, answer);
+    }
+
+    #[inline(always)]
+    fn work(&mut self, partition: PartitionId, work: Work) {
+        let Node { shared, tasks, .. } = self.node;
+        let mut state = shared.state();
+        if let Some(step) = state.on_work(Step::new(work, partition, self.from)) {
+            tasks.borrow_mut().spawn(step.serve(shared.clone()));
+        }
+        // After the work has bounced, or its sender would ask the new primary for it in vain.
+        state.leads_or_redirects(self.from, partition);
+    }
+
+    #[inline(always)]
+    fn done(
+        &mut self,
+        attempt: AttemptId,
+        partition: PartitionId,
+        mut done: Done,
+        publishes: bool,
+    ) {
+        self.node.shared.state().on_done(self.from, (attempt, partition), &mut done, publishes);
+    }
+
+    #[inline]
+    fn outcome(
+        &mut self,
+        partition: PartitionId,
+        attempt: AttemptId,
+        coordinator: PartitionId,
+        outcome: Outcome,
+    ) {
+        let state = &mut *self.node.shared.state();
+        if state.leads_or_redirects(self.from, partition) {
+            state.acks.note_shard(&state.replication, coordinator, self.from.shard);
+            self.node.end_branch(state, partition, attempt, outcome.stamp(), move |state| {
+                state.on_outcome(partition, attempt, coordinator, outcome);
+            });
+        }
+    }
+
+    #[inline]
+    fn ack(&mut self, ack: Ack) {
+        self.node.shared.state().on_ack(ack);
+    }
+
+    fn other(&mut self, message: Message<'static>) {
+        self.node.handle(self.from, message);
+    }
+}
+
 impl State {
+    #[inline]
+    fn leads_or_redirects(&mut self, from: Address, partition: PartitionId) -> bool {
+        let leads = self.primaries.contains_key(&partition);
+        if !leads {
+            self.replication.redirect(from.peer.node, partition);
+        }
+        leads
+    }
+
     /// Branches that will not ask for a good while can do with the slow timers. A change of the
     /// schema has some on every node, and a thousand quick timers would keep a machine busy.
     fn is_idle(&self) -> bool {
@@ -648,6 +717,13 @@ impl State {
             && self.quiescing.is_empty()
             && self.primaries.values().all(|primary| primary.shares.holdings.is_empty())
             && branches.all(|branch| branch.poll_delay(true) >= TIDY)
+    }
+
+    #[inline]
+    fn on_answer(&mut self, incarnation: Incarnation, number: u64, message: ToGateway) {
+        if incarnation == self.replication.me().incarnation {
+            self.on_gateway_message(number, message);
+        }
     }
 
     #[inline]
@@ -690,7 +766,7 @@ impl State {
                 self.replication.count("prepared_locks_restored");
             }
             primary.inherit_decisions(&mut self.replication);
-            self.primaries.insert(partition, Box::new(primary));
+            self.primaries.insert(Box::new(primary));
         }
     }
 
@@ -714,12 +790,10 @@ impl State {
 
     fn on_advanced(&mut self, partition: PartitionId) {
         let Some(primary) = self.primaries.get_mut(&partition) else { return };
-        let mut passed = std::mem::take(&mut self.passed);
-        primary.take_passed(&self.replication, &mut passed);
-        for then in passed.drain(..) {
+        for _ in 0..primary.count_passed(&self.replication) {
             let primary = self.primaries.get_mut(&partition).expect("it was just seen");
             let replication = &mut self.replication;
-            match then {
+            match primary.take_next() {
                 Then::Wake(waker) => waker.wake(),
                 Then::Send(to, message) => replication.send(to, &message),
                 Then::Confirm(pin) => {
@@ -733,6 +807,5 @@ impl State {
                 Then::Answer(answer) => primary.answer(replication, answer),
             }
         }
-        self.passed = passed;
     }
 }

@@ -23,6 +23,7 @@ use crate::last_agent::forecast::Forecast;
 use crate::memory::Memory;
 use crate::message::{Message, ToPrimary};
 use crate::participant::branch::Branch;
+use crate::participant::primaries::Primaries;
 use crate::participant::primary::{Primary, Then};
 use crate::runtime::scheduler::Scheduler;
 use crate::shards::own_number;
@@ -35,7 +36,7 @@ pub(crate) struct State {
     pub replication: Replication,
     pub engine: Rc<dyn Engine>,
     /// The partitions that this node leads.
-    pub primaries: Table<PartitionId, Box<Primary>>,
+    pub primaries: Primaries,
     pub cuts: Cuts,
     pub clock: Clock,
     pub feed: Feed,
@@ -56,8 +57,6 @@ pub(crate) struct State {
     pub is_driving_splits: bool,
     pub scheduler: Scheduler,
     pub ages: Ages,
-    /// Empty, and kept for its room.
-    pub passed: Vec<Then>,
 }
 
 impl State {
@@ -66,7 +65,7 @@ impl State {
             clock: Clock::of(&replication),
             replication,
             engine,
-            primaries: Table::default(),
+            primaries: Primaries::default(),
             cuts: Cuts::default(),
             feed: Feed::default(),
             memory: Memory::default(),
@@ -82,7 +81,6 @@ impl State {
             is_driving_splits: false,
             scheduler: Scheduler::default(),
             ages: Ages::default(),
-            passed: Vec::new(),
         }
     }
 
@@ -93,10 +91,7 @@ impl State {
 
     /// Those that it leads, but for any that await their split.
     pub fn mapped_primaries(&self) -> impl Iterator<Item = &Primary> {
-        self.primaries
-            .values()
-            .map(Box::as_ref)
-            .filter(|primary| primary.is_mapped(&self.replication))
+        self.primaries.values().filter(|primary| primary.is_mapped(&self.replication))
     }
 
     /// By the latest catalog that this node has seen.

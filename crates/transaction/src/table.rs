@@ -1,6 +1,6 @@
 //! A map that keeps the entry in use in front.
 //!
-//! A task works on one attempt, and asks for that, its partition, its branch and its locks many times
+//! A task works on one attempt, and asks for that, its branch and its locks many times
 //! in a row. Only the first of those is a hash lookup, and the others compare one key. An entry that is
 //! removed before another is used, as a payment in one partition is, never enters the slab. Entries
 //! move, so large values should be boxed.

@@ -45,6 +45,11 @@ impl Barrier {
     pub fn lsn(self) -> Lsn {
         self.lsn
     }
+
+    /// Whether it passes as soon as its record is durable.
+    pub fn is_for_write(self) -> bool {
+        self.round == 0
+    }
 }
 
 pub(crate) struct Leader {

@@ -50,6 +50,7 @@ struct Effects {
 }
 
 impl Draft {
+    #[inline]
     pub fn of(base: Rc<Catalog>) -> Draft {
         Draft { current: base.clone(), base, effects: None }
     }
@@ -74,6 +75,7 @@ impl Draft {
         self.current.version != self.base.version
     }
 
+    #[inline]
     pub fn versions(&self, schema: &SchemaUse) -> Versions {
         let (must_be_latest, definers) =
             (schema.is_unchecked(), Definers::from_slice(schema.definers()));

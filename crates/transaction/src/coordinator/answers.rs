@@ -7,7 +7,7 @@ use shardline_replication::{Address, PartitionId, Time};
 use super::attempt::Attempt;
 use crate::ids::AttemptId;
 use crate::last_agent::handover::Verdict;
-use crate::message::{Done, Message, Report, ToCoordinator, ToPrimary};
+use crate::message::{Bytes, Done, Message, Report, ToCoordinator, ToPrimary};
 use crate::state::State;
 use crate::timeouts::queueing_threshold;
 use crate::{Abort, Halt};
@@ -17,23 +17,25 @@ impl Attempt {
         &mut self,
         from: Address,
         partition: PartitionId,
-        done: Done,
+        done: &mut Done,
         now: Time,
     ) -> Result<(), Abort> {
-        let Done { step, result, wrote, vote, report, definers, .. } = done;
-        self.schema.rely_on(&definers);
+        let Done { step, ref mut result, wrote, vote, ref mut report, ref definers, .. } = *done;
+        self.schema.rely_on(definers);
         let participant = self.participants.get_mut(&partition);
         let Some(participant) = participant.filter(|it| step >= it.answered) else { return Ok(()) };
         participant.read_set = None;
         participant.is_unlogged = matches!(report, Report::OnlyRead);
         let (reply, mut is_news, mut has_met_cut) =
             (participant.place_of_reply(step), false, false);
-        match report {
+        match *report {
             Report::Nothing | Report::Position(_) | Report::OnlyRead => {}
             Report::MetCut => has_met_cut = true,
             Report::Bulky => participant.is_bulky = true,
             Report::Catalog(version) => self.schema.report_stale(version, from.into()),
-            Report::ReadSet(read_set) => participant.read_set = Some(read_set),
+            Report::ReadSet(ref mut read_set) => {
+                participant.read_set = Some(std::mem::take(read_set))
+            }
             Report::Speculative(registration) => {
                 participant.registration = Some(registration);
                 is_news = self.note_speculation();
@@ -42,20 +44,21 @@ impl Attempt {
         if let Some(readers) = &mut self.participants.unlogged_readers {
             readers.has_met_cut |= has_met_cut;
         }
-        match result {
+        match *result {
             // An interactive transaction runs just the step again.
             Err(Halt::Abort(Abort::StaleCatalog)) if self.coordinator.is_none() => {}
             Err(Halt::Abort(Abort::LockTimeout)) if reply.is_some() => {}
             Err(Halt::Abort(why)) => return Err(why),
             Ok(_) | Err(Halt::Error(_)) => self.schema.set_unchecked(false),
         }
-        let participant = self.participants.enlist(partition);
+        let participant = self.participants.get_mut(&partition).expect("it was just seen");
         if step != participant.answered || step >= participant.steps {
             return Err(Abort::Lost(partition));
         }
         (participant.answered, participant.wrote, participant.heard_at) = (step + 1, wrote, now);
         participant.is_prepared |= vote.is_some();
         if let Some(place) = reply {
+            let result = std::mem::replace(result, Ok(Bytes::default()));
             (participant.replies[place].1, is_news) = (result.map(|reply| reply.0), true);
         }
         self.participants.unanswered -= 1;
@@ -86,7 +89,7 @@ impl State {
             }
             return;
         };
-        attempt.participants.have_published |= matches!(message, ToCoordinator::Published(_));
+
         match (message, attempt.participants.get_mut(&partition)) {
             (ToCoordinator::Probe(probe), _) => self.forward_probe(id, probe),
             (ToCoordinator::Trace(trace), _) => self.forward_trace(id, trace),
@@ -120,44 +123,57 @@ impl State {
             (ToCoordinator::Working, Some(participant)) => participant.heard_at = now,
             (ToCoordinator::Bounced(work), Some(participant)) => participant.hold(work, now),
             (ToCoordinator::Declined(halt), _) => attempt.conclude(Verdict::Declined(halt)),
-            (
-                ToCoordinator::Done(Done { result: Err(Halt::Abort(why)), .. }),
-                Some(participant),
-            ) if why == Abort::Lost(partition) && participant.stale_answers > 0 => {
-                participant.stale_answers -= 1;
+            (ToCoordinator::Done(mut done), _) => {
+                self.on_done(from, (id, partition), &mut done, false)
             }
-            (
-                ToCoordinator::Done(mut done) | ToCoordinator::Published(mut done),
-                Some(participant),
-            ) => {
-                done.vote.into_iter().for_each(|clock| self.clock.observe(clock));
-                if done.step == 0
-                    && participant.steps == 1
-                    && participant.sent_to == Some(from.peer)
-                {
-                    let queued = (now - participant.heard_at)
-                        .saturating_sub(Duration::from_micros(done.micros.into()));
-                    let is_late = queued > queueing_threshold(&self.replication);
-                    self.flow_control.borrow_mut().on_reply(partition, attempt.age, is_late, now);
-                }
-                if matches!(done.report, Report::Speculative(_)) {
-                    self.forecast.note_speculation(partition, now);
-                }
-                if let Some(offer) = done.offer.take() {
-                    self.offers.accept((*offer).clone(), now);
-                    attempt.make_rare().shares.keep_offer(offer);
-                }
-                if let Some(rare) = attempt.rare_mut() {
-                    rare.confirmations.on_done(&self.replication, partition, &done);
-                }
-                if let Err(why) = attempt.on_done(from, partition, done, now) {
-                    return self.abort(id, why);
-                }
-                if let Some(participant) = attempt.participants.get_mut(&partition) {
-                    for work in std::mem::take(&mut participant.later) {
-                        participant.deliver(&mut self.replication, partition, work);
-                    }
-                }
+            (ToCoordinator::Published(mut done), _) => {
+                self.on_done(from, (id, partition), &mut done, true)
+            }
+        }
+    }
+
+    pub fn on_done(
+        &mut self,
+        from: Address,
+        (id, partition): (AttemptId, PartitionId),
+        done: &mut Done,
+        publishes: bool,
+    ) {
+        let now = self.now();
+        let Some(attempt) = self.attempts.get_mut(&id).filter(|it| it.check_alive().is_ok()) else {
+            return;
+        };
+        attempt.participants.have_published |= publishes;
+        let Some(participant) = attempt.participants.get_mut(&partition) else { return };
+        if participant.stale_answers > 0
+            && matches!(done.result, Err(Halt::Abort(why)) if why == Abort::Lost(partition))
+        {
+            return participant.stale_answers -= 1;
+        }
+        let has_more = !participant.later.is_empty();
+        done.vote.into_iter().for_each(|clock| self.clock.observe(clock));
+        if done.step == 0 && participant.steps == 1 && participant.sent_to == Some(from.peer) {
+            let queued = (now - participant.heard_at)
+                .saturating_sub(Duration::from_micros(done.micros.into()));
+            let is_late = queued > queueing_threshold(&self.replication);
+            self.flow_control.borrow_mut().on_reply(partition, attempt.age, is_late, now);
+        }
+        if matches!(done.report, Report::Speculative(_)) {
+            self.forecast.note_speculation(partition, now);
+        }
+        if let Some(offer) = done.offer.take() {
+            self.offers.accept((*offer).clone(), now);
+            attempt.make_rare().shares.keep_offer(offer);
+        }
+        if let Some(rare) = attempt.rare_mut() {
+            rare.confirmations.on_done(&self.replication, partition, done);
+        }
+        if let Err(why) = attempt.on_done(from, partition, done, now) {
+            return self.abort(id, why);
+        }
+        if has_more && let Some(participant) = attempt.participants.get_mut(&partition) {
+            for work in std::mem::take(&mut participant.later) {
+                participant.deliver(&mut self.replication, partition, work);
             }
         }
     }

@@ -121,19 +121,32 @@ impl Primary {
 pub(crate) struct Acks {
     waiting: FxHashMap<(NodeId, ShardId), (Time, Vec<Ack>)>,
     /// Where each coordinator's last outcome came from. One that has moved since repeats its outcomes.
-    shards: FxHashMap<PartitionId, ShardId>,
+    shards: Vec<ShardId>,
 }
 
 impl Acks {
-    pub fn note_shard(&mut self, coordinator: PartitionId, shard: ShardId) {
-        self.shards.insert(coordinator, shard);
+    #[inline]
+    pub fn note_shard(
+        &mut self,
+        replication: &Replication,
+        coordinator: PartitionId,
+        shard: ShardId,
+    ) {
+        if self.shards.len() <= coordinator.0 as usize {
+            self.shards.resize(replication.partition_count() as usize, ShardId::default());
+        }
+        self.shards.get_mut(coordinator.0 as usize).into_iter().for_each(|known| *known = shard);
     }
 
     pub fn add(&mut self, replication: &Replication, ack: Ack) {
         let (node, due) =
             (replication.route(ack.coordinator).primary.node, replication.now() + TIDY);
-        let shard = self.shards.get(&ack.coordinator).copied().unwrap_or_default();
-        self.waiting.entry((node, shard)).or_insert_with(|| (due, Vec::new())).1.push(ack);
+        let shard = self.shards.get(ack.coordinator.0 as usize).copied().unwrap_or_default();
+        self.waiting
+            .entry((node, shard))
+            .or_insert_with(|| (due, Vec::with_capacity(8)))
+            .1
+            .push(ack);
     }
 
     pub fn flush(&mut self, replication: &mut Replication) {

@@ -42,8 +42,14 @@ impl Participants {
         self.all.is_empty()
     }
 
+    #[inline(always)]
     fn place_of(&self, partition: &PartitionId) -> Result<usize, usize> {
-        self.all.binary_search_by_key(partition, |&(id, _)| id)
+        match &self.all[..] {
+            [] => Err(0),
+            [(first, _), ..] if first == partition => Ok(0),
+            [_, (second, _), ..] if second == partition => Ok(1),
+            all => all.binary_search_by_key(partition, |&(id, _)| id),
+        }
     }
 
     pub fn get(&self, partition: &PartitionId) -> Option<&Participant> {
@@ -60,11 +66,14 @@ impl Participants {
         &mut self.all[place].1
     }
 
+    #[inline]
     fn make_place(&mut self, partition: PartitionId) -> usize {
-        self.place_of(&partition).unwrap_or_else(|place| {
-            self.all.insert(place, (partition, Box::default()));
-            place
-        })
+        self.place_of(&partition).unwrap_or_else(|place| self.insert(place, partition))
+    }
+
+    fn insert(&mut self, place: usize, partition: PartitionId) -> usize {
+        self.all.insert(place, (partition, Box::default()));
+        place
     }
 
     pub fn remove(&mut self, partition: &PartitionId) {
@@ -226,7 +235,10 @@ impl Attempt {
         let participant = self.participants.enlist(partition);
         participant.ops += 1;
         (participant.is_ready, participant.only_hash) = (false, None);
-        participant.unsent.push(op);
+        match participant.unsent.capacity() {
+            0 => participant.unsent = vec![op],
+            _ => participant.unsent.push(op),
+        }
     }
 
     /// Sends a partition its queued ops, and returns the number of that step.
@@ -287,9 +299,11 @@ impl Attempt {
         finish: Finish,
         chosen: impl Fn(PartitionId, &Participant) -> bool,
     ) {
-        let all = self.participants.iter().filter(|&(&id, participant)| chosen(id, participant));
-        for partition in all.map(|(&id, _)| id).collect::<SmallVec<[_; 4]>>() {
-            self.send(replication, partition, finish);
+        for place in 0..self.participants.len() {
+            let (partition, ref participant) = self.participants.all[place];
+            if chosen(partition, participant) {
+                self.send(replication, partition, finish);
+            }
         }
     }
 }

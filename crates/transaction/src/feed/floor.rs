@@ -50,7 +50,7 @@ impl Floor {
 impl State {
     pub fn ask_for_floors(&mut self) {
         let (now, clock, replication) = (self.now(), self.clock.get(), &mut self.replication);
-        for (&participant, primary) in self.primaries.iter_mut() {
+        for (participant, primary) in self.primaries.iter_mut() {
             let has_feed =
                 primary.outbox.is_read || !primary.rows(replication).tree(COMMITS).is_empty();
             if !has_feed || now - primary.outbox.asked_at < FAILOVER / 2 {

@@ -122,7 +122,7 @@ impl Shared {
         let outboxes = {
             let state = self.state();
             let rows = |it: &Primary| (it.partition, it.rows(&state.replication).clone());
-            Vec::from_iter(state.primaries.values().map(|it| rows(it)))
+            Vec::from_iter(state.primaries.values().map(rows))
         };
         let mut weights = Weights::new();
         for (_, rows) in &outboxes {

@@ -69,7 +69,10 @@ impl Queue {
     /// Returns how many the owner had before, or None if it does not hold the key.
     fn add_claims(&mut self, attempt: AttemptId, claims: &[Claim]) -> Option<usize> {
         let own = &mut self.holders.get_mut(attempt)?.claims;
-        own.extend_from_slice(claims);
+        match own.capacity() {
+            0 => *own = claims.to_vec(),
+            _ => own.extend_from_slice(claims),
+        }
         self.envelopes.iter_mut().for_each(|envelope| envelope.widen(claims));
         Some(own.len() - claims.len())
     }

@@ -22,6 +22,7 @@ use super::branch::{Branch, BranchState};
 use super::key_times::KeyTimes;
 use super::step::Step;
 use super::switchover::WaitingMove;
+use super::waiting::Waiting;
 use super::writes::Writes;
 use crate::catalog::Pointer;
 use crate::catalog::alterations::Alterations;
@@ -77,7 +78,7 @@ pub(crate) struct Primary {
     pub pins: Vec<Weak<RefCell<Pin>>>,
     pub tail: Weak<Tail>,
     pub waiting_move: Option<WaitingMove>,
-    waiting: Vec<(Barrier, Then)>,
+    waiting: Waiting,
 }
 
 /// What to do when a barrier passes.
@@ -160,7 +161,7 @@ impl Primary {
             pins: Vec::new(),
             tail: Weak::new(),
             waiting_move: None,
-            waiting: Vec::new(),
+            waiting: Waiting::default(),
         };
         primary.resolve();
         primary
@@ -234,17 +235,24 @@ impl Primary {
     }
 
     pub fn awaits_barriers(&self) -> bool {
-        !self.waiting.is_empty()
+        self.waiting.len() > 0
     }
 
+    #[inline]
     pub fn after(&mut self, barrier: Barrier, then: Then) {
-        self.waiting.push((barrier, then));
+        self.waiting.push(barrier, then);
     }
 
-    pub fn take_passed(&mut self, replication: &Replication, passed: &mut Vec<Then>) {
-        if let Some(has_passed) = replication.barrier_judge(self.partition, self.term) {
-            passed.extend(self.waiting.extract_if(.., |it| has_passed(it.0)).map(|(_, then)| then));
-        }
+    /// Returns how many things `take_next` is to give.
+    pub fn count_passed(&mut self, replication: &Replication) -> usize {
+        replication
+            .barrier_judge(self.partition, self.term)
+            .map_or(0, |judge| self.waiting.gather(judge))
+    }
+
+    #[inline(always)]
+    pub fn take_next(&mut self) -> Then {
+        self.waiting.pop().expect("it has been counted")
     }
 
     pub fn held_locks(&self, attempt: AttemptId) -> Vec<HeldLock<&Target>> {
@@ -426,13 +434,14 @@ impl Primary {
     pub fn close(mut self) -> impl Iterator<Item = Box<Step>> {
         self.break_pins();
         self.branches.values_mut().for_each(|branch| branch.wake());
-        for (_, then) in &self.waiting {
-            if let Then::Wake(waker) = then {
-                waker.wake_by_ref();
+        let mut steps = Vec::new();
+        for then in self.waiting.into_all() {
+            match then {
+                Then::Wake(waker) => waker.wake(),
+                Then::Vote(step) => steps.push(step),
+                _ => {}
             }
         }
-        self.waiting
-            .into_iter()
-            .filter_map(|(_, it)| if let Then::Vote(step) = it { Some(step) } else { None })
+        steps.into_iter()
     }
 }

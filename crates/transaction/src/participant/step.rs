@@ -19,11 +19,11 @@ use crate::state::{Shared, State};
 use crate::{Abort, Halt, Task, Txn};
 
 pub(crate) struct Step {
-    work: Work,
-    partition: PartitionId,
-    sender: Address,
+    pub(super) work: Work,
+    pub(super) partition: PartitionId,
+    pub(super) sender: Address,
     /// See `Branch::task`.
-    task: u64,
+    pub(super) task: u64,
     began: Time,
     result: Result<Vec<u8>, Halt>,
     /// What it has come to rely on, and its coordinator may not know.
@@ -40,8 +40,8 @@ pub(crate) struct Step {
 }
 
 impl Step {
-    #[inline]
-    pub fn new(work: Work, partition: PartitionId, sender: Address, task: u64) -> Box<Step> {
+    #[inline(always)]
+    pub fn new(work: Work, partition: PartitionId, sender: Address) -> Box<Step> {
         Box::new(Step {
             is_for_agent: matches!(
                 (&work.ops[..], work.finish),
@@ -50,7 +50,7 @@ impl Step {
             work,
             partition,
             sender,
-            task,
+            task: 0,
             began: Time::default(),
             result: Ok(Vec::new()),
             definers: Definers::new(),

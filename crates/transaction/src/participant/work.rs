@@ -82,17 +82,13 @@ impl State {
 
     /// Returns the step if it is to be served now, and otherwise queues or refuses it.
     #[inline]
-    pub fn on_work(
-        &mut self,
-        from: Address,
-        partition: PartitionId,
-        work: Work,
-    ) -> Option<Box<Step>> {
+    pub fn on_work(&mut self, mut step: Box<Step>) -> Option<Box<Step>> {
+        let Step { ref work, partition, sender: from, .. } = *step;
         let (attempt, now, task) = (work.attempt, self.now(), self.next_number());
         if work.step == 0 {
             self.compare_ages(from, work.age);
         }
-        let is_closed = work.step == 0 && self.is_closed_to(partition, &work);
+        let is_closed = work.step == 0 && self.is_closed_to(partition, work);
         let is_unwelcome = match work.step {
             0 => is_closed || !self.replication.accepts_work(partition),
             // An interactive transaction's coordinator may have an older route than its gateway had,
@@ -105,7 +101,7 @@ impl State {
         };
         if is_unwelcome && work.cut.is_none() {
             let hot_rows = work.policy.hot_rows;
-            let bounced = Message::About(attempt, partition, ToCoordinator::Bounced(work));
+            let bounced = Message::About(attempt, partition, ToCoordinator::Bounced(step.work));
             self.answer_work(from, hot_rows, &bounced);
             if is_closed {
                 self.send(from, &Message::About(attempt, partition, ToCoordinator::Working));
@@ -139,7 +135,8 @@ impl State {
         branch.watch.note_work(work.breadth, now);
         branch.inbox.steps += 1;
         let is_busy = branch.task.is_some();
-        let mut step = Some(Step::new(work, partition, from, *branch.task.get_or_insert(task)));
+        step.task = *branch.task.get_or_insert(task);
+        let mut step = Some(step);
         if is_busy {
             branch.inbox.queue.extend(step.take());
         }

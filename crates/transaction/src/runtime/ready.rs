@@ -45,6 +45,7 @@ impl ReadyQueue {
         unsafe { Waker::new(ptr::without_provenance(self.0 << TASK_BITS | task), &VTABLE) }
     }
 
+    #[inline]
     pub fn pop(&self) -> Option<usize> {
         QUEUES.with_borrow_mut(|queues| queues[self.0].as_mut()?.pop_front())
     }

@@ -157,7 +157,7 @@ impl State {
         }
         let until = self.now() + limit.min(FAILOVER);
         let mut pins = FxHashMap::default();
-        for (&partition, primary) in self.primaries.iter_mut().filter(|it| scope.contains(*it.0)) {
+        for (partition, primary) in self.primaries.iter_mut().filter(|it| scope.contains(it.0)) {
             // One that is being handed over could not be confirmed.
             if self.replication.accepts_work(partition)
                 || self.quiescing.iter().any(|it| it.0 == partition)

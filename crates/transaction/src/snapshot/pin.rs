@@ -209,6 +209,9 @@ impl Primary {
         stamp: Stamp,
         effects: impl FnOnce() -> Effects,
     ) {
+        if self.pins.is_empty() {
+            return;
+        }
         let pins = Vec::from_iter(self.live_pins().filter(|pin| pin.borrow().awaits(attempt)));
         if !pins.is_empty() {
             for effect in effects().into_iter().map(Rc::new) {

@@ -24,10 +24,10 @@ use crate::counter::draw::Progress;
 use crate::ids::AttemptId;
 use crate::last_agent::rerun::Rerun;
 use crate::participant::branch::Branch;
+use crate::participant::primaries::Primaries;
 use crate::participant::primary::Primary;
 use crate::participant::writes::Writes;
 use crate::state::{Shared, State};
-use crate::table::Table;
 use crate::timeouts::POLL;
 use crate::{Abort, Activity, CommandId, Engine, Halt, PartitionMap, Task};
 
@@ -189,10 +189,7 @@ impl Txn {
 
     /// The one that has its branch.
     #[inline(always)]
-    fn primary_among<'a>(
-        &self,
-        primaries: &'a mut Table<PartitionId, Box<Primary>>,
-    ) -> Option<&'a mut Primary> {
+    fn primary_among<'a>(&self, primaries: &'a mut Primaries) -> Option<&'a mut Primary> {
         let primary = primaries.get_mut(&self.branch_partition())?;
         (primary.branches.get_mut(&self.attempt)?.task == self.task).then_some(primary)
     }

@@ -10,8 +10,54 @@ use crate::ids::{Age, AttemptId};
 use crate::message::Bytes;
 use crate::snapshot::Stamp;
 
+/// The fields at the start of a message, which go into the packet together.
+pub(super) struct Head {
+    bytes: [u8; 96],
+    len: usize,
+}
+
+impl Head {
+    #[inline(always)]
+    pub fn new<const N: usize>(start: [u8; N]) -> Head {
+        let mut head = Head { bytes: [0; _], len: 0 };
+        head.chunk(start);
+        head
+    }
+
+    #[inline(always)]
+    fn chunk<const N: usize>(&mut self, chunk: [u8; N]) {
+        self.bytes[self.len..self.len + N].copy_from_slice(&chunk);
+        self.len += N;
+    }
+
+    #[inline(always)]
+    fn push(&mut self, byte: u8) {
+        self.bytes[self.len] = byte;
+        self.len += 1;
+    }
+
+    #[inline(always)]
+    pub fn and(&mut self, field: impl Field) -> &mut Head {
+        field.put(self);
+        self
+    }
+
+    #[inline(always)]
+    pub fn write(&self, to: &mut Vec<u8>) {
+        to.extend_from_slice(&self.bytes[..self.len]);
+    }
+
+    #[inline(always)]
+    pub fn write_with(&mut self, Bytes(bytes): &Bytes, to: &mut Vec<u8>) {
+        self.and(u32::try_from(bytes.len()).expect("a message is under 4 GB")).write(to);
+        if !bytes.is_empty() {
+            to.extend_from_slice(bytes);
+        }
+    }
+}
+
 pub(super) trait Field: Sized {
-    fn put(&self, to: &mut Vec<u8>);
+    fn put(&self, to: &mut Head);
 
     /// None if the bytes are malformed.
     fn take(from: &mut &[u8]) -> Option<Self>;
@@ -36,7 +82,7 @@ fn chunk<const N: usize>(from: &mut &[u8]) -> Option<[u8; N]> {
 
 impl Field for u32 {
     #[inline(always)]
-    fn put(&self, to: &mut Vec<u8>) {
+    fn put(&self, to: &mut Head) {
         let mut left = *self;
         while left >= 0x80 {
             to.push(left as u8 | 0x80);
@@ -49,6 +95,9 @@ impl Field for u32 {
     fn take(from: &mut &[u8]) -> Option<u32> {
         let (number, rest) = match **from {
             [small @ ..0x80, ref rest @ ..] => (small.into(), rest),
+            [low, high @ ..0x80, ref rest @ ..] => {
+                (u32::from(low & 0x7f) | u32::from(high) << 7, rest)
+            }
             _ => take_long_varint(from)?,
         };
         *from = rest;
@@ -63,8 +112,8 @@ fn take_long_varint(from: &[u8]) -> Option<(u32, &[u8])> {
 
 impl Field for u64 {
     #[inline(always)]
-    fn put(&self, to: &mut Vec<u8>) {
-        to.extend_from_slice(&self.to_le_bytes());
+    fn put(&self, to: &mut Head) {
+        to.chunk(self.to_le_bytes());
     }
 
     #[inline(always)]
@@ -78,7 +127,7 @@ macro_rules! fields {
     ($($name:ident { $($field:tt),* })*) => {$(
         impl Field for $name {
             #[inline(always)]
-            fn put(&self, to: &mut Vec<u8>) {
+            fn put(&self, to: &mut Head) {
                 $(self.$field.put(to);)*
             }
 
@@ -100,8 +149,8 @@ fields! {
 
 impl Field for AttemptId {
     #[inline(always)]
-    fn put(&self, to: &mut Vec<u8>) {
-        to.extend_from_slice(&self.key());
+    fn put(&self, to: &mut Head) {
+        to.chunk(self.key());
     }
 
     #[inline(always)]
@@ -112,9 +161,9 @@ impl Field for AttemptId {
 
 impl Field for Age {
     #[inline(always)]
-    fn put(&self, to: &mut Vec<u8>) {
+    fn put(&self, to: &mut Head) {
         self.micros.put(to);
-        to.extend_from_slice(&self.tie.to_le_bytes());
+        to.chunk(self.tie.to_le_bytes());
     }
 
     #[inline(always)]
@@ -123,32 +172,29 @@ impl Field for Age {
     }
 }
 
-impl Field for Bytes {
-    #[inline]
-    fn put(&self, to: &mut Vec<u8>) {
-        u32::try_from(self.0.len()).expect("a message is under 4 GB").put(to);
-        to.extend_from_slice(&self.0);
-    }
-
-    #[inline(always)]
-    fn take(from: &mut &[u8]) -> Option<Bytes> {
-        let length = u32::take(from)? as usize;
-        Some(Bytes(from.split_off(..length)?.to_vec()))
+#[inline(always)]
+pub(super) fn take_bytes(from: &mut &[u8]) -> Option<Bytes> {
+    match u32::take(from)? as usize {
+        0 => Some(Bytes::default()),
+        length => Some(Bytes(from.split_off(..length)?.to_vec())),
     }
 }
 
-impl Field for Definers {
-    #[inline]
-    fn put(&self, to: &mut Vec<u8>) {
-        (self.len() as u32).put(to);
-        self.iter().for_each(|definer| to.extend_from_slice(&definer.0.to_le_bytes()));
+/// Their count is a field of its own.
+#[inline(always)]
+pub(super) fn put_definers(definers: &[Space], to: &mut Vec<u8>) {
+    if !definers.is_empty() {
+        to.extend(definers.iter().flat_map(|definer| definer.0.to_le_bytes()));
     }
+}
 
-    #[inline(always)]
-    fn take(from: &mut &[u8]) -> Option<Definers> {
-        let length = (u32::take(from)? as usize).checked_mul(size_of::<u32>())?;
-        let all = from.split_off(..length)?.as_chunks().0;
-        let space = |bytes: &[u8; 4]| Space(u32::from_le_bytes(*bytes));
-        Some(if all.is_empty() { Definers::new() } else { all.iter().map(space).collect() })
+#[inline(always)]
+pub(super) fn take_definers(count: u32, from: &mut &[u8]) -> Option<Definers> {
+    let all = from.split_off(..count as usize * size_of::<u32>())?.as_chunks().0;
+    let (all, mut few) = (all.iter().map(|bytes| Space(u32::from_le_bytes(*bytes))), [Space(0); _]);
+    if all.len() > Definers::new().inline_size() {
+        return Some(Definers::from_vec(all.collect()));
     }
+    <[Space]>::iter_mut(&mut few).zip(all).for_each(|(place, definer)| *place = definer);
+    Some(Definers::from_buf_and_len(few, count as usize))
 }

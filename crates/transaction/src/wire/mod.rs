@@ -2,23 +2,25 @@
 //!
 //! Any message can be sent as postcard derives it. Since cluster version 4, the usual forms of the six
 //! that every payment needs also have a *compact* encoding, which costs a fifth of the instructions.
-//! It is only another spelling: it decodes to the same [`Message`].
+//! It is only another spelling: it means the same [`Message`].
 
 mod fields;
 #[cfg(test)]
 mod tests;
-
-use std::borrow::Cow;
+mod whole;
 
 use serde::Serialize;
-use shardline_replication::{ClusterVersion, Destination, EpochNumber, PartitionId, Replication};
+use shardline_replication::{
+    ClusterVersion, Destination, EpochNumber, Incarnation, PartitionId, Replication,
+};
 
 use crate::ids::AttemptId;
 use crate::message::{
     Ack, Body, Done, Finish, HotRows, Message, Op, Outcome, Policy, Report, Request, ToCoordinator,
     ToGateway, ToPrimary, Versions, Work,
 };
-use fields::{Field, flags, unpack_flags};
+use fields::{Field, Head, flags, put_definers, take_bytes, take_definers, unpack_flags};
+pub(crate) use whole::decode;
 
 // Above every variant of `Message`, which is what the other encoding starts with.
 const REQUEST: u8 = 0x70;
@@ -89,10 +91,10 @@ fn put_compact(message: &Message, to: &mut Vec<u8>) -> Option<()> {
             number,
             ToGateway::Answer { try_number: 1, recorded, result: Ok(reply) },
         ) => {
-            to.extend_from_slice(&[ANSWER, flags([*recorded])]);
-            gateway.put(to);
-            number.put(to);
-            reply.put(to);
+            Head::new([ANSWER, flags([*recorded])])
+                .and(*gateway)
+                .and(*number)
+                .write_with(reply, to);
         }
         Message::For(partition, ToPrimary::Work(work)) => put_work(*partition, work, to)?,
         Message::About(
@@ -109,18 +111,17 @@ fn put_compact(message: &Message, to: &mut Vec<u8>) -> Option<()> {
             partition,
             ToPrimary::Outcome { attempt, coordinator, outcome: Outcome::Commit(stamp) },
         ) => {
-            to.push(COMMIT);
-            partition.put(to);
-            attempt.put(to);
-            coordinator.put(to);
-            stamp.put(to);
+            Head::new([COMMIT])
+                .and(*attempt)
+                .and(*stamp)
+                .and(*partition)
+                .and(*coordinator)
+                .write(to);
         }
         Message::Acks(acks) => {
             to.push(ACKS);
             for Ack { attempt, coordinator, participant } in acks {
-                attempt.put(to);
-                coordinator.put(to);
-                participant.put(to);
+                Head::new([]).and(*attempt).and(*coordinator).and(*participant).write(to);
             }
         }
         _ => return None,
@@ -128,44 +129,56 @@ fn put_compact(message: &Message, to: &mut Vec<u8>) -> Option<()> {
     Some(())
 }
 
+/// Takes a message in its parts, if it is compact.
+pub(crate) trait Reader {
+    fn request(&mut self, partition: PartitionId, request: Request);
+    fn answer(&mut self, gateway: Incarnation, number: u64, answer: ToGateway);
+    fn work(&mut self, partition: PartitionId, work: Work);
+    fn done(&mut self, attempt: AttemptId, partition: PartitionId, done: Done, publishes: bool);
+    fn outcome(
+        &mut self,
+        partition: PartitionId,
+        attempt: AttemptId,
+        coordinator: PartitionId,
+        outcome: Outcome,
+    );
+    fn ack(&mut self, ack: Ack);
+    fn other(&mut self, message: Message<'static>);
+}
+
 /// None if it is malformed.
-#[inline]
-pub(crate) fn decode(bytes: &[u8]) -> Option<Message<'static>> {
+#[inline(never)]
+pub(crate) fn read(bytes: &[u8], reader: &mut impl Reader) -> Option<()> {
     let (&kind, mut rest) = bytes.split_first()?;
     let from = &mut rest;
-    Some(match kind {
-        REQUEST => {
-            Message::For(Field::take(from)?, ToPrimary::Request(Cow::Owned(take_request(from)?)))
-        }
+    match kind {
+        REQUEST => read_request(from, reader)?,
         ANSWER => {
             let [recorded] = unpack_flags(from)?;
             let (gateway, number, result) =
-                (Field::take(from)?, Field::take(from)?, Ok(Field::take(from)?));
-            Message::Re(gateway, number, ToGateway::Answer { try_number: 1, recorded, result })
+                (Field::take(from)?, Field::take(from)?, Ok(take_bytes(from)?));
+            reader.answer(gateway, number, ToGateway::Answer { try_number: 1, recorded, result });
         }
-        WORK => Message::For(Field::take(from)?, ToPrimary::Work(take_work(from)?)),
-        DONE => Message::About(Field::take(from)?, Field::take(from)?, take_done(from)?),
+        WORK => read_work(from, reader)?,
+        DONE => read_done(from, reader)?,
         COMMIT => {
-            let (partition, attempt, coordinator) =
-                (Field::take(from)?, Field::take(from)?, Field::take(from)?);
-            let outcome = Outcome::Commit(Field::take(from)?);
-            Message::For(partition, ToPrimary::Outcome { attempt, coordinator, outcome })
+            let (attempt, outcome) = (Field::take(from)?, Outcome::Commit(Field::take(from)?));
+            reader.outcome(Field::take(from)?, attempt, Field::take(from)?, outcome);
         }
         ACKS => {
-            let mut acks = Vec::with_capacity(from.len() / size_of::<AttemptId>());
             while !from.is_empty() {
                 let (attempt, coordinator) = (Field::take(from)?, Field::take(from)?);
-                acks.push(Ack { attempt, coordinator, participant: Field::take(from)? });
+                reader.ack(Ack { attempt, coordinator, participant: Field::take(from)? });
             }
-            Message::Acks(acks)
         }
-        _ => return decode_derived(bytes),
-    })
+        _ => read_derived(bytes, reader)?,
+    }
+    Some(())
 }
 
 #[inline(never)]
-fn decode_derived(bytes: &[u8]) -> Option<Message<'static>> {
-    postcard::from_bytes(bytes).ok()
+fn read_derived(bytes: &[u8], reader: &mut impl Reader) -> Option<()> {
+    postcard::from_bytes(bytes).ok().map(|message| reader.other(message))
 }
 
 #[inline]
@@ -184,31 +197,22 @@ fn put_request(partition: PartitionId, request: &Request, to: &mut Vec<u8>) -> O
         return None;
     };
     u32::try_from(epoch.0).ok().filter(|_| epoch == first_epoch).map(|epoch| {
-        to.push(REQUEST);
-        partition.put(to);
-        slot.put(to);
-        number.put(to);
-        epoch.put(to);
-        age.put(to);
-        job.put(to);
+        let mut head = Head::new([REQUEST]);
+        head.and(*number).and(*age).and(partition).and(*slot).and(epoch).write_with(job, to);
     })
 }
 
 #[inline]
-fn take_request(from: &mut &[u8]) -> Option<Request> {
-    let (slot, number, epoch) =
-        (Field::take(from)?, Field::take(from)?, EpochNumber(u32::take(from)?.into()));
-    let (age, body) = (Field::take(from)?, Body::Run(Field::take(from)?));
-    Some(Request {
-        slot,
-        number,
-        try_number: 1,
-        epoch,
-        first_epoch: epoch,
-        age,
-        canceled: false,
-        body,
-    })
+fn read_request(from: &mut &[u8], reader: &mut impl Reader) -> Option<()> {
+    let (number, age) = (Field::take(from)?, Field::take(from)?);
+    let (partition, slot) = (Field::take(from)?, Field::take(from)?);
+    let (epoch, body) = (EpochNumber(u32::take(from)?.into()), Body::Run(take_bytes(from)?));
+    let (try_number, first_epoch, canceled) = (1, epoch, false);
+    reader.request(
+        partition,
+        Request { slot, number, try_number, epoch, first_epoch, age, canceled, body },
+    );
+    Some(())
 }
 
 #[inline]
@@ -239,65 +243,70 @@ fn put_work(partition: PartitionId, work: &Work, to: &mut Vec<u8>) -> Option<()>
         Finish::PrepareWrites { coordinator } => (6, Some(coordinator)),
         _ => return None,
     };
-    to.push(WORK);
-    partition.put(to);
+
     let bits =
         flags([*must_be_latest, is_cheap_to_retry, is_read_only, is_degraded, *omits_read_set]);
-    to.extend_from_slice(&[bits, hot_rows as u8, finish]);
-    coordinator.iter().for_each(|it| it.put(to));
-    attempt.put(to);
-    age.put(to);
-    step.put(to);
-    base.put(to);
-    definers.put(to);
-    breadth.put(to);
+    let mut head = Head::new([WORK, bits, hot_rows as u8, finish]);
+    head.and(*attempt).and(*age).and(*base).and(partition).and(coordinator.unwrap_or_default());
+    head.and(*step).and(*breadth).and(definers.len() as u32).write(to);
+    put_definers(definers, to);
     for op in ops {
         let (Op::Job(job) | Op::Assumed(job)) = op else { return None };
-        to.push(flags([matches!(op, Op::Assumed(_))]));
-        job.put(to);
+        Head::new([flags([matches!(op, Op::Assumed(_))])]).write_with(job, to);
     }
     Some(())
 }
 
-#[inline]
-fn take_work(from: &mut &[u8]) -> Option<Work> {
+#[inline(always)]
+fn read_work(from: &mut &[u8], reader: &mut impl Reader) -> Option<()> {
     let [must_be_latest, is_cheap_to_retry, is_read_only, is_degraded, omits_read_set] =
         unpack_flags(from)?;
     let kinds = [HotRows::Speculate, HotRows::SpeculateWithoutEscrow, HotRows::Lock];
-    let hot_rows = *kinds.get(usize::from(*from.split_off_first()?))?;
-    let finish = match *from.split_off_first()? {
+    let (hot_rows, finish) =
+        (*kinds.get(usize::from(*from.split_off_first()?))?, *from.split_off_first()?);
+    let (attempt, age, base) = (Field::take(from)?, Field::take(from)?, Field::take(from)?);
+    let (partition, coordinator) = (Field::take(from)?, Field::take(from)?);
+    let (step, breadth) = (Field::take(from)?, Field::take(from)?);
+    let finish = match finish {
         0 => Finish::Nothing,
         1 => Finish::Confirm,
         2 => Finish::Release,
-        kind @ (3 | 4) => Finish::Prepare { coordinator: Field::take(from)?, early: kind == 4 },
+        3 | 4 => Finish::Prepare { coordinator, early: finish == 4 },
         5 => Finish::Attest,
-        6 => Finish::PrepareWrites { coordinator: Field::take(from)? },
+        6 => Finish::PrepareWrites { coordinator },
         _ => return None,
     };
-    Some(Work {
-        attempt: Field::take(from)?,
-        age: Field::take(from)?,
-        step: Field::take(from)?,
-        catalog: Versions {
-            base: Field::take(from)?,
-            draft: None,
-            must_be_latest,
-            definers: Field::take(from)?,
+    let catalog = Versions {
+        base,
+        draft: None,
+        must_be_latest,
+        definers: take_definers(Field::take(from)?, from)?,
+    };
+    let (policy, ops) =
+        (Policy { hot_rows, is_cheap_to_retry, is_read_only, is_degraded }, take_jobs(from)?);
+    reader.work(
+        partition,
+        Work {
+            attempt,
+            age,
+            step,
+            catalog,
+            cut: None,
+            policy,
+            breadth,
+            ops,
+            finish,
+            omits_read_set,
         },
-        cut: None,
-        policy: Policy { hot_rows, is_cheap_to_retry, is_read_only, is_degraded },
-        breadth: Field::take(from)?,
-        ops: take_jobs(from)?,
-        finish,
-        omits_read_set,
-    })
+    );
+    Some(())
 }
 
 #[inline]
 fn take_jobs(from: &mut &[u8]) -> Option<Vec<Op>> {
     let mut ops = Vec::with_capacity(if from.is_empty() { 0 } else { 2 });
     while let Some([is_assumed]) = unpack_flags(from) {
-        let job = Field::take(from)?;
+        let job = take_bytes(from)?;
         ops.push(if is_assumed { Op::Assumed(job) } else { Op::Job(job) });
     }
     Some(ops)
@@ -315,36 +324,27 @@ fn put_done(
         return None;
     };
     let has_more = !matches!(report, Report::Nothing) || offer.is_some();
-    to.push(DONE);
-    attempt.put(to);
-    partition.put(to);
-    to.push(flags([*wrote, publishes, vote.is_some(), has_more]));
-    step.put(to);
-    reply.put(to);
-    vote.iter().for_each(|it| it.put(to));
-    micros.put(to);
-    definers.put(to);
+    let mut head = Head::new([DONE, flags([*wrote, publishes, vote.is_some(), has_more])]);
+    head.and(attempt).and(vote.unwrap_or_default()).and(partition).and(*step).and(*micros);
+    head.and(definers.len() as u32).write_with(reply, to);
+    put_definers(definers, to);
     if has_more {
         put_derived(&(report, offer), to);
     }
     Some(())
 }
 
-#[inline]
-fn take_done(from: &mut &[u8]) -> Option<ToCoordinator> {
+#[inline(always)]
+fn read_done(from: &mut &[u8], reader: &mut impl Reader) -> Option<()> {
     let [wrote, publishes, has_voted, has_more] = unpack_flags(from)?;
-    let mut done = Done {
-        step: Field::take(from)?,
-        result: Ok(Field::take(from)?),
-        wrote,
-        vote: if has_voted { Some(Field::take(from)?) } else { None },
-        micros: Field::take(from)?,
-        report: Report::Nothing,
-        offer: None,
-        definers: Field::take(from)?,
-    };
+    let (attempt, vote) = (Field::take(from)?, has_voted.then_some(Field::take(from)?));
+    let (partition, step, micros) = (Field::take(from)?, Field::take(from)?, Field::take(from)?);
+    let (count, result) = (Field::take(from)?, Ok(take_bytes(from)?));
+    let (definers, report) = (take_definers(count, from)?, Report::Nothing);
+    let mut done = Done { step, result, wrote, vote, micros, report, offer: None, definers };
     if has_more {
         (done.report, done.offer) = postcard::from_bytes(from).ok()?;
     }
-    Some(if publishes { ToCoordinator::Published(done) } else { ToCoordinator::Done(done) })
+    reader.done(attempt, partition, done, publishes);
+    Some(())
 }

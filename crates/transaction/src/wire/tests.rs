@@ -1,3 +1,5 @@
+use std::borrow::Cow;
+
 use fastrand::Rng;
 use shardline_replication::{EpochNumber, Incarnation};
 use shardline_store::Space;
@@ -181,6 +183,6 @@ fn a_compact_message_says_what_the_derived_one_does() {
 #[test]
 fn no_derived_message_starts_as_a_compact_one_does() {
     for kind in REQUEST..=ACKS {
-        assert!(decode_derived(&[&[kind], &[0; 100][..]].concat()).is_none());
+        assert!(postcard::from_bytes::<Message>(&[&[kind], &[0; 100][..]].concat()).is_err());
     }
 }

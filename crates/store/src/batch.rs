@@ -5,14 +5,19 @@
 //!
 //! Since cluster version 4, a log record or an image's first chunk is a clock and then a batch.
 
-use crate::Space;
 use crate::varint::{self, split_field};
+use crate::{Slot, Space};
 
 const PUT: u8 = 1;
 const DELETE: u8 = 2;
 const CLEAR: u8 = 3;
 const SWAP: u8 = 4;
 const CLOCK: u8 = 5;
+/// These four too are since cluster version 4.
+const FILL: u8 = 6;
+const REFILL: u8 = 7;
+const FREE: u8 = 8;
+const COMMIT: u8 = 9;
 
 #[derive(Clone, Copy, Debug, Eq, PartialEq)]
 pub enum Change<'a> {
@@ -21,6 +26,22 @@ pub enum Change<'a> {
     Clear(Space),
     /// Exchanges all the rows of two spaces.
     Swap(Space, Space),
+    /// Since cluster version 4.
+    Slot(Slot, SlotChange<'a>),
+}
+
+#[derive(Clone, Copy, Debug, Eq, PartialEq)]
+pub enum SlotChange<'a> {
+    /// Replaces all but the first `kept` bytes. A slot with nothing in it is free.
+    Write { kept: usize, rest: &'a [u8] },
+    /// Applies the rows that are staged in it, and frees it.
+    Commit,
+}
+
+/// Splits the value of a slot that [`Batch::stage`] has filled into the staged batch and the rest.
+#[inline]
+pub fn split_staged(value: &[u8]) -> (&[u8], &[u8]) {
+    split_field(value).unwrap_or_default()
 }
 
 /// A list of changes, which take effect in the order they were added.
@@ -64,6 +85,44 @@ impl Batch {
     pub fn swap_spaces(&mut self, one: Space, other: Space) {
         self.push(SWAP, one, []);
         varint::encode(other.0 as usize, |byte| self.0.push(byte));
+    }
+
+    /// Replaces all but the first `kept` bytes of a slot's value, by some parts joined together.
+    #[inline]
+    pub fn write_slot<const N: usize>(&mut self, slot: Slot, kept: usize, parts: [&[u8]; N]) {
+        let length = parts.iter().map(|part| part.len()).sum();
+        match (kept, length) {
+            (0, 0) => return self.free_slot(slot),
+            (0, _) => self.push_slot(FILL, slot),
+            _ => {
+                self.push_slot(REFILL, slot);
+                varint::push(&mut self.0, kept);
+            }
+        }
+        varint::push(&mut self.0, length);
+        parts.iter().for_each(|part| self.0.extend_from_slice(part));
+    }
+
+    pub fn free_slot(&mut self, slot: Slot) {
+        self.push_slot(FREE, slot);
+    }
+
+    /// Fills a slot with puts and deletes that a later batch may commit, and with anything else.
+    pub fn stage(&mut self, slot: Slot, staged: &[u8], rest: &[u8]) {
+        self.push_slot(FILL, slot);
+        varint::push(&mut self.0, varint::size(staged.len()) + staged.len() + rest.len());
+        varint::push_field(&mut self.0, staged);
+        self.0.extend_from_slice(rest);
+    }
+
+    pub fn commit_slot(&mut self, slot: Slot) {
+        self.push_slot(COMMIT, slot);
+    }
+
+    #[inline]
+    fn push_slot(&mut self, tag: u8, slot: Slot) {
+        self.0.push(tag);
+        varint::push(&mut self.0, slot.0 as usize);
     }
 
     /// Empties it, and keeps its buffer if that is no larger than this.
@@ -157,6 +216,22 @@ fn split_change(bytes: &[u8]) -> Option<(Change<'_>, &[u8])> {
         DELETE => split_field(rest).map(|(key, rest)| (Change::Delete(space, key), rest)),
         CLEAR => Some((Change::Clear(space), rest)),
         SWAP => varint::decode(rest).map(|(other, rest)| (Change::Swap(space, Space(other)), rest)),
+        _ if space.0 < Slot::END => {
+            let (change, rest) = split_slot_change(tag, rest)?;
+            Some((Change::Slot(Slot(space.0), change), rest))
+        }
         _ => None,
     }
+}
+
+#[inline]
+fn split_slot_change(tag: u8, bytes: &[u8]) -> Option<(SlotChange<'_>, &[u8])> {
+    let (kept, bytes) = match tag {
+        FILL => (0, bytes),
+        REFILL => varint::decode(bytes)?,
+        FREE => return Some((SlotChange::Write { kept: 0, rest: &[] }, bytes)),
+        COMMIT => return Some((SlotChange::Commit, bytes)),
+        _ => return None,
+    };
+    split_field(bytes).map(|(rest, bytes)| (SlotChange::Write { kept: kept as usize, rest }, bytes))
 }

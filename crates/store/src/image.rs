@@ -2,7 +2,7 @@
 //!
 //! Rows come in order, so whoever applies them only ever appends, and ends up with full leaves.
 
-use crate::{Batch, Rows, Space, Tree, clock_header};
+use crate::{Batch, Rows, SLOT_OVERHEAD, Slot, SlotSpace, Space, Tree, clock_header};
 
 #[derive(Clone, Debug)]
 pub struct Image {
@@ -10,11 +10,13 @@ pub struct Image {
     remaining: Rows,
     /// Where to go on in the first remaining tree.
     next_key: Vec<u8>,
+    /// The same for the slots, which come last.
+    next_slot: u32,
 }
 
 impl Image {
     pub fn new(rows: Rows) -> Image {
-        Image { remaining: rows, next_key: Vec::new() }
+        Image { remaining: rows, next_key: Vec::new(), next_slot: 0 }
     }
 
     /// A batch that puts the next rows: as many as fit in `max_bytes`, but at least one while any
@@ -35,11 +37,25 @@ impl Image {
             self.remaining.set_tree(space, Tree::new());
             self.next_key.clear();
         }
+        for (space, slots) in (0..).map(SlotSpace).zip(&mut self.remaining.slots) {
+            if slots.bytes() == 0 {
+                continue;
+            }
+            for (index, value) in slots.iter_from(self.next_slot) {
+                let used = chunk.as_bytes().len();
+                if used + SLOT_OVERHEAD + value.len() > max_bytes && used > header_bytes {
+                    self.next_slot = index;
+                    return chunk.into_bytes();
+                }
+                chunk.write_slot(Slot::new(space, index), 0, [value]);
+            }
+            (*slots, self.next_slot) = Default::default();
+        }
         chunk.into_bytes()
     }
 
     pub fn is_finished(&self) -> bool {
-        self.current_space().is_none()
+        self.current_space().is_none() && self.remaining.slots.iter().all(|it| it.bytes() == 0)
     }
 
     fn current_space(&self) -> Option<Space> {

@@ -4,6 +4,8 @@
 //! are copy-on-write, so a clone is a pinned view that costs next to nothing and that another
 //! thread may read. That one mechanism serves checkpoints, copies to other nodes and long reads.
 //!
+//! Beside the trees are numbered [`Slot`]s, for the bookkeeping of commits.
+//!
 //! Rows change by [`Batch`]es, which are also what the log and the network carry; an [`Image`]
 //! turns a pinned view back into batches. Nothing here knows of types, or holds a lock.
 
@@ -11,11 +13,15 @@ mod batch;
 mod image;
 mod mode;
 mod rows;
+mod slots;
 mod tree;
 pub mod varint;
 
-pub use batch::{Batch, Change, changes, clock_header, clock_of, is_valid};
+pub use batch::{
+    Batch, Change, SlotChange, changes, clock_header, clock_of, is_valid, split_staged,
+};
 pub use image::Image;
 pub use mode::Mode;
 pub use rows::{FIRST_ENGINE_SPACE, Rows, Space, Undo};
+pub use slots::{SLOT_OVERHEAD, Slot, SlotSpace};
 pub use tree::{ROW_OVERHEAD, Range, Tree};

@@ -4,7 +4,8 @@ use std::ops::Range;
 
 use serde::{Deserialize, Serialize};
 
-use crate::{Batch, Change, Tree, changes, clock_of};
+use crate::slots::{SLOT_SPACES, Slots};
+use crate::{Batch, Change, Slot, SlotChange, SlotSpace, Tree, changes, clock_of, split_staged};
 
 const FEW_SPACES: usize = 16;
 
@@ -18,8 +19,8 @@ pub const FIRST_ENGINE_SPACE: Space = Space(16);
 /// A clone is a pinned view: it copies one pointer a space, and never sees later changes.
 #[derive(Clone, Debug, Default, Eq)]
 pub struct Rows {
-    /// In order of space. None is empty, so an idle partition holds no memory.
-    trees: Vec<(Space, Tree)>,
+    trees: Trees,
+    pub(crate) slots: [Slots; SLOT_SPACES],
     pub(crate) clock: Option<u64>,
 }
 
@@ -28,6 +29,10 @@ impl PartialEq for Rows {
         self.trees == other.trees
     }
 }
+
+/// In order of space. None is empty, so an idle partition holds no memory.
+#[derive(Clone, Debug, Default, Eq, PartialEq)]
+struct Trees(Vec<(Space, Tree)>);
 
 /// What takes some batches back. Each has a range of it.
 #[derive(Clone, Debug, Default)]
@@ -54,32 +59,50 @@ impl Undo {
 }
 
 impl Rows {
+    #[inline]
     pub fn get(&self, space: Space, key: &[u8]) -> Option<&[u8]> {
         self.tree(space).get(key)
     }
 
+    #[inline]
     pub fn tree(&self, space: Space) -> &Tree {
-        static EMPTY: Tree = Tree::new();
-        self.find(space).map_or(&EMPTY, |index| &self.trees[index].1)
+        self.trees.get(space)
     }
 
     /// The spaces that hold rows, in order.
     pub fn spaces(&self) -> impl Iterator<Item = Space> {
-        self.trees.iter().map(|(space, _)| *space)
+        self.trees.0.iter().map(|(space, _)| *space)
     }
 
     pub fn set_tree(&mut self, space: Space, tree: Tree) {
-        self.edit(space, |old| *old = tree);
+        self.trees.edit(space, |old| *old = tree);
     }
 
-    /// Roughly how much memory the rows take.
+    #[inline]
+    pub fn slot(&self, slot: Slot) -> Option<&[u8]> {
+        Some(self.slots[slot.space()].get(slot.index())).filter(|value| !value.is_empty())
+    }
+
+    /// The filled ones, in order.
+    pub fn slots(&self, space: SlotSpace) -> impl Iterator<Item = (Slot, &[u8])> {
+        let filled = self.slots[usize::from(space.0)].iter_from(0);
+        filled.map(move |(index, value)| (Slot::new(space, index), value))
+    }
+
+    /// A pinned view for a reader of rows, which does not make writers copy any slots.
+    pub fn without_slots(&self) -> Rows {
+        Rows { trees: self.trees.clone(), slots: Default::default(), clock: self.clock }
+    }
+
+    /// Roughly how much memory the rows and slots take.
     pub fn bytes(&self) -> usize {
-        self.trees.iter().map(|(_, tree)| tree.bytes()).sum()
+        let trees = self.trees.0.iter().map(|(_, tree)| tree.bytes());
+        trees.chain(self.slots.iter().map(Slots::bytes)).sum()
     }
 
-    /// Roughly how much of that is not shared with another view.
+    /// Roughly how much of the rows' is not shared with another view.
     pub fn bytes_apart_from(&self, other: &Rows) -> usize {
-        self.trees.iter().map(|(space, tree)| tree.bytes_apart_from(other.tree(*space))).sum()
+        self.trees.0.iter().map(|(space, tree)| tree.bytes_apart_from(other.tree(*space))).sum()
     }
 
     /// The highest of all the records that have been applied, even if they were then taken back.
@@ -90,7 +113,10 @@ impl Rows {
     pub fn apply(&mut self, batch: &[u8]) {
         self.clock = self.clock.max(clock_of(batch));
         for change in changes(batch) {
-            self.apply_change(change);
+            match change {
+                Change::Slot(slot, change) => self.change_slot(slot, change, Trees::apply),
+                change => self.trees.apply(change),
+            }
         }
     }
 
@@ -98,7 +124,7 @@ impl Rows {
     pub fn apply_all<'a>(&mut self, batches: impl Iterator<Item = &'a [u8]> + Clone) {
         Tree::prefetch(batches.clone().flat_map(changes).filter_map(|change| match change {
             Change::Put(space, key, _) => Some((self.tree(space), key)),
-            Change::Delete(..) | Change::Clear(_) | Change::Swap(..) => None,
+            _ => None,
         }));
         batches.for_each(|batch| self.apply(batch));
     }
@@ -106,31 +132,16 @@ impl Rows {
     /// Returns the range that it has added to `undo`.
     pub fn apply_with_undo(&mut self, batch: &[u8], undo: &mut Undo) -> Range<usize> {
         self.clock = self.clock.max(clock_of(batch));
-        let Undo { opposites, cleared } = undo;
-        let start = opposites.as_bytes().len();
+        let start = undo.opposites.as_bytes().len();
         for change in changes(batch) {
-            match change {
-                Change::Put(space, key, value) => self.edit(space, |tree| {
-                    tree.put_seeing(key, value, |old| match old {
-                        Some(old) => opposites.put(space, key, old),
-                        None => opposites.delete(space, key),
-                    });
-                }),
-                Change::Delete(space, key) => self.edit(space, |tree| {
-                    tree.remove_seeing(key, |old| opposites.put(space, key, old));
-                }),
-                Change::Clear(space) => {
-                    let at = opposites.as_bytes().len();
-                    opposites.clear_space(space);
-                    self.edit(space, |tree| cleared.push((at, std::mem::take(tree))));
-                }
-                Change::Swap(one, other) => {
-                    opposites.swap_spaces(one, other);
-                    self.apply_change(change);
-                }
-            }
+            let Change::Slot(slot, change) = change else {
+                self.trees.apply_with_undo(change, undo);
+                continue;
+            };
+            undo.opposites.write_slot(slot, 0, [self.slot(slot).unwrap_or_default()]);
+            self.change_slot(slot, change, |trees, staged| trees.apply_with_undo(staged, undo));
         }
-        start..opposites.as_bytes().len()
+        start..undo.opposites.as_bytes().len()
     }
 
     /// Takes a batch back. Every later batch must have been taken back already.
@@ -143,43 +154,95 @@ impl Rows {
                 Change::Clear(space) => {
                     self.set_tree(space, cleared.next().expect("a tree for each clear").clone());
                 }
-                Change::Put(..) | Change::Delete(..) | Change::Swap(..) => {
-                    self.apply_change(opposite)
-                }
+                Change::Slot(slot, change) => self.change_slot(slot, change, Trees::apply),
+                opposite => self.trees.apply(opposite),
             }
         }
     }
 
-    fn apply_change(&mut self, change: Change) {
+    #[inline]
+    fn change_slot(
+        &mut self,
+        slot: Slot,
+        change: SlotChange,
+        mut apply: impl FnMut(&mut Trees, Change),
+    ) {
+        let slots = &mut self.slots[slot.space()];
+        match change {
+            SlotChange::Write { kept, rest } => slots.write(slot.index(), kept, rest),
+            SlotChange::Commit => {
+                let (staged, _) = split_staged(slots.get(slot.index()));
+                changes(staged).for_each(|change| apply(&mut self.trees, change));
+                slots.write(slot.index(), 0, &[]);
+            }
+        }
+    }
+}
+
+impl Trees {
+    #[inline]
+    fn get(&self, space: Space) -> &Tree {
+        static EMPTY: Tree = Tree::new();
+        self.find(space).map_or(&EMPTY, |index| &self.0[index].1)
+    }
+
+    fn apply(&mut self, change: Change) {
         match change {
             Change::Put(space, key, value) => self.edit(space, |tree| tree.put(key, value)),
             Change::Delete(space, key) => self.edit(space, |tree| tree.remove(key)),
-            Change::Clear(space) => self.set_tree(space, Tree::new()),
+            Change::Clear(space) => self.edit(space, |tree| *tree = Tree::new()),
             Change::Swap(one, other) => {
-                let trees = [(one, self.tree(other).clone()), (other, self.tree(one).clone())];
-                trees.into_iter().for_each(|(space, tree)| self.set_tree(space, tree));
+                let trees = [(one, self.get(other).clone()), (other, self.get(one).clone())];
+                trees.into_iter().for_each(|(space, tree)| self.edit(space, |old| *old = tree));
             }
+            Change::Slot(..) => {}
         }
     }
 
+    fn apply_with_undo(&mut self, change: Change, Undo { opposites, cleared }: &mut Undo) {
+        match change {
+            Change::Put(space, key, value) => self.edit(space, |tree| {
+                tree.put_seeing(key, value, |old| match old {
+                    Some(old) => opposites.put(space, key, old),
+                    None => opposites.delete(space, key),
+                });
+            }),
+            Change::Delete(space, key) => self.edit(space, |tree| {
+                tree.remove_seeing(key, |old| opposites.put(space, key, old));
+            }),
+            Change::Clear(space) => {
+                let at = opposites.as_bytes().len();
+                opposites.clear_space(space);
+                self.edit(space, |tree| cleared.push((at, std::mem::take(tree))));
+            }
+            Change::Swap(one, other) => {
+                opposites.swap_spaces(one, other);
+                self.apply(change);
+            }
+            Change::Slot(..) => {}
+        }
+    }
+
+    #[inline]
     fn edit(&mut self, space: Space, edit: impl FnOnce(&mut Tree)) {
         let index = self.find(space).unwrap_or_else(|index| {
-            self.trees.insert(index, (space, Tree::new()));
+            self.0.insert(index, (space, Tree::new()));
             index
         });
-        let tree = &mut self.trees[index].1;
+        let tree = &mut self.0[index].1;
         edit(tree);
         if tree.is_empty() {
-            self.trees.remove(index);
+            self.0.remove(index);
         }
     }
 
+    #[inline]
     fn find(&self, space: Space) -> Result<usize, usize> {
-        if self.trees.len() > FEW_SPACES {
-            return self.trees.binary_search_by_key(&space, |(space, _)| *space);
+        if self.0.len() > FEW_SPACES {
+            return self.0.binary_search_by_key(&space, |(space, _)| *space);
         }
         // No load here waits for another, so their cache misses overlap.
-        let index = self.trees.iter().filter(|(other, _)| *other < space).count();
-        if self.trees.get(index).is_some_and(|it| it.0 == space) { Ok(index) } else { Err(index) }
+        let index = self.0.iter().filter(|(other, _)| *other < space).count();
+        if self.0.get(index).is_some_and(|it| it.0 == space) { Ok(index) } else { Err(index) }
     }
 }

@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 
 use proptest::collection::vec;
 use proptest::prelude::*;
-use shardline_store::{Batch, Image, Rows, Space, Tree, Undo, changes, is_valid};
+use shardline_store::{Batch, Image, Rows, Slot, SlotSpace, Space, Tree, Undo, changes, is_valid};
 
 type Bytes = Vec<u8>;
 type Model = BTreeMap<Bytes, Bytes>;
@@ -188,6 +188,61 @@ proptest! {
     }
 
     #[test]
+    fn slots_are_written_committed_pinned_copied_and_taken_back(
+        steps in vec((0..4u8, prop_oneof![0..3u32, 62..66u32], 0..4u8, 0..30usize, 0..700usize), 0..60),
+        max_bytes in 0..3000usize,
+    ) {
+        let (mut rows, mut undo, mut history) = (Rows::default(), Undo::default(), Vec::new());
+        let (mut slots, mut staged, mut tree) = (BTreeMap::new(), BTreeMap::new(), Model::new());
+        for (number, (space, index, kind, kept, length)) in (0..).zip(steps) {
+            let (slot, bytes) = (Slot::new(SlotSpace(space), index), vec![number; length]);
+            let (mut batch, value): (_, &mut Bytes) = (Batch::new(), slots.entry((space, index)).or_default());
+            match (kind, staged.remove(&(space, index))) {
+                (0, _) => {
+                    batch.free_slot(slot);
+                    value.clear();
+                }
+                (_, Some((key, row))) => {
+                    batch.commit_slot(slot);
+                    value.clear();
+                    tree.insert(key, row);
+                }
+                (1, None) => {
+                    let mut row = Batch::new();
+                    row.put(Space(1), &[kept as u8 % 3], &[number]);
+                    batch.stage(slot, row.as_bytes(), &bytes);
+                    *value = [&[row.as_bytes().len() as u8], row.as_bytes(), &bytes].concat();
+                    staged.insert((space, index), (vec![kept as u8 % 3], vec![number]));
+                }
+                (_, None) => {
+                    batch.write_slot(slot, kept, [&bytes]);
+                    value.truncate(kept);
+                    value.extend(bytes);
+                }
+            }
+            let (before, mut without_undo) = (rows.clone(), rows.clone());
+            without_undo.apply(batch.as_bytes());
+            // Only some steps are pinned, so that the others write in place.
+            let before = Some(before).filter(|_| number % 3 == 0);
+            history.push((rows.apply_with_undo(batch.as_bytes(), &mut undo), before));
+            assert_eq!(rows, without_undo);
+            slots.retain(|_, value| !value.is_empty());
+            let of = |space| rows.slots(SlotSpace(space)).map(move |it| ((space, it.0.index()), it.1.to_vec()));
+            assert_eq!(BTreeMap::from_iter((0..4).flat_map(of)), slots);
+            assert_same(rows.tree(Space(1)), &tree);
+        }
+        let (mut image, mut rebuilt) = (Image::new(rows.clone()), Rows::default());
+        while !image.is_finished() {
+            rebuilt.apply(&image.next_chunk(max_bytes));
+        }
+        assert_eq!((&rebuilt, rebuilt.bytes()), (&rows, rows.bytes()));
+        for (range, before) in history.into_iter().rev() {
+            rows.undo(&undo, range);
+            assert!(before.is_none_or(|it| (&it, it.bytes()) == (&rows, rows.bytes())));
+        }
+    }
+
+    #[test]
     fn an_image_rebuilds_its_rows(edits in edits(), max_bytes in 0..10_000usize) {
         let (mut rows, mut rebuilt) = (Rows::default(), Rows::default());
         rows.apply(&batch_of(&edits, &mut BTreeMap::new()));
@@ -211,7 +266,7 @@ proptest! {
     }
 
     #[test]
-    fn malformed_batches_do_not_panic(bytes in vec(prop_oneof![0..5u8, any::<u8>()], 0..40)) {
+    fn malformed_batches_do_not_panic(bytes in vec(prop_oneof![0..10u8, any::<u8>()], 0..40)) {
         Rows::default().apply(&bytes);
     }
 }

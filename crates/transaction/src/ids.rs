@@ -13,7 +13,8 @@ use crate::packed::Packed;
 pub(crate) const CATALOG_NAME: Space = Space(0);
 /// In the system partition only: the catalog itself.
 pub(crate) const CATALOG: Space = Space(1);
-/// Prepared branches, with their writes and locks, by attempt.
+/// Prepared branches, with their writes and locks, by attempt. This and the next two are written only
+/// before cluster version 4; see `bookkeeping`.
 pub(crate) const PREPARED: Space = Space(2);
 /// Commit decisions that some participant has yet to acknowledge, by attempt.
 pub(crate) const DECISIONS: Space = Space(3);

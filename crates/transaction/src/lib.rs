@@ -14,6 +14,7 @@
 //! futures, but the [`Node`] polls them itself in a fixed order, so a run can be replayed exactly.
 
 mod ages;
+mod bookkeeping;
 mod catalog;
 mod coordinator;
 mod counter;

@@ -130,7 +130,8 @@ pub fn frames(packet: &[u8]) -> impl Iterator<Item = Result<Frame<'_>, Malformed
     })
 }
 
-pub(crate) fn encode(value: &impl Serialize, into: &mut Vec<u8>) {
+/// Appends a value's postcard encoding.
+pub fn encode(value: &impl Serialize, into: &mut Vec<u8>) {
     postcard::serialize_with_flavor(value, Appending(into)).expect("writing to memory cannot fail");
 }
 

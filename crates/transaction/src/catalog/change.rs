@@ -111,6 +111,7 @@ impl Draft {
                     changed.entry(space).or_default().push((key, None));
                 }
                 BatchChange::Clear(space) | BatchChange::Swap(space, _) => spaces.push(space),
+                BatchChange::Slot(..) => {}
             }
         }
         let keys = changed.iter().flat_map(|(&space, spans)| covering(space, spans));
@@ -367,7 +368,7 @@ fn store(writes: &mut Writes, rows: &Rows, batch: &[u8]) {
                 writes.set(stored(space, key), Change::Put(Row::from_slice(row)));
             }
             BatchChange::Delete(space, key) => writes.set(stored(space, key), Change::Delete),
-            BatchChange::Swap(..) => {}
+            BatchChange::Swap(..) | BatchChange::Slot(..) => {}
             BatchChange::Clear(space) => {
                 let prefix = space.0.to_be_bytes();
                 let old = rows.tree(CATALOG).range(&prefix, None).map(|(key, _)| key);

@@ -6,12 +6,11 @@
 //! that needs no answer from the other partitions reaches them only once before it commits.
 
 use shardline_replication::{Barrier, PartitionId};
-use shardline_store::Batch;
 
 use super::decision::Decision;
 use super::participants::Participant;
 use super::readers::UnloggedReaders;
-use super::replies::record_reply;
+
 use crate::feed::Timestamp;
 use crate::feed::width::FEW_EVENTS;
 
@@ -192,10 +191,15 @@ impl Txn {
         let prepares_too = primary.branch(self.attempt).writes.slices > 0
             || primary.locks.catalog_changer() == Some(self.attempt);
         prepared.extend(prepares_too.then_some(here));
-        let (mut batch, spans) = (Batch::with_capacity(250), !prepared.is_empty());
-        record_reply(&mut batch, request, reply);
+        let (mut batch, spans) = (primary.new_record(), !prepared.is_empty());
+        primary.record_reply(&state.replication, &mut batch, request, reply);
         if spans {
-            primary.decisions.record_into(&mut batch, self.attempt, Decision::new(prepared, stamp));
+            primary.decisions.record_into(
+                &state.replication,
+                &mut batch,
+                self.attempt,
+                Decision::new(prepared, stamp),
+            );
         }
         let barrier = match prepares_too {
             true => {

@@ -11,23 +11,23 @@ use serde::{Deserialize, Serialize};
 use shardline_replication::{
     Address, Destination, NodeId, PartitionId, Replication, ShardId, Time,
 };
-use shardline_store::Batch;
+use shardline_store::{Batch, Rows};
 
-use super::replies::{has_later_reply, record_reply};
 use crate::Abort;
-use crate::ids::{AttemptId, DECISIONS, SHARES};
+use crate::bookkeeping::decisions::StoredDecisions;
+use crate::ids::{AttemptId, SHARES};
 use crate::last_agent::handover::Verdict;
-use crate::message::{Ack, FinalWrites, Message, Outcome, ToCoordinator, ToPrimary, encode};
+use crate::message::{Ack, FinalWrites, Message, Outcome, ToCoordinator, ToPrimary};
 use crate::participant::primary::{Primary, Then};
 use crate::snapshot::Stamp;
 use crate::state::{State, tell};
 use crate::timeouts::{FAILOVER, TIDY, fan_out};
 use crate::wire;
 
-#[derive(Default)]
 pub(crate) struct Decisions {
+    stored: StoredDecisions,
     open: FxHashMap<AttemptId, Decision>,
-    /// Decisions whose rows go with the next record.
+    /// Decisions that are deleted with the next record.
     finished: Vec<AttemptId>,
 }
 
@@ -63,8 +63,22 @@ impl Decision {
 }
 
 impl Decisions {
-    pub fn record_into(&mut self, batch: &mut Batch, attempt: AttemptId, decision: Decision) {
-        batch.put(DECISIONS, &attempt.key(), &encode(&decision));
+    pub fn new(rows: &Rows) -> Decisions {
+        Decisions {
+            stored: StoredDecisions::load(rows),
+            open: FxHashMap::default(),
+            finished: Vec::new(),
+        }
+    }
+
+    pub fn record_into(
+        &mut self,
+        replication: &Replication,
+        batch: &mut Batch,
+        attempt: AttemptId,
+        decision: Decision,
+    ) {
+        self.stored.put(batch, replication.version(), attempt, &decision);
         let earlier = self.open.insert(attempt, decision);
         assert!(earlier.is_none(), "an attempt is decided once");
     }
@@ -74,17 +88,14 @@ impl Decisions {
     }
 
     pub fn forget_into(&mut self, batch: &mut Batch) {
-        self.finished.drain(..).for_each(|attempt| batch.delete(DECISIONS, &attempt.key()));
+        self.finished.drain(..).for_each(|attempt| self.stored.delete(batch, attempt));
     }
 }
 
 impl Primary {
     /// Takes up the decisions that an earlier primary left, once they are sure to be durable.
     pub fn inherit_decisions(&mut self, replication: &mut Replication) {
-        let rows = self.rows(replication).tree(DECISIONS).clone();
-        for (key, row) in rows.range(&[], None) {
-            let decision = postcard::from_bytes(row).expect("a decision is as it was written");
-            let attempt = AttemptId::from_key(key);
+        for (attempt, decision) in StoredDecisions::all(self.rows(replication)) {
             replication.count("decision_inherited");
             self.decisions.open.insert(attempt, decision);
             self.confirm(replication, Then::Announce(attempt));
@@ -178,7 +189,7 @@ impl State {
         let own = self.attempts.get_mut(&id).filter(|it| it.coordinator == Some(here));
         let is_prepared =
             primary.branches.get_mut(&id).is_some_and(|it| it.prepared_for() == Some(decider));
-        let (mut batch, mut passes_on) = (Batch::with_capacity(150), false);
+        let (mut batch, mut passes_on) = (primary.new_record(), false);
         let stamp = match outcome {
             Outcome::Abort => {
                 own.into_iter()
@@ -204,8 +215,8 @@ impl State {
                 let FinalWrites { reply, onward, .. } = *last;
                 if let Some((request, reply)) = reply {
                     // The gateway may have given up, and used the slot again.
-                    if !has_later_reply(primary.rows(replication), request) {
-                        record_reply(&mut batch, request, &reply.0);
+                    if !primary.has_later_reply(replication, request) {
+                        primary.record_reply(replication, &mut batch, request, &reply.0);
                     }
                     if let Some(attempt) = own {
                         attempt.conclude(Verdict::Committed(reply.0));
@@ -214,6 +225,7 @@ impl State {
                 passes_on = !onward.is_empty();
                 if passes_on {
                     primary.decisions.record_into(
+                        replication,
                         &mut batch,
                         id,
                         Decision::replacing(onward, stamp),
@@ -269,7 +281,7 @@ impl State {
         let outcome = match primary.decisions.open.get(&attempt) {
             Some(decision) => decision.outcome_for(participant),
             // Everybody has acknowledged it, so this question is an old one.
-            None if primary.rows(replication).get(DECISIONS, &attempt.key()).is_some() => return,
+            None if primary.decisions.finished.contains(&attempt) => return,
             None => Outcome::Abort,
         };
         let is_abort = matches!(outcome, Outcome::Abort);

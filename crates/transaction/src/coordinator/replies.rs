@@ -14,8 +14,9 @@ use std::collections::BTreeMap;
 use rustc_hash::FxHashSet;
 use serde::{Deserialize, Serialize};
 use shardline_replication::{EpochNumber, Incarnation, NodeId, Peer, Replication, Time};
-use shardline_store::{Batch, ROW_OVERHEAD, Rows};
+use shardline_store::{Batch, Rows};
 
+use crate::bookkeeping::replies::StoredReplies;
 use crate::ids::{AttemptId, FORGOTTEN_REPLIES, Key, REPLIES};
 use crate::message::{RequestId, encode};
 use crate::participant::primary::Primary;
@@ -29,8 +30,8 @@ const WITH_REPLY: u8 = 1;
 const TOMBSTONES_KEPT: usize = 16;
 const MERGED_TOMBSTONE: &[u8] = &[];
 
-#[derive(Default)]
 pub(crate) struct Slots {
+    stored: StoredReplies,
     pub seen: Table<(Peer, u32), Seen>,
     /// What the last sweep found expendable, by key and request number, and this one deletes.
     expiring: FxHashSet<([u8; 20], u64)>,
@@ -46,6 +47,14 @@ pub(crate) struct Seen {
 }
 
 impl Slots {
+    pub fn new(rows: &Rows) -> Slots {
+        Slots {
+            stored: StoredReplies::load(rows),
+            seen: Table::default(),
+            expiring: FxHashSet::default(),
+        }
+    }
+
     /// Unless its gateway has moved on.
     #[inline]
     pub fn latest(&mut self, id: RequestId) -> Option<&mut Seen> {
@@ -121,8 +130,8 @@ impl RequestId {
         )
     }
 
-    pub fn saved_in(self, rows: &Rows, first_epoch: EpochNumber) -> Saved {
-        let row = rows.get(REPLIES, &self.key()).filter(|row| number_in(row) == self.number);
+    pub fn saved_in(self, slots: &Slots, rows: &Rows, first_epoch: EpochNumber) -> Saved {
+        let row = slots.stored.get(rows, &self.key()).filter(|row| number_in(row) == self.number);
         let may_be_deleted = || {
             Tombstone::stored_in(rows, &gateway_key(self.gateway))
                 .is_some_and(|it| self.number <= it.number)
@@ -137,25 +146,13 @@ impl RequestId {
     }
 }
 
-pub(crate) fn record_reply(batch: &mut Batch, request: RequestId, reply: &[u8]) {
-    let number = &request.number.to_le_bytes()[..];
-    match reply.len() <= LARGEST_SAVED {
-        true => batch.put(REPLIES, &request.key(), &[number, &[WITH_REPLY], reply].concat()),
-        false => batch.put(REPLIES, &request.key(), number),
-    }
-}
-
-pub(crate) fn has_later_reply(rows: &Rows, request: RequestId) -> bool {
-    rows.get(REPLIES, &request.key()).is_some_and(|row| number_in(row) > request.number)
-}
-
 /// The slot and the size of each reply that no sweep will delete while its gateway runs.
 pub(crate) fn kept_replies(replication: &Replication, rows: &Rows) -> Vec<(u32, u64)> {
-    let kept = rows.tree(REPLIES).range(&[], None).filter(|(key, row)| {
+    let kept = StoredReplies::all(rows).filter(|&(key, row, _)| {
         replication.is_current_member(gateway_in(key)) && row.len() <= LARGEST_KEPT
     });
     let slot_in = |key: &[u8]| u32::from_be_bytes(*key.last_chunk().expect("a slot's key"));
-    kept.map(|(key, row)| (slot_in(key), (key.len() + row.len() + ROW_OVERHEAD) as u64)).collect()
+    kept.map(|(key, _, bytes)| (slot_in(key), bytes as u64)).collect()
 }
 
 /// Spares the last two epochs, in which requests that are still in flight may have been sent.
@@ -174,23 +171,45 @@ fn merge_tombstones(rows: &Rows, current: EpochNumber, batch: &mut Batch) {
 }
 
 impl Primary {
+    pub fn record_reply(
+        &mut self,
+        replication: &Replication,
+        batch: &mut Batch,
+        request: RequestId,
+        reply: &[u8],
+    ) {
+        let number = &request.number.to_le_bytes()[..];
+        let row = match reply.len() <= LARGEST_SAVED {
+            true => [number, &[WITH_REPLY], reply],
+            false => [number, &[], &[]],
+        };
+        let stored = (self.rows(replication), replication.version());
+        self.slots.stored.put(batch, stored, &request.key(), row);
+    }
+
+    pub fn has_later_reply(&self, replication: &Replication, request: RequestId) -> bool {
+        let row = self.slots.stored.get(self.rows(replication), &request.key());
+        row.is_some_and(|row| number_in(row) > request.number)
+    }
+
     /// Deletes large replies, and those of gateways that have restarted or left. Each gets the time
     /// between two sweeps, after which its gateway has given up.
     pub fn sweep_replies(&mut self, replication: &mut Replication) {
         let (rows, mut batch) = (self.rows(replication), Batch::new());
         let (expired, mut forgotten) = (std::mem::take(&mut self.slots.expiring), BTreeMap::new());
-        for (key, row) in rows.tree(REPLIES).range(&[], None) {
+        for (key, row, _) in StoredReplies::all(rows) {
             let gateway = gateway_in(key);
             let is_current = replication.is_current_member(gateway);
-            let (number, key) = (number_in(row), key.try_into().expect("a slot's key"));
+            let (number, key) = (number_in(row), *key);
             if is_current && row.len() <= LARGEST_KEPT {
                 continue;
             } else if !expired.contains(&(key, number)) {
                 self.slots.expiring.insert((key, number));
             } else if is_current {
-                batch.put(REPLIES, &key, &number.to_le_bytes());
+                let row = [&number.to_le_bytes()[..], &[], &[]];
+                self.slots.stored.put(&mut batch, (rows, replication.version()), &key, row);
             } else {
-                batch.delete(REPLIES, &key);
+                self.slots.stored.delete(&mut batch, &key);
                 let earlier =
                     || Tombstone::stored_in(rows, &gateway_key(gateway)).map_or(0, |it| it.number);
                 let highest = forgotten.entry(gateway).or_insert_with(earlier);
@@ -237,7 +256,10 @@ mod tests {
         let gateway = |id| Peer { node: NodeId(id), incarnation: Incarnation(id) };
         let is_forgotten = |rows: &Rows, id, number, first_epoch| {
             let request = RequestId { gateway: gateway(id), slot: 0, number };
-            matches!(request.saved_in(rows, EpochNumber(first_epoch)), Saved::Forgotten)
+            matches!(
+                request.saved_in(&Slots::new(rows), rows, EpochNumber(first_epoch)),
+                Saved::Forgotten
+            )
         };
         let mut rows = Rows::default();
         for id in 1..=100 {

@@ -219,7 +219,7 @@ impl RequestContext {
             return Some(Saved::Forgotten);
         }
         self.with_primary(|primary, replication| {
-            let saved = self.id.saved_in(primary.rows(replication), first_epoch);
+            let saved = self.id.saved_in(&primary.slots, primary.rows(replication), first_epoch);
             if matches!(saved, Saved::Reply(_)) {
                 replication.count("reply_found_for_resent_request");
             }

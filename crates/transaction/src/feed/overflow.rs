@@ -121,7 +121,7 @@ impl Shared {
     async fn drop_heaviest(&self) {
         let outboxes = {
             let state = self.state();
-            let rows = |it: &Primary| (it.partition, it.rows(&state.replication).clone());
+            let rows = |it: &Primary| (it.partition, it.rows(&state.replication).without_slots());
             Vec::from_iter(state.primaries.values().map(rows))
         };
         let mut weights = Weights::new();

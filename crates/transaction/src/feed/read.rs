@@ -140,7 +140,10 @@ impl Txn {
         self.with_primary(|primary, replication| {
             // The next primary's clock starts from the ceiling that has been logged.
             primary.branch(self.attempt).seen = primary.tip;
-            Filed(primary.rows(replication).clone(), primary.filed_through().min(primary.ceiling))
+            Filed(
+                primary.rows(replication).without_slots(),
+                primary.filed_through().min(primary.ceiling),
+            )
         })
     }
 

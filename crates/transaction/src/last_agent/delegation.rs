@@ -12,7 +12,7 @@ use super::rerun::Finished;
 use crate::coordinator::attempt::Phase;
 use crate::coordinator::commit::{Decided, Ending};
 use crate::coordinator::decision::Decision;
-use crate::coordinator::replies::record_reply;
+
 use crate::locks::Target;
 use crate::message::{
     Bytes, Candidate, Delegation, FinalWrites, Finish, LoanTerms, Message, Op, Registration,
@@ -191,8 +191,10 @@ impl Txn {
         match self.rerun(delegation).await {
             Ok(Finished { reply, writes, stamp }) => {
                 let mut batch = Batch::with_capacity(500);
-                record_reply(&mut batch, delegation.request, &reply);
                 self.shared.state().attempts.remove(&self.attempt);
+                self.in_state(&mut self.shared.state(), |primary, replication| {
+                    primary.record_reply(replication, &mut batch, delegation.request, &reply);
+                })?;
                 let barrier = self.commit_rerun(writes, stamp, batch)?;
                 Ok((Ok(reply), Decided { barrier, recorded: true }))
             }
@@ -218,6 +220,7 @@ impl Txn {
                 return primary.commit(replication, &*engine, self.attempt, stamp, batch);
             }
             primary.decisions.record_into(
+                replication,
                 &mut batch,
                 self.attempt,
                 Decision::replacing(writes, stamp),

@@ -11,7 +11,7 @@ use shardline_store::Batch;
 
 use super::loans::Loan;
 use super::{MOST_BYTES, MOST_LOCKS};
-use crate::ids::{AttemptId, Key, PREPARED};
+use crate::ids::{AttemptId, Key};
 use crate::locks::{LockMode, Target, join};
 use crate::message::{Bytes, Candidate, HotRows, Registration, encode};
 use crate::participant::branch::{Branch, BranchState};
@@ -162,7 +162,7 @@ impl Primary {
                 replication.count("vote_withdrawn");
                 self.settle_pins(attempt);
                 let mut batch = Batch::new();
-                batch.delete(PREPARED, &attempt.key());
+                self.prepared.delete(&mut batch, attempt);
                 Some(self.append(replication, batch, true))
             }
             _ => None,

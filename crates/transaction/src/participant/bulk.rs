@@ -230,7 +230,7 @@ impl Primary {
         let mut granted = self.locks.release_among(attempt, exclusion);
         granted
             .extend(self.locks.release_keys(attempt, &[Key::catalog_name(), Key::schema_commit()]));
-        self.record_prepared(attempt, &mut batch);
+        self.record_prepared(replication, attempt, &mut batch);
         self.clock.observe(stamp.timestamp);
         self.append(replication, batch, true);
         self.key_times.write(&Key::catalog_name(), self.tip);
@@ -264,7 +264,7 @@ impl Primary {
                     batch.delete(space, key);
                     (space, key)
                 }
-                Change::Clear(_) | Change::Swap(..) => unreachable!("a slice has only rows"),
+                _ => unreachable!("a slice has only rows"),
             };
             keys.push(Key::new(space, key));
         }

@@ -1,7 +1,7 @@
 //! One partition on its primary: its locks, the branches of the attempts that touch it, and the
 //! answers that wait for the log.
 //!
-//! All that must outlive the primary is in rows of the partition itself (prepared branches,
+//! All that must outlive the primary is in the partition itself (prepared branches,
 //! decisions, replies), so replication carries it through failovers and moves without knowing it.
 //!
 //! Locks are released as soon as a commit is *appended*. That is safe because whoever sees its
@@ -13,7 +13,6 @@ use std::collections::{BTreeSet, VecDeque};
 use std::rc::Weak;
 use std::task::Waker;
 
-use serde::{Deserialize, Serialize};
 use shardline_replication::{Address, Barrier, EpochNumber, Lsn, PartitionId, Replication, Time};
 use shardline_store::{Batch, Rows, Space};
 
@@ -23,7 +22,7 @@ use super::key_times::KeyTimes;
 use super::step::Step;
 use super::switchover::WaitingMove;
 use super::waiting::Waiting;
-use super::writes::Writes;
+use crate::bookkeeping::prepared::{Prepared, StoredBranches};
 use crate::catalog::Pointer;
 use crate::catalog::alterations::Alterations;
 use crate::coordinator::decision::Decisions;
@@ -33,11 +32,11 @@ use crate::counter::owner::Counters;
 use crate::feed::Timestamp;
 use crate::feed::clock::Clock;
 use crate::feed::outbox::Outbox;
-use crate::ids::{Age, AttemptId, Key, PREPARED};
+use crate::ids::{Age, AttemptId, Key};
 use crate::last_agent::hot_keys::HotKeys;
 use crate::last_agent::loans::Borrowed;
 use crate::locks::{Grant, LockMode, LockTable, Owner, Target};
-use crate::message::{Message, encode};
+use crate::message::Message;
 use crate::pool::Pool;
 use crate::share::holder::Shares;
 use crate::snapshot::Stamp;
@@ -46,6 +45,7 @@ use crate::split::copy::Tail;
 use crate::table::Table;
 use crate::{Abort, Claim, Engine};
 
+const KEPT_RECORD_BYTES: usize = 4 << 10;
 const MOST_WAITING: usize = 50_000;
 
 pub(crate) struct Primary {
@@ -66,6 +66,8 @@ pub(crate) struct Primary {
     pub locks: LockTable,
     pub branches: Table<AttemptId, Box<Branch>>,
     spare_branches: Pool<Branch>,
+    pub prepared: StoredBranches,
+    spare_record: Batch,
     pub decisions: Decisions,
     pub slots: Slots,
     pub counters: Counters,
@@ -99,16 +101,6 @@ pub(crate) enum Then {
 /// A lock as it is logged, or sent to a last agent.
 pub(crate) type HeldLock<T> = (T, LockMode, Vec<Claim>);
 
-/// A prepared branch, as it is logged.
-#[derive(Deserialize, Serialize)]
-struct Prepared<W, T> {
-    decider: PartitionId,
-    age: Age,
-    floor: Timestamp,
-    writes: W,
-    locks: Vec<HeldLock<T>>,
-}
-
 impl Primary {
     /// Takes up a partition, with the locks of its prepared branches back in place.
     pub fn new(
@@ -119,10 +111,8 @@ impl Primary {
     ) -> Primary {
         let rows = replication.rows(partition).expect("a primary has rows");
         let (mut locks, mut branches) = (LockTable::default(), Table::default());
-        for (key, row) in rows.tree(PREPARED).range(&[], None) {
-            let attempt = AttemptId::from_key(key);
-            let Prepared::<Writes, Target> { decider, age, floor, writes, locks: held } =
-                postcard::from_bytes(row).expect("a prepared branch is as it was written");
+        for (attempt, logged) in StoredBranches::all(rows) {
+            let Prepared { decider, age, floor, writes, locks: held } = logged;
             let mut branch = Branch::new(age, replication.now());
             (branch.state, branch.writes) = (BranchState::Prepared(decider), writes);
             branch.floor.set(floor);
@@ -150,8 +140,10 @@ impl Primary {
             locks,
             branches,
             spare_branches: Pool::default(),
-            decisions: Decisions::default(),
-            slots: Slots::default(),
+            prepared: StoredBranches::load(rows),
+            spare_record: Batch::new(),
+            decisions: Decisions::new(rows),
+            slots: Slots::new(rows),
             counters: Counters::default(),
             contention: Contention::default(),
             hot_keys: HotKeys::default(),
@@ -206,6 +198,12 @@ impl Primary {
         Ok(branch)
     }
 
+    /// An empty record, with the buffer of the last.
+    #[inline]
+    pub fn new_record(&mut self) -> Batch {
+        std::mem::take(&mut self.spare_record)
+    }
+
     pub fn append(&mut self, node: &mut Replication, mut batch: Batch, awaited: bool) -> Barrier {
         self.decisions.forget_into(&mut batch);
         let has_ceiling = self.raise_ceiling(node.version(), &mut batch);
@@ -213,9 +211,11 @@ impl Primary {
             tail.borrow_mut().extend(batch.as_bytes());
         }
         let barrier = match awaited {
-            true => node.append(self.partition, batch),
-            false => node.append_lazily(self.partition, batch),
+            true => node.append(self.partition, &batch),
+            false => node.append_lazily(self.partition, &batch),
         };
+        batch.clear(KEPT_RECORD_BYTES);
+        self.spare_record = batch;
         self.tip = barrier.lsn();
         if has_ceiling {
             self.ceiling_record = self.tip;
@@ -272,16 +272,25 @@ impl Primary {
         branch.floor.hold_at(clock);
         assert!(matches!(branch.state, BranchState::Active | BranchState::Prepared(_)));
         (branch.state, branch.since) = (BranchState::Prepared(decider), replication.now());
-        self.record_prepared(attempt, &mut batch);
+        if batch.is_empty() {
+            batch = self.new_record();
+        }
+        self.record_prepared(replication, attempt, &mut batch);
         self.append(replication, batch, true)
     }
 
-    pub(super) fn record_prepared(&self, attempt: AttemptId, batch: &mut Batch) {
+    pub(super) fn record_prepared(
+        &mut self,
+        replication: &Replication,
+        attempt: AttemptId,
+        batch: &mut Batch,
+    ) {
         let branch @ &Branch { age, ref writes, .. } = &*self.branches[&attempt];
         let (decider, floor) =
             branch.prepared_for().zip(branch.floor.get()).expect("it has prepared");
-        let prepared = Prepared { decider, age, floor, writes, locks: self.held_locks(attempt) };
-        batch.put(PREPARED, &attempt.key(), &encode(&prepared));
+        let (stored, locks) =
+            ((self.rows(replication), replication.version()), self.locks.locks_of(attempt));
+        self.prepared.put(batch, stored, attempt, (decider, age, floor), writes, locks);
     }
 
     /// It is logged, since a later term must not resolve less than this one has.
@@ -302,13 +311,8 @@ impl Primary {
             return;
         }
         self.branch(attempt).floor.set(floor);
-        let row = self.rows(replication).get(PREPARED, &attempt.key()).expect("it has prepared");
-        // The writes and locks stay as they were logged.
-        let (logged, rest) = postcard::take_from_bytes::<(PartitionId, Age, Timestamp)>(row)
-            .expect("a prepared branch is as it was written");
         let mut batch = Batch::new();
-        let row = [&encode(&(logged.0, logged.1, floor))[..], rest].concat();
-        batch.put(PREPARED, &attempt.key(), &row);
+        self.prepared.raise_floor(&mut batch, self.rows(replication), attempt, floor);
         replication.count("floor_raised");
         self.append(replication, batch, false);
     }
@@ -326,11 +330,23 @@ impl Primary {
         let branch = self.remove(replication, attempt, &mut batch).expect("a branch to commit");
         assert!(!branch.is_speculative(), "a prediction is never committed");
         let rows = self.rows(replication);
-        self.pass_on_drops(&branch.writes.dropped, rows, &mut batch);
+        self.pass_on_drops(&branch.writes.dropped, replication, &mut batch);
         self.clock.observe(stamp.timestamp);
         let row_of = |key: &Key| rows.get(key.space(), key.bytes());
         if let Some((key, commit)) = self.filed(stamp.timestamp, attempt, &branch.writes, row_of) {
             batch.put(key.space(), key.bytes(), &commit);
+        }
+        match branch.is_prepared() {
+            // A split follows the log by key, and cannot look into a slot.
+            true if self.tail.strong_count() == 0 => {
+                self.prepared.commit(&mut batch, rows, attempt, &branch.writes);
+            }
+            is_prepared => {
+                if is_prepared {
+                    self.prepared.delete(&mut batch, attempt);
+                }
+                branch.writes.stage_into(&mut batch);
+            }
         }
         branch.writes.commit_into(&mut batch, rows, stamp, engine);
         // A participant's commit is certain whether or not this record survives.
@@ -348,20 +364,16 @@ impl Primary {
     }
 
     /// Has those who have written to these spaces empty them again. See `Txn::discard_space`.
-    fn pass_on_drops(&mut self, dropped: &[Space], rows: &Rows, batch: &mut Batch) {
+    fn pass_on_drops(&mut self, dropped: &[Space], replication: &Replication, batch: &mut Batch) {
         let mut writers = BTreeSet::new();
         for &space in dropped {
             writers.extend(self.locks.writers_of(&Target::space(space)));
         }
         for writer in writers {
             self.branch(writer).writes.dropped.extend(dropped);
-            // The rest stays as it was logged.
-            if let Some(row) = rows.get(PREPARED, &writer.key()) {
-                let mut logged: Prepared<Writes, Target> =
-                    postcard::from_bytes(row).expect("a prepared branch is as it was written");
-                logged.writes.dropped.extend(dropped);
-                batch.put(PREPARED, &writer.key(), &encode(&logged));
-            }
+            let stored = (self.rows(replication), replication.version());
+            self.prepared
+                .amend(batch, stored, writer, |logged| logged.writes.dropped.extend(dropped));
         }
     }
 
@@ -372,6 +384,9 @@ impl Primary {
         }
         let mut batch = Batch::new();
         if let Some(branch) = self.remove(replication, attempt, &mut batch) {
+            if branch.is_prepared() {
+                self.prepared.delete(&mut batch, attempt);
+            }
             self.spare_branches.give(branch, Branch::reset);
         }
         if !batch.is_empty() {
@@ -379,7 +394,7 @@ impl Primary {
         }
     }
 
-    /// Adds to the batch what deletes the branch from the log.
+    /// Adds to the batch what ends its loans.
     fn remove(
         &mut self,
         replication: &mut Replication,
@@ -393,7 +408,6 @@ impl Primary {
             self.settle_pins(attempt);
         }
         if branch.is_prepared() {
-            batch.delete(PREPARED, &attempt.key());
             self.end_loans(replication, branch.lent(), batch);
         }
         Some(branch)

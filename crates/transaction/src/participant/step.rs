@@ -338,7 +338,7 @@ impl Txn {
                 Some(replication.read_index(primary.partition, seen))
             }),
             Finish::Prepare { coordinator, .. } => {
-                self.prepare(coordinator, Batch::with_capacity(250)).map(Some)
+                self.prepare(coordinator, Batch::new()).map(Some)
             }
             Finish::Attest => self.with_primary(|primary, node| {
                 Some(node.durability_of(primary.branch(self.attempt).seen))

@@ -4,7 +4,7 @@ use std::borrow::Cow;
 use std::collections::{BTreeMap, BTreeSet};
 
 use serde::{Deserialize, Serialize};
-use shardline_store::{Batch, Rows, Space, Tree};
+use shardline_store::{Batch, Change as BatchChange, Rows, Space, Tree, changes};
 use smallvec::SmallVec;
 
 use crate::ids::{CATALOG, EVENTS, Key, Row, SHARES, as_bytes};
@@ -115,6 +115,18 @@ struct Written {
 }
 
 impl Written {
+    /// Only a whole row of the engine's, whose commit needs nothing that is not yet known.
+    #[inline]
+    fn staged(&self) -> Option<BatchChange<'_>> {
+        let (space, key) = (self.key.space(), self.key.bytes());
+        match &self.change {
+            _ if self.is_replaced || space < FIRST_ENGINE_SPACE => None,
+            Change::Put(row) => Some(BatchChange::Put(space, key, row)),
+            Change::Delete => Some(BatchChange::Delete(space, key)),
+            Change::Add(_) => None,
+        }
+    }
+
     fn event_bytes(&self) -> usize {
         match &self.change {
             Change::Put(row) if self.key.space() == EVENTS => self.key.bytes().len() + row.len(),
@@ -441,9 +453,59 @@ impl Writes {
         changes.chain([Effect::Batch(spaces.into_bytes())])
     }
 
-    /// Adds the writes to a commit record, but for the events.
+    /// Adds the engine's whole rows to a batch, and returns how many there are.
+    pub fn stage_into(&self, batch: &mut Batch) -> usize {
+        let mut count = 0;
+        for Written { key, change, .. } in self.changes.iter().filter(|it| it.staged().is_some()) {
+            match change {
+                Change::Put(row) => batch.put(key.space(), key.bytes(), row),
+                _ => batch.delete(key.space(), key.bytes()),
+            }
+            count += 1;
+        }
+        count
+    }
+
+    /// Whether `stage_into` would give this batch.
+    pub fn stages_just(&self, batch: &[u8]) -> bool {
+        self.changes.iter().filter_map(Written::staged).eq(changes(batch))
+    }
+
+    /// Whether it would give this key. False if that would take long to find out.
+    #[inline]
+    pub fn surely_stages(&self, key: &Key) -> bool {
+        (self.changes.len() <= FEW || !self.index.is_empty())
+            && self.position(key).is_some_and(|at| self.changes[at].staged().is_some())
+    }
+
+    /// All but those rows, in a form that decodes as `Writes`.
+    pub fn unstaged(&self) -> impl Serialize {
+        let mut changes = SmallVec::<[_; 4]>::new();
+        for written in self.latest().filter(|it| it.staged().is_none()) {
+            changes.push((&written.key, &written.change, None::<usize>, false));
+        }
+        (changes, &self.dropped, &self.shadowed, self.slices, &self.published)
+    }
+
+    /// Puts those rows back, and returns their keys.
+    pub fn restore_staged(&mut self, batch: &[u8]) -> impl Iterator<Item = &Key> {
+        let (first, command) = (self.changes.len(), CommandId::default());
+        for change in changes(batch) {
+            let (key, change) = match change {
+                BatchChange::Put(space, key, row) => {
+                    (Key::new(space, key), Change::Put(Row::from_slice(row)))
+                }
+                BatchChange::Delete(space, key) => (Key::new(space, key), Change::Delete),
+                _ => unreachable!("only rows are staged"),
+            };
+            self.changes.push(Written { key, change, replaces: None, is_replaced: false, command });
+        }
+        self.changes[first..].iter().map(|written| &written.key)
+    }
+
+    /// Adds to a commit record the writes that `stage_into` leaves, but for the events.
     pub fn commit_into(&self, batch: &mut Batch, rows: &Rows, stamp: Stamp, engine: &dyn Engine) {
-        for Written { key, change, .. } in self.latest() {
+        for Written { key, change, .. } in self.latest().filter(|it| it.staged().is_none()) {
             match change {
                 _ if key.space() == EVENTS => {}
                 Change::Put(row) if key.space() == SHARES => {

@@ -61,6 +61,7 @@ impl Primary {
                 (Bytes(encode(&Writes::default())), Some((counter.1, additions)));
             let last = FinalWrites { writes, shared, ..FinalWrites::default() };
             self.decisions.record_into(
+                replication,
                 &mut batch,
                 id,
                 Decision::replacing(vec![(counter.0, last)], stamp),

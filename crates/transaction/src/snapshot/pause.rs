@@ -162,7 +162,7 @@ impl State {
             if self.replication.accepts_work(partition)
                 || self.quiescing.iter().any(|it| it.0 == partition)
             {
-                let pin = Pin::of(cut, primary.rows(&self.replication).clone());
+                let pin = Pin::of(cut, primary.rows(&self.replication).without_slots());
                 primary.pins.push(Rc::downgrade(&pin));
                 pins.insert(partition, pin);
             }

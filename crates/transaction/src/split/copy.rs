@@ -198,7 +198,7 @@ impl Split<'_> {
                     kept.clear_space(shadow_of(space));
                     moved.clear_space(space);
                 }
-                Change::Clear(_) | Change::Swap(..) => {}
+                Change::Clear(_) | Change::Swap(..) | Change::Slot(..) => {}
             }
             if kept.as_bytes().len() + moved.as_bytes().len() > self.step_bytes() {
                 self.write(std::mem::take(&mut kept), std::mem::take(&mut moved)).await?;

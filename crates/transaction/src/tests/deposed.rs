@@ -2,7 +2,7 @@
 
 use super::cluster::{Cluster, NODES, millis};
 use crate::Mode;
-use crate::ids::DECISIONS;
+use crate::bookkeeping::decisions::StoredDecisions;
 
 /// A snapshot awaits a prepared writer. The participant's successor acknowledges the commit, so the
 /// coordinator forgets it. The old primary, which has the snapshot, then asks and is told "abort".
@@ -23,7 +23,7 @@ fn a_snapshot_at_a_deposed_primary_does_not_miss_a_forgotten_commit() {
     let is_decided = |cluster: &Cluster| {
         let client = cluster.client(decider);
         let state = client.0.state();
-        !state.primaries[&coordinator].rows(&state.replication).tree(DECISIONS).is_empty()
+        !StoredDecisions::all(state.primaries[&coordinator].rows(&state.replication)).is_empty()
     };
     let paying = cluster.submit(coordinator, write(cluster, b"new"));
     cluster.until(millis(100), is_decided);

@@ -7,7 +7,7 @@ use std::time::Duration;
 use shardline_store::Batch;
 
 use super::cluster::{Cluster, Job, NODES, SPACE, add, millis};
-use crate::ids::DECISIONS;
+use crate::bookkeeping::decisions::StoredDecisions;
 use crate::{Halt, Mode, PartitionId, SchemaLocks, SchemaPriority, Txn};
 
 #[test]
@@ -259,7 +259,7 @@ fn a_deposed_coordinator_does_not_abort_what_its_last_agent_has_committed() {
     let is_decision_kept = |cluster: &Cluster| {
         let client = cluster.client(at_agent);
         let state = client.0.state();
-        !state.primaries[&agent].rows(&state.replication).tree(DECISIONS).is_empty()
+        !StoredDecisions::all(state.primaries[&agent].rows(&state.replication)).is_empty()
     };
     assert!(is_decision_kept(cluster));
     cluster.until(millis(1000), |it| !is_decision_kept(it));

@@ -52,6 +52,7 @@ impl<'a> Connection<'a> {
         let settings = frontend.engine.share_settings(settings);
         let session = Session::new(frontend, alarm, seat, settings.clone(), addresses);
         link.flush_wanted = true;
+        link.keep_alive(&settings);
         Connection {
             pipeline: Pipeline { session, link, batch: Batch::default() },
             reported_settings: settings,
@@ -191,6 +192,10 @@ impl<'a> Connection<'a> {
                 self.pipeline.session.settings.current.news(Some(&self.reported_settings))
             {
                 self.pipeline.link.output.parameter_status(name, value);
+            }
+            let current = &self.pipeline.session.settings.current;
+            if !current.has_same_keepalives(&self.reported_settings) {
+                self.pipeline.link.keep_alive(current);
             }
             self.reported_settings = self.pipeline.session.settings.current.clone();
             self.pipeline.session.backend.report_settings(&self.reported_settings);

@@ -11,6 +11,7 @@ use tokio::task::spawn_local;
 use crate::admission::{Admission, RowQueues};
 use crate::metrics::Metrics;
 use crate::session::statements::SharedStatements;
+use crate::tls::Tls;
 
 /// How many of its clients' transactions a shard works on at once. The rest wait their turn.
 const RUNNING_MAX: usize = 256;
@@ -18,8 +19,8 @@ const RUNNING_MAX: usize = 256;
 /// What an operator chooses about client connections.
 #[derive(Clone)]
 pub struct Options {
-    /// With this, a client that is not on loopback must use TLS.
-    pub tls: Option<Arc<rustls::ServerConfig>>,
+    /// With this, a client that is not on loopback must use TLS. It gives the current certificate.
+    pub tls: Option<Arc<dyn Fn() -> Tls + Send + Sync>>,
     /// Lets the built-in superuser in without a password from anywhere, and makes TLS optional.
     pub insecure: bool,
     pub max_connections: usize,

@@ -24,6 +24,7 @@ mod connection;
 mod dispatch;
 mod frontend;
 mod handshakes;
+mod keepalive;
 mod link;
 mod metrics;
 mod pipeline;
@@ -35,6 +36,7 @@ mod scram;
 mod session;
 mod startup;
 mod stop;
+mod tls;
 mod watch;
 mod wire;
 
@@ -49,6 +51,7 @@ pub use handshakes::HandshakeThread;
 use link::Link;
 pub use metrics::{Histogram, Metrics};
 pub use retained::{retained_excess, set_room_for_connections};
+pub use tls::Tls;
 use tokio::net::TcpStream;
 use wire::Closed;
 

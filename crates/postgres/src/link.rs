@@ -5,11 +5,12 @@ use std::pin::{Pin, pin};
 use std::task::{Context, Poll};
 use std::time::Duration;
 
-use shardline_sql::Backend;
+use shardline_sql::{Backend, Settings};
 use shardline_value::SqlError;
 use tokio::net::TcpStream;
 use tokio::time::{Sleep, sleep};
 
+use crate::keepalive;
 use crate::watch::Peer;
 use crate::wire::{Closed, Output, Socket};
 
@@ -25,6 +26,10 @@ pub struct Link {
 impl Link {
     pub fn new(stream: TcpStream) -> Link {
         Link { socket: Socket::new(stream), output: Output::default(), flush_wanted: false }
+    }
+
+    pub fn keep_alive(&self, settings: &Settings) {
+        self.socket.tcp().into_iter().for_each(|socket| keepalive::apply(socket, settings));
     }
 
     /// Sends the output. A client that does not take it in time is given up.

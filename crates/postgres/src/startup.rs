@@ -20,7 +20,8 @@ use shardline_value::{Context, SqlError, SqlState, utf8};
 use crate::frontend::Frontend;
 use crate::link::{Link, within};
 use crate::refusal;
-use crate::scram::{Challenge, MECHANISM};
+use crate::scram::{BOUND_MECHANISM, Binding, Challenge, MECHANISM};
+use crate::tls::Tls;
 use crate::wire::{Authentication, Closed, Fields, violation};
 
 const LOGIN_TIME_MAX: Duration = Duration::from_secs(30);
@@ -48,7 +49,7 @@ pub async fn log_in(
     link: &mut Link,
     peer: SocketAddr,
 ) -> Result<Login, Closed> {
-    let startup = Startup { frontend, link, peer, encrypted: false };
+    let startup = Startup { frontend, link, peer, tls: None };
     within(Some(LOGIN_TIME_MAX), Box::pin(startup.run())).await.ok_or(Closed::Gone)?
 }
 
@@ -60,7 +61,8 @@ struct Startup<'a> {
     frontend: &'a Frontend,
     link: &'a mut Link,
     peer: SocketAddr,
-    encrypted: bool,
+    /// Once the connection is encrypted.
+    tls: Option<Tls>,
 }
 
 impl Startup<'_> {
@@ -129,9 +131,8 @@ impl Startup<'_> {
             let packet = self.link.socket.startup_packet().await?;
             let mut fields = Fields::new(&packet);
             match (fields.u32()?, &self.frontend.options.tls) {
-                (TLS_REQUEST, Some(config)) if !self.encrypted => {
-                    self.link.socket.encrypt(config.clone()).await?;
-                    self.encrypted = true;
+                (TLS_REQUEST, Some(current)) if self.tls.is_none() => {
+                    self.link.socket.encrypt(self.tls.insert(current()).config.clone()).await?;
                 }
                 (TLS_REQUEST | GSS_REQUEST, _) => self.link.socket.send(b"N").await?,
                 (CANCEL_REQUEST, _) => {
@@ -188,7 +189,7 @@ impl Startup<'_> {
     /// Returns the role, and the catalog that has it.
     async fn authenticate(&mut self, name: &str) -> Result<(Rc<Catalog>, Role), Closed> {
         let Frontend { options, client, engine, .. } = self.frontend;
-        let shuns_tls = options.tls.is_some() && !self.encrypted;
+        let shuns_tls = options.tls.is_some() && self.tls.is_none();
         let is_trusted = !needs_password(name, self.peer.ip(), options.insecure, shuns_tls)?;
         // A node with certificates is in earnest, and the users of its machine are strangers too.
         let is_in_earnest = options.tls.is_some() && !options.insecure;
@@ -246,14 +247,19 @@ impl Startup<'_> {
     }
 
     async fn challenge(&mut self, verifier: &Verifier) -> Result<bool, Closed> {
-        let first = self.ask(Authentication::Sasl, &format!("{MECHANISM}\0\0")).await?;
+        let end_point = self.tls.as_ref().and_then(|it| it.end_point);
+        let bound = end_point.map(|_| format!("{BOUND_MECHANISM}\0")).unwrap_or_default();
+        let first = self.ask(Authentication::Sasl, &format!("{bound}{MECHANISM}\0\0")).await?;
         let mut fields = Fields::new(&first);
-        if fields.string()? != MECHANISM {
-            return Err(violation("client selected an invalid SASL mechanism").into());
-        }
+        let binding = match (fields.string()?, &end_point) {
+            (BOUND_MECHANISM, Some(end_point)) => Binding::To(end_point.as_ref()),
+            (MECHANISM, Some(_)) => Binding::Declined,
+            (MECHANISM, None) => Binding::NotOffered,
+            _ => return Err(violation("client selected an invalid SASL mechanism").into()),
+        };
         let nonce = BASE64.encode(rand::random::<[u8; 18]>());
         let challenge =
-            Challenge::new(verifier, utf8(fields.value()?.unwrap_or_default())?, &nonce)?;
+            Challenge::new(verifier, binding, utf8(fields.value()?.unwrap_or_default())?, &nonce)?;
         let last = self.ask(Authentication::SaslContinue, &challenge.text).await?;
         let Some(proof) = challenge.check(utf8(&last)?)? else { return Ok(false) };
         self.link.output.authentication(Authentication::SaslFinal, &proof);

@@ -21,6 +21,9 @@ pub const HIGHEST_SQL: u16 = u16::MAX - HTTP_OFFSET;
 
 /// A whole cluster may dial one node at once. The kernel lowers this to its own limit.
 pub const BACKLOG: usize = 8192;
+/// Room for all the clients of a node that has died.
+const LOBBY_SIZE: usize = 16_384;
+const ACCEPTS_IN_A_ROW: usize = 16;
 
 /// Listens without blocking. A process that was just killed keeps its ports for a moment, so a
 /// port in use is tried again before it counts as taken.
@@ -184,21 +187,28 @@ pub struct Lobby {
 }
 
 impl Lobby {
-    /// The next client, once there is room for it.
+    /// The next client, once there is room for it and its turn has come.
     pub async fn next(
         &mut self,
         listener: &tokio::net::TcpListener,
         strangers: &mut Strangers,
+        turn: impl Future<Output = ()>,
     ) -> (TcpStream, IpAddr) {
         if self.count == 0 {
             self.push(accept(listener, Callers::Clients).await);
         }
-        let mut room = pin!(strangers.make_room());
+        let mut room = pin!(async {
+            turn.await;
+            strangers.make_room().await;
+        });
         loop {
             tokio::select! {
                 biased;
                 () = &mut room => return self.pop().expect("somebody waits"),
                 client = accept(listener, Callers::Clients) => self.push(client),
+            }
+            if self.count.is_multiple_of(ACCEPTS_IN_A_ROW) {
+                tokio::task::yield_now().await;
             }
         }
     }
@@ -208,7 +218,7 @@ impl Lobby {
             Some((_, queue)) => queue.push_back(socket),
             None => self.queues.push_back((from.ip(), VecDeque::from([socket]))),
         }
-        if self.count < BACKLOG {
+        if self.count < LOBBY_SIZE {
             self.count += 1;
         } else if let Some((_, longest)) = self.queues.iter_mut().max_by_key(|it| it.1.len()) {
             longest.pop_back();

@@ -15,6 +15,7 @@ mod blocks;
 mod budget;
 mod by_address;
 mod catalog;
+mod certificates;
 mod clients;
 mod console;
 mod cores;

@@ -379,6 +379,18 @@ impl Settings {
         self.show(name, TransactionModes::default()).map_or("", |(_, value)| value)
     }
 
+    /// A parameter that is a length of time, with the unit of a bare number. None if it is 0.
+    pub fn span(&self, name: &'static str, unit: Duration) -> Option<Duration> {
+        let with_unit = || Some(Duration::from_millis(parameters::milliseconds(self.get(name))?));
+        let bare = self.get(name).trim().parse::<u32>().ok().map(|count| count * unit);
+        bare.or_else(with_unit).filter(|it| !it.is_zero())
+    }
+
+    pub fn has_same_keepalives(&self, other: &Settings) -> bool {
+        let is_tcps = |(name, _): &(&String, _)| name.starts_with("tcp_");
+        self.values.iter().filter(is_tcps).eq(other.values.iter().filter(is_tcps))
+    }
+
     /// What `RESET` would give a parameter, and where its present value came from.
     pub fn origin(&self, parameter: parameters::Parameter) -> (&str, &'static str) {
         let name = parameter.name.to_ascii_lowercase();

@@ -100,6 +100,10 @@ pub const MEANINGFUL: &[Parameter] = &[
     quiet("transaction_read_only", "off", Kind::Boolean),
     quiet("transform_null_equals", "off", Kind::Limited(only_off)),
     quiet("wal_sender_timeout", "1min", Kind::Timeout),
+    quiet("tcp_keepalives_count", "0", Kind::Any),
+    quiet("tcp_keepalives_idle", "0", Kind::Any),
+    quiet("tcp_keepalives_interval", "0", Kind::Any),
+    quiet("tcp_user_timeout", "0", Kind::Any),
 ];
 
 /// Facts about the server that clients ask for.
@@ -136,7 +140,6 @@ const WITHOUT_EFFECT: &str = "
     min_parallel_table_scan_size=8MB parallel_leader_participation=on parallel_setup_cost=1000
     parallel_tuple_cost=0.1 plan_cache_mode=auto random_page_cost=4 recursive_worktable_factor=10
     row_security=on seq_page_cost=1 stats_fetch_consistency=cache synchronize_seqscans=on
-    tcp_keepalives_count=0 tcp_keepalives_idle=0 tcp_keepalives_interval=0 tcp_user_timeout=0
     temp_buffers=8MB temp_file_limit=-1 temp_tablespaces= vacuum_cost_delay=0 vacuum_cost_limit=200
     vacuum_cost_page_dirty=20 vacuum_cost_page_hit=1 vacuum_cost_page_miss=2
     vacuum_failsafe_age=1600000000 vacuum_freeze_min_age=50000000 vacuum_freeze_table_age=150000000

@@ -13,6 +13,7 @@ use shardline_value::{SqlError, SqlState};
 use tokio::io::{AsyncRead, AsyncWrite, ReadBuf};
 use tokio::net::TcpStream;
 use tokio_rustls::TlsAcceptor;
+use tokio_rustls::server::TlsStream;
 
 use super::{Frame, violation};
 use crate::clock;
@@ -56,8 +57,28 @@ impl From<SqlError> for Closed {
     }
 }
 
-trait Stream: AsyncRead + AsyncWrite + Send + Unpin {}
-impl<T: AsyncRead + AsyncWrite + Send + Unpin> Stream for T {}
+trait Stream: AsyncRead + AsyncWrite + Send + Unpin {
+    fn tcp(&self) -> Option<&TcpStream>;
+}
+
+impl Stream for TcpStream {
+    fn tcp(&self) -> Option<&TcpStream> {
+        Some(self)
+    }
+}
+
+impl Stream for TlsStream<Box<dyn Stream>> {
+    fn tcp(&self) -> Option<&TcpStream> {
+        self.get_ref().0.tcp()
+    }
+}
+
+/// It stands in during a handshake.
+impl Stream for tokio::io::Empty {
+    fn tcp(&self) -> Option<&TcpStream> {
+        None
+    }
+}
 
 pub struct Socket {
     stream: Box<dyn Stream>,
@@ -81,6 +102,10 @@ impl Socket {
             unwanted: 0,
             ended: false,
         }
+    }
+
+    pub fn tcp(&self) -> Option<&TcpStream> {
+        self.stream.tcp()
     }
 
     /// Agrees to the client's request for TLS, and shakes hands.

@@ -1,7 +1,6 @@
 //! Who may use the HTTP port.
 
 use std::net::IpAddr;
-use std::sync::Arc;
 use std::time::Duration;
 
 use axum::Router;
@@ -21,7 +20,7 @@ use tokio::time::timeout;
 use tokio_io_timeout::TimeoutStream;
 use tokio_rustls::TlsAcceptor;
 
-use crate::certs::NodeCredentials;
+use crate::certs::Credentials;
 use crate::ports::{self, Callers, Strangers};
 
 const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(10);
@@ -32,19 +31,24 @@ const MOST_CONNECTIONS: u64 = 512;
 pub const REQUEST_BYTES: usize = 32 << 10;
 
 pub async fn require_token(
-    State(credentials): State<Option<Arc<NodeCredentials>>>,
+    State(credentials): State<Option<Credentials>>,
     request: Request,
     next: Next,
 ) -> Response {
-    let allowed = credentials.is_none_or(|credentials| {
-        let offered = offered_token(&request).unwrap_or_default();
-        offered.as_bytes().ct_eq(credentials.token.as_bytes()).into()
-    });
-    if allowed {
+    let Some(credentials) = credentials.as_ref().map(Credentials::current) else {
         return next.run(request).await;
+    };
+    let offered = offered_token(&request).unwrap_or_default();
+    let is_offered = |token: &String| bool::from(offered.as_bytes().ct_eq(token.as_bytes()));
+    let is_monitor = credentials.monitor_token.as_ref().is_some_and(is_offered);
+    if is_offered(&credentials.operator.token) || is_monitor && request.method().is_safe() {
+        return next.run(request).await;
+    } else if is_monitor {
+        return (StatusCode::FORBIDDEN, "monitor.token only reads; this needs admin.token\n")
+            .into_response();
     }
     let challenge = [(header::WWW_AUTHENTICATE, r#"Basic realm="Shardline""#)];
-    let advice = "give the text of admin.token, as a bearer token or as any user's password\n";
+    let advice = "give the text of admin.token or monitor.token, as a bearer token or as any user's password\n";
     (StatusCode::UNAUTHORIZED, challenge, advice).into_response()
 }
 
@@ -87,14 +91,14 @@ pub fn strangers() -> Strangers {
 pub async fn serve(
     listener: TcpListener,
     mut strangers: Strangers,
-    credentials: Option<Arc<NodeCredentials>>,
+    credentials: Option<Credentials>,
     app: Router,
 ) {
-    let acceptor = credentials.map(|it| TlsAcceptor::from(it.public.clone()));
     loop {
         let (socket, from) = ports::accept(&listener, Callers::Clients).await;
-        let (closed, acceptor, app) =
-            (strangers.admit(from.ip()).await, acceptor.clone(), app.clone());
+        let (closed, app) = (strangers.admit(from.ip()).await, app.clone());
+        let acceptor =
+            credentials.as_ref().map(|it| TlsAcceptor::from(it.current().public.config.clone()));
         let conversation = async move {
             let Some(tls) = acceptor else { return converse(socket, app).await };
             if let Ok(Ok(socket)) = timeout(HANDSHAKE_TIMEOUT, tls.accept(socket)).await {

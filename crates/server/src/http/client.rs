@@ -30,6 +30,13 @@ impl Api {
     }
 
     pub fn with_timeout(certs: Option<&Path>, timeout: Duration) -> Result<Api> {
+        Ok(Api::with_credentials(
+            certs.map(OperatorCredentials::load).transpose()?.as_ref(),
+            timeout,
+        ))
+    }
+
+    pub fn with_credentials(credentials: Option<&OperatorCredentials>, timeout: Duration) -> Api {
         let mut config = Agent::config_builder()
             .timeout_global(Some(timeout))
             .http_status_as_error(false)
@@ -37,16 +44,14 @@ impl Api {
             .input_buffer_size(BUFFER_BYTES)
             .output_buffer_size(BUFFER_BYTES)
             .proxy(None);
-        let credentials = certs.map(OperatorCredentials::load).transpose()?;
-        if let Some(OperatorCredentials { authority, .. }) = &credentials {
+        if let Some(OperatorCredentials { authorities, .. }) = credentials {
+            let roots = authorities.iter().map(|it| Certificate::from_der(it).to_owned());
             let tls = TlsConfig::builder()
-                .root_certs(RootCerts::new_with_certs(&[
-                    Certificate::from_der(authority).to_owned()
-                ]))
+                .root_certs(RootCerts::new_with_certs(&Vec::from_iter(roots)))
                 .unversioned_rustls_crypto_provider(certs::provider());
             config = config.tls_config(tls.build());
         }
-        Ok(Api { agent: config.build().into(), token: credentials.map(|given| given.token) })
+        Api { agent: config.build().into(), token: credentials.map(|given| given.token.clone()) }
     }
 
     /// It lists no member but the node itself.

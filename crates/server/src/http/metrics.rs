@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 use std::fmt;
 use std::sync::atomic::{AtomicU64, Ordering};
-use std::time::Duration;
+use std::time::{Duration, UNIX_EPOCH};
 
 use axum::extract::State;
 use axum::http::header;
@@ -90,7 +90,7 @@ impl Snapshot {
         let row_bytes = status.copies.iter().map(|copy| copy.bytes).sum();
         let nodes = status.members.iter().filter(|member| member.is_present()).count() as u64;
         #[rustfmt::skip]
-        let plain = vec![
+        let mut plain = vec![
             (Gauge, "connections", "Open SQL connections", sql.connections),
             (Counter, "connections_accepted_total", "SQL connections made", sql.connections_accepted),
             (Counter, "logins_failed_total", "Logins refused", sql.logins_failed),
@@ -122,6 +122,11 @@ impl Snapshot {
             (Gauge, "memory_limit_bytes", "The --memory-limit", memory.limit),
             (Gauge, "memory_limit_reached", "1 while adding data is refused", memory.is_short().into()),
         ];
+        plain.extend(server.credentials.as_ref().map(|credentials| {
+            let end = credentials.current().ends_at.duration_since(UNIX_EPOCH).unwrap_or_default();
+            let help = "When the node's certificate expires, in Unix time";
+            (Gauge, "certificate_expiry_timestamp_seconds", help, end.as_secs())
+        }));
         // An alert on stalled replicas should find a zero, not a gap.
         let mut replicas = BTreeMap::from([("stalled", 0)]);
         for copy in &status.copies {

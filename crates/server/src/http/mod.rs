@@ -1,7 +1,7 @@
 //! A node's HTTP port: health checks, metrics, administration and the console.
 //!
 //! It has a thread of its own, so that encoding answers and shaking hands never delay a payment.
-//! With credentials it speaks only TLS, and all but the health checks need the administrator's token.
+//! With credentials it speaks only TLS, and all but the health checks need a token.
 
 mod access;
 pub mod admin;
@@ -11,8 +11,6 @@ mod health;
 mod metrics;
 
 use std::collections::BTreeMap;
-use std::path::Path;
-use std::sync::Arc;
 
 use anyhow::Result;
 use axum::Router;
@@ -20,7 +18,7 @@ use axum::extract::DefaultBodyLimit;
 use axum::routing::get;
 use tokio::net::TcpListener;
 
-use crate::certs::NodeCredentials;
+use crate::certs::Credentials;
 use crate::node::Handle;
 
 fn add_counts<K: Ord>(mut sums: BTreeMap<K, u64>, more: BTreeMap<K, u64>) -> BTreeMap<K, u64> {
@@ -31,13 +29,12 @@ fn add_counts<K: Ord>(mut sums: BTreeMap<K, u64>, more: BTreeMap<K, u64>) -> BTr
 pub fn start(
     listener: std::net::TcpListener,
     node: Handle,
-    credentials: Option<Arc<NodeCredentials>>,
-    certs: Option<&Path>,
+    credentials: Option<Credentials>,
 ) -> Result<()> {
     let guarded = Router::new()
         .route("/metrics", get(metrics::scrape))
         .merge(admin::routes())
-        .merge(console::routes(certs)?);
+        .merge(console::routes(credentials.clone()));
     let is_local = credentials.is_none() && listener.local_addr()?.ip().is_loopback();
     let guarded = match is_local {
         true => guarded.layer(axum::middleware::from_fn(access::require_local_names)),

@@ -7,7 +7,6 @@
 use std::io;
 use std::net::SocketAddr;
 use std::os::fd::AsRawFd;
-use std::sync::Arc;
 use std::time::Duration;
 
 use rustls::pki_types::ServerName;
@@ -21,7 +20,7 @@ use tokio_rustls::{TlsAcceptor, TlsConnector, TlsStream};
 
 use super::frame::{self, Kind};
 use super::wire::Wire;
-use crate::certs::{NodeCredentials, PEER_NAME};
+use crate::certs::{Credentials, PEER_NAME};
 
 /// TCP repeats a lost SYN after one second, then two, then four. A fresh attempt this often finds a
 /// healed network sooner, and the earlier ones go on in case it is only slow.
@@ -58,7 +57,7 @@ impl Stream for TlsStream<TcpStream> {
 }
 
 /// With credentials, each end proves to the other that it is one of the cluster's nodes.
-pub type Tls = Option<Arc<NodeCredentials>>;
+pub type Tls = Option<Credentials>;
 
 /// A connection whose other end has sent its hello.
 pub struct Opened {
@@ -107,7 +106,8 @@ async fn attempt(address: String, tls: Tls) -> io::Result<Opened> {
         None => Box::new(connected?),
         Some(tls) => {
             let name = ServerName::try_from(PEER_NAME).expect("a valid name");
-            let handshake = TlsConnector::from(tls.peer_client.clone()).connect(name, connected?);
+            let handshake =
+                TlsConnector::from(tls.current().peer_client.clone()).connect(name, connected?);
             Box::new(TlsStream::from(THREAD.run(handshake).await?))
         }
     };
@@ -132,7 +132,7 @@ pub async fn answer(socket: TcpStream, tls: &Tls, own: Hello) -> io::Result<Open
         let mut stream: Box<dyn Stream> = match tls {
             None => Box::new(socket),
             Some(tls) => {
-                let handshake = TlsAcceptor::from(tls.peer_server.clone()).accept(socket);
+                let handshake = TlsAcceptor::from(tls.current().peer_server.clone()).accept(socket);
                 Box::new(TlsStream::from(THREAD.run(handshake).await?))
             }
         };

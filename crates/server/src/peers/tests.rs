@@ -104,8 +104,8 @@ async fn until(mut condition: impl FnMut() -> bool) {
 
 fn credentials() -> Tls {
     let dir = tempfile::tempdir().unwrap();
-    certs::make(dir.path(), Vec::new()).unwrap();
-    Some(Arc::new(NodeCredentials::load(dir.path()).unwrap()))
+    certs::make(dir.path(), Vec::new(), certs::DAY).unwrap();
+    Some(NodeCredentials::load(dir.path()).unwrap().into())
 }
 
 #[test]

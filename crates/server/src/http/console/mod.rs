@@ -10,11 +10,9 @@ mod stats;
 mod tests;
 mod view;
 
-use std::path::Path;
-use std::sync::{Arc, Mutex};
+use std::sync::{Arc, Mutex, Weak};
 use std::time::{Duration, Instant, SystemTime};
 
-use anyhow::Result;
 use axum::body::Bytes;
 use axum::extract::State;
 use axum::http::header;
@@ -23,6 +21,7 @@ use axum::routing::get;
 use axum::{Json, Router};
 use shardline_replication::{Member, Status};
 
+use crate::certs::{Credentials, NodeCredentials};
 use crate::http::client::{Api, for_all};
 use crate::node::Handle;
 use stats::NodeStats;
@@ -48,14 +47,16 @@ const POLICY: &str = "default-src 'self'; img-src data:; frame-ancestors 'none'"
 
 struct Console {
     api: Api,
+    credentials: Option<Credentials>,
+    api_credentials: Weak<NodeCredentials>,
     watch: Watch,
     /// The last view as JSON, and until when it is fresh enough.
     latest: Option<(Bytes, Instant)>,
 }
 
-pub fn routes(certs: Option<&Path>) -> Result<Router<Handle>> {
-    let console =
-        Console { api: Api::with_timeout(certs, TIMEOUT)?, watch: Watch::default(), latest: None };
+pub fn routes(credentials: Option<Credentials>) -> Router<Handle> {
+    let (api, watch) = (Api::with_credentials(None, TIMEOUT), Watch::default());
+    let console = Console { api, credentials, api_credentials: Weak::new(), watch, latest: None };
     let console = Arc::new(Mutex::new(console));
     let mut router = Router::new()
         .route(
@@ -69,7 +70,7 @@ pub fn routes(certs: Option<&Path>) -> Result<Router<Handle>> {
         let headers = [(header::CONTENT_TYPE, kind), (header::CONTENT_SECURITY_POLICY, POLICY)];
         router = router.route(path, get(move || std::future::ready((headers.clone(), text))));
     }
-    Ok(router)
+    router
 }
 
 async fn view(node: Handle, console: Arc<Mutex<Console>>) -> impl IntoResponse {
@@ -85,6 +86,12 @@ impl Console {
         let began = Instant::now();
         if let Some((json, _)) = self.latest.as_ref().filter(|(_, until)| began < *until) {
             return json.clone();
+        }
+        if let Some(current) = self.credentials.as_ref().map(Credentials::current)
+            && self.api_credentials.as_ptr() != Arc::as_ptr(&current)
+        {
+            self.api = Api::with_credentials(Some(&current.operator), TIMEOUT);
+            self.api_credentials = Arc::downgrade(&current);
         }
         let members: Vec<Member> = status.members.into_iter().filter(Member::is_present).collect();
         let all_stats =

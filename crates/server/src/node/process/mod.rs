@@ -46,6 +46,7 @@ pub struct Server {
     pub peers: Rc<Peers>,
     pub common: Arc<Common>,
     pub memory: MemoryWatch,
+    pub credentials: Option<crate::certs::Credentials>,
 }
 
 impl Server {
@@ -73,7 +74,7 @@ pub async fn serve(setup: Setup) -> Result<Infallible> {
     let inboxes = Arc::new(Inboxes { dealer: first.dealer(), all });
     let wakers = inboxes.all.iter().cloned().map(Waker::from).collect();
     let options = shardline_postgres::Options {
-        tls: credentials.as_ref().map(|credentials| credentials.public.clone()),
+        tls: credentials.clone().map(|it| Arc::new(move || it.current().public.clone()) as _),
         insecure: args.insecure,
         max_connections: args.max_connections,
         roster: Arc::default(),
@@ -117,9 +118,16 @@ pub async fn serve(setup: Setup) -> Result<Infallible> {
             .with_context(|| format!("could not start {cores} threads; give fewer --cores"))?;
     }
 
-    let server = Rc::new(Server { shard: shard.clone(), peers, common: common.clone(), memory });
+    let server = Rc::new(Server {
+        shard: shard.clone(),
+        peers,
+        common: common.clone(),
+        credentials: credentials.clone(),
+        memory,
+    });
     let handle = Handle::start(server.clone(), &remotes);
-    http::start(http_listener, handle, credentials, args.certs.as_deref())?;
+    http::start(http_listener, handle, credentials.clone())?;
+    credentials.into_iter().for_each(|it| _ = spawn_local(it.warn_of_expiry()));
     spawn_local(guards::stamp_while_unwitnessed(server.clone()));
     spawn_local(clients::accept(sql_listener, shard.clone(), remotes));
 

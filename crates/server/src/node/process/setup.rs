@@ -1,20 +1,19 @@
 //! What a process settles before it has a shard.
 
 use std::num::NonZero;
-use std::sync::Arc;
 
 use anyhow::Result;
 use shardline_replication::{Config, Incarnation};
 
 use super::{Directory, cores, disk, memory};
-use crate::certs::NodeCredentials;
+use crate::certs::Credentials;
 use crate::node::args::{Args, Sockets};
 use crate::tuning::affinity;
 
 pub struct Setup {
     pub args: Args,
     pub sockets: Sockets,
-    pub credentials: Option<Arc<NodeCredentials>>,
+    pub credentials: Option<Credentials>,
     pub directory: Directory,
     pub config: Config,
     pub memory_limit: u64,
@@ -25,8 +24,7 @@ impl Setup {
     /// Checks the arguments, and locks the data directory.
     pub fn claim(args: Args) -> Result<Setup> {
         let sockets = args.sockets()?;
-        let credentials =
-            args.certs.as_deref().map(NodeCredentials::load).transpose()?.map(Arc::new);
+        let credentials = Credentials::follow(args.certs.as_deref())?;
         let directory = Directory::claim(&args.dir)?;
         let profile = args.profile(args.name.clone().or_else(|| directory.name()), &sockets);
         directory.note_copied_files()?;

@@ -4,88 +4,84 @@
 //! what makes a process one of the cluster's nodes. Nodes trust each other fully, so they share one
 //! certificate, and a node that is added needs no more than a copy of the files.
 
+mod issue;
+mod reload;
+
 use std::fs;
-use std::io::Write;
-use std::os::unix::fs::OpenOptionsExt;
 use std::path::Path;
 use std::sync::Arc;
 use std::time::{Duration, SystemTime};
 
 use anyhow::{Context, Result, ensure};
-use base64::prelude::*;
-use rcgen::{CertificateParams, DnType, ExtendedKeyUsagePurpose, Issuer, KeyPair, KeyUsagePurpose};
+pub use issue::{add_authority, make, retire_authorities};
+pub use reload::Credentials;
 use rustls::pki_types::pem::PemObject;
 use rustls::pki_types::{CertificateDer, PrivateKeyDer, UnixTime};
 use rustls::server::WebPkiClientVerifier;
 use rustls::time_provider::TimeProvider;
 use rustls::{ClientConfig, RootCertStore, ServerConfig};
+use shardline_postgres::Tls;
+use x509_cert::TbsCertificate;
+use x509_cert::der::Decode;
 
 pub const AUTHORITY: &str = "ca.pem";
 pub const AUTHORITY_KEY: &str = "ca.key";
 pub const NODE: &str = "node.pem";
 pub const NODE_KEY: &str = "node.key";
 pub const TOKEN: &str = "admin.token";
+pub const MONITOR_TOKEN: &str = "monitor.token";
 
 /// The name that nodes expect of each other, whatever address they dial.
 pub const PEER_NAME: &str = "node.shardline.internal";
 
-pub fn make(dir: &Path, mut hosts: Vec<String>) -> Result<()> {
-    fs::create_dir_all(dir).with_context(|| format!("could not create {}", dir.display()))?;
-    let authority = authority(dir)?;
-
-    hosts.extend([PEER_NAME, "localhost", "127.0.0.1", "::1"].map(String::from));
-    let mut params = CertificateParams::new(hosts).context("not a host name or an address")?;
-    params.distinguished_name.push(DnType::CommonName, "Shardline node");
-    params.use_authority_key_identifier_extension = true;
-    params.extended_key_usages =
-        vec![ExtendedKeyUsagePurpose::ServerAuth, ExtendedKeyUsagePurpose::ClientAuth];
-    let key = KeyPair::generate()?;
-    write(dir, NODE, &params.signed_by(&key, &authority)?.pem(), PUBLIC)?;
-    write(dir, NODE_KEY, &key.serialize_pem(), SECRET)?;
-
-    if !dir.join(TOKEN).exists() {
-        let mut secret = [0; 32];
-        getrandom::fill(&mut secret)?;
-        write(dir, TOKEN, &(BASE64_URL_SAFE_NO_PAD.encode(secret) + "\n"), SECRET)?;
-    }
-    Ok(())
-}
-
-/// The directory's authority, which is made if it has none.
-fn authority(dir: &Path) -> Result<Issuer<'static, KeyPair>> {
-    let mut params = CertificateParams::default();
-    params.distinguished_name.push(DnType::CommonName, "Shardline cluster authority");
-    params.is_ca = rcgen::IsCa::Ca(rcgen::BasicConstraints::Constrained(0));
-    params.key_usages = vec![KeyUsagePurpose::KeyCertSign, KeyUsagePurpose::CrlSign];
-    if dir.join(AUTHORITY).exists() {
-        return Ok(Issuer::new(params, KeyPair::from_pem(&read(dir, AUTHORITY_KEY)?)?));
-    }
-    let key = KeyPair::generate()?;
-    write(dir, AUTHORITY_KEY, &key.serialize_pem(), SECRET)?;
-    write(dir, AUTHORITY, &params.self_signed(&key)?.pem(), PUBLIC)?;
-    Ok(Issuer::new(params, key))
-}
-
-const PUBLIC: u32 = 0o644;
-const SECRET: u32 = 0o600;
-
-fn write(dir: &Path, name: &str, text: &str, mode: u32) -> Result<()> {
-    let path = dir.join(name);
-    let file = fs::File::options().write(true).create(true).truncate(true).mode(mode).open(&path);
-    file.and_then(|mut file| file.write_all(text.as_bytes()))
-        .with_context(|| format!("could not write {}", path.display()))
-}
+pub const DAY: Duration = Duration::from_secs(86_400);
 
 fn read(dir: &Path, name: &str) -> Result<String> {
     let path = dir.join(name);
-    fs::read_to_string(&path).with_context(|| format!("could not read {}", path.display()))
+    let text =
+        fs::read_to_string(&path).with_context(|| format!("could not read {}", path.display()))?;
+    Ok(text.replace('\u{FEFF}', ""))
 }
 
-fn read_pem<T: PemObject>(dir: &Path, name: &str) -> Result<T> {
+/// At least one.
+fn read_pem<T: PemObject>(dir: &Path, name: &str) -> Result<Vec<T>> {
+    let all: Result<Vec<T>, _> = T::pem_slice_iter(read(dir, name)?.as_bytes()).collect();
     // The parser's own message may quote the file, which may be a key.
-    T::from_pem_slice(read(dir, name)?.as_bytes())
-        .ok()
+    (all.ok().filter(|all| !all.is_empty()))
         .with_context(|| format!("{} is not in PEM form", dir.join(name).display()))
+}
+
+fn read_certificates(dir: &Path, name: &str) -> Result<Vec<CertificateDer<'static>>> {
+    read_pem(dir, name)
+}
+
+fn read_token(dir: &Path, name: &str) -> Result<String> {
+    let token = read(dir, name)?.trim().to_owned();
+    ensure!(token.len() >= 16, "{} is too short to be a secret", dir.join(name).display());
+    Ok(token)
+}
+
+fn parse(certificate: &CertificateDer) -> Result<TbsCertificate> {
+    Ok(x509_cert::Certificate::from_der(certificate)
+        .context("a certificate is malformed")?
+        .tbs_certificate)
+}
+
+fn end_of(certificate: &CertificateDer) -> Result<SystemTime> {
+    Ok(SystemTime::UNIX_EPOCH + parse(certificate)?.validity.not_after.to_unix_duration())
+}
+
+fn roots_of(authorities: &[CertificateDer<'static>]) -> Result<Arc<RootCertStore>> {
+    let mut roots = RootCertStore::empty();
+    authorities.iter().try_for_each(|it| roots.add(it.clone()))?;
+    Ok(Arc::new(roots))
+}
+
+fn check_chain(chain: &[CertificateDer], authorities: &[CertificateDer<'static>]) -> Result<()> {
+    let verifier = WebPkiClientVerifier::builder_with_provider(roots_of(authorities)?, provider());
+    let now = PlausibleClock(SystemTime::now).current_time().expect("it always has a time");
+    verifier.build()?.verify_client_cert(&chain[0], &chain[1..], now)?;
+    Ok(())
 }
 
 #[expect(deprecated, reason = "ring lacks post-quantum key exchange, but builds in seconds")]
@@ -95,25 +91,34 @@ pub fn provider() -> Arc<rustls::crypto::CryptoProvider> {
 
 /// What an operator's command needs in order to reach a node's HTTP port.
 pub struct OperatorCredentials {
-    pub authority: CertificateDer<'static>,
+    pub authorities: Vec<CertificateDer<'static>>,
     pub token: String,
 }
 
 impl OperatorCredentials {
+    /// With the administrator's token, unless the directory has only the monitor's.
     pub fn load(dir: &Path) -> Result<OperatorCredentials> {
-        let token = read(dir, TOKEN)?.trim().to_owned();
-        ensure!(token.len() >= 16, "{} is too short to be a secret", dir.join(TOKEN).display());
-        Ok(OperatorCredentials { authority: read_pem(dir, AUTHORITY)?, token })
+        let is_monitor = !dir.join(TOKEN).exists() && dir.join(MONITOR_TOKEN).exists();
+        OperatorCredentials::with_token(dir, if is_monitor { MONITOR_TOKEN } else { TOKEN })
+    }
+
+    fn with_token(dir: &Path, name: &str) -> Result<OperatorCredentials> {
+        let token = read_token(dir, name)?;
+        Ok(OperatorCredentials { authorities: read_certificates(dir, AUTHORITY)?, token })
     }
 }
 
 /// What a node needs for its three ports.
 pub struct NodeCredentials {
     /// For SQL and HTTP, whose callers prove themselves by a password or the token.
-    pub public: Arc<ServerConfig>,
+    pub public: Tls,
     pub peer_server: Arc<ServerConfig>,
     pub peer_client: Arc<ClientConfig>,
-    pub token: String,
+    pub operator: OperatorCredentials,
+    /// Good only for reading.
+    pub monitor_token: Option<String>,
+    pub ends_at: SystemTime,
+    chain: Vec<CertificateDer<'static>>,
 }
 
 /// The clock by which certificates are judged. One that reads a time before this release is wrong,
@@ -134,14 +139,20 @@ impl NodeCredentials {
         NodeCredentials::with_clock(dir, SystemTime::now)
     }
 
+    /// Whether a node with these files would accept another with the same.
+    pub fn check(&self) -> Result<()> {
+        check_chain(&self.chain, &self.operator.authorities).with_context(|| {
+            format!("{NODE} has expired, or no authority in {AUTHORITY} has signed it")
+        })
+    }
+
     fn with_clock(dir: &Path, now: fn() -> SystemTime) -> Result<NodeCredentials> {
         let clock = Arc::new(PlausibleClock(now));
-        let OperatorCredentials { authority, token } = OperatorCredentials::load(dir)?;
-        let chain = vec![read_pem::<CertificateDer>(dir, NODE)?];
-        let key: PrivateKeyDer = read_pem(dir, NODE_KEY)?;
-        let mut roots = RootCertStore::empty();
-        roots.add(authority)?;
-        let roots = Arc::new(roots);
+        let operator = OperatorCredentials::with_token(dir, TOKEN)?;
+        let monitor_token =
+            dir.join(MONITOR_TOKEN).exists().then(|| read_token(dir, MONITOR_TOKEN));
+        let (chain, roots) = (read_certificates(dir, NODE)?, roots_of(&operator.authorities)?);
+        let key: PrivateKeyDer = read_pem(dir, NODE_KEY)?.swap_remove(0);
 
         let public = ServerConfig::builder_with_provider(provider())
             .with_safe_default_protocol_versions()?
@@ -155,12 +166,15 @@ impl NodeCredentials {
         let peer_client = ClientConfig::builder_with_details(provider(), clock)
             .with_safe_default_protocol_versions()?
             .with_root_certificates(roots)
-            .with_client_auth_cert(chain, key)?;
+            .with_client_auth_cert(chain.clone(), key)?;
         Ok(NodeCredentials {
-            public: Arc::new(public),
+            public: Tls::new(public, &chain[0]),
             peer_server: Arc::new(peer_server),
             peer_client: Arc::new(peer_client),
-            token,
+            operator,
+            monitor_token: monitor_token.transpose()?,
+            ends_at: end_of(&chain[0])?,
+            chain,
         })
     }
 }
@@ -174,7 +188,7 @@ mod tests {
     #[tokio::test]
     async fn nodes_whose_clocks_read_1970_accept_each_other() {
         let dir = tempfile::tempdir().unwrap();
-        make(dir.path(), Vec::new()).unwrap();
+        make(dir.path(), Vec::new(), DAY).unwrap();
         let node = NodeCredentials::with_clock(dir.path(), || SystemTime::UNIX_EPOCH).unwrap();
         let (near, far) = tokio::io::duplex(1 << 16);
         let dial =

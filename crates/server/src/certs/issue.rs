@@ -1,0 +1,104 @@
+//! Makes and renews a cluster's credentials.
+
+use std::fs;
+use std::io::Write;
+use std::net::IpAddr;
+use std::os::unix::fs::OpenOptionsExt;
+use std::path::Path;
+use std::time::{Duration, SystemTime};
+
+use anyhow::{Context, Result};
+use base64::prelude::*;
+use rcgen::{CertificateParams, DnType, ExtendedKeyUsagePurpose, Issuer, KeyPair, KeyUsagePurpose};
+use x509_cert::ext::pkix::SubjectAltName;
+use x509_cert::ext::pkix::name::GeneralName;
+
+use super::{
+    AUTHORITY, AUTHORITY_KEY, DAY, MONITOR_TOKEN, NODE, NODE_KEY, PEER_NAME, TOKEN, check_chain,
+    end_of, parse, read, read_certificates,
+};
+
+const AUTHORITY_DAYS: u32 = 3650;
+const PUBLIC: u32 = 0o644;
+const SECRET: u32 = 0o600;
+
+/// Gives the nodes a new key and certificate, and makes whatever else is missing. With no hosts, the
+/// certificate names those of the one that it replaces.
+pub fn make(dir: &Path, mut hosts: Vec<String>, lifetime: Duration) -> Result<()> {
+    fs::create_dir_all(dir).with_context(|| format!("could not create {}", dir.display()))?;
+    if !dir.join(AUTHORITY).exists() {
+        add_authority(dir, lifetime)?;
+    }
+    let authority = Issuer::new(authority(), KeyPair::from_pem(&read(dir, AUTHORITY_KEY)?)?);
+    if hosts.is_empty() && dir.join(NODE).exists() {
+        hosts = certified_hosts(dir)?;
+    }
+    hosts.extend([PEER_NAME, "localhost", "127.0.0.1", "::1"].map(String::from));
+    hosts.sort_unstable();
+    hosts.dedup();
+    let mut params = CertificateParams::new(hosts).context("not a host name or an address")?;
+    params.distinguished_name.push(DnType::CommonName, "Shardline node");
+    params.use_authority_key_identifier_extension = true;
+    params.extended_key_usages =
+        vec![ExtendedKeyUsagePurpose::ServerAuth, ExtendedKeyUsagePurpose::ClientAuth];
+    let last = end_of(&read_certificates(dir, AUTHORITY)?[0])?;
+    params.not_after = (SystemTime::now() + lifetime).min(last).into();
+    let key = KeyPair::generate()?;
+    write(dir, NODE, &params.signed_by(&key, &authority)?.pem(), PUBLIC)?;
+    write(dir, NODE_KEY, &key.serialize_pem(), SECRET)?;
+
+    for token in [TOKEN, MONITOR_TOKEN].into_iter().filter(|it| !dir.join(it).exists()) {
+        let mut secret = [0; 32];
+        getrandom::fill(&mut secret)?;
+        write(dir, token, &(BASE64_URL_SAFE_NO_PAD.encode(secret) + "\n"), SECRET)?;
+    }
+    Ok(())
+}
+
+fn authority() -> CertificateParams {
+    let mut params = CertificateParams::default();
+    params.distinguished_name.push(DnType::CommonName, "Shardline cluster authority");
+    params.is_ca = rcgen::IsCa::Ca(rcgen::BasicConstraints::Constrained(0));
+    params.key_usages = vec![KeyUsagePurpose::KeyCertSign, KeyUsagePurpose::CrlSign];
+    params
+}
+
+/// Puts a new authority before those that are trusted already. It signs from now on.
+pub fn add_authority(dir: &Path, least_lifetime: Duration) -> Result<()> {
+    let older = if dir.join(AUTHORITY).exists() { read(dir, AUTHORITY)? } else { String::new() };
+    let (mut params, key) = (authority(), KeyPair::generate()?);
+    params.not_after = (SystemTime::now() + least_lifetime.max(AUTHORITY_DAYS * DAY)).into();
+    write(dir, AUTHORITY_KEY, &key.serialize_pem(), SECRET)?;
+    write(dir, AUTHORITY, &(params.self_signed(&key)?.pem() + &older), PUBLIC)
+}
+
+/// Keeps only the newest, which must have signed the nodes' certificate.
+pub fn retire_authorities(dir: &Path) -> Result<()> {
+    const END: &str = "-----END CERTIFICATE-----";
+    let (authorities, chain) = (read_certificates(dir, AUTHORITY)?, read_certificates(dir, NODE)?);
+    check_chain(&chain, &authorities[..1])
+        .context("the nodes still need an older authority; run `shardline certs` first")?;
+    let text = read(dir, AUTHORITY)?;
+    write(dir, AUTHORITY, &format!("{}{END}\n", text.split(END).next().unwrap_or_default()), PUBLIC)
+}
+
+fn certified_hosts(dir: &Path) -> Result<Vec<String>> {
+    let names = parse(&read_certificates(dir, NODE)?[0])?.get::<SubjectAltName>()?;
+    let host = |name| match name {
+        GeneralName::DnsName(name) => Some(name.to_string()),
+        GeneralName::IpAddress(octets) => {
+            let short = <[u8; 4]>::try_from(octets.as_bytes()).map(IpAddr::from);
+            let long = <[u8; 16]>::try_from(octets.as_bytes()).map(IpAddr::from);
+            Some(short.or(long).ok()?.to_string())
+        }
+        _ => None,
+    };
+    Ok(names.into_iter().flat_map(|(_, names)| names.0).filter_map(host).collect())
+}
+
+fn write(dir: &Path, name: &str, text: &str, mode: u32) -> Result<()> {
+    let path = dir.join(name);
+    let file = fs::File::options().write(true).create(true).truncate(true).mode(mode).open(&path);
+    file.and_then(|mut file| file.write_all(text.as_bytes()))
+        .with_context(|| format!("could not write {}", path.display()))
+}

@@ -1,0 +1,111 @@
+//! Certificates that expire and are replaced while the cluster runs, and the two tokens.
+
+use std::fs;
+use std::path::Path;
+use std::process::Command;
+use std::time::SystemTime;
+
+use tempfile::TempDir;
+
+use crate::harness::{Cluster, eventually, fail, shardline, succeed};
+
+fn certs(dir: &Path, flags: &[&str]) -> Command {
+    let mut command = shardline();
+    command.args(["certs", "--dir"]).arg(dir).args(flags);
+    command
+}
+
+fn psql(cluster: &Cluster, node: u16, authority: &Path) -> Command {
+    let options = "sslmode=verify-full&channel_binding=require";
+    let url = format!("postgresql://gate:secret@{}/shardline?{options}", cluster.sql_address(node));
+    let mut psql = Command::new("psql");
+    psql.env("PGSSLROOTCERT", authority).args(["-XAt", &url, "-c", "SELECT 1"]);
+    psql
+}
+
+fn curl(cluster: &Cluster, dir: &Path, token: &str, path: &str) -> Command {
+    let token = fs::read_to_string(dir.join(token)).unwrap();
+    let mut curl = Command::new("curl");
+    curl.args(["-fsS", "--noproxy", "*", "--oauth2-bearer", token.trim(), "--cacert"]);
+    curl.arg(dir.join("ca.pem")).arg(format!("https://127.0.0.1:{}{path}", cluster.http_port(0)));
+    curl
+}
+
+fn days_left(cluster: &Cluster, dir: &Path) -> u64 {
+    let metrics = succeed(&mut curl(cluster, dir, "monitor.token", "/metrics"));
+    let name = "shardline_certificate_expiry_timestamp_seconds ";
+    let end: u64 = metrics.lines().find_map(|it| it.strip_prefix(name)).unwrap().parse().unwrap();
+    (end - SystemTime::UNIX_EPOCH.elapsed().unwrap().as_secs()).div_ceil(86_400)
+}
+
+/// Returns once each node has logged these words once more.
+fn hang_up(cluster: &Cluster, nodes: u16, words: &str) {
+    for node in 0..nodes {
+        let count = || cluster.messages(node).matches(words).count();
+        let before = count();
+        cluster.signal(node, rustix::process::Signal::HUP);
+        eventually(words, || count() > before);
+    }
+}
+
+#[test]
+fn the_authority_and_the_certificate_are_replaced_without_a_restart() {
+    let folder = TempDir::new().unwrap();
+    let (dir, old) = (folder.path(), &folder.path().join("old.pem"));
+    succeed(&mut certs(dir, &["--days", "3", "--host", "db1,192.0.2.7"]));
+    fs::copy(dir.join("ca.pem"), old).unwrap();
+    let cluster = Cluster::start_with(3, &["--certs", dir.to_str().unwrap()]);
+    let mut open = cluster.connect(0);
+    open.batch_execute("CREATE USER gate PASSWORD 'secret'").unwrap();
+    assert_eq!(days_left(&cluster, dir), 3);
+    assert!(cluster.messages(0).contains("running out"));
+
+    succeed(&mut certs(dir, &["--new-authority"]));
+    assert!(fail(&mut certs(dir, &["--retire-authorities"])).contains("still need"));
+    hang_up(&cluster, 3, "reloaded");
+    succeed(&mut psql(&cluster, 1, old));
+    for flags in [&[][..], &["--retire-authorities"]] {
+        succeed(&mut certs(dir, flags));
+        hang_up(&cluster, 3, "reloaded");
+    }
+    assert_eq!(days_left(&cluster, dir), 730);
+    assert!(fail(&mut psql(&cluster, 1, old)).contains("certificate verify failed"));
+    let mut openssl = Command::new("openssl");
+    let text = succeed(openssl.args(["x509", "-text", "-in"]).arg(dir.join("node.pem")));
+    assert!(text.contains("DNS:db1") && text.contains("192.0.2.7"));
+
+    // It trusts only the new authority, and must be let in by the two that have never stopped.
+    cluster.kill(2);
+    cluster.restart(2);
+    cluster.wait();
+    succeed(&mut psql(&cluster, 2, &dir.join("ca.pem")));
+
+    fs::copy(dir.join("ca.pem"), dir.join("new.pem")).unwrap();
+    fs::copy(old, dir.join("ca.pem")).unwrap();
+    hang_up(&cluster, 1, "keeping the old");
+    succeed(&mut psql(&cluster, 0, &dir.join("new.pem")));
+    open.batch_execute("CREATE TABLE still_here ()").unwrap();
+}
+
+#[test]
+fn the_monitors_token_reads_and_gives_no_orders() {
+    let (folder, own) = (TempDir::new().unwrap(), TempDir::new().unwrap());
+    succeed(&mut certs(folder.path(), &[]));
+    let cluster = Cluster::start_with(1, &["--certs", folder.path().to_str().unwrap()]);
+    for file in ["ca.pem", "monitor.token"] {
+        fs::copy(folder.path().join(file), own.path().join(file)).unwrap();
+    }
+    let mut status = shardline();
+    status.args(["cluster", "status", "--address", &format!("127.0.0.1:{}", cluster.http_port(0))]);
+    succeed(status.env("SHARDLINE_CERTS", own.path()));
+    let mut order = curl(&cluster, own.path(), "monitor.token", "/admin/order");
+    assert!(fail(order.args(["--json", "{}"])).contains("403"));
+}
+
+#[test]
+fn a_node_without_certificates_outlives_a_hangup() {
+    let cluster = Cluster::start(1);
+    let mut open = cluster.connect(0);
+    cluster.signal(0, rustix::process::Signal::HUP);
+    open.batch_execute("SELECT pg_sleep(0.2)").unwrap();
+}

@@ -28,6 +28,11 @@ pub trait Engine {
         Vec::new()
     }
 
+    /// Whether commits that publish must be fed in real-time order, whatever the clocks say.
+    fn needs_tickets(&self, _catalog: &Catalog) -> bool {
+        true
+    }
+
     /// What an event is about, if some readers have no need of it.
     fn topic(&self, _event: &[u8]) -> Option<u32> {
         None

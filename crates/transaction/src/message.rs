@@ -411,6 +411,8 @@ pub(crate) enum Body {
         taker: AttemptId,
         unused: std::ops::Range<u64>,
     },
+    /// Answered by a new generation; see `feed::ticket`. Since cluster version 4.
+    Ticket,
 }
 
 /// An interactive transaction, passed from its gateway to the partition that is to commit it.

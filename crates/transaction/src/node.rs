@@ -452,6 +452,7 @@ impl Node {
             let branches: usize = state.primaries.values().map(|p| p.branches.len()).sum();
             self.poll_every.set((TICK_A_BRANCH * branches as u32).clamp(TICK, TIDY));
             state.flow_control.borrow_mut().expire(2 * commit_time(&state.replication), now);
+            self.shared.fetch_wanted_tickets(state);
             state.settle_shares();
             state.poll_requests(None);
             state.poll_attempts(None);

@@ -4,7 +4,7 @@
 
 use std::collections::BTreeMap;
 
-use shardline_transaction::feed::{Position, Timestamp, Width};
+use shardline_transaction::feed::{Position, Span, Timestamp, Width};
 
 use super::model::Model;
 use super::order::check_order;
@@ -105,13 +105,14 @@ pub fn check_feed(history: &History, audit: EntryId, consumer: &Consumer) -> Res
     check_order(claims, &fed).map_err(|at| format!("a reader contradicts the feed's order:{at}"))
 }
 
-/// Readers number a commit's events within the microseconds that it has to itself.
+/// Readers number a commit's events within its span, or the microseconds that it has to itself.
 fn check_timestamp(previous: Timestamp, events: &[(Position, Published)]) -> Result<(), &str> {
     let commit = events[0].0.timestamp;
     let width = Width::of(commit);
-    if events.len() as u64 > width.most_events() {
+    let span = Span::of(commit);
+    if events.len() as u64 > span.map_or(width.most_events(), Span::most_events) {
         Err("a commit has more events than numbers")
-    } else if previous.micros() + width.micros() > commit.micros() {
+    } else if span.is_none() && previous.micros() + width.micros() > commit.micros() {
         Err("a commit's numbers overlap the previous one's")
     } else if events.iter().any(|it| matches!(it.1, Published::Deadline(last) if commit > last)) {
         Err("a commit is past its deadline")

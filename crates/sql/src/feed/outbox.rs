@@ -7,12 +7,12 @@ use std::time::Duration;
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 use serde_bytes::ByteBuf;
-use shardline_transaction::feed::{Position, Timestamp};
+use shardline_transaction::feed::{Position, Span, Timestamp};
 use shardline_transaction::{Client, Failure, PartitionId, Txn};
 use shardline_value::{Lsn, Result};
 use xxhash_rust::xxh3::xxh3_64;
 
-use super::{Event, Order, position_after};
+use super::{Event, Order, position_of_snapshot};
 use crate::catalog::Oid;
 use crate::execute::Flow;
 use crate::job::{self, Job};
@@ -140,24 +140,39 @@ pub struct Entry {
 
 impl Entry {
     pub fn bytes(&self) -> usize {
-        self.bytes.len() + self.rows.as_ref().map_or(0, |(old, new)| old.len() + new.len())
+        size_of::<Key>()
+            + self.bytes.len()
+            + self.rows.as_ref().map_or(0, |(old, new)| old.len() + new.len())
     }
 
     pub fn writes_row(&self) -> bool {
         super::row_of(&self.bytes).is_some()
     }
 
-    pub fn event(&self) -> Result<Event<'_>> {
-        job::decode::<(Order, Event)>(&self.bytes).map(|(_, event)| event)
+    /// `None` if it only stands for a commit that the reader must count to number the others.
+    pub fn event(&self) -> Result<Option<Event<'_>>> {
+        let decode = || job::decode::<(Order, Event)>(&self.bytes).map(|(_, event)| event);
+        (!self.bytes.is_empty()).then(decode).transpose()
     }
 }
 
 impl Selection {
     fn has(&self, event: &Event) -> bool {
-        let Event::Row { table, hash, .. } = event else { return true };
-        self.0.get(table).is_some_and(|share| {
-            share.zip(*hash).is_none_or(|(it, hash)| hash.checked_rem(it.count) == Some(it.number))
-        })
+        let Event::Row { table, .. } = event else { return true };
+        self.0.get(table).is_some_and(|share| share.is_none_or(|it| it.has(event)))
+    }
+
+    /// The share that all its tables are confined to.
+    fn common_share(&self) -> Option<Share> {
+        let first = *self.0.values().next()?;
+        first.filter(|_| self.0.values().all(|it| *it == first))
+    }
+}
+
+impl Share {
+    fn has(self, event: &Event) -> bool {
+        let Event::Row { hash: Some(hash), .. } = event else { return true };
+        hash.checked_rem(self.count) == Some(self.number)
     }
 }
 
@@ -218,7 +233,7 @@ pub fn snapshot_job() -> Vec<u8> {
 /// Where the feed goes on from the snapshot.
 pub fn snapshot_position(reply: &[u8]) -> Result<Lsn> {
     let late = || error!(ACTIVE_SQL_TRANSACTION, "a snapshot must be taken before any query");
-    job::decode::<Option<Timestamp>>(reply)?.map(position_after).ok_or_else(late)
+    job::decode::<Option<Timestamp>>(reply)?.map(position_of_snapshot).ok_or_else(late)
 }
 
 fn read(
@@ -234,13 +249,20 @@ fn read(
     if txn.dropped_topics()?.iter().any(is_missed) {
         return Ok(None);
     }
-    let (mut entries, mut bytes) = (Vec::new(), 0);
+    let (mut entries, mut bytes) = (Vec::<Entry>::new(), 0);
+    let share = selection.common_share();
     for event in found.events {
         bytes += event.bytes.len() + size_of::<Position>();
         let (order, decoded) = job::decode(&event.bytes)?;
-        if selection.has(&decoded) {
+        let key = (event.position.timestamp, event.position.transaction, order);
+        if !selection.has(&decoded) {
+            let is_counted = Span::of(key.0).is_some() && share.is_none_or(|it| it.has(&decoded));
+            if is_counted && entries.last().is_none_or(|last| last.key.1 != key.1) {
+                entries.push(Entry { key, bytes: ByteBuf::new(), rows: None });
+            }
+        } else {
             entries.push(Entry {
-                key: (event.position.timestamp, event.position.transaction, order),
+                key,
                 bytes: ByteBuf::from(event.bytes),
                 rows: event.rows.map(|(old, new)| (old.into_vec().into(), new.into_vec().into())),
             });

@@ -51,6 +51,7 @@ impl Alterations {
 impl Primary {
     /// Takes up the pointer that has just been committed. Without `altered`, anything may have been.
     pub fn follow_pointer(&mut self, pointer: Pointer, altered: Option<&[Space]>) {
+        self.mark_everything();
         let (old, new) = (self.catalog.version, pointer.version);
         match altered {
             None if (new.sequence, new.splits) == (old.sequence + 1, old.splits + 1) => {

@@ -161,6 +161,7 @@ impl State {
         if matches!(done.report, Report::Speculative(_)) {
             self.forecast.note_speculation(partition, now);
         }
+        attempt.participants.need.on_answer(&self.clock.tickets, done);
         if let Some(offer) = done.offer.take() {
             self.offers.accept((*offer).clone(), now);
             attempt.make_rare().shares.keep_offer(offer);

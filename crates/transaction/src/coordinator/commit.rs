@@ -111,11 +111,16 @@ impl Txn {
             let state = self.shared.state();
             state.cuts.watch.spares_readers(&state.replication) && !state.cuts.member.is_paused()
         } && !self.with_branch(|branch| branch.publishes())?;
-        self.with_attempt(|attempt, replication| {
+        let tickets = self.shared.state().clock.tickets.clone();
+        let ticket = self.with_attempt(|attempt, replication| {
             let queued = || attempt.participants.values().flat_map(|it| &it.unsent);
             let may_lock_more = attempt.participants.unanswered() > 0
                 || queued().any(|op| matches!(op, Op::Assumed(_) | Op::InShare(_)));
             let early = is_speculative || may_lock_more;
+            if attempt.tries.is_none() || !early && attempt.participants.values().next().is_some() {
+                let has_every_lock = !early && queued().next().is_none();
+                attempt.participants.need.on_prepares(&tickets, has_every_lock);
+            }
             let mut prepare = Finish::Prepare { coordinator: self.partition(), early };
             if spares_readers
                 && !early
@@ -130,7 +135,10 @@ impl Txn {
             }
             attempt
                 .send_to(replication, prepare, |_, it| !it.is_ready && it.registration.is_none());
-        })
+            let others = &attempt.participants;
+            (others.unanswered() > 0).then_some((others.need, others.have_published))
+        })?;
+        ticket.map_or(Ok(()), |(need, others_publish)| self.send_for_ticket(need, others_publish))
     }
 
     /// Commits, once all have voted but those that were too bulky to do so early.
@@ -156,14 +164,20 @@ impl Txn {
         if publishes {
             // One that can be run again had better wait without its locks.
             let limit = if can_retry { FAILOVER } else { GIVE_UP };
-            stamp = Some(Box::pin(self.stamp_from_oracle(self.most_events()?, limit)).await?);
+            let events = self.most_events()?;
+            let need = self.with_attempt(|attempt, _| attempt.participants.need)?;
+            let changes_catalog = self
+                .with_primary(|it, _| it.locks.writer_of(&Key::catalog_name()))?
+                == Some(self.attempt);
+            stamp = Some(match changes_catalog {
+                true => Box::pin(self.stamp_from_oracle(events, limit)).await?,
+                false => {
+                    Box::pin(self.stamp_for_feed(events, need.ticket, || self.involved(), limit))
+                        .await?
+                }
+            });
         } else if self.shared.state().cuts.member.is_paused() {
-            let others = self.with_attempt(|it, _| {
-                Vec::from_iter(
-                    it.participants.partitions().chain(it.share_owners().iter().copied()),
-                )
-            })?;
-            Box::pin(self.shared.until_resumed([others, vec![self.partition()]].concat())).await;
+            Box::pin(self.shared.until_resumed(self.involved()?)).await;
         }
         // One that prepared may turn out to have written nothing. Its locks last until the
         // coordinator has confirmed, and then an abort frees them as well as a commit would.
@@ -219,6 +233,13 @@ impl Txn {
             "commit_in_one_partition"
         });
         Ok(Decided { barrier, recorded: true })
+    }
+
+    fn involved(&self) -> Result<Vec<PartitionId>, Abort> {
+        self.with_attempt(|it, _| {
+            let others = it.participants.partitions().chain(it.share_owners().iter().copied());
+            others.chain([self.partition()]).collect()
+        })
     }
 
     /// Once all have voted: no fewer than the events that the attempt has published.

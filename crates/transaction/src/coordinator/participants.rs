@@ -12,6 +12,7 @@ use super::attempt::{Attempt, Phase};
 use super::flow_control::FlowControl;
 use super::poller::Poller;
 use super::readers::UnloggedReaders;
+use crate::feed::ticket::Need;
 use crate::message::{Bytes, Finish, Message, Op, Outcome, Registration, ToPrimary, Work};
 use crate::participant::work::refusal;
 use crate::state::tell;
@@ -28,6 +29,7 @@ pub(crate) struct Participants {
     pub(super) unanswered: usize,
     pub(super) answered_at: Time,
     pub(super) have_published: bool,
+    pub need: Need,
     /// Whether the job has returned, so that only the commit sends them anything.
     pub(super) are_ending: bool,
     pub(super) unlogged_readers: Option<UnloggedReaders>,

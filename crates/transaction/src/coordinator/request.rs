@@ -63,8 +63,10 @@ impl Shared {
         let gateway = from.peer;
         state.compare_ages(from, age);
         // A partition that is about to move may be waiting for those who need a stamp.
-        let finishing =
-            matches!(request.body, Body::Commit(_) | Body::Stamps { .. } | Body::WideStamps { .. });
+        let finishing = matches!(
+            request.body,
+            Body::Commit(_) | Body::Stamps { .. } | Body::WideStamps { .. } | Body::Ticket
+        );
         let age = if finishing { age } else { state.date(age) };
         let term = state.replication.term(here).filter(|&(first, latest)| {
             (first..=latest).contains(&request.epoch)
@@ -192,6 +194,7 @@ impl RequestContext {
             (Saved::Nothing, Body::WideStamps { above, widths }) => {
                 Box::pin(self.give_stamps(above, widths.into_iter())).await?
             }
+            (Saved::Nothing, Body::Ticket) => Box::pin(self.give_ticket()).await?,
             (Saved::Nothing, Body::RepairCatalog) => {
                 Box::pin(self.run_job(Job::RepairCatalog)).await?
             }
@@ -376,6 +379,19 @@ impl RequestContext {
         }
     }
 
+    /// At the oracle or a relay; see `feed::ticket`.
+    async fn give_ticket(&self) -> Option<Ending> {
+        let (generation, barrier) = if self.here == PartitionId::SYSTEM {
+            let opened = self.shared.open_generation().await;
+            (Some(opened), self.with_primary(|primary, node| primary.vouch_for(node, opened))?)
+        } else {
+            (self.shared.relay_ticket().await, Barrier::default())
+        };
+        let answer = generation.map(|it| encode(&it));
+        let answer = answer.ok_or(Failure::Aborted(Abort::Lost(PartitionId::SYSTEM)));
+        Some((answer, Decided { barrier, recorded: false }))
+    }
+
     /// The timestamp oracle; see `feed::order`.
     async fn give_stamps(
         &self,
@@ -384,12 +400,10 @@ impl RequestContext {
     ) -> Option<Ending> {
         self.shared.until_wholly_resumed().await;
         self.with_primary(|primary, _| primary.clock.observe(above))?;
-        let stamps = widths.take(MOST_STAMPS as usize).map(|it| self.shared.state().wide_stamp(it));
+        let stamps =
+            widths.take(MOST_STAMPS as usize).map(|it| self.shared.state().oracle_stamp(it));
         let stamps = encode(&Vec::from_iter(stamps));
-        let barrier = self.with_primary(|primary, replication| {
-            primary.save_clock(replication);
-            replication.read_index(self.here, primary.ceiling_record)
-        })?;
+        let barrier = self.with_primary(|it, node| it.vouch_for(node, it.clock.get()))?;
         Some((Ok(stamps), Decided { barrier, recorded: false }))
     }
 

@@ -7,21 +7,22 @@
 //! A partition's *ceiling* is a reading from which its next primary starts. Since cluster version 4
 //! that is the clock of its last record, and only the oracle keeps a row for it.
 
+use std::rc::Rc;
 use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
-use shardline_replication::{ClusterVersion, PartitionId, Replication};
+use shardline_replication::{Clock as Readings, ClusterVersion, PartitionId, Replication};
 use shardline_store::{Batch, Rows};
 
-use super::Width;
+use super::ticket::{IN_USE, Numbers};
 use crate::ids::FEED;
 use crate::participant::primary::Primary;
 use crate::state::State;
 use crate::timeouts::TICK;
 
-/// The low bits name the partition that decided, so that timestamps are unique. The oracle's have a
-/// microsecond each, and hold their [`Width`] there instead.
-pub(super) const PARTITION_BITS: u32 = 12;
+/// Those below the microseconds. Before cluster version 4 they named the partition that decided. Now
+/// they count, and commits that do not conflict may tie. See also [`super::width`].
+pub(super) const LOGICAL_BITS: u32 = 12;
 const CEILING: &[u8] = b"ceiling";
 
 #[derive(
@@ -30,12 +31,27 @@ const CEILING: &[u8] = b"ceiling";
 pub struct Timestamp(#[serde(with = "postcard::fixint::le")] pub u64);
 
 impl Timestamp {
+    pub const GENERATION_MICROS: u64 = 1 << (Readings::GENERATION_BITS - LOGICAL_BITS);
+
+    pub fn end_of_generation(self) -> Timestamp {
+        Timestamp(Readings::end_of_generation(self.0))
+    }
+
+    pub fn start_of_generation(self) -> Timestamp {
+        Timestamp(self.0 & !Readings::end_of_generation(0))
+    }
+
+    /// The end of the last generation that is wholly at or below it.
+    pub fn whole_generations(self) -> Timestamp {
+        Timestamp(Timestamp(self.0.saturating_add(1)).start_of_generation().0.saturating_sub(1))
+    }
+
     fn from_micros(micros: u64) -> Timestamp {
-        Timestamp(micros.min(u64::MAX >> (PARTITION_BITS + 1)) << PARTITION_BITS)
+        Timestamp(micros.min(u64::MAX >> (LOGICAL_BITS + 1)) << LOGICAL_BITS)
     }
 
     pub fn micros(self) -> u64 {
-        self.0 >> PARTITION_BITS
+        self.0 >> LOGICAL_BITS
     }
 
     pub(crate) fn plus(self, span: Duration) -> Timestamp {
@@ -54,24 +70,40 @@ impl Timestamp {
 
 /// One for each shard, which its primaries share.
 #[derive(Clone)]
-pub(crate) struct Clock(pub(super) shardline_replication::Clock);
+pub(crate) struct Clock {
+    readings: Readings,
+    pub tickets: Rc<Numbers>,
+}
 
 impl Clock {
     pub fn of(replication: &Replication) -> Clock {
-        Clock(replication.clock().clone())
+        Clock { readings: replication.clock().clone(), tickets: Rc::default() }
     }
 
     pub fn get(&self) -> Timestamp {
-        Timestamp(self.0.get())
+        Timestamp(self.readings.get())
     }
 
     pub fn observe(&self, seen: Timestamp) {
-        self.0.observe(seen.0);
+        self.readings.observe(seen.0);
     }
 
     /// A value that it has not had before.
     pub fn tick(&self) -> Timestamp {
-        Timestamp(self.0.tick())
+        Timestamp(self.readings.tick())
+    }
+
+    /// For a timestamp that is not below the clock: whether the oracle has opened its generation.
+    pub(super) fn is_open(&self, timestamp: Timestamp) -> bool {
+        timestamp.0 < self.readings.opened_through()
+    }
+
+    pub(super) fn last_opened(&self) -> Timestamp {
+        Timestamp(self.readings.opened_through()).start_of_generation()
+    }
+
+    pub(super) fn observe_opened(&self, generation: Timestamp) {
+        self.readings.observe_opened(generation.0);
     }
 
     /// For a partition whose term begins. Returns its ceiling.
@@ -83,25 +115,38 @@ impl Clock {
 }
 
 impl State {
-    fn physical_clock(&self) -> u64 {
-        self.feed.wall_offset.map_or(self.age_clock(), |offset| self.now().0.wrapping_add(offset))
+    pub(super) fn physical_time(&self) -> Timestamp {
+        let wall = self.feed.wall_offset.map(|offset| self.now().0.wrapping_add(offset));
+        Timestamp::from_micros(wall.unwrap_or(self.age_clock()))
+    }
+
+    /// While generations are being opened, they keep the time. To pass them would outdate the tickets.
+    pub(super) fn follows_oracle(&self) -> bool {
+        let (opened, (known, until)) = (self.clock.last_opened(), self.feed.followed.get());
+        if opened > known {
+            self.feed.followed.set((opened, self.now() + IN_USE));
+        }
+        opened > known || self.now() < until
     }
 
     pub fn advance_clock(&self) {
-        self.clock.observe(Timestamp::from_micros(self.physical_clock()));
+        if !self.follows_oracle() {
+            self.clock.observe(self.physical_time());
+        }
     }
 
-    /// For a decision that a partition logs now.
+    /// For a decision without events, which a partition logs now.
     pub fn next_timestamp(&self, decider: PartitionId) -> Timestamp {
-        let next = Timestamp::from_micros(self.physical_clock().max(self.clock.get().micros() + 1));
-        self.clock.observe(Timestamp(next.0 | (u64::from(decider.0) % (1 << PARTITION_BITS))));
-        self.clock.get()
-    }
-
-    /// For the oracle: the last of so many microseconds, none of which the clock had reached.
-    pub fn next_wide_timestamp(&self, width: Width) -> Timestamp {
-        self.clock.observe(width.end_from(self.next_timestamp(PartitionId::SYSTEM)));
-        self.clock.get()
+        self.advance_clock();
+        let now = self.clock.get();
+        match self.replication.version() >= ClusterVersion::RELEASE_0_4 {
+            // An odd one could pass for ticketed.
+            true => Timestamp((now.0 | 1) + 1),
+            false => {
+                let next = Timestamp::from_micros(now.micros() + 1);
+                Timestamp(next.0 | (u64::from(decider.0) % (1 << LOGICAL_BITS)))
+            }
+        }
     }
 }
 
@@ -114,12 +159,15 @@ impl Primary {
         if version >= ClusterVersion::RELEASE_0_4 && self.partition != PartitionId::SYSTEM {
             self.ceiling = self.clock.get();
         } else if is_due {
-            let is_exact = self.outbox.is_read && self.partition != PartitionId::SYSTEM;
-            let slack = if is_exact { Duration::ZERO } else { 4 * TICK };
-            self.ceiling = self.clock.get().plus(slack);
-            self.ceiling.store(batch, CEILING);
+            self.store_ceiling(self.clock.get(), batch);
         }
         is_due
+    }
+
+    pub(super) fn store_ceiling(&mut self, least: Timestamp, batch: &mut Batch) {
+        let is_exact = self.outbox.is_read && self.partition != PartitionId::SYSTEM;
+        self.ceiling = least.plus(if is_exact { Duration::ZERO } else { 4 * TICK });
+        self.ceiling.store(batch, CEILING);
     }
 
     /// Once the log is durable up to its tip, no later term goes below the present clock.

@@ -20,6 +20,10 @@ pub(crate) struct Floor {
     below: Option<Timestamp>,
     /// See `order`.
     has_asked_oracle: bool,
+    /// The least that it needs if it decides; see `ticket`.
+    pub ticket: u64,
+    /// Whether it is committing with one.
+    pub(super) is_ticketed: bool,
 }
 
 impl Floor {
@@ -69,6 +73,15 @@ impl State {
 }
 
 impl Primary {
+    /// Before a branch that commits frees its locks.
+    #[inline]
+    pub fn note_timestamp(&mut self, attempt: AttemptId, timestamp: Timestamp) {
+        if timestamp.is_ticketed() {
+            self.branch(attempt).floor.is_ticketed = true;
+            self.outbox.has_ticketed_commits.set(true);
+        }
+    }
+
     pub fn on_ask_floor(
         &mut self,
         replication: &mut Replication,

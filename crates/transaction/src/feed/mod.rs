@@ -2,7 +2,7 @@
 //! timestamp.
 //!
 //! 1. Each commit has a timestamp, which is above those of all that it conflicts with ([`clock`]).
-//!    Those that have events take theirs from one partition, which puts them in a serial order ([`order`]).
+//!    Those that have events also wait for a [`ticket`] from the [`oracle`], which puts them in real-time order.
 //! 2. A job *publishes* events, which are opaque here. They are writes, so they follow savepoints,
 //!    prepares and reruns. The commit files them under its timestamp, among the partition's own
 //!    rows, where they survive failovers and moves ([`outbox`]).
@@ -16,26 +16,35 @@
 
 pub(crate) mod clock;
 pub(crate) mod floor;
+mod marks;
+mod oracle;
 pub(crate) mod order;
 pub(crate) mod outbox;
 mod overflow;
 mod read;
 mod shared;
 pub(crate) mod siblings;
+pub(crate) mod ticket;
 pub(crate) mod width;
+
+use std::cell::Cell;
 
 pub use clock::Timestamp;
 pub use outbox::Room;
 pub use read::Filed;
 use serde::{Deserialize, Serialize};
 use shardline_replication::Time;
-pub use width::Width;
+pub use width::{Span, Width};
 
 use crate::Row;
 
 /// A node's part in the feed.
 pub(crate) struct Feed {
     stamp_queue: order::StampQueue,
+    pub tickets: ticket::Tickets,
+    oracle: oracle::Oracle,
+    /// The last generation that it knows to be open, and until when it leaves the time to the oracle.
+    followed: Cell<(Timestamp, Time)>,
     /// What to add to this node's own time to get the wall clock's, if it has been told.
     wall_offset: Option<u64>,
     /// How many bytes of events the primaries of all the node's shards may hold.
@@ -52,6 +61,9 @@ impl Default for Feed {
     fn default() -> Feed {
         Feed {
             stamp_queue: order::StampQueue::default(),
+            tickets: ticket::Tickets::default(),
+            oracle: oracle::Oracle::default(),
+            followed: Cell::default(),
             wall_offset: None,
             event_limit: 1 << 30,
             siblings: siblings::Siblings::default(),

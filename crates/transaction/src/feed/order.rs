@@ -1,6 +1,7 @@
-//! Makes the feed's order a serial one that fits real time and every reader, whatever the clocks say.
+//! Stamps that the oracle itself gives: to commits with many events, to changes of the catalog, to
+//! those that tickets have failed, and before cluster version 4 to all that publish.
 //!
-//! The system partition is a *timestamp oracle*. A transaction that publishes asks it for its stamp
+//! Such a transaction asks for its stamp
 //! once it has all its locks, and frees none before the answer. Any instant at which a transaction has
 //! all its locks will do as its place in the serial order, so the oracle's order is such an order.
 //! Readers, and writers that publish nothing, need do nothing for this.

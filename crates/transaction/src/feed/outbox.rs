@@ -1,5 +1,6 @@
 //! Publishing events, filing them when their transaction commits, and deleting them.
 
+use std::cell::Cell;
 use std::collections::VecDeque;
 
 use serde::{Deserialize, Serialize};
@@ -7,6 +8,7 @@ use shardline_replication::{PartitionId, Replication, Time};
 use shardline_store::{Batch, Rows, Space};
 
 use super::Timestamp;
+use super::marks::Marks;
 use super::overflow::forget_dropped;
 use super::shared::{forget_sizes, shared_bytes_in};
 use crate::ids::{AttemptId, COMMITS, EVENTS, Key, Row};
@@ -39,6 +41,12 @@ pub(crate) struct Outbox {
     pub overdue: Timestamp,
     /// About how much of it every reader needs.
     pub shared_bytes: usize,
+    pub(super) marks: Marks,
+    pub has_held_shares: bool,
+    /// Whether one has ended here since it last sent for a ticket.
+    pub(super) has_ticketed_commits: Cell<bool>,
+    /// Whether the last run that it made as a last agent did.
+    pub reruns_need_tickets: bool,
 }
 
 /// Whether a node can take a transaction's events at no reader's cost.

@@ -101,7 +101,9 @@ impl State {
             overdue.max_by_key(|(it, _)| (it.outbox_bytes(replication), it.partition))
         {
             // Even past the resolved timestamp, which one branch in doubt can hold back for long.
-            primary.trim(replication, Timestamp(oldest.0.midpoint(primary.outbox.overdue.0)));
+            let through = Timestamp(oldest.0.midpoint(primary.outbox.overdue.0));
+            // A reader would not notice the loss of a part of the generation that it starts in.
+            primary.trim(replication, through.end_of_generation());
         }
     }
 }

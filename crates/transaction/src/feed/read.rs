@@ -13,7 +13,7 @@ use super::outbox::{
 };
 use super::overflow::sliced_events;
 use super::{Event, Events, Position, Timestamp};
-use crate::ids::{EVENTS, Key, Row};
+use crate::ids::{COMMITS, EVENTS, Key, Row};
 use crate::{Abort, Engine, Txn};
 
 /// What an event weighs besides its bytes.
@@ -60,11 +60,15 @@ fn corrections(rows: &Rows, (from, to): (Timestamp, Timestamp)) -> Corrections {
 /// Returns the events and how far it has got, unless it needs some that have been trimmed.
 fn read(
     rows: &Rows,
-    (after, resolved): (Position, Timestamp),
+    (mut after, resolved): (Position, Timestamp),
     mut room: usize,
     engine: &dyn Engine,
 ) -> Option<(Vec<Event>, Position)> {
     let trimmed = trimmed_in(rows);
+    // Readers go back to the start of a generation, but release 0.3 trimmed up to their very positions.
+    if after == Position::after(trimmed.whole_generations()) {
+        after = Position::after(trimmed);
+    }
     (after >= Position::after(trimmed) || trimmed == Timestamp(0)).then_some(())?;
     let (mut found, mut through) = (Vec::new(), Position::after(resolved).max(after));
     let mut window = (Timestamp(u64::MAX), Timestamp(0));
@@ -156,8 +160,15 @@ impl Txn {
         let state = &mut *self.shared.state();
         let engine = state.engine.clone();
         state.advance_clock();
+        let is_idle = !state.follows_oracle();
         self.in_state(state, |primary, replication| {
             primary.outbox.is_read = true;
+            // Only whole generations are acknowledged, and a clock that is ahead would stay in its own.
+            let (clock, commits) = (primary.clock.get(), primary.rows(replication).tree(COMMITS));
+            let start = commit_key(clock.start_of_generation(), 0);
+            if is_idle && commits.range(&start, None).next().is_some() {
+                primary.clock.observe(clock.end_of_generation());
+            }
             let resolved = primary.resolve();
             primary.save_clock(replication);
             primary.branch(self.attempt).seen = primary.tip;

@@ -12,7 +12,7 @@ use super::rerun::Finished;
 use crate::coordinator::attempt::Phase;
 use crate::coordinator::commit::{Decided, Ending};
 use crate::coordinator::decision::Decision;
-
+use crate::feed::ticket::COVERED;
 use crate::locks::Target;
 use crate::message::{
     Bytes, Candidate, Delegation, FinalWrites, Finish, LoanTerms, Message, Op, Registration,
@@ -167,7 +167,13 @@ impl Txn {
         agent: PartitionId,
         registration: Registration,
     ) -> Result<Delegation, Abort> {
-        let clock = self.shared.state().clock.get();
+        let for_others = self.with_attempt(|attempt, _| attempt.participants.need.ticket)?;
+        let clock = self.with_primary(|primary, _| {
+            // It may be its own agent.
+            let own = &mut primary.branch(self.attempt).floor.ticket;
+            *own = for_others.max(*own);
+            primary.vote(self.attempt, for_others)
+        })?;
         self.with_attempt(|attempt, _| {
             let others = attempt.participants.iter_mut().filter(|&(&id, _)| id != agent);
             let read_sets = others.map(|(&id, it)| Some((id, it.read_set.take()?)));
@@ -311,6 +317,9 @@ impl State {
         }
         let branch = primary.branch(it.attempt);
         (branch.task, branch.since) = (Some(task), now);
+        if it.clock != COVERED {
+            branch.floor.ticket = self.clock.tickets.next();
+        }
         branch.make_rare().last_agent.is_deciding = true;
         Some(task)
     }

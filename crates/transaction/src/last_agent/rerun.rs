@@ -210,6 +210,7 @@ impl Txn {
     pub(crate) async fn rerun(&self, delegation: &mut Delegation) -> Result<Finished, Halt> {
         // Before it takes its locks too, or a queue would form behind them.
         self.until_may_decide(delegation).await;
+        self.await_ticket_before_rerun().await?;
         let (skipped, policy, age) = self.with_primary(|primary, replication| {
             replication.count("rerun");
             primary.borrowed.trim(replication);
@@ -253,13 +254,18 @@ impl Txn {
         if publishes && result.is_ok() {
             let own = self.with_branch(|branch| branch.event_count())?;
             let others: u32 = rerun.shadows.borrow().iter().map(|it| it.writes.event_count).sum();
-            stamp = Some(Box::pin(self.stamp_from_oracle(own + others, FAILOVER)).await?);
+            let involved = || Ok(self.involved_in(delegation));
+            stamp = Some(Box::pin(self.stamp_for_feed(own + others, 0, involved, FAILOVER)).await?);
         } else {
             self.until_may_decide(delegation).await;
         }
         self.check_definitions()?;
         self.with_primary(|primary, _| {
             check_loans(primary)?;
+            if result.is_ok() {
+                primary.outbox.reruns_need_tickets =
+                    stamp.is_some_and(|it| it.timestamp.is_ticketed());
+            }
             let shadows = rerun.shadows.take();
             let all = shadows
                 .iter()
@@ -283,9 +289,13 @@ impl Txn {
 
     async fn until_may_decide(&self, delegation: &Delegation) {
         if self.shared.state().cuts.member.is_paused() {
-            let others = delegation.read_sets.iter().map(|&(partition, _)| partition);
-            Box::pin(self.shared.until_resumed(others.chain([self.partition()]).collect())).await;
+            Box::pin(self.shared.until_resumed(self.involved_in(delegation))).await;
         }
+    }
+
+    fn involved_in(&self, delegation: &Delegation) -> Vec<PartitionId> {
+        let others = delegation.read_sets.iter().map(|&(partition, _)| partition);
+        others.chain([self.partition()]).collect()
     }
 
     async fn make_shadows(

@@ -156,6 +156,7 @@ impl Primary {
             waiting: Waiting::default(),
         };
         primary.resolve();
+        primary.mark_everything();
         primary
     }
 
@@ -168,6 +169,7 @@ impl Primary {
         let mut branch =
             self.spare_branches.take().unwrap_or_else(|| Box::new(Branch::new(age, now)));
         branch.reopen(age, now);
+        branch.floor.ticket = self.clock.tickets.next();
         self.branches.insert(attempt, branch)
     }
 
@@ -326,6 +328,7 @@ impl Primary {
         stamp: Stamp,
         mut batch: Batch,
     ) -> Barrier {
+        self.note_timestamp(attempt, stamp.timestamp);
         let pins = self.show_pins_own_decision(attempt, stamp);
         let branch = self.remove(replication, attempt, &mut batch).expect("a branch to commit");
         assert!(!branch.is_speculative(), "a prediction is never committed");
@@ -414,6 +417,7 @@ impl Primary {
     }
 
     pub fn unlock(&mut self, attempt: AttemptId) {
+        self.mark_locks(attempt);
         let granted = self.locks.release(attempt);
         if !granted.is_empty() {
             self.wake_all(granted);

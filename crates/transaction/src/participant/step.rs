@@ -247,7 +247,7 @@ impl State {
             step: step.work.step,
             result: std::mem::replace(&mut step.result, Ok(Vec::new())).map(Bytes),
             wrote: step.wrote,
-            vote: has_voted.then(|| self.clock.get()),
+            vote: has_voted.then(|| self.vote(step.partition, attempt)),
             micros: self.now().0.saturating_sub(step.began.0).try_into().unwrap_or(u32::MAX),
             report,
             offer,

@@ -132,6 +132,7 @@ impl Txn {
         for _ in 0..3 {
             let share = self.share_of(&counter, refused).await?;
             let mark = self.with_primary(|it, _| it.locks.targets_of(self.attempt).len())?;
+            self.with_primary(|primary, _| primary.outbox.has_held_shares = true)?;
             self.lock(Target::Key(lock_key(share.id)), Mode::Shared, None).await?;
             if let Some(writes) = self.run_on_copy(&counter, &share, jobs).await? {
                 let entry = Key::new(SHARES, &[share.id.key(), self.attempt.key()].concat());

@@ -94,7 +94,7 @@ impl Scope {
         }
     }
 
-    fn union(&self, other: &Scope) -> Scope {
+    pub fn union(&self, other: &Scope) -> Scope {
         match (self, other) {
             (Scope::Only(one), Scope::Only(other)) => Scope::of(one.iter().chain(other).copied()),
             (Scope::Timestamped, _) | (_, Scope::Timestamped) => Scope::Timestamped,

@@ -9,7 +9,7 @@ use shardline_replication::{Address, ClusterVersion, Destination, PartitionId, T
 
 use super::pin::{Pin, SharedPin};
 use super::{CutId, CutMessage, Scope, Stamp};
-use crate::feed::Width;
+use crate::feed::Timestamp;
 use crate::ids::Age;
 use crate::message::Message;
 use crate::participant::primary::Then;
@@ -112,12 +112,13 @@ impl Member {
 impl State {
     /// For a decision that is logged now. [`Shared::until_resumed`] must have just returned.
     pub fn stamp(&self, decider: PartitionId) -> Stamp {
-        Stamp { node: self.shard_name(), timestamp: self.next_timestamp(decider) }
+        self.stamp_at(self.next_timestamp(decider))
     }
 
-    /// The same, at the oracle.
-    pub fn wide_stamp(&self, width: Width) -> Stamp {
-        Stamp { node: self.shard_name(), timestamp: self.next_wide_timestamp(width) }
+    /// The same, with a timestamp that is above the clock.
+    pub fn stamp_at(&self, timestamp: Timestamp) -> Stamp {
+        self.clock.observe(timestamp);
+        Stamp { node: self.shard_name(), timestamp }
     }
 
     /// As a term ends. After a move, this reaches the next primary before the partition does.
@@ -146,7 +147,12 @@ impl State {
             false => 1,
         };
         self.advance_clock();
-        let stamp = Stamp { node: self.shard_name(), timestamp: self.clock.tick() };
+        let mut timestamp = self.clock.tick();
+        if scope == Scope::Timestamped {
+            // Within a generation, a position in the feed does not follow from a timestamp.
+            timestamp = timestamp.end_of_generation();
+        }
+        let stamp = self.stamp_at(timestamp);
         if leads == 0 {
             return self.send_cut(
                 leader,
@@ -195,9 +201,11 @@ impl State {
         };
         let members: Rc<[Stamp]> = members.into();
         members.iter().for_each(|member| self.clock.observe(member.timestamp));
+        self.feed.tickets.on_cut(&self.clock.tickets, &scope);
         pins.retain(|partition, pin| {
             let primary = self.primaries.get_mut(partition).filter(|_| !readers.is_empty());
             let Some(primary) = primary.filter(|_| !pin.borrow().is_broken()) else { return false };
+            primary.mark_everything();
             let prepared = primary.branches.iter().filter(|(_, it)| it.may_be_decided());
             let prepared = prepared.map(|(&attempt, _)| attempt).collect();
             pin.borrow_mut().resume(members.clone(), before_cut.clone(), prepared);

@@ -155,6 +155,7 @@ impl State {
         let is_decider = branch.is_deciding() || own.is_some_and(|it| it.phase == Phase::Running);
         if is_decider && !branch.floor.has_asked_oracle() {
             self.replication.count("writer_undecided_at_cut");
+            self.feed.tickets.on_cut(&self.clock.tickets, &Scope::of([here]));
             self.cuts.watch.note_cut(self.replication.now());
             self.send_cut(
                 Destination::partition_on(node, partition),

@@ -551,6 +551,10 @@ impl Engine for SqlEngine {
         request.map(|(sessions, request)| sessions.respond(request)).unwrap_or_default()
     }
 
+    fn needs_tickets(&self, catalog: &Catalog) -> bool {
+        crate::catalog::SchemaRows::need_tickets(&catalog.rows)
+    }
+
     fn topic(&self, event: &[u8]) -> Option<u32> {
         crate::feed::table_of(event).map(|table| table.0)
     }

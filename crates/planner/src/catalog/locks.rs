@@ -167,6 +167,7 @@ impl Locker<'_> {
             | Part::Author
             | Part::EnabledKeys
             | Part::Publication
+            | Part::WithoutTickets
             | Part::ReplicaIdentity
             | Part::Secured => self.object(codec::decode(key)?, Mode::Exclusive),
             Part::PublicationMember => {

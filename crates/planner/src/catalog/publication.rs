@@ -11,6 +11,12 @@ use crate::{codec, error};
 #[derive(Clone, Debug, Default)]
 pub struct Feed {
     pub publications: BTreeMap<Oid, Publication>,
+    /// The publications with `real_time_order = false`. Once all in the cluster have that, commits do
+    /// not wait for the oracle: each saves up to a round trip, and goes on while partition 0 fails over.
+    /// It is off by default, since two commits that share no row and no gateway may then be fed in the
+    /// wrong order, if clocks differ by more than a commit takes. Turn it on where consumers need only
+    /// a serial order. See `journal/tickets.md`.
+    pub without_tickets: BTreeSet<Oid>,
     pub members: BTreeMap<Oid, Member>,
     /// By table, unless it is the default.
     pub identities: BTreeMap<Oid, ReplicaIdentity>,
@@ -98,6 +104,7 @@ impl Feed {
 
     pub fn forget(&mut self, id: Oid) {
         self.publications.remove(&id);
+        self.without_tickets.remove(&id);
         self.members.remove(&id);
         self.identities.remove(&id);
     }

@@ -61,6 +61,8 @@ pub(super) enum Part {
     EnabledKeys,
     /// Since cluster version 3.
     Departure,
+    /// Since cluster version 4.
+    WithoutTickets,
 }
 
 /// A row that differs between two schemas.
@@ -129,7 +131,7 @@ macro_rules! parts {
             access, used, feed,
         } = $schema;
         let Access { roles, databases, database_settings, grants, owners, default_grants, secured, replicators } = access;
-        let Feed { publications, members, identities, departures, history } = feed;
+        let Feed { publications, members, identities, departures, history, without_tickets } = feed;
         let (own, super::Namespaces(namespaces)) = (*database, namespaces);
         [
             (own, Part::Namespace, namespaces as $entries),
@@ -152,6 +154,7 @@ macro_rules! parts {
             (own, Part::PublicationMember, members),
             (own, Part::ReplicaIdentity, identities),
             (own, Part::Departure, departures),
+            (own, Part::WithoutTickets, without_tickets),
             (CLUSTER, Part::History, history),
             (CLUSTER, Part::Replicator, replicators),
             (CLUSTER, Part::Role, roles),
@@ -220,6 +223,25 @@ impl SchemaRows {
             rows.set(key.to_vec(), (!row.is_empty()).then(|| row.to_vec()));
         }
         rows
+    }
+
+    /// False if there are publications, and in no database does one keep real-time order.
+    pub fn need_tickets(catalog: &shardline_store::Rows) -> bool {
+        let (stored, mut from, mut waived) = (Schema::stored_in(catalog), Vec::new(), 0);
+        while let Some((key, _)) = stored.range(&from, None).next() {
+            let Ok(((database, _), _)) = split_key(key) else { return true };
+            let count = |part: Part| {
+                let prefix = codec::encode(&(database, part));
+                let rows = stored.range(&prefix, None).take_while(|it| it.0.starts_with(&prefix));
+                rows.filter(|(_, row)| !row.is_empty()).count()
+            };
+            if count(Part::Publication) > count(Part::WithoutTickets) {
+                return true;
+            }
+            from = codec::encode(&(database, u8::MAX));
+            waived += count(Part::WithoutTickets);
+        }
+        waived == 0
     }
 
     pub fn undo(&mut self, change: RowChange) {

@@ -166,9 +166,8 @@ impl Txn {
             let limit = if can_retry { FAILOVER } else { GIVE_UP };
             let events = self.most_events()?;
             let need = self.with_attempt(|attempt, _| attempt.participants.need)?;
-            let changes_catalog = self
-                .with_primary(|it, _| it.locks.writer_of(&Key::catalog_name()))?
-                == Some(self.attempt);
+            let changes_catalog =
+                self.with_primary(|it, _| it.locks.catalog_changer())? == Some(self.attempt);
             stamp = Some(match changes_catalog {
                 true => Box::pin(self.stamp_from_oracle(events, limit)).await?,
                 false => {

@@ -266,8 +266,9 @@ impl Txn {
         else {
             return Box::pin(self.stamp_from_oracle(events, limit)).await;
         };
-        let is_ticketed = self.needs_tickets();
-        let for_locks = self.with_primary(|primary, _| primary.ticket_for_locks(self.attempt))?;
+        let (for_locks, version) =
+            self.with_primary(|it, _| (it.ticket_for_locks(self.attempt), it.catalog.version))?;
+        let is_ticketed = self.needs_tickets() || version != self.catalog.version;
         for waits in 0..=MOST_TICKETS {
             if self.shared.state().cuts.member.is_paused() {
                 Box::pin(self.shared.until_resumed(involved()?)).await;

@@ -52,6 +52,7 @@ pub enum Race {
     DeposedAttestation,
     WriteBetweenReads,
     CutBehindReader,
+    ReaderBetweenTickets,
 }
 
 impl Race {
@@ -67,14 +68,14 @@ impl Race {
         let nodes = match self {
             // With three, who takes which role after a failover is certain.
             ForkUnderCatchUp | ForkUnderRewind => 3,
-            DeposedCoordinator | CutBehindReader => rng.within(6..=7),
+            DeposedCoordinator | CutBehindReader | ReaderBetweenTickets => rng.within(6..=7),
             _ => rng.within(5..=6),
         };
         (plan.theme, plan.machines) = (Theme::Race(self), (0..nodes as usize).collect());
         (repertoire.partitions, repertoire.defined, parameters.onlookers) = (nodes, 1.0, 6);
         repertoire.feed = rng.chance(match self {
             OvertakenRedefinition => 0.6,
-            DelayedStamps => 1.0,
+            DelayedStamps | ReaderBetweenTickets => 1.0,
             // Their writes must not wait for the oracle.
             ForkUnderCatchUp | ForkUnderRewind | CutBehindReader => 0.0,
             _ => 0.2,
@@ -98,7 +99,7 @@ impl Race {
         match self {
             BlocksDuringMoves | ForgottenGateway => 1,
             CommitBetweenPauses | OvertakenRedefinition => 24,
-            DeposedCoordinator | CutBehindReader => 12,
+            DeposedCoordinator | CutBehindReader | ReaderBetweenTickets => 12,
             DelayedStamps => 2,
             _ => 6,
         }
@@ -129,6 +130,7 @@ impl Scenario {
                 Race::DeposedAttestation => self.attest_deposed().await,
                 Race::WriteBetweenReads => self.write_between_reads().await,
                 Race::CutBehindReader => self.cut_behind_reader().await,
+                Race::ReaderBetweenTickets => self.read_between_tickets().await,
                 Race::LateConfirmation => self.confirm_late().await,
                 Race::CommitBetweenPauses => self.commit_between_pauses().await,
                 Race::DeciderMissesCut => self.decide_after_missing_cut().await,

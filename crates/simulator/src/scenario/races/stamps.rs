@@ -3,7 +3,7 @@
 use shardline_transaction::PartitionId;
 use shardline_transaction::feed::Width;
 
-use super::{Scenario, WAIT, at};
+use super::{LOOK, Scenario, TOUCH, WAIT, at};
 use crate::workload::feed::Published;
 use crate::workload::program::Step;
 use crate::world::Effect;
@@ -37,6 +37,31 @@ impl Scenario {
             self.within(WAIT, whole).await?;
         }
         self.within(WAIT, block).await
+    }
+
+    /// A slow writer has its ticket. Another is then acknowledged by nodes whose clocks it cannot hear,
+    /// and a reader of its row comes between the two: `ticket-marks` and `ticket-votes`.
+    pub(super) async fn read_between_tickets(&self) -> Option<()> {
+        let oracle = self.cast(PartitionId::SYSTEM, self.any_host())?;
+        let apart = [oracle.primary, oracle.backup];
+        let [home, other] =
+            std::iter::repeat_with(|| self.casts_apart::<2>()).take(20).flatten().find(|all| {
+                all.iter().all(|it| !apart.contains(&it.primary) && !apart.contains(&it.backup))
+            })?;
+        let row = self.rng.pick(&[home, other]);
+        let (delay, sign) = (Step::Sleep(48 * self.moment()), Step::Sign(home.partition));
+        let steps = vec![delay, Step::Defer(row.partition, vec![TOUCH]), sign.clone()];
+        let slow = self.submit(home.primary, home.partition, steps);
+        self.sleep(self.moment()).await;
+        self.transact(home.primary, home.partition, vec![sign], WAIT).await?;
+        let rest = self.hosts_but(&apart);
+        self.block(&apart, &rest, Effect::Parks);
+        let sign = Step::Sign(oracle.partition);
+        self.transact(oracle.primary, oracle.partition, vec![sign], WAIT).await?;
+        self.transact(row.primary, row.partition, vec![at(row.partition, LOOK)], WAIT).await?;
+        self.sleep(56 * self.moment()).await;
+        self.unblock(&apart, &rest);
+        self.within(WAIT, slow).await.map(drop)
     }
 
     /// `commit-deadline` and `deadline-handed-over`.

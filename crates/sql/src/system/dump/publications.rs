@@ -22,9 +22,11 @@ pub fn statements(schema: &Schema) -> Vec<String> {
     for it in schema.feed.publications.values() {
         let (own, all) = (name(&it.name), if it.has_all_tables { " FOR ALL TABLES" } else { "" });
         let operations = Vec::from_iter(it.operations.iter().map(|it| it.sql())).join(", ");
+        let has_tickets = !schema.feed.without_tickets.contains(&it.id);
+        let order = if has_tickets { "" } else { ", real_time_order = false" };
         sql.push(format!(
             "CREATE PUBLICATION {own}{all} WITH (publish = '{operations}', \
-             publish_via_partition_root = {}, publish_expiry = {})",
+             publish_via_partition_root = {}, publish_expiry = {}{order})",
             it.is_via_root, it.has_expiry
         ));
         let members = schema.feed.members.values().filter(|member| member.publication == it.id);

@@ -121,6 +121,7 @@ pub async fn drive(
     let start = Instant::now() + delay_until(load.start_at)?;
     announce_start.send(Some(start))?;
     let mut record = Record {
+        feed_lag: None,
         choice: workload.choice.clone(),
         part,
         rate: load.rate,

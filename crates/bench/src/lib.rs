@@ -19,6 +19,7 @@ mod report;
 mod router;
 mod schedule;
 pub mod script;
+mod slot;
 pub mod tally;
 mod variant;
 pub mod workload;
@@ -166,7 +167,15 @@ async fn run_whole(args: Args) -> Result<ExitCode> {
         return Ok(ExitCode::SUCCESS);
     }
     let part = args.part.unwrap_or(Part::WHOLE);
-    let record = drive::drive(&cluster, &workload, &args.load, part).await?;
+    let follower = match workload.publication.as_ref().filter(|_| part.index == 0) {
+        Some(publication) => Some(slot::Follower::start(&cluster, publication).await),
+        None => None,
+    };
+    let mut record = drive::drive(&cluster, &workload, &args.load, part).await?;
+    if let Some(follower) = follower {
+        let lag = async { follower?.lag(&cluster).await }.await;
+        record.feed_lag = Some(lag.map_err(|why| format!("{why:#}")));
+    }
     if let Some(path) = &args.save {
         record.save(path)?;
     }

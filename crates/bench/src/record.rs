@@ -22,6 +22,8 @@ pub struct Record {
     /// Counted by the first part, before any of them started.
     pub stored_before: Option<Stored>,
     pub audits: u64,
+    /// How far behind the variant's slot ended, or why it was not read.
+    pub feed_lag: Option<Result<std::time::Duration, String>>,
     pub tally: Tally,
 }
 

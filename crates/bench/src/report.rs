@@ -80,6 +80,12 @@ pub fn finish(
     if let Some(beside) = workload.groups.iter().position(|group| group == BESIDE) {
         result["beside_done"] = groups[beside].count().into();
     }
+    if let Some(lag) = &record.feed_lag {
+        result["feed_lag_s"] = match lag {
+            Ok(lag) => json!(lag.as_millis() as f64 / 1000.0),
+            Err(why) => json!(format!("the slot was not read to its end: {why}")),
+        };
+    }
     add_groups(&mut result, workload, &groups, std::slice::from_ref(&tally.apart));
     let more = [
         ("client_retries", tally.total(|o| o.retries)),

@@ -1502,3 +1502,41 @@ fn a_subscriber_never_has_a_unique_value_twice() {
         assert_eq!(copy, rows);
     }
 }
+
+/// Commits of one generation are told apart by counting them, which must not depend on where a
+/// consumer starts, or on which tables it reads.
+#[test]
+fn a_consumer_resumes_between_commits_of_one_generation() {
+    let cluster = Cluster::start_with(3, &["--partitions", "6"]);
+    let client = &mut cluster.connect(0);
+    let schema = "CREATE TABLE t (id int PRIMARY KEY); CREATE TABLE u (id int PRIMARY KEY);
+        CREATE PUBLICATION p FOR TABLE t, u; CREATE PUBLICATION q FOR TABLE t";
+    client.batch_execute(schema).unwrap();
+    ["p", "q"].into_iter().for_each(|slot| create_slot(client, slot));
+    let mut whole = Reader::of(&cluster, 1, "p", 0);
+    for (round, has_tickets) in [true, false].into_iter().enumerate() {
+        for name in ["p", "q"] {
+            let alter = format!("ALTER PUBLICATION {name} SET (real_time_order = {has_tickets})");
+            client.batch_execute(&alter).unwrap();
+        }
+        std::thread::scope(|scope| {
+            for writer in 0..24 {
+                let (mut client, table) =
+                    (cluster.connect(writer as u16 % 3), ["t", "u"][writer % 2]);
+                let ids = (0..50).map(move |it| (round * 24 + writer) * 50 + it);
+                let inserts = ids.map(move |id| format!("INSERT INTO {table} VALUES ({id})"));
+                scope.spawn(move || inserts.for_each(|it| client.batch_execute(&it).unwrap()));
+            }
+        });
+        let all = Vec::from_iter((0..24 * 50).map(|_| whole.next().unwrap()));
+        assert!(all.iter().all(|it| it.changes.len() == 1));
+        assert!(all.windows(2).all(|pair| pair[0].end < pair[1].changes[0].lsn));
+        let shared = (1..all.len()).filter(|&at| all[at - 1].end >> 20 == all[at].end >> 20);
+        let shared = Vec::from_iter(shared.filter(|&at| all[at].changes[0].relation.name == "t"));
+        assert!(!shared.is_empty(), "no two commits have shared a generation");
+        for &at in shared.iter().take(6) {
+            let next = Reader::of(&cluster, 2, "q", all[at - 1].end).next().unwrap();
+            assert_eq!((next.end, &next.changes[0].new), (all[at].end, &all[at].changes[0].new));
+        }
+    }
+}

@@ -2,23 +2,27 @@
 //!
 //! The next event is the least of those that have been fetched, provided that every partition with
 //! none fetched is known to have nothing before it. So a transaction need not fit in memory.
+//!
+//! Each shard is asked once for all its partitions, and answers when they have something new.
 
 use std::cmp::Reverse;
-use std::collections::{BinaryHeap, VecDeque};
+use std::collections::{BTreeMap, BinaryHeap, VecDeque};
 use std::time::Duration;
 
 use futures_util::{StreamExt, stream};
 use shardline_transaction::feed::{Position, Timestamp};
+use shardline_transaction::replication::ClusterVersion;
 use shardline_transaction::{Client, PartitionId};
 use shardline_value::{Result, SqlError};
 
-use super::outbox::{Entry, Key, Operation, Page, Selection};
+use super::outbox::{Entry, Key, Operation, Page, Pages, Selection};
 use crate::error;
 
-/// Between polls of a partition that had nothing more. It grows with the number of partitions.
+/// Between polls of a partition that had nothing more, before cluster version 4.
 const POLL_INTERVAL: Duration = Duration::from_millis(50);
-const POLL_INTERVAL_A_PARTITION: Duration = Duration::from_micros(100);
-const PARTITIONS_AT_ONCE: usize = 256;
+/// A reader that has caught up rests this long for each request of a round.
+const REST_A_REQUEST: Duration = Duration::from_micros(100);
+const REQUESTS_AT_ONCE: usize = 256;
 /// The pages of all partitions together, and the limits for each.
 const ROUND_BYTES: usize = 16 << 20;
 const PAGE_BYTES: (usize, usize) = (16 << 10, 256 << 10);
@@ -42,11 +46,18 @@ struct Source {
     entries: VecDeque<Entry>,
     through: Position,
     has_more: bool,
+    /// The one that last answered for it. If none did, it is asked by itself.
+    shard: Option<u16>,
 }
 
 impl Source {
     fn after(timestamp: Timestamp) -> Source {
-        Source { entries: VecDeque::new(), through: Position::after(timestamp), has_more: true }
+        Source {
+            entries: VecDeque::new(),
+            through: Position::after(timestamp),
+            has_more: true,
+            shard: None,
+        }
     }
 
     fn is_short(&self, page_bytes: usize) -> bool {
@@ -115,29 +126,63 @@ impl Merge {
         }
     }
 
-    /// Polls the partitions once. One that is unavailable holds the feed up, and no more.
+    /// The partitions that are running short, in groups that one request can serve.
+    fn due(&self, page_bytes: usize, is_behind: bool) -> Vec<Vec<(PartitionId, Position)>> {
+        let (mut alone, mut by_shard) = (Vec::new(), BTreeMap::<_, Vec<_>>::new());
+        for (source, partition) in self.sources.iter().zip((0..).map(PartitionId)) {
+            // Those that have nothing more would keep the others waiting.
+            let can_wait = is_behind && !source.has_more && !source.entries.is_empty();
+            if can_wait || !source.is_short(page_bytes) {
+                continue;
+            }
+            let (node, cursor) = (self.client.primary_of(partition), (partition, source.through));
+            match source.shard {
+                Some(shard) => by_shard.entry((node, shard)).or_default().push(cursor),
+                None => alone.push(vec![cursor]),
+            }
+        }
+        alone.into_iter().chain(by_shard.into_values()).collect()
+    }
+
+    /// Asks the shards once. A partition that is unavailable holds the feed up, and no more.
     pub async fn fetch(&mut self) -> Result<()> {
         let (count, given) = (self.sources.len(), self.given_through());
-        if !self.sources.iter().any(|it| it.has_more && it.entries.is_empty()) {
-            self.client.rest(POLL_INTERVAL + POLL_INTERVAL_A_PARTITION * count as u32).await;
-        }
         let most_bytes = (ROUND_BYTES / count.max(1)).clamp(PAGE_BYTES.0, PAGE_BYTES.1);
-        let due = self.sources.iter().enumerate().filter(|(_, it)| it.is_short(most_bytes));
-        let reads = Vec::from_iter(due.map(|(at, source)| (at, source.through)));
-        let (client, selection) = (&self.client, &self.selection);
-        let pages = stream::iter(reads).map(async |(at, after)| {
-            let read = Operation::Read { after, most_bytes, selection: selection.clone() };
-            (at, read.submit::<Option<Page>>(client, PartitionId(at as u32)).await)
+        let is_behind = self.sources.iter().any(|it| it.has_more && it.entries.is_empty());
+        let (groups, client, selection) =
+            (self.due(most_bytes, is_behind), &self.client, &self.selection);
+        let can_pull = client.cluster_version() >= ClusterVersion::RELEASE_0_4;
+        if !is_behind {
+            let interval = if can_pull { Duration::ZERO } else { POLL_INTERVAL };
+            client.rest(interval + REST_A_REQUEST * groups.len() as u32).await;
+        }
+        for (partition, _) in groups.iter().flatten() {
+            let source = &mut self.sources[partition.index()];
+            (source.has_more, source.shard) = (false, None);
+        }
+        let answers = stream::iter(groups).map(async |cursors| {
+            let ((first, after), selection) = (cursors[0], selection.clone());
+            if can_pull {
+                return Operation::Pull { cursors, most_bytes, selection }
+                    .submit(client, first)
+                    .await;
+            }
+            let read = Operation::Read { after, most_bytes, selection };
+            let page = read.submit::<Option<Page>>(client, first).await?;
+            Ok(page.map(|page| Pages(None, vec![(first, page)])))
         });
-        let mut pages = pages.buffer_unordered(PARTITIONS_AT_ONCE);
-        while let Some((at, page)) = pages.next().await {
-            self.sources[at].has_more = false;
-            let Some(page) = page? else { continue };
-            let Page { entries, through, is_full, partition_count } =
-                page.ok_or_else(invalidated)?;
-            let source = &mut self.sources[at];
-            source.entries.extend(entries);
-            (source.through, source.has_more) = (through.max(source.through), is_full);
+        let mut answers = answers.buffer_unordered(REQUESTS_AT_ONCE);
+        while let Some(answer) = answers.next().await {
+            let Some(Pages(shard, pages)) = answer? else { continue };
+            let mut partition_count = 0;
+            for (partition, page) in pages {
+                let (page, source) =
+                    (page.ok_or_else(invalidated)?, &mut self.sources[partition.index()]);
+                source.entries.extend(page.entries);
+                (source.has_more, source.shard) = (page.is_full, shard);
+                source.through = page.through.max(source.through);
+                partition_count = page.partition_count.max(partition_count);
+            }
             while self.sources.len() < partition_count as usize {
                 self.sources.push(Source::after(given));
             }

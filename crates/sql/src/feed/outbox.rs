@@ -7,7 +7,7 @@ use std::time::Duration;
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 use serde_bytes::ByteBuf;
-use shardline_transaction::feed::{Position, Span, Timestamp};
+use shardline_transaction::feed::{Position, Served, Span, Timestamp};
 use shardline_transaction::{Client, Failure, PartitionId, Txn};
 use shardline_value::{Lsn, Result};
 use xxhash_rust::xxh3::xxh3_64;
@@ -34,6 +34,9 @@ pub enum Operation {
     Keep,
     /// Answered by whether they are. Since cluster version 3.
     Delivered(Delivery),
+    /// As `Read`, for all of these partitions that the same shard leads. It is answered by [`Pages`] when
+    /// they have something new. Since cluster version 4.
+    Pull { cursors: Vec<(PartitionId, Position)>, most_bytes: usize, selection: Selection },
 }
 
 /// Some rows, and how far their slots have got. Since cluster version 3.
@@ -127,6 +130,10 @@ pub struct Page {
     pub partition_count: u32,
 }
 
+/// Who has answered, and for which partitions. Since cluster version 4.
+#[derive(Deserialize, Serialize)]
+pub struct Pages(pub Option<u16>, pub Vec<(PartitionId, Option<Page>)>);
+
 /// An event's place in the whole feed.
 pub type Key = (Timestamp, u128, Order);
 
@@ -203,7 +210,23 @@ impl Operation {
     pub async fn run(&self, txn: &Txn) -> Flow<Vec<u8>> {
         Ok(match self {
             Operation::Read { after, most_bytes, selection } => {
-                job::encode_big(&read(txn, *after, *most_bytes, selection)?, *most_bytes)
+                let served = (txn.events(*after, *most_bytes)?, txn.dropped_topics()?);
+                job::encode_big(&page(served, *after, *most_bytes, selection)?, *most_bytes)
+            }
+            &Operation::Pull { ref cursors, most_bytes, ref selection } => {
+                txn.await_closing(cursors).await?;
+                let mut pages = Vec::new();
+                for &(partition, after) in cursors {
+                    let Some(served) = txn.closed_events(partition, after, most_bytes) else {
+                        continue;
+                    };
+                    let page = page(served, after, most_bytes, selection)?;
+                    if page.as_ref().is_some_and(|it| it.is_full) {
+                        txn.rest(Duration::ZERO).await?;
+                    }
+                    pages.push((partition, page));
+                }
+                job::encode(&Pages(Some(txn.client().shard().0), pages))
             }
             Operation::Trim(through) => {
                 txn.trim_events(*through)?;
@@ -236,17 +259,17 @@ pub fn snapshot_position(reply: &[u8]) -> Result<Lsn> {
     job::decode::<Option<Timestamp>>(reply)?.map(position_of_snapshot).ok_or_else(late)
 }
 
-fn read(
-    txn: &Txn,
+fn page(
+    (found, dropped): Served,
     after: Position,
     most_bytes: usize,
     selection: &Selection,
 ) -> Flow<Option<Page>> {
-    let Some(found) = txn.events(after, most_bytes)? else { return Ok(None) };
+    let Some(found) = found else { return Ok(None) };
     let is_missed = |&(table, through): &(u32, Timestamp)| {
         after < Position::after(through) && selection.0.contains_key(&Oid(table))
     };
-    if txn.dropped_topics()?.iter().any(is_missed) {
+    if dropped.iter().any(is_missed) {
         return Ok(None);
     }
     let (mut entries, mut bytes) = (Vec::<Entry>::new(), 0);

@@ -19,7 +19,7 @@ use crate::cache::Database;
 use crate::catalog::{Oid, Operation, Schema};
 
 /// A batch ends after about so many bytes of events.
-const BATCH_BYTES: usize = 64 << 10;
+const BATCH_BYTES: usize = 512 << 10;
 
 pub struct FeedStream {
     merge: Merge,

@@ -15,6 +15,7 @@
 //! The events that every reader needs are never dropped, and have a limit of their own ([`shared`]).
 
 pub(crate) mod clock;
+mod closing;
 pub(crate) mod floor;
 mod marks;
 mod oracle;
@@ -30,6 +31,7 @@ pub(crate) mod width;
 use std::cell::Cell;
 
 pub use clock::Timestamp;
+pub use closing::Served;
 pub use outbox::Room;
 pub use read::Filed;
 use serde::{Deserialize, Serialize};

@@ -8,6 +8,7 @@ use shardline_replication::{PartitionId, Replication, Time};
 use shardline_store::{Batch, Rows, Space};
 
 use super::Timestamp;
+use super::closing::Closing;
 use super::marks::Marks;
 use super::overflow::forget_dropped;
 use super::shared::{forget_sizes, shared_bytes_in};
@@ -41,6 +42,7 @@ pub(crate) struct Outbox {
     pub overdue: Timestamp,
     /// About how much of it every reader needs.
     pub shared_bytes: usize,
+    pub(super) closing: Closing,
     pub(super) marks: Marks,
     pub has_held_shares: bool,
     /// Whether one has ended here since it last sent for a ticket.

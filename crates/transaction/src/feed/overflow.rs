@@ -46,7 +46,7 @@ pub(super) fn sliced_events(
 }
 
 /// The topics that have lost events, and up to which timestamp.
-fn dropped_in(rows: &Rows) -> impl Iterator<Item = (u32, Timestamp)> {
+pub(super) fn dropped_in(rows: &Rows) -> impl Iterator<Item = (u32, Timestamp)> {
     rows.tree(FEED).range(DROPPED, Some(DROPPED_END)).filter_map(|(key, _)| {
         Some((u32::from_be_bytes(*key.last_chunk()?), Timestamp::stored_in(rows, key)?))
     })

@@ -6,6 +6,7 @@
 use std::collections::BTreeMap;
 
 use rustc_hash::FxHashMap;
+use shardline_replication::Replication;
 use shardline_store::Rows;
 
 use super::outbox::{
@@ -14,6 +15,7 @@ use super::outbox::{
 use super::overflow::sliced_events;
 use super::{Event, Events, Position, Timestamp};
 use crate::ids::{COMMITS, EVENTS, Key, Row};
+use crate::participant::primary::Primary;
 use crate::{Abort, Engine, Txn};
 
 /// What an event weighs besides its bytes.
@@ -58,7 +60,7 @@ fn corrections(rows: &Rows, (from, to): (Timestamp, Timestamp)) -> Corrections {
 }
 
 /// Returns the events and how far it has got, unless it needs some that have been trimmed.
-fn read(
+pub(super) fn read(
     rows: &Rows,
     (mut after, resolved): (Position, Timestamp),
     mut room: usize,
@@ -136,6 +138,26 @@ impl Filed {
     }
 }
 
+impl Primary {
+    /// It holds in later terms too, once the log is durable up to its tip.
+    pub(super) fn resolve_for_reader(
+        &mut self,
+        node: &mut Replication,
+        is_idle: bool,
+    ) -> Timestamp {
+        self.outbox.is_read = true;
+        // Only whole generations are trimmed, and a clock that is ahead would stay in its own.
+        let (clock, commits) = (self.clock.get(), self.rows(node).tree(COMMITS));
+        let start = commit_key(clock.start_of_generation(), 0);
+        if is_idle && commits.range(&start, None).next().is_some() {
+            self.clock.observe(clock.end_of_generation());
+        }
+        let resolved = self.resolve();
+        self.save_clock(node);
+        resolved
+    }
+}
+
 impl Txn {
     pub fn filed_events(&self) -> Result<Filed, Abort> {
         if self.rerun.is_some() {
@@ -162,15 +184,7 @@ impl Txn {
         state.advance_clock();
         let is_idle = !state.follows_oracle();
         self.in_state(state, |primary, replication| {
-            primary.outbox.is_read = true;
-            // Only whole generations are acknowledged, and a clock that is ahead would stay in its own.
-            let (clock, commits) = (primary.clock.get(), primary.rows(replication).tree(COMMITS));
-            let start = commit_key(clock.start_of_generation(), 0);
-            if is_idle && commits.range(&start, None).next().is_some() {
-                primary.clock.observe(clock.end_of_generation());
-            }
-            let resolved = primary.resolve();
-            primary.save_clock(replication);
+            let resolved = primary.resolve_for_reader(replication, is_idle);
             primary.branch(self.attempt).seen = primary.tip;
             let (rows, partition_count) =
                 (primary.rows(replication), primary.map(replication).count());

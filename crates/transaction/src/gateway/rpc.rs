@@ -10,7 +10,7 @@ use shardline_replication::{Address, ClusterVersion, Destination, Incarnation, N
 use crate::message::{Bytes, Message};
 use crate::state::{Shared, State};
 use crate::timeouts::{TICK, TIDY};
-use crate::{Client, Txn};
+use crate::{Client, PartitionId, Txn};
 
 /// The requests that this node waits for, by number.
 #[derive(Default)]
@@ -42,6 +42,11 @@ impl Drop for Rpc {
 impl Client {
     pub fn node(&self) -> NodeId {
         self.0.state().replication.me().node
+    }
+
+    /// As far as this node knows.
+    pub fn primary_of(&self, partition: PartitionId) -> NodeId {
+        self.0.state().replication.route(partition).primary.node
     }
 
     pub fn shard(&self) -> ShardId {

@@ -1,0 +1,273 @@
+//! Checks the feed's tickets in every order of events, within bounds.
+//!
+//! A ticketed commit must be stamped above every ticketed commit that precedes it by any chain of
+//! conflicts and real time, through readers, snapshots and unpublished writers too. Each of those
+//! carries a ghost, `after`: the highest timestamp among its predecessors.
+//!
+//! It runs none of the nodes' code. Each of three shards has one row, and clocks travel only with
+//! tickets, votes and outcomes. Relays and the oracle's own stamps are left out.
+
+use stateright::{Checker, HasDiscoveries, Model, Property};
+use strum::VariantArray;
+
+const ORDERED: &str = "the feed's order fits conflicts and real time";
+
+#[derive(Clone, Copy, Debug, PartialEq, VariantArray)]
+enum Rule {
+    /// A writer needs a ticket that left after it began, and not one that was already under way.
+    Fresh,
+    /// It is stamped only in a generation that the oracle has opened.
+    Opened,
+    /// Whoever frees a lock without a ticket marks it.
+    Marks,
+    /// A vote, or a delegation to a last agent, says whether its shard is past the marks on its locks.
+    Votes,
+    /// An outcome brings the clock before it frees a lock.
+    Outcome,
+    /// A snapshot marks what it reads, and outdates the tickets of the writers that it holds up.
+    Cut,
+    /// A row counts as marked where it arrives without its marks: by a failover, a split or a share.
+    Arrival,
+    /// A new oracle starts above every generation that has been given.
+    Ceiling,
+}
+
+/// A generation, and a count within it.
+type Timestamp = (u8, u8);
+
+#[derive(Clone, Copy, Debug)]
+struct Plan {
+    /// If not, it is a reader or an unpublished writer.
+    is_ticketed: bool,
+    /// In the order in which it locks them.
+    rows: &'static [usize],
+    /// The first row's shard, or for a last agent the last one's.
+    decider: usize,
+}
+
+#[derive(Clone, Debug)]
+struct Bounds {
+    plans: Vec<Plan>,
+    without: Option<Rule>,
+}
+
+#[derive(Clone, Copy, Debug, Default, Eq, Hash, Ord, PartialEq, PartialOrd)]
+struct Clock {
+    now: Timestamp,
+    is_open: bool,
+}
+
+#[derive(Clone, Copy, Debug, Default, Hash, PartialEq)]
+struct Shard {
+    clock: Clock,
+    sent: u8,
+    answered: u8,
+    /// Of the ticket under way: the sender's generation, and then the oracle's answer.
+    asked_at: u8,
+    granted: Option<u8>,
+    holder: Option<usize>,
+    mark: u8,
+    after: Timestamp,
+}
+
+#[derive(Clone, Copy, Debug, Default, Hash, PartialEq)]
+struct Txn {
+    has_begun: bool,
+    locked: usize,
+    ticket: u8,
+    /// With whether it is covered.
+    vote: Option<(Clock, bool)>,
+    decided: Option<Clock>,
+    after: Timestamp,
+}
+
+#[derive(Clone, Debug, Default, Hash, PartialEq)]
+struct State {
+    shards: [Shard; 3],
+    txns: [Txn; 3],
+    opened: u8,
+    acknowledged: Timestamp,
+    has_had_upset: bool,
+    is_misordered: bool,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq)]
+enum Action {
+    Advance(usize),
+    Ticket(usize),
+    Unlock(usize),
+    FastClock(usize),
+    Snapshot(usize),
+    LoseMarks(usize),
+    NewOracle,
+}
+
+impl Bounds {
+    /// By shard.
+    const MOST_TICKETS: [u8; 3] = [1, 2, 1];
+
+    fn keeps(&self, rule: Rule) -> bool {
+        self.without != Some(rule)
+    }
+
+    fn advance(&self, state: &mut State, id: usize) -> Option<()> {
+        let (plan, txn) = (self.plans[id], &mut state.txns[id]);
+        let decider = &mut state.shards[plan.decider];
+        if !txn.has_begun {
+            (txn.has_begun, txn.after) = (true, state.acknowledged);
+            txn.ticket = decider.sent + u8::from(self.keeps(Rule::Fresh));
+        } else if let Some((clock, is_covered)) = txn.vote.take() {
+            decider.clock = decider.clock.max(clock);
+            if !is_covered && self.keeps(Rule::Votes) {
+                txn.ticket = decider.sent + 1;
+            }
+        } else if let Some(&row) = plan.rows.get(txn.locked) {
+            let shard = Some(&mut state.shards[row]).filter(|it| it.holder.is_none())?;
+            (shard.holder, txn.locked) = (Some(id), txn.locked + 1);
+            txn.after = txn.after.max(shard.after);
+            match row == plan.decider {
+                true => txn.ticket = txn.ticket.max(shard.mark),
+                false => txn.vote = Some((shard.clock, shard.answered >= shard.mark)),
+            }
+        } else if txn.decided.is_none() {
+            if plan.is_ticketed {
+                let is_open = decider.clock.is_open || !self.keeps(Rule::Opened);
+                (decider.answered >= txn.ticket && is_open).then_some(())?;
+                decider.clock.now.1 += 1;
+                state.is_misordered |= decider.clock.now <= txn.after;
+                txn.after = decider.clock.now;
+            }
+            // The soonest answer is the hardest to keep in order.
+            state.acknowledged = state.acknowledged.max(txn.after);
+            (txn.decided, txn.ticket) = (Some(decider.clock), 0);
+        }
+        Some(())
+    }
+
+    fn advance_ticket(state: &mut State, at: usize) {
+        let shard = &mut state.shards[at];
+        if let Some(generation) = shard.granted.take() {
+            shard.clock = shard.clock.max(Clock { now: (generation, 0), is_open: true });
+            shard.answered = shard.sent;
+        } else if shard.answered < shard.sent {
+            state.opened = state.opened.max(std::mem::take(&mut shard.asked_at)) + 1;
+            shard.granted = Some(state.opened);
+        } else if shard.sent < Bounds::MOST_TICKETS[at] {
+            (shard.sent, shard.asked_at) = (shard.sent + 1, shard.clock.now.0);
+        }
+    }
+
+    fn unlock(&self, state: &mut State, at: usize) -> Option<()> {
+        let shard = &mut state.shards[at];
+        let id = shard.holder.take()?;
+        let clock = state.txns[id].decided?;
+        shard.after = shard.after.max(state.txns[id].after);
+        match self.plans[id].is_ticketed {
+            true if self.keeps(Rule::Outcome) => shard.clock = shard.clock.max(clock),
+            false if self.keeps(Rule::Marks) => shard.mark = shard.sent + 1,
+            _ => {}
+        }
+        Some(())
+    }
+
+    fn snapshot(&self, state: &mut State, at: usize) {
+        let writer = state.shards[at].holder.filter(|&id| state.txns[id].decided.is_none());
+        state.shards[at].after = state.shards[at].after.max(state.acknowledged);
+        if self.keeps(Rule::Cut) {
+            state.shards[at].mark = state.shards[at].sent + 1;
+        }
+        if let Some(id) = writer {
+            state.txns[id].after = state.txns[id].after.max(state.acknowledged);
+            if self.keeps(Rule::Cut) {
+                state.txns[id].ticket = state.shards[self.plans[id].decider].sent + 1;
+            }
+        }
+    }
+}
+
+impl Model for Bounds {
+    type State = State;
+    type Action = Action;
+
+    fn init_states(&self) -> Vec<State> {
+        vec![State::default()]
+    }
+
+    fn actions(&self, state: &State, actions: &mut Vec<Action>) {
+        use Action::*;
+        actions.extend((0..self.plans.len()).map(Advance));
+        actions.extend((0..3).flat_map(|at| [Ticket(at), Unlock(at)]));
+        if !state.has_had_upset {
+            let upsets = |at| [FastClock(at), Snapshot(at), LoseMarks(at)];
+            actions.extend((0..3).flat_map(upsets).chain([NewOracle]));
+        }
+    }
+
+    fn next_state(&self, last: &State, action: Action) -> Option<State> {
+        use Action::*;
+        let mut state = last.clone();
+        state.has_had_upset |= !matches!(action, Advance(_) | Ticket(_) | Unlock(_));
+        match action {
+            Advance(id) => self.advance(&mut state, id)?,
+            Ticket(at) => Bounds::advance_ticket(&mut state, at),
+            Unlock(at) => self.unlock(&mut state, at)?,
+            FastClock(at) => state.shards[at].clock = Clock { now: (10, 0), is_open: false },
+            Snapshot(at) => self.snapshot(&mut state, at),
+            LoseMarks(at) => {
+                let shard = &mut state.shards[at];
+                shard.mark = if self.keeps(Rule::Arrival) { shard.sent + 1 } else { 0 };
+            }
+            NewOracle => {
+                state.opened = if self.keeps(Rule::Ceiling) { state.opened + 1 } else { 0 }
+            }
+        }
+        Some(state)
+    }
+
+    fn properties(&self) -> Vec<Property<Bounds>> {
+        vec![
+            Property::always(ORDERED, |_, state: &State| !state.is_misordered),
+            Property::sometimes("all commit", |_, state: &State| {
+                state.txns.iter().all(|it| it.decided.is_some())
+            }),
+        ]
+    }
+}
+
+/// A tap on a shard of its own; a tap, a payment or a last agent's commit; and a third that may link them.
+fn all_bounds(without: Option<Rule>) -> impl Iterator<Item = Bounds> {
+    let plan = |rows, decider, is_ticketed| Plan { is_ticketed, rows, decider };
+    let seconds = [plan(&[1], 1, true), plan(&[1, 2], 1, true), plan(&[2, 1], 1, true)];
+    let thirds = [
+        plan(&[1], 1, false),
+        plan(&[2], 2, false),
+        plan(&[0, 2], 0, false),
+        plan(&[2, 1], 2, true),
+    ];
+    thirds.into_iter().flat_map(move |third| {
+        seconds.map(|second| Bounds { plans: vec![plan(&[0], 0, true), second, third], without })
+    })
+}
+
+#[test]
+fn no_order_of_events_misorders_the_feed() {
+    let mut states = 0;
+    for bounds in all_bounds(None) {
+        let checker = bounds.checker().spawn_dfs().join();
+        checker.assert_properties();
+        states += checker.unique_state_count();
+    }
+    println!("{states} states");
+}
+
+#[test]
+fn every_rule_is_needed() {
+    for &rule in Rule::VARIANTS {
+        let path = all_bounds(Some(rule)).find_map(|bounds| {
+            let checker = bounds.checker().finish_when(HasDiscoveries::AnyFailures);
+            checker.spawn_bfs().join().discovery(ORDERED)
+        });
+        let steps = path.unwrap_or_else(|| panic!("{rule:?} is not needed")).into_actions();
+        println!("without {rule:?}, after {} steps: {steps:?}", steps.len());
+    }
+}

@@ -1,0 +1,96 @@
+//! Serves all of a shard's partitions to a reader at once.
+//!
+//! A partition *closes* its resolved timestamp by making it durable. The events up to there are then
+//! facts, which any number of readers can be given without a record or a confirmation each. A reader's
+//! request is its credit: it waits here, and is answered once there is something new.
+
+use std::time::Duration;
+
+use shardline_replication::{Barrier, PartitionId, Replication, Time};
+
+use super::overflow::dropped_in;
+use super::read::read;
+use super::{Events, Position, Timestamp};
+use crate::participant::primary::Primary;
+use crate::timeouts::{FAILOVER, TICK};
+use crate::{Abort, Txn};
+
+/// Between a partition's closings.
+const PERIOD: Duration = Duration::from_millis(50);
+
+#[derive(Clone, Copy, Default)]
+struct Closed {
+    resolved: Timestamp,
+    partition_count: u32,
+}
+
+#[derive(Default)]
+pub(crate) struct Closing {
+    done: Closed,
+    pending: Option<(Closed, Barrier)>,
+    next_at: Time,
+}
+
+/// A partition's next events, unless some have been trimmed, and its [`Txn::dropped_topics`].
+pub type Served = (Option<Events>, Vec<(u32, Timestamp)>);
+
+impl Primary {
+    /// Returns how long to wait before asking again, unless it is closed beyond this position.
+    fn close_beyond(
+        &mut self,
+        replication: &mut Replication,
+        after: Position,
+        is_idle: bool,
+    ) -> Option<Duration> {
+        let (now, closing) = (replication.now(), &mut self.outbox.closing);
+        let passed = closing.pending.take_if(|it| replication.has_passed(self.partition, it.1));
+        closing.done = passed.map_or(closing.done, |(closed, _)| closed);
+        if closing.pending.is_none() && now >= closing.next_at {
+            let resolved = self.resolve_for_reader(replication, is_idle);
+            let closed = Closed { resolved, partition_count: self.map(replication).count() };
+            let barrier = replication.read_index(self.partition, self.tip);
+            self.outbox.closing.pending = Some((closed, barrier));
+            self.outbox.closing.next_at = now + PERIOD;
+        }
+        let Closing { done, pending, next_at } = self.outbox.closing;
+        let wait = if pending.is_some() { TICK } else { next_at - now };
+        (Position::after(done.resolved) <= after).then_some(wait)
+    }
+}
+
+impl Txn {
+    /// Waits a while for those of some partitions that this shard leads to be closed beyond a position.
+    pub async fn await_closing(&self, cursors: &[(PartitionId, Position)]) -> Result<(), Abort> {
+        let deadline = self.shared.state().now() + FAILOVER / 2;
+        loop {
+            let wait = {
+                let state = &mut *self.shared.state();
+                state.advance_clock();
+                let (is_idle, now) = (!state.follows_oracle(), state.now());
+                let waits = cursors.iter().filter_map(|(partition, after)| {
+                    let primary = state.primaries.get_mut(partition)?;
+                    primary.close_beyond(&mut state.replication, *after, is_idle)
+                });
+                waits.max().filter(|_| now < deadline)
+            };
+            let Some(wait) = wait else { return Ok(()) };
+            self.take_turn(wait).await?;
+        }
+    }
+
+    /// Up to about so many bytes. None if this shard has closed nothing after the position.
+    pub fn closed_events(
+        &self,
+        partition: PartitionId,
+        after: Position,
+        most_bytes: usize,
+    ) -> Option<Served> {
+        let state = self.shared.state();
+        let primary = state.primaries.get(&partition)?;
+        let Closed { resolved, partition_count } = primary.outbox.closing.done;
+        let rows = (after < Position::after(resolved)).then(|| primary.rows(&state.replication))?;
+        let found = read(rows, (after, resolved), most_bytes, &*state.engine);
+        let events = found.map(|(events, through)| Events { events, through, partition_count });
+        Some((events, dropped_in(rows).collect()))
+    }
+}

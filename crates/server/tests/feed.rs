@@ -1531,12 +1531,14 @@ fn a_consumer_resumes_between_commits_of_one_generation() {
         let all = Vec::from_iter((0..24 * 50).map(|_| whole.next().unwrap()));
         assert!(all.iter().all(|it| it.changes.len() == 1));
         assert!(all.windows(2).all(|pair| pair[0].end < pair[1].changes[0].lsn));
-        let shared = (1..all.len()).filter(|&at| all[at - 1].end >> 20 == all[at].end >> 20);
+        let shared = (1..all.len())
+            .filter(|&at| all[at - 1].changes[0].lsn >> 20 == all[at].changes[0].lsn >> 20);
         let shared = Vec::from_iter(shared.filter(|&at| all[at].changes[0].relation.name == "t"));
         assert!(!shared.is_empty(), "no two commits have shared a generation");
         for &at in shared.iter().take(6) {
             let next = Reader::of(&cluster, 2, "q", all[at - 1].end).next().unwrap();
-            assert_eq!((next.end, &next.changes[0].new), (all[at].end, &all[at].changes[0].new));
+            let [resumed, first] = [&next, &all[at]].map(|it| &it.changes[0]);
+            assert_eq!((resumed.lsn, &resumed.new), (first.lsn, &first.new));
         }
     }
 }

@@ -209,7 +209,9 @@ impl Model for Bounds {
         state.has_had_upset |= !matches!(action, Advance(_) | Ticket(_) | Unlock(_));
         match action {
             Advance(id) => self.advance(&mut state, id)?,
-            Ticket(at) => Bounds::advance_ticket(&mut state, at),
+            Ticket(1) => Bounds::advance_ticket(&mut state, 1),
+            // The other shards' take no time, which spares most of the states.
+            Ticket(at) => (0..3).for_each(|_| Bounds::advance_ticket(&mut state, at)),
             Unlock(at) => self.unlock(&mut state, at)?,
             FastClock(at) => state.shards[at].clock = Clock { now: (10, 0), is_open: false },
             Snapshot(at) => self.snapshot(&mut state, at),

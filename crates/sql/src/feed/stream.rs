@@ -4,6 +4,7 @@ use std::rc::Rc;
 
 use shardline_fiber::guard;
 use shardline_transaction::feed::{Span, Timestamp};
+use shardline_transaction::replication::ClusterVersion;
 use shardline_transaction::{Catalog, Client};
 use shardline_value::{Lsn, Result, SqlError};
 
@@ -29,6 +30,9 @@ pub struct FeedStream {
     client: Client,
     numbering: Numbering,
     open: Option<Open>,
+    /// The last that has been sent, but for its commit. If it proves the last of its generation, it ends
+    /// with that, so that a consumer who acknowledges only commits lets it be trimmed.
+    ending: Option<Open>,
     /// Where the consumer began. It has the earlier commits of that generation, which are only counted.
     start: Lsn,
     /// Whether one of those was the consumer's, and the count has yet to be checked.
@@ -96,6 +100,7 @@ impl FeedStream {
             client: client.clone(),
             numbering: Numbering::default(),
             open: None,
+            ending: None,
             start: position,
             has_skipped: false,
             expiry: None,
@@ -151,6 +156,9 @@ impl FeedStream {
         if place.is_before(self.start) {
             return self.has_skipped |= Span::of(commit.0).is_some() && place.end() != self.start;
         } else if *rows == 0 {
+            let last = self.ending.take().map(|it| it.place);
+            batch.extend(last.map(|it| (it.end(), FeedMessage::Commit(it.commit))));
+            self.position = last.map_or(self.position, |it| it.end().max(self.position));
             batch.push((place.row(0), FeedMessage::Begin(place.commit)));
         }
         *rows += 1;
@@ -158,9 +166,18 @@ impl FeedStream {
     }
 
     fn end_before(&mut self, next: (Timestamp, u128), batch: &mut Vec<(Lsn, FeedMessage)>) {
-        if let Some(Open { place, rows: 1.., .. }) = self.open.take_if(|open| open.commit < next) {
-            batch.push((place.end(), FeedMessage::Commit(place.commit)));
-            self.position = self.position.max(place.end());
+        let ended = self.open.take_if(|open| open.commit < next).filter(|it| it.rows > 0);
+        self.ending = ended.or(self.ending.take());
+        // Before that, a partition's clock may stay within one generation for long.
+        let can_wait = self.client.cluster_version() >= ClusterVersion::RELEASE_0_4;
+        let is_last = |it: &Open| it.commit.0.end_of_generation() < next.0;
+        if let Some(it) = self.ending.take_if(|it| is_last(it) || !can_wait) {
+            let end = match can_wait {
+                true => lsn::position_after(it.commit.0),
+                false => it.place.end(),
+            };
+            batch.push((end, FeedMessage::Commit(it.place.commit)));
+            self.position = self.position.max(end);
         }
     }
 

@@ -400,10 +400,9 @@ impl RequestContext {
     ) -> Option<Ending> {
         self.shared.until_wholly_resumed().await;
         self.with_primary(|primary, _| primary.clock.observe(above))?;
-        let stamps =
-            widths.take(MOST_STAMPS as usize).map(|it| self.shared.state().oracle_stamp(it));
-        let stamps = encode(&Vec::from_iter(stamps));
-        let barrier = self.with_primary(|it, node| it.vouch_for(node, it.clock.get()))?;
+        let (stamps, given) = self.shared.state().oracle_stamps(widths.take(MOST_STAMPS as usize));
+        let (stamps, barrier) =
+            (encode(&stamps), self.with_primary(|it, node| it.vouch_for(node, given))?);
         Some((Ok(stamps), Decided { barrier, recorded: false }))
     }
 

@@ -37,6 +37,10 @@ impl Timestamp {
         Timestamp(Readings::end_of_generation(self.0))
     }
 
+    pub(super) fn next_generation(self) -> Timestamp {
+        Timestamp(self.end_of_generation().0.saturating_add(1))
+    }
+
     pub fn start_of_generation(self) -> Timestamp {
         Timestamp(self.0 & !Readings::end_of_generation(0))
     }

@@ -1,7 +1,8 @@
 //! The timestamp oracle, which is the primary of the system partition.
 //!
 //! What it gives counts only once its ceiling is durable, and its backup has confirmed that it has no
-//! successor. So it keeps a new generation out of its own clock, which every packet would spread.
+//! successor. So it keeps that out of its own clock, which every packet would spread. Those who
+//! heard of it would find themselves in a generation that is not open, and their tickets outdated.
 
 use std::time::Duration;
 
@@ -25,6 +26,8 @@ const LEAD: Duration = Duration::from_millis(20);
 pub(crate) struct Oracle {
     /// The start of the last generation that it has opened.
     opened: Timestamp,
+    /// The last stamp that it has given.
+    stamped: Timestamp,
     next_at: Time,
 }
 
@@ -43,8 +46,9 @@ impl Shared {
             let latest = state.clock.get().max(state.physical_time());
             let above = if latest > before.plus(TICK) { latest.plus(LEAD) } else { latest };
             state.feed.oracle = Oracle {
-                opened: Timestamp(above.max(before).end_of_generation().0 + 1),
+                opened: above.max(before).next_generation(),
                 next_at: state.feed.oracle.next_at.max(state.now()) + GENERATION,
+                ..state.feed.oracle
             };
         }
         state.feed.oracle.opened
@@ -52,16 +56,36 @@ impl Shared {
 }
 
 impl State {
-    /// A stamp with so many microseconds to itself, which end a generation that is never opened.
-    pub fn oracle_stamp(&self, width: Width) -> Stamp {
-        self.clock.observe(self.physical_time());
-        let mut first = self.clock.get().plus(Duration::from_micros(1));
-        if self.replication.version() >= ClusterVersion::RELEASE_0_4 {
-            let used = self.clock.get().max(self.feed.oracle.opened).end_of_generation();
-            let unused = Timestamp::GENERATION_MICROS.saturating_sub(width.micros());
-            first = used.plus(Duration::from_micros(unused + 1));
+    /// Stamps with so many microseconds to themselves, in generations that are never opened. Also returns
+    /// the start of the next, which is.
+    pub fn oracle_stamps(
+        &mut self,
+        widths: impl Iterator<Item = Width>,
+    ) -> (Vec<Stamp>, Timestamp) {
+        const HALF: u64 = Timestamp::GENERATION_MICROS / 2;
+        let has_generations = self.replication.version() >= ClusterVersion::RELEASE_0_4;
+        let mut last = self.clock.get().max(self.physical_time());
+        if has_generations {
+            last = last.max(self.feed.oracle.opened).end_of_generation();
         }
-        self.stamp_at(width.end_from(first))
+        let stamps = Vec::from_iter(widths.map(|width| {
+            // Commits without tickets may be in any generation, and are numbered from its start.
+            let spared = HALF.saturating_sub((last.micros() + 1) % (2 * HALF));
+            let gap = if has_generations { spared + 1 } else { 1 };
+            last = width.end_from(last.plus(Duration::from_micros(gap)));
+            self.stamp_ahead(last)
+        }));
+        if !has_generations {
+            self.clock.observe(last);
+            return (stamps, last);
+        }
+        (self.feed.oracle.stamped, self.feed.oracle.opened) = (last, last.next_generation());
+        (stamps, self.feed.oracle.opened)
+    }
+
+    /// Before the clock is taken as a bound on all the stamps that bear this shard's name.
+    pub fn cover_oracle_stamps(&self) {
+        self.clock.observe(self.feed.oracle.stamped);
     }
 }
 

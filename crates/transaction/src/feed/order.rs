@@ -30,12 +30,12 @@ pub(crate) const MOST_STAMPS: u32 = 4096;
 
 #[derive(Default)]
 pub(crate) struct StampQueue {
-    waiting: Vec<Weak<RefCell<Ticket>>>,
+    waiting: Vec<Weak<RefCell<Wish>>>,
     is_running: bool,
 }
 
 #[derive(Default)]
-struct Ticket {
+struct Wish {
     width: Width,
     stamp: Option<Stamp>,
     waker: Option<Waker>,
@@ -49,7 +49,7 @@ impl Shared {
     /// A task, which ends when nobody is waiting.
     async fn fetch_stamps(self) {
         loop {
-            let (mut tickets, above) = {
+            let (mut wishes, above) = {
                 let State { feed, clock, replication, .. } = &mut *self.state();
                 let queue = &mut feed.stamp_queue;
                 queue.waiting.retain(|it| it.strong_count() > 0);
@@ -60,23 +60,26 @@ impl Shared {
                 let count = queue.waiting.len().min(MOST_STAMPS as usize);
                 (Vec::from_iter(queue.waiting.drain(..count)), clock.get())
             };
-            let widths = tickets.iter().map(|it| it.upgrade().map(|it| it.borrow().width));
+            let widths = wishes.iter().map(|it| it.upgrade().map(|it| it.borrow().width));
             let widths = widths.map(Option::unwrap_or_default);
-            let can_widen = self.state().replication.version() >= ClusterVersion::RELEASE_0_4;
-            let body = match can_widen && widths.clone().any(|it| it != Width::default()) {
+            let has_generations = self.state().replication.version() >= ClusterVersion::RELEASE_0_4;
+            let body = match has_generations && widths.clone().any(|it| it != Width::default()) {
                 true => Body::WideStamps { above, widths: widths.collect() },
-                false => Body::Stamps { above, count: tickets.len() as u32 },
+                false => Body::Stamps { above, count: wishes.len() as u32 },
             };
             let Some(stamps) = self.ask_oracle(body).await else {
-                self.state().feed.stamp_queue.waiting.append(&mut tickets);
+                self.state().feed.stamp_queue.waiting.append(&mut wishes);
                 self.sleep(TICK).await;
                 continue;
             };
-            for (ticket, stamp) in tickets.iter().filter_map(Weak::upgrade).zip(stamps) {
+            if let Some(last) = stamps.last().filter(|_| has_generations) {
+                self.state().clock.observe_opened(last.timestamp.next_generation());
+            }
+            for (wish, stamp) in wishes.iter().filter_map(Weak::upgrade).zip(stamps) {
                 self.state().clock.observe(stamp.timestamp);
-                let ticket = &mut *ticket.borrow_mut();
-                ticket.stamp = Some(stamp);
-                ticket.waker.take().into_iter().for_each(Waker::wake);
+                let wish = &mut *wish.borrow_mut();
+                wish.stamp = Some(stamp);
+                wish.waker.take().into_iter().for_each(Waker::wake);
             }
         }
     }
@@ -98,7 +101,7 @@ impl Txn {
         limit: Duration,
     ) -> Result<Stamp, Abort> {
         let width = Width::for_events(events);
-        let ticket = Rc::new(RefCell::new(Ticket { width, ..Ticket::default() }));
+        let wish = Rc::new(RefCell::new(Wish { width, ..Wish::default() }));
         self.with_primary(|primary, _| {
             let (clock, branch) = (primary.clock.get(), primary.branch(self.attempt));
             branch.floor.ask_oracle(clock);
@@ -106,7 +109,7 @@ impl Txn {
         {
             let State { feed, scheduler, .. } = &mut *self.shared.state();
             let queue = &mut feed.stamp_queue;
-            queue.waiting.push(Rc::downgrade(&ticket));
+            queue.waiting.push(Rc::downgrade(&wish));
             if !std::mem::replace(&mut queue.is_running, true) {
                 scheduler.spawn(Box::pin(self.shared.clone().fetch_stamps()));
             }
@@ -115,9 +118,9 @@ impl Txn {
             let is_alive = self.in_state(state, |primary, _| {
                 primary.branch(self.attempt).waker = Some(waker.clone());
             });
-            let ticket = &mut *ticket.borrow_mut();
-            ticket.waker = Some(waker.clone());
-            is_alive.map(|()| ticket.stamp).transpose()
+            let wish = &mut *wish.borrow_mut();
+            wish.waker = Some(waker.clone());
+            is_alive.map(|()| wish.stamp).transpose()
         });
         stamp.await.unwrap_or(Err(Abort::Lost(PartitionId::SYSTEM)))
     }

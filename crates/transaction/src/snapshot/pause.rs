@@ -118,6 +118,11 @@ impl State {
     /// The same, with a timestamp that is above the clock.
     pub fn stamp_at(&self, timestamp: Timestamp) -> Stamp {
         self.clock.observe(timestamp);
+        self.stamp_ahead(timestamp)
+    }
+
+    /// The same at the oracle, whose clock follows later.
+    pub fn stamp_ahead(&self, timestamp: Timestamp) -> Stamp {
         Stamp { node: self.shard_name(), timestamp }
     }
 
@@ -127,6 +132,7 @@ impl State {
             return;
         }
         let (me, now) = (self.replication.me(), self.now());
+        self.cover_oracle_stamps();
         let last = Stamp { node: self.shard_name(), timestamp: self.clock.get() };
         self.cuts.member.keep_last_stamps(vec![last], now);
         let message = Message::Cut(CutMessage::LastStamps(self.cuts.member.last_stamps(now)));
@@ -147,6 +153,7 @@ impl State {
             false => 1,
         };
         self.advance_clock();
+        self.cover_oracle_stamps();
         let mut timestamp = self.clock.tick();
         if scope == Scope::Timestamped {
             // Within a generation, a position in the feed does not follow from a timestamp.

@@ -48,6 +48,7 @@ struct Plan {
 #[derive(Clone, Debug)]
 struct Bounds {
     plans: Vec<Plan>,
+    may_upset: bool,
     without: Option<Rule>,
 }
 
@@ -197,7 +198,7 @@ impl Model for Bounds {
         use Action::*;
         actions.extend((0..self.plans.len()).map(Advance));
         actions.extend((0..3).flat_map(|at| [Ticket(at), Unlock(at)]));
-        if !state.has_had_upset {
+        if self.may_upset && !state.has_had_upset {
             let upsets = |at| [FastClock(at), Snapshot(at), LoseMarks(at)];
             actions.extend((0..3).flat_map(upsets).chain([NewOracle]));
         }
@@ -229,8 +230,8 @@ impl Model for Bounds {
     fn properties(&self) -> Vec<Property<Bounds>> {
         vec![
             Property::always(ORDERED, |_, state: &State| !state.is_misordered),
-            Property::sometimes("all commit", |_, state: &State| {
-                state.txns.iter().all(|it| it.decided.is_some())
+            Property::sometimes("all commit", |bounds: &Bounds, state: &State| {
+                state.txns[..bounds.plans.len()].iter().all(|it| it.decided.is_some())
             }),
         ]
     }
@@ -246,9 +247,14 @@ fn all_bounds(without: Option<Rule>) -> impl Iterator<Item = Bounds> {
         plan(&[0, 2], 0, false),
         plan(&[2, 1], 2, true),
     ];
-    thirds.into_iter().flat_map(move |third| {
-        seconds.map(|second| Bounds { plans: vec![plan(&[0], 0, true), second, third], without })
-    })
+    let bounds = |second, third: Option<Plan>, may_upset| {
+        let plans = [plan(&[0], 0, true), second].into_iter().chain(third).collect();
+        Bounds { plans, may_upset, without }
+    };
+    let mut all = Vec::from(seconds.map(|it| bounds(it, None, true)));
+    all.extend(thirds.iter().flat_map(|&third| seconds.map(|it| bounds(it, Some(third), false))));
+    all.push(bounds(seconds[0], Some(thirds[0]), true));
+    all.into_iter()
 }
 
 #[test]

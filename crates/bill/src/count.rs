@@ -11,9 +11,12 @@ use crate::cluster::{Cluster, Delay, NODES, Traffic};
 use crate::heap;
 
 /// Each takes a rider, a request, and a number from 1 to `OTHERS`.
-const STATEMENTS: [(&str, &str); 4] = [
+const STATEMENTS: [(&str, &str); 6] = [
     ("tap", "SELECT tap($1, $2, 1, 1)"),
     ("pay", "SELECT pay($1, $2, $3, 500)"),
+    // These two meet on one row: in escrow, and through a last agent.
+    ("hot-pay", "SELECT pay($1, $2, 1, 500)"),
+    ("hot-transfer", "SELECT transfer($1, $2, 1, 1)"),
     ("read", "SELECT balance FROM wallets WHERE rider_id = $1"),
     ("update", "UPDATE wallets SET last_used_at = now() WHERE rider_id = $1"),
 ];
@@ -39,7 +42,7 @@ pub async fn count(case: &str) -> Result<Counts> {
         clients[rank].prepare(cluster, sql).await?;
     }
     let mut rng = fastrand::Rng::with_seed(1);
-    let mut draw = || [rng.i64(1..=RIDERS), rng.i64(1..), rng.i64(1..=OTHERS)];
+    let mut draw = || [rng.i64(2..=RIDERS), rng.i64(1..), rng.i64(1..=OTHERS)];
     keep_busy(cluster, &mut clients, PAYMENTS / 2, &mut draw).await?;
 
     cluster.traffic = Traffic::default();

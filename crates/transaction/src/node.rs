@@ -441,13 +441,13 @@ impl Node {
         state.scheduler.ring_alarms(state.replication.now());
         state.advance_transfers();
         // Clients start their waits outside a turn, by the time of the last one, which may be long ago.
-        if self.was_idle.get() || now - self.polled_at.get() > FAILOVER {
+        if self.was_idle.get() || now > self.polled_at.get() + FAILOVER {
             state.gateway.restart_waits(now);
             state.attempts.values_mut().for_each(|attempt| attempt.restart_waits(now));
         }
         state.scheduler.resume_some();
         let due =
-            |last: &Cell<Time>, period| now - last.get() >= period && last.replace(now) <= now;
+            |last: &Cell<Time>, period| now >= last.get() + period && last.replace(now) <= now;
         if due(&self.polled_at, self.poll_every.get()) {
             let branches: usize = state.primaries.values().map(|p| p.branches.len()).sum();
             self.poll_every.set((TICK_A_BRANCH * branches as u32).clamp(TICK, TIDY));
@@ -478,13 +478,16 @@ impl Node {
             state.primaries.values_mut().for_each(|p| p.sweep_slices(&mut state.replication));
             for primary in state.primaries.values_mut() {
                 primary.lower_counter_ceilings(&mut state.replication, false);
+            }
+
+            state.forecast.expire(now);
+        }
+        if due(&self.swept_at, GIVE_UP) {
+            for primary in state.primaries.values_mut() {
                 primary.locks.trim();
                 primary.branches.trim();
             }
             state.attempts.trim();
-            state.forecast.expire(now);
-        }
-        if due(&self.swept_at, GIVE_UP) {
             state.primaries.values_mut().for_each(|p| p.sweep_replies(&mut state.replication));
             let primaries = state.primaries.values_mut();
             let forsaken: Vec<_> = primaries.flat_map(|p| p.forsaken_attempts(now)).collect();

@@ -1,5 +1,7 @@
-//! The bytes of a key. A short one is padded to a fixed size, so that it is copied, compared and
-//! hashed in a few instructions, without a loop or a call.
+//! The bytes of a key, which are hashed once, as it is made.
+//!
+//! A short one is padded to a fixed size, so that it is hashed, copied and
+//! compared in a few instructions, without a loop or a call.
 
 use std::cmp::Ordering;
 use std::fmt;
@@ -10,16 +12,31 @@ use rustc_hash::FxBuildHasher;
 
 const SIZE: usize = 32;
 
+/// Each with its digest.
 #[derive(Clone, Eq, PartialEq)]
 pub(crate) enum Packed {
     /// The bytes, then zeroes, and in the last place the length.
-    Short(Padded),
-    Long(Box<[u8]>),
+    Short(u32, Padded),
+    Long(u32, Box<[u8]>),
 }
 
 #[derive(Clone, Copy, Eq, PartialEq)]
 #[repr(align(8))]
 pub(crate) struct Padded([u8; SIZE]);
+
+impl Padded {
+    #[inline(always)]
+    fn digest(&self) -> u32 {
+        // As in wyhash: the two halves of a product, folded.
+        let mix = |one: u64, other: u64| {
+            let product =
+                u128::from(one ^ 0x243f_6a88_85a3_08d3) * u128::from(other ^ 0x9e37_79b9_7f4a_7c15);
+            product as u64 ^ (product >> 64) as u64
+        };
+        let word = |at: usize| u64::from_le_bytes(self.0.as_chunks().0[at]);
+        mix(mix(word(0), word(1)), mix(word(2), word(3))) as u32
+    }
+}
 
 impl Packed {
     #[inline(always)]
@@ -31,37 +48,27 @@ impl Packed {
         bytes[..head.len()].copy_from_slice(&head);
         bytes[head.len()..length].copy_from_slice(rest);
         bytes[SIZE - 1] = length as u8;
-        Packed::Short(Padded(bytes))
+        Packed::Short(Padded(bytes).digest(), Padded(bytes))
     }
 
     #[inline(never)]
     fn long(head: [u8; 4], rest: &[u8]) -> Packed {
-        Packed::Long([&head, rest].concat().into())
+        Packed::Long(FxBuildHasher.hash_one((head, rest)) as u32, [&head, rest].concat().into())
     }
 
     #[inline]
     pub fn head(&self) -> [u8; 4] {
         let bytes = match self {
-            Packed::Short(Padded(bytes)) => &bytes[..],
-            Packed::Long(bytes) => bytes,
+            Packed::Short(_, Padded(bytes)) => &bytes[..],
+            Packed::Long(_, bytes) => bytes,
         };
         *bytes.first_chunk().expect("it was made with a head")
     }
 
     #[inline]
     pub fn digest(&self) -> u32 {
-        let bytes = match self {
-            Packed::Short(Padded(bytes)) => bytes,
-            Packed::Long(bytes) => return FxBuildHasher.hash_one(bytes) as u32,
-        };
-        // As in wyhash: the two halves of a product, folded.
-        let mix = |one: u64, other: u64| {
-            let product =
-                u128::from(one ^ 0x243f_6a88_85a3_08d3) * u128::from(other ^ 0x9e37_79b9_7f4a_7c15);
-            product as u64 ^ (product >> 64) as u64
-        };
-        let word = |at: usize| u64::from_le_bytes(bytes.as_chunks().0[at]);
-        mix(mix(word(0), word(1)), mix(word(2), word(3))) as u32
+        let (Packed::Short(digest, _) | Packed::Long(digest, _)) = self;
+        *digest
     }
 }
 
@@ -71,8 +78,8 @@ impl Deref for Packed {
     #[inline]
     fn deref(&self) -> &[u8] {
         match self {
-            Packed::Short(Padded(bytes)) => &bytes[..usize::from(bytes[SIZE - 1]) % SIZE],
-            Packed::Long(bytes) => bytes,
+            Packed::Short(_, Padded(bytes)) => &bytes[..usize::from(bytes[SIZE - 1]) % SIZE],
+            Packed::Long(_, bytes) => bytes,
         }
     }
 }

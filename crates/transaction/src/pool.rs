@@ -1,7 +1,7 @@
 //! Keeping what a transaction has allocated, for the next.
 
 /// Each partition has pools of its own, so they are small.
-const MOST_SPARE: usize = 8;
+const MOST_SPARE: usize = 16;
 
 pub(crate) struct Pool<T>(Vec<Box<T>>);
 

@@ -53,7 +53,7 @@ impl<K: Copy + Eq + Hash, V> Table<K, V> {
     fn clear_front(&mut self) {
         if let Some((key, _)) = &self.front {
             let home = self.home.take().unwrap_or_else(|| self.others.occupy(hash(key)).0);
-            std::mem::swap(&mut self.others[home], &mut self.front);
+            self.others[home] = self.front.take();
         }
     }
 
@@ -62,8 +62,7 @@ impl<K: Copy + Eq + Hash, V> Table<K, V> {
     fn bring_forward(&mut self, key: &K) -> bool {
         let Some(place) = self.place_of(key) else { return false };
         self.clear_front();
-        std::mem::swap(&mut self.others[place], &mut self.front);
-        self.home = Some(place);
+        (self.front, self.home) = (self.others[place].take(), Some(place));
         true
     }
 
@@ -89,7 +88,7 @@ impl<K: Copy + Eq + Hash, V> Table<K, V> {
     /// The entry of a key, which is empty if that is new.
     #[inline(always)]
     fn entry(&mut self, key: &K) -> &mut Option<(K, V)> {
-        if !self.is_in_front(key) && !self.bring_forward(key) {
+        if !self.is_in_front(key) && (self.others.is_empty() || !self.bring_forward(key)) {
             self.clear_front();
         }
         &mut self.front

@@ -61,15 +61,17 @@ fn add_definers(to: &mut Definers, more: &[Space]) {
     }
 }
 
-/// Returns whether any is new. Those that come in ascending order need not be compared with each other.
-fn add_all(to: &mut Definers, more: impl Iterator<Item = Space>) -> bool {
-    let (known, mut highest) = (to.len(), None);
-    for definer in more {
-        let candidates = if highest < Some(definer) { &to[..known] } else { &to[..] };
-        if candidates.iter().all(|&it| it != definer) {
-            to.push(definer);
+/// Returns whether any is new.
+fn add_all(to: &mut Definers, more: impl Iterator<Item = Space> + Clone) -> bool {
+    let known = to.len();
+    if known == 0 && more.clone().is_sorted_by(|one, next| one < next) {
+        to.extend(more);
+    } else {
+        for definer in more {
+            if to.iter().all(|&it| it != definer) {
+                to.push(definer);
+            }
         }
-        highest = highest.max(Some(definer));
     }
     to.len() > known
 }

@@ -32,7 +32,7 @@ const MERGED_TOMBSTONE: &[u8] = &[];
 
 pub(crate) struct Slots {
     stored: StoredReplies,
-    pub seen: Table<(Peer, u32), Seen>,
+    pub seen: Table<(Peer, u32), Box<Seen>>,
     /// What the last sweep found expendable, by key and request number, and this one deletes.
     expiring: FxHashSet<([u8; 20], u64)>,
 }
@@ -58,7 +58,7 @@ impl Slots {
     /// Unless its gateway has moved on.
     #[inline]
     pub fn latest(&mut self, id: RequestId) -> Option<&mut Seen> {
-        self.seen.get_mut(&id.slot()).filter(|seen| seen.number == id.number)
+        self.seen.get_mut(&id.slot()).map(Box::as_mut).filter(|seen| seen.number == id.number)
     }
 
     #[inline]

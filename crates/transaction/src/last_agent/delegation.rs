@@ -152,7 +152,7 @@ impl Txn {
             None => Batch::with_capacity(250),
         };
         // The outcome brings the writes, so the record needs only the locks.
-        self.with_branch(|branch| branch.writes = Default::default())?;
+        self.with_branch(|branch| branch.writes.clear())?;
         let barrier = self.prepare(agent, batch)?;
         self.shared.state().replication.count("prepared_for_last_agent");
         // To ask the agent would erase the registration.
@@ -337,9 +337,9 @@ pub(crate) async fn decide(
     let mut txn = Txn::new(&shared, attempt, Some(here), false);
     txn.task = Some(task);
     let halt = match txn.rerun(&mut delegation).await {
-        Ok(Finished { reply, writes, stamp }) => {
-            let (own, onward): (Vec<_>, _) = writes.into_iter().partition(|it| it.0 == coordinator);
-            let own = own.into_iter().next().map(|(_, own)| own).unwrap_or_default();
+        Ok(Finished { reply, writes: mut onward, stamp }) => {
+            let own = onward.iter().position(|it| it.0 == coordinator);
+            let own = own.map(|place| onward.remove(place).1).unwrap_or_default();
             let reply = Some((delegation.request, Bytes(reply)));
             let writes = vec![(coordinator, FinalWrites { reply, onward, ..own })];
             txn.commit_rerun(writes, stamp, Batch::with_capacity(750))

@@ -183,7 +183,7 @@ impl Txn {
             }
             let branch = primary.branch(self.attempt);
             branch.make_rare().last_agent.lent = lent;
-            branch.writes = Writes::default();
+            branch.writes.clear();
             Ok(batch)
         })?
     }

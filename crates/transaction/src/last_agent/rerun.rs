@@ -216,7 +216,7 @@ impl Txn {
             primary.borrowed.trim(replication);
             let skipped = primary.end_speculation(self.attempt);
             let branch = primary.branch(self.attempt);
-            branch.writes = Writes::default();
+            branch.writes.clear();
             let hot_rows = std::mem::replace(&mut branch.policy.hot_rows, HotRows::Lock);
             (skipped, hot_rows, branch.age)
         })?;

@@ -4,15 +4,13 @@
 //! flight, so thousands after a stall. Finding or dropping one must not walk the others, or the
 //! stall would make each payment slower and so feed itself.
 
-use std::collections::BTreeMap;
+use std::collections::VecDeque;
 
 use rustc_hash::FxHashMap;
 
 use super::{LockMode, Request};
 use crate::Claim;
 use crate::ids::AttemptId;
-
-const FIRST_KEY_SHARE_PLACE: u64 = 1 << 62;
 
 pub(super) struct Holder {
     pub request: Request,
@@ -28,10 +26,45 @@ pub(super) struct Holders {
     others: Option<Box<Others>>,
 }
 
+/// By whether they are key-sharers.
+type Others = [Line; 2];
+
+/// Holders leave in about the order that they came. One that leaves early makes a gap.
 #[derive(Default)]
-struct Others {
-    by_place: BTreeMap<u64, Holder>,
-    places: FxHashMap<AttemptId, u64>,
+struct Line {
+    holders: VecDeque<Option<Holder>>,
+    /// The ticket of the first of those. The others' follow it.
+    start: usize,
+    tickets: FxHashMap<AttemptId, usize>,
+}
+
+impl Line {
+    #[inline]
+    fn place_of(&self, attempt: AttemptId) -> Option<usize> {
+        match self.holders.back()? {
+            Some(last) if last.attempt() == attempt => Some(self.holders.len() - 1),
+            _ => Some(self.tickets.get(&attempt)? - self.start),
+        }
+    }
+
+    fn push(&mut self, holder: Holder) {
+        self.tickets.insert(holder.attempt(), self.start + self.holders.len());
+        self.holders.push_back(Some(holder));
+    }
+
+    fn remove(&mut self, attempt: AttemptId) -> Option<Holder> {
+        let holder = self.holders[self.tickets.remove(&attempt)? - self.start].take();
+        while self.holders.pop_front_if(|it| it.is_none()).is_some() {
+            self.start += 1;
+        }
+        // Gaps pile up behind a holder that stays.
+        if self.holders.len() > 4 * self.tickets.len() + 8 {
+            self.holders.retain(Option::is_some);
+            let attempts = self.holders.iter().flatten().map(Holder::attempt);
+            self.tickets.extend(attempts.zip(self.start..));
+        }
+        holder
+    }
 }
 
 impl Holder {
@@ -45,12 +78,18 @@ impl Holder {
 }
 
 impl Holders {
+    #[inline]
+    fn lines(&self) -> &[Line] {
+        self.others.as_deref().map_or(&[], |lines| lines)
+    }
+
     pub fn count(&self) -> usize {
-        usize::from(self.first.is_some()) + self.others.as_ref().map_or(0, |o| o.places.len())
+        usize::from(self.first.is_some())
+            + self.lines().iter().map(|it| it.tickets.len()).sum::<usize>()
     }
 
     pub fn iter(&self) -> impl Iterator<Item = &Holder> {
-        self.first.iter().chain(self.others.iter().flat_map(|others| others.by_place.values()))
+        self.first.iter().chain(self.lines().iter().flat_map(|line| line.holders.iter().flatten()))
     }
 
     #[inline]
@@ -65,16 +104,17 @@ impl Holders {
     #[inline]
     pub fn get(&self, attempt: AttemptId) -> Option<&Holder> {
         self.first.as_ref().filter(|first| first.attempt() == attempt).or_else(|| {
-            let others = self.others.as_ref()?;
-            others.by_place.get(others.places.get(&attempt)?)
+            self.lines().iter().find_map(|line| line.holders[line.place_of(attempt)?].as_ref())
         })
     }
 
     #[inline]
     pub fn get_mut(&mut self, attempt: AttemptId) -> Option<&mut Holder> {
         self.first.as_mut().filter(|first| first.attempt() == attempt).or_else(|| {
-            let others = self.others.as_mut()?;
-            others.by_place.get_mut(others.places.get(&attempt)?)
+            let mut lines = self.others.as_mut()?.iter_mut();
+            lines.find_map(|line| {
+                line.place_of(attempt).and_then(|place| line.holders[place].as_mut())
+            })
         })
     }
 
@@ -92,7 +132,7 @@ impl Holders {
     /// Drops the holder, if there is just one.
     #[inline]
     pub fn remove_only(&mut self) -> bool {
-        let is_alone = self.others.as_ref().is_none_or(|others| others.places.is_empty());
+        let is_alone = self.lines().iter().all(|line| line.holders.is_empty());
         if is_alone {
             *self = Holders::default();
         }
@@ -101,8 +141,8 @@ impl Holders {
 
     /// Adds a holder or strengthens its lock. Returns whether it is new.
     pub fn grant(&mut self, request: Request) -> bool {
-        let earlier = self.remove(request.owner.attempt);
-        let is_new = earlier.is_none();
+        let is_new = self.get(request.owner.attempt).is_none();
+        let earlier = if is_new { None } else { self.remove(request.owner.attempt) };
         let (claims, has_overlapped) =
             earlier.map(|it| (it.claims, it.has_overlapped)).unwrap_or_default();
         let mut holder = Holder { request, claims, has_overlapped };
@@ -117,25 +157,53 @@ impl Holders {
         if first.is_key_sharer() && !holder.is_key_sharer() {
             std::mem::swap(first, &mut holder);
         }
-        let others = self.others.get_or_insert_default();
-        let start = if holder.is_key_sharer() { FIRST_KEY_SHARE_PLACE } else { 0 };
-        let last = others.by_place.range(start..start + FIRST_KEY_SHARE_PLACE).next_back();
-        let place = last.map_or(start, |(last, _)| last + 1);
-        others.places.insert(holder.attempt(), place);
-        others.by_place.insert(place, holder);
+        self.others.get_or_insert_default()[usize::from(holder.is_key_sharer())].push(holder);
         is_new
     }
 
     pub fn remove(&mut self, attempt: AttemptId) -> Option<Holder> {
         let first = self.first.take_if(|first| first.attempt() == attempt);
-        let Some(others) = &mut self.others else { return first };
+        let Some(lines) = &mut self.others else { return first };
         if first.is_none() {
-            return others.by_place.remove(&others.places.remove(&attempt)?);
+            return lines.iter_mut().find_map(|line| line.remove(attempt));
         }
-        if let Some((_, next)) = others.by_place.pop_first() {
-            others.places.remove(&next.attempt());
-            self.first = Some(next);
-        }
+        let pop = |line: &mut Line| line.remove(line.holders.front()?.as_ref()?.attempt());
+        self.first = lines.iter_mut().find_map(pop);
         first
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use shardline_replication::Incarnation;
+
+    use super::*;
+    use crate::Age;
+    use crate::locks::Owner;
+
+    #[test]
+    fn those_that_stay_keep_their_order_and_those_that_go_leave_nothing() {
+        let (mut dice, mut holders, mut list) =
+            (fastrand::Rng::with_seed(0), Holders::default(), Vec::new());
+        for number in 0..5000 {
+            let attempt = AttemptId::new(Incarnation(0), number);
+            let owner = Owner { age: Age { micros: number, tie: 0 }, attempt };
+            assert!(holders.grant(Request { owner, mode: LockMode::Escrow, yields: false }));
+            list.push(attempt);
+            let staying = if number % 1000 < 800 { 2 } else { 0 };
+            while list.len() > dice.usize(staying..20) {
+                let gone = list.remove(dice.usize(staying..list.len()));
+                assert_eq!(holders.remove(gone).map(|it| it.attempt()), Some(gone));
+                assert!(holders.get(gone).is_none());
+            }
+            assert!(holders.iter().map(Holder::attempt).eq(list.iter().copied()));
+            assert!(
+                list.iter().all(|&it| holders.get_mut(it).is_some_and(|own| own.attempt() == it))
+            );
+            assert!(
+                holders.count() == list.len()
+                    && holders.lines().iter().all(|it| it.holders.len() < 100)
+            );
+        }
     }
 }

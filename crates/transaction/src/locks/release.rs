@@ -9,7 +9,7 @@ use super::{Held, Holdings, LockMode, LockTable, Owner, Queue, Request, Target};
 use crate::ids::{AttemptId, Key};
 
 /// After an owner with more locks than this, their room is freed at once.
-const MANY_LOCKS: usize = 256;
+const MANY_LOCKS: usize = 64;
 
 impl LockTable {
     /// Frees all of an owner's locks, and its place in any queue.

@@ -47,6 +47,9 @@ pub(crate) struct WaitingMove {
 impl State {
     /// Lets each partition that is about to move go as soon as only prepared branches are left.
     pub fn end_quiescing(&mut self) {
+        if self.quiescing.is_empty() {
+            return;
+        }
         let mut quiescing = std::mem::take(&mut self.quiescing);
         quiescing.retain(|&(partition, since)| match self.may_move(partition, since) {
             Some(true) => {

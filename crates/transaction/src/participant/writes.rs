@@ -137,7 +137,7 @@ impl Written {
 
 impl Writes {
     /// Keeps only its buffer, unless that has grown large.
-    pub(super) fn clear(&mut self) {
+    pub fn clear(&mut self) {
         let Writes {
             changes,
             dropped,

@@ -128,6 +128,9 @@ impl Reader {
 
 impl State {
     pub fn release_cuts(&mut self) {
+        if self.cuts.reader.cuts.is_empty() {
+            return;
+        }
         let unused = self.cuts.reader.cuts.extract_if(.., |cut| Rc::strong_count(cut) == 1);
         for cut in Vec::from_iter(unused) {
             cut.holders.iter().for_each(|&it| self.send_cut(it, CutMessage::Release(cut.id)));

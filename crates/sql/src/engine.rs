@@ -60,6 +60,8 @@ struct Caches {
     /// For the schema that a split last asked about.
     key_hashes: RefCell<(Stamp, KeyHashes)>,
     sequence_blocks: SequenceBlocks,
+    /// Encoded pieces by their digests. Unlike their code, they outlast a change of the schema.
+    pieces: Cache<Rc<[u8]>>,
     pool: Pool,
     upgrades: Upgrades,
     sweeps: Sweeps,
@@ -497,6 +499,14 @@ impl SqlEngine {
 
     pub(crate) fn settings(&self, bytes: &[u8]) -> Result<Rc<Settings>> {
         self.0.settings.get_or_make(bytes, || job::decode(bytes).map(Rc::new))
+    }
+
+    /// The piece that has a digest. If its bytes are given, they are remembered.
+    pub(crate) fn piece_named(&self, digest: &[u8], bytes: &[u8]) -> Result<Rc<[u8]>> {
+        self.0.pieces.get_or_make(digest, || match bytes {
+            [] => Err(SqlError::internal("a piece has been named that this node lacks")),
+            _ => Ok(bytes.into()),
+        })
     }
 
     pub(crate) fn serve_sessions(&self, sessions: &Rc<Sessions>) {

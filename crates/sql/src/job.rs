@@ -71,6 +71,16 @@ pub enum Job<'a> {
     Session(Box<Operation>),
     /// Work on a partition's outbox.
     Feed(Cow<'a, feed::Operation>),
+    /// A `Piece` that is often deferred. See [`crate::plan::Naming`]. Since cluster version 4.
+    NamedPiece {
+        #[serde(with = "serde_bytes")]
+        digest: &'a [u8],
+        /// Empty if the receiver should have it.
+        #[serde(with = "serde_bytes")]
+        piece: &'a [u8],
+        values: SmallVec<[Value; 4]>,
+        must_find_one: bool,
+    },
 }
 
 impl Job<'_> {

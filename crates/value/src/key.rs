@@ -48,10 +48,16 @@ const INFINITY: u8 = 5;
 const NAN: u8 = 6;
 
 /// Appends one column of a key. Values share what bytes cannot, so it counts its steps, and may pause.
+#[inline]
 pub fn encode(value: &Value, key: &mut Vec<u8>) {
-    if !matches!(value, Value::Int(_)) {
-        shardline_fiber::step(weight(value));
+    match value {
+        Value::Int(int) => encode_int(*int, key),
+        _ => encode_any(value, key),
     }
+}
+
+fn encode_any(value: &Value, key: &mut Vec<u8>) {
+    shardline_fiber::step(weight(value));
     match value {
         Value::Int(int) | Value::Timestamp(int) | Value::TimestampTz(int) => encode_int(*int, key),
         // UTF-8 has no 0xFE or 0xFF and text has no NUL, so nothing needs escaping.
@@ -121,7 +127,10 @@ fn encode_int(int: i64, key: &mut Vec<u8>) {
     }
     let length = (8 - (int ^ int >> 63).leading_zeros() as u8 / 8).max(1);
     key.push(if int < 0 { ZERO - length } else { LAST_INLINE + length });
-    key.extend_from_slice(&int.to_be_bytes()[8 - usize::from(length)..]);
+    // A copy of a fixed size needs no call.
+    let spare = 8 - usize::from(length);
+    key.extend_from_slice(&(int << (8 * spare)).to_be_bytes());
+    key.truncate(key.len() - spare);
 }
 
 fn encode_fixed(bytes: &[u8], key: &mut Vec<u8>) {

@@ -81,13 +81,28 @@ pub fn encode<'a>(values: impl IntoIterator<Item = &'a Value>) -> Vec<u8> {
 }
 
 /// Appends one column. Values share what bytes cannot, so it counts its steps, and may pause.
+#[inline]
 pub fn push(value: &Value, row: &mut Vec<u8>) {
     match value {
-        Value::Int(int @ 0..128) => row.push(*int as u8),
-        Value::Int(int) => {
-            let length = signed_length((*int).into());
-            push_fixed(INT + length as u8 - 1, &int.to_le_bytes()[..length], row);
-        }
+        Value::Int(int) => push_int(*int, row),
+        _ => push_any(value, row),
+    }
+}
+
+#[inline]
+fn push_int(int: i64, row: &mut Vec<u8>) {
+    if let 0..128 = int {
+        return row.push(int as u8);
+    }
+    // A copy of a fixed size needs no call.
+    let length = signed_length(int.into());
+    push_fixed(INT + length as u8 - 1, &int.to_le_bytes(), row);
+    row.truncate(row.len() - (8 - length));
+}
+
+fn push_any(value: &Value, row: &mut Vec<u8>) {
+    match value {
+        Value::Int(int) => push_int(*int, row),
         Value::Text(text) if text.len() < 64 => {
             push_fixed(SHORT_TEXT + text.len() as u8, text.as_bytes(), row);
         }
@@ -165,6 +180,7 @@ fn signed_length(int: i128) -> usize {
 pub struct Reader<'a>(&'a [u8]);
 
 impl<'a> Reader<'a> {
+    #[inline]
     pub fn new(row: &'a [u8]) -> Self {
         Self(row)
     }
@@ -178,6 +194,7 @@ impl<'a> Reader<'a> {
     }
 
     /// The columns that have not been read.
+    #[inline]
     pub fn rest(&self) -> &'a [u8] {
         self.0
     }

@@ -30,6 +30,8 @@ type Compilation = (Option<FiberId>, FunctionId);
 /// Each has a copy of the schema, so there may not be one for every tenant of an application.
 const MOST_SCOPES: usize = 256;
 
+pub type CompiledPiece = Rc<(Piece, Option<Code>)>;
+
 pub struct Database {
     pub stamp: Stamp,
     pub schema: Schema,
@@ -44,7 +46,9 @@ pub struct Database {
     /// Who is compiling what. One that has been set aside is nothing to the others.
     compiling: Rc<RefCell<Vec<Compilation>>>,
     statements: Cache<Rc<Planned>>,
-    pieces: Cache<Rc<(Piece, Option<Code>)>>,
+    pieces: Cache<CompiledPiece>,
+    /// By their digests.
+    named_pieces: Cache<CompiledPiece>,
     rights: RefCell<FxHashMap<Oid, Rc<Rights>>>,
     /// See [`Database::may_use_rows`].
     row_users: RefCell<FxHashMap<Oid, bool>>,
@@ -71,6 +75,7 @@ impl Database {
             compiling,
             statements,
             pieces,
+            named_pieces: Cache::default(),
             rights,
             row_users: RefCell::default(),
             system_rows: Memo::default(),
@@ -166,12 +171,22 @@ impl Database {
         self.plan_text(text, &types)
     }
 
-    pub fn piece(&self, bytes: &[u8]) -> Result<Rc<(Piece, Option<Code>)>> {
-        self.pieces.get_or_make(bytes, || {
-            let piece = codec::decode(bytes)?;
-            let code = Code::of_piece(self, &piece);
-            Ok(Rc::new((piece, code)))
-        })
+    pub fn piece(&self, bytes: &[u8]) -> Result<CompiledPiece> {
+        self.pieces.get_or_make(bytes, || self.compile_piece(bytes))
+    }
+
+    pub fn named_piece(
+        &self,
+        digest: &[u8],
+        bytes: impl FnOnce() -> Result<Rc<[u8]>>,
+    ) -> Result<CompiledPiece> {
+        self.named_pieces.get_or_make(digest, || self.compile_piece(&bytes()?))
+    }
+
+    fn compile_piece(&self, bytes: &[u8]) -> Result<CompiledPiece> {
+        let piece = codec::decode(bytes)?;
+        let code = Code::of_piece(self, &piece);
+        Ok(Rc::new((piece, code)))
     }
 
     pub fn rights(&self, role: Oid) -> Rc<Rights> {

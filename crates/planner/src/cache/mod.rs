@@ -22,7 +22,7 @@ use rustc_hash::{FxBuildHasher, FxHashMap, FxHashSet};
 use shardline_fiber::FiberId;
 use shardline_value::Result;
 
-pub use self::database::Database;
+pub use self::database::{CompiledPiece, Database};
 pub use self::relation::Relation;
 use crate::plan::LARGEST_PLAN_BYTES;
 

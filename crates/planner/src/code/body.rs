@@ -168,7 +168,7 @@ impl<'a> Body<'a> {
             return Settled::CURRENT;
         }
         self.numbered += 1;
-        let own = 1_u64.checked_shl(self.numbered).unwrap_or(Settled::NEVER.0);
+        let own = 1_u64.checked_shl(self.numbered + 1).unwrap_or(Settled::NEVER.0);
         let needs = Settled(own | Settled::CURRENT.0);
         if self.out.add_certain_needs(&unit.needs) {
             self.out.code.certain = self.out.code.certain.with(needs);
@@ -207,6 +207,8 @@ impl<'a> Body<'a> {
     }
 
     fn store(&mut self, stores: &[(Slot, Expr)], row: &[Operand]) {
+        // The footprint lacks their calls.
+        self.out.needs = &[];
         stores.iter().for_each(|(slot, expr)| self.store_one(*slot, expr, row));
     }
 
@@ -300,6 +302,7 @@ impl<'a> Body<'a> {
             if self.depth > 0 {
                 self.out.emit(Instruction::Leave { depth: 0 });
             }
+            self.out.needs = &[];
             result = self.out.value(cast, &[to.into()]);
         }
         self.out.emit(Instruction::Return(Some(result)));

@@ -30,7 +30,13 @@ impl<'a> Builder<'a> {
         let (constants, registers) = (vec![Value::Null], first_temporary);
         Builder {
             database,
-            code: Code { constants, registers, certain: Settled::CURRENT, ..Code::default() },
+            code: Code {
+                constants,
+                registers,
+                variables: registers,
+                certain: Settled::AT_START,
+                ..Code::default()
+            },
             labels: Vec::new(),
             first_temporary,
             next_temporary: first_temporary,

@@ -91,12 +91,12 @@ impl Builder<'_> {
         let is_covered = self.needs.contains(&(function.id, Privilege::Execute));
         let callee = is_covered.then(|| self.database.function(function).ok()).flatten();
         let callee = callee.filter(|it| it.is_plain);
-        if let Some(callee) = &callee {
-            self.add_certain_needs(&callee.code.certain_needs);
-        }
+        let is_included = callee.as_ref().is_some_and(|it| {
+            self.add_certain_needs(&it.code.certain_needs) && it.declared_by.is_empty()
+        });
         let (is_result_needed, is_direct) = (to.is_some(), callee.is_some());
         let to = to.unwrap_or_else(|| self.temporary());
-        let call = Call { function, arguments, to, is_result_needed, is_direct };
+        let call = Call { function, arguments, to, is_result_needed, is_direct, is_included };
         self.emit(Instruction::Call(Box::new(call)));
     }
 

@@ -31,6 +31,8 @@ pub struct Code {
     pub instructions: Vec<Instruction>,
     pub constants: Vec<Value>,
     pub registers: usize,
+    /// So many of those are the slots of its plans. The rest are temporary.
+    pub variables: usize,
     /// The positions at which a call may change versions. All versions have as many, in the same order.
     pub marks: Vec<usize>,
     /// Where the instructions for each line of the source begin.
@@ -71,6 +73,8 @@ impl Settled {
     pub const NOTHING: Settled = Settled(0);
     /// The code is for the job's schema and role, and no cursor watches it. All statements need that.
     pub const CURRENT: Settled = Settled(1);
+    /// All of [`Code::certain_needs`] have been checked.
+    pub const AT_START: Settled = Settled(3);
     /// For a statement that is checked each time.
     const NEVER: Settled = Settled(1 << 63);
 
@@ -285,6 +289,8 @@ pub struct Call {
     pub is_result_needed: bool,
     /// Whether its statement's rights cover it, and it is known not to recurse.
     pub is_direct: bool,
+    /// Whether the caller's certain needs and its footprint include all that the function starts with.
+    pub is_included: bool,
 }
 
 /// How many rows a statement must have.

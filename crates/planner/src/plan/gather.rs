@@ -6,7 +6,7 @@ use std::rc::Rc;
 use serde::{Deserialize, Serialize};
 use shardline_replication::ClusterVersion;
 
-use super::{Expr, Intent, Op, Operator, Plan, Slot, Top, ValueRange, Walk};
+use super::{Expr, Intent, Naming, Op, Operator, Plan, Slot, Top, ValueRange, Walk};
 use crate::access::Need;
 use crate::catalog::{BucketWidth, Schema};
 use crate::codec;
@@ -63,6 +63,7 @@ pub struct Parcel {
     pub variables: Vec<Slot>,
     /// If the route is by a list, the variable for a partition's own share of it.
     pub share: Option<Slot>,
+    pub naming: Naming,
 }
 
 impl Gather {
@@ -125,7 +126,12 @@ impl Gather {
         };
         variables.retain(|slot| !is_set_within(slot));
         let piece = Piece { plan: input, variables, needs: self.needs.clone() };
-        Parcel { bytes: codec::encode(&piece), variables: piece.variables, share }
+        Parcel {
+            bytes: codec::encode(&piece),
+            variables: piece.variables,
+            share,
+            naming: Naming::default(),
+        }
     }
 }
 

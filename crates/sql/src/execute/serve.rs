@@ -20,6 +20,7 @@ use super::validate::SchemaView;
 use super::write::WriteState;
 use super::{Bulk, Flow, Row, Run, Stop};
 use crate::bind::{Binder, Planned, without_domains};
+use crate::cache::CompiledPiece;
 use crate::catalog::Definer;
 use crate::feed::Order;
 use crate::job::{self, CopyPiece, Header, Job, Step};
@@ -125,7 +126,10 @@ pub async fn run_job(engine: SqlEngine, txn: Txn, bytes: Vec<u8>) -> Result<Vec<
     if run.may_have_old_rights() {
         Box::pin(run.follow_rights()).await.map_err(halt)?;
     }
-    if matches!(job, Job::Piece { .. } | Job::Call { .. } | Job::Accesses { .. }) {
+    if matches!(
+        job,
+        Job::Piece { .. } | Job::NamedPiece { .. } | Job::Call { .. } | Job::Accesses { .. }
+    ) {
         run.check_room_to_hold(run.txn.bytes_held_by_big_transactions()).map_err(fail)?;
     }
     let has_events = !matches!(job, Job::Accesses { .. });
@@ -158,6 +162,12 @@ pub async fn run_job(engine: SqlEngine, txn: Txn, bytes: Vec<u8>) -> Result<Vec<
         Job::Session(operation) => Box::pin(operation.run(&run.txn)).await,
         Job::Feed(operation) => Box::pin(operation.run(&run.txn)).await,
         Job::Piece { piece, values, must_find_one } => {
+            let piece = run.view.unscoped().piece(piece).map_err(fail)?;
+            run.piece(piece, values, must_find_one, header.is_assumed).await
+        }
+        Job::NamedPiece { digest, piece, values, must_find_one } => {
+            let bytes = || run.engine.piece_named(digest, piece);
+            let piece = run.view.unscoped().named_piece(digest, bytes).map_err(fail)?;
             run.piece(piece, values, must_find_one, header.is_assumed).await
         }
         Job::Call { function, arguments } => {
@@ -237,21 +247,16 @@ fn needs_gateway() -> Halt {
 impl Run {
     async fn piece(
         &self,
-        bytes: &[u8],
+        compiled: CompiledPiece,
         values: SmallVec<[Value; 4]>,
         must_find_one: bool,
         is_assumed: bool,
     ) -> Flow<Vec<u8>> {
-        let compiled = self.view.unscoped().piece(bytes)?;
         let (piece, code) = &*compiled;
-        if !code.as_ref().is_some_and(|code| self.settle(code)) {
-            self.require(&piece.needs)?;
-        }
-        let mut variables = self.engine.pool().registers();
-        for (slot, value) in piece.variables.iter().zip(values) {
-            variables.resize_with(variables.len().max(slot.0 + 1), Value::default);
-            variables[slot.0] = value;
-        }
+        let settled = self.admit(code.as_ref(), &piece.needs)?;
+        let frame =
+            self.frame(code.as_ref().map_or(Vec::new(), |it| self.engine.pool().registers(it)));
+        piece.variables.iter().zip(values).rev().for_each(|(&slot, value)| frame.set(slot, value));
         let (mut rows, mut count) = (Vec::new(), 0);
         let mut append = |values: &[Value]| {
             count += 1;
@@ -266,9 +271,10 @@ impl Run {
             Ok(true)
         };
         if let Some(code) = code {
-            self.run_code((code, &piece.plan), variables, &mut append).await?;
+            self.run_code((code, &piece.plan), settled, frame.into_variables(), &mut append)
+                .await?;
         } else {
-            self.stream(&self.frame(variables), &piece.plan, &mut append).await?;
+            self.stream(&frame, &piece.plan, &mut append).await?;
         }
         if must_find_one && count != 1 { Err(misjudged()) } else { Ok(rows) }
     }
@@ -589,16 +595,15 @@ impl Run {
         asked: Option<usize>,
         mut size: Option<&mut ReplySize>,
     ) -> Flow<Outcome> {
-        if !planned.code.as_ref().is_some_and(|code| self.settle(code)) {
-            self.require(&planned.needs)?;
-        }
+        let settled = self.admit(planned.code.as_ref(), &planned.needs)?;
         self.note_uses(&planned.needs);
         self.plan_draws(&planned.footprint);
         let (Some(code), Some(plan), None) = (&planned.code, &planned.plan, asked) else {
             return Box::pin(self.execute_plan(planned, values, asked, size)).await;
         };
-        let (mut registers, mut rows) = (self.engine.pool().registers(), Vec::new());
-        registers.append(&mut planned.arguments(values, &self.context())?);
+        let (mut registers, mut rows) = (self.engine.pool().registers(code), Vec::new());
+        let mut arguments = planned.arguments(values, &self.context())?;
+        registers[..arguments.len()].swap_with_slice(&mut arguments);
         let mut keep = |row: &[Value]| {
             if planned.columns.is_some() {
                 size.as_mut().map_or(Ok(()), |size| size.add(row))?;
@@ -606,7 +611,7 @@ impl Run {
             }
             Ok(true)
         };
-        let count = self.run_code((code, plan), registers, &mut keep).await?;
+        let count = self.run_code((code, plan), settled, registers, &mut keep).await?;
         Ok(Outcome { tag: planned.tag.with_count(count), columns: None, rows, notices: Vec::new() })
     }
 

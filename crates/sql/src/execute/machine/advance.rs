@@ -32,6 +32,7 @@ impl Machine<'_> {
     #[inline(always)]
     fn advance_in(&mut self, body: &Body) -> Flow<Break> {
         let (code, mut next) = (body.code(), self.call.position);
+        let instructions = &code.instructions[..];
         macro_rules! jump_if {
             ($condition:expr, $label:expr) => {
                 if $condition {
@@ -40,19 +41,22 @@ impl Machine<'_> {
             };
         }
         loop {
-            let instruction = &code.instructions[next];
+            let instruction = &instructions[next];
             self.call.position = next;
             next += 1;
             match *instruction {
-                Instruction::Move { from, to } => {
-                    let value = copy(self.get(from, code));
-                    self.set(to, value);
-                }
+                Instruction::Move { from, to } => match self.get(from, code) {
+                    &Value::Int(integer) => self.set_integer(to, integer),
+                    other => {
+                        let value = other.clone();
+                        self.set(to, value);
+                    }
+                },
                 Instruction::Integer { operator, function, of, to } => {
                     if let [&Value::Int(left), &Value::Int(right)] = self.pair(of, code)
                         && let Some(result) = operator.apply(left, right)
                     {
-                        self.set(to, Value::Int(result));
+                        self.set_integer(to, result);
                         continue;
                     }
                     let result =
@@ -151,7 +155,7 @@ impl Machine<'_> {
                 }
                 Instruction::Count { found, row_count } => {
                     self.set(found, Value::Bool(self.count > 0));
-                    self.set(row_count, Value::Int(self.count as i64));
+                    self.set_integer(row_count, self.count as i64);
                 }
                 Instruction::Finish(row) => return Ok(Break::End(End::Finished(row))),
 
@@ -160,10 +164,7 @@ impl Machine<'_> {
                         self.check_nullable(Slot(variable.index()))?;
                     }
                 }
-                Instruction::Return(value) => {
-                    let value = value.map(|it| copy(self.get(it, code)));
-                    return Ok(self.leave_call(value));
-                }
+                Instruction::Return(value) => return Ok(self.leave_call(value, code)),
                 Instruction::ReturnNext(ref row) => {
                     let row = self.copies(row, code);
                     self.rare().results.push(row);

@@ -5,12 +5,12 @@ use std::mem::replace;
 use std::rc::Rc;
 
 use shardline_fiber::{Failure, Interrupt};
-use shardline_planner::code::{Call, Code, Register, Settled};
+use shardline_planner::code::{Call, Code, Operand, Register, Settled};
 use shardline_value::{Result, Value};
 
 use super::advance::Break;
 use super::commit::Suspended;
-use super::registers::{copy, extend};
+use super::registers::{copy, put_copy};
 use super::{Activation, Body, End, Machine};
 use crate::catalog::{Definer, Language, Returns};
 use crate::execute::read::snapshot::Latest;
@@ -93,7 +93,8 @@ impl Run {
         if depth >= DEEPEST {
             shardline_fiber::raise(Failure::Interrupted(Interrupt::StackTooDeep));
         }
-        let settled = self.begin_call(&function, &mut registers);
+        registers.extend(function.initial_values.iter().skip(registers.len()).map(copy));
+        let settled = self.begin_call(&function);
         let settled = if self.is_watched() { Settled::NOTHING } else { settled };
         let is_outermost = self.calls.awaits_procedure.take();
         // A function among the procedure's arguments comes before it.
@@ -122,12 +123,8 @@ impl Run {
         }
     }
 
-    /// The registers hold the arguments.
-    fn begin_call(&self, function: &Function, registers: &mut Vec<Value>) -> Settled {
+    fn begin_call(&self, function: &Function) -> Settled {
         shardline_fiber::step(ITEM_STEPS);
-        let variables = function.initial_values.get(registers.len()..).unwrap_or_default();
-        registers.extend(variables.iter().map(copy));
-        extend(registers, function.code.registers);
         self.plan_draws(&function.footprint);
         if !function.declared_by.is_empty() {
             self.rely_on(function.declared_by.iter().map(|&id| Definer::Object(id)));
@@ -138,8 +135,8 @@ impl Run {
 
 impl Machine<'_> {
     pub(super) fn arguments(&mut self, call: &Call, code: &Code) -> Vec<Value> {
-        let (mut values, registers) =
-            (self.run.engine.pool().registers(), self.frame.registers_mut());
+        // They become its registers.
+        let (mut values, registers) = (Vec::with_capacity(32), self.frame.registers_mut());
         values.extend(call.arguments.iter().map(|it| copy(it.read(registers, &code.constants))));
         values
     }
@@ -159,8 +156,20 @@ impl Machine<'_> {
         {
             return Ok(Break::Wait);
         }
-        let mut registers = self.arguments(call, code);
-        let (settled, basis) = (run.begin_call(&function, &mut registers), self.call.basis.clone());
+        let (mut registers, own) =
+            (run.engine.pool().registers(&function.code), self.frame.registers_mut());
+        for (register, argument) in registers.iter_mut().zip(&call.arguments) {
+            put_copy(register, argument.read(own, &code.constants));
+        }
+        let variables = registers.iter_mut().zip(&function.initial_values);
+        for (register, value) in variables.skip(call.arguments.len()).filter(|it| !it.1.is_null()) {
+            put_copy(register, value);
+        }
+        let settled = match call.is_included && self.call.settled.includes(Settled::AT_START) {
+            true => function.code.certain,
+            false => run.begin_call(&function),
+        };
+        let basis = self.call.basis.clone();
         let _latest = (!function.routine.is_stable).then(|| run.see_latest());
         let body = Body::Function(function);
         let callee = Activation { body, position: 0, settled, basis, rare: None };
@@ -183,16 +192,15 @@ impl Machine<'_> {
             Reach::One(place) => {
                 let frame = self.run.frame(self.arguments(call, code));
                 let partition = frame.eval(place, &[]).map(|it| self.run.partition_of(&it));
-                self.run.engine.pool().keep_registers(frame.into_variables());
                 partition.is_ok_and(|it| Some(it) != self.run.here)
             }
             Reach::Nowhere | Reach::Many => false,
         }
     }
 
-    pub(super) fn leave_call(&mut self, returned: Option<Value>) -> Break {
+    pub(super) fn leave_call(&mut self, returned: Option<Operand>, code: &Code) -> Break {
         let result = match returned {
-            Some(value) if !self.function().routine.returns_set => value,
+            Some(value) if !self.function().routine.returns_set => copy(self.get(value, code)),
             _ => self.implied_result(),
         };
         let Some(register) = self.return_to_caller() else {

@@ -23,7 +23,7 @@ pub use commit::Procedure;
 pub use registers::Pool;
 use shardline_planner::code::{Code, Instruction, Other, Registers, Settled};
 use shardline_transaction::{Mode, RowHandle};
-use shardline_value::Value;
+use shardline_value::{Result, Value};
 use smallvec::SmallVec;
 
 use self::ahead::Ahead;
@@ -31,6 +31,7 @@ use self::calls::Caller;
 use self::control::Control;
 use super::validate::Basis;
 use super::{Boxed, Buffer, Flow, Frame, Run, Sink, Stop};
+use crate::access::Need;
 use crate::plan::Plan;
 use crate::plpgsql::Function;
 
@@ -120,15 +121,25 @@ impl Body<'_> {
 }
 
 impl Run {
-    /// Runs a statement whose rights have been checked. Its variables are the first of the
-    /// [`Pool::registers`]. Returns its count.
+    /// Checks the rights of a statement that may have code.
+    #[inline]
+    pub(super) fn admit(&self, code: Option<&Code>, needs: &[Need]) -> Result<Settled> {
+        match code {
+            Some(code) if self.settle(code) => Ok(code.certain),
+            _ => self.require(needs).map(|()| Settled::CURRENT),
+        }
+    }
+
+    /// Runs a statement that has been admitted, and returns its count. Its variables are the first
+    /// of the [`Pool::registers`].
     pub(super) async fn run_code(
         &self,
         (code, plan): (&Code, &Plan),
+        settled: Settled,
         registers: Vec<Value>,
         sink: Sink<'_>,
     ) -> Flow<u64> {
-        let settled = if self.is_watched() { Settled::NOTHING } else { Settled::CURRENT };
+        let settled = if self.is_watched() { Settled::NOTHING } else { settled };
         let mut machine = Machine::new(self, Body::Statement(code, plan), registers, settled);
         if let End::Finished(row) = machine.finish().await?
             && machine.count > 0
@@ -142,7 +153,9 @@ impl Run {
 impl<'a> Machine<'a> {
     #[inline]
     fn new(run: &'a Run, body: Body<'a>, mut variables: Vec<Value>, settled: Settled) -> Self {
-        registers::extend(&mut variables, body.code().registers);
+        if variables.len() < body.code().registers {
+            registers::extend(&mut variables, body.code().registers);
+        }
         Machine {
             run,
             frame: run.frame(variables),

@@ -13,7 +13,7 @@ use crate::execute::{Bulk, Row};
 
 /// Only a statement that waits keeps its buffers from the next.
 const MOST_KEPT: usize = 64;
-const MOST_REGISTERS_KEPT: usize = 256;
+const MOST_REGISTERS_KEPT: usize = 64;
 const MOST_BYTES_KEPT: usize = 4096;
 
 #[derive(Default)]
@@ -25,13 +25,20 @@ pub struct Pool {
 }
 
 impl Pool {
+    /// Those after the code's variables may still hold numbers, and must be written before they are read.
     #[inline]
-    pub(crate) fn registers(&self) -> Vec<Value> {
-        self.registers.borrow_mut().pop().unwrap_or_else(|| Vec::with_capacity(32))
+    pub(crate) fn registers(&self, code: &Code) -> Vec<Value> {
+        let mut registers = self.registers.borrow_mut().pop().unwrap_or_default();
+        if registers.len() < code.registers {
+            extend(&mut registers, code.registers);
+        }
+        registers[..code.variables].iter_mut().for_each(|it| overwrite(it, Value::Null));
+        registers
     }
 
+    #[inline]
     pub(crate) fn keep_registers(&self, mut registers: Vec<Value>) {
-        registers.drain(..).for_each(discard);
+        registers.iter_mut().for_each(release);
         keep(&self.registers, registers, MOST_REGISTERS_KEPT);
     }
 
@@ -68,12 +75,42 @@ fn keep<T>(kept: &RefCell<Vec<Vec<T>>>, buffer: Vec<T>, largest: usize) {
     }
 }
 
+/// Leaves a register with a value that owns no memory.
 #[inline(always)]
-fn discard(value: Value) {
-    match value {
-        Value::Null | Value::Bool(_) | Value::Int(_) | Value::TimestampTz(_) => forget(value),
-        _ => drop(value),
+fn release(register: &mut Value) {
+    #[inline(never)]
+    fn clear(register: &mut Value) {
+        *register = Value::Null;
     }
+    if !matches!(register, Value::Int(_)) && !matches!(register, Value::Null | Value::Bool(_)) {
+        clear(register);
+    }
+}
+
+/// For a register that has been released.
+#[inline(always)]
+fn overwrite(register: &mut Value, value: Value) {
+    forget(replace(register, value));
+}
+
+#[inline(always)]
+pub(super) fn put(register: &mut Value, value: Value) {
+    release(register);
+    overwrite(register, value);
+}
+
+#[inline(always)]
+pub(super) fn put_copy(register: &mut Value, value: &Value) {
+    match value {
+        Value::Int(integer) => put_integer(register, *integer),
+        other => put(register, copy(other)),
+    }
+}
+
+#[inline(always)]
+fn put_integer(register: &mut Value, integer: i64) {
+    release(register);
+    overwrite(register, Value::Int(integer));
 }
 
 #[inline(always)]
@@ -85,8 +122,8 @@ pub(super) fn copy(value: &Value) -> Value {
     }
 }
 
-#[inline]
 pub(super) fn extend(registers: &mut Vec<Value>, count: usize) {
+    registers.reserve_exact(count.saturating_sub(registers.len()));
     registers.extend((registers.len()..count).map(|_| Value::Null));
 }
 
@@ -108,6 +145,11 @@ impl Machine<'_> {
 
     #[inline(always)]
     pub(super) fn set(&mut self, register: Register, value: Value) {
-        discard(replace(&mut self.frame.registers_mut()[register.index()], value));
+        put(&mut self.frame.registers_mut()[register.index()], value);
+    }
+
+    #[inline(always)]
+    pub(super) fn set_integer(&mut self, register: Register, integer: i64) {
+        put_integer(&mut self.frame.registers_mut()[register.index()], integer);
     }
 }

@@ -9,15 +9,17 @@ use std::collections::BTreeMap;
 use std::rc::Rc;
 use std::time::Duration;
 
+use shardline_transaction::replication::ClusterVersion;
 use shardline_transaction::{Call, Halt, PartitionId};
 use shardline_value::{Result, SqlError, Value, row};
+use smallvec::SmallVec;
 
 use crate::access::Privilege;
 use crate::bail;
 use crate::catalog::{BucketWidth, Definer, FunctionId, Table};
 use crate::execute::{Boxed, Flow, Frame, ITEM_STEPS, Run, ShortRow, Sink, Stop, breathe};
 use crate::job::{self, Header, Job};
-use crate::plan::{Credit, Expr, Gather, Op, Operator, Plan, Reach, Route};
+use crate::plan::{Credit, Expr, Gather, Op, Operator, Parcel, Plan, Reach, Route};
 
 /// What the copies of one piece may weigh together, with their values.
 const MOST_SCATTERED_BYTES: usize = 256 << 20;
@@ -309,14 +311,27 @@ impl Run {
         &self,
         frame: &Frame,
         plan: &Plan,
-        is_count_needed: bool,
+        must_find_one: bool,
     ) -> Result<bool> {
         let Some((gather, hash)) = self.remote_write(frame, plan)? else { return Ok(false) };
+        let (partition, input) = (self.map.partition_of(hash), &plan.inputs[0]);
+        let (parcel, version) = (self.parcel(frame, gather, input)?, self.txn.cluster_version());
         if gather.reads_clock || !self.may_defer(&gather.credit) {
+            parcel.naming.doubt(partition);
             return Ok(false);
         }
-        let job = self.piece_job(frame, gather, &plan.inputs[0], is_count_needed)?;
-        self.defer(self.map.partition_of(hash), Some(hash), &job);
+        let (piece, values) = (&parcel.bytes[..], values_of(parcel, frame));
+        let may_name = version >= ClusterVersion::RELEASE_0_4;
+        let job = match may_name.then(|| parcel.naming.defer(piece, partition)).flatten() {
+            None => Job::Piece { piece, values, must_find_one },
+            Some((digest, true)) => Job::NamedPiece { digest, piece: &[], values, must_find_one },
+            Some((digest, false)) => {
+                // Another's copy may come here by a failover, or to be run in a share of its counter.
+                self.engine.piece_named(digest, piece)?;
+                Job::NamedPiece { digest, piece, values, must_find_one }
+            }
+        };
+        self.defer(partition, Some(hash), &job);
         gather.credit.record(true);
         Ok(true)
     }
@@ -413,11 +428,15 @@ impl Run {
         input: &Plan,
         must_find_one: bool,
     ) -> Result<Job<'a>> {
+        let parcel = self.parcel(frame, gather, input)?;
+        Ok(Job::Piece { piece: &parcel.bytes, values: values_of(parcel, frame), must_find_one })
+    }
+
+    /// For a piece that is about to be sent.
+    fn parcel<'a>(&self, frame: &Frame, gather: &'a Gather, input: &Plan) -> Result<&'a Parcel> {
         self.check_plan_current(frame, input)?;
         self.note_sent_piece(input);
-        let parcel = gather.parcel(&self.view.unscoped().schema, input, self.txn.cluster_version());
-        let values = parcel.variables.iter().map(|&slot| frame.get(slot)).collect();
-        Ok(Job::Piece { piece: &parcel.bytes, values, must_find_one })
+        Ok(gather.parcel(&self.view.unscoped().schema, input, self.txn.cluster_version()))
     }
 
     pub(super) fn send(&self, partition: PartitionId, job: &Job) -> Result<Call> {
@@ -498,6 +517,13 @@ impl Run {
             job,
         ))
     }
+}
+
+#[inline]
+fn values_of(parcel: &Parcel, frame: &Frame) -> SmallVec<[Value; 4]> {
+    let mut values = SmallVec::new();
+    parcel.variables.iter().for_each(|&slot| values.push(frame.get(slot)));
+    values
 }
 
 fn check_scatter(bytes: usize, partitions: usize) -> Result<()> {

@@ -344,10 +344,15 @@ impl Relation {
     }
 
     pub fn index_key(&self, index: &Index, values: &[Value]) -> Vec<u8> {
-        let mut bytes = self.index_prefix(index, values);
-        if !Relation::must_be_unique(index, values) {
-            self.append_key(values, &mut bytes);
-        }
+        let mut bytes = Vec::with_capacity(32);
+        self.append_index_key(index, values, &mut bytes);
         bytes
+    }
+
+    pub fn append_index_key(&self, index: &Index, values: &[Value], bytes: &mut Vec<u8>) {
+        index.columns.iter().for_each(|&column| self.encode_key(values, column, bytes));
+        if !Relation::must_be_unique(index, values) {
+            self.append_key(values, bytes);
+        }
     }
 }

@@ -31,6 +31,7 @@ impl<'a> Builder<'a> {
         Builder {
             database,
             code: Code {
+                stamp: database.stamp,
                 constants,
                 registers,
                 variables: registers,

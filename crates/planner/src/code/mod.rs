@@ -10,6 +10,7 @@
 mod body;
 mod builder;
 mod expression;
+mod insert;
 mod statement;
 
 use std::cell::RefCell;
@@ -22,12 +23,14 @@ use shardline_value::{Cast, Function, IntegerOperator, SqlError, SqlState, Value
 
 use crate::access::Need;
 use crate::cache::Relation;
-use crate::catalog::{FunctionId, Oid};
+use crate::catalog::{FunctionId, Oid, Stamp};
 use crate::plan::{Comparison, Credit, Escrow, Expr, Op, Scan, Slot};
 use crate::plpgsql::program::{CursorAction, Execute, FragmentId, Iteration, Raise, Source};
 
 #[derive(Default)]
 pub struct Code {
+    /// That of the schema which it was compiled for.
+    pub stamp: Stamp,
     pub instructions: Vec<Instruction>,
     pub constants: Vec<Value>,
     pub registers: usize,
@@ -47,7 +50,7 @@ pub struct Code {
     pub definers: RefCell<Vec<(Oid, Option<Definers>)>>,
 }
 
-pub type Definers = Box<[u32]>;
+pub type Definers = Rc<[u32]>;
 
 impl Code {
     pub fn line_at(&self, position: usize) -> Option<usize> {
@@ -224,7 +227,13 @@ pub enum Instruction {
     Derive { relation: Rc<Relation>, row: Registers },
     /// Makes a new row's key and bytes, if it belongs in this partition.
     Encode { row: Rc<NewRow>, elsewhere: Label },
-    Insert { row: Rc<NewRow>, done: Label },
+    /// The same for its entry in an index, if it has one there.
+    EncodeEntry { row: Rc<NewRow>, index: u32, absent: Label },
+    /// Writes either, unless the key is taken.
+    Insert { row: Rc<NewRow>, index: Option<u32> },
+    ClearKey,
+    /// The key must be present, for one of the new row's foreign keys.
+    Require { row: Rc<NewRow>, space: Space, foreign_key: u32 },
     /// Inserts a row wherever it belongs, with its index entries and the checks of its foreign keys.
     Store(Rc<NewRow>),
     /// There is one row.
@@ -270,8 +279,10 @@ impl Instruction {
         match self {
             Jump(to) | BranchIfNoRow(to) | Found(to) => visit(to),
             Branch { to, .. } | BranchIfKnown { to, .. } | Compare { to, .. } => visit(to),
-            Key { absent, .. } | Decode { absent, .. } => visit(absent),
-            Add { done, .. } | Insert { done, .. } => visit(done),
+            Key { absent, .. } | Decode { absent, .. } | EncodeEntry { absent, .. } => {
+                visit(absent)
+            }
+            Add { done, .. } => visit(done),
             Round { end, .. } | NextRow { end } => visit(end),
             Logic { decided, .. } => visit(decided),
             Enter { otherwise, .. } => visit(otherwise),
@@ -323,6 +334,8 @@ pub struct Patch {
 pub struct NewRow {
     pub relation: Rc<Relation>,
     pub values: Box<[Operand]>,
+    /// The same side by side, if it has index entries or foreign keys.
+    pub whole: Option<Registers>,
     pub credit: Credit,
 }
 

@@ -5,12 +5,11 @@ use std::rc::Rc;
 use shardline_store::Mode;
 
 use super::builder::Builder;
-use super::{Code, Instruction, Label, Lookup, NewRow, Operand, Patch, Registers};
+use super::{Code, Instruction, Label, Lookup, Operand, Patch, Registers};
 use crate::access::Need;
 use crate::cache::{Database, Relation};
 use crate::plan::{
-    Action, Credit, Expr, Intent, KeyPart, Op, Operator, Piece, Plan, Route, Scan, Slot, Wait,
-    Write,
+    Action, Expr, Intent, KeyPart, Op, Operator, Piece, Plan, Route, Scan, Slot, Wait, Write,
 };
 
 /// What is wanted of a plan.
@@ -25,7 +24,7 @@ enum Source<'p> {
     Values(&'p [Expr]),
     Read(Rc<Relation>, &'p Scan),
     Update(Rc<Relation>, &'p Write, &'p Scan),
-    Insert(Rc<Relation>, &'p [Expr]),
+    Insert(Rc<Relation>, &'p Write, &'p [Expr]),
 }
 
 struct Point<'p> {
@@ -77,7 +76,7 @@ impl<'p> Source<'p> {
             (Action::UpdateInPlace, Operator::Scan(scan)) if scan.is_point(&relation.table) => {
                 Some(Source::Update(relation, write, scan))
             }
-            (Action::Insert, _) => Some(Source::Insert(relation, input.as_row()?)),
+            (Action::Insert, _) => Some(Source::Insert(relation, write, input.as_row()?)),
             _ => None,
         }
     }
@@ -174,7 +173,7 @@ impl Builder<'_> {
             Source::Values(exprs) => self.values(exprs, &[]),
             Source::Read(relation, scan) => self.read(relation, scan, absent),
             Source::Update(relation, write, scan) => self.update(relation, write, scan, absent),
-            Source::Insert(relation, exprs) => self.insert(relation, exprs),
+            Source::Insert(relation, write, exprs) => self.insert(relation, write, exprs),
         };
         for stage in point.stages.into_iter().rev() {
             match stage {
@@ -250,36 +249,8 @@ impl Builder<'_> {
         if write.escrow.is_some() { old } else { new }
     }
 
-    fn insert(&mut self, relation: Rc<Relation>, exprs: &[Expr]) -> Vec<Operand> {
-        let values = if relation.derived.is_empty() && relation.labeled.is_empty() {
-            self.values(exprs, &[])
-        } else {
-            let row = self.temporaries(exprs.len());
-            exprs.iter().zip(row.iter()).for_each(|(expr, to)| self.assign(expr, &[], to));
-            self.emit(Instruction::Derive { relation: relation.clone(), row });
-            row.operands()
-        };
-        let row = NewRow { relation, values: values[..].into(), credit: Credit::default() };
-        let (row, elsewhere, done) = (Rc::new(row), self.label(), self.label());
-        let (relation, table) = (&row.relation, &row.relation.table);
-        let stands_alone = relation.outdated.is_empty()
-            && !table.is_reference()
-            && table.foreign_keys.is_empty()
-            && table.indexes.iter().all(|index| index.space.is_none());
-        if stands_alone {
-            self.checks(relation.checks.iter(), &values);
-            self.emit(Instruction::Encode { row: row.clone(), elsewhere });
-            self.emit(Instruction::Lock { space: table.space, mode: Mode::Exclusive });
-            self.emit(Instruction::Insert { row: row.clone(), done });
-        }
-        self.place(elsewhere);
-        self.emit(Instruction::Store(row));
-        self.place(done);
-        values
-    }
-
     /// Only passes a row. One that is not passed is checked in the general way, which has the errors.
-    fn checks<'c>(&mut self, checks: impl Iterator<Item = &'c Expr>, row: &[Operand]) {
+    pub fn checks<'c>(&mut self, checks: impl Iterator<Item = &'c Expr>, row: &[Operand]) {
         let (checks, start, end) = (Vec::from_iter(checks), self.position(), self.label());
         if checks.iter().all(|check| check.is_movable()) {
             checks.into_iter().for_each(|check| self.if_false(check, row, end));

@@ -117,7 +117,8 @@ impl TestNode {
                 continue;
             }
             let receiver = self.nodes().find(|node| node.hello().peer().node == packet.to);
-            receiver.unwrap().receive(now, from, &packet.bytes).unwrap();
+            // A test may have taken it away.
+            receiver.inspect(|it| it.receive(now, from, &packet.bytes).unwrap());
         }
         for node in self.nodes().skip(self.is_paused.get().into()) {
             node.turn(now);

@@ -170,3 +170,25 @@ fn a_statement_in_a_block_is_confirmed_once() {
     // The read, and then every participant's confirmation by its backup.
     assert!(trips[0] <= 2 && trips.iter().all(|&count| count <= 3), "{trips:?}");
 }
+
+#[test]
+fn a_piece_that_goes_by_its_digest_is_sent_whole_to_a_new_primary_that_lacks_it() {
+    let mut retries = 0;
+    for lost in 0..7 {
+        let (mut node, mut requests) = (cluster(), 0..);
+        let mut pay = |node: &TestNode| {
+            for request in requests.by_ref().take(30) {
+                assert_eq!(node.run(&format!("SELECT pay(1, {request}, 0, 1)")).error, None);
+            }
+            node.count("abort_by_misprediction")
+        };
+        assert_eq!(pay(&node), 0);
+        node.peers.remove(lost);
+        node.idle(Duration::from_secs(2));
+        assert!(pay(&node) <= 1);
+        retries += node.count("abort_by_misprediction");
+        let balance = node.run("SELECT balance FROM accounts WHERE account_id = 0");
+        assert_eq!(balance.outcomes[0].rows[0][0].as_int(), Some(60));
+    }
+    assert_ne!(retries, 0);
+}

@@ -135,9 +135,13 @@ impl Machine<'_> {
                 Instruction::Encode { ref row, elsewhere } => {
                     jump_if!(!self.encode(row, code)?, elsewhere)
                 }
-                Instruction::Insert { ref row, done } => {
-                    self.insert(row, code)?;
-                    next = done.position();
+                Instruction::EncodeEntry { ref row, index, absent } => {
+                    jump_if!(!self.encode_entry(row, index), absent)
+                }
+                Instruction::Insert { ref row, index } => self.insert(row, index, code)?,
+                Instruction::ClearKey => self.bytes.clear(),
+                Instruction::Require { ref row, space, foreign_key } => {
+                    self.require_parent(row, space, foreign_key, code)?
                 }
                 Instruction::Found(end) => (self.count, next) = (1, end.position()),
                 Instruction::Perform { fragment, is_count_needed } => {

@@ -9,6 +9,8 @@ use shardline_transaction::{Abort, Mode, RowHandle};
 use shardline_value::{Result, Value, key};
 
 use super::Machine;
+use super::registers::put;
+use crate::Settings;
 use crate::cache::Relation;
 use crate::catalog::{BucketWidth, Operation};
 use crate::execute::{Change, Flow, ShortRow};
@@ -89,12 +91,15 @@ impl Machine<'_> {
     }
 
     pub(super) fn try_read(&mut self, lookup: &Lookup) -> Result<bool, Abort> {
-        match self.run.plain_row_lock(&lookup.relation, &lookup.scan) {
-            Some(mode) if !self.run.has_snapshot() => {
-                self.try_lock(lookup.relation.table.space, mode)
-            }
-            _ => Ok(false),
+        let (table, txn) = (&lookup.relation.table, &self.run.txn);
+        if self.run.has_snapshot() {
+            return Ok(false);
+        } else if table.is_reference() && txn.try_lock_reference_row(table.space, &self.bytes)? {
+            self.keep(txn.catalog().rows.get(table.space, &self.bytes));
+            return Ok(true);
         }
+        let mode = self.run.plain_row_lock(&lookup.relation, &lookup.scan);
+        mode.map_or(Ok(false), |mode| self.try_lock(table.space, mode))
     }
 
     pub(super) async fn wait_to_read(
@@ -117,11 +122,11 @@ impl Machine<'_> {
         true
     }
 
-    pub(super) fn add(
-        &self,
-        Lookup { relation, scan, row }: &Lookup,
-        escrow: &Escrow,
-    ) -> Flow<bool> {
+    pub(super) fn add(&mut self, lookup: &Lookup, escrow: &Escrow) -> Flow<bool> {
+        let Lookup { relation, scan, row } = lookup;
+        // The general evaluator is given the whole row, so nothing may be left in it from before.
+        let columns = self.frame.registers_mut()[row.range()].iter_mut().zip(&scan.wanted);
+        columns.filter(|it| !it.1).for_each(|(column, _)| put(column, Value::Null));
         let row = &self.frame.registers()[row.range()];
         self.run.claim(
             &self.frame,
@@ -157,7 +162,9 @@ impl Machine<'_> {
             BucketWidth::ONE => self.is_here(row.values[at], code),
             width => Some(run.partition_in(width, self.get(row.values[at], code))) == run.here,
         });
-        if !is_here {
+        // Either changes what is done about indexes and foreign keys.
+        let is_unusual = |it: &Settings| it.is_replica || it.is_sweep;
+        if !is_here || row.whole.is_some() && is_unusual(&run.session.assigned().current) {
             return Ok(false);
         }
         run.check_current(&self.frame, table.id)?;
@@ -179,18 +186,49 @@ impl Machine<'_> {
         Ok(true)
     }
 
-    pub(super) fn insert(&mut self, row: &NewRow, code: &Code) -> Flow<()> {
+    pub(super) fn encode_entry(&mut self, row: &NewRow, index: u32) -> bool {
+        let values = &self.frame.registers_mut()[row.whole.unwrap_or_default().range()];
+        let (relation, index) = (&row.relation, &row.relation.table.indexes[index as usize]);
+        if !relation.table.has_entry(index, values) {
+            return false;
+        }
+        self.bytes.clear();
+        relation.append_index_key(index, values, &mut self.bytes);
+        self.key_length = self.bytes.len();
+        relation.append_key(values, &mut self.bytes);
+        true
+    }
+
+    pub(super) fn insert(&mut self, row: &NewRow, index: Option<u32>, code: &Code) -> Flow<()> {
         let relation = &*row.relation;
         if self.is_present {
             let values: ShortRow = self.copies(&row.values, code);
-            return Err(self.run.duplicate(relation, &values, None).into());
+            let index = index.map(|at| &relation.table.indexes[at as usize]);
+            return Err(self.run.duplicate(relation, &values, index).into());
         }
+        self.run.check_size(self.bytes.len())?;
         let (key, stored) = self.bytes.split_at(self.key_length);
         self.run.txn.put_row(self.lock(), stored);
-        if relation.published.contains(&Operation::Insert) {
+        if index.is_none() && relation.published.contains(&Operation::Insert) {
             self.run.publish_put(relation, key, None, stored)?;
         }
         Ok(())
+    }
+
+    pub(super) fn require_parent(
+        &mut self,
+        row: &NewRow,
+        space: Space,
+        foreign_key: u32,
+        code: &Code,
+    ) -> Result<()> {
+        self.run.txn.declare_row_lock(space, &self.bytes, Mode::KeyShare);
+        if self.is_present {
+            return Ok(());
+        }
+        let values: ShortRow = self.copies(&row.values, code);
+        let key = &row.relation.table.foreign_keys[foreign_key as usize];
+        self.run.miss_parent(&row.relation, key, &values)
     }
 
     pub(super) async fn store_anywhere(&mut self, row: &NewRow, code: &Code) -> Flow<()> {

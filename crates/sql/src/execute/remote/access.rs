@@ -10,6 +10,7 @@ use serde_bytes::ByteBuf;
 use shardline_store::{Batch, Space, Tree, changes};
 use shardline_transaction::{CommandId, Mode, PartitionId};
 use shardline_value::{Result, SqlError, Value};
+use smallvec::SmallVec;
 
 use crate::cache::Relation;
 use crate::catalog::{Index, Table};
@@ -247,18 +248,29 @@ impl Spot {
     }
 }
 
-/// Accesses by where they go, each with its position in the whole list.
-type Shares = BTreeMap<Place, (Vec<usize>, Vec<Access>)>;
+/// Accesses by where they go, in that order, each with its position in the whole list.
+type Shares = Vec<(Place, Portion)>;
+type Portion = (SmallVec<[usize; 4]>, Vec<Access>);
 
 fn split(accesses: Vec<(Place, Access)>) -> Shares {
     let mut shares = Shares::new();
     for (position, (place, access)) in accesses.into_iter().enumerate() {
         shardline_fiber::step(ITEM_STEPS);
-        let (positions, share) = shares.entry(place).or_default();
+        let at = shares.binary_search_by_key(&place, |it| it.0).unwrap_or_else(|at| {
+            shardline_fiber::step(shares.len() - at);
+            shares.insert(at, (place, (SmallVec::new(), Vec::with_capacity(4))));
+            at
+        });
+        let (_, (positions, share)) = &mut shares[at];
         positions.push(position);
         share.push(access);
     }
     shares
+}
+
+fn take_share(shares: &mut Shares, place: Place) -> Option<Portion> {
+    let at = shares.binary_search_by_key(&place, |it| it.0).ok()?;
+    Some(shares.remove(at).1)
 }
 
 impl Run {
@@ -289,14 +301,15 @@ impl Run {
         let count = accesses.len();
         let bytes: usize = accesses.iter().map(|(_, access)| access.bytes()).sum();
         let mut shares = split(accesses);
-        let remote: Vec<_> = shares.keys().filter_map(|&place| self.remote(place)).collect();
+        let remote: Vec<_> = shares.iter().filter_map(|&(place, _)| self.remote(place)).collect();
         if (1..=MOST_PARTITIONS_DEFERRED).contains(&remote.len())
             && count <= MOST_ACCESSES_DEFERRED
             && bytes <= MOST_BYTES_DEFERRED
             && self.may_defer(credit)
         {
             for &partition in &remote {
-                let (_, accesses) = shares.remove(&Place::Partition(partition)).unwrap_or_default();
+                let (_, accesses) =
+                    take_share(&mut shares, Place::Partition(partition)).unwrap_or_default();
                 self.defer(partition, None, &Job::Accesses { accesses });
             }
         }
@@ -314,10 +327,10 @@ impl Run {
             positions.iter().zip(share).for_each(|(&position, answer)| answers[position] = answer);
         };
         // A change of catalog waits for everything else, so it is not overlapped with calls.
-        if let Some((positions, accesses)) = shares.remove(&Place::Catalog) {
+        if let Some((positions, accesses)) = take_share(&mut shares, Place::Catalog) {
             note(&positions, self.access_catalog(accesses).await?);
         }
-        let own = self.here.and_then(|here| shares.remove(&Place::Partition(here)));
+        let own = self.here.and_then(|here| take_share(&mut shares, Place::Partition(here)));
         let (mut calls, mut sent) = (Vec::new(), Vec::new());
         let (mut replies, mut in_flight) = (Vec::new(), 0);
         for (place, (positions, accesses)) in shares {

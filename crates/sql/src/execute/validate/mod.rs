@@ -8,7 +8,7 @@ mod schema;
 mod settled;
 pub(super) mod uses;
 
-use std::cell::{Cell, Ref, RefCell};
+use std::cell::{Cell, OnceCell, Ref, RefCell};
 use std::collections::BTreeMap;
 use std::rc::Rc;
 
@@ -32,8 +32,10 @@ pub struct SchemaView {
     schema_changes: Cell<u32>,
     /// The last of those changes to alter each table. `None` stands for any type or routine.
     altered_at: RefCell<BTreeMap<Option<Oid>, u32>>,
-    /// What [`Run::rely_on`] has told the transaction of.
+    /// What [`Run::rely_on`] has told the transaction of, in order.
     relied_on: RefCell<smallvec::SmallVec<[u32; 16]>>,
+    /// Those of a script's first statement, once they are among them.
+    first_definers: OnceCell<Rc<[u32]>>,
     /// See `Run::account_for`.
     accounted_error: RefCell<Option<SqlError>>,
 }
@@ -49,6 +51,7 @@ impl SchemaView {
             schema_changes: Cell::default(),
             altered_at: RefCell::default(),
             relied_on: RefCell::default(),
+            first_definers: OnceCell::new(),
             accounted_error: RefCell::default(),
         }
     }

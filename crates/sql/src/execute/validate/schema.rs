@@ -3,6 +3,7 @@
 use shardline_store::{Batch, Space};
 use shardline_transaction::{SchemaLocks, SchemaPriority};
 use shardline_value::{SqlError, SqlState};
+use smallvec::SmallVec;
 
 use super::names::mentioned_in;
 use crate::bail;
@@ -84,24 +85,40 @@ impl Run {
     /// Has the statement run again if one of these is redefined before it ends.
     #[inline]
     pub fn rely_on<'a>(&self, definers: impl IntoIterator<Item = Definer<'a>>) {
-        self.rely_on_numbers(definers.into_iter().map(Definer::number));
-    }
-
-    #[inline]
-    pub(super) fn rely_on_numbers(&self, numbers: impl IntoIterator<Item = u32>) {
-        let mut known = self.view.relied_on.borrow_mut();
-        let count = known.len();
-        for number in numbers {
-            if !known.contains(&number) {
-                known.push(number);
-                if number == Definer::Anything.number() && self.is_away_from_block() {
-                    known.push(Definer::Unnoted.number());
-                }
+        let mut new = SmallVec::<[u32; 8]>::new();
+        for number in definers.into_iter().map(Definer::number) {
+            if self.view.relied_on.borrow().binary_search(&number).is_err() {
+                new.push(number);
             }
         }
-        if known.len() > count {
-            known[count..].sort_unstable();
-            self.txn.rely_on(&known[count..]);
+        if !new.is_empty() {
+            self.rely_on_numbers(&new);
+        }
+    }
+
+    pub(super) fn rely_on_numbers(&self, numbers: &[u32]) {
+        let (mut known, mut new) =
+            (self.view.relied_on.borrow_mut(), SmallVec::<[u32; 16]>::from_slice(numbers));
+        if !known.is_empty() {
+            new.retain(|number| known.binary_search(number).is_err());
+        }
+        if self.is_away_from_block() && new.contains(&Definer::Anything.number()) {
+            new.push(Definer::Unnoted.number());
+        }
+        if new.is_empty() {
+            return;
+        } else if !new.is_sorted_by(|one, next| one < next) {
+            new.sort_unstable();
+            new.dedup();
+        }
+        self.txn.rely_on(&new);
+        if known.is_empty() {
+            *known = new;
+        } else {
+            for number in new {
+                let position = known.partition_point(|&it| it < number);
+                known.insert(position, number);
+            }
         }
     }
 
@@ -111,7 +128,7 @@ impl Run {
 
     /// What every statement of the session relies on, as its settings are now.
     pub(crate) fn rely_on_scope(&self) {
-        self.rely_on_numbers(self.settings().definers_as(self.current_role()));
+        self.rely_on_numbers(&self.settings().definers_as(self.current_role()));
     }
 
     /// That something is missing, or forbidden, is a fact about the schema like any other.

@@ -3,6 +3,7 @@
 use std::rc::Rc;
 
 use shardline_planner::code::{Code, Definers};
+use smallvec::SmallVec;
 
 use crate::Settings;
 use crate::cache::Database;
@@ -56,32 +57,34 @@ impl Run {
     /// [Requires](Run::require) all of some code's certain needs at once, if the role has them. Not in
     /// a block, which would fail for a change of what it has not really used.
     pub(crate) fn settle(&self, code: &Code) -> bool {
-        self.settle_with(code, &[])
+        let Some(definers) = self.definers_if_allowed(code) else { return false };
+        if !self.view.first_definers.get().is_some_and(|it| Rc::ptr_eq(it, &definers)) {
+            self.rely_on_numbers(&definers);
+        }
+        true
     }
 
-    /// The same for a script's first statement, with what all its statements rely on.
+    /// Tells the transaction what all of a script's statements rely on, and with that what its first does.
     pub(crate) fn settle_script(&self, first: Option<&Code>) {
-        let settings = self.settings();
-        if !first.is_some_and(|code| self.settle_with(code, settings.definers())) {
-            self.rely_on_numbers(settings.definers().iter().copied());
+        let mut numbers = SmallVec::<[u32; 16]>::from_slice(self.settings().definers());
+        if let Some(definers) = first.and_then(|code| self.definers_if_allowed(code)) {
+            numbers.extend_from_slice(self.view.first_definers.get_or_init(|| definers));
         }
+        self.rely_on_numbers(&numbers);
     }
 
-    fn settle_with(&self, code: &Code, more: &[u32]) -> bool {
-        if self.is_in_block() {
-            return false;
-        }
-        let role = self.current_role();
+    fn definers_if_allowed(&self, code: &Code) -> Option<Definers> {
+        let is_current =
+            self.view.unscoped().stamp == code.stamp && self.view.latest.borrow().is_none();
+        let role = (is_current && !self.is_in_block()).then(|| self.current_role())?;
         if let Some((_, definers)) = code.definers.borrow().iter().find(|it| it.0 == role) {
-            definers.iter().for_each(|it| self.rely_on_numbers(it.iter().chain(more).copied()));
-            return definers.is_some();
+            return definers.clone();
         }
         let definers = self.check_in_advance(code, role);
         let mut known = code.definers.borrow_mut();
         known.truncate(MOST_ROLES - 1);
-        known.insert(0, (role, definers));
-        drop(known);
-        self.settle_with(code, more)
+        known.insert(0, (role, definers.clone()));
+        definers
     }
 
     #[cold]

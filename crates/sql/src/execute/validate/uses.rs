@@ -223,7 +223,7 @@ impl Run {
     /// Fails if another transaction has changed one of them since the last step.
     pub(crate) async fn validate_uses(&self) -> Flow<()> {
         // One that is replaced during this step has it run again, and so comes here too.
-        self.rely_on_numbers(self.with_uses(Uses::definers));
+        self.rely_on_numbers(&self.with_uses(Uses::definers));
         let now = self.view.database.borrow().clone();
         let Some(mut used) =
             self.with_uses(|it| (it.database.stamp != now.stamp).then(|| it.clone()))

@@ -301,7 +301,9 @@ impl Run {
         let moves_entry = |change: &Change, index: &Index| {
             change.alters(&index.columns) || change.alters(&table.key)
         };
-        let mut edits = Edits::default();
+        let room = 2 + table.indexes.len() + table.foreign_keys.len();
+        let mut edits =
+            Edits { accesses: Vec::with_capacity(room), purposes: Vec::with_capacity(room) };
         for change in changes {
             let Some(old) = change.old else { continue };
             if change.alters(&table.key) {

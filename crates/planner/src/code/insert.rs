@@ -1,0 +1,107 @@
+//! Compiles the insert of one row. If its index entries and its parents are all in its own partition,
+//! each is a few instructions. Otherwise they must be sent together, and are left to the general write.
+
+use std::rc::Rc;
+
+use shardline_store::{Mode, Space};
+
+use super::builder::Builder;
+use super::{Instruction, NewRow, Operand};
+use crate::cache::Relation;
+use crate::catalog::{ForeignKey, KeyEnd};
+use crate::plan::{Credit, Expr, Write};
+
+/// The key that a foreign key refers to.
+struct Parent {
+    foreign_key: u32,
+    space: Space,
+    parts: Vec<Operand>,
+}
+
+impl Builder<'_> {
+    pub fn insert(
+        &mut self,
+        relation: Rc<Relation>,
+        write: &Write,
+        exprs: &[Expr],
+    ) -> Vec<Operand> {
+        let table = &relation.table;
+        let has_steps =
+            !table.foreign_keys.is_empty() || table.indexes.iter().any(|it| it.space.is_some());
+        let is_complete = relation.derived.is_empty() && relation.labeled.is_empty();
+        let (values, whole) = if is_complete && !has_steps {
+            (self.values(exprs, &[]), None)
+        } else {
+            let row = self.temporaries(exprs.len());
+            exprs.iter().zip(row.iter()).for_each(|(expr, to)| self.assign(expr, &[], to));
+            if !is_complete {
+                self.emit(Instruction::Derive { relation: relation.clone(), row });
+            }
+            (row.operands(), has_steps.then_some(row))
+        };
+        let row = NewRow { relation, values: values[..].into(), whole, credit: Credit::default() };
+        let (row, elsewhere, done) = (Rc::new(row), self.label(), self.label());
+        if let Some(parents) = self.nearby_parents(&row, write) {
+            self.checks(row.relation.checks.iter(), &values);
+            self.emit(Instruction::Encode { row: row.clone(), elsewhere });
+            self.write_here(&row, parents);
+            self.emit(Instruction::Jump(done));
+        }
+        self.place(elsewhere);
+        self.emit(Instruction::Store(row));
+        self.place(done);
+        values
+    }
+
+    /// `None` unless all that the row needs is beside it, and takes one access each.
+    fn nearby_parents(&self, row: &NewRow, write: &Write) -> Option<Vec<Parent>> {
+        let (schema, table) = (&self.database.schema, &row.relation.table);
+        let is_simple = row.relation.outdated.is_empty()
+            && write.stays_beside_row(schema, table)
+            && !table.indexes.iter().any(|it| it.space.is_some() && it.is_deferrable());
+        is_simple.then_some(())?;
+        let keys = table.foreign_keys.iter().zip(0..);
+        let enforced = keys.filter(|(key, _)| schema.enforces(table, KeyEnd::Child(key.id)));
+        enforced.map(|(key, position)| self.parent(row, key, position)).collect()
+    }
+
+    fn parent(&self, row: &NewRow, key: &ForeignKey, foreign_key: u32) -> Option<Parent> {
+        let parent = self.database.relation(key.parent).ok()?;
+        let index = parent.table.indexes.iter().find(|index| index.id == key.parent_index)?;
+        let may_mix_nulls = key.matches_full && key.columns.len() > 1;
+        let is_simple = parent.outdated.is_empty() && index.is_unique() && !may_mix_nulls;
+        (is_simple && !parent.table.is_reference()).then_some(())?;
+        let columns = if index.space.is_some() { &index.columns } else { &parent.table.key };
+        let parts = columns.iter().map(|column| {
+            let position = key.parent_columns.iter().position(|it| it == column)?;
+            Some(row.values[key.columns[position]])
+        });
+        let space = index.space.unwrap_or(parent.table.space);
+        Some(Parent { foreign_key, space, parts: parts.collect::<Option<_>>()? })
+    }
+
+    /// In the order in which the general write reports their failures.
+    fn write_here(&mut self, row: &Rc<NewRow>, parents: Vec<Parent>) {
+        let table = &row.relation.table;
+        self.write_new(row, table.space, None);
+        for (definition, index) in table.indexes.iter().zip(0..) {
+            let (Some(space), absent) = (definition.space, self.label()) else { continue };
+            self.emit(Instruction::EncodeEntry { row: row.clone(), index, absent });
+            self.write_new(row, space, Some(index));
+            self.place(absent);
+        }
+        for Parent { foreign_key, space, parts } in parents {
+            let absent = self.label();
+            self.emit(Instruction::ClearKey);
+            parts.into_iter().for_each(|part| self.emit(Instruction::Key { part, absent }));
+            self.emit(Instruction::Lock { space, mode: Mode::KeyShare });
+            self.emit(Instruction::Require { row: row.clone(), space, foreign_key });
+            self.place(absent);
+        }
+    }
+
+    fn write_new(&mut self, row: &Rc<NewRow>, space: Space, index: Option<u32>) {
+        self.emit(Instruction::Lock { space, mode: Mode::Exclusive });
+        self.emit(Instruction::Insert { row: row.clone(), index });
+    }
+}

@@ -184,8 +184,8 @@ impl Database {
     }
 
     fn compile_piece(&self, bytes: &[u8]) -> Result<CompiledPiece> {
-        let piece = codec::decode(bytes)?;
-        let code = Code::of_piece(self, &piece);
+        let piece: Piece = codec::decode(bytes)?;
+        let code = Code::of_piece(self, &piece.plan, &piece.needs);
         Ok(Rc::new((piece, code)))
     }
 

@@ -52,6 +52,12 @@ pub struct Code {
 
 pub type Definers = Rc<[u32]>;
 
+impl std::fmt::Debug for Code {
+    fn fmt(&self, out: &mut std::fmt::Formatter) -> std::fmt::Result {
+        write!(out, "{} instructions", self.instructions.len())
+    }
+}
+
 impl Code {
     pub fn line_at(&self, position: usize) -> Option<usize> {
         let count = self.lines.partition_point(|&(start, _)| start <= position);

@@ -9,7 +9,7 @@ use super::{Code, Instruction, Label, Lookup, Operand, Patch, Registers};
 use crate::access::Need;
 use crate::cache::{Database, Relation};
 use crate::plan::{
-    Action, Expr, Intent, KeyPart, Op, Operator, Piece, Plan, Route, Scan, Slot, Wait, Write,
+    Action, Expr, Intent, KeyPart, Op, Operator, Plan, Route, Scan, Slot, Wait, Write,
 };
 
 /// What is wanted of a plan.
@@ -113,14 +113,16 @@ impl Code {
         Some(builder.finish())
     }
 
-    pub fn of_piece(database: &Database, piece: &Piece) -> Option<Code> {
-        let mut free_slot = piece.variables.iter().max().map_or(0, |slot| slot.0 + 1);
-        piece.plan.visit_exprs(&mut |expr| {
+    /// For the input of a `Gather`.
+    pub fn of_piece(database: &Database, plan: &Plan, needs: &[Need]) -> Option<Code> {
+        Point::recognize(database, plan)?;
+        let mut free_slot = 0;
+        plan.visit_exprs(&mut |expr| {
             if let Expr::Variable(slot) | Expr::Apply(Op::Assign(slot), _) = expr {
                 free_slot = free_slot.max(slot.0 + 1);
             }
         });
-        Code::of_statement(database, &piece.plan, &piece.needs, Slot(free_slot), true)
+        Code::of_statement(database, plan, needs, Slot(free_slot), true)
     }
 }
 

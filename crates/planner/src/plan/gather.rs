@@ -8,7 +8,9 @@ use shardline_replication::ClusterVersion;
 
 use super::{Expr, Intent, Naming, Op, Operator, Plan, Slot, Top, ValueRange, Walk};
 use crate::access::Need;
+use crate::cache::Database;
 use crate::catalog::{BucketWidth, Schema};
+use crate::code::Code;
 use crate::codec;
 
 /// Runs its input on some partitions, and yields all their rows.
@@ -22,6 +24,8 @@ pub struct Gather {
     /// In today's format, and in that of release 0.3.
     #[serde(skip)]
     parcels: [OnceCell<Parcel>; 2],
+    #[serde(skip)]
+    code: OnceCell<Option<Rc<Code>>>,
     #[serde(skip)]
     pub credit: Credit,
     #[serde(skip)]
@@ -73,6 +77,7 @@ impl Gather {
             top: None,
             needs: Rc::default(),
             parcels: Default::default(),
+            code: OnceCell::new(),
             credit: Credit::default(),
             reads_clock: false,
             finality: Rc::default(),
@@ -81,7 +86,17 @@ impl Gather {
 
     /// A copy for another input.
     pub fn unpacked(&self) -> Gather {
-        Gather { parcels: Default::default(), ..self.clone() }
+        Gather { parcels: Default::default(), code: OnceCell::new(), ..self.clone() }
+    }
+
+    /// For when its input is to run in the coordinator's own partition, if that is a write of one row.
+    pub fn code(&self, database: &Database, input: &Plan) -> Option<&Code> {
+        if self.code.get().is_none() {
+            // Outside the cell, as for a parcel.
+            let code = input.writes().then(|| Code::of_piece(database, input, &[])).flatten();
+            self.code.get_or_init(|| code.map(Rc::new));
+        }
+        self.code.get()?.as_deref().filter(|code| code.stamp == database.stamp)
     }
 
     pub fn parcel(&self, schema: &Schema, input: &Plan, version: ClusterVersion) -> &Parcel {

@@ -32,7 +32,7 @@ use self::control::Control;
 use super::validate::Basis;
 use super::{Boxed, Buffer, Flow, Frame, Run, Sink, Stop};
 use crate::access::Need;
-use crate::plan::Plan;
+use crate::plan::{Gather, Plan};
 use crate::plpgsql::Function;
 
 struct Machine<'a> {
@@ -128,6 +128,29 @@ impl Run {
             Some(code) if self.settle(code) => Ok(code.certain),
             _ => self.require(needs).map(|()| Settled::CURRENT),
         }
+    }
+
+    /// Runs a piece of a bigger plan in this partition, by the same code as another would.
+    pub(super) fn gather_here<'a>(
+        &'a self,
+        frame: &'a Frame,
+        gather: &'a Gather,
+        input: &'a Plan,
+        sink: Sink<'a>,
+    ) -> Boxed<'a, bool> {
+        let database = self.view.unscoped().clone();
+        let code = self.is_planned_for(frame).then(|| gather.code(&database, input)).flatten();
+        let Some(code) = code else { return self.stream(frame, input, sink) };
+        Box::pin(async move {
+            let (mut registers, mut wants_more) = (self.engine.pool().registers(code), true);
+            for (register, value) in registers[..code.variables].iter_mut().zip(&*frame.registers())
+            {
+                registers::put_copy(register, value);
+            }
+            let mut pass = |row: &[Value]| sink(row).inspect(|&wants| wants_more = wants);
+            self.run_code((code, input), Settled::NOTHING, registers, &mut pass).await?;
+            Ok(wants_more)
+        })
     }
 
     /// Runs a statement that has been admitted, and returns its count. Its variables are the first

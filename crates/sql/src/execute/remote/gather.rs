@@ -63,7 +63,7 @@ impl Run {
             Route::One(value) => {
                 match frame.eval(value, &[]).map(|value| self.partition_of(&value)) {
                     Ok(partition) if Some(partition) == self.here => {
-                        return self.stream(frame, input, sink);
+                        return self.gather_here(frame, gather, input, sink);
                     }
                     partition => partition.map(|partition| vec![partition]).map_err(Stop::from),
                 }

@@ -45,7 +45,13 @@ impl Run {
         Rc::ptr_eq(&basis.database, &self.view.unscoped())
             && Rc::ptr_eq(&basis.settings, &self.session.assigned().current)
             && basis.acting == self.view.acting()
-            && frame.schema_changes.get() == self.view.schema_changes.get()
+            && self.is_planned_for(frame)
+    }
+
+    /// Whether the schema is still the one that a frame's plans were made for.
+    #[inline]
+    pub(crate) fn is_planned_for(&self, frame: &Frame) -> bool {
+        frame.schema_changes.get() == self.view.schema_changes.get()
     }
 
     /// Whether a cursor may have to know of each statement that runs.

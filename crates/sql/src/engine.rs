@@ -16,7 +16,7 @@ use shardline_value::{Context, Result, SqlError, Type, Value, key, row};
 use crate::access::{DATABASE_ID, Privilege};
 use crate::cache::{self, Cache, Database};
 use crate::catalog::{KeyHash, KeyHashes, Load, Oid, SCHEMA_SPACE, Schema, Scope, Stamp};
-use crate::execute::{self, Frame, Pool, SequenceBlocks, Upgrades};
+use crate::execute::{self, Frame, Pool, SequenceBlocks, Upgrades, boxed};
 use crate::plan::{Expr, Slot, Stake};
 use crate::script::Entry;
 use crate::{
@@ -542,8 +542,8 @@ impl SqlEngine {
 
 impl Engine for SqlEngine {
     fn run(&self, txn: Txn, job: Vec<u8>) -> Task<Result<Vec<u8>, Halt>> {
-        let job = guard_future(Box::pin(execute::run_job(self.clone(), txn.clone(), job)));
-        Box::pin(async move {
+        let job = guard_future(boxed(|| execute::run_job(self.clone(), txn.clone(), job)));
+        boxed(move || async move {
             let mut aborted = None;
             let pause = async |rest| {
                 aborted = aborted.or(txn.rest(rest).await.err());

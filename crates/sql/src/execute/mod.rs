@@ -65,6 +65,12 @@ pub enum Stop {
 pub type Flow<T> = Result<T, Stop>;
 pub type Boxed<'a, T> = Pin<Box<dyn Future<Output = Flow<T>> + 'a>>;
 
+/// Makes a future in its box. `Box::pin` would copy all of it, though a new one is mostly empty.
+#[inline(always)]
+pub fn boxed<F: Future>(make: impl FnOnce() -> F) -> Pin<Box<F>> {
+    Box::into_pin(Box::write(Box::new_uninit(), make()))
+}
+
 /// Takes a row, and says whether it wants more.
 pub type Sink<'a> = &'a mut dyn FnMut(&[Value]) -> Result<bool>;
 

@@ -12,7 +12,7 @@ use shardline_transaction::{Abort, Halt, Shows, Txn};
 use shardline_value::{Result, SqlError, Value, row};
 use smallvec::SmallVec;
 
-use super::machine::Calls;
+use super::machine::{Calls, put_copy};
 use super::remote::RemoteState;
 use super::remote::access::Answer;
 use super::session::SessionState;
@@ -161,11 +161,11 @@ pub async fn run_job(engine: SqlEngine, txn: Txn, bytes: Vec<u8>) -> Result<Vec<
         }
         Job::Session(operation) => Box::pin(operation.run(&run.txn)).await,
         Job::Feed(operation) => Box::pin(operation.run(&run.txn)).await,
-        Job::Piece { piece, values, must_find_one } => {
+        Job::Piece { piece, ref values, must_find_one } => {
             let piece = run.view.unscoped().piece(piece).map_err(fail)?;
             run.piece(piece, values, must_find_one, header.is_assumed).await
         }
-        Job::NamedPiece { digest, piece, values, must_find_one } => {
+        Job::NamedPiece { digest, piece, ref values, must_find_one } => {
             let bytes = || run.engine.piece_named(digest, piece);
             let piece = run.view.unscoped().named_piece(digest, bytes).map_err(fail)?;
             run.piece(piece, values, must_find_one, header.is_assumed).await
@@ -248,15 +248,19 @@ impl Run {
     async fn piece(
         &self,
         compiled: CompiledPiece,
-        values: SmallVec<[Value; 4]>,
+        values: &[Value],
         must_find_one: bool,
         is_assumed: bool,
     ) -> Flow<Vec<u8>> {
         let (piece, code) = &*compiled;
         let settled = self.admit(code.as_ref(), &piece.needs)?;
-        let frame =
-            self.frame(code.as_ref().map_or(Vec::new(), |it| self.engine.pool().registers(it)));
-        piece.variables.iter().zip(values).rev().for_each(|(&slot, value)| frame.set(slot, value));
+        let mut variables = code.as_ref().map_or(Vec::new(), |it| self.engine.pool().registers(it));
+        for (slot, value) in piece.variables.iter().zip(values) {
+            if variables.len() <= slot.0 {
+                variables.resize(slot.0 + 1, Value::Null);
+            }
+            put_copy(&mut variables[slot.0], value);
+        }
         let (mut rows, mut count) = (Vec::new(), 0);
         let mut append = |values: &[Value]| {
             count += 1;
@@ -271,10 +275,9 @@ impl Run {
             Ok(true)
         };
         if let Some(code) = code {
-            self.run_code((code, &piece.plan), settled, frame.into_variables(), &mut append)
-                .await?;
+            self.run_code((code, &piece.plan), settled, variables, &mut append).await?;
         } else {
-            self.stream(&frame, &piece.plan, &mut append).await?;
+            self.stream(&self.frame(variables), &piece.plan, &mut append).await?;
         }
         if must_find_one && count != 1 { Err(misjudged()) } else { Ok(rows) }
     }

@@ -20,7 +20,7 @@ use std::rc::Rc;
 
 pub use calls::Calls;
 pub use commit::Procedure;
-pub use registers::Pool;
+pub use registers::{Pool, put_copy};
 use shardline_planner::code::{Code, Instruction, Other, Registers, Settled};
 use shardline_transaction::{Mode, RowHandle};
 use shardline_value::{Result, Value};
@@ -30,7 +30,7 @@ use self::ahead::Ahead;
 use self::calls::Caller;
 use self::control::Control;
 use super::validate::Basis;
-use super::{Boxed, Buffer, Flow, Frame, Run, Sink, Stop};
+use super::{Boxed, Buffer, Flow, Frame, Run, Sink, Stop, boxed};
 use crate::access::Need;
 use crate::plan::{Gather, Plan};
 use crate::plpgsql::Function;
@@ -145,7 +145,7 @@ impl Run {
             let (mut registers, mut wants_more) = (self.engine.pool().registers(code), true);
             for (register, value) in registers[..code.variables].iter_mut().zip(&*frame.registers())
             {
-                registers::put_copy(register, value);
+                put_copy(register, value);
             }
             let mut pass = |row: &[Value]| sink(row).inspect(|&wants| wants_more = wants);
             self.run_code((code, input), Settled::NOTHING, registers, &mut pass).await?;
@@ -303,7 +303,7 @@ impl<'a> Machine<'a> {
         &'s mut self,
         work: impl AsyncFnOnce(&mut Machine<'a>) -> Flow<()> + 's,
     ) -> Boxed<'s, ()> {
-        Box::pin(async move {
+        boxed(move || async move {
             work(self).await?;
             self.call.position += 1;
             Ok(())

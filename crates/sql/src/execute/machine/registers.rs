@@ -100,7 +100,7 @@ pub(super) fn put(register: &mut Value, value: Value) {
 }
 
 #[inline(always)]
-pub(super) fn put_copy(register: &mut Value, value: &Value) {
+pub fn put_copy(register: &mut Value, value: &Value) {
     match value {
         Value::Int(integer) => put_integer(register, *integer),
         other => put(register, copy(other)),

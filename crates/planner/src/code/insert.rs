@@ -57,6 +57,7 @@ impl Builder<'_> {
     fn nearby_parents(&self, row: &NewRow, write: &Write) -> Option<Vec<Parent>> {
         let (schema, table) = (&self.database.schema, &row.relation.table);
         let is_simple = row.relation.outdated.is_empty()
+            && (row.whole.is_none() || row.relation.derived.is_empty())
             && write.stays_beside_row(schema, table)
             && !table.indexes.iter().any(|it| it.space.is_some() && it.is_deferrable());
         is_simple.then_some(())?;

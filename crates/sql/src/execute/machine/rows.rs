@@ -189,9 +189,6 @@ impl Machine<'_> {
     pub(super) fn encode_entry(&mut self, row: &NewRow, index: u32) -> bool {
         let values = &self.frame.registers_mut()[row.whole.unwrap_or_default().range()];
         let (relation, index) = (&row.relation, &row.relation.table.indexes[index as usize]);
-        if !relation.table.has_entry(index, values) {
-            return false;
-        }
         self.bytes.clear();
         relation.append_index_key(index, values, &mut self.bytes);
         self.key_length = self.bytes.len();

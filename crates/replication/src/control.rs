@@ -11,7 +11,7 @@ use crate::net::aggregation::Aggregation;
 use crate::net::packet::encode;
 use crate::net::relay::Relays;
 use crate::net::routing::Routing;
-use crate::replica::transfer::Transfers;
+use crate::replica::transfer::{Transfers, pace_sender};
 use crate::replica::{Replica, Replicas};
 use crate::shard::notices::Notice;
 use crate::shard::summaries::Summaries;
@@ -195,7 +195,10 @@ impl Control<'_> {
                 self.transfers.on_want(partition, from.node, base, self.cx.now)
             }
             Topic::ChunkSynced { snapshot, index, load } => {
-                self.transfers.on_synced(&self.cx, snapshot, index, load)
+                self.transfers.on_synced(&mut self.cx, snapshot, index, load)
+            }
+            Topic::Pace { snapshot, bytes_per_second } => {
+                self.transfers.on_pace(snapshot, bytes_per_second)
             }
             topic if !self.is_own(partition) => {
                 let (cluster, mut message) = (self.cx.directory.cluster(), Vec::new());
@@ -206,7 +209,10 @@ impl Control<'_> {
             topic => {
                 match &topic {
                     Topic::Move(_) => self.cx.tick_soon(),
-                    Topic::Chunk(chunk) if chunk.last => _ = self.catching_up.insert(partition),
+                    Topic::Chunk(chunk) => {
+                        pace_sender(&mut self.cx, from.node, partition, chunk);
+                        self.catching_up.extend(chunk.last.then_some(partition));
+                    }
                     _ => {}
                 }
                 self.with_replica(partition, |replica, cx| replica.handle(cx, from, topic));

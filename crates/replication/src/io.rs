@@ -28,6 +28,8 @@ pub struct Config {
     pub cpu_queue: Duration,
     /// The size of the pieces in which rows go to the log and to other nodes.
     pub chunk_bytes: usize,
+    /// The bytes a second at which snapshots may enter the node, and at which they may leave it.
+    pub rebuild_rate: u64,
     /// A row is hot once this many writers have had to queue for it, in about half a second.
     pub hot_conflicts: u32,
     /// A counter is split into shares once it takes this many additions a second.
@@ -58,6 +60,7 @@ impl Config {
             disk_queue: Duration::ZERO,
             cpu_queue: Duration::ZERO,
             chunk_bytes: 64 << 10,
+            rebuild_rate: 100_000_000,
             hot_conflicts: 8,
             share_threshold: 24_000,
             polls_per_turn: 2048,

@@ -224,6 +224,11 @@ pub(crate) enum Topic<'a> {
         #[serde(borrow)]
         run: RecordRun<'a>,
     },
+    /// Since cluster version 4. From a snapshot's receiver: how fast it may go on.
+    Pace {
+        snapshot: u64,
+        bytes_per_second: u64,
+    },
 }
 
 impl Topic<'_> {

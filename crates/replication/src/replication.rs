@@ -285,7 +285,11 @@ impl Replication {
         };
         let chunk_at = self.checkpointer.turn(&mut self.local, &mut self.replicas, &log_directory);
         let batch_at = self.aggregation.turn(&mut self.local);
-        if more_rows { self.local.now } else { self.local.tick_at.min(chunk_at).min(batch_at) }
+        if more_rows {
+            self.local.now
+        } else {
+            self.local.tick_at.min(self.transfers.due_at()).min(chunk_at).min(batch_at)
+        }
     }
 
     fn flush(&mut self) {

@@ -10,6 +10,8 @@ mod node;
 mod raises;
 #[path = "versions/random_losses.rs"]
 mod random_losses;
+#[path = "versions/rebuilds.rs"]
+mod rebuilds;
 #[path = "versions/rehearsals.rs"]
 mod rehearsals;
 #[path = "versions/reverts.rs"]

@@ -19,6 +19,7 @@ use std::time::Duration;
 use rustc_hash::FxHashMap;
 use serde::{Deserialize, Serialize};
 
+use crate::net::throttle::{Symptoms, Throttle};
 use crate::timeouts::{FAILOVER, LONG_HOLD_DOWN, REFRESH};
 use crate::{NodeId, Time};
 
@@ -82,6 +83,7 @@ pub(crate) struct HealthMonitor {
     /// The current fraction of CPU steal, and its moving average per second.
     pub cpu_steal: f32,
     stolen: Average,
+    pub throttle: Throttle,
 }
 
 struct Path {
@@ -98,6 +100,8 @@ struct Path {
     stalls: Average,
     lags_until: Time,
     loss: Loss,
+    /// When it last carried a snapshot that may have congested it.
+    loaded_at: Option<Time>,
 }
 
 /// Counts of a path's segments, which fade with time.
@@ -239,7 +243,7 @@ impl HealthMonitor {
             now,
         );
         let limit = if is_suspect || now < path.lags_until { SLOW_RTT } else { SLOW_SYNC };
-        if may_judge && path.delay() > limit + usual {
+        if may_judge && path.loaded_at.is_none() && path.delay() > limit + usual {
             path.lags_until = now + LAG_HOLD_DOWN;
         }
     }
@@ -253,10 +257,19 @@ impl HealthMonitor {
             return false;
         }
         // If most other paths lose packets too, the fault is at this end, or everywhere.
-        if self.is_short_of_cpu() && self.are_half_of_paths(Loss::is_low, now) {
+        if path.loaded_at.is_none()
+            && self.is_short_of_cpu()
+            && self.are_half_of_paths(Loss::is_low, now)
+        {
             self.paths.get_mut(machine).expect("it was there").lags_until = now + LAG_HOLD_DOWN;
         }
         self.are_half_of_paths(Loss::has_stayed_low, now)
+    }
+
+    pub fn on_snapshot_load(&mut self, machine: &str, now: Time) {
+        if let Some(path) = self.paths.get_mut(machine) {
+            path.loaded_at = Some(now);
+        }
     }
 
     pub fn on_complaint(&mut self, machine: &str, now: Time) {
@@ -344,6 +357,7 @@ impl HealthMonitor {
             stalls: Average { value: Duration::ZERO, at: now },
             lags_until: Time::default(),
             loss: Loss::default(),
+            loaded_at: None,
         });
         path.node = node;
         if now - path.excess.at >= FAILOVER + took {
@@ -395,6 +409,12 @@ impl HealthMonitor {
         if stall.is_zero() && now - self.last_sync.0 > FAILOVER {
             self.syncs.add_over(DISK_MEMORY, Duration::ZERO, now);
         }
+        for path in self.paths.values_mut() {
+            // A snapshot's many segments would outweigh those that follow for a long time.
+            if path.loaded_at.take_if(|at| now - *at > FAILOVER / 2).is_some() {
+                path.loss = Loss { at: now, ..Loss::default() };
+            }
+        }
         // New paths would keep the median low until they had been measured, so old ones come first.
         let median = |age| self.median_path(age, &is_pinged, now);
         match median(2 * FAILOVER).or_else(|| median(Duration::ZERO)) {
@@ -413,11 +433,13 @@ impl HealthMonitor {
             && rtts < SLOW_RTT / HYSTERESIS
             && stolen < SLOW_STEAL / HYSTERESIS;
         self.is_only_lossy = is_quick && !is_clean && !is_lossy;
-        self.health = if is_lossy
-            || syncs > SLOW_SYNC + busy
-            || rtts > SLOW_RTT + busy
-            || stolen > SLOW_STEAL
-        {
+        let is_slow = syncs > SLOW_SYNC + busy || rtts > SLOW_RTT + busy;
+        self.throttle.tick(Symptoms { is_lossy, is_clean, is_slow, is_quick }, now);
+        let is_at_fault = (is_lossy || is_slow) && !self.throttle.is_suspected(now);
+        if is_at_fault {
+            self.throttle.clear(now);
+        }
+        self.health = if is_at_fault || stolen > SLOW_STEAL {
             if !self.was_recently_degraded(now) {
                 tracing::warn!(
                     ?syncs,
@@ -429,7 +451,7 @@ impl HealthMonitor {
             }
             self.degraded_at = Some(now);
             Health::Degraded
-        } else if is_quick && is_clean {
+        } else if is_quick && is_clean && !is_lossy {
             Health::Healthy
         } else {
             Health::Marginal

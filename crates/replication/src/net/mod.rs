@@ -9,3 +9,4 @@ pub(crate) mod packet;
 pub(crate) mod probe_limiter;
 pub(crate) mod relay;
 pub(crate) mod routing;
+pub(crate) mod throttle;

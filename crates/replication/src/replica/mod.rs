@@ -151,6 +151,7 @@ impl Replica {
             | Topic::Locate { .. }
             | Topic::WillRelay { .. }
             | Topic::WantSnapshot { .. }
+            | Topic::Pace { .. }
             | Topic::ChunkSynced { .. } => {}
         }
     }

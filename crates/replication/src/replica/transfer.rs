@@ -6,9 +6,11 @@
 //! seconds of work, and both do it in slices.
 //!
 //! Pings and records queue behind chunks. So a transfer keeps no more on its way than the link
-//! carries in a moment, and sends a chunk again only once a later ping has got through.
+//! carries in a moment, and sends a chunk again only once a later ping has got through. It
+//! also keeps to the lower of the rates that its two ends allow; see [`crate::net::throttle`].
 
 use std::collections::VecDeque;
+use std::time::Duration;
 
 use shardline_store::Rows;
 
@@ -16,9 +18,10 @@ use crate::context::Context;
 use crate::log::history::History;
 use crate::log::snapshot::{Chunk, SnapshotReader};
 use crate::message::Topic;
+use crate::net::throttle::{Direction, TRICKLE};
 use crate::shard::{Local, Outlet};
 use crate::timeouts::{EXPIRY, FAILURE, HEARTBEAT, TICK};
-use crate::{NodeId, PartitionId, RecordId, Time};
+use crate::{ClusterVersion, NodeId, PartitionId, RecordId, Time};
 
 /// In place of a chunk's index: the receiver wants no more of the snapshot.
 pub(crate) const CANCEL: u64 = u64::MAX;
@@ -38,6 +41,27 @@ pub(crate) fn slice_bytes(cx: &Local) -> usize {
     cx.config.chunk_bytes / 4
 }
 
+/// Tells a chunk's sender its share of this node's rate.
+pub(crate) fn pace_sender(cx: &mut Context, from: NodeId, partition: PartitionId, chunk: &Chunk) {
+    let snapshot = chunk.snapshot;
+    let bytes_per_second = meter(cx, Direction::In, from, snapshot, chunk.rows.len() as u64);
+    if chunk.last {
+        cx.monitor.throttle.on_end(snapshot);
+    } else if cx.version() >= ClusterVersion::RELEASE_0_4 {
+        cx.tell(from, partition, Topic::Pace { snapshot, bytes_per_second });
+    }
+}
+
+/// Counts a snapshot's latest bytes, and returns the rate that this node allows it.
+fn meter(cx: &mut Context, way: Direction, peer: NodeId, snapshot: u64, bytes: u64) -> u64 {
+    if cx.monitor.throttle.on_chunk(way, snapshot, bytes, cx.now)
+        && let Some(member) = cx.directory.members().get(&peer)
+    {
+        cx.monitor.on_snapshot_load(&member.profile.machine, cx.now);
+    }
+    cx.monitor.throttle.share(way, cx.config.rebuild_rate, cx.now)
+}
+
 #[derive(Default)]
 pub(crate) struct Transfers {
     waiting: Vec<Want>,
@@ -53,7 +77,9 @@ struct Want {
 
 struct Transfer {
     want: Want,
+    snapshot: u64,
     source: Source,
+    pacer: Pacer,
     unsynced: VecDeque<Sent>,
     /// How much may be on its way, by how fast the link has been.
     link_bytes: usize,
@@ -64,6 +90,42 @@ struct Transfer {
     resend_at: Time,
     /// Whether a ping that followed the last chunk has been answered.
     has_drained: bool,
+}
+
+/// Spreads a transfer's chunks evenly over time.
+struct Pacer {
+    /// The bytes a second that this node allows, and that the receiver does.
+    rates: [u64; 2],
+    /// When the last chunk was due.
+    paid_until: Time,
+    /// When the next is, if nothing else holds it back.
+    due_at: Time,
+    unmetered_bytes: u64,
+}
+
+impl Pacer {
+    fn new() -> Pacer {
+        Pacer { rates: [u64::MAX; 2], paid_until: Time(0), due_at: Time::NEVER, unmetered_bytes: 0 }
+    }
+
+    fn rate(&self) -> u64 {
+        self.rates[0].min(self.rates[1]).max(TRICKLE)
+    }
+
+    fn most_chunk_bytes(&self) -> usize {
+        (self.rate() as usize / 50).max(LEAST_CHUNK_BYTES)
+    }
+
+    fn admit(&mut self, bytes: usize, now: Time) -> bool {
+        let due_at = self.paid_until + Duration::from_secs_f64(bytes as f64 / self.rate() as f64);
+        if due_at <= now {
+            // A late timer is made up for, but an idle spell earns no burst.
+            self.paid_until = due_at + (now - due_at).saturating_sub(TICK);
+        } else {
+            self.due_at = due_at;
+        }
+        due_at <= now
+    }
 }
 
 struct Sent {
@@ -91,7 +153,18 @@ impl Transfers {
         }
     }
 
-    pub fn on_synced(&mut self, cx: &Context, snapshot: u64, index: u64, load: u32) {
+    pub fn on_pace(&mut self, snapshot: u64, rate: u64) {
+        if let Some(transfer) = self.active.iter_mut().find(|it| it.snapshot == snapshot) {
+            transfer.pacer.rates[1] = rate;
+        }
+    }
+
+    /// When a transfer that waits only for its rate may go on.
+    pub fn due_at(&self) -> Time {
+        self.active.iter().map(|it| it.pacer.due_at).min().unwrap_or(Time::NEVER)
+    }
+
+    pub fn on_synced(&mut self, cx: &mut Context, snapshot: u64, index: u64, load: u32) {
         let now = cx.now;
         self.active.retain_mut(|transfer| {
             let mut finished = false;
@@ -111,6 +184,9 @@ impl Transfers {
                     (load, now, now + 2 * HEARTBEAT);
                 finished |= chunk.last || index == CANCEL;
             }
+            if finished {
+                cx.monitor.throttle.on_end(snapshot);
+            }
             !finished
         });
     }
@@ -129,6 +205,8 @@ impl Transfers {
         {
             let to = transfer.want.to;
             cx.detector.watch(to, cx.now);
+            let bytes = std::mem::take(&mut transfer.pacer.unmetered_bytes);
+            transfer.pacer.rates[0] = meter(cx, Direction::Out, to, transfer.snapshot, bytes);
             let is_overtaken = |last: &Sent| cx.detector.answered_since(to, last.last_at).is_some();
             transfer.has_drained = transfer.unsynced.back().is_some_and(is_overtaken);
         }
@@ -150,7 +228,9 @@ impl Transfers {
             let history = history_of(want.partition).filter(|_| cx.now - want.at < FAILURE);
             self.active.extend(history.and_then(History::pin_applied).map(|pinned| Transfer {
                 want,
+                snapshot: cx.rng.u64(..),
                 source: Source::Rewinding(pinned),
+                pacer: Pacer::new(),
                 unsynced: VecDeque::new(),
                 link_bytes: 0,
                 sent_bytes: 0,
@@ -177,10 +257,8 @@ impl Transfer {
             Source::Reading(reader) => reader,
             Source::Rewinding(pinned) => {
                 if history?.rewind(pinned, self.want.base, slice_bytes(cx))? {
-                    self.source = Source::Reading(SnapshotReader::new(
-                        cx.rng.u64(..),
-                        std::mem::take(pinned),
-                    ));
+                    self.source =
+                        Source::Reading(SnapshotReader::new(self.snapshot, std::mem::take(pinned)));
                 }
                 (self.progress_at, self.resend_at) = (cx.now, cx.now + 2 * HEARTBEAT);
                 return Some(true);
@@ -193,15 +271,20 @@ impl Transfer {
         let window = ((chunks * cx.config.chunk_bytes) as f64 * ease) as usize;
         let window = window.min(self.link_bytes);
         let least = slice_bytes(cx).min(self.link_bytes.max(LEAST_CHUNK_BYTES));
-        let bytes = window.clamp(least, cx.config.chunk_bytes);
+        let bytes = window.clamp(least, cx.config.chunk_bytes).min(self.pacer.most_chunk_bytes());
         let mut first = self.unsynced.len();
         if cx.now >= self.resend_at && self.has_drained {
             (first, self.resend_at) = (0, cx.now + 2 * HEARTBEAT);
         }
         let queued: usize = self.unsynced.iter().map(|sent| sent.chunk.rows.len()).sum();
         let has_room = queued == 0 || queued + bytes <= window;
-        let chunk = if has_room { reader.next_at_most(bytes) } else { None };
-        self.sent_bytes += chunk.as_ref().map_or(0, |chunk| chunk.rows.len() as u64);
+        self.pacer.due_at = Time::NEVER;
+        let is_finished = self.unsynced.back().is_some_and(|sent| sent.chunk.last);
+        let may_send = has_room && !is_finished && self.pacer.admit(bytes, cx.now);
+        let chunk = if may_send { reader.next_at_most(bytes) } else { None };
+        let sent_bytes = chunk.as_ref().map_or(0, |chunk| chunk.rows.len() as u64);
+        self.sent_bytes += sent_bytes;
+        self.pacer.unmetered_bytes += sent_bytes;
         let got_on = chunk.is_some();
         self.unsynced.extend(chunk.map(|chunk| Sent {
             queued_bytes: queued + chunk.rows.len(),

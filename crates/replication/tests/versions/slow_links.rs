@@ -183,7 +183,6 @@ fn a_distant_backup_is_rebuilt_at_the_speed_of_its_link() {
 
 /// Each machine can receive 100 Mbit/s, and what is over that is resent.
 #[test]
-#[ignore = "a known issue: see slow-failures-that-are-met-late.py"]
 fn a_rebuild_leaves_room_on_a_link_that_drops_what_is_over_its_limit() {
     let mut cluster = Cluster::of(&[USUAL; 3]);
     for key in 0..250 {
@@ -235,7 +234,7 @@ fn a_rebuild_leaves_room_on_a_link_that_drops_what_is_over_its_limit() {
     }
     let statuses = Vec::from_iter(cluster.processes.iter().map(|it| it.node.status()));
     assert_eq!(Status::problems(&statuses), Vec::<String>::new());
-    assert!(!was_degraded, "known issue: a rebuild alone makes a node count as slow");
+    assert!(!was_degraded, "a rebuild alone makes a node count as slow");
 }
 
 /// All are short of CPU, and the paths to and from `lossy` ranks resend 15%. Returns each node's replicas.

@@ -74,6 +74,9 @@ pub struct Args {
     /// dropped, and the slots that still needed them are invalidated [default: an eighth of --memory-limit]
     #[arg(long, value_name = "SIZE", help_heading = "Limits")]
     pub max_feed_bytes: Option<ByteSize>,
+    /// How many bytes a second the node receives, or sends, to rebuild and move replicas [default: 100MB]
+    #[arg(long, value_name = "SIZE", value_parser = rebuild_rate, help_heading = "Limits")]
+    pub rebuild_rate: Option<u64>,
     /// The most SQL connections at once.
     #[arg(long, value_name = "COUNT", default_value_t = 10_000, help_heading = "Limits")]
     pub max_connections: usize,
@@ -119,6 +122,13 @@ pub fn zone_label(label: &str) -> Result<String> {
         bail!("a zone's label is one word, with no comma");
     }
     Ok(label.into())
+}
+
+fn rebuild_rate(size: &str) -> Result<u64> {
+    match size.parse::<ByteSize>() {
+        Ok(rate) if rate >= ByteSize::kb(100) => Ok(rate.as_u64()),
+        _ => bail!("expected a size of at least 100kB, such as 100MB"),
+    }
 }
 
 fn host_and_port(address: &str) -> Result<String> {

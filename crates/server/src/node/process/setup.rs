@@ -40,6 +40,7 @@ impl Setup {
         if let Some(bytes) = args.checkpoint_bytes {
             config.checkpoint_bytes = bytes.as_u64();
         }
+        config.rebuild_rate = args.rebuild_rate.unwrap_or(config.rebuild_rate);
         config.share_threshold = args.share_threshold.unwrap_or(config.share_threshold);
         config.split_bytes = (!args.no_splits).then(|| args.split_size.as_u64() as usize);
         let memory_limit = args.memory_limit.map_or_else(memory::default_limit, |it| it.as_u64());

@@ -1,0 +1,137 @@
+//! How fast snapshots may enter and leave this node.
+//!
+//! They keep to the configured rate, but the network may carry less. The loss and delay that follow
+//! look like a bad network, and slowing down for any loss would stall rebuilds on one. So the node
+//! experiments: before it reports itself degraded, it pauses its snapshots. If the symptoms go, they
+//! resume at half the speed. If they stay, the snapshots resume and the node is degraded.
+
+use std::time::Duration;
+
+use rustc_hash::FxHashMap;
+
+use crate::Time;
+use crate::timeouts::{FAILOVER, REFRESH};
+
+/// Rates are in bytes a second. A paused snapshot trickles, so that neither end gives it up.
+pub(crate) const TRICKLE: u64 = 2000;
+/// Less traffic than this is never suspected.
+const NOTABLE: u64 = 256 << 10;
+const LEAST_LIMIT: u64 = 1 << 20;
+
+/// Long enough for the queues to drain and for loss to be measured again. A pause that settles
+/// nothing lasts for the longer time, and snapshots then run for as long before the next.
+const SHORTEST_PAUSE: Duration = Duration::from_secs(2);
+const LONGEST_PAUSE: Duration = Duration::from_secs(3);
+const CLEARED_FOR: Duration = Duration::from_secs(10);
+const LIMIT_DOUBLES_IN: Duration = Duration::from_secs(30);
+
+#[derive(Clone, Copy, Eq, PartialEq)]
+pub(crate) enum Direction {
+    In,
+    Out,
+}
+
+/// Between lossy and clean there is a gap, and so there is between slow and quick.
+#[derive(Clone, Copy)]
+pub(super) struct Symptoms {
+    pub is_lossy: bool,
+    pub is_clean: bool,
+    pub is_slow: bool,
+    pub is_quick: bool,
+}
+
+#[derive(Default)]
+pub(crate) struct Throttle {
+    /// The snapshots under way, and when each last had a chunk.
+    flows: FxHashMap<u64, (Direction, Time)>,
+    /// The bytes in each direction since a recent time.
+    counted: ([u64; 2], Time),
+    /// The last throughput that was notable, and when.
+    notable: Option<(u64, Time)>,
+    pause: Option<Pause>,
+    resumed_at: Time,
+    /// Until when the snapshots are known not to be the cause.
+    cleared_until: Time,
+    /// The rate that the last pause found, and when.
+    limit: Option<(u64, Time)>,
+}
+
+#[derive(Clone, Copy)]
+struct Pause {
+    since: Time,
+    throughput: u64,
+    is_for_loss: bool,
+}
+
+impl Throttle {
+    /// Returns whether the chunk is part of a notable load.
+    pub fn on_chunk(&mut self, way: Direction, snapshot: u64, bytes: u64, now: Time) -> bool {
+        self.flows.insert(snapshot, (way, now));
+        self.counted.0[way as usize] += bytes;
+        bytes > TRICKLE && self.is_suspected(now)
+    }
+
+    pub fn on_end(&mut self, snapshot: u64) {
+        self.flows.remove(&snapshot);
+    }
+
+    /// The rate of each snapshot that goes this way.
+    pub fn share(&self, way: Direction, configured: u64, now: Time) -> u64 {
+        let grown = |(rate, at): (u64, Time)| {
+            (rate as f64 * (now - at).div_duration_f64(LIMIT_DOUBLES_IN).exp2()) as u64
+        };
+        let total = configured.min(self.limit.map_or(u64::MAX, grown));
+        let flows = self.flows.values().filter(|(other, _)| *other == way).count();
+        if self.pause.is_some() { 0 } else { total / flows.max(1) as u64 }
+    }
+
+    /// Whether any symptom may be the snapshots' doing.
+    pub fn is_suspected(&self, now: Time) -> bool {
+        let is_recent = self.notable.is_some_and(|(_, at)| now - at < FAILOVER);
+        self.pause.is_some() || is_recent && now >= self.cleared_until
+    }
+
+    pub(super) fn tick(&mut self, symptoms: Symptoms, now: Time) {
+        self.measure(now);
+        let is_congested = symptoms.is_lossy || symptoms.is_slow;
+        if let Some(Pause { since, throughput, is_for_loss }) = self.pause {
+            let is_cured = symptoms.is_clean && (symptoms.is_quick || is_for_loss) && !is_congested;
+            if now - since < if is_cured { SHORTEST_PAUSE } else { LONGEST_PAUSE } {
+                return;
+            }
+            (self.pause, self.resumed_at) = (None, now);
+            if is_cured {
+                let rate = LEAST_LIMIT.max(throughput / 2);
+                tracing::warn!(
+                    bytes_per_second = rate,
+                    "rebuilds congest this node, so they slow down"
+                );
+                self.limit = Some((rate, now));
+            }
+        } else if let Some((throughput, at)) = self.notable
+            && is_congested
+            && self.is_suspected(now)
+            // Symptoms outlast the last snapshot, and a pause then costs nothing.
+            && (now - self.resumed_at >= LONGEST_PAUSE || now - at > 2 * REFRESH)
+        {
+            self.pause = Some(Pause { since: now, throughput, is_for_loss: symptoms.is_lossy });
+        }
+    }
+
+    /// The symptoms have been seen without the snapshots.
+    pub(super) fn clear(&mut self, now: Time) {
+        self.cleared_until = now + CLEARED_FOR;
+    }
+
+    fn measure(&mut self, now: Time) {
+        let ([received, sent], since) = self.counted;
+        if now - since >= REFRESH {
+            let throughput = (received.max(sent) as f64 / (now - since).as_secs_f64()) as u64;
+            if throughput >= NOTABLE {
+                self.notable = Some((throughput, now));
+            }
+            self.counted = ([0; 2], now);
+            self.flows.retain(|_, (_, at)| now - *at < FAILOVER);
+        }
+    }
+}

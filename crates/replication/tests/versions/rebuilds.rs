@@ -1,0 +1,86 @@
+//! When rows are copied after a failure, and how fast.
+
+use std::time::Duration;
+
+use shardline_replication::{Config, PartitionId, Status};
+use shardline_store::{Batch, Space};
+
+use super::{Cluster, STEP};
+
+const RATE: u64 = 2_000_000;
+
+impl Cluster {
+    /// Each of the four partitions has 4 MB.
+    fn with_rows(nodes: usize) -> Cluster {
+        let mut cluster = Cluster::of(&vec![4; nodes]);
+        for key in 0..100 {
+            cluster.put_everywhere(key, 40_000);
+            cluster.run(4 * STEP);
+        }
+        cluster.settle();
+        cluster
+    }
+
+    fn put_everywhere(&mut self, key: u8, bytes: usize) {
+        for process in &mut self.processes {
+            for partition in (0..4).map(PartitionId) {
+                if process.node.term(partition).is_some() {
+                    let mut batch = Batch::new();
+                    batch.put(Space(100), &[key], &vec![key; bytes]);
+                    process.node.append(partition, batch);
+                }
+            }
+        }
+    }
+
+    fn is_whole(&self) -> bool {
+        Status::problems(&Vec::from_iter(self.processes.iter().map(|it| it.node.status())))
+            .is_empty()
+    }
+
+    /// Refills node 1, while so many segments in a hundred are resent to it and to the others. Returns
+    /// what it received in each 200 ms, until the cluster was whole or the node found itself degraded.
+    fn refill([to_it, to_others]: [u32; 2]) -> (Cluster, Vec<u64>) {
+        let mut cluster = Cluster::with_rows(3);
+        cluster.processes[1].log.clear();
+        cluster.start_with(1, 4, |config| Config { rebuild_rate: RATE, ..config });
+        let nodes = Vec::from_iter(cluster.processes.iter().map(|it| it.node.me().node));
+        let mut received = Vec::new();
+        while !cluster.is_whole() && !cluster.processes[1].node.is_degraded() {
+            assert!(received.len() < 500, "the rebuild does not end");
+            let mut bytes = 0;
+            for _ in 0..40 {
+                for (from, packet) in cluster.take_turns() {
+                    bytes += if packet.to == nodes[1] { packet.bytes.len() as u64 } else { 0 };
+                    cluster.deliver(from, &packet);
+                }
+            }
+            received.push(bytes);
+            let has_begun = received.iter().sum::<u64>() > RATE;
+            for (from, to) in (0..3).flat_map(|from| (0..3).map(move |to| (from, to))) {
+                let resent = if to == 1 && has_begun { to_it } else { to_others };
+                cluster.processes[from].node.on_segments(nodes[to], 100, resent);
+            }
+        }
+        (cluster, received)
+    }
+}
+
+#[test]
+fn a_node_is_refilled_at_its_rate_however_many_send_and_whatever_is_lost_at_random() {
+    for resent in [0, 3] {
+        let (cluster, received) = Cluster::refill([resent; 2]);
+        assert!(cluster.is_whole());
+        let busiest = received.windows(5).map(|second| second.iter().sum::<u64>()).max().unwrap();
+        assert!(busiest < RATE * 11 / 10, "{busiest} bytes came in a second");
+        let least = Duration::from_secs(received.iter().sum::<u64>() / RATE);
+        assert!(40 * STEP * (received.len() as u32) < least * 3 / 2, "{received:?}");
+    }
+}
+
+#[test]
+fn a_node_that_turns_lossy_while_it_is_refilled_still_finds_out_within_five_seconds() {
+    let (cluster, received) = Cluster::refill([15, 0]);
+    assert!(cluster.processes[1].node.is_degraded());
+    assert!(received.iter().skip_while(|&&bytes| bytes < RATE / 10).count() <= 30, "{received:?}");
+}

@@ -191,6 +191,9 @@ impl Control<'_> {
                 self.on_locate(from.node, partition, known, primary, owed)
             }
             Topic::WillRelay { epoch } => self.on_will_relay(from.node, partition, epoch),
+            Topic::WantSnapshot { .. }
+                if (self.replicas.get(&partition))
+                    .is_some_and(|it| it.withholds_rows(&self.cx, from.node)) => {}
             Topic::WantSnapshot { base } => {
                 self.transfers.on_want(partition, from.node, base, self.cx.now)
             }

@@ -31,6 +31,11 @@ pub const TICK: Duration = millis(5);
 pub const REFRESH: Duration = millis(300);
 pub const EXPIRY: Duration = millis(2000);
 
+/// After a failover no rows are copied for this long, in case the silent replica returns. Meanwhile
+/// only one live replica is complete.
+pub const GRACE: Duration = millis(10_000);
+/// The same for a process that is known to have ended, which only a supervisor brings back so soon.
+pub const RESTART: Duration = millis(3000);
 /// A node that is back within this time gets its own partitions again, and catches up by the log.
 pub const ABSENCE: Duration = millis(20_000);
 /// The longest that a node is kept from its roles for having been slow, or a slow path is taken for

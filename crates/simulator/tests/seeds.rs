@@ -72,6 +72,7 @@ const RARE_PATHS: &[&str] = &[
     "recovery_refused",
     "registration_erased",
     "registration_lost",
+    "replica_readmitted",
     "replica_retired",
     "replies_forgotten",
     "reply_found_for_resent_request",

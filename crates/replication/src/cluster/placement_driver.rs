@@ -69,6 +69,14 @@ fn active_peers(cx: &Context<impl LocalRef>) -> impl Iterator<Item = Peer> {
     active.map(|(&node, member)| Peer { node, incarnation: member.incarnation })
 }
 
+/// Where the last driver wanted a partition. The directory does not yet show the move that brought the
+/// driver here, but neither does it show a failover, which may soon be undone.
+fn presumed_plan(cx: &Context, partition: PartitionId) -> Placement {
+    let (route, replicated) = (cx.route(partition), cx.replicated(partition));
+    let has_failed_over = replicated.arbiter.is_some_and(|it| route.has_copy_on(it.node));
+    if has_failed_over { replicated } else { route }.placement()
+}
+
 impl PlacementDriver {
     pub fn new(cx: &Context) -> PlacementDriver {
         PlacementDriver {
@@ -81,9 +89,7 @@ impl PlacementDriver {
             hold_down: HoldDown::default(),
             full_at: BTreeMap::new(),
             surveyed: None,
-            // Not from the directory, which does not yet show the move that brought the placement
-            // driver here.
-            wanted: cx.routes.iter().map(Epoch::placement).collect(),
+            wanted: cx.partitions().map(|partition| presumed_plan(cx, partition)).collect(),
             detours: BTreeMap::new(),
             hosts: BTreeSet::new(),
             planned_at: None,

@@ -15,6 +15,19 @@ use crate::{Incarnation, NodeId, Peer, Time};
 /// An RTT this long most likely includes a retransmission.
 const RESENT: Duration = Duration::from_millis(150);
 
+/// Why a peer is considered failed.
+#[derive(Clone, Copy, Debug, thiserror::Error)]
+pub(crate) enum Failure {
+    #[error("it has restarted")]
+    Restarted,
+    #[error("its connection broke")]
+    Refused,
+    #[error("its disk has stalled")]
+    DiskStalled,
+    #[error("it is silent")]
+    Silent,
+}
+
 #[derive(Default)]
 pub(crate) struct FailureDetector {
     links: FxHashMap<NodeId, Link>,
@@ -255,20 +268,20 @@ impl FailureDetector {
         self.failure_reason(peer, since, now).is_some()
     }
 
-    pub fn failure_reason(&self, peer: Peer, since: Time, now: Time) -> Option<&'static str> {
+    pub fn failure_reason(&self, peer: Peer, since: Time, now: Time) -> Option<Failure> {
         let link = self.links.get(&peer.node)?;
         let replaced = link.pong.is_some_and(|(by, sent)| by != peer.incarnation && sent >= since);
         let refused = link.broken.is_some_and(|(broke, again)| {
             now - broke.max(since) >= if again { LATE } else { REFRESH }
         });
         let signs = [
-            (replaced, "it has restarted"),
-            (refused, "its connection broke"),
-            (link.disk_stalled, "its disk has stalled"),
+            (replaced, Failure::Restarted),
+            (refused, Failure::Refused),
+            (link.disk_stalled, Failure::DiskStalled),
             (
                 link.silence(now).min(now - since)
                     > FAILURE + link.extra_delay + self.cpu_allowance,
-                "it is silent",
+                Failure::Silent,
             ),
         ];
         signs.into_iter().find_map(|(holds, why)| holds.then_some(why))

@@ -2,6 +2,7 @@
 //! entering a chosen epoch.
 
 use super::Replica;
+use super::readmission::Absentee;
 use crate::context::{Context, LocalRef};
 use crate::message::Topic;
 use crate::net::health::Health;
@@ -29,6 +30,7 @@ impl Replica {
         // A term goes on only if no other primary can have served in between.
         if !leads || proposal.is_none_or(|proposal| proposal.epoch != epoch) {
             self.depose(cx);
+            self.absentee = None;
         }
         if leads {
             self.begin(cx, epoch);
@@ -111,10 +113,10 @@ impl Replica {
                 cx.count("failover_from_degraded_node");
             }
             let lost = cx.directory.members().get(&partner.node).map(|member| &member.profile.name);
-            let why = cx
-                .detector
-                .failure_reason(partner, self.entered_at, cx.now)
-                .unwrap_or("it is slow");
+            let failure = cx.detector.failure_reason(partner, self.entered_at, cx.now);
+            let why = failure.map_or("it is slow".into(), |failure| failure.to_string());
+            // An earlier absentee has the rows, which this partner never got.
+            self.absentee = self.absentee.or(failure.map(|it| Absentee::new(partner, it, cx.now)));
             tracing::warn!(partition = %self.partition, lost, why, "failing over");
             let third = cx.spare_arbiter(&[cx.me.node, arbiter.node]).unwrap_or(partner);
             self.propose(cx, cx.me, Some(arbiter), Some(third));

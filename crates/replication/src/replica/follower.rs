@@ -200,8 +200,8 @@ impl Replica {
         }
     }
 
-    /// A slow primary can be failed over only once its backup is complete. So if the replica that it
-    /// took over from is well, the rows should come from there.
+    /// A slow or lost primary can be failed over only once its backup is complete. So if the replica
+    /// that it took over from is well, the rows should come from there.
     fn faster_source(&self, cx: &mut Context) -> Option<NodeId> {
         let Following { epoch, .. } = self.following?;
         let (primary, former) = (epoch.primary.node, cx.replicated(self.partition));
@@ -209,7 +209,7 @@ impl Replica {
             && !self.history.as_ref()?.is_complete()
             && !self.receiver.is_catching_up()
             && (!self.receiver.is_under_way() || self.rows_from == Some(primary))
-            && cx.excludes(primary);
+            && (cx.excludes(primary) || self.is_failed(cx, epoch.primary));
         let source = former.copies().find(|it| is_needed && !epoch.has_copy_on(it.node))?.node;
         (cx.live(source).is_some() && !cx.excludes(source)).then_some(source)
     }

@@ -3,6 +3,7 @@
 //! - [`primary`] and [`follower`] are the two ends of log shipping, and [`transfer`] sends
 //!   snapshots.
 //! - [`failover`] replaces one epoch by the next.
+//! - [`readmission`] takes back a replica that returns soon after one.
 //! - [`switchover`] turns a wanted placement into planned changes of epoch.
 //! - [`recovery`] restarts a partition whose epoch has lost its majority.
 //! - [`witness`] lets recovery notice that both replicas' disks are stale.
@@ -14,6 +15,7 @@ mod attest;
 mod failover;
 mod follower;
 mod primary;
+mod readmission;
 mod recovery;
 mod switchover;
 pub(crate) mod transfer;
@@ -50,6 +52,7 @@ pub(crate) struct Replica {
     pub leader: Option<primary::Leader>,
     following: Option<follower::Following>,
     proposal: Option<failover::Proposal>,
+    absentee: Option<readmission::Absentee>,
     recovery: Option<recovery::Recovery>,
     /// When this node learnt of the current epoch.
     entered_at: Time,
@@ -78,6 +81,7 @@ impl Replica {
             leader: None,
             following: None,
             proposal: None,
+            absentee: None,
             recovery: None,
             entered_at: now,
             suspected_at: None,
@@ -203,7 +207,10 @@ impl Replica {
     /// Rows are dropped only once the latest epoch has two complete replicas elsewhere.
     pub fn consider_retiring(&mut self, cx: &mut Context, is_memory_tight: bool) {
         // It is kept so that it can catch up by the log, if it is wanted back.
-        let kept_for = if is_memory_tight { FAILOVER } else { ABSENCE * 3 / 2 };
+        let is_useless = self.history.as_ref().is_some_and(|it| !it.is_complete())
+            && self.following.is_none()
+            && self.recovery.is_none();
+        let kept_for = if is_memory_tight || is_useless { FAILOVER } else { ABSENCE * 3 / 2 };
         let epochs = [cx.route(self.partition), cx.replicated(self.partition)];
         if epochs.iter().any(|epoch| epoch.has_copy_on(cx.me.node)) {
             self.needed_at = cx.now;

@@ -58,6 +58,20 @@ impl Leader {
         })
     }
 
+    /// The step that makes a returned replica the backup again, once it has caught up.
+    fn readmit(&mut self, cx: &mut Context, peer: Peer) -> Option<Roles> {
+        let (primary, now) = (self.epoch.primary, self.epoch.placement());
+        self.teach(peer).then_some(())?;
+        let arbiter = choose_arbiter(cx, &[primary.node, peer.node], &[now.backup, now.arbiter])?;
+        Some(Roles { primary, backup: Some(peer), arbiter: Some(arbiter) })
+    }
+
+    /// Makes a node the learner, and returns whether it has caught up.
+    fn teach(&mut self, peer: Peer) -> bool {
+        self.learner.take_if(|learner| learner.peer != peer);
+        self.learner.get_or_insert_with(|| Follower::learner(peer)).is_caught_up(self.durable)
+    }
+
     /// Chooses the next step, or starts the learner that it needs.
     fn next_step(&mut self, cx: &mut Context, target: Option<Placement>) -> Option<Roles> {
         let Epoch { primary: me, backup, arbiter, .. } = self.epoch;
@@ -109,10 +123,7 @@ impl Leader {
             });
             return None;
         };
-        self.learner.take_if(|learner| learner.peer != peer);
-        if !self.learner.get_or_insert_with(|| Follower::learner(peer)).is_caught_up(self.durable) {
-            return None;
-        }
+        self.teach(peer).then_some(())?;
         let preferred = [target.arbiter, now.arbiter, now.backup];
         let arbiter = choose_arbiter(cx, &[me.node, newcomer], &preferred);
         (arbiter.is_some() || target.arbiter.is_none()).then_some(Roles {
@@ -212,9 +223,12 @@ impl Replica {
     pub fn drive_switchover(&mut self, cx: &mut Context) {
         let lost_arbiter =
             cx.route(self.partition).arbiter.filter(|&peer| self.is_failed(cx, peer));
+        let returned = self.returned_absentee(cx);
         let Some(leader) = self.leader.as_mut().filter(|leader| leader.has_begun()) else { return };
         if !self.epoch_state.permits(leader.epoch.number)
-            || leader.switchover.is_none() && lost_arbiter.is_none()
+            || leader.switchover.is_none()
+                && leader.learner.is_none()
+                && lost_arbiter.or(returned).is_none()
         {
             return;
         }
@@ -231,8 +245,10 @@ impl Replica {
                 let arbiter = choose_arbiter(cx, &[primary.node, partner.node], &[Some(lost.node)]);
                 Some(Roles { primary, backup, arbiter: Some(arbiter.filter(|&new| new != lost)?) })
             });
-            let roles =
-                rescue.or_else(|| leader.next_step(cx, switchover.target.map(|(to, _)| to)));
+            let roles = rescue.or_else(|| match returned {
+                Some(peer) => leader.readmit(cx, peer),
+                None => leader.next_step(cx, switchover.target.map(|(to, _)| to)),
+            });
             switchover.ends_term = false;
             switchover.step = roles.map(|roles| {
                 let mut until = cx.now;
@@ -264,6 +280,10 @@ impl Replica {
         let learner = leader.learner.as_ref().filter(|learner| Some(learner.peer) == roles.backup);
         if leader.durable == history.tip() && learner.is_none_or(|l| l.synced == history.tip()) {
             let (Roles { primary, backup, arbiter }, ends_term) = (*roles, switchover.ends_term);
+            if learner.is_some() && leader.backup.as_ref().is_some_and(|it| !it.complete) {
+                cx.local.count("replica_readmitted");
+                leader.retain_until = cx.now;
+            }
             cx.local.count(match learner {
                 Some(_) => "switchover_to_learner",
                 None if ends_term => "switchover_to_itself",

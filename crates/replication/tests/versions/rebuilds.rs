@@ -84,3 +84,49 @@ fn a_node_that_turns_lossy_while_it_is_refilled_still_finds_out_within_five_seco
     assert!(cluster.processes[1].node.is_degraded());
     assert!(received.iter().skip_while(|&&bytes| bytes < RATE / 10).count() <= 30, "{received:?}");
 }
+
+fn count(cluster: &Cluster, event: &str) -> u64 {
+    let shards = cluster.processes.iter().flat_map(|it| &it.node.shards);
+    shards.filter_map(|it| it.replication.counts().get(event).copied()).sum()
+}
+
+#[test]
+fn a_replica_that_returns_soon_catches_up_from_the_log_and_no_rows_are_copied() {
+    for restarts in [false, true] {
+        let (mut cluster, key) = (Cluster::with_rows(4), 200);
+        let [away, _] = cluster.primary_and_backup();
+        cluster.run_without(away, 400);
+        cluster.put_everywhere(key, 10);
+        cluster.run_without(away, 1200);
+        if restarts {
+            cluster.start(away, 4).unwrap();
+        }
+        cluster.settle();
+        assert!(count(&cluster, "replica_readmitted") > 0);
+        assert_eq!(count(&cluster, "snapshot_installed"), 0);
+        let rows = cluster.processes[away].node.rows(PartitionId(0)).unwrap();
+        assert_eq!(rows.get(Space(100), &[key]), Some(&[key; 10][..]));
+    }
+}
+
+#[test]
+fn one_that_stays_away_is_replaced_after_the_grace() {
+    let mut cluster = Cluster::with_rows(4);
+    let [away, _] = cluster.primary_and_backup();
+    cluster.run_without(away, 2400);
+    assert_eq!(count(&cluster, "snapshot_installed"), 2);
+}
+
+#[test]
+fn if_the_new_primary_is_lost_in_the_grace_the_returned_replica_supplies_the_rows() {
+    let mut cluster = Cluster::with_rows(4);
+    let [first, second] = cluster.primary_and_backup();
+    cluster.run_without(first, 400);
+    cluster.put_everywhere(200, 10);
+    cluster.run_without(first, 100);
+    cluster.run_without(second, 600);
+    let mut others = cluster.processes.iter().enumerate().filter(|(rank, _)| *rank != second);
+    let (_, heir) = others.find(|(_, it)| it.node.term(PartitionId(0)).is_some()).unwrap();
+    let rows = heir.node.rows(PartitionId(0)).unwrap();
+    assert!([0, 200].iter().all(|&key| rows.get(Space(100), &[key]).is_some()));
+}

@@ -143,7 +143,8 @@ impl Bounds {
 
     fn may_be_learner(&self, state: &State, term: &Term, node: NodeId) -> bool {
         let epoch = &term.epoch;
-        term.replicated
+        // A replica that is readmitted does not wait for the backup to be complete.
+        (term.replicated || term.has_begun())
             && !epoch.has_copy_on(node)
             && [epoch.primary, state.peer(node)].iter().all(|&peer| state.may_act(peer, epoch))
     }

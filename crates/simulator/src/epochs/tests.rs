@@ -67,6 +67,15 @@ fn nor_a_handover_that_does_not_wait_for_the_log() {
     holds_in_every_state("--hasty --proposals 2 --writes 1");
 }
 
+/// A failover, a readmission or an attempt at one, and whatever a fault then takes.
+#[test]
+fn nor_a_learner_beside_a_backup_that_has_only_the_log() {
+    let flags = "--nodes 3 --strays 1 --kinds restart,empty-disk,old-disk";
+    holds_in_every_state(&format!("{flags} --proposals 2 --writes 1"));
+    let finding = bounds(&format!("{flags} --proposals 4 --writes 2")).sample(1, 500_000);
+    assert!(finding.counterexample.is_none(), "{finding}");
+}
+
 #[test]
 fn after_two_losses_old_rows_are_never_served() {
     holds_in_every_state("--proposals 2 --writes 0 --kinds loss --faults 2 --overlapping");

@@ -54,9 +54,16 @@ impl Scenario {
             ];
             let (fault, victim) = (self.rng.pick(&faults), self.any_host());
             let victims = self.world().machine_of(victim);
-            self.inflict(fault, &victims, self.rng.span(millis(50), seconds(3))).await;
+            let (span, copied) = (self.rng.span(millis(50), seconds(3)), self.backups_filled());
+            self.inflict(fault, &victims, span).await;
             self.rush();
             self.until_whole(PATIENCE).await?;
+            if matches!(fault, Kill | PowerLoss | Pause)
+                && span < seconds(2)
+                && self.backups_filled() > copied
+            {
+                return Err(Stuck(format!("rows were copied for a {fault:?} of {span:?}")));
+            }
             let limit = if fault == Kill { TARGET } else { PROMISED_LIMIT };
             self.sleep(limit).await;
             self.check_service(&format!("{fault:?}"), since, &victims, limit)?;
@@ -72,6 +79,10 @@ impl Scenario {
 
     pub(super) fn takeovers(&self) -> u64 {
         self.world().all_counts().get("failover")
+    }
+
+    fn backups_filled(&self) -> u64 {
+        self.world().all_counts().get("snapshot_installed")
     }
 
     async fn warm_up(&self) {

@@ -1,0 +1,76 @@
+//! Makes a needless failover cheap, as Harp does with its witness.
+//!
+//! For a grace period the new backup gets only the log, so commits are on two disks but no rows are
+//! copied. If the replica that was failed over from returns before the new backup is complete, it
+//! catches up from the log as a learner, and is the backup again. That log is there, since the commit
+//! point stands still meanwhile.
+
+use std::time::Duration;
+
+use super::Replica;
+use crate::context::Context;
+use crate::net::failure_detector::Failure;
+use crate::net::health::Health;
+use crate::timeouts::{GRACE, RESTART};
+use crate::{NodeId, Peer, Time};
+
+/// The grace ends when the log has grown by this much, or by half the size of the rows if that is more.
+const MOST_LOG_BYTES: u64 = 16 << 20;
+
+/// The replica that this primary has failed over from.
+#[derive(Clone, Copy)]
+pub(super) struct Absentee {
+    peer: Peer,
+    grace_until: Time,
+}
+
+impl Absentee {
+    pub fn new(peer: Peer, failure: Failure, now: Time) -> Absentee {
+        let grace: Duration = match failure {
+            Failure::Silent | Failure::DiskStalled => GRACE,
+            Failure::Restarted | Failure::Refused => RESTART,
+        };
+        Absentee { peer, grace_until: now + grace }
+    }
+}
+
+impl Replica {
+    /// Whether a node is the new backup, and is not to have the rows yet.
+    pub fn withholds_rows(&self, cx: &Context, from: NodeId) -> bool {
+        let (Some(absentee), Some(leader), Some(history)) =
+            (self.absentee, &self.leader, &self.history)
+        else {
+            return false;
+        };
+        cx.now < absentee.grace_until
+            && leader.epoch.has_copy_on(from)
+            && history.tail_bytes() < MOST_LOG_BYTES.max(history.bytes() / 2)
+            // A degraded node is not readmitted, and is failed over only from a complete backup.
+            && cx.monitor.health() != Health::Degraded
+            && ![from, absentee.peer.node].into_iter().any(|node| cx.excludes(node))
+    }
+
+    /// The absentee, if it is back and fit. It is forgotten once it can be of no more use.
+    pub(super) fn returned_absentee(&mut self, cx: &mut Context) -> Option<Peer> {
+        let (Absentee { peer: left, .. }, leader) = self.absentee.zip(self.leader.as_ref())?;
+        if self.proposal.is_some() {
+            return None;
+        }
+        let returned = cx.live(left.node);
+        let has_lost_rows = returned.is_some_and(|peer| {
+            let learner = leader.learner.as_ref().filter(|learner| learner.peer == peer);
+            !peer.incarnation.shares_log_with(left.incarnation)
+                || learner.is_some_and(|it| it.synced.lsn.0 > 0 && !it.complete)
+        });
+        if has_lost_rows
+            || leader.is_fully_replicated()
+            || leader.epoch.has_copy_on(left.node)
+            || !cx.suits(left.node, &[cx.me.node])
+        {
+            self.absentee = None;
+            return None;
+        }
+        // It may be about to be found degraded.
+        returned.filter(|it| !cx.excludes(it.node) && !cx.is_healthier_than(it.node))
+    }
+}

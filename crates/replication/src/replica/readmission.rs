@@ -44,6 +44,7 @@ impl Replica {
         };
         cx.now < absentee.grace_until
             && leader.epoch.has_copy_on(from)
+            && history.bytes() > 0
             && history.tail_bytes() < MOST_LOG_BYTES.max(history.bytes() / 2)
             // A degraded node is not readmitted, and is failed over only from a complete backup.
             && cx.monitor.health() != Health::Degraded

@@ -116,15 +116,26 @@ impl Pacer {
         (self.rate() as usize / 50).max(LEAST_CHUNK_BYTES)
     }
 
-    fn admit(&mut self, bytes: usize, now: Time) -> bool {
-        let due_at = self.paid_until + Duration::from_secs_f64(bytes as f64 / self.rate() as f64);
-        if due_at <= now {
-            // A late timer is made up for, but an idle spell earns no burst.
-            self.paid_until = due_at + (now - due_at).saturating_sub(TICK);
-        } else {
-            self.due_at = due_at;
+    fn earned_at(&self, bytes: usize) -> Time {
+        self.paid_until + Duration::from_secs_f64(bytes as f64 / self.rate() as f64)
+    }
+
+    fn read(
+        &mut self,
+        from: &mut SnapshotReader,
+        bytes: usize,
+        now: Time,
+    ) -> Option<Chunk<'static>> {
+        if self.earned_at(bytes) > now {
+            self.due_at = self.earned_at(bytes);
+            return None;
         }
-        due_at <= now
+        let chunk = from.next_at_most(bytes)?;
+        // A late timer is made up for, but an idle spell earns no burst.
+        let idle = (now - self.earned_at(bytes)).saturating_sub(TICK);
+        self.paid_until = self.earned_at(chunk.rows.len()) + idle;
+        self.unmetered_bytes += chunk.rows.len() as u64;
+        Some(chunk)
     }
 }
 
@@ -279,12 +290,8 @@ impl Transfer {
         let queued: usize = self.unsynced.iter().map(|sent| sent.chunk.rows.len()).sum();
         let has_room = queued == 0 || queued + bytes <= window;
         self.pacer.due_at = Time::NEVER;
-        let is_finished = self.unsynced.back().is_some_and(|sent| sent.chunk.last);
-        let may_send = has_room && !is_finished && self.pacer.admit(bytes, cx.now);
-        let chunk = if may_send { reader.next_at_most(bytes) } else { None };
-        let sent_bytes = chunk.as_ref().map_or(0, |chunk| chunk.rows.len() as u64);
-        self.sent_bytes += sent_bytes;
-        self.pacer.unmetered_bytes += sent_bytes;
+        let chunk = if has_room { self.pacer.read(reader, bytes, cx.now) } else { None };
+        self.sent_bytes += chunk.as_ref().map_or(0, |chunk| chunk.rows.len() as u64);
         let got_on = chunk.is_some();
         self.unsynced.extend(chunk.map(|chunk| Sent {
             queued_bytes: queued + chunk.rows.len(),

@@ -202,6 +202,7 @@ impl Context<'_> {
     /// Whether this node is healthy and a watched node is not.
     pub fn is_healthier_than(&self, node: NodeId) -> bool {
         self.monitor.health() == Health::Healthy
+            && !self.monitor.is_crowded()
             && (self.detector.health(node) > Some(Health::Healthy)
                 || !self.detector.extra_delay(node).is_zero())
     }

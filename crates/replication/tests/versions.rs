@@ -188,6 +188,11 @@ impl Cluster {
         assert_eq!(Status::problems(&statuses), Vec::<String>::new());
     }
 
+    fn count(&self, event: &str) -> u64 {
+        let shards = self.processes.iter().flat_map(|it| &it.node.shards);
+        shards.filter_map(|it| it.replication.counts().get(event).copied()).sum()
+    }
+
     fn versions(&self) -> Vec<u16> {
         self.processes.iter().map(Process::logged_version).collect()
     }

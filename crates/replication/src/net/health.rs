@@ -38,6 +38,8 @@ const BUSY: u32 = 8;
 /// this long after, since it soon has no work that would show it.
 const LAG_FACTOR: u32 = 2;
 const LAG_HOLD_DOWN: Duration = FAILOVER.saturating_mul(4);
+/// Nodes that are starved within this time of each other are taken to share the cause.
+const STARVATION_MEMORY: Duration = Duration::from_secs(20);
 
 /// A path is lossy if more than this share of its segments is sent again, in more spells than one stall
 /// can account for. It is clean below that share by the factor `HYSTERESIS`.
@@ -83,6 +85,9 @@ pub(crate) struct HealthMonitor {
     /// The current fraction of CPU steal, and its moving average per second.
     pub cpu_steal: f32,
     stolen: Average,
+    /// When it was last short of CPU, and until when it takes that to be so of the whole cluster.
+    starved_at: Option<Time>,
+    crowded_until: Time,
     pub throttle: Throttle,
 }
 
@@ -201,7 +206,17 @@ impl HealthMonitor {
     }
 
     fn is_short_of_cpu(&self) -> bool {
-        self.stolen.value >= SLOW_STEAL / HYSTERESIS
+        self.stolen.value >= SLOW_STEAL / HYSTERESIS || self.is_crowded()
+    }
+
+    fn was_lately_starved(&self, now: Time) -> bool {
+        self.starved_at.is_some_and(|at| now - at < STARVATION_MEMORY)
+    }
+
+    /// Whether this node and others have lately been short of CPU. Its health is then only a lull, as
+    /// when it has lost its roles, and no reason to take another's.
+    pub fn is_crowded(&self) -> bool {
+        self.stolen.at < self.crowded_until
     }
 
     /// What a path's delay may be without saying anything about its other end.
@@ -231,6 +246,9 @@ impl HealthMonitor {
         own_stall: Duration,
         now: Time,
     ) {
+        if health != Health::Healthy && self.was_lately_starved(now) {
+            self.crowded_until = now + LONG_HOLD_DOWN;
+        }
         // The peer may be degraded only by the loss that all have, so its delay must show too.
         let is_suspect = self.is_only_lossy && health == Health::Degraded;
         // With no recent fsync it may share a slow disk without knowing.
@@ -406,6 +424,9 @@ impl HealthMonitor {
     ) {
         self.lateness.add(late.min(REFRESH), now);
         self.stolen.add(Duration::from_secs_f32(self.cpu_steal), now);
+        if self.stolen.value >= SLOW_STEAL / HYSTERESIS {
+            self.starved_at = Some(now);
+        }
         if stall.is_zero() && now - self.last_sync.0 > FAILOVER {
             self.syncs.add_over(DISK_MEMORY, Duration::ZERO, now);
         }
@@ -434,11 +455,10 @@ impl HealthMonitor {
             && stolen < SLOW_STEAL / HYSTERESIS;
         self.is_only_lossy = is_quick && !is_clean && !is_lossy;
         let is_slow = syncs > SLOW_SYNC + busy || rtts > SLOW_RTT + busy;
-        self.throttle.tick(Symptoms { is_lossy, is_clean, is_slow, is_quick }, now);
+        // Where CPU time comes and goes, so do delays, whatever the snapshots do.
+        let is_steady = is_quick && !self.was_lately_starved(now);
+        self.throttle.tick(Symptoms { is_lossy, is_clean, is_slow, is_quick: is_steady }, now);
         let is_at_fault = (is_lossy || is_slow) && !self.throttle.is_suspected(now);
-        if is_at_fault {
-            self.throttle.clear(now);
-        }
         self.health = if is_at_fault || stolen > SLOW_STEAL {
             if !self.was_recently_degraded(now) {
                 tracing::warn!(

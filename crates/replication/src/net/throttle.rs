@@ -3,7 +3,7 @@
 //! They keep to the configured rate, but the network may carry less. The loss and delay that follow
 //! look like a bad network, and slowing down for any loss would stall rebuilds on one. So the node
 //! experiments: before it reports itself degraded, it pauses its snapshots. If the symptoms go, they
-//! resume at half the speed. If they stay, the snapshots resume and the node is degraded.
+//! resume more slowly. If they stay, the snapshots resume and the node is degraded.
 
 use std::time::Duration;
 
@@ -15,15 +15,15 @@ use crate::timeouts::{FAILOVER, REFRESH};
 /// Rates are in bytes a second. A paused snapshot trickles, so that neither end gives it up.
 pub(crate) const TRICKLE: u64 = 2000;
 /// Less traffic than this is never suspected.
-const NOTABLE: u64 = 256 << 10;
-const LEAST_LIMIT: u64 = 1 << 20;
+const NOTABLE: u64 = 3 * TRICKLE;
 
 /// Long enough for the queues to drain and for loss to be measured again. A pause that settles
 /// nothing lasts for the longer time, and snapshots then run for as long before the next.
 const SHORTEST_PAUSE: Duration = Duration::from_secs(2);
 const LONGEST_PAUSE: Duration = Duration::from_secs(3);
-const CLEARED_FOR: Duration = Duration::from_secs(10);
-const LIMIT_DOUBLES_IN: Duration = Duration::from_secs(30);
+const CLEARED_FOR: Duration = Duration::from_secs(30);
+/// As in CUBIC, a limit lingers near where it was set and then lifts quickly, so a wrong one costs little.
+const LIMIT_DOUBLES_IN: Duration = Duration::from_secs(20);
 
 #[derive(Clone, Copy, Eq, PartialEq)]
 pub(crate) enum Direction {
@@ -78,7 +78,7 @@ impl Throttle {
     /// The rate of each snapshot that goes this way.
     pub fn share(&self, way: Direction, configured: u64, now: Time) -> u64 {
         let grown = |(rate, at): (u64, Time)| {
-            (rate as f64 * (now - at).div_duration_f64(LIMIT_DOUBLES_IN).exp2()) as u64
+            (rate as f64 * (now - at).div_duration_f64(LIMIT_DOUBLES_IN).powi(2).exp2()) as u64
         };
         let total = configured.min(self.limit.map_or(u64::MAX, grown));
         let flows = self.flows.values().filter(|(other, _)| *other == way).count();
@@ -100,8 +100,10 @@ impl Throttle {
                 return;
             }
             (self.pause, self.resumed_at) = (None, now);
-            if is_cured {
-                let rate = LEAST_LIMIT.max(throughput / 2);
+            if is_congested {
+                self.cleared_until = now + CLEARED_FOR;
+            } else if is_cured {
+                let rate = NOTABLE.max(throughput / 4 * 3);
                 tracing::warn!(
                     bytes_per_second = rate,
                     "rebuilds congest this node, so they slow down"
@@ -116,11 +118,6 @@ impl Throttle {
         {
             self.pause = Some(Pause { since: now, throughput, is_for_loss: symptoms.is_lossy });
         }
-    }
-
-    /// The symptoms have been seen without the snapshots.
-    pub(super) fn clear(&mut self, now: Time) {
-        self.cleared_until = now + CLEARED_FOR;
     }
 
     fn measure(&mut self, now: Time) {

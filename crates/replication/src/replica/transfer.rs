@@ -52,8 +52,9 @@ pub(crate) fn pace_sender(cx: &mut Context, from: NodeId, partition: PartitionId
     }
 }
 
-/// Counts a snapshot's latest bytes, and returns the rate that this node allows it.
+/// Watches a snapshot's other end, counts its latest bytes, and returns the rate that this node allows it.
 fn meter(cx: &mut Context, way: Direction, peer: NodeId, snapshot: u64, bytes: u64) -> u64 {
+    cx.detector.watch(peer, cx.now);
     if cx.monitor.throttle.on_chunk(way, snapshot, bytes, cx.now)
         && let Some(member) = cx.directory.members().get(&peer)
     {
@@ -215,7 +216,6 @@ impl Transfers {
         for transfer in self.active.iter_mut().filter(|it| matches!(it.source, Source::Reading(_)))
         {
             let to = transfer.want.to;
-            cx.detector.watch(to, cx.now);
             let bytes = std::mem::take(&mut transfer.pacer.unmetered_bytes);
             transfer.pacer.rates[0] = meter(cx, Direction::Out, to, transfer.snapshot, bytes);
             let is_overtaken = |last: &Sent| cx.detector.answered_since(to, last.last_at).is_some();

@@ -85,11 +85,6 @@ fn a_node_that_turns_lossy_while_it_is_refilled_still_finds_out_within_five_seco
     assert!(received.iter().skip_while(|&&bytes| bytes < RATE / 10).count() <= 30, "{received:?}");
 }
 
-fn count(cluster: &Cluster, event: &str) -> u64 {
-    let shards = cluster.processes.iter().flat_map(|it| &it.node.shards);
-    shards.filter_map(|it| it.replication.counts().get(event).copied()).sum()
-}
-
 #[test]
 fn a_replica_that_returns_soon_catches_up_from_the_log_and_no_rows_are_copied() {
     for restarts in [false, true] {
@@ -102,8 +97,8 @@ fn a_replica_that_returns_soon_catches_up_from_the_log_and_no_rows_are_copied() 
             cluster.start(away, 4).unwrap();
         }
         cluster.settle();
-        assert!(count(&cluster, "replica_readmitted") > 0);
-        assert_eq!(count(&cluster, "snapshot_installed"), 0);
+        assert!(cluster.count("replica_readmitted") > 0);
+        assert_eq!(cluster.count("snapshot_installed"), 0);
         let rows = cluster.processes[away].node.rows(PartitionId(0)).unwrap();
         assert_eq!(rows.get(Space(100), &[key]), Some(&[key; 10][..]));
     }
@@ -114,7 +109,7 @@ fn one_that_stays_away_is_replaced_after_the_grace() {
     let mut cluster = Cluster::with_rows(4);
     let [away, _] = cluster.primary_and_backup();
     cluster.run_without(away, 2400);
-    assert_eq!(count(&cluster, "snapshot_installed"), 2);
+    assert_eq!(cluster.count("snapshot_installed"), 2);
 }
 
 #[test]

@@ -432,3 +432,18 @@ fn a_needless_failover_and_one_failure_leave_a_partition_serving() {
     let is_served = (0..4).filter(|&rank| rank != backup).any(serves);
     assert!(is_served, "known issue: the partition has waited 5 s for its new primary");
 }
+
+#[test]
+fn nodes_that_are_starved_in_turn_do_not_fail_each_other_over_in_a_ring() {
+    let mut cluster = Cluster::of(&[USUAL; 3]);
+    let mut failovers_after_a_round = || {
+        for starved in 0..3 {
+            cluster.processes[starved].node.set_cpu_steal(0.5);
+            cluster.run(Duration::from_secs(4));
+            cluster.processes[starved].node.set_cpu_steal(0.0);
+        }
+        cluster.count("failover")
+    };
+    let totals = [(); 8].map(|()| failovers_after_a_round());
+    assert!(totals[0] > 0 && totals[7] == totals[0], "{totals:?}");
+}

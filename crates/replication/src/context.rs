@@ -290,6 +290,7 @@ impl Context<'_> {
 
     /// Updates this node's health, on a tick that fired `late`.
     pub fn check_health(&mut self, late: Duration) {
+        self.detector.echoes.on_late_tick(late, self.now);
         let is_pinged = |node| self.detector.watched_since(node).is_some();
         self.monitor.tick(late, self.log.stall(self.now), is_pinged, self.now);
         if self.monitor.wants_rtts(self.now) {

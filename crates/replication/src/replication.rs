@@ -268,7 +268,7 @@ impl Replication {
             });
         }
         self.flush();
-        if self.local.now >= self.local.tick_at {
+        if self.local.now >= self.local.next_tick() {
             self.control(|node| node.tick());
         }
         self.hand_over_primary();
@@ -288,7 +288,7 @@ impl Replication {
         if more_rows {
             self.local.now
         } else {
-            self.local.tick_at.min(self.transfers.due_at()).min(chunk_at).min(batch_at)
+            self.local.next_tick().min(self.transfers.due_at()).min(chunk_at).min(batch_at)
         }
     }
 

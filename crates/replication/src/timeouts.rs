@@ -21,6 +21,9 @@ pub const FAILURE: Duration = millis(600);
 pub const SUSPICION: Duration = millis(350);
 /// The period of pings, of which a suspicion needs three, and of resending what is unanswered.
 pub const HEARTBEAT: Duration = millis(100);
+/// A node whose pong is late has failed sooner than that, if it returns no echo for this long. With a
+/// heartbeat before it and the failover after it, that is under 0.3 s.
+pub const ECHO: Duration = millis(80);
 /// An answer is late after this long, plus a few RTTs.
 pub const LATE: Duration = millis(30);
 /// The granularity of timers while something is under way.

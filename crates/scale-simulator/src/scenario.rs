@@ -25,6 +25,8 @@ pub enum Scenario {
     SlowNetwork,
     /// The machine with the settlement account loses 15% of its packets
     PacketLoss,
+    /// That machine loses power
+    PowerLoss,
     /// 13 nodes join 3, whose 4 partitions split into 64
     Growth,
     /// Of three zones, two are cut apart. Then one is lost, then a machine, and both return
@@ -37,6 +39,7 @@ impl Scenario {
         let kind = match self {
             Scenario::SlowNetwork => FaultKind::SlowNetwork,
             Scenario::PacketLoss => FaultKind::PacketLoss,
+            Scenario::PowerLoss => FaultKind::PowerLoss,
             Scenario::Growth => return growth(seed),
             Scenario::Zones => return zones(seed),
         };
@@ -52,8 +55,8 @@ impl Scenario {
                 until: FAULT.end,
                 target: Target::HotPrimary,
             }],
-            // Whoever is connected to the lossy machine suffers for as long as it does.
-            avoid_victim: kind == FaultKind::PacketLoss,
+            // Whoever is connected to the faulty machine suffers for as long as it does.
+            avoid_victim: kind != FaultKind::SlowNetwork,
             seed,
             ..Experiment::default()
         };
@@ -76,7 +79,9 @@ impl Scenario {
             }
             Scenario::PacketLoss => missed.extend(late_recovery(&report, FAULT.start)),
             Scenario::Growth => missed.extend(slow_growth(&report)),
-            Scenario::Zones => missed.extend(long_wait(&report)),
+            Scenario::PowerLoss => missed.extend(long_wait(&report, Duration::from_millis(300))),
+            // A client may time out on a gateway in the lost zone, and then on the lost machine.
+            Scenario::Zones => missed.extend(long_wait(&report, Duration::from_secs(3))),
         }
         Ok((report, missed))
     }
@@ -122,10 +127,9 @@ fn zones(seed: u64) -> Experiment {
     experiment
 }
 
-/// A client may try a gateway in the lost zone and then the lost machine, before it meets a failover.
-fn long_wait(report: &Report) -> Option<String> {
+fn long_wait(report: &Report, limit: Duration) -> Option<String> {
     let longest = report.samples.iter().map(|sample| sample.latency).max()?;
-    (longest > Duration::from_secs(3)).then(|| format!("a transaction waited {longest:.1?}"))
+    (longest > limit).then(|| format!("a transaction waited {longest:.1?}"))
 }
 
 fn slow_growth(report: &Report) -> Option<String> {

@@ -22,3 +22,13 @@ fn a_machine_that_loses_packets_costs_two_seconds_at_most() {
 fn growing_from_four_partitions_to_sixteen_nodes_keeps_the_p99_within_twice_the_usual() {
     assert_within_limits(Scenario::Growth);
 }
+
+#[test]
+fn a_silent_machine_costs_three_tenths_of_a_second_at_most() {
+    assert_within_limits(Scenario::PowerLoss);
+}
+
+#[test]
+fn payments_go_on_through_a_cut_between_zones_the_loss_of_one_and_then_of_a_machine() {
+    assert_within_limits(Scenario::Zones);
+}

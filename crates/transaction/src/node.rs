@@ -579,6 +579,16 @@ impl Node {
         self.shared.state().replication.hand_over_backup(partition, to)
     }
 
+    /// The echo requests to send as datagrams. The waker is woken when there are more.
+    pub fn poll_echoes(&self, waker: &Waker) -> Vec<replication::Echo> {
+        self.shared.state().replication.poll_echoes(waker)
+    }
+
+    /// Needs no turn.
+    pub fn on_echo(&self, echo: replication::Echo) {
+        self.shared.state().replication.on_echo(echo);
+    }
+
     pub fn machine_count(&self) -> usize {
         self.shared.state().replication.machine_count()
     }

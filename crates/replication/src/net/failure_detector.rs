@@ -7,9 +7,10 @@ use std::time::Duration;
 
 use rustc_hash::FxHashMap;
 
+use crate::net::echo::{Echo, Echoes, Inquiry};
 use crate::net::health::Health;
 use crate::net::probe_limiter::{MAX_CONCURRENT, ProbeLimiter};
-use crate::timeouts::{EXPIRY, FAILURE, HEARTBEAT, LATE, REFRESH, SUSPICION};
+use crate::timeouts::{ECHO, EXPIRY, FAILURE, HEARTBEAT, LATE, REFRESH, SUSPICION};
 use crate::{Incarnation, NodeId, Peer, Time};
 
 /// An RTT this long most likely includes a retransmission.
@@ -39,6 +40,7 @@ pub(crate) struct FailureDetector {
     /// Added to every timeout, where several nodes share a machine's CPUs.
     cpu_allowance: Duration,
     limiter: ProbeLimiter,
+    pub echoes: Echoes,
     /// How many nodes were watched at the last tick only because they were being waited for.
     probes: usize,
     /// Rises whenever `untroubled_until` or `median_rtt` may have changed.
@@ -54,6 +56,7 @@ struct Link {
     pinged_at: Time,
     /// When the first ping since the last pong was sent.
     awaited_since: Option<Time>,
+    inquiry: Option<Inquiry>,
     /// Who answered the latest ping to be answered, and when that ping was sent.
     pong: Option<(Incarnation, Time)>,
     rtt: Duration,
@@ -96,6 +99,39 @@ impl FailureDetector {
             let late_at = link.awaited_since.map_or(Time::NEVER, |since| since + LATE);
             (node, if is_troubled { Time(0) } else { late_at.min(link.alive_at() + SUSPICION) })
         })
+    }
+
+    /// When a ping that is not yet late next will be, so that a tick is needed to ask for echoes.
+    pub fn next_inquiry(&self) -> Time {
+        let fresh = self.links.iter().filter(|&(&node, link)| {
+            link.awaited_since == Some(link.pinged_at) && self.echoes.reach(node)
+        });
+        fresh.filter_map(|(_, link)| link.late_at()).min().unwrap_or(Time::NEVER)
+    }
+
+    pub fn on_echo(&mut self, echo: Echo, now: Time) {
+        let inquiry = self.links.get_mut(&echo.node).and_then(|link| link.inquiry.as_mut());
+        self.echoes.on_answer(echo, inquiry, now);
+    }
+
+    /// Whether a node returns neither pongs nor echoes.
+    fn is_mute(&self, node: NodeId) -> bool {
+        self.links.get(&node).is_some_and(|link| {
+            let allowance = link.rtt + link.extra_delay + self.cpu_allowance;
+            link.inquiry.is_some_and(|inquiry| self.echoes.condemn(node, &inquiry, allowance))
+        })
+    }
+
+    fn ask_for_echoes(&mut self, now: Time) {
+        for (&node, link) in self.links.iter_mut().filter(|(_, link)| link.broken.is_none()) {
+            if link.late_at().is_none_or(|at| now < at) {
+                if link.pong.is_some() && now < link.watched_until {
+                    self.echoes.test(node, now);
+                }
+            } else if self.echoes.reach(node) {
+                self.echoes.inquire(node, &mut link.inquiry, now);
+            }
+        }
     }
 
     pub fn watch(&mut self, node: NodeId, now: Time) {
@@ -142,6 +178,7 @@ impl FailureDetector {
                 if link.awaited_since.is_some() { EXPIRY } else { REFRESH + link.extra_delay };
             now < link.watched_until || link.probed_at.is_some_and(|at| now - at < span)
         });
+        self.ask_for_echoes(now);
         self.probes = self.links.values().filter(|link| link.watched_until <= now).count();
         let heard = self.links.values().filter(|link| link.pong.is_some());
         // A degraded node loses its roles, so it says little of how long work takes.
@@ -188,6 +225,9 @@ impl FailureDetector {
         if link.pong.is_none_or(|(_, latest)| latest <= sent) {
             (link.pong, link.rtt) = (Some((from.incarnation, sent)), now - sent);
             link.awaited_since = (sent < link.pinged_at).then_some(link.pinged_at);
+            if let Some(mut inquiry) = link.inquiry.take() {
+                self.echoes.close(from.node, &mut inquiry, now);
+            }
             if now - sent <= LATE {
                 link.beaten = 0;
             } else if now - sent > RESENT {
@@ -258,6 +298,7 @@ impl FailureDetector {
     pub fn is_decision_near(&self, now: Time) -> bool {
         self.links.values().any(|link| {
             link.broken.is_some_and(|(since, _)| now - since <= REFRESH)
+                || link.inquiry.is_some_and(|inquiry| inquiry.is_open(now))
                 || link.disk_in_doubt && link.silence(now) < SUSPICION
                 || (SUSPICION..FAILURE + HEARTBEAT).contains(&link.silence(now))
         })
@@ -283,12 +324,16 @@ impl FailureDetector {
                     > FAILURE + link.extra_delay + self.cpu_allowance,
                 Failure::Silent,
             ),
+            (
+                link.inquiry.is_some() && now - since > LATE + ECHO && self.is_mute(peer.node),
+                Failure::Silent,
+            ),
         ];
         signs.into_iter().find_map(|(holds, why)| holds.then_some(why))
     }
 
     pub fn is_silent(&self, node: NodeId, now: Time) -> bool {
-        self.silence(node, now) > FAILURE
+        self.silence(node, now) > FAILURE || self.is_mute(node)
     }
 
     /// Whether one of a node's pongs was retransmitted within the last failure timeout.
@@ -308,6 +353,7 @@ impl FailureDetector {
     pub fn is_suspected(&self, node: NodeId, now: Time) -> bool {
         self.links.get(&node).is_some_and(|link| {
             link.broken.is_some()
+                || self.is_mute(node)
                 || link.silence(now) > SUSPICION + link.extra_delay + self.cpu_allowance
         })
     }
@@ -346,6 +392,7 @@ impl FailureDetector {
 
     pub fn live(&self, node: NodeId, now: Time) -> Option<Peer> {
         self.answered_since(node, Time(now.0.saturating_sub(SUSPICION.as_micros() as u64)))
+            .filter(|_| !self.is_mute(node))
     }
 
     pub fn is_live(&self, peer: Peer, now: Time) -> bool {
@@ -358,6 +405,10 @@ impl FailureDetector {
 }
 
 impl Link {
+    fn late_at(&self) -> Option<Time> {
+        self.awaited_since.map(|since| since + LATE + 2 * self.rtt)
+    }
+
     fn silence(&self, now: Time) -> Duration {
         now - self.alive_at()
     }

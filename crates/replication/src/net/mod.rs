@@ -2,6 +2,7 @@
 //! Nothing here affects safety.
 
 pub(crate) mod aggregation;
+pub(crate) mod echo;
 pub(crate) mod failure_detector;
 pub(crate) mod health;
 pub(crate) mod heartbeat;

@@ -149,6 +149,12 @@ impl Local {
         (self.changed_in, self.must_submit) = (self.log.horizon(), true);
     }
 
+    /// A pong that comes in time calls off the tick that would have inquired after it.
+    pub fn next_tick(&self) -> Time {
+        let inquiry = self.cache.next_inquiry;
+        if inquiry > self.ticked_at { self.tick_at.min(inquiry) } else { self.tick_at }
+    }
+
     pub fn tick_soon(&mut self) {
         self.tick_at = self.tick_at.min(self.now.max(self.ticked_at + TICK));
     }

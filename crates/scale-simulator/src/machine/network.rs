@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use rand::Rng;
 use shardline_client::Failure;
-use shardline_transaction::replication::{Hello, Incarnation, Peer};
+use shardline_transaction::replication::{Echo, Hello, Incarnation, Peer};
 
 use super::gateway::ConnectionId;
 use super::process::Input;
@@ -26,6 +26,8 @@ pub enum Message {
     /// These measure the bare round trip, as `scripts/netfloor.c` does. Each has its start.
     Ping(Duration),
     Pong(Duration),
+    EchoRequest(Echo),
+    EchoAnswer(Echo),
 }
 
 pub enum PeerMessage {
@@ -92,9 +94,16 @@ impl Machine {
             let is_isolated = |machine| conditions.isolated.contains(&machine);
             let [near, far] = &conditions.cut;
             let is_cut = |one, other| near.contains(&one) && far.contains(&other);
+            let is_severed = is_cut(self.id, to)
+                || is_cut(to, self.id)
+                || is_isolated(self.id)
+                || is_isolated(to);
             let is_dropped = match message {
-                Message::Peer(_) if is_cut(self.id, to) || is_cut(to, self.id) => true,
-                Message::Peer(_) => is_isolated(self.id) || is_isolated(to),
+                Message::Peer(_) => is_severed,
+                Message::EchoRequest(_) | Message::EchoAnswer(_) => {
+                    let loss = conditions.lossy.filter(|(it, _)| [self.id, to].contains(it));
+                    is_severed || loss.is_some_and(|(_, share)| self.rng.random_bool(share))
+                }
                 Message::Request { .. } | Message::HangUp(_) => is_isolated(to),
                 Message::Response(..) => is_isolated(self.id),
                 Message::Ping(_) | Message::Pong(_) => false,
@@ -126,7 +135,7 @@ impl Machine {
     pub(super) fn arrive(&mut self, from: MachineId, message: Message) {
         let (now, steal, rng) = (self.now, self.steal, &mut self.rng);
         let mut ready = self.network.tunnel.run(now, cost::TUNNEL, steal, rng);
-        if let Message::Ping(_) | Message::Pong(_) = message {
+        if let Message::Ping(_) | Message::Pong(_) | Message::EchoRequest(_) = message {
             ready = self.network.probe_thread.run(ready, cost::SEND, steal, rng);
         }
         self.schedule(ready, Event::Deliver(from, message));
@@ -140,6 +149,12 @@ impl Machine {
             Message::Pong(start) => self.usage.round_trips.push(self.now - start),
             Message::Response(connection, response) => self.on_response(connection, response),
             _ if !self.has_power => {}
+            Message::EchoRequest(echo) => {
+                if let Some(at) = self.runnable_at() {
+                    self.send_at(at, from, Message::EchoAnswer(echo));
+                }
+            }
+            Message::EchoAnswer(echo) => self.feed(Input::Echo(echo)),
             Message::Peer(PeerMessage::Packet { to, .. }) if running != Some(to) => {
                 self.send_at(self.now, from, reset);
             }

@@ -19,7 +19,7 @@ use rustc_hash::{FxBuildHasher, FxHashMap};
 use shardline_sql::SqlEngine;
 use shardline_store::Space;
 use shardline_transaction::replication::{
-    Config, Hello, Incarnation, Peer, ShardId, Status, Time, WriteNumber,
+    Config, Echo, Hello, Incarnation, Peer, ShardId, Status, Time, WriteNumber,
 };
 use shardline_transaction::{Catalog, Distribution, Engine, Halt, Node, ShardSeed, Task, Txn};
 
@@ -39,6 +39,7 @@ pub enum Input {
     Peer(MachineId, PeerMessage),
     Sibling(Vec<u8>),
     Synced(WriteNumber),
+    Echo(Echo),
     Request { connection: ConnectionId, is_first: bool, command: Command },
     HangUp(ConnectionId),
 }
@@ -268,6 +269,11 @@ impl Machine {
         }
     }
 
+    /// When a thread of the process that has no other work could next run.
+    pub(super) fn runnable_at(&self) -> Option<Duration> {
+        self.process.as_ref().map(|process| self.now.max(process.paused_until))
+    }
+
     fn feed_shard(&mut self, id: ShardId, input: Input) {
         if let Some(shard) = self.shard(id) {
             shard.inbox.push(input);
@@ -335,6 +341,11 @@ impl Machine {
             process.appended_at = process.appended_at.max(computed);
             self.schedule(process.appended_at, Event::Append(process.me.incarnation, writes));
         }
+        if id == ShardId::FIRST {
+            for echo in process.shards[0].node.poll_echoes(std::task::Waker::noop()) {
+                process.outbox.push((self.locate(echo.node), Message::EchoRequest(echo)));
+            }
+        }
         self.send_output(&mut process, id, computed);
         self.process = Some(process);
         self.set_timer(id);
@@ -364,6 +375,7 @@ impl Machine {
                 node.receive(time(self.now), process.me, &bytes).expect("its own packet");
                 return cost::BYTE * bytes.len() as u32;
             }
+            Input::Echo(echo) => node.on_echo(echo),
             Input::Synced(write) => node.synced(time(self.now), write),
             Input::Request { connection, is_first, command } => {
                 if !gateway.request(connection, is_first, command) {

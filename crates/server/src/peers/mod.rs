@@ -10,6 +10,7 @@
 //!
 //! [`Peers`] opens and closes links, on the first shard's thread. Each shard uses them through a [`Port`].
 
+pub mod echo;
 mod frame;
 mod handshake;
 mod join;

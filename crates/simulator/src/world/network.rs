@@ -5,9 +5,10 @@
 //! successor. A killed process closes its connections; a machine without power says nothing.
 
 use std::collections::BTreeMap;
+use std::task::Waker;
 use std::time::Duration;
 
-use shardline_transaction::replication::{Hello, Incarnation, Peer};
+use shardline_transaction::replication::{Echo, Hello, Incarnation, Peer};
 
 use super::agenda::Event;
 use super::process::Input;
@@ -74,8 +75,15 @@ pub(super) struct Flight {
 enum Cargo {
     Hello(Box<Hello>),
     Welcome(Box<Hello>),
-    Packet { from: Peer, to: Incarnation, bytes: Vec<u8> },
+    Packet {
+        from: Peer,
+        to: Incarnation,
+        bytes: Vec<u8>,
+    },
     Reset,
+    /// Datagrams, which belong to no connection.
+    EchoRequest(Echo),
+    EchoAnswer(Echo),
 }
 
 impl World {
@@ -107,6 +115,16 @@ impl World {
         process.links.insert(to, Link { number, state, busy_until: now });
         let hello = Cargo::Hello(Box::new(process.node().hello()));
         self.launch(from, to, number, hello);
+    }
+
+    pub(super) fn send_echoes(&mut self, from: HostId) {
+        for echo in self.process_mut(from).node().poll_echoes(Waker::noop()) {
+            self.launch(from, self.host_of(echo.node), 0, Cargo::EchoRequest(echo));
+        }
+    }
+
+    pub(super) fn answer_echo(&mut self, from: HostId, to: HostId, echo: Echo) {
+        self.launch(from, to, 0, Cargo::EchoAnswer(echo));
     }
 
     /// Breaks the connection that one host has dialed to another, if there is one.
@@ -154,11 +172,15 @@ impl World {
 
     fn launch(&mut self, from: HostId, to: HostId, link: u64, cargo: Cargo) {
         let now = self.agenda.now();
+        let is_datagram = matches!(cargo, Cargo::EchoRequest(_) | Cargo::EchoAnswer(_));
         let mut arrival = now + self.rng.span(self.parameters.delay / 4, self.parameters.delay);
         for obstacle in self.obstacles.iter().filter(|it| it.is_between(from, to, now)) {
             match obstacle.effect {
                 Effect::Delays(most) => arrival += self.rng.span(most / 16, most),
                 Effect::Lags(lag) => arrival += lag,
+                Effect::Resends(share) if is_datagram && self.rng.chance(share) => return,
+                Effect::Holds | Effect::Parks if is_datagram => return,
+                Effect::Resends(_) if is_datagram => {}
                 Effect::Resends(share) => {
                     let losses = (0..5).take_while(|_| self.rng.chance(share)).count();
                     arrival += RESEND_TIMEOUT * ((1 << losses) - 1);
@@ -220,6 +242,8 @@ impl World {
             }
             Cargo::Packet { .. } | Cargo::Hello(_) => self.launch(to, from, link, Cargo::Reset),
             Cargo::Welcome(greeting) => self.feed(to, Input::Welcome { from, link, greeting }),
+            Cargo::EchoRequest(echo) => self.feed(to, Input::EchoRequest(from, echo)),
+            Cargo::EchoAnswer(echo) => self.feed(to, Input::EchoAnswer(echo)),
             Cargo::Reset => self.feed(to, Input::Reset { from, link }),
         }
     }

@@ -8,7 +8,7 @@ use std::task::Wake;
 use std::time::Duration;
 
 use shardline_transaction::replication::{
-    Config, Hello, Incarnation, NodeId, Peer, Replay, Time, WriteNumber,
+    Config, Echo, Hello, Incarnation, NodeId, Peer, Replay, Time, WriteNumber,
 };
 use shardline_transaction::{Node, ShardSeed, Task};
 
@@ -27,6 +27,8 @@ pub(super) enum Input {
     Packet(Peer, Vec<u8>),
     Synced(WriteNumber),
     FalseHint(NodeId),
+    EchoRequest(HostId, Echo),
+    EchoAnswer(Echo),
 }
 
 /// How a process ends.

@@ -206,11 +206,16 @@ impl World {
                 node.receive(time, from, &bytes).expect("a node can read its peer's packets");
             }
             Input::Synced(write) => node.synced(time, write),
+            Input::EchoRequest(from, echo) => self.answer_echo(host, from, echo),
+            Input::EchoAnswer(echo) => node.on_echo(echo),
             Input::FalseHint(about) => node.link_broken(about),
         }
     }
 
     fn carry_out(&mut self, host: HostId, id: ShardId) {
+        if id == ShardId::FIRST {
+            self.send_echoes(host);
+        }
         while let Some(packet) = self.shard_mut(host, id).node.poll_packet() {
             (self.agenda.now(), packet.to, &packet.bytes).hash(&mut self.fingerprint);
             let to = self.directory[&packet.to];

@@ -100,6 +100,9 @@ pub async fn serve(setup: Setup) -> Result<Infallible> {
 
     let peers = Peers::start(shard.driver.clone(), peer_listener, credentials.clone())?;
     args.join.into_iter().for_each(|address| peers.join(address));
+    if let Err(error) = crate::peers::echo::start(shard.clone(), sockets.peer) {
+        warn!(%error, "cannot use UDP on the peer port, so failovers will take 0.6 s");
+    }
     let cpus = Affinity::choose(&args.dir, args.nodes_on_disk);
     let common = Arc::new(Common {
         disk: Disk::start(log, queue, cpus.disk, wakers)?,

@@ -1,0 +1,134 @@
+//! Carries the failure detector's echoes, as UDP datagrams to the peer port.
+//!
+//! They need no credentials: an answer is no longer than its request and tells nothing, and a forged
+//! one could only put a failover off until the ordinary timeout.
+
+use std::cell::RefCell;
+use std::collections::HashMap;
+use std::future::poll_fn;
+use std::io;
+use std::net::SocketAddr;
+use std::rc::Rc;
+use std::task::Poll;
+use std::time::{Duration, Instant};
+
+use shardline_replication::{Echo, NodeId, Time};
+use tokio::net::{UdpSocket, lookup_host};
+use tokio::task::spawn_local;
+
+use crate::node::Shard;
+
+/// Its kind, the node that is asked, and the asker's time.
+type Datagram = [[u8; 8]; 3];
+
+const REQUEST: [u8; 8] = *b"SL echo?";
+const ANSWER: [u8; 8] = *b"SL echo!";
+const RESOLVE_EVERY: Duration = Duration::from_secs(4);
+
+/// Call it before the thread is pinned, since the responder must run while this one is busy.
+pub fn start(shard: Rc<Shard>, address: SocketAddr) -> io::Result<()> {
+    let (me, socket) = (shard.node().hello().peer().node, std::net::UdpSocket::bind(address)?);
+    let thread = std::thread::Builder::new().name("echo".into()).stack_size(64 << 10);
+    thread.spawn(move || respond(&socket, me))?;
+
+    let socket = std::net::UdpSocket::bind((address.ip(), 0))?;
+    socket.set_nonblocking(true)?;
+    spawn_local(ask(shard, UdpSocket::from_std(socket)?));
+    Ok(())
+}
+
+fn encode(kind: [u8; 8], Echo { node, sent }: Echo) -> Datagram {
+    [kind, node.0.to_le_bytes(), sent.0.to_le_bytes()]
+}
+
+fn decode(kind: [u8; 8], bytes: &[u8]) -> Option<Echo> {
+    let (&[found, node, sent], []) = bytes.as_chunks() else { return None };
+    let (node, sent) = (NodeId(u64::from_le_bytes(node)), Time(u64::from_le_bytes(sent)));
+    (found == kind).then_some(Echo { node, sent })
+}
+
+fn respond(socket: &std::net::UdpSocket, me: NodeId) {
+    let mut buffer = [0; size_of::<Datagram>() + 1];
+    loop {
+        if let Ok((length, from)) = socket.recv_from(&mut buffer)
+            && let Some(echo) = decode(REQUEST, &buffer[..length]).filter(|it| it.node == me)
+        {
+            _ = socket.send_to(encode(ANSWER, echo).as_flattened(), from);
+        }
+    }
+}
+
+async fn ask(shard: Rc<Shard>, socket: UdpSocket) {
+    let (node, mut resolver) = (shard.node(), Resolver::default());
+    let mut buffer = [0; size_of::<Datagram>() + 1];
+    loop {
+        let requests = poll_fn(|context| match node.poll_echoes(context.waker()) {
+            none if none.is_empty() => Poll::Pending,
+            requests => Poll::Ready(requests),
+        });
+        tokio::select! {
+            received = socket.recv(&mut buffer) => {
+                if let Some(echo) = received.ok().and_then(|length| decode(ANSWER, &buffer[..length])) {
+                    node.on_echo(echo);
+                }
+            }
+            requests = requests => for echo in requests {
+                for to in node.address_of(echo.node).into_iter().flat_map(|it| resolver.get(it)) {
+                    _ = socket.try_send_to(encode(REQUEST, echo).as_flattened(), to);
+                }
+            },
+        }
+    }
+}
+
+/// Looks names up in the background, since a slow name server must not pass for a silent peer.
+#[derive(Default)]
+struct Resolver(HashMap<String, Resolved>);
+
+#[derive(Default)]
+struct Resolved {
+    asked_at: Option<Instant>,
+    sockets: Rc<RefCell<Vec<SocketAddr>>>,
+}
+
+impl Resolver {
+    fn get(&mut self, address: String) -> Vec<SocketAddr> {
+        if let Ok(socket) = address.parse() {
+            return vec![socket];
+        }
+        let known = self.0.entry(address.clone()).or_default();
+        if known.asked_at.is_none_or(|at| at.elapsed() > RESOLVE_EVERY) {
+            known.asked_at = Some(Instant::now());
+            let sockets = known.sockets.clone();
+            spawn_local(async move {
+                if let Ok(found) = lookup_host(address).await {
+                    sockets.replace(found.collect());
+                }
+            });
+        }
+        known.sockets.borrow().clone()
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn only_a_well_formed_request_for_this_node_is_answered() {
+        let [responder, asker] =
+            [(); 2].map(|()| std::net::UdpSocket::bind("127.0.0.1:0").unwrap());
+        asker.connect(responder.local_addr().unwrap()).unwrap();
+        std::thread::spawn(move || respond(&responder, NodeId(1)));
+        let echo = |node, sent| Echo { node: NodeId(node), sent: Time(sent) };
+        let too_long = [encode(REQUEST, echo(1, 1)); 2].concat();
+        let ignored =
+            [&encode(REQUEST, echo(2, 2))[..], &encode(ANSWER, echo(1, 3)), &too_long, &[]];
+        for datagram in ignored.into_iter().chain([&encode(REQUEST, echo(1, 4))[..]]) {
+            asker.send(datagram.as_flattened()).unwrap();
+        }
+        let mut buffer = [0; 100];
+        let length = asker.recv(&mut buffer).unwrap();
+        assert_eq!(decode(ANSWER, &buffer[..length]), Some(echo(1, 4)));
+    }
+}

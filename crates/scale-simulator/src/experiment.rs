@@ -73,6 +73,9 @@ pub struct Experiment {
     /// No client uses the first fault's target as its gateway
     #[arg(long)]
     pub avoid_victim: bool,
+    /// No client uses these nodes as its gateway
+    #[arg(long, value_delimiter = ',')]
+    pub avoid: Vec<usize>,
     /// Nodes checkpoint, and take their packets through relays, at a fraction of the usual load
     #[arg(long)]
     pub small_limits: bool,
@@ -124,7 +127,11 @@ impl Experiment {
             rate: f64::from(self.rate()) / nodes as f64,
             clients: self.clients,
             timeout: Duration::from_millis(self.timeout_ms),
-            avoided: victim.filter(|_| self.avoid_victim),
+            avoided: victim
+                .filter(|_| self.avoid_victim)
+                .into_iter()
+                .chain(self.avoid.clone())
+                .collect(),
         });
         let shared = load.clone();
         cluster.each(move |machine| {
@@ -223,14 +230,14 @@ impl Experiment {
                 }
                 Step::BeginFault(index) => {
                     let fault = self.faults[index];
-                    victims[index] = match (fault.kind, fault.target, load.avoided) {
+                    victims[index] = match (fault.kind, fault.target, load.avoided.first()) {
                         (FaultKind::AddNode, ..) => Vec::from_iter(spares.next()),
                         (_, Target::Zone(zone), _) => {
                             let is_inside =
                                 |id: &usize| self.zones.map(|it| *id % it) == Some(zone);
                             (0..self.nodes).filter(is_inside).collect()
                         }
-                        (.., Some(avoided)) if index == 0 => vec![avoided],
+                        (.., Some(&avoided)) if index == 0 && self.avoid_victim => vec![avoided],
                         _ => vec![cluster.resolve(fault.target)],
                     };
                     victims[index].iter().for_each(|&it| cluster.begin_fault(fault, it));

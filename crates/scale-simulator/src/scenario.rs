@@ -80,8 +80,7 @@ impl Scenario {
             Scenario::PacketLoss => missed.extend(late_recovery(&report, FAULT.start)),
             Scenario::Growth => missed.extend(slow_growth(&report)),
             Scenario::PowerLoss => missed.extend(long_wait(&report, Duration::from_millis(300))),
-            // A client may time out on a gateway in the lost zone, and then on the lost machine.
-            Scenario::Zones => missed.extend(long_wait(&report, Duration::from_secs(3))),
+            Scenario::Zones => missed.extend(long_wait(&report, Duration::from_secs(1))),
         }
         Ok((report, missed))
     }
@@ -116,7 +115,7 @@ fn zones(seed: u64) -> Experiment {
         zones: NonZero::new(3),
         rate: Some(300),
         seconds: 42,
-        timeout_ms: 1000,
+        avoid: (1..24).step_by(3).chain([0]).collect(),
         steal: Steal::QUIET,
         faults: faults.map(|it| it.parse().expect("it is well formed")).into(),
         checks: vec![spread],

@@ -10,7 +10,6 @@ TESTS = [
     "replication --test versions a_machine_that_loses_what_it_receives_is_done_without_in_a_large_quiet_cluster",
     "replication --test versions a_machine_that_loses_what_it_receives_is_done_without_though_all_lose_a_little",
     "replication --test versions a_sound_machine_is_kept_beside_two_that_lose_what_they_receive",
-    "replication --test versions a_rebuild_leaves_room_on_a_link_that_drops_what_is_over_its_limit",
     "replication --test versions a_needless_failover_and_one_failure_leave_a_partition_serving",
 ]
 

@@ -292,6 +292,9 @@ impl Transfer {
         self.pacer.due_at = Time::NEVER;
         let chunk = if has_room { self.pacer.read(reader, bytes, cx.now) } else { None };
         self.sent_bytes += chunk.as_ref().map_or(0, |chunk| chunk.rows.len() as u64);
+        if chunk.as_ref().is_some_and(|chunk| !chunk.rows.is_empty()) {
+            cx.count("rows_copied");
+        }
         let got_on = chunk.is_some();
         self.unsynced.extend(chunk.map(|chunk| Sent {
             queued_bytes: queued + chunk.rows.len(),

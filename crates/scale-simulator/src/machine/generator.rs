@@ -40,7 +40,7 @@ pub struct Load {
     pub clients: usize,
     pub timeout: Duration,
     /// A node that no client uses as its gateway.
-    pub avoided: Option<MachineId>,
+    pub avoided: Vec<MachineId>,
 }
 
 #[derive(Clone, Copy, Eq, PartialEq)]
@@ -104,8 +104,9 @@ struct Client {
 
 impl Load {
     fn gateway(&self, wanted: usize) -> MachineId {
-        let is_avoided = self.avoided == Some(wanted % self.machines);
-        (wanted + usize::from(is_avoided) * GATEWAYS) % self.machines
+        let mut choices = [wanted].into_iter().chain((wanted + GATEWAYS..).take(self.machines));
+        let usable = choices.find(|choice| !self.avoided.contains(&(choice % self.machines)));
+        usable.unwrap_or(wanted) % self.machines
     }
 }
 

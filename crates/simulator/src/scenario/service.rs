@@ -54,13 +54,13 @@ impl Scenario {
             ];
             let (fault, victim) = (self.rng.pick(&faults), self.any_host());
             let victims = self.world().machine_of(victim);
-            let (span, copied) = (self.rng.span(millis(50), seconds(3)), self.backups_filled());
+            let (span, copied) = (self.rng.span(millis(50), seconds(3)), self.chunks_copied());
             self.inflict(fault, &victims, span).await;
             self.rush();
             self.until_whole(PATIENCE).await?;
             if matches!(fault, Kill | PowerLoss | Pause)
                 && span < seconds(2)
-                && self.backups_filled() > copied
+                && self.chunks_copied() > copied
             {
                 return Err(Stuck(format!("rows were copied for a {fault:?} of {span:?}")));
             }
@@ -81,8 +81,8 @@ impl Scenario {
         self.world().all_counts().get("failover")
     }
 
-    fn backups_filled(&self) -> u64 {
-        self.world().all_counts().get("snapshot_installed")
+    fn chunks_copied(&self) -> u64 {
+        self.world().all_counts().get("rows_copied")
     }
 
     async fn warm_up(&self) {

@@ -35,13 +35,16 @@ impl Absentee {
 }
 
 impl Replica {
-    /// Whether a node is the new backup, and is not to have the rows yet.
+    /// Whether a node that asks for the rows is not to have them, or not yet.
     pub fn withholds_rows(&self, cx: &Context, from: NodeId) -> bool {
-        let (Some(absentee), Some(leader), Some(history)) =
-            (self.absentee, &self.leader, &self.history)
-        else {
+        let Some((leader, history)) = self.leader.as_ref().zip(self.history.as_ref()) else {
             return false;
         };
+        if leader.epoch.placement().arbiter == Some(from) {
+            // Its last request can cross the readmission that made it the arbiter again.
+            return leader.learner.as_ref().is_none_or(|learner| learner.peer.node != from);
+        }
+        let Some(absentee) = self.absentee else { return false };
         cx.now < absentee.grace_until
             && leader.epoch.has_copy_on(from)
             && history.bytes() > 0

@@ -82,7 +82,7 @@ impl Scenario {
     }
 
     fn chunks_copied(&self) -> u64 {
-        self.world().all_counts().get("rows_copied")
+        self.world().all_counts().get("rows_copied_to_backup")
     }
 
     async fn warm_up(&self) {

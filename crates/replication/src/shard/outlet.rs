@@ -32,9 +32,7 @@ impl<'a> Outlet<'a> {
         if self.gate.as_mut().is_some_and(|gate| gate.withholds(self.local, to, message)) {
             return;
         }
-        // Snapshot chunks are not latency-critical, and would congest the relay's links too.
-        let is_urgent = matches!(message, Message::About(_, it) if !matches!(it, Topic::Chunk(_)));
-        match self.faster_relay(to).filter(|_| is_urgent) {
+        match self.faster_relay(to).filter(|_| self.is_urgent(to, message)) {
             Some(via) => self.relay(via, to, None, message),
             None => self.outbox.push(to, Kind::Replication, |packet| {
                 encode(message, packet);
@@ -43,6 +41,17 @@ impl<'a> Outlet<'a> {
                     packet.resize(packet.len().max(LARGE_PACKET_BYTES), 0);
                 }
             }),
+        }
+    }
+
+    /// Snapshots and a learner's backlog are not latency-critical, and would congest a relay's links too.
+    fn is_urgent(&self, to: NodeId, message: &Message) -> bool {
+        match message {
+            Message::About(partition, Topic::Lead { .. } | Topic::Append { .. }) => {
+                self.route(*partition).has_copy_on(to)
+            }
+            Message::About(_, topic) => !matches!(topic, Topic::Chunk(_)),
+            _ => false,
         }
     }
 

@@ -1,7 +1,5 @@
 # A rebuild that fills the network deposes healthy nodes
 
-**Open.**
-
 ## How it showed
 
 Four machines with 300 MB of rows could each receive only 100 Mbit/s, and what was over that was dropped. One came back with an empty disk.
@@ -34,9 +32,20 @@ Both attempts left the judging of nodes alone. They limited the bytes a second o
 Neither was kept: partitions that lack a backup for several times as long, on any slightly lossy network, are worse than a needless failover on a narrow one.
 Not counting a path's loss and delay while it carries a snapshot was not tried, since a machine that turned slow during a rebuild would then be kept.
 
-## What is left
+## Fix
 
-A limit has to tell the rebuild's own loss from other loss, as by whether slowing down lessens it. Try any on a quiet host, with 0.3%, 1% and 3% lost everywhere too.
+A node finds out whether the loss is its own doing (`net/throttle.rs`). If it would report itself degraded while snapshots pass through it, it first pauses them for 2 to 3 s.
+If the symptoms stay, it is degraded, and the snapshots go on at full speed. If they go, the snapshots go on at three quarters of the last speed, and that limit lifts as CUBIC's does.
+Random loss under 6% causes no pause, and a pause cures none, so it never sets a limit. Besides, `--rebuild-rate` is a fixed bound, which a receiver shares among its senders by the message `Pace`.
 
-`tests/known-issues/cases/slow-a-rebuild-fills-the-network.py` shows it on real processes, in most runs on a crowded host.
-`slow-failures-that-are-met-late.py` always shows that a rebuild alone makes a node count as slow, by a test that both attempts passed.
+Three guesses were wrong on the way. An emptied node watched nobody, so it dropped its senders' complaints: now it watches them. Only traffic over 256 kB/s was suspected at first, and nodes
+on links of 12.5 kB/s still deposed each other. And on those links a learner's log went through a relay, whose link it filled: like a snapshot, it is no longer relayed.
+
+## Test
+
+`a_rebuild_leaves_room_on_a_link_that_drops_what_is_over_its_limit`, which was the known issue's failing test, and `replication/tests/versions/rebuilds.rs`, with 3% lost everywhere and with a node that turns lossy as it fills.
+In one run of `tests/faults/run rebuild` (debug build, 32 cores at a load of 50 to 70) two such rebuilds took about 20 s each, and slowed to 9 and 10 MB/s. No node was failed over for its network. One was, for 20% of CPU steal.
+
+## Cost
+
+A machine that turns slow during a rebuild is failed over up to 3 s later. A shortage of CPU is not tested by a pause, though a rebuild may add to it.

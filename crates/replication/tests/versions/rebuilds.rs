@@ -74,7 +74,11 @@ fn a_node_is_refilled_at_its_rate_however_many_send_and_whatever_is_lost_at_rand
         let busiest = received.windows(5).map(|second| second.iter().sum::<u64>()).max().unwrap();
         assert!(busiest < RATE * 11 / 10, "{busiest} bytes came in a second");
         let least = Duration::from_secs(received.iter().sum::<u64>() / RATE);
-        assert!(40 * STEP * (received.len() as u32) < least * 3 / 2, "{received:?}");
+        let has_rows = |&bytes: &u64| bytes > RATE / 20;
+        let (first, last) =
+            (received.iter().position(has_rows), received.iter().rposition(has_rows));
+        let took = 40 * STEP * (1 + last.unwrap() - first.unwrap()) as u32;
+        assert!(took < least * 5 / 4, "{received:?}");
     }
 }
 

@@ -47,9 +47,10 @@ impl<'a> Outlet<'a> {
     /// Snapshots and a learner's backlog are not latency-critical, and would congest a relay's links too.
     fn is_urgent(&self, to: NodeId, message: &Message) -> bool {
         match message {
-            Message::About(partition, Topic::Lead { .. } | Topic::Append { .. }) => {
-                self.route(*partition).has_copy_on(to)
-            }
+            Message::About(
+                partition,
+                Topic::Lead { .. } | Topic::Append { .. } | Topic::Run { .. },
+            ) => self.route(*partition).has_copy_on(to),
             Message::About(_, topic) => !matches!(topic, Topic::Chunk(_)),
             _ => false,
         }

@@ -12,7 +12,8 @@ use crate::frame::{self, BLOCK, Header, Salt};
 
 /// A longer frame takes several writes, and still one sync.
 const MAX_WRITE: usize = 4 << 20;
-/// Zeroing goes in short writes, so that a commit never waits long behind one.
+/// Zeroing goes in short writes, and each is synced. A commit's own sync flushes the disk's whole
+/// cache, and would otherwise wait for megabytes of zeros.
 const ZEROING_WRITE: usize = 256 << 10;
 
 /// How writes reach the disk. Either way they count only once they are synced.
@@ -89,9 +90,10 @@ impl Segment {
         let mut zeros = Buffer::default();
         for offset in (start..end).step_by(ZEROING_WRITE) {
             self.write(offset, zeros.aligned((end - offset).min(ZEROING_WRITE as u64) as usize))?;
+            self.sync()?;
         }
         self.length = self.length.max(end);
-        self.sync()
+        Ok(())
     }
 
     fn write(&self, offset: u64, blocks: &[u8]) -> Result<()> {

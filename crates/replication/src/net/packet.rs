@@ -83,23 +83,18 @@ impl Frame<'_> {
     }
 }
 
-/// Makes a packet for each shard from its frames, in their order.
+/// Gives each frame, with the packet's header, to the shards that it is for.
 pub(crate) fn split(
     packet: &[u8],
     shards_for: impl Fn(&Frame) -> Range<u16>,
-) -> Result<Vec<(ShardId, Vec<u8>)>, Malformed> {
+    mut give: impl FnMut(ShardId, &[u8], &[u8]),
+) -> Result<(), Malformed> {
     let header = packet.get(..HEADER_BYTES).ok_or(Malformed)?;
-    let mut parts: Vec<(ShardId, Vec<u8>)> = Vec::new();
     for frame in frames(packet) {
         let frame = frame?;
-        for shard in shards_for(&frame).map(ShardId) {
-            match parts.iter_mut().find(|(it, _)| *it == shard) {
-                Some((_, part)) => part.extend_from_slice(frame.encoded),
-                None => parts.push((shard, [header, frame.encoded].concat())),
-            }
-        }
+        shards_for(&frame).for_each(|shard| give(ShardId(shard), header, frame.encoded));
     }
-    Ok(parts)
+    Ok(())
 }
 
 /// Splits a packet into its frames.

@@ -7,7 +7,7 @@ use std::sync::{RwLock, RwLockReadGuard};
 use rustc_hash::FxHashMap;
 
 use crate::control::Control;
-use crate::net::packet::split;
+use crate::net::packet::{Frame, split};
 use crate::shard::Local;
 use crate::{Malformed, NodeId, PartitionId, Recipient, ShardId};
 
@@ -88,9 +88,25 @@ impl Dealer {
     /// Splits a packet into one for each shard that it has frames for. The first shard gets those for
     /// the node, and for any partition or shard that the node does not have.
     pub fn deal(&self, packet: &[u8]) -> Result<Vec<(ShardId, Vec<u8>)>, Malformed> {
+        let mut parts: Vec<(ShardId, Vec<u8>)> = Vec::new();
+        self.deal_frames(packet, |shard, header, frame| {
+            match parts.iter_mut().find(|(it, _)| *it == shard) {
+                Some((_, part)) => part.extend_from_slice(frame),
+                None => parts.push((shard, [header, frame].concat())),
+            }
+        })?;
+        Ok(parts)
+    }
+
+    /// The same without copying. A shard's packet is the header, and then each frame that it is given.
+    pub fn deal_frames(
+        &self,
+        packet: &[u8],
+        give: impl FnMut(ShardId, &[u8], &[u8]),
+    ) -> Result<(), Malformed> {
         let table = self.read();
         let count = table.counts.len() as u16;
-        split(packet, |frame| {
+        let shards_for = |frame: &Frame| {
             let shard = match (frame.last_stop(), frame.recipient()) {
                 // One shard passes on all that is for a node, so that it stays in order and is batched.
                 (Some(node), _) if node != table.node => (node.0 % u64::from(count)) as u16,
@@ -98,7 +114,8 @@ impl Dealer {
                 (_, recipient) => table.shard_for(recipient).0,
             };
             shard..shard + 1
-        })
+        };
+        split(packet, shards_for, give)
     }
 
     pub(crate) fn shard_for(&self, recipient: Recipient) -> ShardId {

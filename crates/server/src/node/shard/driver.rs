@@ -6,30 +6,30 @@
 
 use std::cell::RefCell;
 use std::convert::Infallible;
-use std::pin::pin;
+use std::pin::{Pin, pin};
 use std::sync::Arc;
 use std::task::{Wake, Waker};
 use std::time::{Duration, Instant};
 
 use rustc_hash::FxHashMap;
 use shardline_replication::{
-    Hello, Malformed, NodeId, Packet, Peer, Profile, Refusal, Time, WriteNumber,
+    Hello, Malformed, NodeId, Packet, Peer, Profile, Refusal, ShardId, Time, WriteNumber,
 };
 use shardline_transaction::Node;
 use tokio::task::yield_now;
-use tokio::time::sleep_until;
+use tokio::time::{Sleep, sleep_until};
 use tracing::warn;
 
-use super::inbox::{Inbox, Inboxes};
+use super::inbox::{Bundle, Inbox, Inboxes, Sorter};
 use super::polling::Polling;
 use super::starvation::{StarvationWatch, ThreadTimes};
 use crate::peers::{self, Endpoint, Port};
 
 /// Half of the failure timeout.
 const NOTABLY_LATE: Duration = Duration::from_millis(300);
-/// A shard that stays awake writes to a link no sooner than this after the last write, so that the
-/// packets of several shards share a system call.
-const WRITE_SPACING: Duration = Duration::from_micros(50);
+/// A shard that has no time to spare writes to a link no sooner than this after the last write, so
+/// that the packets of several shards share a system call.
+const WRITE_SPACING: Duration = Duration::from_micros(150);
 
 /// What a shard needs of its process.
 pub trait Host {
@@ -62,9 +62,10 @@ pub struct Driver {
     /// A node keeps its name for life, so no entry goes stale.
     names: RefCell<FxHashMap<NodeId, String>>,
     inbox: Arc<Inbox>,
-    inboxes: Arc<Inboxes>,
+    is_first: bool,
+    sorter: RefCell<Sorter>,
     /// Empty, and swapped with the inbox's.
-    packets: RefCell<Vec<(Peer, Vec<u8>)>>,
+    packets: RefCell<Bundle>,
     /// Peers whose packets could not be decoded.
     garbled: RefCell<Vec<Peer>>,
 }
@@ -73,7 +74,8 @@ impl Driver {
     pub fn new(node: Node, clock: Clock, inboxes: Arc<Inboxes>) -> Driver {
         let inbox = inboxes.all[node.shard().index()].clone();
         let (names, packets, garbled) = Default::default();
-        let driver = Driver { node, clock, names, inbox, inboxes, packets, garbled };
+        let (is_first, sorter) = (node.shard() == ShardId::FIRST, Sorter::new(inboxes).into());
+        let driver = Driver { node, clock, names, inbox, is_first, sorter, packets, garbled };
         driver.node.set_waker(driver.waker());
         driver
     }
@@ -93,17 +95,21 @@ impl Driver {
     fn receive_dealt(&self, now: Instant) {
         let packets = &mut *self.packets.borrow_mut();
         self.inbox.swap_packets(packets);
-        for (from, packet) in packets.drain(..) {
-            if self.node.receive(self.clock.time(now), from, &packet).is_err() {
+        packets.drain(|from, packet| {
+            if self.node.receive(self.clock.time(now), from, packet).is_err() {
                 self.garbled.borrow_mut().push(from);
             }
-        }
+        });
     }
 
-    /// The first shard's runtime watches the links for it.
-    fn read_links(&self, port: &mut Port) {
-        if !Arc::ptr_eq(&self.inbox, &self.inboxes.all[0]) {
-            port.poll(|_, from, packet| self.inboxes.deal(from, packet));
+    /// Runs the connections, and looks at their sockets and at the links.
+    async fn take_input(&self, port: &mut Port) {
+        yield_now().await;
+        // The first shard's runtime watches the links for it.
+        if !self.is_first {
+            let sorter = &mut *self.sorter.borrow_mut();
+            port.poll(|_, from, packet| sorter.deal(from, packet));
+            sorter.deliver();
         }
     }
 
@@ -141,50 +147,56 @@ impl Driver {
             node.submit_write();
             host.sync();
             while let Some((shard, packet)) = node.poll_sibling_packet() {
-                self.inboxes.all[shard.index()].post(me, packet);
+                self.sorter.borrow_mut().add(shard, me, &packet);
             }
+            self.sorter.borrow_mut().deliver();
             while let Some(packet) = node.poll_packet() {
                 port.queue(instant, &packet);
             }
-            port.flush(WRITE_SPACING);
+            port.flush(if polling.is_saturated() { WRITE_SPACING } else { Duration::ZERO });
             if instant >= next_maintenance {
                 let elapsed = instant - next_maintenance + peers::MAINTENANCE_INTERVAL;
                 next_maintenance = instant + peers::MAINTENANCE_INTERVAL;
                 host.maintain(instant, starvation.check(node, elapsed));
-                polling.check(ThreadTimes::read);
+                polling.check(elapsed, ThreadTimes::read);
                 port.report();
                 node.set_wall_clock(shardline_sql::feed_clock());
             }
 
             let pause: Duration = (next_turn - now).min(next_maintenance - instant);
             due = instant + pause;
-            // Yielding runs the connections, and looks at their sockets.
-            yield_now().await;
-            self.read_links(&mut port);
-            if pause.is_zero() || self.inbox.is_woken() {
-                continue;
+            self.take_input(&mut port).await;
+            if !pause.is_zero() && !self.inbox.is_woken() {
+                let idle_since = Instant::now();
+                self.wait(&mut port, idle_since + polling.window(), due, timer.as_mut()).await;
+                polling.on_wait(idle_since.elapsed());
             }
-            let idle_since = Instant::now();
-            let poll_until = due.min(idle_since + polling.window());
-            while !self.inbox.is_woken() && Instant::now() < poll_until {
-                port.flush(WRITE_SPACING);
-                yield_now().await;
-                self.read_links(&mut port);
+        }
+    }
+
+    /// Returns when there is input, or when the next turn is due.
+    async fn wait(
+        &self,
+        port: &mut Port,
+        poll_until: Instant,
+        due: Instant,
+        mut timer: Pin<&mut Sleep>,
+    ) {
+        port.flush(Duration::ZERO);
+        while Instant::now() < poll_until.min(due) {
+            self.take_input(port).await;
+            if self.inbox.is_woken() {
+                return;
             }
-            if !self.inbox.is_woken() {
-                port.flush(Duration::ZERO);
-                // A timer that fires too soon costs a spare turn; setting it every turn costs more.
-                let deadline = due.into();
-                if timer.is_elapsed() || deadline < timer.deadline() {
-                    timer.as_mut().reset(deadline);
-                }
-                tokio::select! {
-                    biased;
-                    () = self.inbox.sleep() => {}
-                    () = &mut timer => {}
-                }
-            }
-            polling.on_wait(idle_since.elapsed());
+        }
+        // A timer that fires too soon costs a spare turn; setting it every turn costs more.
+        if timer.is_elapsed() || due < timer.deadline().into_std() {
+            timer.as_mut().reset(due.into());
+        }
+        tokio::select! {
+            biased;
+            () = self.inbox.sleep() => {}
+            () = timer => {}
         }
     }
 }
@@ -229,8 +241,9 @@ impl Endpoint for Driver {
     }
 
     fn receive(&self, now: Instant, from: Peer, packet: &[u8]) -> Result<(), Malformed> {
-        if self.inboxes.all.len() > 1 {
-            return self.inboxes.deal(from, packet);
+        let sorter = &mut *self.sorter.borrow_mut();
+        if !sorter.has_one_shard() {
+            return sorter.deal(from, packet).map(|()| sorter.deliver());
         }
         self.wake();
         self.node.receive(self.clock.time(now), from, packet)

@@ -8,18 +8,23 @@ use std::time::Duration;
 
 use super::starvation::ThreadTimes;
 
-const WINDOW: Duration = Duration::from_micros(100);
+const WINDOW: Duration = Duration::from_micros(200);
 /// Each wait that polling would have ended earns a point, and each that it would not loses one.
 const MOST_CREDIT: u8 = 8;
 /// The CPUs are contended if the thread has queued for one for this part of the time that it has run.
 const CONTENDED: f32 = 0.05;
 /// For so many checks from then on, it does not poll.
 const CHECKS_OFF: u8 = 10;
+/// A shard is saturated if it waits for less than this part of the time.
+const SATURATED: f32 = 0.15;
 
 #[derive(Default)]
 pub struct Polling {
     credit: u8,
     has_polled: bool,
+    /// Since the last check.
+    waited: Duration,
+    is_saturated: bool,
     checks_off: u8,
     /// At the last check. They are read only while it polls.
     times: Option<ThreadTimes>,
@@ -32,7 +37,12 @@ impl Polling {
         if polls { WINDOW } else { Duration::ZERO }
     }
 
+    pub fn is_saturated(&self) -> bool {
+        self.is_saturated
+    }
+
     pub fn on_wait(&mut self, lasted: Duration) {
+        self.waited += lasted;
         self.credit = match lasted < 2 * WINDOW {
             // One that was slept through includes the time to wake up.
             true => MOST_CREDIT.min(self.credit + 1),
@@ -40,7 +50,8 @@ impl Polling {
         };
     }
 
-    pub fn check(&mut self, read: impl FnOnce() -> Option<ThreadTimes>) {
+    pub fn check(&mut self, elapsed: Duration, read: impl FnOnce() -> Option<ThreadTimes>) {
+        self.is_saturated = std::mem::take(&mut self.waited) < elapsed.mul_f32(SATURATED);
         self.checks_off = self.checks_off.saturating_sub(1);
         let times = std::mem::take(&mut self.has_polled).then(read).flatten();
         if let Some((then, now)) = std::mem::replace(&mut self.times, times).zip(times)
@@ -65,7 +76,7 @@ mod tests {
                 polling.window();
                 times.running += Duration::from_millis(100);
                 times.queued += Duration::from_millis(queued_millis);
-                polling.check(|| Some(times));
+                polling.check(Duration::from_millis(200), || Some(times));
             }
             !polling.window().is_zero()
         };

@@ -55,6 +55,11 @@ pub(crate) fn owner_of(replication: &Replication, number: u64) -> ShardId {
 }
 
 impl State {
+    /// This shard's part of one of the node's limits.
+    pub fn part_of(&self, bytes: usize) -> usize {
+        bytes / usize::from(self.replication.shard_count())
+    }
+
     pub fn join_node(&mut self, node: OfNode) {
         self.catalogs.of_node = node.catalogs;
         self.feed.siblings.node = node.events;

@@ -52,7 +52,7 @@ fn serve(args: Args) -> Result<Infallible> {
         rustix::process::setsid()?;
     }
     let setup = Setup::claim(args)?;
-    shard::spawn_thread(ShardId::FIRST, move || process::serve(setup))?
-        .join()
-        .expect("a panic aborts")
+    let (failures, failed) = std::sync::mpsc::channel();
+    shard::spawn_thread(ShardId::FIRST, failures.clone(), || process::serve(setup, failures))?;
+    Err(failed.recv()?)
 }

@@ -29,11 +29,6 @@ pub(crate) struct Siblings {
 }
 
 impl State {
-    /// This shard's part of a limit.
-    pub(super) fn part_of(&self, bytes: usize) -> usize {
-        bytes / usize::from(self.replication.shard_count())
-    }
-
     pub(super) fn exchange_event_bytes(&mut self, held: usize) {
         let siblings = &mut self.feed.siblings;
         let mut all = siblings.node.0.lock().expect("counting does not panic");

@@ -8,6 +8,7 @@ use std::cell::RefCell;
 use std::collections::VecDeque;
 use std::marker::PhantomData;
 use std::ptr;
+use std::sync::atomic::{AtomicU16, Ordering};
 use std::task::{RawWaker, RawWakerVTable, Waker};
 
 thread_local! {
@@ -16,12 +17,22 @@ thread_local! {
 }
 
 const TASK_BITS: u32 = 32;
+const THREAD_SHIFT: u32 = 48;
+
+/// In a debug build a waker names its thread, since on another it would wake the wrong task.
+fn thread_tag() -> usize {
+    static THREADS: AtomicU16 = AtomicU16::new(0);
+    thread_local!(static TAG: u16 = THREADS.fetch_add(1, Ordering::Relaxed));
+    if cfg!(debug_assertions) { TAG.with(|&tag| usize::from(tag) << THREAD_SHIFT) } else { 0 }
+}
 
 static VTABLE: RawWakerVTable =
     RawWakerVTable::new(|data| RawWaker::new(data, &VTABLE), wake, wake, |_| ());
 
 fn wake(data: *const ()) {
-    let (queue, task) = (data.addr() >> TASK_BITS, data.addr() % (1 << TASK_BITS));
+    let data = data.addr() ^ thread_tag();
+    debug_assert_eq!(data >> THREAD_SHIFT, 0, "a task was woken from another thread");
+    let (queue, task) = (data >> TASK_BITS, data % (1 << TASK_BITS));
     QUEUES.with_borrow_mut(|all| all.get_mut(queue)?.as_mut().map(|it| it.push_back(task)));
 }
 
@@ -42,7 +53,9 @@ impl ReadyQueue {
     #[expect(unsafe_code, reason = "the safe way to make a waker counts references atomically")]
     pub fn waker(&self, task: usize) -> Waker {
         // SAFETY: the data is never dereferenced, and the functions touch only their own thread's state.
-        unsafe { Waker::new(ptr::without_provenance(self.0 << TASK_BITS | task), &VTABLE) }
+        unsafe {
+            Waker::new(ptr::without_provenance(thread_tag() | self.0 << TASK_BITS | task), &VTABLE)
+        }
     }
 
     #[inline]

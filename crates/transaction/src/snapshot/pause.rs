@@ -238,7 +238,7 @@ impl State {
         /// What they may keep even on a full node, whose rows must be copied before they can be deleted.
         const LEAST_BYTES: usize = 16 << 20;
         const MOST_COMPARED: usize = 32;
-        let allowed = self.memory.room().saturating_mul(2).max(LEAST_BYTES);
+        let allowed = self.memory.room().saturating_mul(2).max(self.part_of(LEAST_BYTES));
         let held = &mut self.cuts.member.held;
         if held.is_empty() || allowed == usize::MAX {
             return;

@@ -18,10 +18,11 @@ mod setup;
 use std::convert::Infallible;
 use std::rc::Rc;
 use std::sync::Arc;
+use std::sync::mpsc::Sender;
 use std::task::Waker;
 use std::time::Instant;
 
-use anyhow::{Context, Result};
+use anyhow::{Context, Error, Result};
 use shardline_replication::{Profile, ShardId, WriteNumber};
 use shardline_transaction::{Node, ShardSeed};
 use tokio::net::TcpListener;
@@ -59,7 +60,7 @@ impl Server {
 }
 
 /// Replays the log into the shards, and runs the first on this thread, beside the process's tasks.
-pub async fn serve(setup: Setup) -> Result<Infallible> {
+pub async fn serve(setup: Setup, failures: Sender<Error>) -> Result<Infallible> {
     let Setup { args, sockets, credentials, directory, config, memory_limit, cores } = setup;
     let profile = &config.profile;
     let (began, clock) = (Instant::now(), Clock::start());
@@ -117,8 +118,10 @@ pub async fn serve(setup: Setup) -> Result<Infallible> {
     for (seed, id) in others.into_iter().zip((1..).map(ShardId)) {
         let ((remote, jobs), common, fittings) = (Remote::new(), common.clone(), fittings.clone());
         remotes.push(remote);
-        shard::spawn_thread(id, || host::run(common, Shard::new(seed, fittings), jobs, None))
-            .with_context(|| format!("could not start {cores} threads; give fewer --cores"))?;
+        shard::spawn_thread(id, failures.clone(), || {
+            host::run(common, Shard::new(seed, fittings), jobs, None)
+        })
+        .with_context(|| format!("could not start {cores} threads; give fewer --cores"))?;
     }
 
     let server = Rc::new(Server {

@@ -4,7 +4,7 @@ use std::rc::Rc;
 
 use anyhow::{Result, bail};
 use shardline_replication::timeouts::{HEARTBEAT, REFRESH};
-use shardline_replication::{ClusterVersion, Hello, PartitionId, Profile, Status};
+use shardline_replication::{ClusterVersion, Hello, PartitionId, Profile, ShardId, Status};
 use shardline_transaction::Node;
 use tokio::time::sleep;
 use tracing::{error, info, warn};
@@ -45,7 +45,7 @@ pub async fn see_through(shard: Rc<Shard>) {
     while node.awaits_raise() {
         sleep(REFRESH).await;
         let awaited = node.awaited_for_raise();
-        if !awaited.is_empty() && awaited != reported {
+        if !awaited.is_empty() && awaited != reported && node.shard() == ShardId::FIRST {
             warn!(
                 ?awaited,
                 "the data is from an older release, and is left as it is until these nodes run this \

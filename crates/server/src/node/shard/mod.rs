@@ -13,11 +13,13 @@ mod starvation;
 
 use std::convert::Infallible;
 use std::io;
+use std::mem::ManuallyDrop;
 use std::rc::Rc;
 use std::sync::Arc;
-use std::thread::{self, JoinHandle};
+use std::sync::mpsc::Sender;
+use std::thread;
 
-use anyhow::Result;
+use anyhow::{Context, Error, Result};
 use shardline_postgres::{Frontend, Options};
 use shardline_replication::ShardId;
 use shardline_replication::timeouts::TICK;
@@ -38,15 +40,21 @@ use super::panics;
 const STACK_BYTES: usize = 512 << 20;
 
 /// Starts a thread that is fit for a shard. Being built there, the shard need not be `Send`.
+///
+/// It ends only with an error, which is sent to `failures`.
 pub fn spawn_thread<F: Future<Output = Result<Infallible>>>(
     id: ShardId,
+    failures: Sender<Error>,
     serve: impl FnOnce() -> F + Send + 'static,
-) -> io::Result<JoinHandle<F::Output>> {
-    thread::Builder::new().name(format!("shard-{id}")).stack_size(STACK_BYTES).spawn(|| {
-        let runtime = LocalRuntime::new()?;
+) -> io::Result<()> {
+    let thread = thread::Builder::new().name(format!("shard-{id}")).stack_size(STACK_BYTES);
+    let run = move || {
         crate::tuning::allocator::reuse_on_this_thread();
-        runtime.block_on(serve())
-    })
+        let runtime = LocalRuntime::new().context("could not start a shard");
+        let Err(error) = runtime.and_then(|it| ManuallyDrop::new(it).block_on(serve()));
+        _ = failures.send(error);
+    };
+    thread.spawn(run).map(drop)
 }
 
 pub struct Shard {

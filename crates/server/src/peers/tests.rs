@@ -140,6 +140,9 @@ fn threads_that_share_a_link_lose_nothing_and_keep_their_order() {
     for tls in [None, credentials()] {
         run(async {
             let (a, b) = End::pair(tls.clone(), tls).await;
+            // Less than they send may wait for a link to open.
+            b.send("a", b"open");
+            until(|| a.has(b"open")).await;
             let senders = Vec::from_iter((0..THREADS).map(|thread| {
                 let mut port = a.peers.network.port();
                 std::thread::spawn(move || {

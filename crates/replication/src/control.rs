@@ -8,6 +8,7 @@ use crate::context::{Common, Context};
 use crate::log::checkpoint::Checkpointer;
 use crate::message::{Message, Topic};
 use crate::net::aggregation::Aggregation;
+use crate::net::direct;
 use crate::net::packet::encode;
 use crate::net::relay::Relays;
 use crate::net::routing::Routing;
@@ -163,6 +164,8 @@ impl Control<'_> {
             | Message::Compare(_)
             | Message::Compared(_)
             | Message::Copy(_)
+            | Message::Rider(_)
+            | Message::Half(_)
             | Message::Original
             | Message::Digest(_)
             | Message::Report(_)
@@ -254,6 +257,7 @@ impl Control<'_> {
         self.routing.expire(now);
         self.cx.relays.retain(|_, relay| now < relay.until);
         self.aggregation.tick(&mut self.cx);
+        direct::tick(&mut self.cx, self.replicas);
         // Only the old writes tell a restart which incarnations are unlinked, and its recovery needs that.
         let needs_old_writes = !self.cx.unlinked.is_empty()
             && self.cx.quarantine.is_some()

@@ -10,6 +10,7 @@ use crate::cluster::directory::{Delta, Summary};
 use crate::cluster::holdings::Holdings;
 use crate::log::run::{RecordBatch, RecordRun};
 use crate::log::snapshot::Chunk;
+use crate::net::direct::{Half, Rider};
 use crate::net::health::Health;
 use crate::net::relay::PathProbe;
 use crate::old_disks::quarantine::{Comparison, Progresses};
@@ -78,6 +79,10 @@ pub(crate) enum Message<'a> {
     Holdings(BTreeMap<NodeId, Holdings>),
     /// Since cluster version 4. `Watermark`s end to end, for the primaries on one shard.
     Watermarks(ShardId, &'a Bytes),
+    /// Since cluster version 4. See `net::direct`.
+    Rider(Rider),
+    /// Since cluster version 4.
+    Half(Half),
 }
 
 impl Message<'_> {

@@ -172,6 +172,11 @@ impl Replication {
                     None => self.receive_locked(from, &frame, Message::About(partition, topic)),
                 }
             }
+            Message::Rider(rider) if same_cluster => self.on_rider(from, rider),
+            Message::Half(half) if same_cluster => {
+                self.on_half(Address { peer: from, shard: frame.addressing.from }, half)
+            }
+
             message => self.receive_locked(from, &frame, message),
         }
         Ok(None)
@@ -222,6 +227,8 @@ impl Replication {
             cx.release_gated();
             cx.release_watermarks(replicas);
         });
+
+        self.send_synced_halves();
     }
 
     /// Takes how many segments the transport has sent to a node since the last call, and how many of
@@ -268,6 +275,8 @@ impl Replication {
             });
         }
         self.flush();
+        self.send_riders();
+
         if self.local.now >= self.local.next_tick() {
             self.control(|node| node.tick());
         }

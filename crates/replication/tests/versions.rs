@@ -2,6 +2,8 @@
 
 #[path = "versions/accepted_losses.rs"]
 mod accepted_losses;
+#[path = "versions/direct.rs"]
+mod direct;
 #[path = "versions/echoes.rs"]
 mod echoes;
 #[path = "versions/forks.rs"]

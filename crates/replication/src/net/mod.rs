@@ -1,7 +1,8 @@
 //! Getting messages to peers: packets, routing, failure detection, relaying and aggregation.
-//! Nothing here affects safety.
+//! Only `direct` affects safety.
 
 pub(crate) mod aggregation;
+pub(crate) mod direct;
 pub(crate) mod echo;
 pub(crate) mod failure_detector;
 pub(crate) mod health;

@@ -64,12 +64,14 @@ pub struct Frame<'a> {
 impl Frame<'_> {
     pub(crate) fn recipient(&self) -> Recipient {
         match self.kind {
-            Kind::Replication => Message::recipient(self.body),
+            Kind::Replication if self.addressing.to == Recipient::Node => {
+                Message::recipient(self.body)
+            }
             Kind::Relayed => match postcard::take_from_bytes(self.body) {
                 Ok((Envelope { is_upper: false, .. }, message)) => Message::recipient(message),
                 _ => self.addressing.to,
             },
-            Kind::Upper | Kind::Aggregated => self.addressing.to,
+            Kind::Replication | Kind::Upper | Kind::Aggregated => self.addressing.to,
         }
     }
 

@@ -142,6 +142,12 @@ impl Replica {
         }
     }
 
+    /// Whether its latest acknowledgement is of this very record, and the primary could go by that. One of
+    /// a later record would show that the primary has been put back to a snapshot.
+    pub fn acknowledges_exactly(&self, primary: Peer, record: RecordId) -> bool {
+        self.stream(primary, record.epoch).is_some_and(|it| !it.is_paused && it.matched == record)
+    }
+
     fn acknowledge(&self, cx: &mut Outlet) {
         if let Some((Following { epoch, shard, matched, .. }, history)) =
             self.following.as_ref().zip(self.history.as_ref())

@@ -30,6 +30,7 @@ use rustc_hash::FxHashMap;
 use crate::cluster::directory::Directory;
 use crate::log::Log;
 use crate::message::Message;
+use crate::net::direct::Direct;
 use crate::net::packet::Outbox;
 use crate::net::relay::Relays;
 use crate::shard::cache::NodeCache;
@@ -60,6 +61,7 @@ pub(crate) struct Local {
     /// The primary whose term it is ending, so as to hand it to another shard.
     pub outgoing: Option<PartitionId>,
     pub outbox: Outbox,
+    pub direct: Direct,
     /// A copy of the node's. It changes only under the lock, and is then copied back.
     pub relays: Relays,
     /// For each partition, the latest epoch known to be chosen. The shard acts in no other.
@@ -107,6 +109,7 @@ impl Local {
             joined_in: WriteNumber::default(),
             vacated: Vec::new(),
             outgoing: None,
+            direct: Direct::default(),
             load: 0,
             memory_is_short: false,
             clock: Clock::default(),

@@ -88,6 +88,9 @@ impl Node {
                     if let Some((from, body)) = replication.receive(from, frame?)? {
                         self.received.push((replication.shard(), from, body.to_vec()));
                     }
+                    if let Some((from, body)) = replication.poll_paired() {
+                        self.received.push((replication.shard(), from, body));
+                    }
                     Ok(())
                 }));
             }

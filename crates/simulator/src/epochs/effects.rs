@@ -1,6 +1,6 @@
 //! What each step does to the disks, and what follows from it at once.
 
-use shardline_transaction::replication::{Epoch, NodeId};
+use shardline_transaction::replication::{Epoch, NodeId, RecordId};
 
 use super::state::{Disk, Log, State, Term, bit};
 use super::steps::{Act, Step};
@@ -137,8 +137,20 @@ impl Bounds {
         state.faults += 1;
     }
 
-    /// Does at once what a primary does on hearing that its backup has synced.
+    /// What a third node would take for saved, if it paired the replicas' words wrongly.
+    fn mispaired(&self, state: &State, index: usize) -> Option<RecordId> {
+        let own = Some(state.terms[index].synced[0]).filter(|it| *it != RecordId::default())?;
+        let has_any_backup = || state.terms.iter().any(|it| it.synced[1].lsn == own.lsn);
+        (!self.keeps(Rule::BothHalves) || !self.keeps(Rule::OneEpoch) && has_any_backup())
+            .then_some(own)
+    }
+
+    /// Does at once what a primary does on hearing that its backup has synced. The record counts as
+    /// saved even if the primary can no longer hear that, since a third node may.
     fn settle(&self, state: &mut State, index: usize) {
+        if let Some(record) = self.mispaired(state, index) {
+            state.save(record);
+        }
         let term = &state.terms[index];
         let (epoch, saved) = (term.epoch, term.on_both_disks());
         if !term.has_begun() {

@@ -90,6 +90,10 @@ pub enum Rule {
     Covers,
     /// An inherited tail is saved only with the epoch's first record.
     FirstRecord,
+    /// Whoever hears from the two replicas, the primary or a third node, needs the word of both.
+    BothHalves,
+    /// And both must speak of one epoch.
+    OneEpoch,
     /// The floor stands still while the backup lacks its rows.
     FloorWaits,
     /// Old copies stay until a later epoch has two complete ones.

@@ -56,6 +56,7 @@ pub use io::*;
 pub use log::history::History;
 pub use log::queue::LogQueue;
 pub use log::replay::Replay;
+pub use net::direct::MOST_DIRECT_BYTES;
 pub use net::echo::Echo;
 pub use net::packet::{Frame, encode as encode_into, frames};
 pub use old_disks::ancestry::{Ancestor, Progress};

@@ -200,7 +200,11 @@ impl Node {
         for frame in frames(packet) {
             let upper = self.shared.state().replication.receive(from, frame?)?;
             self.shared.state().take_events();
-            if let Some((from, bytes)) = upper {
+            let paired =
+                upper.map_or_else(|| self.shared.state().replication.poll_paired(), |_| None);
+            if let Some((from, bytes)) =
+                upper.or(paired.as_ref().map(|(from, it)| (*from, &it[..])))
+            {
                 tracing::trace!(from = %from.peer.node, message = ?wire::decode(bytes));
                 wire::read(bytes, &mut Arrival { node: self, from }).ok_or(Malformed)?;
             }

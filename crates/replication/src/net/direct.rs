@@ -29,7 +29,7 @@ use crate::{
 /// shard does more reads and writes a second than this. See `journal/fewer-hops.md`.
 const LEAST_RTT: Duration = Duration::from_micros(400);
 const MOST_LOAD: u32 = 10_000;
-const MOST_BYTES: usize = 1024;
+pub const MOST_DIRECT_BYTES: usize = 1024;
 const MOST_UNPAIRED: usize = 4096;
 
 /// Since cluster version 4. What two halves must agree on.
@@ -115,7 +115,7 @@ impl Replication {
     ) {
         let mut bytes = Vec::new();
         encode(message, &mut bytes);
-        if barrier.is_for_write() && bytes.len() <= MOST_BYTES && self.may_go_directly() {
+        if barrier.is_for_write() && bytes.len() <= MOST_DIRECT_BYTES && self.may_go_directly() {
             let (term, lsn) = (self.term(partition), barrier.lsn());
             self.local.direct.unsequenced.push(Wanted { partition, term, lsn, to, message: bytes });
         }

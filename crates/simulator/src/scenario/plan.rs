@@ -203,6 +203,8 @@ impl Plan {
             // So few that much can happen between the waking of a task and its running.
             polls_per_turn: if is_crowded && stormy { rng.pick(&[1, 3, 2048]) } else { 2048 },
             shards: if is_sharded { 4 } else { 1 },
+            // Only then do a node's shards pause for a cut at times that are well apart.
+            stalls: if theme == Theme::Cuts { 0.4 } else { 0.02 },
             shard_stall: millis(if is_sharded && stormy { rng.pick(&[2, 40, 200]) } else { 2 }),
         };
         let mut repertoire = Repertoire {

@@ -40,6 +40,7 @@ impl Scenario {
     pub(super) fn of_large_cluster(nodes: usize, seed: u64) -> Scenario {
         let parameters = Parameters {
             shards: 1,
+            stalls: 0.0,
             shard_stall: Duration::ZERO,
             onlookers: 6,
             delay: millis(1),

@@ -74,6 +74,8 @@ pub struct Parameters {
     pub shards: u16,
     /// For how long one of several shards may lose its CPU, while the others go on.
     pub shard_stall: Duration,
+    /// The share of its turns after which it does, with its output unsent.
+    pub stalls: f64,
 }
 
 pub struct Host {

@@ -20,9 +20,8 @@ use super::process::Input;
 use super::{Flag, HostId, World};
 use crate::rng::micros;
 
-/// The share of its turns after which one of several shards loses its CPU, with its output unsent.
-const STALLS: f64 = 0.02;
-/// The same for trying to hand a backup over. By themselves they seldom go in the middle of a fault.
+/// The share of its turns in which one of several shards tries to hand a backup over. By themselves
+/// they seldom go in the middle of a fault.
 const HANDOVERS: f64 = 0.05;
 
 pub(super) struct Shard {
@@ -188,7 +187,7 @@ impl World {
         }
         let shard = self.shard_mut(host, id);
         shard.deadline = shard.node.turn(time);
-        if count > 1 && self.rng.chance(STALLS) {
+        if count > 1 && self.rng.chance(self.parameters.stalls) {
             let until = self.agenda.now() + self.rng.span(micros(20), self.parameters.shard_stall);
             self.shard_mut(host, id).stalled_until = Some(until);
         } else {

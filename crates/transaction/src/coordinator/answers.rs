@@ -152,7 +152,10 @@ impl State {
         }
         let has_more = !participant.later.is_empty();
         done.vote.into_iter().for_each(|clock| self.clock.observe(clock));
-        if done.step == 0 && participant.steps == 1 && participant.sent_to == Some(from.peer) {
+        if done.step == 0
+            && (participant.answered, participant.steps) == (0, 1)
+            && participant.sent_to == Some(from.peer)
+        {
             let queued = (now - participant.heard_at)
                 .saturating_sub(Duration::from_micros(done.micros.into()));
             let is_late = queued > queueing_threshold(&self.replication);

@@ -9,7 +9,7 @@
 use std::time::Duration;
 
 use shardline_replication::{
-    Address, Barrier, EpochNumber, PartitionId, Replication, ShardId, Time,
+    Address, Barrier, EpochNumber, MOST_DIRECT_BYTES, PartitionId, Replication, ShardId, Time,
 };
 
 use super::attempt::Attempt;
@@ -141,6 +141,27 @@ impl Primary {
     }
 }
 
+impl Answer {
+    /// Only that of a commit, which holds whichever try the gateway is at by then.
+    #[inline]
+    fn send_directly(&self, replication: &mut Replication, here: PartitionId, barrier: Barrier) {
+        let to = Address { peer: self.id.gateway, shard: self.shard };
+        if self.recorded
+            && replication.has_shortcut(here, to)
+            && let Ok(reply) = &self.result
+            && reply.len() < MOST_DIRECT_BYTES
+        {
+            let answer = ToGateway::Answer {
+                try_number: 0,
+                recorded: true,
+                result: Ok(Bytes(reply.clone())),
+            };
+            let answer = Message::Re(to.peer.incarnation, self.id.number, answer);
+            replication.send_when_durable(here, barrier, to, &answer);
+        }
+    }
+}
+
 impl RequestContext {
     /// Runs `act`, unless the term is over or the gateway has moved on.
     #[inline]
@@ -235,7 +256,10 @@ impl RequestContext {
         self.with_primary(|primary, replication| {
             match replication.has_passed(self.here, barrier) {
                 true => primary.answer(replication, answer),
-                false => primary.after(barrier, Then::Answer(answer)),
+                false => {
+                    answer.send_directly(replication, self.here, barrier);
+                    primary.after(barrier, Then::Answer(answer));
+                }
             }
         });
     }

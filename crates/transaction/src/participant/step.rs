@@ -175,12 +175,52 @@ impl State {
     fn answer_step_after(&mut self, barrier: Option<Barrier>, mut step: Box<Step>) {
         match barrier.filter(|&it| !self.replication.has_passed(step.partition, it)) {
             Some(barrier) => {
+                if self.replication.has_shortcut(step.partition, step.sender) {
+                    self.vote_directly(barrier, &mut step);
+                }
                 let primary =
                     self.primaries.get_mut(&step.partition).expect("it has just given the barrier");
                 primary.after(barrier, Then::Vote(step));
             }
             None => self.answer_step(&mut step),
         }
+    }
+
+    /// The branch stays at work until its barrier has passed, and then votes again.
+    #[inline(never)]
+    fn vote_directly(&mut self, barrier: Barrier, step: &mut Step) {
+        // A block's vote also says whether a cut has come by then.
+        if matches!(step.work.finish, Finish::Prepare { .. }) && !step.may_only_confirm {
+            let result = step.result.clone();
+            let (done, events) = self.conclude(step);
+            step.result = result;
+            let vote = self.answer_to(step, done, events, None);
+            self.replication.send_when_durable(step.partition, barrier, step.sender, &vote);
+        }
+    }
+
+    #[inline]
+    fn answer_to(
+        &self,
+        step: &Step,
+        done: Done,
+        events: Option<u32>,
+        sent_ahead: Option<u64>,
+    ) -> Message<'static> {
+        let answer = match (sent_ahead, events) {
+            (length, Some(events))
+                if events > FEW_EVENTS
+                    && self.replication.version() >= ClusterVersion::RELEASE_0_4 =>
+            {
+                ToCoordinator::PublishedMany { events, length, done: Box::new(done) }
+            }
+            (Some(length), _) => {
+                ToCoordinator::AfterParts { length, done, publishes: events.is_some() }
+            }
+            (None, Some(_)) => ToCoordinator::Published(done),
+            (None, None) => ToCoordinator::Done(done),
+        };
+        Message::About(step.work.attempt, step.partition, answer)
     }
 
     pub fn answer_step(&mut self, step: &mut Step) {
@@ -267,20 +307,7 @@ impl State {
     ) {
         let (attempt, partition, is_last) =
             (step.work.attempt, step.partition, step.is_last(&done));
-        let answer = match (sent_ahead, events) {
-            (length, Some(events))
-                if events > FEW_EVENTS
-                    && self.replication.version() >= ClusterVersion::RELEASE_0_4 =>
-            {
-                ToCoordinator::PublishedMany { events, length, done: Box::new(done) }
-            }
-            (Some(length), _) => {
-                ToCoordinator::AfterParts { length, done, publishes: events.is_some() }
-            }
-            (None, Some(_)) => ToCoordinator::Published(done),
-            (None, None) => ToCoordinator::Done(done),
-        };
-        let answer = Message::About(attempt, partition, answer);
+        let answer = self.answer_to(step, done, events, sent_ahead);
         self.answer_work(step.sender, step.work.policy.hot_rows, &answer);
 
         let Some(branch) = self.branch_of(step) else { return };

@@ -35,7 +35,7 @@ fn a_message_arrives_in_two_hops_but_only_once_the_cluster_is_finalized() {
 fn no_message_arrives_while_either_disk_lacks_its_record() {
     for slow in 0..2 {
         let (mut cluster, ranks @ [primary, _, third]) = Cluster::with_roles(RELEASE);
-        cluster.slow_disks.insert(cluster.processes[ranks[slow]].node.me().node, None);
+        cluster.stall_disk(ranks[slow]);
         cluster.append_for(primary, third);
         cluster.run(FAILOVER / 10);
         assert_eq!(cluster.processes[third].node.received, []);
@@ -46,7 +46,7 @@ fn no_message_arrives_while_either_disk_lacks_its_record() {
 #[test]
 fn halves_of_two_epochs_make_no_message() {
     let (mut cluster, [primary, backup, third]) = Cluster::with_roles(RELEASE);
-    let [old, new, receiver] = [primary, backup, third].map(|it| cluster.processes[it].node.me());
+    let [old, receiver] = [primary, third].map(|it| cluster.processes[it].node.me());
     cluster.append_for(primary, third);
     let mut late = Vec::new();
     for _ in 0..400 {
@@ -58,7 +58,7 @@ fn halves_of_two_epochs_make_no_message() {
             }
         }
     }
-    cluster.slow_disks.insert(new.node, None);
+    cluster.stall_disk(backup);
     cluster.append_for(backup, third);
     (0..3).for_each(|_| cluster.step());
     late.iter().for_each(|packet| cluster.deliver(old, packet));

@@ -21,12 +21,17 @@ fn with_small_log(config: Config) -> Config {
 }
 
 impl Cluster {
-    fn sharded(shards: u16, release: u16) -> Cluster {
+    fn unfounded(shards: u16, release: u16) -> Cluster {
         let mut cluster = Cluster { shards: Some(shards), ..Cluster::default() };
         for rank in 0..3 {
             cluster.start_with(rank, release, with_small_log);
             cluster.greet_all(rank);
         }
+        cluster
+    }
+
+    fn sharded(shards: u16, release: u16) -> Cluster {
+        let mut cluster = Cluster::unfounded(shards, release);
         cluster.processes[0].node.bootstrap(PARTITIONS).unwrap();
         cluster.settle();
         cluster
@@ -335,7 +340,7 @@ fn a_backup_that_has_changed_shards_acknowledges_only_what_is_fsynced() {
     let node = &cluster.processes[backup].node;
     let is_empty = |&shard: &usize| partitions().all(|it| node.owner(it) != shard);
     let (from, to) = (node.owner(PARTITION), (1..16).find(is_empty).unwrap());
-    cluster.slow_disks.insert(node.me().node, None);
+    cluster.stall_disk(backup);
     let write = cluster.processes[primary].node.append(PARTITION, Batch::new());
     cluster.run_in_no_time();
     let shard = &mut cluster.processes[backup].node.shards[from].replication;
@@ -375,4 +380,25 @@ fn a_question_to_the_node_does_not_move_a_shards_clock() {
     node.shards[1].replication.probe(peer.node);
     node.probe(peer.node);
     assert_eq!(node.now(), now);
+}
+
+/// That shard would take the partition for a new one, and log an empty replica over the real one.
+#[test]
+fn no_replica_goes_to_a_shard_that_has_yet_to_hear_of_its_partition() {
+    let [primary, backup] = Cluster::sharded(16, RELEASE).primary_and_backup();
+    let mut cluster = Cluster::unfounded(16, RELEASE);
+    cluster.processes[backup].node.shards[1].is_stuck = true;
+    cluster.processes[0].node.bootstrap(PARTITIONS).unwrap();
+    cluster.run(FAILOVER * 2 / 5);
+    let mut batch = Batch::new();
+    batch.put(SPACE, b"key", b"row");
+    cluster.processes[primary].node.append(PARTITION, batch);
+    cluster.run_in_no_time();
+    let node = &mut cluster.processes[backup].node;
+    let owner = node.owner(PARTITION);
+    node.shards[owner].replication.hand_over_backup(PARTITION, ShardId(1));
+    node.shards[1].is_stuck = false;
+    cluster.run_in_no_time();
+    cluster.start_alone(backup, RELEASE);
+    assert!(cluster.processes[backup].node.rows(PARTITION).unwrap().get(SPACE, b"key").is_some());
 }

@@ -25,10 +25,10 @@ use crate::{
     RecordId, Replication, Time, WriteNumber,
 };
 
-/// It costs two more packets. That is more than it gains if the backup's RTT is below this, or the
-/// shard does more reads and writes a second than this. See `journal/fewer-hops.md`.
+/// It costs two more packets. That is more than it gains if the backup's RTT is below this or shows a
+/// queue, or the shard does more reads and writes a second than this. See `journal/fewer-hops.md`.
 const LEAST_RTT: Duration = Duration::from_micros(400);
-const MOST_LOAD: u32 = 10_000;
+const MOST_LOAD: u32 = 5_000;
 pub const MOST_DIRECT_BYTES: usize = 1024;
 const MOST_UNPAIRED: usize = 4096;
 
@@ -86,7 +86,8 @@ struct Wanted {
 
 pub(crate) fn tick(cx: &mut Context, replicas: &Replicas) {
     let backups = replicas.values().filter_map(|it| Some(it.leader.as_ref()?.epoch.backup?.node));
-    let (distant, now) = (backups.filter(|&it| cx.distance(it) >= LEAST_RTT).collect(), cx.now);
+    let is_distant = |rtt| rtt >= LEAST_RTT && cx.detector.median_rtt() < 3 * rtt;
+    let (distant, now) = (backups.filter(|&it| is_distant(cx.distance(it))).collect(), cx.now);
     cx.direct.distant_backups = distant;
     cx.direct.unpaired.retain(|_, (since, _)| now - *since < HEARTBEAT);
 }

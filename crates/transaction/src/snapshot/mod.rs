@@ -187,7 +187,7 @@ pub(crate) enum CutMessage {
     },
 }
 
-/// The partitions that each member has pinned.
+/// Since cluster version 4. The partitions that each member has pinned.
 pub(crate) type Pins = Vec<(Address, Vec<PartitionId>)>;
 
 impl CutMessage {

@@ -105,7 +105,7 @@ Nothing that a user can turn on.
 
 A request still takes the lock when its peer's pong is 30 ms late, when it arrives by a relay, when it passes an aggregator, and when its partition is switching over or recovering.
 
-**The replication layer runs N shards.** The transaction layer, the server and both simulators still start one, so nothing has been gained or timed yet. With one, 500 seeds kept their fingerprint.
+**The replication layer runs N shards.** With one, 500 seeds kept their fingerprint.
 `tests/sharded.rs` runs every test of `tests/versions.rs` with 1 to 4 shards, and another number at each start. `tests/versions/shards.rs` adds shards that miss turns, crashes that lose the queue, and a stuck shard.
 Eight rules were taken out by hand. Random crashes caught only two: trimming to the least redo point, and forwarding a frame that was dealt before its partition. The other six have directed tests.
 The crash test also passed for ten seeds with each shard receiving and turning on a thread of its own. That is not kept, since it does not replay.
@@ -119,36 +119,12 @@ The crash test also passed for ten seeds with each shard receiving and turning o
 | Send | `poll_packet` on each shard. Each is a whole packet |
 | Log | `submit_write` after each turn, and then wake the disk, even if the shard logged nothing: it may have queued a write earlier. Only the disk's thread calls `log_queue().poll()`. Tell every shard `synced` |
 | Greet, report a broken link, give an order | Any such method, on the first shard. Before `log_horizon`, call `submit_write` |
-| Report | `status` on each, joined by `Status::merge`, which keeps the first's `moves_wanted`. `counts` and `set_memory_short` are also each shard's |
+| Report | `status` on each, joined by `Status::merge`, which keeps the greatest `moves_wanted`. `counts` and `set_memory_short` are also each shard's |
 
-### What the transaction layer must change
-
-`receive` returns an `Address`, of which it now keeps only the peer. `send_to(node, recipient, message)` takes a `Recipient`: `Partition`, `Shard` or `Node`. `send` means `Node`, which is the first shard.
-
-1. Send `Message::For`, and whatever else is for a partition's primary, to `Recipient::Partition`. Keep the sender's `Address` wherever a `Peer` or `NodeId` is kept to answer to, and answer to `Recipient::Shard`.
-   An answer that may follow a failover must go by partition, or to a shard that can be read from an id.
-2. Put the shard in the numbers of `AttemptId`, `RequestId`'s slot and calls, so that their formats stay and an id names its shard. `random` already differs between shards.
-3. "The primary is on this node" no longer means "here". Ask `term`, not `route(..).primary == me()`.
-4. `MemoryShort`, pauses for a cut and new catalogs reach only the first shard, which must pass them on.
-5. Before version 4 an answer cannot find any shard but the first, so no other may have clients. Replicas that were dealt by then stay on the first until a restart.
-6. `add_partitions` takes notices, so drain the events after it. Add splits and pins to `moves_wanted` after merging the statuses.
+The transaction layer, the handing over of replicas and the simulators have [a page of their own](shards-in-transactions.md).
 
 ### What is left in this layer
 
-- Run N shards in the simulator, once a `Node` can, and give those eight rules mutants.
-- `send_to` uses no aggregator, and only the first shard hears invitations. A hot row in a large cluster needs both.
-- `deal` copies every frame, and the shards' packets for one peer are not joined.
-- Replicas are dealt by their number in each role, not by load, and stay put when their role changes.
+- Replicas are spread by their number in each role, not by load.
 - Other shards' durable positions are up to a tick old in a comparison of histories, and their loads a report old.
 - Each shard ticks under the lock, for a time in proportion to its replicas, and has its own copy of all routes.
-
-### What a second reading found
-
-None of these matters with one shard. Only the first has been reproduced, by [a test that fails](patches/ping-between-slow-shards.patch).
-
-1. Late shards pass a ping among themselves without answering it. Four with staggered turns of 200 ms are failed over, and one with turns of 300 ms is not. `Notice::Ping` should visit each shard once.
-2. `receive` ignores whom a frame is for. One for the layer above that was dealt before its partition had a shard stays on the first.
-3. `heard` is a shard's, but the failure detector is the node's. So an idle shard's tick misses what the others have heard.
-4. Each shard has its own logical clock, so two packets can have one stamp, and aggregation counts too few.
-5. `Address::shard` comes unchecked from the wire. The layer above must never index by it.
-6. `consult` can advance the time in the middle of a transaction's turn.

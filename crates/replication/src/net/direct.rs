@@ -28,7 +28,7 @@ use crate::{
 /// It costs two more packets. That is more than it gains if the backup's RTT is below this or shows a
 /// queue, or the shard does more reads and writes a second than this. See `journal/fewer-hops.md`.
 const LEAST_RTT: Duration = Duration::from_micros(400);
-const MOST_LOAD: u32 = 5_000;
+const MOST_LOAD: u32 = 3_000;
 pub const MOST_DIRECT_BYTES: usize = 1024;
 const MOST_UNPAIRED: usize = 4096;
 

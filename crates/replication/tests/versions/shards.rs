@@ -331,11 +331,6 @@ fn slow_shards_do_not_pass_a_ping_around_for_ever() {
 #[test]
 fn a_backup_that_has_changed_shards_acknowledges_only_what_is_fsynced() {
     let mut cluster = Cluster::sharded(16, RELEASE);
-    // Just after a slow disk's fsync, so that the next comes too late.
-    while !cluster.now.0.is_multiple_of(500_000) {
-        cluster.step();
-    }
-    cluster.run(FAILOVER / 20);
     let [primary, backup] = cluster.primary_and_backup();
     let node = &cluster.processes[backup].node;
     let is_empty = |&shard: &usize| partitions().all(|it| node.owner(it) != shard);

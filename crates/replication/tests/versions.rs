@@ -197,11 +197,12 @@ impl Cluster {
         shards.filter_map(|it| it.replication.counts().get(event).copied()).sum()
     }
 
-    /// Its next fsync is then a quarter of a second away.
+    /// Its next fsync is then nearly a quarter of a second away.
     fn stall_disk(&mut self, rank: usize) {
         while !self.now.0.is_multiple_of(250_000) {
             self.step();
         }
+        self.step();
         self.slow_disks.insert(self.processes[rank].node.me().node, None);
     }
 

@@ -311,3 +311,35 @@ mod tests {
         }
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use std::num::NonZero;
+
+    use shardline_replication::{Config, Incarnation, PartitionId, Profile, Replay};
+
+    use super::*;
+    use crate::tests::cluster::Closures;
+    use crate::{Node, ShardSeed};
+
+    #[test]
+    fn a_shard_that_missed_a_cut_is_not_judged_by_its_siblings_clock() {
+        let config = Config::new(Profile::default(), Incarnation(1));
+        let seeds = ShardSeed::all(config, Replay::default(), NonZero::new(2).unwrap(), Time(0));
+        let stamp = |seed| {
+            Node::from_seed(seed, Rc::new(Closures::default()))
+                .client()
+                .0
+                .state()
+                .stamp(PartitionId(0))
+        };
+        let stamps = Vec::from_iter(seeds.into_iter().map(stamp));
+        let pin = Pin::of(CutId(Incarnation(1), 1), Rows::default());
+        let pin = &mut *pin.borrow_mut();
+        pin.resume([stamps[0]].into(), Vec::new(), FxHashSet::default());
+        for (stamp, is_broken) in stamps.into_iter().zip([false, true]) {
+            pin.take_in(stamp, Rc::new(Effect::Batch(Vec::new())));
+            assert_eq!(pin.is_broken(), is_broken);
+        }
+    }
+}

@@ -32,7 +32,7 @@ pub fn millis(count: u64) -> Duration {
 
 /// A job is the number of its closure. A row's first byte is its counter.
 #[derive(Default)]
-struct Closures(RefCell<Vec<Closure>>);
+pub(crate) struct Closures(RefCell<Vec<Closure>>);
 
 impl Engine for Closures {
     fn run(&self, txn: Txn, job: Job) -> Task<Result<Vec<u8>, Halt>> {

@@ -2,7 +2,7 @@
 //! in steps, so each test does the same every time.
 
 mod bulk;
-mod cluster;
+pub(crate) mod cluster;
 mod counters;
 mod cuts;
 mod deposed;

@@ -52,6 +52,7 @@ impl<'a> Outlet<'a> {
                 Topic::Lead { .. } | Topic::Append { .. } | Topic::Run { .. },
             ) => self.route(*partition).has_copy_on(to),
             Message::About(_, topic) => !matches!(topic, Topic::Chunk(_)),
+            Message::Watermarks(..) => true,
             _ => false,
         }
     }

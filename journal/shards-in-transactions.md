@@ -39,4 +39,4 @@ and holds the log from the replica's redo point; and the old one abandons its ch
 ## What the simulator reaches
 
 Replicas seldom change shards in the middle of a fault by themselves, so the simulator also hands backups over at random. Even so, 900 seeds missed the mutants `queued-under-lock`, `first-shard-only` and
-`handover-after-notices`. Those, and the rules that only save time, have directed tests, which the mutants' runner now runs.
+`handover-after-notices`, and 1,500 missed `shard-stamps`. Those, and the rules that only save time, have directed tests, which the mutants' runner now runs.

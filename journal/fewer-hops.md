@@ -1,0 +1,37 @@
+# Backups vote and answer directly
+
+## The problem
+
+A cross-shard payment is ten hops in series, and took 6.1 bare round trips on separate machines. Twice, a backup tells its primary that a record is on its disk only so that the primary can tell a third node.
+
+## Options
+
+| | For | Against |
+|---|---|---|
+| The primary fsyncs first, and the backup then sends the whole message | No more packets | Two fsyncs in series take back most of the hop |
+| Both replicas tell the receiver, which pairs the halves. The primary later sends a short release, in case the backup's is lost | The message is encoded once | The branch has answered and its coordinator has not heard. A question about it gets "lost", so a slow backup would abort every try |
+| **The same, but the early message is only a copy, and all goes on as before** | No new state in transactions, and no timeout. Any doubt drops a half | The message is sent twice |
+
+Only the last was built (`replication/src/net/direct.rs`). Halves pair by partition, epoch, LSN and the message's checksum. The backup sends its half only for the very record that it would acknowledge.
+Nodes in quarantine, relayed or aggregated paths, errors, reads and the votes that must report a cut take no part.
+
+## Numbers
+
+From the scale simulator, not from machines: `run --nodes 6 --rate R --seconds 6 --warmup 3 --median-steal 0 --max-steal 0`, one seed. A bare round trip is 1.2 ms.
+
+| Offered a second | Cross-shard p50 / p99 in ms, without | Whenever a shard does under 10,000 reads and writes a second | As it is now | Packets a transaction, without and now |
+|--:|---|---|---|---|
+| 300 | 7.2 / 8.4 | 5.9 / 7.0 | 5.8 / 6.9 | 8.3, 10.5 |
+| 6,600 | 7.6 / 9.0 | 6.3 / 7.6 | 6.3 / 7.7 | 6.1, 7.8 |
+| 15,000 | 8.9 / 12.5 | Not run | 8.8 / 12.1 | 5.7, 5.6 |
+| 20,000 | Serves 17,785 | Serves 15,441 | Serves 17,759 | 5.6, 5.6 |
+
+So 6.1 round trips became 4.9, and a tap's median went from 4.2 ms to 3.5. At 6,600 a second a node's CPU rose from 28% to 33%.
+
+The first limit cost 13% of the throughput, since these machines run out of packets. A limit of 5,000, with none sent once the RTT has tripled, kept the throughput but made 15,000 a second take 11.5 / 27.9 ms.
+The limit is now 3,000. It fits this hardware, and a faster network could afford more. Nor is it used for a backup under 0.4 ms away, which is an estimate: so one machine, and the bill, still have ten hops.
+
+## Checks
+
+The epochs' model already counted a record as saved once both disks had it in one epoch, whether or not the primary heard. `--without both-halves` and `--without one-epoch` each lose a record in 8 steps.
+The simulator finds a wrong answer or a lost write for the mutants `both-halves`, `half-after-fsync` and `half-as-acknowledgement`. A directed test catches `halves-of-one-epoch`, since real messages of two epochs hardly ever have one checksum.

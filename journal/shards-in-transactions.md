@@ -27,12 +27,13 @@ After a finalize every replica is on the first shard, and a failover makes prima
 | **Move a backup as it is, and a primary between two terms** | A primary's transactions see it as any move |
 
 The log's queue orders the two shards' writes, so nothing is logged for a handover. Its four rules each have a mutant: the new shard has heard of every epoch, waits for the old one's fsync,
-and holds the log from the replica's redo point; and the old one abandons its checkpoint.
+and holds the log from the replica's redo point; and the old one is not checkpointing it.
 
 ## What went wrong
 
 - A lone node ended 19 terms and handed nothing over. Its next epoch was chosen before its next turn. The handover now follows in the same turn.
 - Seed 400,000,001,073, as it then was, had a failover when all disks were equally slow. Shards reported their fsyncs to the health monitor late and out of order. The log's queue now keeps them.
+- A handover at first abandoned the checkpoint that was under way. With frequent handovers few ever finished, and seeds 405,900,000,028 and 407,000,000,029 kept twice the log that they may.
 - Late shards passed a ping among themselves without answering it. Four with staggered turns of 200 ms were failed over. It now goes to all late shards at once, and the last answers.
 - Found by reading: a frame that was dealt before its partition stayed on the wrong shard; the failure detector knew only what the ticking shard had heard; and a question to the node could move a shard's clock in the middle of a transaction.
 

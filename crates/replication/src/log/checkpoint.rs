@@ -85,9 +85,8 @@ impl Checkpointer {
         self.due = due.filter(|&subject| Some(subject) != under_way).collect();
     }
 
-    /// For a replica that leaves this shard. The next may checkpoint it too, and two must not interleave.
-    pub fn abandon(&mut self, partition: PartitionId) {
-        self.rows.take_if(|(it, ..)| *it == partition);
+    pub fn is_writing(&self, partition: PartitionId) -> bool {
+        self.rows.as_ref().is_some_and(|(it, ..)| *it == partition)
     }
 
     fn is_idle(&self) -> bool {

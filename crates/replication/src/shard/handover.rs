@@ -34,7 +34,8 @@ impl Control<'_> {
     fn surplus(&self, role: Role) -> Option<PartitionId> {
         self.dealer.better_shard(self.cx.shard, role)?;
         let steady = self.replicas.values().filter(|it| it.is_steady(&self.cx));
-        steady.map(|it| it.partition).filter(|&it| Role::of(&self.cx, it) == role).max()
+        let free = steady.map(|it| it.partition).filter(|&it| !self.checkpointer.is_writing(it));
+        free.filter(|&it| Role::of(&self.cx, it) == role).max()
     }
 
     fn hand_over_surplus(&mut self, partition: PartitionId, role: Role) -> bool {
@@ -48,10 +49,14 @@ impl Control<'_> {
         if self.notices[to.index()].iter().any(Notice::may_give_role) {
             return false;
         }
+        // Two shards' checkpoints of it must not interleave. To abandon this one could keep the log long.
+        if self.checkpointer.is_writing(partition) {
+            return false;
+        }
         let replica = self.replicas.remove(&partition).expect("it was just seen");
         self.summaries.replicas.insert(partition, replica.summary());
         self.in_transit.insert(partition, replica);
-        self.checkpointer.abandon(partition);
+
         self.cx.vacated.retain(|&it| it != partition);
         // What this shard has logged about it must come before what the next one logs.
         self.cx.must_submit = true;

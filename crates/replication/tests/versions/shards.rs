@@ -341,7 +341,7 @@ fn a_backup_that_has_changed_shards_acknowledges_only_what_is_fsynced() {
     let shard = &mut cluster.processes[backup].node.shards[from].replication;
     assert!(shard.hand_over_backup(PARTITION, ShardId(to as u16)));
     // Long enough for the primary to ask how far it is.
-    cluster.run(FAILOVER / 6);
+    cluster.run(FAILOVER * 23 / 100);
     assert!(!cluster.processes[primary].node.has_passed(PARTITION, write));
 }
 

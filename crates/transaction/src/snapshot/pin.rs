@@ -313,7 +313,7 @@ mod tests {
 }
 
 #[cfg(test)]
-mod tests {
+mod shard_tests {
     use std::num::NonZero;
 
     use shardline_replication::{Config, Incarnation, PartitionId, Profile, Replay};

@@ -195,10 +195,10 @@ impl Node {
         self.shared.state().replication.address_of(node)
     }
 
-    pub fn receive(&self, now: Time, from: Peer, packet: &[u8]) -> Result<(), Malformed> {
+    pub fn receive(&self, now: Time, link: Peer, packet: &[u8]) -> Result<(), Malformed> {
         self.shared.state().replication.set_time(now);
         for frame in frames(packet) {
-            let upper = self.shared.state().replication.receive(from, frame?)?;
+            let upper = self.shared.state().replication.receive(link, frame?)?;
             self.shared.state().take_events();
             let paired =
                 upper.map_or_else(|| self.shared.state().replication.poll_paired(), |_| None);
@@ -206,7 +206,11 @@ impl Node {
                 upper.or(paired.as_ref().map(|(from, it)| (*from, &it[..])))
             {
                 tracing::trace!(from = %from.peer.node, message = ?wire::decode(bytes));
-                wire::read(bytes, &mut Arrival { node: self, from }).ok_or(Malformed)?;
+                let is_read = wire::read(bytes, &mut Arrival { node: self, from }).is_some();
+                // This node may pass on or complete another's message, and is not to blame for it.
+                if !is_read && (link == from.peer || link != self.me()) {
+                    return Err(Malformed);
+                }
             }
         }
         Ok(())

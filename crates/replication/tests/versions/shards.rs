@@ -331,6 +331,9 @@ fn slow_shards_do_not_pass_a_ping_around_for_ever() {
 #[test]
 fn a_backup_that_has_changed_shards_acknowledges_only_what_is_fsynced() {
     let mut cluster = Cluster::sharded(16, RELEASE);
+    // With a small log, the new shard would have a checkpoint of its own to wait for.
+    (0..3).for_each(|rank| cluster.start(rank, RELEASE).unwrap());
+    cluster.settle();
     let [primary, backup] = cluster.primary_and_backup();
     let node = &cluster.processes[backup].node;
     let is_empty = |&shard: &usize| partitions().all(|it| node.owner(it) != shard);

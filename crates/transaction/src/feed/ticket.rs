@@ -34,6 +34,8 @@ pub(super) const IN_USE: Duration = Duration::from_millis(100);
 const MOST_TICKETS: u32 = 3;
 /// With more, shards ask through relays.
 const MOST_PARTITIONS_WITHOUT_RELAYS: u32 = 512;
+/// A relay is mostly late because the oracle is, which it would only harm to ask directly.
+const RELAY_PATIENCE: Duration = Duration::from_millis(300);
 /// Between a shard's tickets in such a cluster.
 const PACE: Duration = Duration::from_millis(2);
 
@@ -116,9 +118,10 @@ impl State {
         let is_direct = partitions <= MOST_PARTITIONS_WITHOUT_RELAYS
             || self.now() < self.feed.tickets.direct_until
             || self.primaries.keys().any(|it| it.0 <= relays);
-        match is_direct {
+        let relay = || PartitionId(1 + (self.shard_name().0 % u64::from(relays)) as u32);
+        match is_direct || self.replication.is_primary_unreachable(relay()) {
             true => PartitionId::SYSTEM,
-            false => PartitionId(1 + (self.shard_name().0 % u64::from(relays)) as u32),
+            false => relay(),
         }
     }
 
@@ -146,17 +149,16 @@ impl Shared {
         while !numbers.has(numbers.wanted.get()) {
             let ticket = numbers.next();
             numbers.sent.set(ticket);
-            let (source, sent_at, is_paced, patience) = {
+            let (source, sent_at, is_paced) = {
                 let state = &mut *self.state();
                 state.replication.count("tickets_fetched");
                 let is_paced = state.map().count() > MOST_PARTITIONS_WITHOUT_RELAYS;
-                let patience = 8 * TICK + state.replication.retry_delay();
-                (state.ticket_source(), state.now(), is_paced, patience)
+                (state.ticket_source(), state.now(), is_paced)
             };
             let request = self.request(source, Body::Ticket);
             let answer = match source {
                 PartitionId::SYSTEM => request.await.ok(),
-                _ => match select(request, pin!(self.sleep(patience))).await {
+                _ => match select(request, pin!(self.sleep(RELAY_PATIENCE))).await {
                     Either::Left((answer, _)) => answer.ok(),
                     Either::Right(_) => None,
                 },

@@ -1,0 +1,60 @@
+# Ordering the feed by tickets
+
+## The problem
+
+Each published commit asked partition 0 for its timestamp with all its locks held, and every cut stopped that. 200 simulated nodes held 169,000 of 220,000 transactions a second.
+Each stamp also took a microsecond, which is no use beyond a million a second.
+
+## The clock
+
+It heads every packet, in the 8 bytes that had the sender's logical time, and every record, in 9 bytes that log shipping does not look at. A partition's last record replaces its ceiling's row, except at the oracle.
+It stays at 64 bits, so that slots' positions keep their meaning. A *generation* is 128 µs of it, and one bit of a packet says whether the oracle has opened the sender's.
+Nodes stop following their physical clocks while generations arrive. That only saves trips: a commit in a generation that is not open fetches another ticket.
+
+## Options
+
+| | For | Against |
+|---|---|---|
+| The oracle's stamp, under locks | Simple, and unique | See above. It is kept for wide commits, the catalog, and a commit whose tickets were outdated three times |
+| The oracle's stamp, fetched early and validated | No new numbering | Hot rows would fail nearly always. Not built |
+| Tell the oracle afterwards, and hold the answer | No generations | A reader can see the commit before the oracle has. Not built |
+| Number commits after they unlock, as Scalog does | Hides a tap's trip too | The oracle must log every commit's place. Not built |
+| A ticket as the writer begins | One request serves a shard | **Breaks promise 25** |
+| **That, and marks on locks** | Keeps it | A commit that follows a reader closely fetches a ticket under its locks |
+| No tickets (`real_time_order = false`) | No trip | Real-time order rests on the clocks. Off by default, and not timed |
+
+## Wrong guesses
+
+**"A ticket at the beginning is enough."** An earlier model compared only pairs of writers. The promise's check also places readers in real time: B takes a ticket, A commits, a reader begins and reads a row, and B overwrites it.
+B must follow A, and nothing has told it. The race `ReaderBetweenTickets` shows this on its first seed when marks are taken out. Snapshots and failovers are readers in the same way.
+
+**"The fallback is rare, so it may be crude."** The oracle's own stamps took its clock into generations that were not open. Packets spread that, which outdated every ticket, which caused more fallbacks.
+
+**"A slot can trim by generations, and keepalives will do the rest."** A consumer that acknowledges only commits then kept its last rows from expiring. So a generation's last commit ends with the generation.
+In an idle cluster its `COMMIT` comes about 100 ms later for that.
+
+## Measured
+
+`published` on 200 simulated nodes, offered 220,000 a second, with no consumer. One seed and two timed seconds each.
+
+| | Held | Cross-shard p99, ms | Fallbacks a second |
+|---|--:|--:|--:|
+| Tickets, as first built | 128,000 | 6,653 | 121,000 |
+| The oracle's stamps kept out of its clock | 205,000 | 1,393 | 5,000 |
+| Shards wait 300 ms for their relay, not about 40, before they ask the oracle | All of it | 642 | 680 |
+| No publication, for comparison (unfinished transactions not counted) | All of it | 400 | |
+
+A tap's median is still 55 ms against 15, and a cross-shard payment's 62 against 32. A shard has one ticket under way at a time, at each of two levels, and the oracle's machine is nearly saturated by packets.
+A tap holds its locks while it waits. 1,000 nodes were not run.
+
+The model (`crates/simulator/tests/tickets.rs`) has 2.9 million states, and a counterexample for each of its eight rules. Shares and splits are in it only as a row that arrives without its marks.
+
+## Ties
+
+Stamps of different shards may be equal, at any number of partitions. A slot orders them by transaction, and numbers a generation's commits one after another. It also counts those of tables that it does not read, so a position
+means the same under other publications. A share counts only its own, so a slot must not change shares. A generation has room for 65,000 small commits; any beyond share LSNs, and may be sent again.
+
+## Serving slots
+
+A slot leaves one request with each shard, which answers when its partitions have *closed* a new timestamp. They do that every 50 ms at most, with one record and one confirmation for all slots. Before, each slot's poll cost both, in each partition.
+A request still lists each partition's position. A share still asks every shard, since an update that moves a row's key is filed in the new row's partition. The gain has not been measured.

@@ -84,7 +84,7 @@ impl Batch {
 
     pub fn swap_spaces(&mut self, one: Space, other: Space) {
         self.push(SWAP, one, []);
-        varint::encode(other.0 as usize, |byte| self.0.push(byte));
+        varint::push(&mut self.0, other.0 as usize);
     }
 
     /// Replaces all but the first `kept` bytes of a slot's value, by some parts joined together.
@@ -103,6 +103,7 @@ impl Batch {
         parts.iter().for_each(|part| self.0.extend_from_slice(part));
     }
 
+    #[inline]
     pub fn free_slot(&mut self, slot: Slot) {
         self.push_slot(FREE, slot);
     }
@@ -115,6 +116,7 @@ impl Batch {
         self.0.extend_from_slice(rest);
     }
 
+    #[inline]
     pub fn commit_slot(&mut self, slot: Slot) {
         self.push_slot(COMMIT, slot);
     }
@@ -134,10 +136,12 @@ impl Batch {
         }
     }
 
+    #[inline]
     pub fn is_empty(&self) -> bool {
         self.0.is_empty()
     }
 
+    #[inline]
     pub fn as_bytes(&self) -> &[u8] {
         &self.0
     }
@@ -161,6 +165,7 @@ impl Batch {
 }
 
 /// What goes before the changes of a record that is made at this reading of a clock.
+#[inline]
 pub fn clock_header(clock: u64) -> [u8; 9] {
     let mut header = [CLOCK; 9];
     header[1..].copy_from_slice(&clock.to_le_bytes());
@@ -179,13 +184,22 @@ fn without_clock(record: &[u8]) -> &[u8] {
 }
 
 /// The changes of a batch, in order. They end early where the bytes are malformed.
-pub fn changes(mut batch: &[u8]) -> impl Iterator<Item = Change<'_>> {
-    batch = without_clock(batch);
-    std::iter::from_fn(move || {
-        let (change, rest) = split_change(batch)?;
-        batch = rest;
+#[inline]
+pub fn changes(batch: &[u8]) -> impl Iterator<Item = Change<'_>> {
+    Changes(without_clock(batch))
+}
+
+struct Changes<'a>(&'a [u8]);
+
+impl<'a> Iterator for Changes<'a> {
+    type Item = Change<'a>;
+
+    #[inline(always)]
+    fn next(&mut self) -> Option<Change<'a>> {
+        let change;
+        (change, self.0) = split_change(self.0)?;
         Some(change)
-    })
+    }
 }
 
 /// Whether the bytes are whole changes and nothing else.
@@ -202,7 +216,7 @@ fn size_of_change<const N: usize>(space: Space, fields: [&[u8]; N]) -> usize {
     1 + varint::size(space.0 as usize) + fields.sum::<usize>()
 }
 
-#[inline]
+#[inline(always)]
 fn split_change(bytes: &[u8]) -> Option<(Change<'_>, &[u8])> {
     let (&tag, rest) = bytes.split_first()?;
     let (space, rest) = varint::decode(rest)?;
@@ -224,7 +238,7 @@ fn split_change(bytes: &[u8]) -> Option<(Change<'_>, &[u8])> {
     }
 }
 
-#[inline]
+#[inline(always)]
 fn split_slot_change(tag: u8, bytes: &[u8]) -> Option<(SlotChange<'_>, &[u8])> {
     let (kept, bytes) = match tag {
         FILL => (0, bytes),

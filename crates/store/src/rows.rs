@@ -5,6 +5,7 @@ use std::ops::Range;
 use serde::{Deserialize, Serialize};
 
 use crate::slots::{SLOT_SPACES, Slots};
+use crate::tree::Prefetcher;
 use crate::{Batch, Change, Slot, SlotChange, SlotSpace, Tree, changes, clock_of, split_staged};
 
 const FEW_SPACES: usize = 16;
@@ -122,11 +123,28 @@ impl Rows {
 
     /// Applies batches in order. It first starts loading their rows, so that the cache misses overlap.
     pub fn apply_all<'a>(&mut self, batches: impl Iterator<Item = &'a [u8]> + Clone) {
-        Tree::prefetch(batches.clone().flat_map(changes).filter_map(|change| match change {
-            Change::Put(space, key, _) => Some((self.tree(space), key)),
-            _ => None,
-        }));
+        self.prefetch(batches.clone());
         batches.for_each(|batch| self.apply(batch));
+    }
+
+    fn prefetch<'a>(&self, batches: impl Iterator<Item = &'a [u8]>) {
+        let mut rows = Prefetcher::default();
+        for batch in batches {
+            for change in changes(batch) {
+                // A commit's first row. One that was staged in these same batches is missed.
+                let change = match change {
+                    _ if rows.is_full() => return rows.finish(),
+                    Change::Slot(slot, SlotChange::Commit) => {
+                        changes(split_staged(self.slot(slot).unwrap_or_default()).0).next()
+                    }
+                    change => Some(change),
+                };
+                if let Some(Change::Put(space, key, _)) = change {
+                    rows.add(self.tree(space), key);
+                }
+            }
+        }
+        rows.finish();
     }
 
     /// Returns the range that it has added to `undo`.
@@ -238,11 +256,12 @@ impl Trees {
 
     #[inline]
     fn find(&self, space: Space) -> Result<usize, usize> {
-        if self.0.len() > FEW_SPACES {
-            return self.0.binary_search_by_key(&space, |(space, _)| *space);
+        // No load of a scan waits for another, so their cache misses overlap.
+        if self.0.len() <= FEW_SPACES
+            && let Some(index) = self.0.iter().position(|it| it.0 == space)
+        {
+            return Ok(index);
         }
-        // No load here waits for another, so their cache misses overlap.
-        let index = self.0.iter().filter(|(other, _)| *other < space).count();
-        if self.0.get(index).is_some_and(|it| it.0 == space) { Ok(index) } else { Err(index) }
+        self.0.binary_search_by_key(&space, |(space, _)| *space)
     }
 }

@@ -5,10 +5,10 @@ pub(crate) const LONGEST: usize = 5;
 
 #[inline]
 pub fn size(number: usize) -> usize {
-    (number | 1).ilog2() as usize / 7 + 1
+    if number < usize::from(MORE) { 1 } else { number.ilog2() as usize / 7 + 1 }
 }
 
-pub fn encode(mut number: usize, mut emit: impl FnMut(u8)) {
+fn encode(mut number: usize, mut emit: impl FnMut(u8)) {
     assert!(u32::try_from(number).is_ok(), "a key or value of 4 GiB or more");
     while number >= usize::from(MORE) {
         emit(number as u8 | MORE);
@@ -18,19 +18,45 @@ pub fn encode(mut number: usize, mut emit: impl FnMut(u8)) {
 }
 
 /// The number that `bytes` start with, and what follows it.
-#[inline]
+#[inline(always)]
 pub fn decode(bytes: &[u8]) -> Option<(u32, &[u8])> {
     let (&first, rest) = bytes.split_first()?;
     if first < MORE {
         return Some((first.into(), rest));
     }
-    let size = bytes.iter().take(LONGEST).position(|&byte| byte < MORE)? + 1;
-    let (digits, rest) = bytes.split_at(size);
-    let number = digits.iter().rev().fold(0, |high, &byte| high << 7 | u64::from(byte & !MORE));
-    Some((number.try_into().ok()?, rest))
+    match rest {
+        [second, rest @ ..] if *second < MORE => {
+            Some((u32::from(*second) << 7 | u32::from(first & !MORE), rest))
+        }
+        _ => decode_long(bytes).map(|(number, size)| (number, &bytes[size..])),
+    }
 }
 
-#[inline]
+#[cold]
+fn decode_long(bytes: &[u8]) -> Option<(u32, usize)> {
+    let size = bytes.iter().take(LONGEST).position(|&byte| byte < MORE)? + 1;
+    let number =
+        bytes[..size].iter().rev().fold(0, |high, &byte| high << 7 | u64::from(byte & !MORE));
+    Some((number.try_into().ok()?, size))
+}
+
+/// Returns the room that is left.
+#[inline(always)]
+pub(crate) fn write(room: &mut [u8], number: usize) -> &mut [u8] {
+    let mut at = 0;
+    let mut emit = |byte| {
+        room[at] = byte;
+        at += 1;
+    };
+    if number < usize::from(MORE) {
+        emit(number as u8)
+    } else {
+        encode(number, emit)
+    }
+    &mut room[at..]
+}
+
+#[inline(always)]
 pub fn push(bytes: &mut Vec<u8>, number: usize) {
     match number < usize::from(MORE) {
         true => bytes.push(number as u8),
@@ -46,7 +72,7 @@ pub fn push_field(bytes: &mut Vec<u8>, field: &[u8]) {
 }
 
 /// The field that `bytes` start with, and what follows it.
-#[inline]
+#[inline(always)]
 pub fn split_field(bytes: &[u8]) -> Option<(&[u8], &[u8])> {
     let (length, rest) = decode(bytes)?;
     rest.split_at_checked(length as usize)

@@ -66,6 +66,7 @@ impl Tail {
         self.records.partition_point(|record| record.epoch <= epoch)
     }
 
+    #[inline]
     pub fn batch(&self, index: usize) -> &[u8] {
         let record = &self.records[index];
         &self.segments[record.segment - self.first_segment].bytes[record.batch.clone()]
@@ -76,6 +77,10 @@ impl Tail {
     pub fn run(&self, indexes: Range<usize>, room: usize) -> (usize, &[u8]) {
         let first = &self.records[indexes.start];
         let (start, mut end, mut count) = (first.start(), first.batch.end, 1);
+        let last = &self.records[indexes.end - 1];
+        if (last.segment, last.epoch) == (first.segment, first.epoch) && last.batch.end <= room {
+            (end, count) = (last.batch.end, indexes.len());
+        }
         while count < indexes.len()
             && let next = &self.records[indexes.start + count]
             && (next.segment, next.epoch) == (first.segment, first.epoch)

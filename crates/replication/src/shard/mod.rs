@@ -178,7 +178,11 @@ impl Local {
 
     /// Records a message for the layer above. Returns whether it is the first of its packet.
     pub fn hear(&mut self, from: Peer, sent: LogicalTime) -> bool {
-        let last = self.heard.insert(from.node, (from.incarnation, sent, self.now));
+        let heard = (from.incarnation, sent, self.now);
+        let last = match self.heard.get_mut(&from.node) {
+            Some(last) => Some(std::mem::replace(last, heard)),
+            None => self.heard.insert(from.node, heard),
+        };
         last.is_none_or(|(_, logical_time, _)| logical_time != sent)
     }
 

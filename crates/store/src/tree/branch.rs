@@ -53,9 +53,10 @@ impl Branch {
     }
 
     /// The child in which `key` belongs.
-    #[inline]
+    #[inline(always)]
     pub fn route(&self, key: &[u8]) -> usize {
-        search::prefetch(&self.children);
+        search::prefetch::<_, CAPACITY>(&self.separators.heads);
+        search::prefetch::<_, CAPACITY>(&self.children);
         self.separators.find(key).map_or_else(|index| index, |index| index + 1)
     }
 
@@ -144,7 +145,7 @@ impl Separators {
         (0..self.ends.len()).map(|index| self.get(index))
     }
 
-    #[inline]
+    #[inline(always)]
     fn find(&self, key: &[u8]) -> Result<usize, usize> {
         let suffix = search::strip_prefix(key, &self.prefix, self.heads.len())?;
         search::find(&self.heads, |&head| head, search::head(suffix), |at| self.get(at).cmp(key))

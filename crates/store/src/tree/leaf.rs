@@ -1,8 +1,8 @@
 //! A leaf: rows packed into one allocation, the page.
 //!
 //! ```text
-//! | header | prefix | slots → |   free   | ← cells |
-//! slot: the key's head (4 bytes), where its cell starts (2 bytes); in order of key
+//! | header | prefix | heads | offsets → |   free   | ← cells |
+//! slot: the key's head (4 bytes), and where its cell starts (2 bytes); both in order of key
 //! cell: key length, value length, key, value; in no order, and with no gaps
 //! ```
 //!
@@ -10,6 +10,7 @@
 //! copied to another size. A row too large for any page has a leaf to itself, of exactly its size,
 //! so it is never copied on account of its neighbours.
 
+use std::cell::Cell;
 use std::cmp::Ordering;
 
 use triomphe::Arc;
@@ -28,16 +29,38 @@ const PREFIX_LEN: usize = 2;
 const CELLS_START: usize = 4;
 const HEADER: usize = 6;
 
-const SLOT: usize = 6;
+const HEAD: usize = 4;
+const OFFSET: usize = 2;
+const SLOT: usize = HEAD + OFFSET;
 const TYPICAL_CELL: usize = 64;
 /// The most that the slots and cells of a leaf with several rows can take.
 const MAX_CONTENT: usize = MAX_PAGE - HEADER - MAX_PREFIX;
 
 type Row<'a> = (&'a [u8], &'a [u8]);
-type Slot = [u8; SLOT];
 
 #[derive(Clone)]
 pub struct Leaf(Arc<[u8]>);
+
+/// The start of a page, which is all that a search reads until it has found its head.
+struct Directory<'a> {
+    prefix: &'a [u8],
+    heads: &'a [[u8; HEAD]],
+    offsets: &'a [[u8; OFFSET]],
+}
+
+impl Directory<'_> {
+    #[inline(always)]
+    fn cell(&self, index: usize) -> usize {
+        u16::from_le_bytes(self.offsets[index]).into()
+    }
+
+    /// `compare` tells apart the keys whose heads are equal.
+    #[inline(always)]
+    fn find_by(&self, key: &[u8], compare: impl Fn(usize) -> Ordering) -> Result<usize, usize> {
+        let head = search::short_head(search::strip_prefix(key, self.prefix, self.heads.len())?);
+        search::find(self.heads, |head| u32::from_le_bytes(*head), head, compare)
+    }
+}
 
 /// How much room to leave in a new page.
 #[derive(Clone, Copy)]
@@ -62,77 +85,108 @@ impl Leaf {
 
     #[inline]
     pub fn row(&self, index: usize) -> Row<'_> {
-        read_cell(&self.0[cell_of(&self.slots()[index])..])
+        read_cell(&self.0[self.directory().cell(index)..])
     }
 
     /// For a scan, which will read all the cells, and not in the order in which they lie.
     pub fn warm(&self) {
-        search::prefetch(&self.0[..self.0.len().min(MAX_PAGE)]);
+        self.0.chunks(512).take(MAX_PAGE.div_ceil(512)).for_each(search::prefetch::<_, 512>);
     }
 
-    /// Slots seldom take more than an eighth of a page, and the header need not be awaited.
-    #[inline]
+    /// Slots seldom take more than this, and the header need not be awaited.
+    #[inline(always)]
     pub fn prefetch_slots(&self) {
-        search::prefetch(&self.0[..self.0.len().min(MAX_PAGE) / 8]);
+        search::prefetch::<_, { MAX_PAGE / 8 }>(&self.0);
     }
 
     /// The cell that a write of `key` is likely to replace, or else the room for a new one.
     pub fn prefetch_cell(&self, key: &[u8]) {
-        let found = self.find_by(key, |_| Ordering::Equal).map(|at| cell_of(&self.slots()[at]));
-        let cell =
-            found.unwrap_or_else(|_| field(&self.0, CELLS_START).saturating_sub(TYPICAL_CELL));
-        search::prefetch(&self.0[cell..self.0.len().min(cell + TYPICAL_CELL + 1)]);
+        let directory = self.directory();
+        let cell = match directory.find_by(key, |_| Ordering::Equal) {
+            Ok(index) => directory.cell(index),
+            Err(_) => field(&self.0, CELLS_START).saturating_sub(TYPICAL_CELL),
+        };
+        search::prefetch::<_, { TYPICAL_CELL + 1 }>(&self.0[cell..]);
     }
 
     /// The index of `key`, or else the index that it would get.
-    #[inline]
     pub fn find(&self, key: &[u8]) -> Result<usize, usize> {
+        self.locate(key).map(|(index, ..)| index)
+    }
+
+    /// The same, with where its cell starts and its value.
+    #[inline(always)]
+    pub fn locate(&self, key: &[u8]) -> Result<(usize, usize, &[u8]), usize> {
         self.prefetch_slots();
-        self.find_by(key, |at| self.row(at).0.cmp(key))
+        let (directory, last_seen) = (self.directory(), Cell::new((0, &[][..])));
+        let index = directory.find_by(key, |index| {
+            let cell = directory.cell(index);
+            let (other, value) = read_cell(&self.0[cell..]);
+            last_seen.set((cell, value));
+            other.cmp(key)
+        })?;
+        let (cell, value) = last_seen.get();
+        Ok((index, cell, value))
     }
 
-    /// `compare` tells apart the keys whose heads are equal.
+    /// Returns false, with nothing changed, if the row needs `put_repacking`.
     #[inline]
-    fn find_by(&self, key: &[u8], compare: impl Fn(usize) -> Ordering) -> Result<usize, usize> {
-        let suffix = search::strip_prefix(key, self.prefix(), self.len())?;
-        search::find(self.slots(), head_of, short_head(suffix).into(), compare)
-    }
-
     pub fn put(
         &mut self,
-        key: &[u8],
-        value: &[u8],
+        row @ (key, value): Row,
         is_last: bool,
         see: impl FnOnce(Option<&[u8]>),
-    ) -> Vec<Sibling> {
-        let row = (key, value);
-        let place = self.find(key);
-        let is_appending = is_last && place == Err(self.len());
-        let old = place.ok().map(|index| self.row(index).1);
-        see(old);
-        let is_large = self.content() > MAX_CONTENT;
-        let content = self.content() + size(row) - old.map_or(0, |old| size((key, old)));
-        let stays = !is_large && content <= MAX_CONTENT && key.starts_with(self.prefix());
-        match place {
-            Ok(index) if old.is_some_and(|old| old.len() == value.len()) => {
-                let cell = cell_of(&self.slots()[index]);
-                write_cell(&mut self.page_mut()[cell..], row);
+    ) -> bool {
+        let place = self.locate(key);
+        see(place.ok().map(|(.., old)| old));
+        match place.map(|(index, cell, old)| (index, cell, old.len())) {
+            Ok((_, cell, length)) if length == value.len() => {
+                let end = cell + cell_size(row);
+                self.page_mut()[end - length..end].copy_from_slice(value);
+                true
             }
-            Ok(index) if stays => {
-                remove_row(self.page_mut(), index);
-                self.grow(content, Spare::Little);
-                insert_row(self.page_mut(), index, row);
-                self.shrink_if_half_empty();
-            }
-            Ok(index) => return self.repack(index..index + 1, row, false),
-            Err(index) if stays => {
-                self.grow(content, if is_appending { Spare::Plenty } else { Spare::Little });
-                insert_row(self.page_mut(), index, row);
-            }
-            Err(index) if is_large => return vec![self.put_beside_large_row(row, index == 0)],
-            Err(index) => return self.repack(index..index, row, is_appending),
+            Ok((index, cell, _)) => self.replace(index, cell, row),
+            Err(index) => self.insert(index, row, is_last),
         }
-        Vec::new()
+    }
+
+    fn insert(&mut self, index: usize, row: Row, is_last: bool) -> bool {
+        let (content, len) = (self.content() + size(row), self.len());
+        // A key between two others has their prefix.
+        let has_prefix = (1..len).contains(&index) || row.0.starts_with(self.directory().prefix);
+        if content > MAX_CONTENT || !has_prefix {
+            return false;
+        }
+        self.grow(content, if is_last && index == len { Spare::Plenty } else { Spare::Little });
+        insert_row(self.page_mut(), index, row);
+        true
+    }
+
+    /// Gives a row a value of another length.
+    fn replace(&mut self, index: usize, cell: usize, row: Row) -> bool {
+        let (before, gap) = (self.content(), cell_size(read_cell(&self.0[cell..])));
+        let content = before - gap + cell_size(row);
+        if before.max(content) > MAX_CONTENT {
+            return false;
+        }
+        self.grow(content, Spare::Little);
+        let page = self.page_mut();
+        remove_cell(page, index);
+        add_cell(page, index, row);
+        if content < before {
+            self.shrink_if_half_empty();
+        }
+        true
+    }
+
+    pub fn put_repacking(&mut self, row: Row, is_last: bool) -> Vec<Sibling> {
+        match self.find(row.0) {
+            Ok(index) => self.repack(index..index + 1, row, false),
+            Err(index) if self.content() > MAX_CONTENT => {
+                vec![self.put_beside_large_row(row, index == 0)]
+            }
+            Err(index) => self.repack(index..index, row, is_last && index == self.len()),
+        }
     }
 
     pub fn remove(&mut self, key: &[u8], see: impl FnOnce(&[u8])) {
@@ -196,7 +250,7 @@ impl Leaf {
     }
 
     fn grow(&mut self, content: usize, spare: Spare) {
-        if slot_start(&self.0, 0) + content > self.0.len() {
+        if head_start(&self.0, 0) + content > self.0.len() {
             self.resize(content, spare);
         }
     }
@@ -209,13 +263,13 @@ impl Leaf {
 
     /// Moves to a page with room for this much content.
     fn resize(&mut self, content: usize, spare: Spare) {
-        let mut leaf = Leaf::blank(slot_start(&self.0, 0) + content, spare);
+        let mut leaf = Leaf::blank(head_start(&self.0, 0) + content, spare);
         let page = leaf.page_mut();
-        let (slots_end, from) = (slot_start(&self.0, self.len()), field(&self.0, CELLS_START));
+        let (slots_end, from) = (offset_start(&self.0, self.len()), field(&self.0, CELLS_START));
         let to = from + page.len() - self.0.len();
         page[..slots_end].copy_from_slice(&self.0[..slots_end]);
         page[to..].copy_from_slice(&self.0[from..]);
-        move_cells(page, |cell| cell - from + to);
+        move_cells(page, |cell| cell - from as u16 + to as u16);
         set_field(page, CELLS_START, to);
         *self = leaf;
     }
@@ -226,7 +280,12 @@ impl Leaf {
             Spare::Little => page_size(needed + needed / 32),
             Spare::Plenty => page_size(needed * 8),
         };
-        Leaf(std::iter::repeat_n(0, page_len).collect())
+        static ZEROS: [u8; MAX_PAGE] = [0; MAX_PAGE];
+        Leaf(
+            ZEROS
+                .get(..page_len)
+                .map_or_else(|| std::iter::repeat_n(0, page_len).collect(), Arc::from),
+        )
     }
 
     fn pack(rows: &[Row], spare: Spare) -> Leaf {
@@ -236,37 +295,44 @@ impl Leaf {
         let mut leaf = Leaf::blank(HEADER + prefix_len + total_size(rows), spare);
         let page = leaf.page_mut();
         page[HEADER..][..prefix_len].copy_from_slice(&first[..prefix_len]);
+        set_field(page, LEN, rows.len());
+        set_field(page, PREFIX_LEN, prefix_len);
         let mut cell = page.len();
         for (index, &row) in rows.iter().enumerate() {
             cell -= cell_size(row);
             write_cell(&mut page[cell..], row);
-            let slot = make_slot(&row.0[prefix_len..], cell);
-            page[HEADER + prefix_len + index * SLOT..][..SLOT].copy_from_slice(&slot);
+            set_head(page, index, row.0);
+            set_field(page, offset_start(page, index), cell);
         }
-        set_field(page, LEN, rows.len());
-        set_field(page, PREFIX_LEN, prefix_len);
         set_field(page, CELLS_START, cell);
         leaf
     }
 
     /// Copies the page first, if another tree has it too.
+    #[inline(always)]
     fn page_mut(&mut self) -> &mut [u8] {
         if !self.0.is_unique() {
-            self.0 = Arc::from(&self.0[..]);
+            self.unshare();
         }
         Arc::get_mut(&mut self.0).expect("it is not shared")
     }
 
+    #[cold]
+    fn unshare(&mut self) {
+        self.0 = Arc::from(&self.0[..]);
+    }
+
     fn rows(&self) -> impl Iterator<Item = Row<'_>> {
-        self.slots().iter().map(|slot| read_cell(&self.0[cell_of(slot)..]))
+        let directory = self.directory();
+        (0..self.len()).map(move |index| read_cell(&self.0[directory.cell(index)..]))
     }
 
-    fn prefix(&self) -> &[u8] {
-        &self.0[HEADER..slot_start(&self.0, 0)]
-    }
-
-    fn slots(&self) -> &[Slot] {
-        self.0[slot_start(&self.0, 0)..slot_start(&self.0, self.len())].as_chunks().0
+    #[inline(always)]
+    fn directory(&self) -> Directory<'_> {
+        let (header, rest) = self.0.split_at(HEADER);
+        let (len, (prefix, rest)) = (field(header, LEN), rest.split_at(field(header, PREFIX_LEN)));
+        let (heads, offsets) = rest[..len * SLOT].split_at(len * HEAD);
+        Directory { prefix, heads: heads.as_chunks().0, offsets: offsets.as_chunks().0 }
     }
 
     /// The bytes in slots and cells.
@@ -299,67 +365,78 @@ fn page_size(needed: usize) -> usize {
     allocation.next_multiple_of(allocation.next_power_of_two() / 8) - COUNT
 }
 
+#[inline]
 fn insert_row(page: &mut [u8], index: usize, row: Row) {
     let len = field(page, LEN);
-    let cell = field(page, CELLS_START) - cell_size(row);
-    write_cell(&mut page[cell..], row);
-    let (start, end) = (slot_start(page, index), slot_start(page, len));
-    let slot = make_slot(&row.0[field(page, PREFIX_LEN)..], cell);
-    page.copy_within(start..end, start + SLOT);
-    page[start..][..SLOT].copy_from_slice(&slot);
+    let (head, offset) = (head_start(page, index), offset_start(page, index));
+    page.copy_within(offset..offset + (len - index) * OFFSET, offset + SLOT);
+    page.copy_within(head..offset, head + HEAD);
     set_field(page, LEN, len + 1);
+    set_head(page, index, row.0);
+    add_cell(page, index, row);
+}
+
+fn remove_row(page: &mut [u8], index: usize) {
+    remove_cell(page, index);
+    let len = field(page, LEN);
+    let (head, offset) = (head_start(page, index), offset_start(page, index));
+    page.copy_within(head + HEAD..offset, head);
+    page.copy_within(offset + OFFSET..offset + (len - index) * OFFSET, offset - HEAD);
+    set_field(page, LEN, len - 1);
+}
+
+#[inline(always)]
+fn add_cell(page: &mut [u8], index: usize, row: Row) {
+    let cell = field(page, CELLS_START) - cell_size(row);
+    set_field(page, offset_start(page, index), cell);
     set_field(page, CELLS_START, cell);
+    write_cell(&mut page[cell..], row);
 }
 
 /// Closes the gap at once. A row whose length keeps changing comes to lie first, so little moves.
-fn remove_row(page: &mut [u8], index: usize) {
-    let (len, first) = (field(page, LEN), field(page, CELLS_START));
-    let (start, end) = (slot_start(page, index), slot_start(page, len));
-    let removed = cell_of(&page[start..].as_chunks().0[0]);
+fn remove_cell(page: &mut [u8], index: usize) {
+    let (first, removed) = (field(page, CELLS_START), field(page, offset_start(page, index)));
     let gap = cell_size(read_cell(&page[removed..]));
-    page.copy_within(start + SLOT..end, start);
-    page.copy_within(first..removed, first + gap);
-    set_field(page, LEN, len - 1);
     set_field(page, CELLS_START, first + gap);
-    move_cells(page, |cell| if cell < removed { cell + gap } else { cell });
-}
-
-/// Tells every slot where its cell has gone.
-fn move_cells(page: &mut [u8], moved: impl Fn(usize) -> usize) {
-    let slots = slot_start(page, 0)..slot_start(page, field(page, LEN));
-    for slot in page[slots].as_chunks_mut::<SLOT>().0 {
-        let cell = moved(cell_of(slot));
-        set_field(slot, SLOT - 2, cell);
+    if first < removed {
+        page.copy_within(first..removed, first + gap);
+        move_cells(page, |cell| cell + if cell < removed as u16 { gap as u16 } else { 0 });
     }
 }
 
-fn field(page: &[u8], at: usize) -> usize {
-    u16::from_le_bytes([page[at], page[at + 1]]).into()
+/// Tells every slot where its cell has gone. The offsets lie side by side so that this is vectorised.
+#[inline]
+fn move_cells(page: &mut [u8], moved: impl Fn(u16) -> u16) {
+    let offsets = offset_start(page, 0)..offset_start(page, field(page, LEN));
+    for offset in page[offsets].as_chunks_mut().0 {
+        *offset = moved(u16::from_le_bytes(*offset)).to_le_bytes();
+    }
 }
 
+#[inline(always)]
+fn field(page: &[u8], at: usize) -> usize {
+    u16::from_le_bytes(page[at..at + 2].try_into().expect("two bytes")).into()
+}
+
+#[inline(always)]
 fn set_field(page: &mut [u8], at: usize, value: usize) {
     page[at..at + 2].copy_from_slice(&(value as u16).to_le_bytes());
 }
 
-fn slot_start(page: &[u8], index: usize) -> usize {
-    HEADER + field(page, PREFIX_LEN) + index * SLOT
+#[inline(always)]
+fn head_start(page: &[u8], index: usize) -> usize {
+    HEADER + field(page, PREFIX_LEN) + index * HEAD
 }
 
-fn short_head(suffix: &[u8]) -> u32 {
-    (search::head(suffix) >> 32) as u32
+#[inline(always)]
+fn offset_start(page: &[u8], index: usize) -> usize {
+    head_start(page, field(page, LEN)) + index * OFFSET
 }
 
-fn make_slot(suffix: &[u8], cell: usize) -> Slot {
-    let ([a, b, c, d], [e, f]) = (short_head(suffix).to_le_bytes(), (cell as u16).to_le_bytes());
-    [a, b, c, d, e, f]
-}
-
-fn head_of(&[a, b, c, d, ..]: &Slot) -> u64 {
-    u32::from_le_bytes([a, b, c, d]).into()
-}
-
-fn cell_of(&[.., e, f]: &Slot) -> usize {
-    u16::from_le_bytes([e, f]).into()
+#[inline(always)]
+fn set_head(page: &mut [u8], index: usize, key: &[u8]) {
+    let (at, head) = (head_start(page, index), search::short_head(&key[field(page, PREFIX_LEN)..]));
+    page[at..at + HEAD].copy_from_slice(&head.to_le_bytes());
 }
 
 fn size(row: Row) -> usize {
@@ -370,11 +447,12 @@ fn total_size(rows: &[Row]) -> usize {
     rows.iter().copied().map(size).sum()
 }
 
+#[inline(always)]
 fn cell_size((key, value): Row) -> usize {
     varint::size(key.len()) + varint::size(value.len()) + key.len() + value.len()
 }
 
-#[inline]
+#[inline(always)]
 fn read_cell(cell: &[u8]) -> Row<'_> {
     let (key_len, rest) = varint::decode(cell).expect("a cell starts with two lengths");
     let (value_len, rest) = varint::decode(rest).expect("a cell starts with two lengths");
@@ -382,15 +460,10 @@ fn read_cell(cell: &[u8]) -> Row<'_> {
     (key, &rest[..value_len as usize])
 }
 
-#[inline]
+#[inline(always)]
 fn write_cell(cell: &mut [u8], (key, value): Row) {
-    let mut at = 0;
-    for length in [key.len(), value.len()] {
-        varint::encode(length, |byte| {
-            cell[at] = byte;
-            at += 1;
-        });
-    }
-    cell[at..][..key.len()].copy_from_slice(key);
-    cell[at + key.len()..][..value.len()].copy_from_slice(value);
+    let rest = varint::write(varint::write(cell, key.len()), value.len());
+    let (for_key, rest) = rest.split_at_mut(key.len());
+    for_key.copy_from_slice(key);
+    rest[..value.len()].copy_from_slice(value);
 }

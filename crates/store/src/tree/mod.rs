@@ -55,11 +55,10 @@ impl Tree {
     }
 
     pub fn get(&self, key: &[u8]) -> Option<&[u8]> {
-        let leaf = self.leaf_for(key)?;
-        leaf.find(key).ok().map(|index| leaf.row(index).1)
+        self.leaf_for(key)?.locate(key).ok().map(|(.., value)| value)
     }
 
-    #[inline]
+    #[inline(always)]
     fn leaf_for(&self, key: &[u8]) -> Option<&Leaf> {
         let mut node = self.root.as_ref()?;
         loop {
@@ -67,15 +66,6 @@ impl Tree {
                 Node::Branch(branch) => node = branch.child(branch.route(key)),
                 Node::Leaf(leaf) => return Some(leaf),
             }
-        }
-    }
-
-    /// Starts loading the first few of these rows: the slots of all their leaves, and then the cells.
-    pub(crate) fn prefetch<'a, 'k>(rows: impl Iterator<Item = (&'a Tree, &'k [u8])>) {
-        let leaves = rows.filter_map(|(tree, key)| Some((tree.leaf_for(key)?, key)));
-        let leaves = leaves.take(MOST_PREFETCHED).inspect(|(leaf, _)| leaf.prefetch_slots());
-        for (leaf, key) in &ArrayVec::<_, MOST_PREFETCHED>::from_iter(leaves) {
-            leaf.prefetch_cell(key);
         }
     }
 
@@ -143,7 +133,28 @@ impl Tree {
             self.root = Some(Node::Leaf(Leaf::of_one(key, value)));
             return;
         };
-        let siblings = root.put(key, value, true, count);
+        let (mut node, mut is_last) = (&mut *root, true);
+        let leaf = loop {
+            match node {
+                Node::Leaf(leaf) => break leaf,
+                Node::Branch(branch) => {
+                    let branch = Arc::make_mut(branch);
+                    let index = branch.route(key);
+                    is_last &= index == branch.len() - 1;
+                    node = branch.child_mut(index);
+                }
+            }
+        };
+        if !leaf.put((key, value), is_last, count) {
+            self.put_repacking(key, value);
+        }
+    }
+
+    /// Rare enough to descend again, which spares the other writes from remembering their path.
+    #[cold]
+    fn put_repacking(&mut self, key: &[u8], value: &[u8]) {
+        let root = self.root.as_mut().expect("a leaf has refused the row");
+        let siblings = root.put_repacking((key, value), true);
         if !siblings.is_empty() {
             let first = self.root.take().expect("the root was just split");
             self.root = Some(Node::Branch(Arc::new(Branch::above(first, siblings))));
@@ -169,23 +180,38 @@ impl Tree {
     }
 }
 
+/// Starts loading a few rows: the slots of all their leaves, and then the cells.
+#[derive(Default)]
+pub(crate) struct Prefetcher<'a>(ArrayVec<(&'a Leaf, &'a [u8]), MOST_PREFETCHED>);
+
+impl<'a> Prefetcher<'a> {
+    pub fn is_full(&self) -> bool {
+        self.0.is_full()
+    }
+
+    pub fn add(&mut self, tree: &'a Tree, key: &'a [u8]) {
+        if let Some(leaf) = tree.leaf_for(key) {
+            leaf.prefetch_slots();
+            self.0.push((leaf, key));
+        }
+    }
+
+    pub fn finish(&self) {
+        self.0.iter().for_each(|(leaf, key)| leaf.prefetch_cell(key));
+    }
+}
+
 impl Node {
     /// `is_last` says that no node at this depth holds higher keys. Appending to such a node leaves
     /// it full instead of halving it, since more appends are likely to follow.
-    fn put(
-        &mut self,
-        key: &[u8],
-        value: &[u8],
-        is_last: bool,
-        see: impl FnOnce(Option<&[u8]>),
-    ) -> Vec<Sibling> {
+    fn put_repacking(&mut self, row: (&[u8], &[u8]), is_last: bool) -> Vec<Sibling> {
         match self {
-            Node::Leaf(leaf) => leaf.put(key, value, is_last, see),
+            Node::Leaf(leaf) => leaf.put_repacking(row, is_last),
             Node::Branch(branch) => {
                 let branch = Arc::make_mut(branch);
-                let index = branch.route(key);
+                let index = branch.route(row.0);
                 let is_last = is_last && index == branch.len() - 1;
-                let siblings = branch.child_mut(index).put(key, value, is_last, see);
+                let siblings = branch.child_mut(index).put_repacking(row, is_last);
                 if siblings.is_empty() {
                     return siblings;
                 }

@@ -7,54 +7,78 @@
 use std::cmp::Ordering;
 
 const CACHE_LINE: usize = 64;
-/// How many heads make about one cache line.
-const STRIDE: usize = 8;
 
 /// The first bytes of `suffix`, padded with zeros. A lower head means a lower key.
-#[inline]
+#[inline(always)]
 pub fn head(suffix: &[u8]) -> u64 {
-    match suffix.first_chunk() {
-        Some(bytes) => u64::from_be_bytes(*bytes),
-        None => (0..).zip(suffix).map(|(at, &byte)| u64::from(byte) << (56 - 8 * at)).sum(),
+    if let Some(bytes) = suffix.first_chunk() {
+        return u64::from_be_bytes(*bytes);
     }
+    let low = suffix
+        .last_chunk()
+        .map_or(0, |last| u64::from(u32::from_be_bytes(*last)) << (64 - 8 * suffix.len()));
+    u64::from(short_head(suffix)) << 32 | low
 }
 
+#[inline(always)]
+pub fn short_head(suffix: &[u8]) -> u32 {
+    u32::from_be_bytes(match *suffix {
+        [a, b, c, d, ..] => [a, b, c, d],
+        [a, b, c] => [a, b, c, 0],
+        [a, b] => [a, b, 0, 0],
+        [a] => [a, 0, 0, 0],
+        [] => [0; 4],
+    })
+}
+
+#[inline]
 pub fn common_prefix(left: &[u8], right: &[u8]) -> usize {
     left.iter().zip(right).take_while(|(left, right)| left == right).count()
 }
 
 /// What follows `prefix` in `key`; or else where `key` falls among `count` keys that have the
 /// prefix, which is before or after them all.
-#[inline]
+#[inline(always)]
 pub fn strip_prefix<'a>(key: &'a [u8], prefix: &[u8], count: usize) -> Result<&'a [u8], usize> {
-    let shared = common_prefix(key, prefix);
-    match prefix.get(shared) {
-        None => Ok(&key[shared..]),
-        differing if key.get(shared) < differing => Err(0),
-        Some(_) => Err(count),
+    if let Some((start, suffix)) = key.split_at_checked(prefix.len()) {
+        // Those of integer keys are short, and comparing them takes neither a loop nor a call.
+        let is_same = match prefix.len() {
+            0 => true,
+            length @ 1..4 => {
+                let ends = |bytes: &[u8]| (bytes[0], bytes[length / 2], bytes[length - 1]);
+                ends(start) == ends(prefix)
+            }
+            _ => start == prefix,
+        };
+        if is_same {
+            return Ok(suffix);
+        }
     }
+    Err(if key < prefix { 0 } else { count })
 }
 
-/// Finds a key among sorted entries, as `binary_search` does, given the key's head and a way to
-/// compare the whole key of the entry at an index with it.
-#[inline]
-pub fn find<Entry>(
-    entries: &[Entry],
-    head_of: impl Fn(&Entry) -> u64,
-    head: u64,
+/// Finds a key as `binary_search` does, given its head and a way to compare the whole key at an index
+/// with it. The heads should have been prefetched, or each step would wait for its own miss.
+#[inline(always)]
+pub fn find<Entry, Head: Ord>(
+    heads: &[Entry],
+    head_of: impl Fn(&Entry) -> Head,
+    head: Head,
     compare: impl Fn(usize) -> Ordering,
 ) -> Result<usize, usize> {
     // Loading an image only ever appends.
-    if entries.last().is_some_and(|last| head_of(last) < head) {
-        return Err(entries.len());
+    if heads.last().is_some_and(|last| head_of(last) < head) {
+        return Err(heads.len());
     }
-    // Two scans, not a bisection: no load here waits for another, so their cache misses overlap.
-    let is_below = |entry: &&Entry| head_of(entry) < head;
-    let lines = entries.as_chunks::<STRIDE>().0;
-    let start = STRIDE * lines.iter().map(|line| &line[STRIDE - 1]).filter(is_below).count();
-    let mut low = start + entries[start..].iter().take(STRIDE).filter(is_below).count();
-
-    let mut high = low + entries[low..].iter().take_while(|entry| head_of(entry) == head).count();
+    let mut low = heads.partition_point(|it| head_of(it) < head);
+    let ties = |index: usize| heads.get(index).is_some_and(|it| head_of(it) == head);
+    if !ties(low) {
+        return Err(low);
+    }
+    let mut high = match ties(low + 1) {
+        true => heads.partition_point(|it| head_of(it) <= head),
+        false => low + 1,
+    };
     while low < high {
         let middle = low.midpoint(high);
         match compare(middle) {
@@ -66,11 +90,10 @@ pub fn find<Entry>(
     Err(low)
 }
 
-/// Starts loading `items` into the cache. All their misses then overlap, where a search would meet
-/// them one after another.
-#[inline]
-pub fn prefetch<Item>(items: &[Item]) {
-    for item in items.iter().step_by(CACHE_LINE / size_of::<Item>()) {
-        prefetch_index::prefetch_index(std::slice::from_ref(item), 0);
-    }
+/// Starts loading the first `COUNT` items, or the memory where they would be. All their misses then
+/// overlap, where a search would meet them one after another.
+#[inline(always)]
+pub fn prefetch<Item, const COUNT: usize>(items: &[Item]) {
+    let step = CACHE_LINE / size_of::<Item>();
+    (0..COUNT.div_ceil(step)).for_each(|line| prefetch_index::prefetch_index(items, line * step));
 }

@@ -9,7 +9,7 @@ use serde::{Deserialize, Serialize};
 use super::Barrier;
 use crate::{ClusterVersion, EpochNumber, Lsn, NodeId, PartitionId, Replication};
 
-/// Where a primary is in its log, as it answers.
+/// Since cluster version 4. Where a primary is in its log, as it answers.
 #[derive(Clone, Copy, Debug, Deserialize, Serialize)]
 pub struct LogPosition {
     pub epoch: EpochNumber,

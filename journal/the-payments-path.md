@@ -43,7 +43,7 @@ gain more, but the design has the decision durable first.
 
 ## Built so far
 
-[The connection](the-connection.md) has its own entry. So has [the program](compiled-programs.md). The record, the stream and the hops are not begun.
+[The connection](the-connection.md) has its own entry. So has [the program](compiled-programs.md). So have [the record and the stream](the-stream-and-the-slots.md).
 
 By `make count`, the two first steps together took a tap from 118,500 instructions and 55.5 allocations at 414633af to 109,600 and 41.5 at 495e80b2, and `pay` from 244,700 and 153 to 232,600 and 123.
 The targets are 30,000 and 70,000. So this was tuning again, and gained as little as before: the rest must come from what replaces a stage whole.

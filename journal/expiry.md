@@ -30,4 +30,5 @@ Flat out, sweeps deleted a third of what was written. Their rests go by a transa
 And `created_at + interval '30 days'` was evaluated in 29 fixed offsets, twice for each row, though they all agree.
 
 With debug builds side by side on a crowded host, indexes and foreign keys, the two changes together took the deletes from 5,400 a second of 20,200 written to 9,600 of 17,800. That is not enough.
-What is left looks like the rule that one long job goes on in each turn, however long the turn is.
+The rest was the rule that one long job goes on in each turn, however long the turn is. With up to eight after a busy turn, an optimised build deleted 18,200 a second of 20,600 in its second minute, at a lag of 39 to 49 s.
+That is one run on that host, and its rows were still growing slowly.

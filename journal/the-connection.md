@@ -37,15 +37,27 @@ so expect a smaller gain there. No time was measured.** The costs: an idle conne
 
 There is no second path. `Pipeline::after_batch_if` takes the rest of a handler as a closure, and calls it either now or after the batch has run.
 
+### Waiting only for the answer
+
+A second round took the connection from 24,000 instructions to 19,700, in the same kind of build. Its budget is 8,000.
+
+| Change | Gain |
+|---|--:|
+| Writing rows, receiving and sending are plain calls. Only a block's step or commit, and a wait for admission, are futures, and boxed | about 2,200 |
+| Encoding a one-byte number calls no `memcpy` | 720 |
+| A row has an admission queue only from its fourth user | 450 |
+| The clocks are read once each time that the connection wakes | about 150 |
+| None: the count's nodes now compare clocks, as real ones do | 780 |
+
+The second and third were read off the profile, and the first and fourth are what remains.
+
 ## What is left
 
-| Instructions a tap | Where | What to try |
-|--:|---|---|
-| 3,700 | `Script::encode` and `Reply::decode` | Keep a session's encoded header. Write parameters into the job at Bind, and DataRows from the reply's bytes. That also saves about four allocations |
-| 2,600 | `run_batch`, a third of it still `memcpy` | Make writing a reply a `Started` too, and merge the three futures of `dispatch/` |
-| 2,100 | `Client::submit` and `Request` | They belong to the transaction layer |
-| 1,000 to 1,500, estimated | A fiber for each of two polls | Any `step` may yield, so a poll can go without a stack only if its input and reply are known to be small |
-| 700 | Admission | It reads the clock three times, and the session five more. Read it once a poll |
-| 300 | Finding the schema and the plan by its text | A prepared statement could hold its plan, weakly, since the cache must be able to evict it. We expected this to be large. Do it with compiled programs |
+No item is above a tenth. Reading the reply takes 1,700, the gateway's request 2,200, encoding the job 1,500, tokio and the two fibers 3,000, Bind 1,800, cutting and decoding three messages 1,700, and routing 900.
 
-`is_clock_unchecked` shows 770 more, but only in the count: its nodes never compare clocks, and a real node skips that work once it has.
+A separate path for Bind, Execute and Sync together, with no portal, script or decoded reply, was estimated at 7,300. It was not built: statistics, the audit log and every later rule would have to be written in both.
+
+## Logins
+
+Handshakes are on their own thread, and the node lets logins start only so fast: 2,000 a second with TLS. The others wait in the lobby, where addresses take turns. With a debug build on a crowded host, 5,000 at once
+caused no failover and no failed payment. What they cost the p99 on a quiet host is not measured.

@@ -188,6 +188,7 @@ pub(crate) enum CutMessage {
 }
 
 /// Since cluster version 4. The partitions that each member has pinned.
+/// Since cluster version 4.
 pub(crate) type Pins = Vec<(Address, Vec<PartitionId>)>;
 
 impl CutMessage {

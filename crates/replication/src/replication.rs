@@ -383,14 +383,17 @@ impl Replication {
         self.local.log.queue_horizon()
     }
 
+    #[inline]
     pub fn config(&self) -> &Config {
         &self.local.config
     }
 
+    #[inline]
     pub fn me(&self) -> Peer {
         self.local.me
     }
 
+    #[inline]
     pub fn now(&self) -> Time {
         self.local.now
     }
@@ -412,6 +415,7 @@ impl Replication {
 
     /// The rows of a complete replica. A primary's have every record appended so far, durable or not,
     /// and so do those of the system partition.
+    #[inline]
     pub fn rows(&self, partition: PartitionId) -> Option<&Rows> {
         self.replicas.get(&partition)?.history.as_ref().and_then(History::rows)
     }

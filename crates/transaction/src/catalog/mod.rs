@@ -54,6 +54,14 @@ fn space_of(definer: u32) -> Space {
     Space(FIRST_DEFINER | definer)
 }
 
+/// They must fit inline.
+#[inline(always)]
+pub(crate) fn few_definers(all: impl ExactSizeIterator<Item = Space>) -> Definers {
+    let (count, mut few) = (all.len(), [Space(0); _]);
+    <[Space]>::iter_mut(&mut few).zip(all).for_each(|(place, definer)| *place = definer);
+    Definers::from_buf_and_len(few, count)
+}
+
 #[inline]
 fn add_definers(to: &mut Definers, more: &[Space]) {
     if !more.is_empty() {
@@ -62,10 +70,13 @@ fn add_definers(to: &mut Definers, more: &[Space]) {
 }
 
 /// Returns whether any is new.
-fn add_all(to: &mut Definers, more: impl Iterator<Item = Space> + Clone) -> bool {
+fn add_all(to: &mut Definers, more: impl ExactSizeIterator<Item = Space> + Clone) -> bool {
     let known = to.len();
-    if known == 0 && more.clone().is_sorted_by(|one, next| one < next) {
-        to.extend(more);
+    if known == 0
+        && more.len() <= to.inline_size()
+        && more.clone().is_sorted_by(|one, next| one < next)
+    {
+        *to = few_definers(more);
     } else {
         for definer in more {
             if to.iter().all(|&it| it != definer) {

@@ -128,8 +128,10 @@ impl Txn {
                 attempt.catalog = super::change::Draft::of(self.catalog.clone())
             })?;
         }
-        self.with_attempt(|attempt, _| attempt.schema.fix())?;
-        self.with_branch(|branch| branch.plan.sequence = self.catalog.version.sequence)
+        self.with_context(|attempt, own, _| {
+            attempt.schema.fix();
+            own.plan.sequence = self.catalog.version.sequence;
+        })
     }
 
     /// Says that this statement, or this piece of it, uses these definitions.

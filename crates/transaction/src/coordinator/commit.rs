@@ -7,9 +7,11 @@
 
 use shardline_replication::{Barrier, PartitionId};
 
+use super::attempt::Attempt;
 use super::decision::Decision;
 use super::participants::Participant;
 use super::readers::UnloggedReaders;
+use crate::snapshot::Stamp;
 
 use crate::feed::Timestamp;
 use crate::feed::width::FEW_EVENTS;
@@ -38,9 +40,9 @@ impl Txn {
         job: &[u8],
         request: RequestId,
     ) -> Result<Ending, Abort> {
-        let (is_snapshot, changes_catalog) = self.with_attempt(|attempt, _| {
+        let (is_snapshot, changes_catalog, has_ops_here) = self.with_attempt(|attempt, _| {
             attempt.participants.are_ending = true;
-            (attempt.is_snapshot(), attempt.catalog.is_changed())
+            (attempt.is_snapshot(), attempt.catalog.is_changed(), attempt.deferred.has_ops_here())
         })?;
         if is_snapshot && changes_catalog {
             return Err(Abort::Mispredicted);
@@ -55,41 +57,51 @@ impl Txn {
             Box::pin(self.lock_catalog_changes()).await?;
             Box::pin(self.publish_catalog()).await?;
         }
-        if result.is_ok() {
-            self.run_deferred_here().await?;
+        if result.is_ok() && (has_ops_here || changes_catalog) {
+            Box::pin(self.run_deferred_here()).await?;
         }
-        let is_speculative = self.is_speculative()?;
+        let (is_speculative, may_write, has_others) = self.with_context(|attempt, own, _| {
+            let may_write = |it: &Participant| it.wrote || it.is_awaited() || !it.unsent.is_empty();
+            // The participants of an interactive transaction have yet to tell this node.
+            let may_write = !own.writes.is_empty()
+                || attempt.tries.is_none()
+                || attempt.participants.values().any(may_write);
+            (
+                attempt.has_speculated() || own.is_speculative(),
+                may_write,
+                !attempt.participants.is_empty(),
+            )
+        })?;
         if is_speculative && changes_catalog {
             return Err(Abort::Diverged);
         }
-        let commits = result.is_ok() && (is_speculative || self.may_write()?);
+        let commits = result.is_ok() && (is_speculative || may_write);
         // An error that rests on a hot row is only a prediction, like any other result.
-        if is_speculative || commits {
+        if is_speculative || commits && has_others {
             let uses_shares = !is_speculative && self.use_shares();
             self.send_prepares(is_speculative)?;
             self.until_answered(|attempt| is_speculative || attempt.has_speculated()).await?;
-            if uses_shares && self.is_speculative()? {
+            let is_speculative =
+                is_speculative || self.with_attempt(|it, _| it.has_speculated())?;
+            if uses_shares && is_speculative {
                 return Err(Abort::Mispredicted);
-            } else if self.is_speculative()?
+            } else if is_speculative
                 && let Some(ending) = Box::pin(self.commit_by_last_agent(job, request)).await?
             {
                 return Ok(ending);
             }
         }
         let decided = match &result {
-            Ok(reply) if commits => self.decide(request, reply).await?,
+            Ok(reply) if commits => {
+                let stamp = match self.may_decide_at_once()? {
+                    true => None,
+                    false => Box::pin(self.wait_to_decide()).await?,
+                };
+                self.decide(request, reply, stamp)?
+            }
             Ok(_) | Err(_) => self.release().await?,
         };
         Ok((result.map_err(Failure::Error), decided))
-    }
-
-    fn may_write(&self) -> Result<bool, Abort> {
-        let may_write = |it: &Participant| it.wrote || it.is_awaited() || !it.unsent.is_empty();
-        Ok(self.with_branch(|branch| !branch.writes.is_empty())?
-            || self.with_attempt(|attempt, _| {
-                // The participants of an interactive transaction have yet to tell this node.
-                attempt.tries.is_none() || attempt.participants.values().any(may_write)
-            })?)
     }
 
     fn use_shares(&self) -> bool {
@@ -141,8 +153,21 @@ impl Txn {
         ticket.map_or(Ok(()), |(need, others_publish)| self.send_for_ticket(need, others_publish))
     }
 
-    /// Commits, once all have voted but those that were too bulky to do so early.
-    async fn decide(&self, request: RequestId, reply: &[u8]) -> Result<Decided, Abort> {
+    /// Whether `wait_to_decide` surely has nothing to do.
+    fn may_decide_at_once(&self) -> Result<bool, Abort> {
+        let is_paused = self.shared.state().cuts.member.is_paused();
+        self.with_context(|Attempt { participants: others, .. }, own, replication| {
+            !(is_paused
+                || own.publishes()
+                || own.writes.are_bulky(replication.config())
+                || others.have_published
+                || others.values().any(|it| it.is_bulky || it.is_unlogged))
+        })
+    }
+
+    /// Once all have voted but those that were too bulky to do so early. Returns the stamp, if that
+    /// is not the shard's own to give. The decision must follow without a wait.
+    async fn wait_to_decide(&self) -> Result<Option<Stamp>, Abort> {
         let is_late = |it: &Participant| it.is_bulky && it.is_ready;
         if self.with_attempt(|attempt, _| attempt.participants.values().any(is_late))? {
             let prepare = Finish::Prepare { coordinator: self.partition(), early: false };
@@ -178,16 +203,26 @@ impl Txn {
         } else if self.shared.state().cuts.member.is_paused() {
             Box::pin(self.shared.until_resumed(self.involved()?)).await;
         }
+        Ok(stamp)
+    }
+
+    fn decide(
+        &self,
+        request: RequestId,
+        reply: &[u8],
+        stamp: Option<Stamp>,
+    ) -> Result<Decided, Abort> {
         // One that prepared may turn out to have written nothing. Its locks last until the
         // coordinator has confirmed, and then an abort frees them as well as a commit would.
-        let (others_wrote, has_one_schema) = self.with_attempt(|attempt, _| {
+        let (has_written, has_one_schema) = self.with_context(|attempt, own, _| {
             assert_eq!(attempt.participants.unanswered(), 0, "a decision needs every vote");
-            (attempt.participants.values().any(|it| it.wrote), attempt.schema.is_fixed())
+            let others_wrote = || attempt.participants.values().any(|it| it.wrote);
+            (!own.writes.is_empty() || others_wrote(), attempt.schema.is_fixed())
         })?;
         if has_one_schema {
             self.check_definitions()?;
         }
-        if self.with_branch(|branch| branch.writes.is_empty())? && !others_wrote {
+        if !has_written {
             self.with_attempt(|attempt, node| attempt.release_readers(node))?;
             return self.release_coordinator();
         }

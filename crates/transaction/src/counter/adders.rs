@@ -81,7 +81,7 @@ impl Ids {
     }
 
     fn contains(&self, id: u32) -> bool {
-        self.0.borrow().contains(&id)
+        self.0.borrow().iter().rev().any(|&it| it == id)
     }
 }
 

@@ -333,7 +333,9 @@ impl Primary {
         let branch = self.remove(replication, attempt, &mut batch).expect("a branch to commit");
         assert!(!branch.is_speculative(), "a prediction is never committed");
         let rows = self.rows(replication);
-        self.pass_on_drops(&branch.writes.dropped, replication, &mut batch);
+        if !branch.writes.dropped.is_empty() {
+            self.pass_on_drops(&branch.writes.dropped, replication, &mut batch);
+        }
         self.clock.observe(stamp.timestamp);
         let row_of = |key: &Key| rows.get(key.space(), key.bytes());
         if let Some((key, commit)) = self.filed(stamp.timestamp, attempt, &branch.writes, row_of) {

@@ -247,6 +247,7 @@ impl Writes {
         self.set_by(CommandId::default(), key, change);
     }
 
+    #[inline]
     pub fn set_by(&mut self, command: CommandId, key: Key, change: Change) {
         self.latest_command = self.latest_command.max(command);
         if self.changes.len() >= FEW && self.index.is_empty() {

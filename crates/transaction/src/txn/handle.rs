@@ -94,6 +94,7 @@ impl Txn {
     }
 
     /// The same without a wait. Returns whether it has.
+    #[inline]
     fn protect_if_free(&self, target: &Target, mut mode: Mode) -> Result<bool, Abort> {
         if self.has_deferred_here()? {
             Ok(false)

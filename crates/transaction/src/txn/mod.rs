@@ -174,6 +174,20 @@ impl Txn {
         }
     }
 
+    /// At a coordinator: runs `act` on the attempt and its own branch together.
+    #[inline(always)]
+    pub(crate) fn with_context<T>(
+        &self,
+        act: impl FnOnce(&mut Attempt, &mut Branch, &Replication) -> T,
+    ) -> Result<T, Abort> {
+        let state = &mut *self.shared.state();
+        let attempt = state.attempts.get_mut(&self.attempt).ok_or(Abort::Canceled)?;
+        attempt.check_alive()?;
+        let primary =
+            self.primary_among(&mut state.primaries).ok_or(Abort::Lost(self.partition()))?;
+        Ok(act(attempt, primary.branch(self.attempt), &state.replication))
+    }
+
     /// As `with_primary`.
     #[inline(always)]
     pub(crate) fn with_engine<T>(

@@ -4,7 +4,7 @@
 use shardline_replication::{Incarnation, PartitionId};
 use shardline_store::Space;
 
-use crate::catalog::{CatalogVersion, Definers};
+use crate::catalog::{CatalogVersion, Definers, few_definers};
 use crate::feed::Timestamp;
 use crate::ids::{Age, AttemptId};
 use crate::message::Bytes;
@@ -191,10 +191,9 @@ pub(super) fn put_definers(definers: &[Space], to: &mut Vec<u8>) {
 #[inline(always)]
 pub(super) fn take_definers(count: u32, from: &mut &[u8]) -> Option<Definers> {
     let all = from.split_off(..count as usize * size_of::<u32>())?.as_chunks().0;
-    let (all, mut few) = (all.iter().map(|bytes| Space(u32::from_le_bytes(*bytes))), [Space(0); _]);
+    let all = all.iter().map(|bytes| Space(u32::from_le_bytes(*bytes)));
     if all.len() > Definers::new().inline_size() {
         return Some(Definers::from_vec(all.collect()));
     }
-    <[Space]>::iter_mut(&mut few).zip(all).for_each(|(place, definer)| *place = definer);
-    Some(Definers::from_buf_and_len(few, count as usize))
+    Some(few_definers(all))
 }

@@ -16,6 +16,7 @@
 mod ages;
 mod bookkeeping;
 mod catalog;
+mod claims;
 mod coordinator;
 mod counter;
 mod engine;
@@ -47,6 +48,7 @@ mod wire;
 pub use catalog::locks::{SchemaLocks, SchemaPriority};
 pub use catalog::read::Span;
 pub use catalog::{Catalog, CatalogVersion};
+pub use claims::{Slack, Term};
 pub use counter::draw::Drawer;
 pub use engine::*;
 pub use gateway::client::Client;

@@ -1,8 +1,5 @@
 //! `ON CONFLICT`: which unique indexes it is about, and what it does on a clash.
 
-use std::cmp::Ordering;
-use std::mem::discriminant;
-
 use pg_raw_parse::Node;
 use pg_raw_parse::nodes::{InferClause, OnConflictClause};
 use pg_raw_parse::raw::OnConflictAction;
@@ -14,8 +11,8 @@ use super::target::Target;
 use super::{Binder, Typed};
 use crate::bail;
 use crate::cache::Relation;
-use crate::catalog::{Index, IndexKind};
-use crate::plan::{Action, Comparison, Expr, Op, Plan, Scan, Write};
+use crate::catalog::Index;
+use crate::plan::{Action, Expr, Plan, Scan, Write, implies};
 
 impl Binder<'_> {
     pub(super) fn on_conflict(
@@ -32,7 +29,7 @@ impl Binder<'_> {
             crate::refuse!("ON CONFLICT for an exclusion constraint");
         }
         let mut arbiters: Vec<usize> = (0..table.indexes.len())
-            .filter(|&index| table.indexes[index].kind != IndexKind::Plain)
+            .filter(|&index| !table.indexes[index].kind.allows_duplicates())
             .collect();
         if let Some(target) = clause.infer() {
             self.keep_meant(table, target, &mut arbiters)?;
@@ -120,7 +117,6 @@ impl Binder<'_> {
         }
         let known = self.conditions("index predicates", target.where_clause())?;
         let known = known.into_iter().map(|it| self.inline(it)).collect::<Result<Vec<_>>>()?;
-        let known = conjunction(known);
         let relation = self.database.relation(table.id)?;
         let is_meant = |index: &Index| {
             let (columns, _) = table.index_parts(index);
@@ -140,102 +136,8 @@ impl Binder<'_> {
     }
 }
 
-/// Whether `needed` is sure to be true where `known` is. It tries the simple proofs that PostgreSQL does.
-fn implies(known: &Expr, needed: &Expr) -> bool {
-    shardline_fiber::step(16);
-    match (known, needed) {
-        _ if known == needed => true,
-        (_, Expr::Apply(Op::And, all)) => all.iter().all(|it| implies(known, it)),
-        (Expr::Apply(Op::Or, all), _) => all.iter().all(|it| implies(it, needed)),
-        (_, Expr::Apply(Op::Or, any)) if any.iter().any(|it| implies(known, it)) => true,
-        (Expr::Apply(Op::And, any), _) => any.iter().any(|it| implies(it, needed)),
-        _ => test_implies(known, needed).unwrap_or(false),
-    }
-}
-
-fn test_implies(known: &Expr, needed: &Expr) -> Option<bool> {
-    let (subject, own, bound) = as_comparison(known)?;
-    if *needed == Expr::Apply(Op::IsNull, vec![subject.clone()]).negated() {
-        return Some(true);
-    }
-    let (other, wanted, limit) = as_comparison(needed)?;
-    // The subject may be at the bound, or anywhere on one side of it.
-    let is_covered = |side: Ordering| match bound.cmp(&limit) {
-        place if side.is_eq() => wanted.holds(place),
-        place if place == side.reverse() => false,
-        _ => wanted.holds(side),
-    };
-    let mut sides = [Ordering::Less, Ordering::Equal, Ordering::Greater].into_iter();
-    Some(
-        subject == other
-            && discriminant(&bound) == discriminant(&limit)
-            && sides.all(|side| !own.holds(side) || is_covered(side)),
-    )
-}
-
-/// A condition as a comparison of something with a constant. A plain `x` is `x = true`.
-fn as_comparison(condition: &Expr) -> Option<(&Expr, Comparison, Value)> {
-    use Comparison::*;
-    let (subject, comparison, bound) = match condition {
-        Expr::Apply(Op::Compare(comparison), sides) => match &sides[..] {
-            [subject, Expr::Constant(bound)] => (subject, *comparison, bound.clone()),
-            [Expr::Constant(bound), subject] => (subject, comparison.mirrored(), bound.clone()),
-            _ => (condition, Equal, true.into()),
-        },
-        Expr::Apply(Op::Not, negated) => {
-            let (subject, comparison, bound) = as_comparison(&negated[0])?;
-            let opposite = match comparison {
-                Equal => NotEqual,
-                NotEqual => Equal,
-                Less => GreaterOrEqual,
-                LessOrEqual => Greater,
-                Greater => LessOrEqual,
-                GreaterOrEqual => Less,
-            };
-            (subject, opposite, bound)
-        }
-        _ => (condition, Equal, true.into()),
-    };
-    (!bound.is_null()).then_some((subject, comparison, bound))
-}
-
-/// The predicate of a partial index, or else true.
-fn predicate_of(relation: &Relation, index: &Index) -> Expr {
+/// The conjuncts of an index's `WHERE`.
+fn predicate_of(relation: &Relation, index: &Index) -> Vec<Expr> {
     let (_, condition) = relation.table.index_parts(index);
-    conjunction(condition.map(|column| relation.predicate(column)).unwrap_or_default())
-}
-
-fn conjunction(conditions: Vec<Expr>) -> Expr {
-    let mut all = Expr::Apply(Op::And, conditions);
-    all.visit_mut(&mut |it| {
-        *it = as_plain_test(as_alternatives(std::mem::replace(it, Expr::NULL)))
-    });
-    all
-}
-
-/// `x IN (1, 2)` is `x = 1 OR x = 2`. As in PostgreSQL, a long list is not looked into.
-fn as_alternatives(condition: Expr) -> Expr {
-    if let Expr::Apply(Op::InSorted, sides) = &condition
-        && let [subject @ Expr::Column(_), Expr::Constant(Value::Array(list))] = &sides[..]
-        && (1..=100).contains(&list.len())
-    {
-        let tests = list.iter().map(|it| Expr::equal(subject.clone(), Expr::Constant(it.clone())));
-        return Expr::Apply(Op::Or, tests.collect());
-    }
-    condition
-}
-
-/// `x = true` is the same predicate as `x`, and `x = false` as `NOT x`.
-fn as_plain_test(condition: Expr) -> Expr {
-    let Expr::Apply(Op::Compare(comparison), sides) = &condition else { return condition };
-    match (comparison, &sides[..]) {
-        (
-            Comparison::Equal | Comparison::NotEqual,
-            [test, Expr::Constant(Value::Bool(truth))] | [Expr::Constant(Value::Bool(truth)), test],
-        ) => match *truth == (*comparison == Comparison::Equal) {
-            true => test.clone(),
-            false => test.clone().negated(),
-        },
-        _ => condition,
-    }
+    condition.map(|column| relation.predicate(column)).unwrap_or_default()
 }

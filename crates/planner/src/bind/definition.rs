@@ -515,7 +515,7 @@ pub fn derive(binder: &mut Binder, value: Typed, presence: Presence) -> Result<T
     });
     if !rest.is_immutable() {
         bail!(INVALID_OBJECT_DEFINITION, "functions in index expression must be marked IMMUTABLE");
-    } else if presence != Presence::Condition {
+    } else if !matches!(presence, Presence::Condition | Presence::Predicate) {
         return Ok(value);
     }
     let condition = binder.require(value, Type::BOOL, "WHERE")?;

@@ -8,7 +8,7 @@
 use std::cell::RefCell;
 use std::collections::BTreeSet;
 
-use shardline_value::{Result, Type, Value, key, row};
+use shardline_value::{Result, Value, key, row};
 
 use super::Database;
 use crate::bind;
@@ -70,7 +70,7 @@ impl Relation {
         // An index may use a generated column, and its expressions are needed only if its condition holds.
         derived.sort_by_key(|&(position, _)| match table.columns[position].presence {
             Presence::Visible => 0,
-            Presence::Condition => 1,
+            Presence::Condition | Presence::Predicate => 1,
             _ => 2,
         });
         let (mut checks, mut with_bound) = (checks.collect::<Result<Vec<_>>>()?, table.clone());
@@ -138,10 +138,8 @@ impl Relation {
         self.table.columns.len()
     }
 
-    /// Whether an escrow claim could change a column, as far as its definition tells.
     pub fn is_counter(&self, column: usize) -> bool {
-        let ty = self.table.columns[column].ty;
-        (ty.is_integer() || ty.base() == Type::NUMERIC) && !self.table.key.contains(&column)
+        self.table.is_counter(column)
     }
 
     pub fn reads_counters(&self, scan: &Scan) -> bool {

@@ -1,7 +1,7 @@
 //! How the catalog shows the options that PostgreSQL lacks: as comments, which `pg_dump` copies out
 //! and a restore reads back.
 
-use super::{BucketWidth, Distribution, Publication, Schema, Table};
+use super::{BucketWidth, Distribution, Index, IndexKind, Placement, Publication, Schema, Table};
 
 pub const DISTRIBUTION: &str = "n_distinct=0 /* shardline: ";
 pub const REFERENCE: &str = "reference table";
@@ -16,6 +16,25 @@ pub fn distribution_hint(distribution: Distribution) -> String {
         }
         Distribution::By(_, width) => format!("{DISTRIBUTION}{BUCKETS}{} */", width.units()),
     }
+}
+
+fn placement_comment(placement: Placement) -> String {
+    format!(" /* shardline: {} index */ ", placement.name())
+}
+
+/// What precedes `USING` in an index's definition. A dump makes foreign keys after indexes, so a
+/// placement that follows from one is spelt out.
+pub fn placement_hint(schema: &Schema, table: &Table, index: &Index) -> String {
+    match index.kind {
+        IndexKind::Placed(Placement::Local) if schema.is_local_by_type(table, index) => " ".into(),
+        IndexKind::Placed(placement) => placement_comment(placement),
+        _ => " ".into(),
+    }
+}
+
+/// Takes the text between a statement's `USING` and the token before it.
+pub fn hinted_placement(gap: &str) -> Option<Placement> {
+    [Placement::Local, Placement::Global].into_iter().find(|&it| gap == placement_comment(it))
 }
 
 const EXPIRY: &str = "n_distinct_inherited=0 /* shardline: ttl_expiration_expression ";

@@ -17,28 +17,33 @@ pub type KeyHashes = BTreeMap<Space, KeyHash>;
 #[derive(Clone)]
 pub struct KeyHash {
     table: Rc<Table>,
-    /// The first column of an index. None for the table's own rows.
-    indexed: Option<usize>,
+    /// The position of an index. None for the table's own rows.
+    index: Option<usize>,
 }
 
 impl KeyHash {
     pub fn all_in(catalog: &shardline_store::Rows) -> KeyHashes {
         let mut all = KeyHashes::new();
         for table in Schema::all_tables(catalog).filter(|it| !it.is_reference()).map(Rc::new) {
-            let indexes = table.indexes.iter().filter_map(|it| Some((it.space?, it.columns[0])));
-            let indexes = indexes.map(|(space, column)| (space, Some(column)));
-            for (space, indexed) in indexes.chain([(table.space, None)]) {
-                all.insert(space, KeyHash { table: table.clone(), indexed });
+            let indexes = table.indexes.iter().enumerate();
+            let indexes = indexes.filter_map(|(at, it)| Some((it.space?, Some(at))));
+            for (space, index) in indexes.chain([(table.space, None)]) {
+                all.insert(space, KeyHash { table: table.clone(), index });
             }
         }
         all
     }
 
-    pub fn of(&self, key: &[u8]) -> u64 {
-        match self.indexed {
-            Some(column) => self.table.hash_of_column(column, key),
-            None => self.table.hash_of_key(key).expect("the table is distributed"),
+    pub fn of(&self, mut key: &[u8]) -> u64 {
+        let table = &self.table;
+        if let Some(index) = self.index.map(|at| &table.indexes[at]) {
+            if !index.is_local() {
+                return table.hash_of_column(index.columns[0], key);
+            }
+            // Its entries may repeat, so each ends with the key of its row.
+            index.columns.iter().for_each(|&column| key::skip(&mut key, table.columns[column].ty));
         }
+        table.hash_of_key(key).expect("the table is distributed")
     }
 }
 

@@ -7,7 +7,7 @@ use serde::{Deserialize, Serialize};
 use shardline_store::Space;
 use shardline_value::{Result, Type, Value};
 
-use super::{BucketWidth, Definition, Oid, PartitionOf, Partitioning, Unit, View};
+use super::{BucketWidth, Definition, Oid, PartitionOf, Partitioning, Placement, Unit, View};
 use crate::{Column, error};
 
 #[derive(Clone, Debug, Deserialize, Serialize)]
@@ -99,7 +99,10 @@ pub enum Presence {
     /// Kept equal to an index's expression.
     Derived,
     /// The same for an index's `WHERE`, but NULL where that is false.
+    /// Those rows have entries too.
     Condition,
+    /// As `Condition`, for an index that holds only the rows in which it is true. Since cluster version 4.
+    Predicate,
 }
 
 #[derive(Clone, Debug, Deserialize, Serialize)]
@@ -113,7 +116,7 @@ pub struct Index {
     /// For `NULLS NOT DISTINCT`, how many of the first columns have NULLs that count as equal.
     pub clashing_nulls: usize,
     pub columns: Vec<usize>,
-    /// Where its entries are, distributed by its first column. `None` if it is the table's own key.
+    /// Where its entries are. `None` if it is the table's own key.
     pub space: Option<Space>,
     /// How each element was declared. None of it changes an answer, so it is only shown.
     pub options: Vec<ElementOptions>,
@@ -138,7 +141,16 @@ pub enum IndexKind {
     PrimaryKey,
     UniqueConstraint,
     Unique,
+    /// Not unique, and global because nothing has spoken against that. See [`super::Placement`].
     Plain,
+    /// Not unique. Since cluster version 4.
+    Placed(Placement),
+}
+
+impl IndexKind {
+    pub fn allows_duplicates(self) -> bool {
+        matches!(self, IndexKind::Plain | IndexKind::Placed(_))
+    }
 }
 
 #[derive(Clone, Debug, Deserialize, Serialize)]
@@ -233,7 +245,12 @@ impl Attribute {
     }
 
     pub fn is_derived(&self) -> bool {
-        matches!(self.presence, Presence::Derived | Presence::Condition)
+        self.presence == Presence::Derived || self.is_condition()
+    }
+
+    /// Whether it stands for the `WHERE` of an index.
+    pub fn is_condition(&self) -> bool {
+        matches!(self.presence, Presence::Condition | Presence::Predicate)
     }
 
     pub fn index_expression(&self) -> Option<&Definition> {
@@ -265,7 +282,11 @@ impl ForeignKey {
 impl Index {
     /// Whether it is unique at every moment. The entries of a deferrable one may repeat.
     pub fn is_unique(&self) -> bool {
-        self.kind != IndexKind::Plain && !self.is_deferrable()
+        !self.kind.allows_duplicates() && !self.is_deferrable()
+    }
+
+    pub fn is_local(&self) -> bool {
+        self.kind == IndexKind::Placed(Placement::Local)
     }
 
     pub fn is_deferrable(&self) -> bool {
@@ -387,6 +408,12 @@ impl Table {
             || self.bucket_width(column) != BucketWidth::ONE
     }
 
+    /// Whether an escrow claim could change a column, as far as its definition tells.
+    pub fn is_counter(&self, column: usize) -> bool {
+        let ty = self.columns[column].ty;
+        (ty.is_integer() || ty.base() == Type::NUMERIC) && !self.key.contains(&column)
+    }
+
     pub fn is_reference(&self) -> bool {
         self.distribution == Distribution::Reference
     }
@@ -420,11 +447,18 @@ impl Table {
     /// The columns that an index was defined with, and the one that stands for its `WHERE`.
     pub fn index_parts<'i>(&self, index: &'i Index) -> (&'i [usize], Option<usize>) {
         match &index.columns[..] {
-            [rest @ .., last] if self.columns[*last].presence == Presence::Condition => {
-                (rest, Some(*last))
-            }
+            [rest @ .., last] if self.columns[*last].is_condition() => (rest, Some(*last)),
             all => (all, None),
         }
+    }
+
+    /// The column that is true in the rows that an index holds, unless it holds them all.
+    pub fn predicate_column(&self, index: &Index) -> Option<usize> {
+        index.columns.last().copied().filter(|&it| self.columns[it].presence == Presence::Predicate)
+    }
+
+    pub fn has_entry(&self, index: &Index, row: &[Value]) -> bool {
+        self.predicate_column(index).is_none_or(|column| !row[column].is_null())
     }
 
     pub fn row_id(&self) -> Option<usize> {
@@ -437,14 +471,13 @@ impl Table {
 
     /// Whether an index keeps each entry on the same partition as its row.
     pub fn is_beside_rows(&self, index: &Index) -> bool {
-        index.space.is_none()
-            || self.distribution_column().is_none_or(|column| column == index.columns[0])
+        self.routing_column(index) == self.distribution_column()
     }
 
     /// The column whose value tells which partition to ask about a key of this index.
     pub fn routing_column(&self, index: &Index) -> Option<usize> {
         let column = self.distribution_column()?;
-        Some(if index.space.is_some() { index.columns[0] } else { column })
+        Some(if index.space.is_some() && !index.is_local() { index.columns[0] } else { column })
     }
 
     pub fn spaces(&self) -> impl Iterator<Item = Space> {

@@ -6,6 +6,7 @@
 use shardline_store::Mode;
 use shardline_value::{Cast, Coercion, Numeric, Result, Type};
 
+use super::partial::meets_predicate;
 use super::{Action, Comparison, Expr, Op, Operator, Plan, Scan, Slots, Subquery, SubqueryKind};
 use crate::cache::{Database, Relation};
 
@@ -13,15 +14,19 @@ use crate::cache::{Database, Relation};
 pub fn restricted(relation: &Relation, scan: &Scan, mut conditions: Vec<Expr>) -> Plan {
     // An index on an expression is one on the hidden column that equals it.
     let is_kept = |column: usize| {
-        let needed = relation.condition_of(column).map(|it| relation.predicate(it));
         let mut unfinished = relation.table.indexes.iter().filter(|index| !index.is_valid);
         !unfinished.any(|index| index.columns.contains(&column))
             && !relation.may_be_stale(column)
-            && needed.unwrap_or_default().iter().all(|condition| conditions.contains(condition))
+            && relation
+                .condition_of(column)
+                .is_none_or(|it| meets_predicate(relation, &conditions, it))
     };
     for (column, derived) in Vec::from_iter(relation.derived.iter().filter(|(it, _)| is_kept(*it)))
     {
         conditions.iter_mut().for_each(|condition| condition.replace(derived, *column));
+        // The column is NULL outside a partial index, so it cannot also stand in for the predicate.
+        let is_tested = |it: &usize| relation.value_of(*it).contains(&|part| part == derived);
+        conditions.extend(relation.condition_of(*column).filter(is_tested).map(Expr::Column));
     }
     let scan = narrowed(relation, scan, conditions);
     let alternatives =

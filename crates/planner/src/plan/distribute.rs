@@ -5,8 +5,8 @@
 use shardline_value::Result;
 
 use super::{
-    Action, Aggregation, Escrow, Expr, Gather, Generator, Join, JoinKind, Operator, Order, Plan,
-    Route, Scan, SortKey, Stage, Write, only_draws,
+    Action, Aggregation, Escrow, Expr, Gather, Generator, Join, JoinKind, Obstacle, Operator,
+    Order, Plan, Route, Scan, SortKey, Stage, Write, only_draws,
 };
 use crate::cache::Database;
 use crate::catalog::{BucketWidth, Table};
@@ -151,9 +151,7 @@ fn scan_locus(scan: &Scan, table: &Table) -> Locus {
         // Such a lock is taken in the system partition.
         None if scan.locks_explicitly() => Locus::Coordinator,
         None => Locus::Anywhere,
-        Some(_) if scan.index.is_some_and(|i| !table.is_beside_rows(&table.indexes[i])) => {
-            Locus::Coordinator
-        }
+        Some(_) if scan.is_driven_by_coordinator(table) => Locus::Coordinator,
         Some(column) => Locus::Partitions {
             route: scan.route_by(table, column),
             key: vec![(column, table.bucket_width(column))],
@@ -294,6 +292,20 @@ fn join_locus(join: &Join, inputs: &[Placed]) -> Locus {
 fn place_write(database: &Database, mut write: Write, mut input: Placed) -> Result<Placed> {
     let relation = database.relation(write.table)?;
     let table = &relation.table;
+    write.obstacle = match write.action {
+        Action::Upsert(_) | Action::Update if !write.triggers.before.is_empty() => {
+            Some(Obstacle::Trigger)
+        }
+        Action::Update if write.leaves.is_some() || write.is_self_contained(table) => {
+            Some(Obstacle::NotByKey)
+        }
+        Action::Upsert(_) if !write.triggers.is_empty() => Some(Obstacle::Trigger),
+        Action::Upsert(_) if write.leaves.is_some() || write.is_self_contained(table) => {
+            Some(Obstacle::Upsert)
+        }
+        Action::Upsert(_) | Action::Update => Some(Obstacle::Indexed),
+        _ => None,
+    };
     if let (Action::Update, Operator::Scan(scan)) = (&write.action, &mut input.plan.operator)
         && scan.lists_keys(table)
         && write.triggers.before.is_empty()
@@ -305,7 +317,7 @@ fn place_write(database: &Database, mut write: Write, mut input: Placed) -> Resu
         let read: Vec<usize> =
             exprs.flat_map(Expr::columns).chain(write.returned.clone()).collect();
         scan.wanted = (0..relation.width()).map(|column| read.contains(&column)).collect();
-        write.escrow = Escrow::recognize(&relation, &write, &scan.conditions);
+        write.set_escrow(Escrow::recognize(&relation, &write, &scan.conditions));
         write.action = Action::UpdateInPlace;
     }
     // With outdated values, any other write may move an entry, or have to read the whole table.
@@ -335,7 +347,7 @@ fn place_write(database: &Database, mut write: Write, mut input: Placed) -> Resu
         && !table.indexes[arbiter].is_deferrable()
         && write.is_self_contained(table)
     {
-        write.escrow = Escrow::recognize(&relation, &write, &write.conditions);
+        write.set_escrow(Escrow::recognize(&relation, &write, &write.conditions));
     }
     let top = Plan::leaf(Operator::Write(Box::new(write)), input.plan.width);
     Ok(if is_with_rows { input.under(top, Some) } else { at_coordinator(top, vec![input]) })

@@ -3,24 +3,27 @@
 //! Such an update only adds to counters: integer or numeric columns that are in no key. Under an
 //! escrow lock the counters' values are uncertain, so all that depends on one must be claimed:
 //!
-//! - a `CHECK` or a guard that compares a changed counter with something else becomes a [`Limit`];
+//! - a `CHECK` or a guard that compares one changed counter with a fixed value becomes a [`Limit`];
+//! - one with several counters, or with `OR`, is a premise, whose claims depend on the row;
 //! - a counter that is only read is pinned to the value that was seen.
 //!
 //! Any other use of a changed counter, such as returning it, needs an exclusive lock.
 
 use serde::{Deserialize, Serialize};
+use shardline_value::Type;
 
 use super::{Comparison, Expr, Op, Write};
 use crate::cache::Relation;
+use crate::catalog::Table;
 
 #[derive(Clone, Debug, Deserialize, PartialEq, Serialize)]
 pub struct Escrow {
     /// The new value of each counter that changes.
     pub additions: Vec<Sum>,
     pub limits: Vec<Limit>,
-    /// Checks of other columns that the row may not pass, since they have not been validated.
+    /// Conditions on the row before the additions, which must not be false. They involve changed
+    /// counters only from cluster version 4 on.
     pub premises: Vec<Expr>,
-
     pub pinned: Vec<usize>,
 }
 
@@ -49,16 +52,52 @@ pub struct Limit {
     pub is_guard: bool,
 }
 
+/// Why an update needs an exclusive lock.
+#[derive(Clone, Debug, PartialEq)]
+pub enum Obstacle {
+    NotAnAddition(usize),
+    Returned(usize),
+    Guard,
+    Check(String),
+    NotByKey,
+    Indexed,
+    Trigger,
+    /// An upsert that is not of one row, by the table's key, in that row's partition.
+    Upsert,
+    OtherStatement,
+}
+
+impl Obstacle {
+    pub fn describe(&self, table: &Table) -> String {
+        let name = |column: &usize| &table.columns[*column].name;
+        match self {
+            Obstacle::NotAnAddition(it) => format!("it does not just add to {}", name(it)),
+            Obstacle::Returned(it) => format!("the new value of {} is read", name(it)),
+            Obstacle::Guard => "its WHERE does more than compare sums".into(),
+            Obstacle::Check(it) if it.is_empty() => "it changes the partition key".into(),
+            Obstacle::Check(it) => format!("check {it} does more than compare sums"),
+            Obstacle::NotByKey => "its rows are not named by key".into(),
+            Obstacle::Indexed => "it changes a key, an index or a generated column".into(),
+            Obstacle::Trigger => "a trigger or a function must see each row".into(),
+            Obstacle::Upsert => "it concerns more than one row by its primary key".into(),
+            Obstacle::OtherStatement => "its function also reads or sets the value".into(),
+        }
+    }
+}
+
 impl Escrow {
     /// For a self-contained update of rows that are named by key, and that must pass the `guards`.
-    pub fn recognize(relation: &Relation, write: &Write, guards: &[Expr]) -> Option<Escrow> {
+    pub fn recognize(
+        relation: &Relation,
+        write: &Write,
+        guards: &[Expr],
+    ) -> Result<Escrow, Obstacle> {
         let is_fixed = |expr: &Expr| expr.is_movable() && !write.assigns_any(&expr.columns());
+        // An upsert also reads the row that it would have inserted, which is nobody else's business.
+        let is_counter = |column: usize| column < relation.width() && relation.is_counter(column);
         let mut escrow =
             Escrow { additions: vec![], limits: vec![], premises: vec![], pinned: vec![] };
-        let mut read = write.returned.clone();
-        if write.assigns_any(&read) {
-            return None;
-        }
+        let (mut read, mut new_values) = (write.returned.clone(), Vec::new());
         for (column, value) in &write.assignments {
             // Casting to the column's type changes nothing, as long as the sum is within its range.
             let ty = relation.table.columns[*column].ty;
@@ -66,43 +105,115 @@ impl Escrow {
                 Expr::Apply(Op::Cast(cast), sum) if cast.target() == ty => &sum[0],
                 sum => sum,
             };
-            let sum = as_sum(uncast, &is_fixed)?;
-            let negates = sum.steps.iter().any(|(step, _)| *step == Step::SubtractFrom);
-            if sum.column != *column || negates || !relation.is_counter(*column) {
-                return None;
+            let sum = as_sum(uncast, &is_fixed).filter(|sum| {
+                let negates = sum.steps.iter().any(|(step, _)| *step == Step::SubtractFrom);
+                sum.column == *column && !negates && is_counter(*column)
+            });
+            escrow.additions.push(sum.ok_or(Obstacle::NotAnAddition(*column))?);
+            if write.returned.contains(column) {
+                return Err(Obstacle::Returned(*column));
             }
             read.extend(value.columns());
-            escrow.additions.push(sum);
+            new_values.push((*column, uncast));
         }
-        let guards = guards.iter().map(|guard| (guard.clone(), true));
-        let checks = relation.checks.iter().cloned().flat_map(Expr::into_conjuncts);
-        for (condition, is_guard) in guards.chain(checks.map(|check| (check, false))) {
-            if !is_fixed(&condition) {
-                escrow.limits.push(as_limit(&condition, is_guard, &is_fixed)?);
-            } else if !is_guard {
-                continue;
+        read.extend(guards.iter().filter(|it| is_fixed(it)).flat_map(Expr::columns));
+        let new_value = |column| {
+            let changed = new_values.iter().find(|it| it.0 == column);
+            changed.map_or(Expr::Column(column), |it| it.1.clone())
+        };
+        let mut require = |condition: Expr, is_guard: bool| {
+            let counters = condition.columns().into_iter().filter(|&it| is_counter(it)).count();
+            let is_premise = is_claimable(&condition, &is_fixed);
+            match as_limit(&condition, is_guard, &is_fixed) {
+                Some(limit) if !is_fixed(&condition) && (counters == 1 || !is_premise) => {
+                    read.extend(condition.columns());
+                    escrow.limits.push(limit);
+                }
+                _ if !is_premise => return false,
+                _ if is_guard => escrow.premises.push(condition),
+                _ => escrow.premises.push(condition.with_columns(new_value)),
             }
-            read.extend(condition.columns());
+            true
+        };
+        if !guards.iter().all(|guard| is_fixed(guard) || require(guard.clone(), true)) {
+            return Err(Obstacle::Guard);
         }
         for (condition, check) in relation.checks.iter().zip(&relation.table.checks) {
-            let parts = condition.clone().into_conjuncts().into_iter();
-            let may_be_broken = |part: &Expr| !check.is_valid || !part.is_immutable();
-            escrow.premises.extend(parts.filter(|part| may_be_broken(part) && is_fixed(part)));
+            let still_holds = |part: &Expr| check.is_valid && part.is_immutable() && is_fixed(part);
+            let mut parts = condition.clone().into_conjuncts().into_iter();
+            if !parts.all(|part| still_holds(&part) || require(part, false)) {
+                return Err(Obstacle::Check(check.name.clone()));
+            }
         }
-        read.extend(escrow.premises.iter().flat_map(Expr::columns));
         read.sort_unstable();
         read.dedup();
-        // An upsert also reads the row that it would have inserted, which is nobody else's business.
-        read.retain(|&c| {
-            c < relation.width() && relation.is_counter(c) && !write.assigns_any(&[c])
-        });
-        let is_changed = |limit: &Limit| write.assigns_any(&[limit.sum.column]);
-        escrow.limits.iter().all(is_changed).then_some(Escrow { pinned: read, ..escrow })
+        read.retain(|&column| is_counter(column) && !write.assigns_any(&[column]));
+        Ok(Escrow { pinned: read, ..escrow })
+    }
+
+    /// That release claims nothing for a premise. So it gets limits and pins, or else no escrow.
+    pub(super) fn for_release_0_3(mut self, table: &Table) -> Option<Escrow> {
+        let changed = Vec::from_iter(self.columns());
+        let is_fixed = |expr: &Expr| expr.uses_only(|column| !changed.contains(&column));
+        for premise in std::mem::take(&mut self.premises) {
+            let others = premise.columns().into_iter().filter(|it| !changed.contains(it));
+            self.pinned
+                .extend(others.filter(|&it| it < table.columns.len() && table.is_counter(it)));
+            match is_fixed(&premise) {
+                true => self.premises.push(premise),
+                false => self.limits.push(as_limit(&premise, true, &is_fixed)?),
+            }
+        }
+        Some(self)
     }
 
     pub fn columns(&self) -> impl Iterator<Item = usize> {
         self.additions.iter().map(|sum| sum.column)
     }
+}
+
+/// Whether bounds on the changed counters can keep a condition as it is.
+fn is_claimable(condition: &Expr, is_fixed: &impl Fn(&Expr) -> bool) -> bool {
+    match condition {
+        _ if is_fixed(condition) => true,
+        Expr::Apply(Op::And | Op::Or | Op::Not | Op::Case, parts) => {
+            parts.iter().all(|part| is_claimable(part, is_fixed))
+        }
+        Expr::Apply(Op::Compare(_), sides) => sides.iter().all(|side| is_linear(side, is_fixed)),
+        Expr::Apply(Op::IsNull, tested) => tested[0].as_column().is_some(),
+        _ => false,
+    }
+}
+
+fn is_linear(expr: &Expr, is_fixed: &impl Fn(&Expr) -> bool) -> bool {
+    match expr {
+        Expr::Apply(..) if is_fixed(expr) => true,
+        Expr::Apply(..) => {
+            summands(expr).is_some_and(|mut all| all.all(|it| is_linear(it.0, is_fixed)))
+        }
+        _ => true,
+    }
+}
+
+/// What an operation adds up, if that is all it does: each operand, and whether it is subtracted.
+pub fn summands(expr: &Expr) -> Option<impl Iterator<Item = (&Expr, bool)>> {
+    let Expr::Apply(op, operands) = expr else { return None };
+    let signs: &[bool] = match (op, &operands[..]) {
+        (Op::Function(it), [_, _]) if it.name() == "+" => &[false, false],
+        (Op::Function(it), [_, _]) if it.name() == "-" => &[false, true],
+        (Op::Function(it), [_]) if it.name() == "-" => &[true],
+        (Op::Cast(it), _)
+            if it.source().is_integer() && [Type::INT8, Type::NUMERIC].contains(&it.target()) =>
+        {
+            &[false]
+        }
+        // No claim changes whether a counter is NULL.
+        (Op::Coalesce, [Expr::Column(_), others @ ..]) if others.iter().all(Expr::is_steady) => {
+            &[false]
+        }
+        _ => return None,
+    };
+    Some(operands.iter().zip(signs.iter().copied()))
 }
 
 fn as_limit(condition: &Expr, is_guard: bool, is_fixed: &impl Fn(&Expr) -> bool) -> Option<Limit> {

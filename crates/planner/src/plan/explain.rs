@@ -4,10 +4,11 @@ use serde::{Deserialize, Serialize};
 use shardline_store::Mode;
 
 use super::{
-    Action, Expr, Intent, Op, Operator, Plan, Reach, Route, Scan, Slot, Slots, Stage, Wait, Write,
+    Action, Expr, Intent, Obstacle, Op, Operator, Plan, Reach, Route, Scan, Slot, Slots, Stage,
+    Wait, Write,
 };
 use crate::cache::Database;
-use crate::catalog::FunctionId;
+use crate::catalog::{FunctionId, Operation};
 use crate::system;
 
 #[derive(Clone, Debug, Deserialize, PartialEq, Serialize)]
@@ -39,6 +40,14 @@ pub fn explain(database: &Database, plan: &Plan) -> Vec<Line> {
     explainer.lines
 }
 
+fn unmeasured(plan: &Plan) -> &Plan {
+    if matches!(plan.operator, Operator::Measure(_)) { &plan.inputs[0] } else { plan }
+}
+
+fn is_fallback(plan: &Plan) -> bool {
+    super::partial::is_fallback(unmeasured(plan))
+}
+
 struct Explainer<'a> {
     database: &'a Database,
     lines: Vec<Line>,
@@ -63,6 +72,9 @@ impl Explainer<'_> {
         self.line(depth, &text);
         match &plan.operator {
             Operator::Write(write) if write.action == Action::UpdateInPlace => {}
+            Operator::Append if plan.inputs.last().is_some_and(is_fallback) => {
+                plan.inputs.iter().for_each(|it| self.plan(&unmeasured(it).inputs[0], depth + 1))
+            }
             _ => plan.inputs.iter().for_each(|input| self.plan(input, depth + 1)),
         }
         plan.operator.exprs().into_iter().for_each(|expr| self.expr(expr, depth + 1));
@@ -145,6 +157,9 @@ impl Explainer<'_> {
             Operator::Guard(_) => "Prune Partition",
             Operator::Project(_) => "Project",
             Operator::Distinct(_) => "Distinct",
+            Operator::Append if plan.inputs.last().is_some_and(is_fallback) => {
+                "Choose (the first input if the values imply its index's predicate)"
+            }
             Operator::Append => "Append",
             Operator::Intersect { .. } => "Intersect",
             Operator::Except { .. } => "Except",
@@ -180,7 +195,13 @@ impl Explainer<'_> {
             },
             Mode::Escrow | Mode::Exclusive => format!("exclusive, on the {extent}"),
         };
-        format!("{method} on {}{by} (lock: {lock})", table.name)
+        let placement = match scan.index.map(|index| &table.indexes[index]) {
+            Some(index) if !table.is_beside_rows(index) => " (index: global)",
+            Some(_) if scan.is_driven_by_coordinator(table) => " (index: local, shards: all)",
+            Some(_) if !table.is_reference() => " (index: local)",
+            _ => "",
+        };
+        format!("{method} on {}{by} (lock: {lock}){placement}", table.name)
     }
 
     fn write(&self, write: &Write) -> String {
@@ -193,6 +214,10 @@ impl Explainer<'_> {
         };
         let lock = if write.escrow.is_some() { "escrow" } else { "exclusive" };
         let lock = if table.is_reference() { "exclusive, on all shards" } else { lock };
-        format!("{verb} on {} (lock: {lock})", table.name)
+        let is_watched = write.operations().contains(&Operation::Update) && write.escrow.is_none();
+        let obstacle = write.obstacle.clone().or(is_watched.then_some(Obstacle::Trigger));
+        let reason = obstacle.filter(|_| !table.is_reference());
+        let reason = reason.map(|it| format!(" (no escrow: {})", it.describe(table)));
+        format!("{verb} on {} (lock: {lock}){}", table.name, reason.unwrap_or_default())
     }
 }

@@ -216,7 +216,7 @@ impl Footprint {
         for (position, input) in inputs.iter().enumerate() {
             let scattered = self.scatters;
             self.add_operator(database, input, is_sent);
-            if is_narrowed && position == 1 {
+            if is_narrowed && position == 1 || super::partial::is_fallback(input) {
                 self.scatters = scattered;
             }
         }

@@ -117,6 +117,9 @@ impl Gather {
                     && matches!(scan.intent, Intent::KeyShare | Intent::Table)
                 {
                     scan.intent = Intent::Read;
+                } else if let Operator::Write(write) = &mut plan.operator {
+                    let table = &schema.tables[&write.table];
+                    write.escrow = write.escrow.take().and_then(|it| it.for_release_0_3(table));
                 }
             });
         }

@@ -7,7 +7,7 @@
 
 use shardline_store::Mode;
 
-use super::{Action, Expr, Intent, KeyPart, Operator, Plan};
+use super::{Action, Expr, Intent, KeyPart, Obstacle, Operator, Plan};
 use crate::catalog::{Oid, Schema};
 
 /// One statement's use of a row that it names by key.
@@ -73,7 +73,10 @@ pub fn fit_locks(schema: &Schema, plan: &mut Plan, touches: &[Touch]) {
         touch.as_ref().is_some_and(|own| touches.iter().any(|other| own.clashes_with(other)));
     match &mut plan.operator {
         Operator::Scan(scan) if clashes && scan.mode == Mode::Shared => scan.intent = Intent::Write,
-        Operator::Write(write) if clashes => write.escrow = None,
+        Operator::Write(write) if clashes && write.escrow.is_some() => {
+            write.set_escrow(Err(Obstacle::OtherStatement))
+        }
+        Operator::Write(_) if clashes => {}
         _ => plan.inputs.iter_mut().for_each(|input| fit_locks(schema, input, touches)),
     }
 }

@@ -20,11 +20,13 @@ mod explain;
 mod expr;
 mod footprint;
 mod gather;
+mod implication;
 mod join_order;
 mod ledger;
 mod locking;
 mod naming;
 mod page;
+mod partial;
 mod partitions;
 mod prune;
 mod pushdown;
@@ -43,12 +45,13 @@ pub use command::{
     calls_change_rows, calls_watch_writes, may_run_early, only_draws, only_reads, tables_changed,
     tables_used,
 };
-pub use escrow::{Escrow, Limit, Step, Sum};
+pub use escrow::{Escrow, Limit, Obstacle, Step, Sum, summands};
 pub use eval::{Evaluator, Lazy};
 pub use explain::{Line, analyzed, explain};
 pub use expr::*;
 pub use footprint::{Footprint, Reach, SessionUse, Stake};
 pub use gather::{Credit, Gather, Parcel, Piece, Route};
+pub use implication::implies;
 pub use locking::fit_locks;
 pub use naming::{Naming, PieceDigest};
 pub use page::{Top, Walk};
@@ -596,6 +599,7 @@ pub fn optimize(database: &Database, slots: &mut Slots, mut plan: Plan) -> Resul
 fn optimize_query(database: &Database, slots: &mut Slots, plan: Plan) -> Result<Plan> {
     let mut plan = pushdown::push_down(database, slots, plan);
     access_path::find_key_first(database, slots, &mut plan)?;
+    partial::choose_at_run_time(database, &mut plan);
     optimize_subqueries(database, slots, &mut plan)?;
     let everything = vec![true; plan.width];
     prune::prune(&mut plan, everything);

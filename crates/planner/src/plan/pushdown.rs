@@ -73,21 +73,9 @@ impl Pusher<'_> {
         if let Operator::Order(order) = &plan.operator
             && order.can_be_shared_out()
         {
-            self.prefer_order(&mut plan.inputs[0], &order.keys);
+            prefer_order(self.database, &mut plan.inputs[0], &order.keys);
         }
         plan.filter(conditions)
-    }
-
-    fn prefer_order(&self, plan: &mut Plan, keys: &[SortKey]) {
-        match &mut plan.operator {
-            Operator::Scan(scan) if let Ok(relation) = self.database.relation(scan.table) => {
-                scan.prefer_order(&relation, keys)
-            }
-            Operator::Project(exprs) if let Some(keys) = keys_below(exprs, keys) => {
-                self.prefer_order(&mut plan.inputs[0], &keys);
-            }
-            _ => {}
-        }
     }
 
     fn filter(&mut self, input: Plan, movable: Vec<Expr>, mut fixed: Vec<Expr>) -> Plan {
@@ -169,6 +157,18 @@ impl Pusher<'_> {
             (Operator::Join(_), [left, _, narrowed]) => self.cost(left).max(self.cost(narrowed)),
             (_, inputs) => inputs.iter().map(|input| self.cost(input)).max().unwrap_or(0),
         }
+    }
+}
+
+pub(super) fn prefer_order(database: &Database, plan: &mut Plan, keys: &[SortKey]) {
+    match &mut plan.operator {
+        Operator::Scan(scan) if let Ok(relation) = database.relation(scan.table) => {
+            scan.prefer_order(&relation, keys)
+        }
+        Operator::Project(exprs) if let Some(keys) = keys_below(exprs, keys) => {
+            prefer_order(database, &mut plan.inputs[0], &keys);
+        }
+        _ => {}
     }
 }
 

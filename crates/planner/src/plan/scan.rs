@@ -1,9 +1,10 @@
 //! Reading a table: which keys its conditions name, in the table's own order or in an index's.
 
 use serde::{Deserialize, Serialize};
-use shardline_store::Mode;
+use shardline_store::{Mode, Space};
 
-use super::{Bound, Comparison, Expr, Op, Operator, Plan, Route, SortKey, ValueRange};
+use super::partial::meets_predicate;
+use super::{Bound, Comparison, Expr, Op, Operator, Plan, Route, SortKey, ValueRange, implies};
 use crate::cache::Relation;
 use crate::catalog::{BucketWidth, Oid, Table};
 
@@ -139,6 +140,10 @@ impl Scan {
         self.index.map_or(&table.key, |index| &table.indexes[index].columns)
     }
 
+    pub fn space(&self, table: &Table) -> Space {
+        self.index.and_then(|index| table.indexes[index].space).unwrap_or(table.space)
+    }
+
     pub fn wanted_columns(&self) -> impl Iterator<Item = usize> + Clone {
         (0..self.wanted.len()).filter(|&column| self.wanted[column])
     }
@@ -160,6 +165,18 @@ impl Scan {
             let is_whole = self.prefix.len() == index.columns.len() && self.has_one_prefix();
             is_whole && index.is_unique() && !table.is_beside_rows(index)
         })
+    }
+
+    /// Whether its coordinator reads the entries, and then fetches the rows. A locking clause does so
+    /// through a local index too: it then locks rows in their order, and none beyond its `LIMIT`.
+    pub fn is_driven_by_coordinator(&self, table: &Table) -> bool {
+        let Some(index) = self.index.map(|index| &table.indexes[index]) else { return false };
+        let scatters = |column| self.route_by(table, column) == Route::All;
+        !table.is_beside_rows(index)
+            || index.is_local()
+                && self.wait != Wait::Skip
+                && self.declared_lock().is_some()
+                && table.distribution_column().is_some_and(scatters)
     }
 
     /// Whether it finds rows otherwise than by whole unique keys.
@@ -198,8 +215,20 @@ impl Scan {
                         && comparison != Comparison::NotEqual
                         && value.is_steady()
                 };
-                self.prefix.is_empty()
-                    && scan.conditions.iter().all(|it| it.readings().any(is_bound))
+                let index = scan.index.map(|index| &table.indexes[index]);
+                let predicate = index.and_then(|index| table.predicate_column(index));
+                let is_met = |it: &Expr| {
+                    it.readings().any(is_bound)
+                        || predicate.is_some_and(|column| {
+                            scan.conditions.contains(&Expr::Column(column))
+                                || implies(&relation.predicate(column), std::slice::from_ref(it))
+                        })
+                };
+                // Those of a local index are at hand, so that is no worse than a full scan.
+                let is_cheap = self.cost(table) == WHOLE_TABLE
+                    && index.is_some_and(|it| it.is_local())
+                    && !scan.is_driven_by_coordinator(table);
+                self.prefix.is_empty() && (is_cheap || scan.conditions.iter().all(is_met))
             }
             false => scan.cost(table) <= self.cost(table) + 1,
         };
@@ -219,8 +248,11 @@ impl Scan {
                 && index.is_valid
                 && self.partition.is_none()
                 && !relation.is_outdated(index)
+                && table
+                    .predicate_column(index)
+                    .is_none_or(|it| meets_predicate(relation, &conditions, it))
         });
-        let keys = [None].into_iter().chain(indexes.map(|(position, _)| Some(position)));
+        let keys = [None].into_iter().chain(Vec::from_iter(indexes.map(|(at, _)| Some(at))));
         keys.map(move |index| self.by(table, index, conditions.clone()))
     }
 
@@ -260,15 +292,29 @@ impl Scan {
         let index = self.index.map(|index| &table.indexes[index]);
         let bounds = usize::from(self.low.is_some()) + usize::from(self.high.is_some());
         let is_whole_key = self.prefix.len() == self.key_columns(table).len();
+        let is_local = index.is_some_and(|index| index.is_local());
+        let is_partial = index.is_some_and(|index| table.predicate_column(index).is_some());
         // Fetching rows one by one pays only if they are likely to be few.
         let detour = usize::from(index.is_some());
         if is_whole_key && index.is_none_or(|index| index.is_unique()) {
             detour + 2 * usize::from(!self.has_one_prefix())
         } else if !self.prefix.is_empty() {
-            WHOLE_TABLE / 2 - 10 * self.prefix.len().min(32) - 2 * bounds + detour
+            // A local index begins with a common value, and is in every partition.
+            let named = &self.key_columns(table)[..self.prefix.len()];
+            let scatters =
+                is_local && table.distribution_column().is_some_and(|it| !named.contains(&it));
+            let (most, step) =
+                if scatters { (WHOLE_TABLE * 9 / 10, 8) } else { (WHOLE_TABLE / 2, 10) };
+            most - step * self.prefix.len().min(32) - 2 * bounds + detour - usize::from(is_partial)
         } else {
-            WHOLE_TABLE - 2 * bounds + 3 * detour
+            let detour = if is_local { detour } else { 3 * detour };
+            WHOLE_TABLE - 2 * bounds + detour - 4 * usize::from(is_partial)
         }
+    }
+
+    /// Whether it names a value that few rows are likely to have.
+    pub fn is_selective(&self, table: &Table) -> bool {
+        self.cost(table) <= WHOLE_TABLE / 2
     }
 
     /// The partitions that may hold rows with the values that the conditions give to `column`.
@@ -322,7 +368,8 @@ impl Scan {
         let index = self.index.map(|index| &table.indexes[index]);
         let tail = index.map_or(&[][..], |_| &table.key);
         let mut rest = [&self.key_columns(table)[self.prefix.len()..], tail].concat();
-        rest.retain(|column| !named.contains(column));
+        let always_true = index.and_then(|index| table.predicate_column(index));
+        rest.retain(|&column| !named.contains(&column) && Some(column) != always_true);
         let follows = |(key, &column): (&SortKey, &usize)| {
             key.column == column
                 && key.is_descending == first.is_descending
@@ -331,7 +378,12 @@ impl Scan {
         // Any other scan of an index locks and fetches all its range before it yields a row.
         let can_stop = match self.wait {
             _ if index.is_none() => true,
-            Wait::Skip => !self.prefix.is_empty(),
+            Wait::Skip => {
+                !self.prefix.is_empty()
+                    || index.is_some_and(|it| {
+                        it.is_local() && Some(it.columns[0]) != table.distribution_column()
+                    })
+            }
             Wait::Block | Wait::Fail => is_limited && !table.is_reference(),
         };
         let is_ordered = can_stop

@@ -2,7 +2,7 @@
 
 use serde::{Deserialize, Serialize};
 
-use super::{Credit, Escrow, Expr, RowTriggers};
+use super::{Credit, Escrow, Expr, Obstacle, RowTriggers};
 use crate::cache::Database;
 use crate::catalog::{Deferral, ForeignKey, Oid, Operation, Schema, Table};
 
@@ -33,6 +33,9 @@ pub struct Write {
     pub tells_updates: bool,
     /// For an update in place or an upsert, how to make it if it commutes.
     pub escrow: Option<Escrow>,
+    /// Why it does not, for `EXPLAIN`.
+    #[serde(skip)]
+    pub obstacle: Option<Obstacle>,
     #[serde(skip)]
     pub credit: Credit,
     /// More indexes in which an upsert looks for a clash, in turn. Such a write is never sent to a partition.
@@ -82,9 +85,14 @@ impl Write {
             tells_updates: false,
             triggers: RowTriggers::default(),
             escrow: None,
+            obstacle: None,
             credit,
             later_arbiters: Vec::new(),
         }
+    }
+
+    pub(super) fn set_escrow(&mut self, escrow: Result<Escrow, Obstacle>) {
+        (self.obstacle, self.escrow) = (escrow.as_ref().err().cloned(), escrow.ok());
     }
 
     /// Itself, and the writes that it may hand rows to.

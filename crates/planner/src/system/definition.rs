@@ -170,8 +170,8 @@ pub fn of_index(schema: &Schema, table: &Table, index: &Index, is_pretty: bool) 
     };
     let condition = condition.map(|column| of_element(schema, &table.columns[column]));
     format!(
-        "CREATE {}INDEX {} ON {}{} USING {} ({}){}{}",
-        if index.kind != IndexKind::Plain { "UNIQUE " } else { "" },
+        "CREATE {}INDEX {} ON {}{}{}USING {} ({}){}{}",
+        if !index.kind.allows_duplicates() { "UNIQUE " } else { "" },
         quote_identifier(&index.name),
         if table.partitioning.is_some() { "ONLY " } else { "" },
         if !is_pretty {
@@ -179,6 +179,7 @@ pub fn of_index(schema: &Schema, table: &Table, index: &Index, is_pretty: bool) 
         } else {
             schema.show(table.id)
         },
+        crate::catalog::hint::placement_hint(schema, table, index),
         index.method,
         columns.iter().enumerate().map(element).collect::<Vec<_>>().join(", "),
         of_included(table, index) + of_nulls(index),

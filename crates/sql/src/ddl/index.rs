@@ -2,7 +2,7 @@
 //!
 //! An index holds only columns. For an expression, the table gets a hidden column that every write
 //! keeps equal to it. For a `WHERE`, it gets one that is NULL unless the condition holds, as the
-//! index's last column: the other rows then have entries too, but NULLs never clash.
+//! index's last column.
 
 use pg_raw_parse::Node;
 use pg_raw_parse::nodes::{IndexElem, IndexStmt};
@@ -38,10 +38,11 @@ impl Editor<'_> {
                 FEATURE_NOT_SUPPORTED,
                 "access method \"{method}\" does not support unique indexes"
             );
-        } else if is_unused {
-            tree::distinct_parameters(create.options())?;
-        } else {
-            storage_options(create.options())?;
+        }
+        let mut parameters = tree::distinct_parameters(create.options())?;
+        let placement = self.chosen_placement(&mut parameters, create.unique)?;
+        if !is_unused {
+            storage_options(parameters)?;
         }
         if let Some(name) = create.idxname()
             && !self.is_free(namespace, name, create.if_not_exists)?
@@ -69,13 +70,17 @@ impl Editor<'_> {
         }
         if !tree::is_absent(create.where_clause()) {
             let text = tree::text_after(self.text, "where");
-            columns.push(self.derive(id, "predicate", text, Presence::Condition)?);
+            columns.push(self.derive(id, "predicate", text, self.predicate_presence())?);
         }
         let calls_function = self.calls_function(id, width)?;
         if calls_function && create.unique {
             refuse!("a unique index that calls a function which is not one expression in SQL");
         }
-        let kind = if create.unique { IndexKind::Unique } else { IndexKind::Plain };
+        let kind = if create.unique {
+            IndexKind::Unique
+        } else {
+            placement.map_or(IndexKind::Plain, IndexKind::Placed)
+        };
         let index =
             self.add_index(id, create.idxname(), (kind, Deferral::Never), columns, included)?;
         let table = self.table(id);
@@ -95,6 +100,7 @@ impl Editor<'_> {
                 .with_hint("Such indexes are listed in shardline_unused_indexes.");
             return self.run.notify(Severity::Warning, warning);
         }
+        self.place_new_index(id);
         self.require(id, if has_grown { Consequence::Rewrite } else { Consequence::Fill(index) });
         Ok(())
     }

@@ -269,7 +269,7 @@ impl Editor<'_> {
         });
         for part in key {
             let column = part?.expr.as_column();
-            let mut unique = table.indexes.iter().filter(|index| index.kind != IndexKind::Plain);
+            let mut unique = table.indexes.iter().filter(|index| !index.kind.allows_duplicates());
             if unique.any(|index| column.is_none_or(|column| !index.columns.contains(&column))) {
                 bail!(
                     FEATURE_NOT_SUPPORTED,
@@ -437,7 +437,7 @@ impl Editor<'_> {
             });
             (
                 columns.collect::<Vec<_>>(),
-                index.kind,
+                Some(index.kind).filter(|kind| !kind.allows_duplicates()),
                 index.deferral,
                 index.clashing_nulls,
                 index.method.clone(),
@@ -454,7 +454,7 @@ impl Editor<'_> {
 
     /// A constraint's index can stand for a unique one.
     fn can_stand_for(&self, original: (&Table, &Index), copy: (&Table, &Index)) -> bool {
-        let is_stricter = original.1.kind == IndexKind::Unique && copy.1.kind != IndexKind::Plain;
+        let is_stricter = original.1.kind == IndexKind::Unique && !copy.1.kind.allows_duplicates();
         let kind = if is_stricter { IndexKind::Unique } else { copy.1.kind };
         self.are_alike(original, (copy.0, &Index { kind, ..copy.1.clone() }))
     }

@@ -32,6 +32,7 @@ mod online;
 mod outdated;
 mod owner;
 mod partition;
+mod placement;
 mod provenance;
 mod publication;
 mod query;
@@ -69,7 +70,7 @@ pub use trigger::{restore_author, restore_key};
 use crate::access::Privilege;
 use crate::bind::{Binder, Environment, Typed};
 use crate::cache::Database;
-use crate::catalog::{Definition, Locks, Oid, Presence, Returns, Schema, Table};
+use crate::catalog::{Definition, Locks, Oid, Returns, Schema, Table};
 use crate::execute::{Boxed, Flow, Frame, Run, Stop};
 use crate::parse::tree::{self, Tree};
 use crate::{Severity, Tag, bail, error, refuse};
@@ -443,7 +444,7 @@ impl<'a> Editor<'a> {
     /// Makes up a name for something of a table's, as PostgreSQL does: `wallets_balance_check`.
     fn name_for(&self, table: &Table, columns: &[usize], suffix: &str) -> String {
         let columns = columns.iter().map(|&column| &table.columns[column]);
-        let parts = columns.filter(|column| column.presence != Presence::Condition);
+        let parts = columns.filter(|column| !column.is_condition());
         let parts = parts.map(|column| &*column.name).collect::<Vec<_>>().join("_");
         let mut names = (0..).map(|attempt| match attempt {
             0 => joined_name(&table.name, &parts, suffix),

@@ -74,6 +74,7 @@ impl Editor<'_> {
     pub(super) async fn finish(&mut self) -> Flow<()> {
         self.hand_down()?;
         self.enable_new_keys()?;
+        Box::pin(self.follow_new_references()).await?;
         self.check_retyped_keys()?;
         self.pending.retain(|id, _| self.schema.tables.contains_key(id));
         let rewritten =

@@ -2,7 +2,11 @@
 //!
 //! Twin tables get the same random updates. Those of one return the row, which rules escrow out.
 
-use crate::node::TestNode;
+use std::time::Duration;
+
+use crate::clients::submit;
+use crate::node::{TestNode, reply};
+use crate::splits::ask;
 
 const COLUMNS: [&str; 5] = ["small", "big", "held", "money", "loose"];
 const DEFINITION: &str = "(
@@ -68,4 +72,59 @@ fn escrow_gives_the_answers_of_an_exclusive_lock() {
         both(&update, " RETURNING *");
     }
     assert!(node.count("claim_admitted") > 500);
+}
+
+/// A block keeps an addition open while another comes. Whichever way the block ends, the other must
+/// have had the answer that the final row explains.
+#[test]
+fn checks_over_several_counters_hold_however_a_pending_addition_ends() {
+    type Holds = fn(i64, i64) -> bool;
+    let checks: [(&str, &str, Holds); 5] = [
+        ("bigint", "kind <> 'wallet' OR a - b >= 0", |a, b| a >= b),
+        ("numeric(9, 2)", "NOT (b > a) OR kind IS NULL", |a, b| a >= b),
+        ("int", "a >= 18 OR b <= 2", |a, b| a >= 18 || b <= 2),
+        ("int", "a + b <> 24", |a, b| a + b != 24),
+        ("int", "CASE WHEN kind = 'wallet' THEN a + b BETWEEN 10 AND 30 END", |a, b| {
+            (10..=30).contains(&(a + b))
+        }),
+    ];
+    let mut random = fastrand::Rng::with_seed(1);
+    for (ty, check, holds) in checks {
+        let (node, mut side_by_side) = (TestNode::start(1), 0);
+        ask(
+            &node,
+            &format!(
+                "CREATE TABLE t (id int PRIMARY KEY, kind text, a {ty}, b int, CHECK ({check}))"
+            ),
+        );
+        for id in 0..300 {
+            ask(&node, &format!("INSERT INTO t VALUES ({id}, 'wallet', 20, 0)"));
+            let [first, second] = [(); 2].map(|()| (random.i64(-9..=5), random.i64(-3..=9)));
+            let update = |(a, b)| match id % 2 == 0 && b % 2 == 0 {
+                true => (format!("UPDATE t SET a = a + {a} WHERE id = {id}"), (a, 0)),
+                false => (format!("UPDATE t SET a = a + {a}, b = b + {b} WHERE id = {id}"), (a, b)),
+            };
+            let [(pending, first), (other, second)] = [first, second].map(update);
+            let mut block = node.node.client().begin(None);
+            let is_open = node.wait(node.step(&mut block, &pending)).error.is_none();
+            assert_eq!(is_open, holds(20 + first.0, first.1), "{check}: {pending}");
+            let mut request = submit(&node, &other);
+            let early = node.wait_at_most(Duration::from_millis(20), &mut request);
+            side_by_side += u32::from(is_open && early.is_some());
+            let (a, b) = if is_open && random.bool() {
+                node.wait(block.commit()).unwrap();
+                (20 + first.0, first.1)
+            } else {
+                drop(block);
+                (20, 0)
+            };
+            let error = reply(early.unwrap_or_else(|| node.wait(request))).error;
+            assert_eq!(
+                error.is_none(),
+                holds(a + second.0, b + second.1),
+                "{check}: {pending}; {other}"
+            );
+        }
+        assert!(side_by_side >= 10, "{check}: only {side_by_side} did not wait");
+    }
 }

@@ -11,6 +11,7 @@ mod concurrent_ddl;
 mod escrow;
 mod hot_rows;
 mod limits;
+mod local_indexes;
 mod locks;
 mod node;
 mod online;
@@ -123,4 +124,4 @@ macro_rules! stories {
     )*};
 }
 
-stories!(deferring, joins, plans, ranges, kestrel, triggers);
+stories!(deferring, indexes, joins, plans, ranges, kestrel, triggers);

@@ -5,7 +5,7 @@ use std::time::Duration;
 use crate::node::TestNode;
 use crate::render;
 
-const SPLIT_BYTES: usize = 1 << 20;
+pub const SPLIT_BYTES: usize = 1 << 20;
 
 /// Each with an expression over `i`, from 1 to 40, and values that keys encode oddly.
 const TYPES: &[(&str, &str, &[&str])] = &[
@@ -50,13 +50,13 @@ const TYPES: &[(&str, &str, &[&str])] = &[
 ];
 
 #[track_caller]
-fn ask(node: &TestNode, text: &str) -> String {
+pub fn ask(node: &TestNode, text: &str) -> String {
     let reply = node.run(text);
     assert!(reply.error.is_none(), "{text}: {:?}", reply.error);
     render(&reply).trim().into()
 }
 
-fn grow_to(node: &TestNode, partitions: u32) {
+pub fn grow_to(node: &TestNode, partitions: u32) {
     ask(node, "CREATE TABLE ballast (id serial PRIMARY KEY, filler text)");
     while node.node.client().partition_count() < partitions {
         ask(

@@ -227,7 +227,7 @@ fn index_row(schema: &Schema, table: &Table, index: &Index) -> Record {
     }
     record! {
         indexrelid: index.id, indrelid: table.id, indnatts: keys.len() + index.included.len(),
-        indnkeyatts: keys.len(), indisunique: index.kind != IndexKind::Plain, indimmediate: !index.is_deferrable(),
+        indnkeyatts: keys.len(), indisunique: !index.kind.allows_duplicates(), indimmediate: !index.is_deferrable(),
         indisexclusion: index.excludes(), indnullsnotdistinct: index.clashing_nulls > 0,
         indisvalid: index.is_valid && partitions::is_complete(schema, table, index.id),
         indisreplident: schema.replica_identity(table.id) == ReplicaIdentity::Index(index.id),

@@ -123,7 +123,7 @@ impl Run {
         let (table, unknown) = (&relation.table, || vec![Value::Null; relation.width()]);
         let index = scan.index.map(|index| &table.indexes[index]);
         if table.is_reference()
-            || index.is_some_and(|index| table.is_beside_rows(index))
+            || index.is_some() && !scan.is_driven_by_coordinator(table)
             || is_alone && scan.is_distant_point(table)
         {
             return Ok(None);
@@ -150,7 +150,7 @@ impl Run {
                 Some(to) if peeks => Verb::Peek { to, limit: MOST_ROWS + 1, is_backward: false },
                 to => Verb::for_entries(to),
             };
-            for place in self.places_of_entries(table, index, &range)? {
+            for place in self.places_of_entries(table, scan, &range)? {
                 if let (Place::Partition(partition), Verb::Peek { .. }) = (&place, &verb) {
                     let stretch = (space, range.from.clone(), range.to.clone());
                     peeked.entry(*partition).or_default().push(stretch);

@@ -227,10 +227,15 @@ impl Run {
             // In a join, the bounds may come from the rows.
             let is_known = !is_joined || scan.low.is_none() && scan.high.is_none();
             let is_range = scan.prefix.is_empty() && scan.index.is_none() && scan.limit.is_none();
-            if is_known && is_range && !table.is_reference() {
+            // Two writers of one range of a local index would otherwise each get it in some partitions.
+            let is_written_index = mode == Mode::Exclusive
+                && !is_joined
+                && scan.limit.is_none()
+                && scan.index.is_some_and(|index| table.indexes[index].is_local());
+            if is_known && (is_range || is_written_index) && !table.is_reference() {
                 let ranges = self.key_ranges(frame, scan, table)?.into_iter();
                 stretches.extend(ranges.filter_map(|KeyRange { from, to, .. }| {
-                    Some((table.space, from, Some(to?).filter(|to| *to != [AFTER_ALL])))
+                    Some((scan.space(table), from, Some(to?).filter(|to| *to != [AFTER_ALL])))
                 }));
             }
         }
@@ -436,13 +441,13 @@ impl Run {
         let is_point = matches!(ranges[..], [KeyRange { to: None, .. }]);
         let Some(space) = index.space.filter(|_| can_stop && !is_point) else {
             let keys =
-                self.read_entries(table, index, ranges, |_, to| Verb::for_entries(to)).await?;
+                self.read_entries(table, scan, ranges, |_, to| Verb::for_entries(to)).await?;
             return self.fetch_rows(&mut reader, keys, sink).await;
         };
         let mut sources = Vec::new();
         for range in ranges {
             let to = range.to.clone().unwrap_or_else(|| after_key(&range.from));
-            let places = self.places_of_entries(table, index, &range)?.into_iter();
+            let places = self.places_of_entries(table, scan, &range)?.into_iter();
             sources.extend(places.map(|place| (place, range.from.clone(), to.clone())));
         }
         let mut merge = IndexMerge::new(space, sources, scan.is_backward, reader.limit()?);
@@ -548,16 +553,16 @@ impl Run {
     pub(super) async fn read_entries(
         &self,
         table: &Table,
-        index: &Index,
+        scan: &Scan,
         ranges: Vec<KeyRange>,
         verb: impl Fn(&[u8], Option<Vec<u8>>) -> Verb,
     ) -> Flow<Vec<Vec<u8>>> {
+        let space = scan.space(table);
         let mut lookups = Vec::new();
         for range in ranges {
-            let places = self.places_of_entries(table, index, &range)?;
+            let places = self.places_of_entries(table, scan, &range)?;
             let verb = verb(&range.from, range.to);
-            let access =
-                Access { space: index.space.unwrap_or(table.space), key: range.from, verb };
+            let access = Access { space, key: range.from, verb };
             lookups.extend(places.into_iter().map(|place| (place, access.clone())));
         }
         Ok(self.exchange(lookups).await?.into_iter().flat_map(|a| a.into_rows()).collect())
@@ -566,12 +571,12 @@ impl Run {
     pub(super) fn places_of_entries(
         &self,
         table: &Table,
-        index: &Index,
+        scan: &Scan,
         range: &KeyRange,
     ) -> Flow<Vec<Place>> {
         Ok(match range.partition {
             _ if table.is_reference() => vec![Place::Catalog],
-            _ if table.is_beside_rows(index) => self
+            _ if !scan.is_driven_by_coordinator(table) => self
                 .here
                 .into_iter()
                 .filter(|_| self.may_hold(range))

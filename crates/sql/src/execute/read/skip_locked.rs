@@ -52,7 +52,6 @@ impl Run {
         self.check_writable("SELECT FOR UPDATE")?;
         let relation = self.relation(frame, scan.table)?;
         let (table, mode) = (&relation.table, scan.mode);
-        let index = scan.index.map(|index| &table.indexes[index]);
         // A row may have changed since its index entry was read.
         let conditions = scan.all_conditions(table);
         let wanted = |column| scan.wanted[column] || scan.key_columns(table).contains(&column);
@@ -73,7 +72,7 @@ impl Run {
             Ok(sink(&values)?)
         };
         let ranges = self.key_ranges(frame, scan, table)?;
-        if let Some(index) = index {
+        if scan.index.is_some() {
             // Each pass reads the entries from the start, and an entry that moves may be met twice.
             let (mut seen, mut limit) = (FxHashSet::default(), SPARE_CANDIDATES);
             loop {
@@ -81,7 +80,7 @@ impl Run {
                     let to = to.unwrap_or_else(|| after_key(from));
                     Verb::Peek { to, limit, is_backward: scan.is_backward }
                 };
-                let mut keys = self.read_entries(table, index, ranges.clone(), peek).await?;
+                let mut keys = self.read_entries(table, scan, ranges.clone(), peek).await?;
                 let is_all = keys.len() < limit;
                 keys.retain(|key| seen.insert(key.clone()));
                 for (spot, row) in self.peek_rows(&relation, &keys, mode).await? {

@@ -3,6 +3,8 @@
 //! Escrow only ever says yes. If anything is out of the ordinary, or a claim is refused, the caller
 //! takes an exclusive lock and goes by the exact value; so every error and every zero comes from that.
 
+mod premises;
+
 use shardline_transaction::{Claim, CommandId, Mode, RowHandle};
 use shardline_value::{Kind, Type, Value};
 use smallvec::SmallVec;
@@ -126,9 +128,6 @@ impl Claimant<'_> {
     fn claims(&self, escrow: &Escrow, guards: &[Expr]) -> Option<Claims> {
         // The guards that involve no changed counter are settled here. The others have their limits too.
         self.frame.holds(guards, self.row).ok()?.then_some(())?;
-        let passes =
-            |check| self.frame.eval(check, self.row).is_ok_and(|it| it.as_bool() != Some(false));
-        escrow.premises.iter().all(passes).then_some(())?;
         let mut claims = Claims::new();
         for sum in &escrow.additions {
             let Line { offset: delta, min, max, .. } = self.line(sum)?;
@@ -144,6 +143,9 @@ impl Claimant<'_> {
                 (claim.min, claim.max) = (claim.min.max(min + shift), claim.max.min(max + shift));
             }
             claims.push(claim);
+        }
+        for premise in &escrow.premises {
+            (self.hold(premise, &mut claims)? != Some(false)).then_some(())?;
         }
         self.pinning(claims, escrow.pinned.iter().copied())
     }

@@ -297,7 +297,9 @@ impl Run {
         changes: &[Change<'a>],
     ) -> Flow<Edits<'a>> {
         let table = &relation.table;
-        let indexes = || table.indexes.iter().filter(|index| index.space.is_some());
+        let indexes = |row: &'a [Value]| {
+            table.indexes.iter().filter(move |it| it.space.is_some() && table.has_entry(it, row))
+        };
         let moves_entry = |change: &Change, index: &Index| {
             change.alters(&index.columns) || change.alters(&table.key)
         };
@@ -309,7 +311,7 @@ impl Run {
             if change.alters(&table.key) {
                 edits.push(Spot::of_row(self, relation, old), Verb::Delete, old, Guard::Key);
             }
-            for index in indexes().filter(|index| moves_entry(change, index)) {
+            for index in indexes(old).filter(|index| moves_entry(change, index)) {
                 // In an index that is being built, the entry may be that of a duplicate.
                 let verb =
                     if index.is_valid { Verb::Delete } else { Verb::DeleteIf(relation.key(old)) };
@@ -329,7 +331,7 @@ impl Run {
             let insert = if replaces { Verb::Reinsert } else { Verb::Insert };
             let verb = if change.alters(&table.key) { insert(stored) } else { Verb::Put(stored) };
             edits.push(spot, verb, new, Guard::Key);
-            for index in indexes().filter(|index| moves_entry(change, index)) {
+            for index in indexes(new).filter(|index| moves_entry(change, index)) {
                 // Release 0.2 may have left this very entry behind.
                 let verb = if relation.is_outdated(index) { Verb::Ensure } else { insert };
                 self.add_entry(relation, index, new, verb, &mut edits);
@@ -344,7 +346,7 @@ impl Run {
         // Writers may have made some of an invalid index's entries already.
         let (mut edits, verb) =
             (Edits::default(), if index.is_valid { Verb::Insert } else { Verb::Ensure });
-        for row in rows {
+        for row in rows.iter().filter(|row| relation.table.has_entry(index, row)) {
             self.add_entry(relation, index, row, verb, &mut edits);
             breathe!(self, ROWS_AN_ACCESS);
         }

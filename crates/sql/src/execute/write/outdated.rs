@@ -8,7 +8,7 @@ use shardline_value::{SqlError, Value};
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 use crate::cache::Relation;
-use crate::catalog::{Index, IndexKind};
+use crate::catalog::Index;
 use crate::error;
 use crate::execute::read::scan::after_prefix;
 use crate::execute::remote::access::{Answer, Spot, Verb};
@@ -30,7 +30,7 @@ impl Run {
     ) -> Flow<()> {
         let table = &relation.table;
         let is_outdated = |index: &&Index| {
-            (index.kind != IndexKind::Plain || index.excludes()) && relation.is_outdated(index)
+            (!index.kind.allows_duplicates() || index.excludes()) && relation.is_outdated(index)
         };
         let indexes = Vec::from_iter(table.indexes.iter().filter(is_outdated));
         // Only that release sends such a write to a participant, which cannot read the table.

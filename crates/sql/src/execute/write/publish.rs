@@ -8,7 +8,7 @@ use shardline_transaction::{Claim, CommandId, PartitionId};
 use shardline_value::Value;
 
 use crate::cache::Relation;
-use crate::catalog::{IndexKind, Oid, Operation, SCHEMA_SPACE, Schema};
+use crate::catalog::{Oid, Operation, SCHEMA_SPACE, Schema};
 use crate::execute::remote::access::{Access, Place, ROWS_AN_ACCESS, Spot, Verb};
 use crate::execute::{Change, Flow, Run, breathe};
 use crate::feed::{self, Event, Order};
@@ -223,7 +223,7 @@ impl Handover {
             if index.excludes() && altered.clone().count() > 1 {
                 // Its values can clash without being equal.
                 overlapping.extend(altered.map(|(_, at)| at));
-            } else if index.kind != IndexKind::Plain {
+            } else if !index.kind.allows_duplicates() {
                 let distinct = &index.columns[index.clashing_nulls..];
                 let value = |row: Option<&[Value]>| {
                     let row = row.filter(|row| distinct.iter().all(|&it| !row[it].is_null()))?;

@@ -36,7 +36,7 @@ pub enum Beside {
     Copy,
     /// Inserts that race with a cancel request or a `statement_timeout`.
     Cancel,
-    /// Races against foreign keys and a unique index.
+    /// Races against foreign keys, a unique index, and a check over two counters beside a local index.
     Constraints,
     /// One transaction that grants or revokes, and changes a password.
     Rights,

@@ -20,7 +20,7 @@ pub const MILESTONES: &str = "milestones";
 /// Those of them that the load has are published.
 const TABLES: &str = "lists counters purses payments notices jars jar_entries ledger_accounts \
     ledger_entries ledger_lines parents children pets leaves bound_leaves crews berths tallies \
-    passes stubs lapsed deliveries drafts figures jobs batches";
+    passes stubs lapsed deliveries drafts figures jobs batches held_accounts";
 
 pub(crate) const BATCHES: [&str; 2] = [
     "CREATE TABLE batches (id bigint PRIMARY KEY, n bigint NOT NULL)",

@@ -17,7 +17,7 @@ use crate::editions::Subject;
 use crate::families::Deed;
 use crate::ledger::Posting;
 use crate::migrations::Rule;
-use crate::models::{Script, crews, designs, pages};
+use crate::models::{Script, crews, designs, holds, pages};
 use crate::passes::Stamp;
 use crate::statements::Step;
 use crate::transfers::Transfer;
@@ -199,6 +199,7 @@ pub enum Act {
     TakeTurn,
     Page(Script<pages::Step>),
     Crew(Script<crews::Step>),
+    Funds(Script<holds::Step>),
     Design(Script<designs::Step>),
     Stamp(Stamp),
     /// Reads all the passes, when the load has ended.

@@ -27,7 +27,7 @@ use crate::history::{Act, Outcome, now};
 use crate::jobs;
 use crate::ledger::{self, MOST_PAYMENTS, Payment, Posting, Way};
 use crate::migrations::{self, Rule};
-use crate::models::{Game, crews, designs, pages};
+use crate::models::{Game, crews, designs, holds, pages};
 use crate::passes::{self, Stamp};
 use crate::record::{CLOSING_PATIENCE, Recorder, TIMEOUT, distribute};
 use crate::sequences::{self, Entry};
@@ -80,6 +80,7 @@ pub(crate) struct Progress {
     doubtful_postings: Mutex<Vec<Posting>>,
     pages: Game<pages::Step>,
     crews: Game<crews::Step>,
+    holds: Game<holds::Step>,
     designs: Game<designs::Step>,
     subscriber: Subscriber,
 }
@@ -176,6 +177,7 @@ impl Recorder {
             .chain(bystanders::SCHEMA.iter().filter(|_| self.has(Beside::Bystanders)))
             .chain(migrations::SCHEMA.iter().filter(|_| self.has(Beside::Migrations)))
             .chain(pages::SCHEMA.iter().filter(|_| self.has(Beside::Pages)))
+            .chain(holds::SCHEMA.iter().filter(|_| self.has(Beside::Constraints)))
             .chain(crews::SCHEMA.iter().filter(|_| self.has(Beside::Triggers)))
             .chain(passes::SCHEMA.iter().filter(|_| self.has(Beside::Expiry)))
             .chain(backfill::SCHEMA.iter().filter(|_| self.has(Beside::Backfill)))
@@ -314,7 +316,10 @@ impl Recorder {
         if self.has(Beside::AdvisoryLocks) {
             tasks.push(Task::new(BETWEEN_TURNS_MS, || Act::TakeTurn));
         }
-        let Progress { pages, crews, designs, .. } = &self.progress;
+        let Progress { pages, crews, designs, holds, .. } = &self.progress;
+        if self.has(Beside::Constraints) {
+            tasks.push(Task::on_beat(1, || Act::Funds(holds.next())));
+        }
         if self.has(Beside::Pages) {
             tasks.push(Task::on_beat(1, || Act::Page(pages.next())));
         }
@@ -355,6 +360,7 @@ impl Recorder {
         let ledger = self.has(Beside::Ledger).then_some(Act::AuditLedger);
         let pages = self.progress.pages.looks().map(Act::Page);
         let crews = self.progress.crews.looks().map(Act::Crew);
+        let models = pages.chain(crews).chain(self.progress.holds.looks().map(Act::Funds));
         let passes = self.has(Beside::Expiry).then_some(Act::AuditPasses);
         let since = Instant::now();
         while passes.is_some()
@@ -373,8 +379,7 @@ impl Recorder {
         let milestone = self.has(Beside::Feed).then(|| now() as i64);
         let jobs = self.has(Beside::Jobs).then_some(Act::Job(jobs::Step::Audit));
         let acts = subjects.chain(deliveries).chain(families).chain(jars).chain(ledger).chain(jobs);
-        for act in acts.chain(pages).chain(crews).chain(passes).chain(milestone.map(Act::Milestone))
-        {
+        for act in acts.chain(models).chain(passes).chain(milestone.map(Act::Milestone)) {
             let outcome = self.send(connection, node, act)?;
             ensure!(outcome == Outcome::Acknowledged, "{act:?}: {outcome:?}");
         }

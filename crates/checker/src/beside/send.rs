@@ -80,6 +80,7 @@ impl Recorder {
             Act::Hold(hold) => hold.send(connection, connect),
             Act::Race { number, rule } => rule.race(number, connection, connect),
             Act::Page(script) => self.progress.pages.send(script, connection),
+            Act::Funds(script) => self.progress.holds.send(script, connection),
             Act::Crew(script) => self.progress.crews.send(script, connection),
             Act::Design(script) => self.progress.designs.send(script, connection),
             Act::Stamp(stamp) => client::message(connection, &stamp.sql()).map(|_| String::new()),

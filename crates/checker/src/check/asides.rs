@@ -10,7 +10,7 @@ use crate::bystanders::SERVED;
 use crate::deliveries::Way;
 use crate::editions::Subject;
 use crate::history::{Act, Aside};
-use crate::models::{Step, crews, designs};
+use crate::models::{Step, crews, designs, holds};
 use crate::statements::{
     CHECK_FAILED, DUPLICATE_KEY, EXCEPTION, FOREIGN_KEY_FAILED, PERMISSION_DENIED, WRONG_PASSWORD,
 };
@@ -19,6 +19,7 @@ pub fn check(asides: &[Aside], verdict: &mut Verdict) {
     let mut subjects: BTreeMap<Subject, Vec<&Aside>> = BTreeMap::new();
     let mut deeds: BTreeMap<i64, Vec<_>> = BTreeMap::new();
     let mut turns = HashMap::new();
+    let mut holds = Vec::new();
     let (mut pages, mut crews, mut designs) = (Vec::new(), Vec::new(), Vec::new());
     for aside in asides {
         if aside.refusal().is_some_and(|code| !may_fail(aside.act, code)) {
@@ -33,6 +34,7 @@ pub fn check(asides: &[Aside], verdict: &mut Verdict) {
             }
             Act::Deed { family, deed } => deeds.entry(family).or_default().push((deed, aside)),
             Act::Page(script) => pages.push((script, aside)),
+            Act::Funds(script) => holds.push((script, aside)),
             Act::Crew(script) => crews.push((script, aside)),
             Act::Design(script) => designs.push((script, aside)),
             Act::TakeTurn if aside.acknowledged() => {
@@ -92,6 +94,7 @@ pub fn check(asides: &[Aside], verdict: &mut Verdict) {
     jobs::check(asides, verdict);
     passes::check(asides, verdict);
     linearize::check(pages, ["scripts on pages", "scripts on pages that failed"], verdict);
+    linearize::check(holds, ["scripts with holds", "checks of two counters that failed"], verdict);
     linearize::check(crews, ["scripts with triggers", "deferred constraints that failed"], verdict);
     linearize::check(designs, ["scripts of racing DDL", "scripts of DDL that failed"], verdict);
 }
@@ -104,6 +107,7 @@ fn may_fail(act: Act, code: &str) -> bool {
         | (Act::Post(_), DUPLICATE_KEY | EXCEPTION)
         | (Act::Pry { .. }, PERMISSION_DENIED)
         | (Act::LogIn { .. }, WRONG_PASSWORD) => true,
+        (Act::Funds(_), _) if holds::Step::ERRORS.contains(&code) => true,
         (Act::Crew(_), _) if crews::Step::ERRORS.contains(&code) => true,
         (Act::Design(_), _) if designs::Step::ERRORS.contains(&code) => true,
         _ => code.is_empty() || claims_nothing(code),

@@ -5,6 +5,7 @@
 
 pub mod crews;
 pub mod designs;
+pub mod holds;
 pub mod pages;
 
 use std::fmt::Debug;

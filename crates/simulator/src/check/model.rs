@@ -104,6 +104,10 @@ impl Run<'_> {
                 }
             }
             &Step::Claim(slot, delta) => self.write(here, slot, Write::Add(delta))?,
+            &Step::Band(slot) => {
+                let account = self.get(Key::Row(Table::Accounts, here, slot));
+                self.seen.push(Seen::Balance(account.unwrap_or(Row::NEW_ACCOUNT).band()));
+            }
             &Step::Pin(slot) => {
                 let account = self.get(Key::Row(Table::Accounts, here, slot));
                 self.seen.push(Seen::Balance(account.unwrap_or(Row::NEW_ACCOUNT).0));

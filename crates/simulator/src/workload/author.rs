@@ -297,8 +297,9 @@ impl Author<'_> {
     }
 
     fn read_balance(&mut self) -> Step {
-        match self.rng.below(3) {
+        match self.rng.below(4) {
             0 => Step::Pin(self.slot()),
+            3 => Step::Band(self.slot()),
             1 => Step::Scan(Table::Accounts, self.slots()),
             _ => Step::Read(Table::Accounts, self.slot()),
         }

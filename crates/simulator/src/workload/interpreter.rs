@@ -9,7 +9,7 @@ use shardline_store::{Batch, Space};
 use shardline_transaction::feed::{Event, Events, Position, Timestamp};
 use shardline_transaction::{
     Abort, Catalog, Claim, Distribution, Drawer, Engine, FIRST_ENGINE_SPACE, Halt, Mode,
-    PartitionId, SchemaLocks, SchemaPriority, Shows, Task, Txn,
+    PartitionId, SchemaLocks, SchemaPriority, Shows, Slack, Task, Term, Txn,
 };
 
 use super::Workload;
@@ -134,6 +134,7 @@ impl Run {
                 }
             }
             &Step::Claim(slot, delta) => self.claim(slot, delta).await?,
+            &Step::Band(slot) => self.band(slot).await?,
             &Step::Pin(slot) => self.pin(slot).await?,
             Step::ReadCatalog => {
                 let catalog =
@@ -349,6 +350,24 @@ impl Run {
             row = self.get(Table::Accounts, slot, strong).await?;
         }
         self.report.seen.push(Seen::Balance(row.unwrap_or(Row::NEW_ACCOUNT).0));
+        Ok(())
+    }
+
+    async fn band(&mut self, slot: Slot) -> Result<(), Abort> {
+        let mut row = self.get(Table::Accounts, slot, Mode::KeyShare).await?;
+        let confine = |Row(balance, changes)| {
+            let term =
+                |column, value: i64| Term { column, value: value.into(), weight: 1, is_busy: true };
+            let within = (balance + changes) % BAND_WIDTH;
+            let [fall, rise] = [within, BAND_WIDTH - 1 - within].map(|room| Some(room.into()));
+            let claims =
+                Vec::from_iter(Slack { fall, rise }.divide(&[term(0, balance), term(1, changes)]));
+            self.txn.claim(ACCOUNTS, &self.key(&[slot]), &claims)
+        };
+        if !row.is_some_and(confine) {
+            row = self.get(Table::Accounts, slot, Mode::Shared).await?;
+        }
+        self.report.seen.push(Seen::Balance(row.unwrap_or(Row::NEW_ACCOUNT).band()));
         Ok(())
     }
 

@@ -16,6 +16,7 @@ use crate::check::Moment;
 /// An account without a row has this balance. Money only moves, so it is also the average.
 pub const OPENING_BALANCE: i64 = 20;
 pub const MAX_BALANCE: i64 = 70;
+pub const BAND_WIDTH: i64 = 6;
 
 #[derive(Clone, Copy, Debug, Eq, Hash, Ord, PartialEq, PartialOrd, Deserialize, Serialize)]
 pub struct TxnId(pub u32);
@@ -37,6 +38,11 @@ pub struct Row(pub i64, pub i64);
 
 impl Row {
     pub const NEW_ACCOUNT: Row = Row(OPENING_BALANCE, 0);
+
+    /// The sum of an account's two counters, roughly. It stands for a check over both.
+    pub fn band(self) -> i64 {
+        (self.0 + self.1) / BAND_WIDTH
+    }
 
     pub fn altered(self, by: TxnId, truncate: bool) -> Row {
         Row(by.0.into(), if truncate { by.0.into() } else { self.1 })
@@ -154,6 +160,9 @@ pub enum Step {
     Publish(Published, u32),
     /// After an `Alter`: sets a deadline, and publishes it in a partition.
     CommitWithin(Duration, PartitionId),
+
+    /// Reads [`Row::band`], under claims that keep it as it is if those are granted.
+    Band(Slot),
 
     /// Added by a session. Begins a step of a block that need not show the earlier ones to be still true.
     ShowOwnReads,

@@ -156,7 +156,7 @@ pub async fn create(cluster: &Cluster, workload: &Workload, creation: &Creation)
         for statement in statements.rev() {
             let Some(rest) = statement.strip_prefix("CREATE ") else { continue };
             let (kind, rest) = split_word(rest);
-            if matches!(kind, "TABLE" | "FUNCTION" | "PROCEDURE" | "PUBLICATION") {
+            if matches!(kind, "TYPE" | "TABLE" | "FUNCTION" | "PROCEDURE" | "PUBLICATION") {
                 let name = split_word(rest.trim_start()).0;
                 server.query(&format!("DROP {kind} IF EXISTS {name}")).await?;
             }
@@ -215,11 +215,11 @@ pub async fn fill(cluster: &Cluster, workload: &Arc<Workload>, part: Part) -> Re
     Ok(())
 }
 
-/// Makes the variant's changes.
+/// Runs `seed.sql`, and makes the variant's changes.
 pub async fn set_up(cluster: &Cluster, workload: &Workload) -> Result<()> {
     let mut server = RetryingConnection::connect(cluster, 0).await?;
     for statement in &workload.setup {
-        server.query(statement).await.context("could not set up the variant")?;
+        server.query(statement).await.context("could not set up the workload")?;
     }
     Ok(())
 }

@@ -99,7 +99,7 @@ pub struct Workload {
     pub distribute: Vec<String>,
     pub functions: Vec<String>,
     pub tables: Vec<Table>,
-    /// The variant's changes, which are made once the tables are filled.
+    /// `seed.sql` and the variant's changes, which run once the tables are filled.
     pub setup: Vec<String>,
     /// The variant's publication, if a slot is to follow it.
     pub publication: Option<String>,
@@ -164,7 +164,7 @@ impl Workload {
             schema: statements("schema.sql")?.iter().map(fill).collect::<Result<_>>()?,
             functions: statements("functions.sql").unwrap_or_default(),
             tables: tables.collect::<Result<_>>()?,
-            setup: variant.setup,
+            setup: [statements("seed.sql").unwrap_or_default(), variant.setup].concat(),
             publication: variant.publication,
             distribute,
             scripts,

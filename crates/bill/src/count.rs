@@ -1,4 +1,4 @@
-//! Loads Kestrel, runs one kind of payment, and counts.
+//! Loads a workload, runs one kind of payment, and counts.
 
 use std::collections::BTreeMap;
 use std::hint::black_box;
@@ -11,15 +11,18 @@ use crate::cluster::{Cluster, Delay, NODES, Traffic};
 use crate::heap;
 
 /// Each takes a rider, a request, and a number from 1 to `OTHERS`.
-const STATEMENTS: [(&str, &str); 6] = [
+const STATEMENTS: [(&str, &str); 7] = [
     ("tap", "SELECT tap($1, $2, 1, 1)"),
     ("pay", "SELECT pay($1, $2, $3, 500)"),
     // These two meet on one row: in escrow, and through a last agent.
     ("hot-pay", "SELECT pay($1, $2, 1, 500)"),
     ("hot-transfer", "SELECT transfer($1, $2, 1, 1)"),
+    (WALLET, "SELECT tap(md5($2::text)::uuid, '4929' || lpad((999 + $1)::text, 12, '0'), 250)"),
     ("read", "SELECT balance FROM wallets WHERE rider_id = $1"),
     ("update", "UPDATE wallets SET last_used_at = now() WHERE rider_id = $1"),
 ];
+/// The one statement that is not Kestrel's, and its workload.
+const WALLET: &str = "wallet";
 const OTHERS: i64 = 10_000;
 const RIDERS: i64 = 20_000;
 const CLIENTS: usize = 32 * NODES;
@@ -35,7 +38,7 @@ pub async fn count(case: &str) -> Result<Counts> {
     let (_, sql) = (STATEMENTS.iter().find(|it| it.0 == name))
         .with_context(|| format!("{name} is none of {:?}", STATEMENTS.map(|it| it.0)))?;
     let cluster = &mut Cluster::start().await?;
-    load(cluster, variant).await?;
+    load(cluster, if name == WALLET { WALLET } else { "kestrel" }, variant).await?;
     let mut clients = Vec::new();
     for rank in 0..CLIENTS {
         clients.push(Client::connect(cluster, rank).await?);
@@ -74,8 +77,8 @@ pub async fn count(case: &str) -> Result<Counts> {
     Ok(counts)
 }
 
-async fn load(cluster: &mut Cluster, variant: Option<&str>) -> Result<()> {
-    let (workload, variant) = ("kestrel".into(), variant.map(String::from));
+async fn load(cluster: &mut Cluster, workload: &str, variant: Option<&str>) -> Result<()> {
+    let (workload, variant) = (workload.into(), variant.map(String::from));
     let workload =
         Workload::open(&Choice { workload, variant, riders: Some(RIDERS), define: vec![] })?;
     let mut client = Client::connect(cluster, 0).await?;

@@ -28,6 +28,10 @@ Only the last was built. The wallet service makes its indexes before it calls `c
 The literals of a simple query become parameters, so the planner sees `state = $1`, and could never prove `state = 'open'`. The prover therefore returns a test, such as `$1 = 'open'`, and the plan has both ways, each behind a guard.
 This is done after joins are planned, and only for a scan that has no selective key. So a join does not look rows up through a partial index whose predicate depends on a parameter.
 
+## What it gained
+
+A tap under `production` now waits for 1 sync where it waited for 3, and takes 2.6 messages where it took about 8. That was counted together with the feed's tickets and the new log stream, and not by itself.
+
 ## Not built
 
 A scan of a local index sends one piece to each partition, as any scan does. One piece for each shard needs a branch that spans partitions, in the transaction layer.

@@ -78,9 +78,9 @@ pub async fn count(case: &str) -> Result<Counts> {
 }
 
 async fn load(cluster: &mut Cluster, workload: &str, variant: Option<&str>) -> Result<()> {
+    let riders = (workload != WALLET).then_some(RIDERS);
     let (workload, variant) = (workload.into(), variant.map(String::from));
-    let workload =
-        Workload::open(&Choice { workload, variant, riders: Some(RIDERS), define: vec![] })?;
+    let workload = Workload::open(&Choice { workload, variant, riders, define: vec![] })?;
     let mut client = Client::connect(cluster, 0).await?;
     for sql in workload.schema.iter().chain(&workload.distribute).chain(&workload.functions) {
         client.run(cluster, sql).await?;

@@ -8,7 +8,7 @@ Each stamp also took a microsecond, which is no use beyond a million a second.
 ## The clock
 
 It heads every packet, in the 8 bytes that had the sender's logical time, and every record, in 9 bytes that log shipping does not look at. A partition's last record replaces its ceiling's row, except at the oracle.
-It stays at 64 bits, so that slots' positions keep their meaning. A *generation* is 128 µs of it, and one bit of a packet says whether the oracle has opened the sender's.
+It stays at 64 bits, so that slots' positions keep their meaning. A *generation* is 256 µs of it, and one bit of a packet says whether the oracle has opened the sender's.
 Nodes stop following their physical clocks while generations arrive. That only saves trips: a commit in a generation that is not open fetches another ticket.
 
 ## Options
@@ -51,8 +51,8 @@ The model (`crates/simulator/tests/tickets.rs`) has 2.9 million states, and a co
 
 ## Ties
 
-Stamps of different shards may be equal, at any number of partitions. A slot orders them by transaction, and numbers a generation's commits one after another. It also counts those of tables that it does not read, so a position
-means the same under other publications. A share counts only its own, so a slot must not change shares. A generation has room for 65,000 small commits; any beyond share LSNs, and may be sent again.
+At first stamps of different shards could be equal, and a slot numbered a generation's commits by counting them. [That was wrong](bugs/counted-lsns-depend-on-the-reader.md), and each partition now has a lane of its own.
+The figures above are from before lanes.
 
 ## Serving slots
 

@@ -64,6 +64,11 @@ fn aborted(abort: Abort) -> SqlError {
         Abort::Overdue => retry("the transaction has been open for too long").with_detail(
             "One that takes a table out of a publication must commit within an hour of that.",
         ),
+        Abort::TooManyEvents => SqlError::new(
+            SqlState::PROGRAM_LIMIT_EXCEEDED,
+            "the transaction has over a million changes of published tables",
+        )
+        .with_hint("Make them in batches, or set real_time_order = true on some publication."),
         // A connection reports its own interruptions, so the client did not ask for this one.
         Abort::Canceled => transaction_lost(),
     }

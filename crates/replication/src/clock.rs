@@ -28,7 +28,7 @@ struct Readings {
 
 impl Clock {
     /// Readings that differ only in so many low bits are of one *generation*.
-    pub const GENERATION_BITS: u32 = 19;
+    pub const GENERATION_BITS: u32 = 20;
 
     pub fn end_of_generation(reading: u64) -> u64 {
         reading | ((1 << Clock::GENERATION_BITS) - 1)

@@ -2,6 +2,8 @@
 
 #[path = "versions/accepted_losses.rs"]
 mod accepted_losses;
+#[path = "versions/clocks.rs"]
+mod clocks;
 #[path = "versions/direct.rs"]
 mod direct;
 #[path = "versions/echoes.rs"]

@@ -1503,8 +1503,7 @@ fn a_subscriber_never_has_a_unique_value_twice() {
     }
 }
 
-/// Commits of one generation are told apart by counting them, which must not depend on where a
-/// consumer starts, or on which tables it reads.
+/// An LSN must not depend on where a consumer starts, or on which tables it reads.
 #[test]
 fn a_consumer_resumes_between_commits_of_one_generation() {
     let cluster = Cluster::start_with(3, &["--partitions", "6"]);
@@ -1537,8 +1536,90 @@ fn a_consumer_resumes_between_commits_of_one_generation() {
         assert!(!shared.is_empty(), "no two commits have shared a generation");
         for &at in shared.iter().take(6) {
             let next = Reader::of(&cluster, 2, "q", all[at - 1].end).next().unwrap();
+            assert_eq!(next.end, all[at].end);
             let [resumed, first] = [&next, &all[at]].map(|it| &it.changes[0]);
             assert_eq!((resumed.lsn, &resumed.new), (first.lsn, &first.new));
         }
     }
+}
+
+/// Runs a statement for each of 1,200 ids, from so many clients that commits share generations.
+fn commit_in_a_crowd(cluster: &Cluster, statement: impl Fn(usize) -> String + Sync) {
+    std::thread::scope(|scope| {
+        for writer in 0..24 {
+            let (mut client, all) =
+                (cluster.connect(0), (writer..1200).step_by(24).map(&statement));
+            scope.spawn(move || all.for_each(|it| client.batch_execute(&it).unwrap()));
+        }
+    });
+}
+
+/// The id and the LSN of the first row of each of the next transactions.
+fn ids_and_lsns(mut reader: Reader, count: usize) -> Vec<(i64, u64)> {
+    let firsts = (0..count).map(|_| reader.next().unwrap().changes.remove(0));
+    firsts.map(|it| (number(&it.new.unwrap(), 0), it.lsn)).collect()
+}
+
+#[test]
+fn a_position_means_the_same_in_every_share() {
+    let cluster = Cluster::start_with(1, &["--partitions", "7"]);
+    let client = &mut cluster.connect(0);
+    let schema = "CREATE TABLE t (id int PRIMARY KEY); CREATE PUBLICATION whole FOR TABLE t;
+        CREATE PUBLICATION half FOR TABLE t WHERE (shardline_share(id, 2) = 0)";
+    client.batch_execute(schema).unwrap();
+    ["whole", "half"].into_iter().for_each(|slot| create_slot(client, slot));
+    commit_in_a_crowd(&cluster, |id| format!("INSERT INTO t VALUES ({id})"));
+    let count = ask(client, "SELECT count(*) FROM t WHERE shardline_share(id, 2) = 0");
+    let whole = ids_and_lsns(Reader::of(&cluster, 0, "whole", 0), 1200);
+    let half = ids_and_lsns(Reader::of(&cluster, 0, "half", 0), count.parse().unwrap());
+    assert_eq!(half.iter().find(|it| !whole.contains(it)), None);
+    for &row in half.iter().step_by(100) {
+        assert_eq!(ids_and_lsns(Reader::of(&cluster, 0, "whole", row.1), 1), [row]);
+    }
+}
+
+#[test]
+fn a_position_means_the_same_once_other_tables_changes_are_dropped() {
+    let cluster = Cluster::start_with(1, &["--partitions", "2", "--", "--max-feed-bytes", "4MiB"]);
+    let client = &mut cluster.connect(0);
+    let schema = "CREATE TABLE t (id int PRIMARY KEY); CREATE PUBLICATION quiet FOR TABLE t;
+        CREATE TABLE other (id int PRIMARY KEY, pad text); CREATE PUBLICATION busy FOR TABLE other";
+    client.batch_execute(schema).unwrap();
+    ["quiet", "busy"].into_iter().for_each(|slot| create_slot(client, slot));
+    drop(Reader::of(&cluster, 0, "busy", 0));
+    commit_in_a_crowd(&cluster, |id| {
+        format!("INSERT INTO {} VALUES ({id})", ["t", "other"][id % 2])
+    });
+    let before = ids_and_lsns(Reader::of(&cluster, 0, "quiet", 0), 600);
+    commit_in_a_crowd(&cluster, |id| {
+        format!("INSERT INTO other VALUES (-{id}, repeat('x', 5000))")
+    });
+    let lost =
+        "SELECT string_agg(slot_name, ' ') FROM pg_replication_slots WHERE wal_status = 'lost'";
+    eventually("a slot is lost", || !ask(client, lost).is_empty());
+    for at in (0..600).step_by(100) {
+        let after = ids_and_lsns(Reader::of(&cluster, 0, "quiet", before[at].1), 600 - at);
+        assert!(after == before[at..], "from commit {at}");
+    }
+    assert_eq!(ask(client, lost), "busy");
+}
+
+#[test]
+fn without_tickets_commits_follow_clocks_that_agree() {
+    let cluster = Cluster::start_with(1, &["--partitions", "6"]);
+    let client = &mut cluster.connect(0);
+    let schema = "CREATE TABLE t (id int PRIMARY KEY);
+        CREATE PUBLICATION p FOR TABLE t WITH (real_time_order = false)";
+    client.batch_execute(schema).unwrap();
+    create_slot(client, "p");
+    // The oracle stamps this one.
+    client.batch_execute("INSERT INTO t SELECT generate_series(1, 2000)").unwrap();
+    let began = ask(client, "SELECT clock_timestamp() FROM pg_sleep(0.05)");
+    client.batch_execute("INSERT INTO t VALUES (0)").unwrap();
+    let lsn = ids_and_lsns(Reader::of(&cluster, 0, "p", 0), 2)[1].1;
+    let lsn = postgres::types::PgLsn::from(lsn);
+    let is_timely = format!("SELECT shardline_lsn_time('{lsn}') + interval '5 ms' > '{began}'");
+    assert_eq!(ask(client, &is_timely), "t");
+    // Its rows would take LSNs that other commits may have.
+    assert_eq!(ask(client, "INSERT INTO t SELECT generate_series(-1050000, -1)"), "54000");
 }

@@ -99,6 +99,8 @@ pub enum Abort {
     Canceled,
     /// It has missed the deadline of [`Txn::commit_within`]. Since cluster version 4.
     Overdue,
+    /// It has published more than a feed without tickets can number. Since cluster version 4.
+    TooManyEvents,
 }
 
 /// Why a client's transaction, or a step of one, did not succeed.

@@ -110,9 +110,13 @@ fn check_timestamp(previous: Timestamp, events: &[(Position, Published)]) -> Res
     let commit = events[0].0.timestamp;
     let width = Width::of(commit);
     let span = Span::of(commit);
-    if events.len() as u64 > span.map_or(width.most_events(), Span::most_events) {
+    let is_apart = match span {
+        Some(span) => previous < span.start(),
+        None => previous.micros() + width.micros() <= commit.micros(),
+    };
+    if events.len() as u64 > span.map_or(width.most_events(), |_| Span::MOST_EVENTS.into()) {
         Err("a commit has more events than numbers")
-    } else if span.is_none() && previous.micros() + width.micros() > commit.micros() {
+    } else if !is_apart {
         Err("a commit's numbers overlap the previous one's")
     } else if events.iter().any(|it| matches!(it.1, Published::Deadline(last) if commit > last)) {
         Err("a commit is past its deadline")

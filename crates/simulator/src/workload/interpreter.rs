@@ -7,6 +7,7 @@ use futures::FutureExt;
 use futures::future::LocalBoxFuture;
 use shardline_store::{Batch, Space};
 use shardline_transaction::feed::{Event, Events, Position, Timestamp};
+use shardline_transaction::replication::ClusterVersion;
 use shardline_transaction::{
     Abort, Catalog, Claim, Distribution, Drawer, Engine, FIRST_ENGINE_SPACE, Halt, Mode,
     PartitionId, SchemaLocks, SchemaPriority, Shows, Slack, Task, Term, Txn,
@@ -194,7 +195,7 @@ impl Run {
             }
             Step::Freeze => self.txn.require_snapshot()?,
             Step::Timestamp => self.report.timestamp = self.txn.snapshot_timestamp().await?,
-            &Step::Follow { after, most_bytes } => self.follow(after, most_bytes)?,
+            &Step::Follow { after, most_bytes } => self.follow(after, most_bytes).await?,
             &Step::Alter { truncate } => {
                 let dropped = truncate.then(|| self.space(Table::Lists));
                 self.alter(truncate, dropped.as_slice()).await?;
@@ -492,7 +493,7 @@ impl Run {
         }
     }
 
-    fn follow(&mut self, after: Position, most_bytes: usize) -> Result<(), Abort> {
+    async fn follow(&mut self, after: Position, most_bytes: usize) -> Result<(), Abort> {
         let is_past = after == Position::after(after.timestamp);
         self.txn.trim_events(Timestamp(after.timestamp.0.saturating_sub(u64::from(!is_past))))?;
         let decoded = |Event { position, bytes, rows }| match rows {
@@ -508,7 +509,14 @@ impl Run {
             through,
             partition_count,
         };
-        self.report.page = self.txn.events(after, most_bytes)?.map(page);
+        let mut closed = None;
+        // Big pages are read as slots read them, and the others without waiting.
+        if most_bytes > 1000 && self.txn.cluster_version() >= ClusterVersion::RELEASE_0_4 {
+            self.txn.await_closing(&[(self.at, after)]).await?;
+            closed = self.txn.closed_events(self.at, after, most_bytes);
+        }
+        let found = closed.map_or_else(|| self.txn.events(after, most_bytes), |it| Ok(it.0))?;
+        self.report.page = found.map(page);
         Ok(())
     }
 }

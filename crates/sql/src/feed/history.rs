@@ -50,7 +50,7 @@ impl History {
             let page = read.submit::<Option<Page>>(client, PartitionId::SYSTEM).await?;
             let page = page.map(|it| it.ok_or_else(invalidated)).transpose()?;
             for entry in page.iter().flat_map(|page| &page.entries) {
-                if let Some(Event::Schema(changes)) = entry.event()? {
+                if let Event::Schema(changes) = entry.event()? {
                     later.push((entry.key.0, changes));
                 }
             }

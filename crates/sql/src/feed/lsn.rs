@@ -5,8 +5,9 @@
 //! LSNs, the first for rows and the second for commits. A transaction with more rows than fit in a
 //! block also has the microseconds before its own, as many as its [`Width`] says. So LSNs only rise.
 //!
-//! That is for the oracle's own stamps. Those of shards may tie, so their commits are [`Numbering`]ed
-//! one after another, from the first LSN of their generation.
+//! A commit that its own partition has stamped shares its microsecond with others. Its rows have the
+//! LSNs just before its own, within its [`Span`]. Either way they follow from the timestamp alone, so a
+//! position means the same to every reader.
 
 use shardline_transaction::feed::{Span, Timestamp, Width};
 use shardline_value::{Context, Lsn};
@@ -24,14 +25,16 @@ pub fn feed_clock() -> u64 {
     micros.filter(|&it| it < i64::MAX as u64 / (2 * BLOCK) / 8 * 7).unwrap_or(0)
 }
 
-fn of_commit(Timestamp(timestamp): Timestamp) -> Lsn {
+pub fn of_commit(Timestamp(timestamp): Timestamp) -> Lsn {
     Lsn((timestamp / BLOCK * 2 + 1) * BLOCK + timestamp % BLOCK)
 }
 
 /// Rows count from 1, and 0 is the start of the transaction.
-fn of_row(commit: Timestamp, number: u64) -> Lsn {
+pub fn of_row(commit: Timestamp, number: u64) -> Lsn {
     let width = Width::of(commit);
-    if width != Width::default() {
+    if let Some(span) = Span::of(commit).filter(|_| number <= Span::MOST_EVENTS.into()) {
+        return Lsn(of_commit(span.start()).0 + 1 + number);
+    } else if width != Width::default() {
         let first = (commit.0 / BLOCK + 1).saturating_sub(width.micros());
         return Lsn(first * 2 * BLOCK + 1 + number.min(width.most_events()));
     }
@@ -41,72 +44,13 @@ fn of_row(commit: Timestamp, number: u64) -> Lsn {
     Lsn(block * BLOCK + 1 + number % (BLOCK - 1))
 }
 
-/// Where a commit's messages are.
-#[derive(Clone, Copy)]
-pub struct Place {
-    timestamp: Timestamp,
-    /// That of its start, if it has a span.
-    first: Option<u64>,
-    pub commit: Lsn,
-    /// Whether its generation had run out of LSNs, so that others have the same.
-    is_crowded: bool,
-}
-
-impl Place {
-    /// Rows count from 1, and 0 is the start of the transaction.
-    pub fn row(&self, number: u64) -> Lsn {
-        let within = |first: u64| Lsn((first + number).min(self.commit.0 - 1));
-        self.first.map_or_else(|| of_row(self.timestamp, number), within)
-    }
-
-    pub fn end(&self) -> Lsn {
-        Lsn(self.commit.0 + 1)
-    }
-
-    /// Whether a consumer at this position certainly has it.
-    pub fn is_before(&self, position: Lsn) -> bool {
-        self.commit < position && !self.is_crowded
-    }
-}
-
-/// Must be given every commit, in order, from the start of a generation.
-#[derive(Default)]
-pub struct Numbering {
-    next: u64,
-}
-
-impl Numbering {
-    pub fn place(&mut self, timestamp: Timestamp) -> Place {
-        let mut place =
-            Place { timestamp, first: None, commit: of_commit(timestamp), is_crowded: false };
-        if let Some(span) = Span::of(timestamp) {
-            let wanted = self.next.max(2 * timestamp.start_of_generation().0 + 1);
-            let first = wanted.min(position_after(timestamp).0 - span.numbers());
-            let commit = Lsn(first + span.most_events() + 1);
-            place = Place { timestamp, first: Some(first), commit, is_crowded: first < wanted };
-        }
-        self.next = place.end().0 + 1;
-        place
-    }
-}
-
-/// The position of a consumer that has all the commits up to the end of a timestamp's generation.
+/// The position of a consumer that has all the commits up to a timestamp.
 pub fn position_after(timestamp: Timestamp) -> Lsn {
-    Lsn(of_commit(timestamp.end_of_generation()).0 + 1)
-}
-
-/// The same for a snapshot. Its timestamp ends a generation, unless release 0.3 has chosen it.
-pub fn position_of_snapshot(timestamp: Timestamp) -> Lsn {
     Lsn(of_commit(timestamp).0 + 1)
 }
 
-/// The end of the last generation whose commits are all before a position.
-pub fn timestamp_before(position: Lsn) -> Timestamp {
-    stamp_before(position).whole_generations()
-}
-
-/// The last of the oracle's stamps that is before a position.
-fn stamp_before(Lsn(position): Lsn) -> Timestamp {
+/// The last timestamp whose commits are before a position.
+pub fn timestamp_before(Lsn(position): Lsn) -> Timestamp {
     let ties = (position % (2 * BLOCK)).saturating_sub(BLOCK);
     Timestamp((position / (2 * BLOCK) * BLOCK + ties).saturating_sub(1))
 }
@@ -123,24 +67,30 @@ pub fn time_of(Lsn(position): Lsn) -> i64 {
 
 #[cfg(test)]
 mod tests {
+    use shardline_transaction::PartitionId;
+    use shardline_transaction::feed::Lane;
+
     use super::*;
 
     #[test]
-    fn commits_that_tie_have_lsns_of_their_own_until_their_generation_has_no_more() {
-        let start = Timestamp(1 << 40);
-        let tied = Span::for_events(1000).unwrap().timestamp_after(start, true);
-        let (mut numbering, before) = (Numbering::default(), Timestamp(start.0 - 1));
-        let mut position = position_after(before);
-        for _ in 0..1023 {
-            let place = numbering.place(tied);
-            assert!(position < place.row(0) && place.row(1000) < place.commit);
-            assert!(place.is_before(place.end()) && !place.is_before(place.commit));
-            position = place.end();
-            assert_eq!(timestamp_before(position), before);
+    fn lsns_rise_however_many_partitions_commit_at_one_reading_of_their_clocks() {
+        let mut commits = Vec::new();
+        for partition in 0..300 {
+            let (lane, mut clock) =
+                (Lane::new(PartitionId(partition), 300).unwrap(), Timestamp(1 << 40));
+            for count in 0..1000 {
+                clock = lane.timestamp_after(clock, count % 500 < 400);
+                commits.push(clock);
+            }
         }
-        let crowded = numbering.place(tied);
-        assert!(!crowded.is_before(crowded.end()));
-        assert_eq!(timestamp_before(crowded.end()), before);
+        commits.sort_unstable();
+        for pair in commits.windows(2) {
+            let (previous, commit, rows) = (pair[0], pair[1], Span::MOST_EVENTS.into());
+            let (begin, last) = (of_row(commit, 0), of_row(commit, rows));
+            assert!(position_after(previous) < begin && last < of_commit(commit));
+            assert_eq!(last.0 - begin.0, rows);
+            assert!(previous <= timestamp_before(begin) && timestamp_before(last) < commit);
+        }
     }
 
     #[test]
@@ -149,9 +99,9 @@ mod tests {
         for rows in [1, 4094, 4095, 4095, 12_286, 12_287, 1, 1_000_000_000, 1] {
             let commit = Width::for_events(rows).end_from(Timestamp(previous.0 + BLOCK));
             let (begin, last) = (of_row(commit, 0), of_row(commit, rows.into()));
-            assert!(position_of_snapshot(previous) < begin && last < of_commit(commit), "{rows}");
+            assert!(position_after(previous) < begin && last < of_commit(commit), "{rows}");
             assert_eq!(last.0 - begin.0, u64::from(rows));
-            assert!(previous <= stamp_before(begin) && stamp_before(last) < commit);
+            assert!(previous <= timestamp_before(begin) && timestamp_before(last) < commit);
             assert!(restart_position(of_commit(commit)) < begin);
             previous = commit;
         }
@@ -163,9 +113,11 @@ mod tests {
         let ties = [0, 1, BLOCK - 18, BLOCK - 17, BLOCK - 2].map(|tie| (tie, 3 * BLOCK));
         for (tie, last) in ties.into_iter().chain([(BLOCK - 1, 3 * BLOCK - 2)]) {
             let commit = Timestamp(1000 * BLOCK + tie);
-            assert_eq!(stamp_before(position_of_snapshot(commit)), commit);
+            assert_eq!(timestamp_before(position_after(commit)), commit);
             let rows = Vec::from_iter((0..=last).map(|number| of_row(commit, number)));
-            assert!(rows.iter().chain([&of_commit(commit)]).all(|&it| stamp_before(it) < commit));
+            assert!(
+                rows.iter().chain([&of_commit(commit)]).all(|&it| timestamp_before(it) < commit)
+            );
             assert_eq!(std::collections::BTreeSet::from_iter(&rows).len(), rows.len());
         }
     }

@@ -22,7 +22,7 @@ pub(crate) use backlog::is_caught_up;
 pub use decode::{FeedColumn, FeedMessage, FeedRelation};
 pub use delays::watch_delays_for_ever;
 pub use lsn::{feed_clock, time_of};
-pub(crate) use lsn::{position_after, position_of_snapshot, restart_position, timestamp_before};
+pub(crate) use lsn::{position_after, restart_position, timestamp_before};
 pub(crate) use merge::invalidated;
 pub(crate) use outbox::Delivery;
 pub(crate) use outbox::{Operation, Written};

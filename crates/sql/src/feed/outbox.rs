@@ -7,12 +7,12 @@ use std::time::Duration;
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 use serde_bytes::ByteBuf;
-use shardline_transaction::feed::{Position, Served, Span, Timestamp};
+use shardline_transaction::feed::{Position, Served, Timestamp};
 use shardline_transaction::{Client, Failure, PartitionId, Txn};
 use shardline_value::{Lsn, Result};
 use xxhash_rust::xxh3::xxh3_64;
 
-use super::{Event, Order, position_of_snapshot};
+use super::{Event, Order, position_after};
 use crate::catalog::Oid;
 use crate::execute::Flow;
 use crate::job::{self, Job};
@@ -156,10 +156,8 @@ impl Entry {
         super::row_of(&self.bytes).is_some()
     }
 
-    /// `None` if it only stands for a commit that the reader must count to number the others.
-    pub fn event(&self) -> Result<Option<Event<'_>>> {
-        let decode = || job::decode::<(Order, Event)>(&self.bytes).map(|(_, event)| event);
-        (!self.bytes.is_empty()).then(decode).transpose()
+    pub fn event(&self) -> Result<Event<'_>> {
+        job::decode::<(Order, Event)>(&self.bytes).map(|(_, event)| event)
     }
 }
 
@@ -167,12 +165,6 @@ impl Selection {
     fn has(&self, event: &Event) -> bool {
         let Event::Row { table, .. } = event else { return true };
         self.0.get(table).is_some_and(|share| share.is_none_or(|it| it.has(event)))
-    }
-
-    /// The share that all its tables are confined to.
-    fn common_share(&self) -> Option<Share> {
-        let first = *self.0.values().next()?;
-        first.filter(|_| self.0.values().all(|it| *it == first))
     }
 }
 
@@ -256,7 +248,7 @@ pub fn snapshot_job() -> Vec<u8> {
 /// Where the feed goes on from the snapshot.
 pub fn snapshot_position(reply: &[u8]) -> Result<Lsn> {
     let late = || error!(ACTIVE_SQL_TRANSACTION, "a snapshot must be taken before any query");
-    job::decode::<Option<Timestamp>>(reply)?.map(position_of_snapshot).ok_or_else(late)
+    job::decode::<Option<Timestamp>>(reply)?.map(position_after).ok_or_else(late)
 }
 
 fn page(
@@ -272,18 +264,12 @@ fn page(
     if dropped.iter().any(is_missed) {
         return Ok(None);
     }
-    let (mut entries, mut bytes) = (Vec::<Entry>::new(), 0);
-    let share = selection.common_share();
+    let (mut entries, mut bytes) = (Vec::new(), 0);
     for event in found.events {
         bytes += event.bytes.len() + size_of::<Position>();
         let (order, decoded) = job::decode(&event.bytes)?;
         let key = (event.position.timestamp, event.position.transaction, order);
-        if !selection.has(&decoded) {
-            let is_counted = Span::of(key.0).is_some() && share.is_none_or(|it| it.has(&decoded));
-            if is_counted && entries.last().is_none_or(|last| last.key.1 != key.1) {
-                entries.push(Entry { key, bytes: ByteBuf::new(), rows: None });
-            }
-        } else {
+        if selection.has(&decoded) {
             entries.push(Entry {
                 key,
                 bytes: ByteBuf::from(event.bytes),

@@ -7,7 +7,7 @@ use std::rc::Rc;
 use std::time::Duration;
 
 use futures_util::future::select;
-use futures_util::{StreamExt, TryStreamExt, stream};
+use futures_util::{StreamExt, stream};
 use shardline_fiber::guard;
 use shardline_transaction::feed::Timestamp;
 use shardline_transaction::{Client, PartitionId};
@@ -86,7 +86,7 @@ async fn retain(engine: &SqlEngine, client: &Client, sessions: &Rc<Sessions>) ->
     let (trimmed, dropped) = trim(client, through).await;
     for &slot in &valid {
         let Some(start) = needs(slot) else { continue };
-        let is_lost = Some(start) < trimmed.map(Timestamp::whole_generations)
+        let is_lost = Some(start) < trimmed
             || has_missed(client, slot, start, &dropped).await.is_ok_and(|it| it);
         if !is_lost {
             continue;
@@ -152,19 +152,6 @@ async fn has_missed(
         return Ok(!spoilt.is_empty() && all.values().all(|it| spoilt.contains(&it.name)));
     };
     Ok(read.iter().any(|name| spoilt.contains(name)))
-}
-
-/// Whether every partition still has all its commits after a timestamp, whatever their tables.
-pub(super) async fn has_all_after(client: &Client, start: Timestamp) -> Result<bool> {
-    let has_all = async |partition| loop {
-        let list = Operation::TrimAndList(Timestamp(0));
-        match list.submit::<Losses>(client, partition).await? {
-            Some((_, tables)) => return Ok(tables.iter().all(|it| it.1 <= start)),
-            None => client.rest(PERIOD / 100).await,
-        }
-    };
-    let partitions = stream::iter(0..client.partition_count()).map(PartitionId);
-    partitions.map(has_all).buffer_unordered(PARTITIONS_AT_ONCE).try_all(std::future::ready).await
 }
 
 /// Returns the furthest that any partition has trimmed all its events, and those of each table.

@@ -13,7 +13,7 @@ pub async fn call(function: Function, run: &Run, arguments: &[Value]) -> Flow<Va
     let text = |position: usize| arguments[position].as_str().unwrap_or_default();
     let flag = |position: usize| arguments.get(position).and_then(Value::as_bool) == Some(true);
     let (backend, settings) = (run.backend()?, run.settings());
-    let now = async || Operation::now(&run.txn.client()).await.map(feed::position_of_snapshot);
+    let now = async || Operation::now(&run.txn.client()).await.map(feed::position_after);
     let hold = async || {
         run.check_writable("a change of a replication slot")?;
         run.database().schema.access.require_replication(run.current_role())?;

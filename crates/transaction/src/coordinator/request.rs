@@ -422,9 +422,11 @@ impl RequestContext {
         above: Timestamp,
         widths: impl Iterator<Item = Width>,
     ) -> Option<Ending> {
+        let was_open = self.shared.await_generation().await;
         self.shared.until_wholly_resumed().await;
         self.with_primary(|primary, _| primary.clock.observe(above))?;
-        let (stamps, given) = self.shared.state().oracle_stamps(widths.take(MOST_STAMPS as usize));
+        let (stamps, given) =
+            self.shared.state().oracle_stamps(was_open, widths.take(MOST_STAMPS as usize));
         let (stamps, barrier) =
             (encode(&stamps), self.with_primary(|it, node| it.vouch_for(node, given))?);
         Some((Ok(stamps), Decided { barrier, recorded: false }))

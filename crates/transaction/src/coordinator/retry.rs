@@ -119,6 +119,7 @@ impl Shared {
                 Abort::Overloaded(_) => "abort_by_overload",
                 Abort::Canceled => "abort_by_cancel",
                 Abort::Overdue => "abort_by_deadline",
+                Abort::TooManyEvents => "abort_by_event_count",
             });
             let (attempt, now) = (state.attempts.remove(&id), state.now());
             let owners = attempt.iter().flat_map(|it| it.share_owners());
@@ -130,7 +131,7 @@ impl Shared {
         retries.count += 1;
         retries.has_room = matches!(why, Abort::Overloaded(_));
         match why {
-            Abort::Canceled | Abort::LockTimeout | Abort::Overdue => {
+            Abort::Canceled | Abort::LockTimeout | Abort::Overdue | Abort::TooManyEvents => {
                 return Err(Failure::Aborted(why));
             }
             Abort::Overloaded(partition) => {

@@ -21,7 +21,7 @@ use crate::state::State;
 use crate::timeouts::TICK;
 
 /// Those below the microseconds. Before cluster version 4 they named the partition that decided. Now
-/// they count, and commits that do not conflict may tie. See also [`super::width`].
+/// they count. Commits with events never tie: see [`super::lane`] and [`super::width`].
 pub(super) const LOGICAL_BITS: u32 = 12;
 const CEILING: &[u8] = b"ceiling";
 
@@ -33,7 +33,7 @@ pub struct Timestamp(#[serde(with = "postcard::fixint::le")] pub u64);
 impl Timestamp {
     pub const GENERATION_MICROS: u64 = 1 << (Readings::GENERATION_BITS - LOGICAL_BITS);
 
-    pub fn end_of_generation(self) -> Timestamp {
+    pub(super) fn end_of_generation(self) -> Timestamp {
         Timestamp(Readings::end_of_generation(self.0))
     }
 
@@ -41,13 +41,8 @@ impl Timestamp {
         Timestamp(self.end_of_generation().0.saturating_add(1))
     }
 
-    pub fn start_of_generation(self) -> Timestamp {
+    pub(super) fn start_of_generation(self) -> Timestamp {
         Timestamp(self.0 & !Readings::end_of_generation(0))
-    }
-
-    /// The end of the last generation that is wholly at or below it.
-    pub fn whole_generations(self) -> Timestamp {
-        Timestamp(Timestamp(self.0.saturating_add(1)).start_of_generation().0.saturating_sub(1))
     }
 
     fn from_micros(micros: u64) -> Timestamp {
@@ -125,7 +120,7 @@ impl State {
     }
 
     /// While generations are being opened, they keep the time. To pass them would outdate the tickets.
-    pub(super) fn follows_oracle(&self) -> bool {
+    fn follows_oracle(&self) -> bool {
         let (opened, (known, until)) = (self.clock.last_opened(), self.feed.followed.get());
         if opened > known {
             self.feed.followed.set((opened, self.now() + IN_USE));
@@ -139,16 +134,15 @@ impl State {
         }
     }
 
-    /// For a decision without events, which a partition logs now.
+    /// For a decision without events, which a partition logs now. An odd one could pass for ticketed.
     pub fn next_timestamp(&self, decider: PartitionId) -> Timestamp {
         self.advance_clock();
         let now = self.clock.get();
         match self.replication.version() >= ClusterVersion::RELEASE_0_4 {
-            // An odd one could pass for ticketed.
             true => Timestamp((now.0 | 1) + 1),
             false => {
                 let next = Timestamp::from_micros(now.micros() + 1);
-                Timestamp(next.0 | (u64::from(decider.0) % (1 << LOGICAL_BITS)))
+                Timestamp(next.0 | (u64::from(decider.0 & !1) % (1 << LOGICAL_BITS)))
             }
         }
     }

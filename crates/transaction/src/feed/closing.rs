@@ -18,7 +18,7 @@ use crate::{Abort, Txn};
 /// Between a partition's closings.
 const PERIOD: Duration = Duration::from_millis(50);
 
-#[derive(Clone, Copy, Default)]
+#[derive(Clone, Copy)]
 struct Closed {
     resolved: Timestamp,
     partition_count: u32,
@@ -26,7 +26,7 @@ struct Closed {
 
 #[derive(Default)]
 pub(crate) struct Closing {
-    done: Closed,
+    done: Option<Closed>,
     pending: Option<(Closed, Barrier)>,
     next_at: Time,
 }
@@ -36,17 +36,12 @@ pub type Served = (Option<Events>, Vec<(u32, Timestamp)>);
 
 impl Primary {
     /// Returns how long to wait before asking again, unless it is closed beyond this position.
-    fn close_beyond(
-        &mut self,
-        replication: &mut Replication,
-        after: Position,
-        is_idle: bool,
-    ) -> Option<Duration> {
+    fn close_beyond(&mut self, replication: &mut Replication, after: Position) -> Option<Duration> {
         let (now, closing) = (replication.now(), &mut self.outbox.closing);
         let passed = closing.pending.take_if(|it| replication.has_passed(self.partition, it.1));
-        closing.done = passed.map_or(closing.done, |(closed, _)| closed);
+        closing.done = passed.map(|(closed, _)| closed).or(closing.done);
         if closing.pending.is_none() && now >= closing.next_at {
-            let resolved = self.resolve_for_reader(replication, is_idle);
+            let resolved = self.resolve_for_reader(replication);
             let closed = Closed { resolved, partition_count: self.map(replication).count() };
             let barrier = replication.read_index(self.partition, self.tip);
             self.outbox.closing.pending = Some((closed, barrier));
@@ -54,7 +49,7 @@ impl Primary {
         }
         let Closing { done, pending, next_at } = self.outbox.closing;
         let wait = if pending.is_some() { TICK } else { next_at - now };
-        (Position::after(done.resolved) <= after).then_some(wait)
+        done.is_none_or(|it| Position::after(it.resolved) <= after).then_some(wait)
     }
 }
 
@@ -66,10 +61,10 @@ impl Txn {
             let wait = {
                 let state = &mut *self.shared.state();
                 state.advance_clock();
-                let (is_idle, now) = (!state.follows_oracle(), state.now());
+                let now = state.now();
                 let waits = cursors.iter().filter_map(|(partition, after)| {
                     let primary = state.primaries.get_mut(partition)?;
-                    primary.close_beyond(&mut state.replication, *after, is_idle)
+                    primary.close_beyond(&mut state.replication, *after)
                 });
                 waits.max().filter(|_| now < deadline)
             };
@@ -87,7 +82,7 @@ impl Txn {
     ) -> Option<Served> {
         let state = self.shared.state();
         let primary = state.primaries.get(&partition)?;
-        let Closed { resolved, partition_count } = primary.outbox.closing.done;
+        let Closed { resolved, partition_count } = primary.outbox.closing.done?;
         let rows = (after < Position::after(resolved)).then(|| primary.rows(&state.replication))?;
         let found = read(rows, (after, resolved), most_bytes, &*state.engine);
         let events = found.map(|(events, through)| Events { events, through, partition_count });

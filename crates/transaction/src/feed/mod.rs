@@ -17,6 +17,7 @@
 pub(crate) mod clock;
 mod closing;
 pub(crate) mod floor;
+mod lane;
 mod marks;
 mod oracle;
 pub(crate) mod order;
@@ -32,11 +33,12 @@ use std::cell::Cell;
 
 pub use clock::Timestamp;
 pub use closing::Served;
+pub use lane::{Lane, Span};
 pub use outbox::Room;
 pub use read::Filed;
 use serde::{Deserialize, Serialize};
 use shardline_replication::Time;
-pub use width::{Span, Width};
+pub use width::Width;
 
 use crate::Row;
 

@@ -101,6 +101,10 @@ impl Txn {
         limit: Duration,
     ) -> Result<Stamp, Abort> {
         let width = Width::for_events(events);
+        // It would reach into the spans of commits that do not ask the oracle.
+        if width.micros() > Timestamp::GENERATION_MICROS / 2 && !self.needs_tickets() {
+            return Err(Abort::TooManyEvents);
+        }
         let wish = Rc::new(RefCell::new(Wish { width, ..Wish::default() }));
         self.with_primary(|primary, _| {
             let (clock, branch) = (primary.clock.get(), primary.branch(self.attempt));

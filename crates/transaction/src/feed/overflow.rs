@@ -102,8 +102,7 @@ impl State {
         {
             // Even past the resolved timestamp, which one branch in doubt can hold back for long.
             let through = Timestamp(oldest.0.midpoint(primary.outbox.overdue.0));
-            // A reader would not notice the loss of a part of the generation that it starts in.
-            primary.trim(replication, through.end_of_generation());
+            primary.trim(replication, through);
         }
     }
 }

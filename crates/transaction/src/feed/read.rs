@@ -14,7 +14,7 @@ use super::outbox::{
 };
 use super::overflow::sliced_events;
 use super::{Event, Events, Position, Timestamp};
-use crate::ids::{COMMITS, EVENTS, Key, Row};
+use crate::ids::{EVENTS, Key, Row};
 use crate::participant::primary::Primary;
 use crate::{Abort, Engine, Txn};
 
@@ -62,15 +62,11 @@ fn corrections(rows: &Rows, (from, to): (Timestamp, Timestamp)) -> Corrections {
 /// Returns the events and how far it has got, unless it needs some that have been trimmed.
 pub(super) fn read(
     rows: &Rows,
-    (mut after, resolved): (Position, Timestamp),
+    (after, resolved): (Position, Timestamp),
     mut room: usize,
     engine: &dyn Engine,
 ) -> Option<(Vec<Event>, Position)> {
     let trimmed = trimmed_in(rows);
-    // Readers go back to the start of a generation, but release 0.3 trimmed up to their very positions.
-    if after == Position::after(trimmed.whole_generations()) {
-        after = Position::after(trimmed);
-    }
     (after >= Position::after(trimmed) || trimmed == Timestamp(0)).then_some(())?;
     let (mut found, mut through) = (Vec::new(), Position::after(resolved).max(after));
     let mut window = (Timestamp(u64::MAX), Timestamp(0));
@@ -140,18 +136,8 @@ impl Filed {
 
 impl Primary {
     /// It holds in later terms too, once the log is durable up to its tip.
-    pub(super) fn resolve_for_reader(
-        &mut self,
-        node: &mut Replication,
-        is_idle: bool,
-    ) -> Timestamp {
+    pub(super) fn resolve_for_reader(&mut self, node: &mut Replication) -> Timestamp {
         self.outbox.is_read = true;
-        // Only whole generations are trimmed, and a clock that is ahead would stay in its own.
-        let (clock, commits) = (self.clock.get(), self.rows(node).tree(COMMITS));
-        let start = commit_key(clock.start_of_generation(), 0);
-        if is_idle && commits.range(&start, None).next().is_some() {
-            self.clock.observe(clock.end_of_generation());
-        }
         let resolved = self.resolve();
         self.save_clock(node);
         resolved
@@ -182,9 +168,8 @@ impl Txn {
         let state = &mut *self.shared.state();
         let engine = state.engine.clone();
         state.advance_clock();
-        let is_idle = !state.follows_oracle();
         self.in_state(state, |primary, replication| {
-            let resolved = primary.resolve_for_reader(replication, is_idle);
+            let resolved = primary.resolve_for_reader(replication);
             primary.branch(self.attempt).seen = primary.tip;
             let (rows, partition_count) =
                 (primary.rows(replication), primary.map(replication).count());

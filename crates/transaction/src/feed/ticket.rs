@@ -32,11 +32,9 @@ pub(crate) const COVERED: Timestamp = Timestamp(0);
 pub(super) const IN_USE: Duration = Duration::from_millis(100);
 /// A commit whose tickets keep being outdated, by cuts or by a fast clock, asks for a stamp instead.
 const MOST_TICKETS: u32 = 3;
-/// With more, shards ask through relays.
-const MOST_PARTITIONS_WITHOUT_RELAYS: u32 = 512;
 /// A relay is mostly late because the oracle is, which it would only harm to ask directly.
 const RELAY_PATIENCE: Duration = Duration::from_millis(300);
-/// Between a shard's tickets in such a cluster.
+/// Between a shard's tickets in a cluster that has relays.
 const PACE: Duration = Duration::from_millis(2);
 
 /// The numbers of a shard's tickets, which its primaries share.
@@ -111,11 +109,14 @@ impl Need {
 }
 
 impl State {
+    fn has_ticket_relays(&self) -> bool {
+        self.map().count() > self.replication.config().max_partitions_without_relays
+    }
+
     /// Two levels, each of which hears from about the square root of the number of shards.
     fn ticket_source(&self) -> PartitionId {
-        let partitions = self.map().count();
-        let relays = partitions.isqrt() / 4;
-        let is_direct = partitions <= MOST_PARTITIONS_WITHOUT_RELAYS
+        let relays = (self.map().count().isqrt() / 4).max(1);
+        let is_direct = !self.has_ticket_relays()
             || self.now() < self.feed.tickets.direct_until
             || self.primaries.keys().any(|it| it.0 <= relays);
         let relay = || PartitionId(1 + (self.shard_name().0 % u64::from(relays)) as u32);
@@ -152,8 +153,7 @@ impl Shared {
             let (source, sent_at, is_paced) = {
                 let state = &mut *self.state();
                 state.replication.count("tickets_fetched");
-                let is_paced = state.map().count() > MOST_PARTITIONS_WITHOUT_RELAYS;
-                (state.ticket_source(), state.now(), is_paced)
+                (state.ticket_source(), state.now(), state.has_ticket_relays())
             };
             let request = self.request(source, Body::Ticket);
             let answer = match source {
@@ -244,7 +244,7 @@ impl Txn {
         self.shared.await_ticket(ticket, limit, is_alive).await
     }
 
-    fn needs_tickets(&self) -> bool {
+    pub(super) fn needs_tickets(&self) -> bool {
         let (version, known) = (self.catalog.version, self.shared.state().feed.tickets.needed);
         known.filter(|it| it.0 == version).map(|it| it.1).unwrap_or_else(|| {
             let engine = self.shared.state().engine.clone();
@@ -263,9 +263,7 @@ impl Txn {
         involved: impl Fn() -> Result<Vec<PartitionId>, Abort>,
         limit: Duration,
     ) -> Result<Stamp, Abort> {
-        let span = Span::for_events(events);
-        let Some(span) = span.filter(|_| self.cluster_version() >= ClusterVersion::RELEASE_0_4)
-        else {
+        if events > Span::MOST_EVENTS || self.cluster_version() < ClusterVersion::RELEASE_0_4 {
             return Box::pin(self.stamp_from_oracle(events, limit)).await;
         };
         let (for_locks, version) =
@@ -284,15 +282,17 @@ impl Txn {
                     ticket = after_cut;
                 }
             }
+            let Some(lane) = self.with_primary(|it, node| it.lane(node))? else { break };
             {
                 let state = &mut *self.shared.state();
                 if !is_ticketed {
-                    state.advance_clock();
-                    return Ok(state.stamp_at(span.timestamp_after(state.clock.get(), false)));
+                    // Real-time order then rests on this, so it cannot be left to the oracle.
+                    state.clock.observe(state.physical_time());
+                    return Ok(state.stamp_at(lane.timestamp_after(state.clock.get(), false)));
                 }
                 state.feed.tickets.expected_until = state.now() + IN_USE;
                 if state.clock.tickets.has(ticket) {
-                    let timestamp = span.timestamp_after(state.clock.get(), true);
+                    let timestamp = lane.timestamp_after(state.clock.get(), true);
                     if state.clock.is_open(timestamp) {
                         state.replication.count("commit_ticketed");
                         return Ok(state.stamp_at(timestamp));

@@ -154,12 +154,7 @@ impl State {
         };
         self.advance_clock();
         self.cover_oracle_stamps();
-        let mut timestamp = self.clock.tick();
-        if scope == Scope::Timestamped {
-            // Within a generation, a position in the feed does not follow from a timestamp.
-            timestamp = timestamp.end_of_generation();
-        }
-        let stamp = self.stamp_at(timestamp);
+        let stamp = self.stamp_at(self.clock.tick());
         if leads == 0 {
             return self.send_cut(
                 leader,

@@ -1,9 +1,11 @@
 //! A writer of two partitions commits while a cut is being made of them.
 
 use shardline_transaction::PartitionId;
+use shardline_transaction::feed::Span;
 
 use super::{LOOK, OWN_SLOT, Scenario, TOUCH, at};
 use crate::rng::millis;
+use crate::workload::feed::Published;
 use crate::workload::program::{Step, Table, Write};
 use crate::world::Effect;
 
@@ -34,6 +36,29 @@ impl Scenario {
         self.block(&[leader], &[late.primary], Effect::Parks);
         _ = self.submit(outside.primary, home, write_both([first, second], home));
         self.sleep_between(2 * self.moment(), 5 * self.moment()).await;
+        Some(())
+    }
+
+    /// The oracle has stamped a writer before the cut, and its answer comes between the two reads:
+    /// `oracle-undecided`.
+    pub(super) async fn cut_behind_stamp(&self) -> Option<()> {
+        let oracle = [self.cast(PartitionId::SYSTEM, self.any_host())?.primary];
+        let casts @ [early, _, decider] = self.casts_away_from(&oracle)?;
+        let [first, second, home] = casts.map(|cast| cast.partition);
+        self.block(&oracle, &[decider.primary], Effect::Parks);
+        let mut steps = write_both([first, second], home);
+        steps.insert(0, at(home, Step::Publish(Published::Filler, Span::MOST_EVENTS)));
+        _ = self.submit(decider.primary, home, steps);
+        self.await_step_on(decider.primary, "stamps_fetched").await?;
+        self.sleep(self.moment()).await;
+
+        let report =
+            vec![Step::Freeze, at(first, LOOK), Step::Sleep(millis(200)), at(second, LOOK)];
+        _ = self.submit(early.primary, first, report);
+        self.await_step_on(early.primary, "snapshot").await?;
+        self.sleep_between(2 * self.moment(), 2 * self.moment() + millis(100)).await;
+        self.unblock(&oracle, &[decider.primary]);
+        self.sleep(millis(300)).await;
         Some(())
     }
 

@@ -83,22 +83,41 @@ impl Scenario {
         let draw = async |host, count| {
             self.transact(host, partition, vec![Step::Reserve(count)], WAIT).await
         };
-        let all = (0..self.workload.repertoire.partitions).map(PartitionId);
-        let others = [backup, cast.arbiter];
-        let is_apart = |it: &Cast| {
-            it.partition != partition
-                && !others.contains(&it.primary)
-                && !others.contains(&it.backup)
-        };
-        let home = all.filter_map(|it| self.cast(it, primary)).find(is_apart)?;
+        let home = self.cast_outside_failover(cast)?;
         draw(primary, 100).await?;
-        let unaware = [primary, home.primary, home.backup];
-        self.block(&self.hosts_but(&unaware), &unaware, DROPS);
-        self.fail_over(cast).await?;
+        self.fail_over_unheard_by(cast, home).await?;
         draw(backup, 1).await?;
         let late = vec![Step::Reserve(1)];
         self.transact(home.primary, home.partition, late, 8 * self.moment()).await;
         Some(())
+    }
+
+    /// A deposed oracle is asked for a ticket after its successor has served a commit: `ticket-confirmed`.
+    pub(super) async fn depose_oracle(&self) -> Option<()> {
+        let oracle = self.cast(PartitionId::SYSTEM, self.any_host())?;
+        let home = self.cast_outside_failover(oracle)?;
+        self.fail_over_unheard_by(oracle, home).await?;
+        let [first, second] = [oracle, home].map(|it| vec![Step::Sign(it.partition)]);
+        self.transact(oracle.backup, oracle.partition, first, WAIT).await?;
+        self.transact(home.primary, home.partition, second, 8 * self.moment()).await;
+        Some(())
+    }
+
+    /// Another partition, whose replicas would take no part in this one's failover.
+    fn cast_outside_failover(&self, cast: Cast) -> Option<Cast> {
+        let all = (0..self.workload.repertoire.partitions).map(PartitionId);
+        let others = [cast.backup, cast.arbiter];
+        all.filter_map(|it| self.cast(it, cast.primary)).find(|it| {
+            it.partition != cast.partition
+                && !others.contains(&it.primary)
+                && !others.contains(&it.backup)
+        })
+    }
+
+    async fn fail_over_unheard_by(&self, cast: Cast, other: Cast) -> Option<()> {
+        let unaware = [cast.primary, other.primary, other.backup];
+        self.block(&self.hosts_but(&unaware), &unaware, DROPS);
+        self.fail_over(cast).await
     }
 
     /// Returns in the turn of a decision, having cut the link by which a waiter would hear of it.

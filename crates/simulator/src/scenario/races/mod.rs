@@ -53,6 +53,10 @@ pub enum Race {
     WriteBetweenReads,
     CutBehindReader,
     ReaderBetweenTickets,
+    ReaderBeforeLastAgent,
+    ClockPastTicket,
+    DeposedOracle,
+    CutBehindStamp,
 }
 
 impl Race {
@@ -68,14 +72,16 @@ impl Race {
         let nodes = match self {
             // With three, who takes which role after a failover is certain.
             ForkUnderCatchUp | ForkUnderRewind => 3,
-            DeposedCoordinator | CutBehindReader | ReaderBetweenTickets => rng.within(6..=7),
+            DeposedCoordinator | CutBehindReader => rng.within(6..=7),
+            ReaderBetweenTickets | ReaderBeforeLastAgent => rng.within(6..=7),
             _ => rng.within(5..=6),
         };
         (plan.theme, plan.machines) = (Theme::Race(self), (0..nodes as usize).collect());
         (repertoire.partitions, repertoire.defined, parameters.onlookers) = (nodes, 1.0, 6);
         repertoire.feed = rng.chance(match self {
             OvertakenRedefinition => 0.6,
-            DelayedStamps | ReaderBetweenTickets => 1.0,
+            DelayedStamps | ReaderBetweenTickets | ReaderBeforeLastAgent => 1.0,
+            ClockPastTicket | DeposedOracle | CutBehindStamp => 1.0,
             // Their writes must not wait for the oracle.
             ForkUnderCatchUp | ForkUnderRewind | CutBehindReader => 0.0,
             _ => 0.2,
@@ -100,6 +106,7 @@ impl Race {
             BlocksDuringMoves | ForgottenGateway => 1,
             CommitBetweenPauses | OvertakenRedefinition => 24,
             DeposedCoordinator | CutBehindReader | ReaderBetweenTickets => 12,
+            ReaderBeforeLastAgent | ClockPastTicket | CutBehindStamp => 12,
             DelayedStamps => 2,
             _ => 6,
         }
@@ -130,7 +137,11 @@ impl Scenario {
                 Race::DeposedAttestation => self.attest_deposed().await,
                 Race::WriteBetweenReads => self.write_between_reads().await,
                 Race::CutBehindReader => self.cut_behind_reader().await,
-                Race::ReaderBetweenTickets => self.read_between_tickets().await,
+                Race::ReaderBetweenTickets => self.read_between_tickets(false).await,
+                Race::ReaderBeforeLastAgent => self.read_between_tickets(true).await,
+                Race::ClockPastTicket => self.pass_ticket().await,
+                Race::DeposedOracle => self.depose_oracle().await,
+                Race::CutBehindStamp => self.cut_behind_stamp().await,
                 Race::LateConfirmation => self.confirm_late().await,
                 Race::CommitBetweenPauses => self.commit_between_pauses().await,
                 Race::DeciderMissesCut => self.decide_after_missing_cut().await,

@@ -3,10 +3,11 @@
 use shardline_transaction::PartitionId;
 use shardline_transaction::feed::Width;
 
-use super::{LOOK, Scenario, TOUCH, WAIT, at};
+use super::{Cast, LOOK, OWN_SLOT, Scenario, TOUCH, WAIT, at};
+use crate::rng::millis;
 use crate::workload::feed::Published;
-use crate::workload::program::Step;
-use crate::world::Effect;
+use crate::workload::program::{Step, Write};
+use crate::world::{Effect, HostId};
 
 impl Scenario {
     pub(super) async fn delay_stamps(&self) -> Option<()> {
@@ -39,21 +40,65 @@ impl Scenario {
         self.within(WAIT, block).await
     }
 
+    /// So many partitions that have no replica on these hosts.
+    pub(super) fn casts_away_from<const N: usize>(&self, hosts: &[HostId]) -> Option<[Cast; N]> {
+        std::iter::repeat_with(|| self.casts_apart()).take(20).flatten().find(|all: &[Cast; N]| {
+            all.iter().all(|it| !hosts.contains(&it.primary) && !hosts.contains(&it.backup))
+        })
+    }
+
+    /// A slow writer has its ticket, and its node's time of day then passes that generation, unheard by
+    /// the oracle: `ticket-generation`.
+    pub(super) async fn pass_ticket(&self) -> Option<()> {
+        let oracle = self.cast(PartitionId::SYSTEM, self.any_host())?;
+        let [Cast { partition, primary, backup, .. }] =
+            self.casts_away_from(&[oracle.primary, oracle.backup])?;
+        let sign = Step::Sign(partition);
+        let delay = Step::Sleep(millis(240) + 10 * self.moment());
+        let slow = self.submit(primary, partition, vec![delay, sign.clone()]);
+        self.sleep(self.moment()).await;
+        _ = self.submit(primary, partition, vec![sign]);
+        // A reader of the feed has the node look at the time.
+        let read = || {
+            self.world().spawn(primary, |mut session| {
+                Box::pin(async move { session.read_feed(partition).await })
+            })
+        };
+        self.sleep(millis(120) + 8 * self.moment()).await;
+        read();
+        self.sleep(millis(120)).await;
+        self.block(&[primary, backup], &self.hosts_but(&[primary, backup]), Effect::Parks);
+        read();
+        self.within(WAIT, slow).await?;
+        let later = vec![Step::Sign(oracle.partition)];
+        self.transact(oracle.primary, oracle.partition, later, WAIT).await.map(drop)
+    }
+
     /// A slow writer has its ticket. Another is then acknowledged by nodes whose clocks it cannot hear,
-    /// and a reader of its row comes between the two: `ticket-marks` and `ticket-votes`.
-    pub(super) async fn read_between_tickets(&self) -> Option<()> {
+    /// and a reader of its row comes between the two: `ticket-marks` and `ticket-votes`, or with a last
+    /// agent `ticket-delegated`.
+    pub(super) async fn read_between_tickets(&self, has_agent: bool) -> Option<()> {
         let oracle = self.cast(PartitionId::SYSTEM, self.any_host())?;
         let apart = [oracle.primary, oracle.backup];
-        let [home, other] =
-            std::iter::repeat_with(|| self.casts_apart::<2>()).take(20).flatten().find(|all| {
-                all.iter().all(|it| !apart.contains(&it.primary) && !apart.contains(&it.backup))
-            })?;
-        let row = self.rng.pick(&[home, other]);
+        let [home, other] = self.casts_away_from(&apart)?;
+        let (mut row, mut decider) = (self.rng.pick(&[home, other]), home);
+        let mut steps = Vec::new();
+        if has_agent {
+            (row, decider) = (home, other);
+            steps.push(at(other.partition, Step::Write(OWN_SLOT, Write::Append)));
+            let hold = [Step::Sleep(self.moment()), Step::Sign(other.partition)];
+            let queue =
+                |()| self.submit(other.primary, other.partition, [&steps[..], &hold].concat());
+            for writer in [(); 6].map(queue) {
+                self.within(WAIT, writer).await?;
+            }
+        }
         let (delay, sign) = (Step::Sleep(48 * self.moment()), Step::Sign(home.partition));
-        let steps = vec![delay, Step::Defer(row.partition, vec![TOUCH]), sign.clone()];
+        steps.extend([delay, Step::Defer(row.partition, vec![TOUCH]), sign]);
         let slow = self.submit(home.primary, home.partition, steps);
-        self.sleep(self.moment()).await;
-        self.transact(home.primary, home.partition, vec![sign], WAIT).await?;
+        self.sleep(self.moment() * if has_agent { 3 } else { 1 }).await;
+        let sign = Step::Sign(decider.partition);
+        self.transact(decider.primary, decider.partition, vec![sign], WAIT).await?;
         let rest = self.hosts_but(&apart);
         self.block(&apart, &rest, Effect::Parks);
         let sign = Step::Sign(oracle.partition);

@@ -6,7 +6,7 @@
 //! detection. Commit is two-phase too, with the decision logged at the coordinator.
 //!
 //! To follow a payment, read `gateway::requests`, `coordinator::request`, `coordinator::commit`,
-//! `participant::work` and `coordinator::decision`, in that order. `last_agent` is what happens
+//! `participant::step` and `coordinator::decision`, in that order. `last_agent` is what happens
 //! instead when it needs a hot row, `snapshot` is how to read without locks, and `feed` how to follow
 //! the commits. An [`Engine`] says what a transaction does, through a [`Txn`]; this crate knows no SQL.
 //!

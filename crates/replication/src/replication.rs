@@ -38,7 +38,7 @@ pub struct Replication {
     pub(crate) transfers: Transfers,
     pub(crate) checkpointer: Checkpointer,
     /// Partitions with records or reads from this turn.
-    dirty: Vec<PartitionId>,
+    pub(crate) dirty: Vec<PartitionId>,
     /// Those whose rows have come, and are being brought up to date.
     pub(crate) catching_up: BTreeSet<PartitionId>,
     pub(crate) shared: Arc<Shared>,

@@ -43,9 +43,13 @@ impl Replication {
         is_usable.then_some(PrimaryLink { epoch: route.number, backup, connection })
     }
 
-    /// For a read that its reader will confirm with the backup.
-    pub fn durability_of(&self, seen: Lsn) -> Barrier {
-        Barrier::for_write(seen)
+    /// For a read that its reader will confirm with the backup. The record may have been appended lazily.
+    pub fn make_durable(&mut self, partition: PartitionId, seen: Lsn) -> Barrier {
+        let barrier = Barrier::for_write(seen);
+        if !self.has_passed(partition, barrier) {
+            self.dirty.push(partition);
+        }
+        barrier
     }
 
     /// None unless this is the primary, has promised no later epoch, and has made its first record durable.

@@ -54,6 +54,9 @@ pub(crate) struct Primary {
     pub term: EpochNumber,
     /// The last record appended.
     pub tip: Lsn,
+    /// The last that aborts a prepared branch. A deposed primary is also told "abort" of a commit that
+    /// its successor has acknowledged. A backup may have attested before that, so such a read waits for this.
+    pub(super) last_abort: Lsn,
     /// The partition's row of that name, decoded.
     pub catalog: Pointer,
     pub alterations: Alterations,
@@ -131,6 +134,7 @@ impl Primary {
             partition,
             term,
             tip: Lsn::default(),
+            last_abort: Lsn::default(),
             catalog: Pointer::stored_in(rows),
             alterations: Alterations::after(&Pointer::stored_in(rows)),
             ceiling: clock.take_up(rows),
@@ -198,6 +202,15 @@ impl Primary {
         }
         branch.seen = branch.seen.max(written_at);
         Ok(branch)
+    }
+
+    /// The last record that may have changed what a branch has read. Reference rows are written by a
+    /// change of the catalog's pointer, and not by their keys.
+    pub(super) fn last_seen_by(&self, branch: &Branch) -> Lsn {
+        match self.catalog.version.sequence > branch.plan.sequence() {
+            true => branch.seen.max(self.key_times.written_at(&Key::catalog_name())),
+            false => branch.seen,
+        }
     }
 
     /// An empty record, with the buffer of the last.
@@ -395,7 +408,7 @@ impl Primary {
             self.spare_branches.give(branch, Branch::reset);
         }
         if !batch.is_empty() {
-            self.append(replication, batch, false);
+            self.last_abort = self.append(replication, batch, false).lsn();
         }
     }
 

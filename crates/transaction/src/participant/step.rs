@@ -191,9 +191,10 @@ impl State {
     fn vote_directly(&mut self, barrier: Barrier, step: &mut Step) {
         // A block's vote also says whether a cut has come by then.
         if matches!(step.work.finish, Finish::Prepare { .. }) && !step.may_only_confirm {
-            let result = step.result.clone();
             let (done, events) = self.conclude(step);
-            step.result = result;
+            // The receiver may get either copy alone, so the second must say as much.
+            step.result = done.result.clone().map(|reply| reply.0);
+            step.definers.clone_from(&done.definers);
             let vote = self.answer_to(step, done, events, None);
             self.replication.send_when_durable(step.partition, barrier, step.sender, &vote);
         }
@@ -268,7 +269,8 @@ impl State {
                     if policy.hot_rows == HotRows::Lock
                         && self.replication.version() >= ClusterVersion::RELEASE_0_4 =>
                 {
-                    let position = self.replication.log_position(step.partition, branch.seen);
+                    let seen = primary.last_seen_by(branch);
+                    let position = self.replication.log_position(step.partition, seen);
                     position.map_or(Report::Nothing, Report::Position)
                 }
                 (_, Finish::Prepare { early: true, .. } | Finish::Lend { .. })
@@ -368,7 +370,8 @@ impl Txn {
                 self.prepare(coordinator, Batch::new()).map(Some)
             }
             Finish::Attest => self.with_primary(|primary, node| {
-                Some(node.durability_of(primary.branch(self.attempt).seen))
+                let seen = primary.last_seen_by(&primary.branches[&self.attempt]);
+                Some(node.make_durable(primary.partition, seen.max(primary.last_abort)))
             }),
             Finish::PrepareWrites { .. } => unreachable!("it has become one of the others"),
             Finish::Lend { .. } => unreachable!("a lender has locks to take first"),

@@ -9,6 +9,7 @@ use std::time::Duration;
 use shardline_replication::{Config, Incarnation, Peer, Profile, Replay, Status, Time};
 use shardline_store::Space;
 
+use crate::bookkeeping::decisions::StoredDecisions;
 use crate::ids::Key;
 use crate::{
     Claim, Client, Engine, FIRST_ENGINE_SPACE, Failure, Halt, Interactive, Mode, Node, PartitionId,
@@ -236,6 +237,20 @@ impl Cluster {
     pub fn primary_of(&self, partition: PartitionId) -> usize {
         let term = |rank| self.client(rank).0.state().primaries.get(&partition).map(|it| it.term);
         (0..self.nodes.len()).max_by_key(|&rank| term(rank)).unwrap()
+    }
+
+    /// The primary, the backup and the arbiter.
+    pub fn roles_in(&self, partition: PartitionId) -> [usize; 3] {
+        let epoch = self.nodes[self.primary_of(partition)].routes()[partition.index()];
+        let rank_of = |node| self.nodes.iter().position(|it| it.client().node() == node);
+        Vec::from_iter(epoch.nodes().filter_map(rank_of)).try_into().unwrap()
+    }
+
+    /// Whether a coordinator has a commit that some participant has yet to acknowledge.
+    pub fn has_decision(&self, coordinator: PartitionId) -> bool {
+        let client = self.client(self.primary_of(coordinator));
+        let state = client.0.state();
+        !StoredDecisions::all(state.primaries[&coordinator].rows(&state.replication)).is_empty()
     }
 
     /// One that a node leads, and not the system's.

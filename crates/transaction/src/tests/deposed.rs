@@ -2,7 +2,6 @@
 
 use super::cluster::{Cluster, NODES, millis};
 use crate::Mode;
-use crate::bookkeeping::decisions::StoredDecisions;
 
 /// A snapshot awaits a prepared writer. The participant's successor acknowledges the commit, so the
 /// coordinator forgets it. The old primary, which has the snapshot, then asks and is told "abort".
@@ -20,11 +19,7 @@ fn a_snapshot_at_a_deposed_primary_does_not_miss_a_forgotten_commit() {
     };
     cluster.transact(coordinator, write(cluster, b"old"));
     cluster.run(millis(500));
-    let is_decided = |cluster: &Cluster| {
-        let client = cluster.client(decider);
-        let state = client.0.state();
-        !StoredDecisions::all(state.primaries[&coordinator].rows(&state.replication)).is_empty()
-    };
+    let is_decided = |cluster: &Cluster| cluster.has_decision(coordinator);
     let paying = cluster.submit(coordinator, write(cluster, b"new"));
     cluster.until(millis(100), is_decided);
     cluster.held.push((decider, old));

@@ -1,11 +1,13 @@
 //! Scripted runs of a few nodes in one thread, for what takes a certain order of events. Time moves only
 //! in steps, so each test does the same every time.
 
+mod blocks;
 mod bulk;
 pub(crate) mod cluster;
 mod counters;
 mod cuts;
 mod deposed;
+mod direct;
 mod feed;
 mod hot_rows;
 mod moves;

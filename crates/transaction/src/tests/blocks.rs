@@ -1,0 +1,158 @@
+//! The steps of a block show only current rows, and never new ones beside old.
+
+use shardline_store::{Batch, Space};
+
+use super::cluster::{Cluster, Job, NODES, PARTITIONS, Pending, Reply, SPACE, millis};
+use crate::{Abort, Failure, Interactive, Mode, PartitionId, Shows};
+
+static REFERENCE: Space = Space(SPACE.0 + 1);
+
+impl Cluster {
+    /// As SQL runs a query by key.
+    fn query(
+        &mut self,
+        mut block: Interactive,
+        partition: PartitionId,
+        job: Job,
+    ) -> Pending<(Interactive, Reply)> {
+        let job = self.job(async move |txn| {
+            txn.set_shows(Shows::OwnReads);
+            txn.call(partition, job.clone()).await
+        });
+        self.spawn(async move {
+            let reply = block.step(job).await;
+            (block, reply)
+        })
+    }
+
+    /// Opens a block that has read the row `early` in each of these partitions.
+    fn block_after(&mut self, gateway: usize, partitions: &[PartitionId]) -> Interactive {
+        partitions.iter().fold(self.client(gateway).begin(None), |block, &partition| {
+            let reading = self.query(block, partition, self.getter(b"early", Mode::Shared));
+            let (block, reply) = self.wait(millis(100), reading);
+            reply.map(|_| block).unwrap()
+        })
+    }
+}
+
+/// A read waits for an acknowledged payment's outcome, and the backup attests meanwhile. It then takes
+/// over and acknowledges the commit, so the old primary is told "abort".
+#[test]
+fn an_attested_read_at_a_deposed_primary_does_not_miss_a_forgotten_commit() {
+    let cluster = &mut Cluster::start();
+    let all = || (1..PARTITIONS).map(PartitionId);
+    let mut pairs = all().flat_map(|one| all().map(move |other| (one, other)));
+    let (participant, coordinator) = pairs
+        .find(|&(one, other)| {
+            let ([old, _, arbiter], [decider, backup, _]) =
+                (cluster.roles_in(one), cluster.roles_in(other));
+            decider == arbiter && backup != old
+        })
+        .unwrap();
+    let ([old, new, decider], gateway) = (cluster.roles_in(participant), NODES);
+    let rows = [(coordinator, b"debit" as &[u8]), (participant, b"credit")];
+    let write = |cluster: &Cluster, row| {
+        cluster.calls(&rows.map(|(partition, key)| (partition, cluster.putter(key, row))))
+    };
+    cluster.transact(coordinator, write(cluster, b"old"));
+    cluster.run(millis(500));
+    cluster.add_node();
+    cluster.until(millis(500), |it| it.client(gateway).partition_count() > 0);
+    let block = cluster.block_after(gateway, &[participant]);
+
+    let paying = cluster.spawn(cluster.client(gateway).submit(coordinator, write(cluster, b"new")));
+    cluster.until(millis(100), |it| it.has_decision(coordinator));
+    cluster.held = Vec::from_iter((0..NODES).flat_map(|it| [(it, old), (old, it)]));
+    cluster.wait(millis(100), paying).unwrap();
+    let reading = cluster.query(block, participant, cluster.getter(b"credit", Mode::Shared));
+    cluster.run(millis(3));
+    assert_eq!(cluster.count("step_attested"), 1);
+
+    // So that it does not hear of the failover.
+    cluster.paused = Some(gateway);
+    (0..2).for_each(|_| cluster.nodes[new].link_broken(cluster.client(old).node()));
+    cluster.until(millis(500), |it| !it.has_decision(coordinator));
+    cluster.lose_packets_to(old);
+    cluster.lose_packets_to(gateway);
+    cluster.held.retain(|&(from, to)| from != decider && to != decider);
+    cluster.until(millis(500), |it| it.count("doubt_ended_in_abort") > 0);
+    cluster.run(millis(6));
+    cluster.paused = None;
+    cluster.run(millis(2));
+    cluster.held.clear();
+    assert_ne!(cluster.wait(millis(5000), reading).1, Ok(b"old".to_vec()));
+}
+
+/// A reference row is not in the partition that it is locked in, so no record there has written its key.
+#[test]
+fn a_new_reference_row_is_not_shown_beside_a_row_whose_lock_was_lost() {
+    let cluster = &mut Cluster::start();
+    let [lost, kept] = [1, 2].map(|rank| cluster.partition_on(rank));
+    let block = cluster.block_after(0, &[kept, lost]);
+    let read = cluster.job(async |txn| {
+        txn.sleep(millis(100)).await?;
+        let catalog = txn.lock_reference_rows(REFERENCE, &[b"fare"], Mode::Shared).await?;
+        Ok(catalog.rows.get(REFERENCE, b"fare").unwrap_or_default().to_vec())
+    });
+    let reading = cluster.query(block, kept, read);
+    cluster.run(millis(3));
+    {
+        let client = cluster.client(1);
+        let state = &mut *client.0.state();
+        let primary = state.primaries.get_mut(&lost).unwrap();
+        let attempt = *primary.branches.keys().next().unwrap();
+        primary.abort(&mut state.replication, attempt);
+    }
+    let overwrite = cluster.putter(b"early", b"new");
+    let write_both = cluster.job(async move |txn| {
+        txn.lock_reference_rows(REFERENCE, &[b"fare"], Mode::Exclusive).await?;
+        let mut changes = Batch::new();
+        changes.put(REFERENCE, b"fare", b"new");
+        txn.change_reference_rows(changes)?;
+        txn.call(lost, overwrite.clone()).await
+    });
+    cluster.transact(lost, write_both);
+    assert_eq!(cluster.wait(millis(1000), reading).1, Err(Failure::Aborted(Abort::Lost(lost))));
+}
+
+/// Its machine may have been put back to a snapshot, which only its backup can tell.
+#[test]
+fn a_primary_that_has_connected_again_must_hear_from_its_backup() {
+    // When it connects: never, before the step is sent, or while that is under way.
+    for connects_after in [None, Some(0), Some(1)] {
+        let cluster = &mut Cluster::start();
+        let partition = cluster.partition_on(1);
+        let [primary, backup, gateway] = cluster.roles_in(partition);
+        let block = cluster.block_after(gateway, &[partition]);
+        cluster.held.push((backup, primary));
+        let reading = cluster.query(block, partition, cluster.getter(b"row", Mode::Shared));
+        if let Some(delay) = connects_after {
+            cluster.run(millis(delay));
+            cluster.nodes[gateway].on_hello(cluster.nodes[primary].hello()).unwrap();
+        }
+        cluster.run(millis(15));
+        assert_eq!(reading.is_done(), connects_after.is_none(), "{connects_after:?}");
+        cluster.held.clear();
+        cluster.wait(millis(100), reading).1.unwrap();
+    }
+}
+
+/// A participant logs a commit lazily, and an attested read has to wait until that is durable.
+#[test]
+fn an_attested_read_does_not_wait_for_a_timer_to_log_the_row() {
+    let waits = Vec::from_iter((0..10).map(|phase| {
+        let cluster = &mut Cluster::start();
+        let [coordinator, participant] = [1, 2].map(|rank| cluster.partition_on(rank));
+        let block = cluster.block_after(0, &[participant]);
+        cluster.run(millis(phase));
+        let writes = [coordinator, participant].map(|it| (it, cluster.putter(b"row", b"new")));
+        cluster.submit(coordinator, cluster.calls(&writes));
+        cluster.until(millis(100), |it| it.has_decision(coordinator));
+        let began = cluster.now;
+        let reading = cluster.query(block, participant, cluster.getter(b"row", Mode::Shared));
+        assert_eq!(cluster.wait(millis(1000), reading).1.unwrap(), b"new");
+        cluster.now - began
+    }));
+    // The decision's two hops, the outcome, the record's two, the answer and the client's turn.
+    assert!(waits.iter().all(|&it| it <= millis(7)), "{waits:?}");
+}

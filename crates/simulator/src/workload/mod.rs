@@ -5,6 +5,7 @@
 
 mod author;
 pub mod feed;
+mod footprint;
 mod interpreter;
 pub mod program;
 mod session;

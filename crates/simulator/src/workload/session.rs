@@ -9,6 +9,7 @@ use shardline_transaction::{Abort, Age, Client, Failure, Interactive, PartitionI
 
 use super::Workload;
 use super::author::Draft;
+use super::footprint::Footprint;
 use super::interpreter::settings;
 use super::program::{Job, Report, Seen, Step, decode, encode};
 use crate::check::{EntryId, Kind, Outcome};
@@ -136,6 +137,14 @@ impl Session {
             hint.extend(shows_own_reads.then_some(Step::ShowOwnReads));
             hint.extend(check(&report).into_iter().chain(keep.clone()));
             let job = encode(&Job { id: done.id, steps: [hint, steps.clone()].concat() });
+            // Its own reads must be true now in any case. The model can judge them without the
+            // earlier steps, unless those have written the same rows.
+            let stands_alone = shows_own_reads
+                && !draft.frozen
+                && !done.steps.is_empty()
+                && !Footprint::of(&done.steps).may_affect(&Footprint::of(&steps));
+            let alone = stands_alone
+                .then(|| self.begin(Kind::Step, Job { id: done.id, steps: steps.clone() }));
             done.steps.push(Step::Try { steps, undo });
             // The block still holds its locks, so all that it has seen must be true now.
             let entry = self.begin(Kind::Step, done.clone());
@@ -145,12 +154,18 @@ impl Session {
             }
             let has_failed = match self.step(&mut block, job, undo).await {
                 Ok((seen, has_failed)) => {
+                    if let Some(alone) = alone {
+                        let own = Report { seen: seen.seen.clone(), ..Report::default() };
+                        self.end(alone, Outcome::Observed(own));
+                    }
                     report.extend(seen);
                     has_failed
                 }
                 Err(failure) => {
                     self.age = Some(block.age());
-                    self.end(entry, Outcome::Refused(failure.clone()));
+                    for entry in alone.into_iter().chain([entry]) {
+                        self.end(entry, Outcome::Refused(failure.clone()));
+                    }
                     return self.end(whole, Outcome::Refused(failure));
                 }
             };

@@ -23,6 +23,23 @@ impl Scenario {
         Some(())
     }
 
+    /// The same in a block's second step, whose stale answer would fit its first: `own-reads-current`.
+    pub(super) async fn depose_between_reads(&self) -> Option<()> {
+        let [cast] = self.casts_apart()?;
+        let gateway =
+            self.rng.pick_any(&self.hosts_but(&[cast.primary, cast.backup, cast.arbiter]))?;
+        // The second must begin after the write has been acknowledged.
+        let first = vec![at(cast.partition, LOOK), Step::Sleep(millis(100))];
+        let block = self.submit_block(gateway, vec![first, vec![at(cast.partition, LOOK)]]);
+        self.sleep(4 * self.moment()).await;
+        let unaware = [cast.primary, gateway];
+        self.block(&self.hosts_but(&unaware), &[cast.primary], DROPS);
+        self.fail_over(cast).await?;
+        let write = vec![at(cast.partition, TOUCH), Step::Sign(cast.partition)];
+        self.transact(cast.backup, cast.partition, write, WAIT).await?;
+        self.within(WAIT, block).await
+    }
+
     /// Between two reads, the first's partition is failed over and both rows are written:
     /// `reconfirm-new-rows`.
     pub(super) async fn write_between_reads(&self) -> Option<()> {

@@ -57,6 +57,7 @@ pub enum Race {
     ClockPastTicket,
     DeposedOracle,
     CutBehindStamp,
+    DeposedBetweenReads,
 }
 
 impl Race {
@@ -94,7 +95,7 @@ impl Race {
             DelayedStamps => parameters.chunk_bytes = 64 << 10,
             // So that a new node is given primaries.
             BlocksDuringMoves => repertoire.partitions *= 3,
-            WriteBetweenReads => repertoire.own_reads = 1.0,
+            WriteBetweenReads | DeposedBetweenReads => repertoire.own_reads = 1.0,
             _ => {}
         }
     }
@@ -136,6 +137,7 @@ impl Scenario {
                 Race::DelayedStamps => self.delay_stamps().await,
                 Race::DeposedAttestation => self.attest_deposed().await,
                 Race::WriteBetweenReads => self.write_between_reads().await,
+                Race::DeposedBetweenReads => self.depose_between_reads().await,
                 Race::CutBehindReader => self.cut_behind_reader().await,
                 Race::ReaderBetweenTickets => self.read_between_tickets(false).await,
                 Race::ReaderBeforeLastAgent => self.read_between_tickets(true).await,

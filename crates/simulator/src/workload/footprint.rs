@@ -1,0 +1,52 @@
+//! Whether what a step of a block sees can depend on the block's earlier writes.
+
+use std::collections::BTreeSet;
+
+use shardline_transaction::PartitionId;
+
+use super::program::{Step, Table};
+
+#[derive(Default)]
+pub struct Footprint {
+    used: BTreeSet<(PartitionId, Table)>,
+    written: BTreeSet<(PartitionId, Table)>,
+    changes_catalog: bool,
+}
+
+impl Footprint {
+    pub fn of(steps: &[Step]) -> Footprint {
+        let mut footprint = Footprint::default();
+        footprint.add(PartitionId::SYSTEM, steps);
+        footprint
+    }
+
+    pub fn may_affect(&self, later: &Footprint) -> bool {
+        self.changes_catalog || !self.written.is_disjoint(&later.used)
+    }
+
+    fn add(&mut self, here: PartitionId, steps: &[Step]) {
+        for step in steps {
+            match step {
+                Step::Read(table, _) | Step::Scan(table, _) => _ = self.used.insert((here, *table)),
+                Step::Require { .. } => _ = self.used.insert((here, Table::Lists)),
+                Step::Pin(_) => _ = self.used.insert((here, Table::Accounts)),
+                Step::Write(_, write) => self.write(here, write.table()),
+                Step::Purge(_) => self.write(here, Table::Lists),
+                Step::Claim(..) => self.write(here, Table::Accounts),
+                Step::Sweep { from, to } => {
+                    [from.0, to.0].into_iter().for_each(|it| self.write(it, Table::Accounts));
+                }
+                Step::Alter { .. } | Step::WriteReference => self.changes_catalog = true,
+                Step::Try { steps, .. } => self.add(here, steps),
+                Step::Defer(there, steps) => self.add(*there, steps),
+                Step::Visit(visits) => visits.iter().for_each(|it| self.add(it.0, &it.1)),
+                _ => {}
+            }
+        }
+    }
+
+    fn write(&mut self, partition: PartitionId, table: Table) {
+        self.used.insert((partition, table));
+        self.written.insert((partition, table));
+    }
+}

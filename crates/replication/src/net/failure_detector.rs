@@ -110,8 +110,9 @@ impl FailureDetector {
     }
 
     pub fn on_echo(&mut self, echo: Echo, now: Time) {
-        let inquiry = self.links.get_mut(&echo.node).and_then(|link| link.inquiry.as_mut());
-        self.echoes.on_answer(echo, inquiry, now);
+        if let Some(link) = self.links.get_mut(&echo.node) {
+            self.echoes.on_answer(echo, link.inquiry.as_mut(), now);
+        }
     }
 
     /// Whether a node returns neither pongs nor echoes.
@@ -415,5 +416,17 @@ impl Link {
 
     fn alive_at(&self) -> Time {
         self.pong.map_or(self.watched_since, |(_, sent)| sent.max(self.watched_since))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn an_echo_from_a_node_that_is_not_watched_leaves_no_trace() {
+        let (mut detector, node) = (FailureDetector::default(), NodeId(7));
+        detector.on_echo(Echo { node, sent: Time(1) }, Time(2));
+        assert!(!detector.echoes.reach(node));
     }
 }

@@ -1,7 +1,8 @@
 //! Carries the failure detector's echoes, as UDP datagrams to the peer port.
 //!
-//! They need no credentials: an answer is no longer than its request and tells nothing, and a forged
-//! one could only put a failover off until the ordinary timeout.
+//! They need no credentials: an answer is no longer than its request and tells nothing. It counts only
+//! if it has the asker's random token, and whoever can read that off the wire can change only when a
+//! failover happens.
 
 use std::cell::RefCell;
 use std::collections::HashMap;
@@ -18,8 +19,9 @@ use tokio::task::spawn_local;
 
 use crate::node::Shard;
 
-/// Its kind, the node that is asked, and the asker's time.
-type Datagram = [[u8; 8]; 3];
+/// Its kind, the asker's token, the node that is asked, and the asker's time.
+type Datagram = [[u8; 8]; 4];
+type Token = [u8; 8];
 
 const REQUEST: [u8; 8] = *b"SL echo?";
 const ANSWER: [u8; 8] = *b"SL echo!";
@@ -33,32 +35,37 @@ pub fn start(shard: Rc<Shard>, address: SocketAddr) -> io::Result<()> {
 
     let socket = std::net::UdpSocket::bind((address.ip(), 0))?;
     socket.set_nonblocking(true)?;
-    spawn_local(ask(shard, UdpSocket::from_std(socket)?));
+    spawn_local(ask(shard, UdpSocket::from_std(socket)?, getrandom::u64()?.to_le_bytes()));
     Ok(())
 }
 
-fn encode(kind: [u8; 8], Echo { node, sent }: Echo) -> Datagram {
-    [kind, node.0.to_le_bytes(), sent.0.to_le_bytes()]
+fn encode(kind: [u8; 8], token: Token, Echo { node, sent }: Echo) -> Datagram {
+    [kind, token, node.0.to_le_bytes(), sent.0.to_le_bytes()]
 }
 
-fn decode(kind: [u8; 8], bytes: &[u8]) -> Option<Echo> {
-    let (&[found, node, sent], []) = bytes.as_chunks() else { return None };
+fn decode(kind: [u8; 8], bytes: &[u8]) -> Option<(Token, Echo)> {
+    let (&[found, token, node, sent], []) = bytes.as_chunks() else { return None };
     let (node, sent) = (NodeId(u64::from_le_bytes(node)), Time(u64::from_le_bytes(sent)));
-    (found == kind).then_some(Echo { node, sent })
+    (found == kind).then_some((token, Echo { node, sent }))
+}
+
+fn answer_in(bytes: &[u8], token: Token) -> Option<Echo> {
+    decode(ANSWER, bytes).and_then(|(found, echo)| (found == token).then_some(echo))
 }
 
 fn respond(socket: &std::net::UdpSocket, me: NodeId) {
     let mut buffer = [0; size_of::<Datagram>() + 1];
     loop {
         if let Ok((length, from)) = socket.recv_from(&mut buffer)
-            && let Some(echo) = decode(REQUEST, &buffer[..length]).filter(|it| it.node == me)
+            && let Some((token, echo)) = decode(REQUEST, &buffer[..length])
+            && echo.node == me
         {
-            _ = socket.send_to(encode(ANSWER, echo).as_flattened(), from);
+            _ = socket.send_to(encode(ANSWER, token, echo).as_flattened(), from);
         }
     }
 }
 
-async fn ask(shard: Rc<Shard>, socket: UdpSocket) {
+async fn ask(shard: Rc<Shard>, socket: UdpSocket, token: Token) {
     let (node, mut resolver) = (shard.node(), Resolver::default());
     let mut buffer = [0; size_of::<Datagram>() + 1];
     loop {
@@ -68,13 +75,13 @@ async fn ask(shard: Rc<Shard>, socket: UdpSocket) {
         });
         tokio::select! {
             received = socket.recv(&mut buffer) => {
-                if let Some(echo) = received.ok().and_then(|length| decode(ANSWER, &buffer[..length])) {
+                if let Some(echo) = received.ok().and_then(|length| answer_in(&buffer[..length], token)) {
                     node.on_echo(echo);
                 }
             }
             requests = requests => for echo in requests {
                 for to in node.address_of(echo.node).into_iter().flat_map(|it| resolver.get(it)) {
-                    _ = socket.try_send_to(encode(REQUEST, echo).as_flattened(), to);
+                    _ = socket.try_send_to(encode(REQUEST, token, echo).as_flattened(), to);
                 }
             },
         }
@@ -121,6 +128,8 @@ mod tests {
         asker.connect(responder.local_addr().unwrap()).unwrap();
         std::thread::spawn(move || respond(&responder, NodeId(1)));
         let echo = |node, sent| Echo { node: NodeId(node), sent: Time(sent) };
+        let token = [7; 8];
+        let encode = |kind, echo| encode(kind, token, echo);
         let too_long = [encode(REQUEST, echo(1, 1)); 2].concat();
         let ignored =
             [&encode(REQUEST, echo(2, 2))[..], &encode(ANSWER, echo(1, 3)), &too_long, &[]];
@@ -129,6 +138,7 @@ mod tests {
         }
         let mut buffer = [0; 100];
         let length = asker.recv(&mut buffer).unwrap();
-        assert_eq!(decode(ANSWER, &buffer[..length]), Some(echo(1, 4)));
+        assert_eq!(answer_in(&buffer[..length], token), Some(echo(1, 4)));
+        assert_eq!(answer_in(&buffer[..length], [8; 8]), None);
     }
 }

@@ -10,7 +10,8 @@ so one more restart stopped a quarter. And survivors that filled up refused inse
 **Machines are required to differ, and zones only preferred.** So no rule of safety reads a zone, and the epoch model is unchanged by them.
 
 **Where the label travels.** The hello's layout can never change, and members are in the log. A new variant of every message and entry that carries a member would have touched the quarantine and the
-guards against old disks. So the zone follows the machine in the same field, after a NUL, and a member publishes it only from cluster version 4.
+guards against old disks. So the zone follows the release's name in the same field, after a NUL, and a member publishes it only from cluster version 4.
+It first followed the machine, [which 0.3 could misread](bugs/a-founders-zone-passed-for-another-machine.md).
 
 **Arbiters while two zones live.** Spread evenly, a cut between the two would leave each side about half of the partitions, and most payments need two or three. So all go to the zone that sorts first.
 That needs no agreement, so a primary chooses at once, and the balancer later finds nothing to change. The ring gives a node no neighbour in its own zone, so a primary asks a few nodes of each site

@@ -55,11 +55,12 @@ impl Directory {
     }
 }
 
-/// No command line can contain it, so no earlier release has stored a label with it.
+/// No release has it in its name.
 const SEPARATOR: char = '\0';
 
 /// A profile in a hello, a message or the log. A hello's layout can never change, so from cluster
-/// version 4 the zone follows the machine in one field.
+/// version 4 the zone follows the release's name in one field. The previous release can meet it in a
+/// founder's hello, and only ever displays that name.
 #[derive(Deserialize, Serialize)]
 struct StoredProfile {
     name: String,
@@ -76,9 +77,9 @@ impl Serialize for Profile {
         if serializer.is_human_readable() {
             return Profile::serialize(self, serializer);
         }
-        let Profile { name, mut machine, zone, peer_address, sql_address, http_address, release } =
+        let Profile { name, machine, zone, peer_address, sql_address, http_address, mut release } =
             self.clone();
-        machine.extend(zone.map(|zone| format!("{SEPARATOR}{zone}")));
+        release.name.extend(zone.map(|zone| format!("{SEPARATOR}{zone}")));
         StoredProfile { name, machine, peer_address, sql_address, http_address, release }
             .serialize(serializer)
     }
@@ -89,12 +90,12 @@ impl<'de> Deserialize<'de> for Profile {
         if deserializer.is_human_readable() {
             return Profile::deserialize(deserializer);
         }
-        let StoredProfile { name, machine, peer_address, sql_address, http_address, release } =
+        let StoredProfile { name, machine, peer_address, sql_address, http_address, mut release } =
             StoredProfile::deserialize(deserializer)?;
-        let (machine, zone) = match machine.split_once(SEPARATOR) {
-            Some((machine, zone)) => (machine.into(), Some(zone.into())),
-            None => (machine, None),
-        };
+        let mut zone = None;
+        if let Some((name, label)) = release.name.split_once(SEPARATOR) {
+            (release.name, zone) = (name.into(), Some(label.into()));
+        }
         Ok(Profile { name, machine, zone, peer_address, sql_address, http_address, release })
     }
 }

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use shardline_replication::{MemberState, PartitionId, Resilience};
+use shardline_replication::{MemberState, PartitionId, Profile, Resilience};
 use shardline_store::{Batch, Space};
 
 use super::{Cluster, STEP};
@@ -18,7 +18,7 @@ impl Cluster {
         });
     }
 
-    fn filled(nodes: usize) -> Cluster {
+    pub(super) fn filled(nodes: usize) -> Cluster {
         let mut cluster = Cluster::default();
         (0..nodes).for_each(|rank| cluster.start(rank, 4).unwrap());
         cluster.processes[0].node.bootstrap(PARTITIONS).unwrap();
@@ -66,6 +66,19 @@ fn zones_are_kept_from_the_previous_release_and_take_effect_once_finalized() {
     cluster.finalize(0).unwrap();
     cluster.settle();
     assert_eq!(cluster.resilience().unwrap().zone.unwrap().exposed, 0);
+}
+
+/// A founder's hello has its zone, and the previous release may be the one that places the replicas.
+#[test]
+fn the_previous_release_reads_the_same_machine_with_or_without_a_zone() {
+    let mut cluster = Cluster::default();
+    cluster.start_in_zone(0);
+    let profile = cluster.processes[0].node.hello().profile;
+    assert!(profile.zone.is_some());
+    let bytes = postcard::to_extend(&profile, Vec::new()).unwrap();
+    let (_name, machine): (String, String) = postcard::from_bytes(&bytes).unwrap();
+    assert_eq!(machine, profile.machine);
+    assert_eq!(postcard::from_bytes::<Profile>(&bytes).unwrap(), profile);
 }
 
 #[test]

@@ -14,7 +14,8 @@ use crate::net::health::Health;
 use crate::timeouts::{GRACE, RESTART};
 use crate::{NodeId, Peer, Time};
 
-/// The grace ends when the log has grown by this much, or by half the size of the rows if that is more.
+/// The grace ends when the log, which both ends keep in memory, has grown by half the size of the rows.
+/// A node's small partitions may share this much instead.
 const MOST_LOG_BYTES: u64 = 16 << 20;
 
 /// The replica that this primary has failed over from.
@@ -34,6 +35,13 @@ impl Absentee {
     }
 }
 
+fn log_share(cx: &Context) -> u64 {
+    let epochs = cx.routes.iter().zip(cx.directory.replicated());
+    let unfilled =
+        epochs.filter(|(route, whole)| route.primary == cx.me && route.number > whole.number);
+    MOST_LOG_BYTES / unfilled.count().max(1) as u64
+}
+
 impl Replica {
     /// Whether a node that asks for the rows is not to have them, or not yet.
     pub fn withholds_rows(&self, cx: &Context, from: NodeId) -> bool {
@@ -48,7 +56,8 @@ impl Replica {
         cx.now < absentee.grace_until
             && leader.epoch.has_copy_on(from)
             && history.bytes() > 0
-            && history.tail_bytes() < MOST_LOG_BYTES.max(history.bytes() / 2)
+            && !cx.memory_is_short
+            && (history.tail_bytes() < history.bytes() / 2 || history.tail_bytes() < log_share(cx))
             // A degraded node is not readmitted, and is failed over only from a complete backup.
             && cx.monitor.health() != Health::Degraded
             && ![from, absentee.peer.node].into_iter().any(|node| cx.excludes(node))

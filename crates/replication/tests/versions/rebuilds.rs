@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use shardline_replication::{Config, PartitionId, Status};
+use shardline_replication::{Config, CopyState, PartitionId, Status};
 use shardline_store::{Batch, Space};
 
 use super::{Cluster, STEP};
@@ -79,6 +79,8 @@ fn a_node_is_refilled_at_its_rate_however_many_send_and_whatever_is_lost_at_rand
             (received.iter().position(has_rows), received.iter().rposition(has_rows));
         let took = 40 * STEP * (1 + last.unwrap() - first.unwrap()) as u32;
         assert!(took < least * 5 / 4, "{received:?}");
+        let before_and_after = 40 * STEP * received.len() as u32 - took;
+        assert!(before_and_after < Duration::from_secs(3), "{received:?}");
     }
 }
 
@@ -128,4 +130,36 @@ fn if_the_new_primary_is_lost_in_the_grace_the_returned_replica_supplies_the_row
     let (_, heir) = others.find(|(_, it)| it.node.term(PartitionId(0)).is_some()).unwrap();
     let rows = heir.node.rows(PartitionId(0)).unwrap();
     assert!([0, 200].iter().all(|&key| rows.get(Space(100), &[key]).is_some()));
+}
+
+#[test]
+fn small_partitions_share_one_allowance_for_the_log_that_the_grace_keeps() {
+    let mut cluster = Cluster::filled(3);
+    cluster.run_without(2, 200);
+    let node = &mut cluster.processes[0].node;
+    let copies = node.status().copies.into_iter();
+    let waiting = copies.filter(|it| matches!(it.state, CopyState::Copying { .. }));
+    let waiting = Vec::from_iter(waiting.map(|it| it.partition));
+    let mut batch = Batch::new();
+    batch.put(Space(100), b"key", &[0; 100_000]);
+    // 20 MB in all.
+    for &partition in waiting.iter().cycle().take(200) {
+        cluster.processes[0].node.append(partition, batch.clone());
+        cluster.run_without(2, 1);
+    }
+    cluster.run_without(2, 400);
+    assert!(waiting.len() > 2);
+    assert_eq!(cluster.count("snapshot_installed"), waiting.len() as u64);
+}
+
+#[test]
+fn a_primary_at_its_memory_limit_ends_the_grace() {
+    let mut cluster = Cluster::with_rows(4);
+    let [away, _] = cluster.primary_and_backup();
+    cluster.run_without(away, 200);
+    for shard in cluster.processes.iter_mut().flat_map(|it| &mut it.node.shards) {
+        shard.replication.set_memory_short(true);
+    }
+    cluster.run_without(away, 200);
+    assert_eq!(cluster.count("snapshot_installed"), 2);
 }

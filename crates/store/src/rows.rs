@@ -25,9 +25,11 @@ pub struct Rows {
     pub(crate) clock: Option<u64>,
 }
 
+/// The clock is left out, since it is never taken back.
 impl PartialEq for Rows {
     fn eq(&self, other: &Rows) -> bool {
-        self.trees == other.trees
+        let Rows { trees, slots, clock: _ } = self;
+        (trees, slots) == (&other.trees, &other.slots)
     }
 }
 

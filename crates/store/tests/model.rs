@@ -222,6 +222,7 @@ proptest! {
             }
             let (before, mut without_undo) = (rows.clone(), rows.clone());
             without_undo.apply(batch.as_bytes());
+            assert!(before != without_undo || before.slot(slot) == without_undo.slot(slot));
             // Only some steps are pinned, so that the others write in place.
             let before = Some(before).filter(|_| number % 3 == 0);
             history.push((rows.apply_with_undo(batch.as_bytes(), &mut undo), before));

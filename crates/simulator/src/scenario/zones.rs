@@ -1,6 +1,8 @@
 //! A cluster in three zones loses one, suffers a second fault meanwhile, and gets the zone back.
 
+use std::cmp::max_by_key;
 use std::collections::BTreeSet;
+use std::iter::zip;
 use std::time::Duration;
 
 use futures::future::join;
@@ -83,11 +85,11 @@ impl Scenario {
             let machines = epoch.nodes().map(|node| world.hosts[world.host_of(node).0].machine);
             BTreeSet::from_iter(machines.map(|machine| machine % ZONES)).len()
         };
-        let led = |node: &Node| {
-            let me = node.hello().peer();
-            node.routes().into_iter().filter(move |epoch| epoch.primary == me)
-        };
-        match world.nodes().flat_map(led).find(|epoch| zones(epoch) < ZONES) {
+        // A bystander's route may be old.
+        let latest = world.nodes().map(Node::routes).reduce(|some, others| {
+            zip(some, others).map(|(one, other)| max_by_key(one, other, |it| it.number)).collect()
+        });
+        match latest.expect("a node is running").into_iter().find(|epoch| zones(epoch) < ZONES) {
             Some(epoch) => Err(Wrong(format!("a zone's loss would stop {epoch:?}"))),
             None => Ok(()),
         }

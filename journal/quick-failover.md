@@ -40,3 +40,9 @@ Failovers in those 1,000 seeds rose from 4,384 to 4,818.
 ## What is left
 
 Rows that are contended still take over 0.3 s at times, which is not traced. A stalled disk and a stuck thread take 0.6 s as before. Ten minutes flat out have not been run.
+
+## Attack
+
+Two bugs were found: [stray echoes filled a node's memory](bugs/stray-echoes-fill-a-nodes-memory.md), and [the grace kept too much log](bugs/the-grace-keeps-too-much-log.md).
+On real processes under payments, nothing was lost when a disk was emptied in the grace or as the absentee returned, when two nodes were paused in turn, or in a blackout just after a return.
+One seed failed the check that no rows are copied, since an empty partition's snapshot has a clock. That no longer counts as rows.

@@ -62,3 +62,10 @@ Of a tap's 120 bytes on each disk, 69 are its two rows, 34 its reply, 9 the cloc
 A prepare has 31 bytes of attempt, age and floor. Trimming all of that would bring a tap to about 200, and `pay` only to about 620.
 
 A backup's prefetching descends to each row twice, for about 2,000 instructions of `pay`. It is kept for the misses that it overlaps, which no count shows.
+
+## Attack
+
+Four nodes of 0.3 took payments while they were upgraded by crashes, and lost all their processes just before and just after `finalize`. Splits, pauses, emptied disks and other numbers of cores followed.
+None of 30,856 acknowledged payments was lost, and every balance was right.
+
+Two checks were hollow. Equality of `Rows` ignored the slots, so the store's model compared only their size after an undo or an image. And the mutant `agent-reply-saved` named a function that had gone.

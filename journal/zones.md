@@ -34,3 +34,7 @@ The longest with no fault took 0.21 s. The replicas were rebuilt within 12 s.
 ## What is left
 
 Room is estimated as if a byte of rows took a byte of memory. Nothing has been run with large partitions, or with real distances between zones.
+
+## Attack
+
+Zones given beside 0.3 stayed hidden from it, except [in a founder's hello](bugs/a-founders-zone-passed-for-another-machine.md). Detours were only read, and nothing was found.

@@ -16,6 +16,7 @@ A smaller allowance for each would copy a lone busy partition after a short paus
 ## Fix
 
 A primary's waiting partitions share the 16 MB, and a primary at its memory limit gives no grace (`replica/readmission.rs`).
+The same run then peaked at 166 MiB, and 0.3 at 141. Both keep 4 MB of log a partition for the lost replica, after the copy.
 
 ## Test
 

@@ -6,7 +6,7 @@ use std::borrow::Cow;
 use std::collections::VecDeque;
 
 use serde::{Deserialize, Serialize};
-use shardline_store::{Image, Rows, is_valid};
+use shardline_store::{Image, Rows, clock_header, clock_of, is_valid};
 
 use crate::RecordId;
 use crate::log::history::History;
@@ -34,6 +34,11 @@ impl std::fmt::Debug for Chunk<'_> {
 }
 
 impl Chunk<'_> {
+    /// That of an empty partition may still have a clock.
+    pub fn has_rows(&self) -> bool {
+        self.rows.len() > clock_of(&self.rows).map_or(0, |clock| clock_header(clock).len())
+    }
+
     pub fn borrowed(&self) -> Chunk<'_> {
         Chunk { rows: Cow::Borrowed(&self.rows), ..*self }
     }

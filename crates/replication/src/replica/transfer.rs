@@ -292,7 +292,7 @@ impl Transfer {
         self.pacer.due_at = Time::NEVER;
         let chunk = if has_room { self.pacer.read(reader, bytes, cx.now) } else { None };
         self.sent_bytes += chunk.as_ref().map_or(0, |chunk| chunk.rows.len() as u64);
-        if chunk.as_ref().is_some_and(|chunk| !chunk.rows.is_empty()) {
+        if chunk.as_ref().is_some_and(Chunk::has_rows) {
             let is_backup = cx.route(self.want.partition).has_copy_on(self.want.to);
             cx.count(if is_backup { "rows_copied_to_backup" } else { "rows_copied_to_learner" });
         }

@@ -25,6 +25,15 @@ impl Cluster {
         })
     }
 
+    /// Ends a partition's only branch, as a failover would, and tells nobody.
+    fn lose_locks(&self, partition: PartitionId) {
+        let client = self.client(self.primary_of(partition));
+        let state = &mut *client.0.state();
+        let primary = state.primaries.get_mut(&partition).unwrap();
+        let attempt = *primary.branches.keys().next().unwrap();
+        primary.abort(&mut state.replication, attempt);
+    }
+
     /// Opens a block that has read the row `early` in each of these partitions.
     fn block_after(&mut self, gateway: usize, partitions: &[PartitionId]) -> Interactive {
         partitions.iter().fold(self.client(gateway).begin(None), |block, &partition| {
@@ -96,13 +105,7 @@ fn a_new_reference_row_is_not_shown_beside_a_row_whose_lock_was_lost() {
     });
     let reading = cluster.query(block, kept, read);
     cluster.run(millis(3));
-    {
-        let client = cluster.client(1);
-        let state = &mut *client.0.state();
-        let primary = state.primaries.get_mut(&lost).unwrap();
-        let attempt = *primary.branches.keys().next().unwrap();
-        primary.abort(&mut state.replication, attempt);
-    }
+    cluster.lose_locks(lost);
     let overwrite = cluster.putter(b"early", b"new");
     let write_both = cluster.job(async move |txn| {
         txn.lock_reference_rows(REFERENCE, &[b"fare"], Mode::Exclusive).await?;
@@ -155,4 +158,38 @@ fn an_attested_read_does_not_wait_for_a_timer_to_log_the_row() {
     }));
     // The decision's two hops, the outcome, the record's two, the answer and the client's turn.
     assert!(waits.iter().all(|&it| it <= millis(7)), "{waits:?}");
+}
+
+/// The coordinator misses the cut, and its writer prepares only afterwards. So only the vote can tell.
+#[test]
+fn a_block_does_not_commit_once_a_snapshot_has_seen_its_read_overwritten() {
+    let cluster = &mut Cluster::start();
+    let decider = (1..NODES).rfind(|&it| it != cluster.primary_of(PartitionId::SYSTEM)).unwrap();
+    let is_apart = |it: &PartitionId| !cluster.roles_in(*it)[..2].contains(&decider);
+    let apart = Vec::from_iter((1..PARTITIONS).map(PartitionId).filter(is_apart));
+    let read = apart[0];
+    let is_elsewhere = |it: &PartitionId| cluster.primary_of(*it) != cluster.primary_of(read);
+    let written = apart.into_iter().find(is_elsewhere).unwrap();
+    let mut block = cluster.block_after(decider, &[read]);
+    for partition in [written, cluster.partition_on(decider)] {
+        let writing = cluster.query(block, partition, cluster.putter(b"row", b"block"));
+        block = cluster.wait(millis(100), writing).0;
+    }
+    cluster.held.push((decider, cluster.primary_of(written)));
+    let committing = cluster.spawn(block.commit());
+    cluster.run(millis(10));
+    assert_eq!(cluster.count("readers_asked_to_confirm"), 1);
+
+    cluster.paused = Some(decider);
+    cluster.lose_locks(read);
+    cluster.transact(read, cluster.putter(b"early", b"later"));
+    let [early, row] = [b"early" as &[u8], b"row"].map(|key| cluster.getter(key, Mode::Shared));
+    let report = cluster.job(async move |txn| {
+        txn.require_snapshot()?;
+        Ok([txn.call(read, early.clone()).await?, txn.call(written, row.clone()).await?].concat())
+    });
+    assert_eq!(cluster.transact(read, report), b"later");
+    cluster.lose_packets_to(decider);
+    (cluster.paused, cluster.held) = (None, Vec::new());
+    assert_eq!(cluster.wait(millis(1000), committing), Err(Failure::Aborted(Abort::Lost(read))));
 }

@@ -46,3 +46,13 @@ A commit with events always has its readers log. So does a whole transaction tha
 - A range counts as written by the partition's last record. Times for ranges would spare the second round in `fare-caps`.
 - One message for each shard, where a step confirms many partitions.
 - A block's commit goes to a coordinator first, which is two hops that a gateway on a written partition is spared.
+
+## Attack
+
+Reading every way in which a row changes, against the three rules, found three bugs that the models leave out: [a stale read after a presumed abort](bugs/an-attested-read-misses-a-forgotten-commit.md),
+[reference rows that never counted as new](bugs/a-new-reference-row-beside-an-old-row.md), and [a wait for a timer](bugs/an-attested-read-waits-for-a-timer.md).
+Slices, shares, loans and splits date their rows rightly. Nothing was found against readers that log nothing.
+
+- The simulator had let a later step's own reads be as old as its block. It now also judges such a step alone, unless the block has written the same table in that partition. The mutant is `own-reads-current`.
+- The guard against a primary that is put back has a test and the mutant `attest-on-proven-link`. The test only has the primary connect again.
+- The race for `readers-vote` had come to miss it in 300 seeds, for a reason that was not found. A directed test now guards that rule.

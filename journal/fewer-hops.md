@@ -35,3 +35,9 @@ The limit is now 3,000. It fits this hardware, and a faster network could afford
 
 The epochs' model already counted a record as saved once both disks had it in one epoch, whether or not the primary heard. `--without both-halves` and `--without one-epoch` each lose a record in 8 steps.
 The simulator finds a wrong answer or a lost write for the mutants `both-halves`, `half-after-fsync` and `half-as-acknowledgement`. A directed test catches `halves-of-one-epoch`, since real messages of two epochs hardly ever have one checksum.
+
+## Attack
+
+A vote is now built twice, and [the second had lost its definers](bugs/a-second-vote-forgets-its-definitions.md). It also loses an offer of shares that it was to pass on, which is only a hint.
+Reading found nothing else. A cut that comes after the early vote finds the branch prepared, and asks its coordinator, which then needs a later ticket.
+A client that hears before the primary does finds the rows locked at the participants, and applied at the coordinator.

@@ -41,3 +41,8 @@ and holds the log from the replica's redo point; and the old one is not checkpoi
 
 Replicas seldom change shards in the middle of a fault by themselves, so the simulator also hands backups over at random. Even so, 900 seeds missed the mutants `queued-under-lock`, `first-shard-only` and
 `handover-after-notices`, and 1,500 missed `shard-stamps`. Those, and the rules that only save time, have directed tests, which the mutants' runner now runs.
+
+## Attack
+
+On three real nodes of four shards, eight sessions tried advisory locks, `NOTIFY`, cancels, exported snapshots, deadlocks, sequences and changes of the schema on each other. Nothing was wrong.
+One shard's thread was stopped for 4 s, twice, under transfers. No transaction took over 0.8 s, and none of 6,965 was lost. The test of a handover's fsync still catches its mutant.

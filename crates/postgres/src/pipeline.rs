@@ -68,7 +68,7 @@ impl<'a> Pipeline<'a> {
 
     /// Runs the waiting statements and writes their answers.
     pub async fn run_batch(&mut self, then: Then) -> Handled {
-        let _request = self.batch.close();
+        let (changes_schema, _request) = (self.batch.changes_schema, self.batch.close());
         if then == Then::Commit && self.session.transaction.has_deferred_events {
             self.script();
         }
@@ -87,6 +87,9 @@ impl<'a> Pipeline<'a> {
             || reply.backfill.is_some()
         {
             Box::pin(dispatch.follow_up(script, reply)).await;
+        }
+        if changes_schema && then == Then::Commit && reply.error.is_none() {
+            Box::pin(dispatch.learn_own_change()).await;
         }
         let statements = script.len();
         dispatch.end(statements, reply);

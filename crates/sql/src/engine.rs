@@ -542,6 +542,8 @@ impl SqlEngine {
 
 impl Engine for SqlEngine {
     fn run(&self, txn: Txn, job: Vec<u8>) -> Task<Result<Vec<u8>, Halt>> {
+        // Simulated nodes share a thread, and must not take turns with each other's pieces.
+        let group = txn.id() ^ (Rc::as_ptr(&self.0).addr() as u128) << 64;
         let job = guard_future(boxed(|| execute::run_job(self.clone(), txn.clone(), job)));
         boxed(move || async move {
             let mut aborted = None;
@@ -549,9 +551,10 @@ impl Engine for SqlEngine {
                 aborted = aborted.or(txn.rest(rest).await.err());
                 aborted.map(|_| Interrupt::Canceled)
             };
-            let result = fiber::run_in_group(txn.id(), job, pause).await.flatten().unwrap_or_else(
-                |failure| Err(Halt::Error(job::encode(&Reply::from(SqlError::from(failure))))),
-            );
+            let result =
+                fiber::run_in_group(group, job, pause).await.flatten().unwrap_or_else(|failure| {
+                    Err(Halt::Error(job::encode(&Reply::from(SqlError::from(failure)))))
+                });
             aborted.map_or(result, |abort| Err(abort.into()))
         })
     }

@@ -59,6 +59,11 @@ impl Dispatch<'_, '_> {
         }
     }
 
+    /// The next statement would otherwise be run in vain by the old schema, and skip serial numbers.
+    pub async fn learn_own_change(&self) {
+        _ = tokio::time::timeout(ROUND_TRIPS, self.session.frontend.client.fresh_catalog()).await;
+    }
+
     /// Brings the session up to date after a script of so many statements.
     pub fn end(&mut self, statements: usize, reply: &mut Reply) {
         let Session { backend, transaction, cursors, .. } = &mut *self.session;

@@ -140,7 +140,6 @@ fn threads_that_share_a_link_lose_nothing_and_keep_their_order() {
     for tls in [None, credentials()] {
         run(async {
             let (a, b) = End::pair(tls.clone(), tls).await;
-            // Less than they send may wait for a link to open.
             b.send("a", b"open");
             until(|| a.has(b"open")).await;
             let senders = Vec::from_iter((0..THREADS).map(|thread| {
@@ -148,8 +147,8 @@ fn threads_that_share_a_link_lose_nothing_and_keep_their_order() {
                 std::thread::spawn(move || {
                     for number in 0..PACKETS {
                         let mut bytes = number.to_le_bytes().to_vec();
-                        // Some are more than the socket has room for.
-                        bytes.resize(if number % 500 == 7 { 5 << 20 } else { 100 }, thread);
+                        // Some overfill the socket. All together may wait for a peer that is silent.
+                        bytes.resize(if number % 1000 == 7 { 5 << 20 } else { 100 }, thread);
                         port.queue(Instant::now(), &Packet { to: NodeId::named("b"), bytes });
                         port.flush(Duration::from_micros(50));
                         port.poll(|_, _, _| Ok(()));
@@ -157,7 +156,11 @@ fn threads_that_share_a_link_lose_nothing_and_keep_their_order() {
                     port.flush(Duration::ZERO);
                 })
             }));
-            until(|| b.node.received.borrow().len() == THREADS as usize * PACKETS as usize).await;
+            until(|| {
+                assert_eq!(a.node.broken.get(), 0);
+                b.node.received.borrow().len() == THREADS as usize * PACKETS as usize
+            })
+            .await;
             senders.into_iter().for_each(|sender| sender.join().unwrap());
             for thread in 0..THREADS {
                 let received = b.node.received.borrow();

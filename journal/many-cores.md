@@ -47,39 +47,12 @@ among shards, and its plans are not. Sessions, advisory locks and notifications 
 
 **The simulators** give each shard its turns separately, and delay the queues between them. That reaches every order that threads can, since shards meet only in those queues and under the lock.
 
-## The server, and what N shards would get wrong
+## The server
 
-`server/src/node/process/` has what there is one of, and `node/shard/` a thread's own. A shard imports nothing from the process. It is given a `Host` (write, send, maintain), a `Budget` and clients' sockets, and it trades a `Usage` for a `Room`.
-All that passes is `Send`. **The process's tasks still run on the first shard's thread, and call its `Node` directly:** the links, the guards, accepting and HTTP's questions. A thread for the links would add two wake-ups to every hop.
-A further shard needs `spawn_thread`, `Shard::new`, and a `Host` made of queues. `Disk` must then number the writes and wake each shard that it has synced for.
+[Its own entry](shard-threads.md) has the threads, the links, sessions, memory and the measurements.
 
 **TLS handshakes have left the shard's thread** (`postgres/src/handshakes.rs`), for one thread for clients and one for peers. A client's handshake took 1,650 to 2,200 µs of the shard's time, and now takes 330 to 410
 (three runs of 1,000, with the development build on a crowded host, so a release gains less). One client's handshakes in series went from 6.5–8.4 ms each to 8.4–9.6. The effect on payments was not measured. Records are still encrypted on the shard's thread.
-
-This list comes from reading. None of it has been changed.
-
-| Where | With N shards | To do |
-|---|---|---|
-| `fiber/budget.rs`: `LIMIT` | Its users each take a share, so N shards take N shares: the plan caches (`TOTAL_BYTES`, 1/8), unread notifications (`UNREAD_BYTES`, 1/8), connections (`OWN_SHARE`, 1/4) | Add `shard_share()`, the limit over N, for these. `ports::Strangers` and `remote/access.rs` (one statement's) keep the whole |
-| `HEADROOM` | A statement may take half of what is left, but N can ask before any has touched its pages | Reserve in the gauge (an atomic that `afford` adds to and a look clears) |
-| `PARKED`; `TOTAL` and `OWN_TOTAL` in `postgres/retained.rs`; `LOGGED_BYTES` in `sql/…/deferred.rs` | Each thread sees only its own. Each also gets the floor, such as `SHARED_BYTES` | Add up the shards' `Usage`, and divide `Room` and the floors. Keep the cells: an atomic would cost each payment |
-| `--max-feed-bytes` | N times the limit | Divide it |
-| `fiber/workers.rs`: two workers | All shards' regular expressions and hashes queue for two threads | Scale with N |
-| `fiber/stack.rs`: `SPARE`, `HAS_RUN_OUT` | Four spare stacks of 512 MB of address space each. One shard runs out while another keeps spares | Make `HAS_RUN_OUT` the process's, and drop spares on it |
-| `Sessions`: pids | Two shards draw the same pid. Cancels, signals, `pg_stat_activity` and exported snapshots find one shard's sessions | Deal the 17 local bits by shard, and route a `Request` by its pid. Lists ask every shard |
-| `Sessions`: `Probe`, `Running` | **Unsafe.** The wrong shard says that nobody claims an advisory lock, and it is granted twice | Route by pid, and let no other shard answer "gone" |
-| `Keeper` (the lease), the mailbox of `LISTEN` | **Unsafe.** They are the node's: shards would take each other's lease for a dead one, and each other's mail | One keeper, on the first shard, which deals the mail out |
-| `Sessions::count` against `--max-connections` | N times the limit | One atomic |
-| `Admission` (256), `RowQueues` | A hot row gets N times as many at once from one node, as from N nodes today | Keep; measure the hot row's p99 |
-| `SequenceBlocks` | Each shard has blocks of its own, as a node has now, so one node's values no longer rise. `counters_made` repeats | Keep, and say so in the docs. Put the shard in whatever is named by node and count |
-| `Sweeps`, `ClusterTime`, `background.rs` | The sweeps act on `led_partitions()`. On one shard they would never expire the others' rows | Run what is by partition on every shard. Compare clocks on one, and hand out the result |
-| `Metrics`, `FeedMetrics`, `Node::counts` | HTTP shows the first shard's | `Handle::ask` each, and add up |
-| `Caches`, `SharedStatements`, `Upgrades`, recent regular expressions | Right, but N copies, each warmed by itself | Keep |
-| `transaction/runtime/ready.rs`: `QUEUES` | **A task's waker that is used on another thread silently wakes that thread's task.** | Only `Driver::waker` may cross. Assert the thread in debug builds |
-| `tuning/`: `STACKS`, `PREFAULTER`, `give_back`, `Affinity` | `MemoryWatch::stay_small` turns these on and off for its own thread only | Put the verdict in `Room`. One CPU set for each shard |
-| `StarvationWatch` | The last shard to report wins | Take the worst |
-
-The other thread-locals describe the running fiber or are scratch space, and are right as they are: `YIELDER`, `STEPS`, `SCOPE`, `ACCOUNT`, `NET_BYTES`, `HEAVY`, `PAUSED`, `READ_BUFFER` and the panic hook's `DRIVER`.
 
 ## Where the design was wrong
 

@@ -603,8 +603,9 @@ impl Run {
     /// stop many small ones. This does, before they have everyone's writes refused.
     pub(crate) fn check_room_to_hold(&self, bytes: usize) -> Result<(), SqlError> {
         // So much is allowed on a full node too, where rows must still be deleted.
-        let allowed = (shardline_fiber::memory_limit() / 8).max(16 << 20);
-        if bytes <= shardline_fiber::shard_share(allowed) || bytes / 4 <= self.txn.memory_room() {
+        let allowed =
+            shardline_fiber::shard_share(shardline_fiber::memory_limit() / 8).max(16 << 20);
+        if bytes <= allowed || bytes / 4 <= self.txn.memory_room() {
             return Ok(());
         }
         Err(error!(OUT_OF_MEMORY, "out of memory")

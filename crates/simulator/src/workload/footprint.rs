@@ -10,7 +10,8 @@ use super::program::{Step, Table};
 pub struct Footprint {
     used: BTreeSet<(PartitionId, Table)>,
     written: BTreeSet<(PartitionId, Table)>,
-    changes_catalog: bool,
+    /// Whether it changes the catalog, or does anything else that is not listed here.
+    is_unbounded: bool,
 }
 
 impl Footprint {
@@ -21,7 +22,7 @@ impl Footprint {
     }
 
     pub fn may_affect(&self, later: &Footprint) -> bool {
-        self.changes_catalog || !self.written.is_disjoint(&later.used)
+        self.is_unbounded || later.is_unbounded || !self.written.is_disjoint(&later.used)
     }
 
     fn add(&mut self, here: PartitionId, steps: &[Step]) {
@@ -29,18 +30,20 @@ impl Footprint {
             match step {
                 Step::Read(table, _) | Step::Scan(table, _) => _ = self.used.insert((here, *table)),
                 Step::Require { .. } => _ = self.used.insert((here, Table::Lists)),
-                Step::Pin(_) => _ = self.used.insert((here, Table::Accounts)),
+                Step::Pin(_) | Step::Band(_) => _ = self.used.insert((here, Table::Accounts)),
                 Step::Write(_, write) => self.write(here, write.table()),
                 Step::Purge(_) => self.write(here, Table::Lists),
                 Step::Claim(..) => self.write(here, Table::Accounts),
                 Step::Sweep { from, to } => {
                     [from.0, to.0].into_iter().for_each(|it| self.write(it, Table::Accounts));
                 }
-                Step::Alter { .. } | Step::WriteReference => self.changes_catalog = true,
                 Step::Try { steps, .. } => self.add(here, steps),
                 Step::Defer(there, steps) => self.add(*there, steps),
                 Step::Visit(visits) => visits.iter().for_each(|it| self.add(it.0, &it.1)),
-                _ => {}
+                Step::ReadCatalog | Step::UseDefinition | Step::Raise | Step::Sleep(_) => {}
+                // The model has no rows for these.
+                Step::Sign(_) | Step::Reserve(_) | Step::Post { .. } | Step::Pause => {}
+                _ => self.is_unbounded = true,
             }
         }
     }

@@ -130,3 +130,28 @@ At a164a409. **C** is the changelog. What a promise that is not checked here res
 | 84 | An accepted loss drops the rows of no node that was not given that order: an older directory stops its node. ▲ A known issue has a rare exception. | operations, C | *bugs* | Its case passes. **BROKEN** by that |
 | 85 | What any release stored opens in every later one; from 0.1 and 0.2, after all nodes have stopped. ▲ Log format 2 needs a backup. | operations, C | (The server's tests `kept::`) | Not checked |
 | 86 | Drivers prepare a cached statement again when its columns have changed. | C | *bugs* | held |
+
+## With several cores, zones and tickets
+
+Added at fb074d53. [The checks](promise-checks.md) have their verdicts.
+
+| # | Promise | Source | Check |
+|---|---|---|---|
+| 87 | Every promise holds with several cores a node, and their number can change at any restart. | B, operations | All verdicts: each start draws 2 to 4 |
+| 88 | A commit is on both disks before its client hears, though a backup votes or answers for its primary. | B, P1 | `saved`, with unsynced writes dropped |
+| 89 | A block's `UPDATE 1` never rests on a stale row. ▲ It does not show that the block's earlier locks are still held. | D | `serializable`, `all-or-nothing`: the `block` and `peek` clients |
+| 90 | The loss of one of three zones, or a cut between two, costs no more than a machine's. | B, D, operations | `wait:one-machine`, `no-error:one-machine` (zones, everything) |
+| 91 | Within 30 s of that loss a small cluster survives another machine's, or a cut between the last two zones. It goes back by itself when the zone returns. | B, operations | `whole-again` (zones) |
+| 92 | A zone can be drained and forgotten, and a running cluster takes zones from a rolling restart. | B, operations | `no-error:move` (zones), for the drain |
+| 93 | `cluster status`, the console and a metric say truly what loss would be survived. | B, operations | (The server's tests) |
+| 94 | A silent machine costs 0.3 s. ▲ operations says "usually", and limits allows 0.65 s on a noisy host, without UDP, or for a stalled disk. | B, operations | The rig's table of waits; its verdict still allows 1 s |
+| 95 | A replica that returns within 10 s, or 3 s of a crash, catches up from the log. | B, operations | (The simulator) |
+| 96 | Rebuilds keep to a rate, and never get a healthy node failed over. | B, operations | The waits and failovers of `rebuild` |
+| 97 | Neither ten minutes flat out nor a storm of logins fails a node over. | B, C | `shardline bench`; by hand |
+| 98 | A nearly full node sheds replicas to those with room, and a nearly full disk refuses rows and leaves its node up. | B, operations | (The server's tests) |
+| 99 | Certificates and their authority are replaced with no restart, and open connections go on. Files that do not fit are not taken. | operations | `no-error:return`, `whole-again` (everything: `new-authority`) |
+| 100 | A client whose machine is silent for a minute loses its session and its locks. SCRAM can be bound to the channel. | C | *bugs* |
+| 101 | With tickets, 63 to 65 and 78 still hold. With `real_time_order = false`, the order is still serial. | D25, operations | `feed`, `feed-in-real-order`; no plan sets that option |
+| 102 | A local or partial index changes no answer, and a partial one holds only the rows that meet its `WHERE`. | schema | + constraints; *bugs* |
+| 103 | Guards and `CHECK`s over several columns of a hot row stay exact under escrow. | P2, sql | (The tests of `sql`) |
+| 104 | Nodes of 0.3 and 0.4 keep every promise side by side under faults, and through `cluster finalize`. | D27, operations | All verdicts (upgrade) |

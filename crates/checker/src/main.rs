@@ -1,8 +1,8 @@
 //! The checker's command line.
 
-use std::fs;
 use std::path::PathBuf;
 use std::time::Duration;
+use std::{fs, io};
 
 use anyhow::{Result, ensure};
 use clap::Parser;
@@ -27,6 +27,9 @@ enum Command {
         /// Each node's SQL address, as host:port.
         #[arg(required = true)]
         nodes: Vec<String>,
+        /// After `--seconds`, go on until the standard input is closed.
+        #[arg(long)]
+        until_eof: bool,
         #[command(flatten)]
         load: Load,
     },
@@ -51,11 +54,14 @@ fn main() -> Result<()> {
     match Command::parse() {
         Command::Local(trial) => trial.run(),
         Command::TwoDisks(trial) => trial.run(),
-        Command::Record { history, nodes, load } => {
+        Command::Record { history, nodes, until_eof, load } => {
             let duration = Duration::from_secs(load.seconds);
             let recorder = Recorder::set_up(nodes, load, &history)?;
             println!("The tables are stocked, and the load is running.");
-            recorder.run(|| std::thread::sleep(duration))?;
+            recorder.run(|| {
+                std::thread::sleep(duration);
+                if until_eof { io::copy(&mut io::stdin(), &mut io::sink()) } else { Ok(0) }
+            })??;
             recorder.close()
         }
         Command::Check { history, events } => {

@@ -149,7 +149,7 @@ Added at fb074d53. [The checks](promise-checks.md) have their verdicts.
 | 96 | Rebuilds keep to a rate, and never get a healthy node failed over. | B, operations | The waits and failovers of `rebuild` |
 | 97 | Neither ten minutes flat out nor a storm of logins fails a node over. | B, C | `shardline bench`; by hand |
 | 98 | A nearly full node sheds replicas to those with room, and a nearly full disk refuses rows and leaves its node up. | B, operations | (The server's tests) |
-| 99 | Certificates and their authority are replaced with no restart, and open connections go on. Files that do not fit are not taken. | operations | `no-error:return`, `whole-again` (everything: `new-authority`) |
+| 99 | Certificates and their authority are replaced with no restart, and open connections go on. Files that do not fit are not taken. | operations | `no-error:return`, `whole-again` (tls: `new-authority`) |
 | 100 | A client whose machine is silent for a minute loses its session and its locks. SCRAM can be bound to the channel. | C | *bugs* |
 | 101 | With tickets, 63 to 65 and 78 still hold. With `real_time_order = false`, the order is still serial. | D25, operations | `feed`, `feed-in-real-order`; no plan sets that option |
 | 102 | A local or partial index changes no answer, and a partial one holds only the rows that meet its `WHERE`. | schema | + constraints; *bugs* |

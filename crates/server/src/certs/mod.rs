@@ -79,7 +79,7 @@ fn roots_of(authorities: &[CertificateDer<'static>]) -> Result<Arc<RootCertStore
 
 fn check_chain(chain: &[CertificateDer], authorities: &[CertificateDer<'static>]) -> Result<()> {
     let verifier = WebPkiClientVerifier::builder_with_provider(roots_of(authorities)?, provider());
-    let now = PlausibleClock(SystemTime::now).current_time().expect("it always has a time");
+    let now = plausible(SystemTime::now());
     verifier.build()?.verify_client_cert(&chain[0], &chain[1..], now)?;
     Ok(())
 }
@@ -121,16 +121,25 @@ pub struct NodeCredentials {
     chain: Vec<CertificateDer<'static>>,
 }
 
-/// The clock by which certificates are judged. One that reads a time before this release is wrong,
-/// as after a dead battery, and must not keep its node out of the cluster.
+/// A clock that reads a time before this release is wrong, as after a dead battery.
+fn plausible(time: SystemTime) -> UnixTime {
+    const START_OF_2026: Duration = Duration::from_secs(1_767_225_600);
+    let time = time.duration_since(SystemTime::UNIX_EPOCH).unwrap_or_default();
+    UnixTime::since_unix_epoch(time.max(START_OF_2026))
+}
+
+/// The clock by which a node judges its peers' certificates. It stops at the end of the node's own,
+/// so that a clock that is years ahead does not keep the node out of the cluster. A certificate
+/// that ended before the node's own is still refused.
 #[derive(Debug)]
-struct PlausibleClock(fn() -> SystemTime);
+struct PlausibleClock {
+    now: fn() -> SystemTime,
+    ends_at: SystemTime,
+}
 
 impl TimeProvider for PlausibleClock {
     fn current_time(&self) -> Option<UnixTime> {
-        const START_OF_2026: Duration = Duration::from_secs(1_767_225_600);
-        let now = self.0().duration_since(SystemTime::UNIX_EPOCH).unwrap_or_default();
-        Some(UnixTime::since_unix_epoch(now.max(START_OF_2026)))
+        Some(plausible((self.now)().min(self.ends_at)))
     }
 }
 
@@ -147,12 +156,13 @@ impl NodeCredentials {
     }
 
     fn with_clock(dir: &Path, now: fn() -> SystemTime) -> Result<NodeCredentials> {
-        let clock = Arc::new(PlausibleClock(now));
         let operator = OperatorCredentials::with_token(dir, TOKEN)?;
         let monitor_token =
             dir.join(MONITOR_TOKEN).exists().then(|| read_token(dir, MONITOR_TOKEN));
         let (chain, roots) = (read_certificates(dir, NODE)?, roots_of(&operator.authorities)?);
         let key: PrivateKeyDer = read_pem(dir, NODE_KEY)?.swap_remove(0);
+        let ends_at = end_of(&chain[0])?;
+        let clock = Arc::new(PlausibleClock { now, ends_at });
 
         let public = ServerConfig::builder_with_provider(provider())
             .with_safe_default_protocol_versions()?
@@ -173,7 +183,7 @@ impl NodeCredentials {
             peer_client: Arc::new(peer_client),
             operator,
             monitor_token: monitor_token.transpose()?,
-            ends_at: end_of(&chain[0])?,
+            ends_at,
             chain,
         })
     }
@@ -185,14 +195,36 @@ mod tests {
 
     use super::*;
 
+    async fn handshake(caller: &NodeCredentials, callee: &NodeCredentials) -> std::io::Result<()> {
+        let (near, far) = tokio::io::duplex(1 << 16);
+        let name = PEER_NAME.try_into().unwrap();
+        let dial = TlsConnector::from(caller.peer_client.clone()).connect(name, near);
+        tokio::try_join!(dial, TlsAcceptor::from(callee.peer_server.clone()).accept(far)).map(drop)
+    }
+
     #[tokio::test]
-    async fn nodes_whose_clocks_read_1970_accept_each_other() {
+    async fn a_node_whose_clock_is_decades_wrong_reaches_its_peers() {
         let dir = tempfile::tempdir().unwrap();
         make(dir.path(), Vec::new(), DAY).unwrap();
-        let node = NodeCredentials::with_clock(dir.path(), || SystemTime::UNIX_EPOCH).unwrap();
-        let (near, far) = tokio::io::duplex(1 << 16);
-        let dial =
-            TlsConnector::from(node.peer_client).connect(PEER_NAME.try_into().unwrap(), near);
-        tokio::try_join!(dial, TlsAcceptor::from(node.peer_server).accept(far)).unwrap();
+        let right = NodeCredentials::load(dir.path()).unwrap();
+        for clock in [|| SystemTime::UNIX_EPOCH, || SystemTime::now() + 25 * 365 * DAY] {
+            let wrong = NodeCredentials::with_clock(dir.path(), clock).unwrap();
+            handshake(&wrong, &right).await.unwrap();
+            handshake(&right, &wrong).await.unwrap();
+        }
+    }
+
+    #[tokio::test]
+    async fn a_certificate_that_was_replaced_is_refused_once_it_has_expired() {
+        for clock in [|| SystemTime::now() + 2 * DAY, || SystemTime::now() + 20 * DAY] {
+            let dir = tempfile::tempdir().unwrap();
+            let [old, new] = [DAY, 10 * DAY].map(|lifetime| {
+                make(dir.path(), Vec::new(), lifetime).unwrap();
+                NodeCredentials::with_clock(dir.path(), clock).unwrap()
+            });
+            for refusal in [handshake(&old, &new).await, handshake(&new, &old).await] {
+                assert!(refusal.unwrap_err().to_string().contains("expired"));
+            }
+        }
     }
 }

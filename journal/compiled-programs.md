@@ -75,3 +75,9 @@ Compiling adds 0.6% to the planning of Kestrel's statements, and 1.7% to that of
 2. **A fixed layout for jobs.** Serde takes about 1,500 instructions to decode a tap, and then the values are moved again. Statements still go as their text, which for a call is little longer than a digest.
 3. **Fewer instructions.** A tap runs 58, at 17 machine instructions each for the dispatch alone. The count, its test and `FOUND` could be one, and typed registers would spare the tags.
 4. Upserts, deletes, updates of indexed columns, writes with triggers and the arithmetic of escrow claims still use the general operators and evaluator. So `update_in_place` stays, for lists of keys and triggers.
+
+## Attack
+
+- Reading found [a call that overwrote its caller's count of rows](bugs/a-rejected-row-shows-stale-registers.md), and so showed a pooled register.
+- Over 1,000 calls of generated functions, with loops, handlers, triggers and writes, agreed with PostgreSQL or with release 0.3, in a mixed cluster too. So did scripts of `REVOKE`, `SET ROLE`, definers, DDL in mid-call and a procedure's `COMMIT`.
+- Deferred pieces cost three serial numbers at a failover and none after it, and no transaction failed. A miss in a share or at a last agent was only read through.

@@ -124,4 +124,4 @@ macro_rules! stories {
     )*};
 }
 
-stories!(deferring, indexes, joins, plans, ranges, kestrel, triggers);
+stories!(compiled, deferring, indexes, joins, plans, ranges, kestrel, triggers);

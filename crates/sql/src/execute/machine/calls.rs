@@ -66,6 +66,8 @@ pub(super) struct Caller<'a> {
     call: Activation<'a>,
     registers: Vec<Value>,
     result: Register,
+    /// That of the statement which made the call, whose filter may yet reject its row.
+    count: u64,
     schema_changes: u32,
     awaits_procedure: bool,
     _atomic: Atomic<'a>,
@@ -177,6 +179,7 @@ impl Machine<'_> {
             call: replace(&mut self.call, callee),
             registers: replace(self.frame.registers_mut(), registers),
             result: call.to,
+            count: self.count,
             schema_changes: self.frame.schema_changes.get(),
             awaits_procedure: run.calls.awaits_procedure.take(),
             _atomic: run.calls.atomic(),
@@ -228,10 +231,18 @@ impl Machine<'_> {
 
     /// Ends the call that is running, unless it is the outermost. Says where its result goes.
     pub(super) fn return_to_caller(&mut self) -> Option<Register> {
-        let Caller { call, registers, result, schema_changes, awaits_procedure, _atomic, _latest } =
-            self.callers.pop()?;
+        let Caller {
+            call,
+            registers,
+            result,
+            count,
+            schema_changes,
+            awaits_procedure,
+            _atomic,
+            _latest,
+        } = self.callers.pop()?;
         self.close_all();
-        self.call = call;
+        (self.call, self.count) = (call, count);
         self.run.engine.pool().keep_registers(replace(self.frame.registers_mut(), registers));
         self.frame.schema_changes.set(schema_changes);
         self.run.calls.awaits_procedure.set(awaits_procedure);

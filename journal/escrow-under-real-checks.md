@@ -33,3 +33,8 @@ The check takes `KeyShare`, which goes with additions and not with other updates
 |---|---|
 | A second lock name for the row's existence, which deletes and `FOR UPDATE` take too | No change to the lock table. But two locks are not taken at once, and either order adds a deadlock that PostgreSQL lacks: row first with "insert a child, update its parent", and existence first with "read a row, then `FOR UPDATE`" |
 | Two more modes, as PostgreSQL has: one for existence, and one for an update that keeps the key | The right one. A key's writer may then have other holders beside it, which the lock table, loans to a last agent and the restoring of prepared locks all rule out today |
+
+## Attack
+
+About 1,000 interleavings of four blocks under random checks and guards were replayed on PostgreSQL in commit order, some from a mixed cluster. None broke a check.
+Reading found [an overflow](bugs/two-additions-overflow-a-check.md).

@@ -128,3 +128,19 @@ fn checks_over_several_counters_hold_however_a_pending_addition_ends() {
         assert!(side_by_side >= 10, "{check}: only {side_by_side} did not wait");
     }
 }
+
+#[test]
+fn two_additions_do_not_overflow_a_checks_sum_together() {
+    for check in ["a + b + 2000000000 > 0", "id = 0 OR -2000000000 - (a + b) < 0"] {
+        let node = TestNode::start(1);
+        ask(&node, &format!("CREATE TABLE t (id int PRIMARY KEY, a int, b int, CHECK ({check}))"));
+        ask(&node, "INSERT INTO t VALUES (1, 0, 0)");
+        let mut block = node.node.client().begin(None);
+        node.wait(node.step(&mut block, "UPDATE t SET a = a + 100000000 WHERE id = 1"));
+        let mut other = submit(&node, "UPDATE t SET b = b + 100000000 WHERE id = 1");
+        let early = node.wait_at_most(Duration::from_millis(20), &mut other);
+        node.wait(block.commit()).unwrap();
+        let error = reply(early.unwrap_or_else(|| node.wait(other))).error;
+        assert!(error.is_some_and(|it| it.code.as_str() == "22003"), "{check}");
+    }
+}

@@ -102,9 +102,13 @@ impl Claimant<'_> {
         let ranges =
             own.iter().map(|&(column, _)| range_of(self.relation.table.columns[column].ty));
         if let Some((min, max)) = ranges.min() {
-            let part = max / own.len() as i128;
             let stored = |column: usize| self.row[column].as_int().map_or(0, i128::from);
-            match self.frame.eval(sum, self.row).ok()? {
+            let signed = own.iter().map(|it| if it.1 { -stored(it.0) } else { stored(it.0) });
+            let value = self.frame.eval(sum, self.row).ok()?;
+            // The counters share the range that the other terms leave.
+            let others = value.as_int().map_or(0, i128::from) - signed.sum::<i128>();
+            let part = (max - others.abs()).div_euclid(own.len() as i128);
+            match value {
                 // Shares and last agents need the same bounds from each reading of the row.
                 Value::Int(_) if own.iter().all(|it| stored(it.0).abs() <= part) => {
                     for &(column, _) in &own {

@@ -35,3 +35,8 @@ A tap under `production` now waits for 1 sync where it waited for 3, and takes 2
 ## Not built
 
 A scan of a local index sends one piece to each partition, as any scan does. One piece for each shard needs a branch that spans partitions, in the transaction layer.
+
+## Attack
+
+- Generated statements over random indexes, predicates and distributions gave no wrong answer. Nor did a load of write skew, foreign keys and queues through five kills, five backfills, splits from 4 partitions to 32, and a restore.
+- Reading found [pages that read a whole index](bugs/a-page-reads-a-whole-index.md), and [an older wrong answer](bugs/two-partial-indexes-vouch-for-each-other.md).

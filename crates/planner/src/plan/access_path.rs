@@ -24,9 +24,11 @@ pub fn restricted(relation: &Relation, scan: &Scan, mut conditions: Vec<Expr>) -
     for (column, derived) in Vec::from_iter(relation.derived.iter().filter(|(it, _)| is_kept(*it)))
     {
         conditions.iter_mut().for_each(|condition| condition.replace(derived, *column));
-        // The column is NULL outside a partial index, so it cannot also stand in for the predicate.
-        let is_tested = |it: &usize| relation.value_of(*it).contains(&|part| part == derived);
-        conditions.extend(relation.condition_of(*column).filter(is_tested).map(Expr::Column));
+        // The column is NULL outside a partial index, so it cannot also prove any index's predicate.
+        let is_tested = relation.derived.iter().any(|(other, value)| {
+            relation.table.columns[*other].is_condition() && value.contains(&|it| it == derived)
+        });
+        conditions.extend(relation.condition_of(*column).filter(|_| is_tested).map(Expr::Column));
     }
     let scan = narrowed(relation, scan, conditions);
     let alternatives =

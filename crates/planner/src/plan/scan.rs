@@ -207,6 +207,12 @@ impl Scan {
         let table = &relation.table;
         let has_order = |scan: &Scan| scan.clone().try_order(table, keys, true);
         let is_as_good = |scan: &Scan| match scan.prefix.is_empty() {
+            // An open range of an index may hold most of the table, which would all be fetched and sorted.
+            true if scan.index.is_none() => {
+                // A queue's partial index on the table's key was made for this order.
+                let is_for_order = self.key_columns(table).first() == table.key.first();
+                self.prefix.is_empty() && !is_for_order && (self.bounds() < 2 || scan.bounds() > 0)
+            }
             // Rows that fail another condition would be fetched one by one, perhaps all of them.
             true => {
                 let first = scan.key_columns(table)[0];
@@ -287,10 +293,14 @@ impl Scan {
         scan
     }
 
+    fn bounds(&self) -> usize {
+        usize::from(self.low.is_some()) + usize::from(self.high.is_some())
+    }
+
     /// A guess, good only for comparing: the less of the key is named, the more rows are read.
     pub fn cost(&self, table: &Table) -> usize {
         let index = self.index.map(|index| &table.indexes[index]);
-        let bounds = usize::from(self.low.is_some()) + usize::from(self.high.is_some());
+        let bounds = self.bounds();
         let is_whole_key = self.prefix.len() == self.key_columns(table).len();
         let is_local = index.is_some_and(|index| index.is_local());
         let is_partial = index.is_some_and(|index| table.predicate_column(index).is_some());
@@ -308,7 +318,10 @@ impl Scan {
             most - step * self.prefix.len().min(32) - 2 * bounds + detour - usize::from(is_partial)
         } else {
             let detour = if is_local { detour } else { 3 * detour };
-            WHOLE_TABLE - 2 * bounds + detour - 4 * usize::from(is_partial)
+            // A predicate may hold for most rows, as a unique index's for those that are not deleted.
+            let is_small = is_partial
+                && index.is_some_and(|it| table.is_beside_rows(it) && it.kind.allows_duplicates());
+            WHOLE_TABLE - 2 * bounds + detour - 4 * usize::from(is_small)
         }
     }
 

@@ -58,3 +58,13 @@ The figures above are from before lanes.
 
 A slot leaves one request with each shard, which answers when its partitions have *closed* a new timestamp. They do that every 50 ms at most, with one record and one confirmation for all slots. Before, each slot's poll cost both, in each partition.
 A request still lists each partition's position. A share still asks every shard, since an update that moves a row's key is filed in the new row's partition. The gain has not been measured.
+
+## Attack
+
+- [Counted LSNs depended on the reader](bugs/counted-lsns-depend-on-the-reader.md), and commits without tickets stopped following their clocks after each stamp of the oracle. Both are fixed.
+- [A block in one partition kept an old ticket](bugs/a-block-commits-with-an-old-ticket.md), which broke promise 25. The model has no statements, so it could not show that.
+- The simulator's check had let stamps tie. It again demands that no two commits share a number.
+- The simulator never read closed timestamps, had no relays, and seldom asked the oracle for a stamp. Now a third of its reads, a quarter of its nodes and one writer in twelve do.
+- Races now aim at `oracle-undecided`, `ticket-generation`, `ticket-delegated` and `ticket-confirmed`.
+- `vote-clock` and `cut-timestamp` are caught only because they also take the clock off the packets, which makes their own rules redundant from version 4.
+- Unlogged readers, blocks that skip a confirmation and replicas that change shards were read, with no finding: each ends in an unlock or a new term, and both leave marks.

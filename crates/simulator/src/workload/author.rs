@@ -3,7 +3,9 @@
 use std::ops::Range;
 
 use shardline_transaction::PartitionId;
+use shardline_transaction::feed::Span;
 
+use super::feed::Published;
 use super::program::{Slot, Step, Table, Write};
 use crate::rng::Rng;
 
@@ -113,6 +115,11 @@ impl Repertoire {
             (0..author.rng.within(1..=self.length)).map(|_| author.any_motif()).collect()
         };
         if let Some(partition) = author.rng.pick_any(&author.written) {
+            // So many events that the oracle must stamp it.
+            if self.feed && author.rng.chance(0.08) {
+                let filler = Step::Publish(Published::Filler, Span::MOST_EVENTS);
+                parts.push(vec![Step::Visit(vec![(partition, vec![filler])])]);
+            }
             parts.push(vec![Step::Sign(partition)]);
         }
         let home = author.rng.pick_any(&author.touched).filter(|_| author.rng.chance(0.9));

@@ -382,7 +382,10 @@ impl RequestContext {
         }
         // The branch here becomes the coordinator's own, unless a task has it. If it is gone, so are
         // its locks.
+        let ticket = self.shared.state().clock.tickets.next();
         let whole = txn.with_branch(|branch| {
+            // Its last statement follows all that was acknowledged before, so an older ticket won't do.
+            branch.floor.ticket = ticket;
             branch.inbox.steps() == steps_here && branch.sender.take().is_some()
         });
         if self.adopt(id)? || whole != Ok(true) {

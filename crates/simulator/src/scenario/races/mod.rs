@@ -58,6 +58,7 @@ pub enum Race {
     DeposedOracle,
     CutBehindStamp,
     DeposedBetweenReads,
+    BlockAcrossTickets,
 }
 
 impl Race {
@@ -82,7 +83,7 @@ impl Race {
         repertoire.feed = rng.chance(match self {
             OvertakenRedefinition => 0.6,
             DelayedStamps | ReaderBetweenTickets | ReaderBeforeLastAgent => 1.0,
-            ClockPastTicket | DeposedOracle | CutBehindStamp => 1.0,
+            ClockPastTicket | DeposedOracle | CutBehindStamp | BlockAcrossTickets => 1.0,
             // Their writes must not wait for the oracle.
             ForkUnderCatchUp | ForkUnderRewind | CutBehindReader => 0.0,
             _ => 0.2,
@@ -93,6 +94,8 @@ impl Race {
             ForkUnderCatchUp | ForkUnderRewind => parameters.chunk_bytes = 200,
             // Thousands of events would otherwise take as many round trips.
             DelayedStamps => parameters.chunk_bytes = 64 << 10,
+            BlockAcrossTickets => repertoire.impatient = 0.0,
+            ClockPastTicket => repertoire.partitions *= 2,
             // So that a new node is given primaries.
             BlocksDuringMoves => repertoire.partitions *= 3,
             WriteBetweenReads | DeposedBetweenReads => repertoire.own_reads = 1.0,
@@ -141,6 +144,7 @@ impl Scenario {
                 Race::CutBehindReader => self.cut_behind_reader().await,
                 Race::ReaderBetweenTickets => self.read_between_tickets(false).await,
                 Race::ReaderBeforeLastAgent => self.read_between_tickets(true).await,
+                Race::BlockAcrossTickets => self.hold_block_across_tickets().await,
                 Race::ClockPastTicket => self.pass_ticket().await,
                 Race::DeposedOracle => self.depose_oracle().await,
                 Race::CutBehindStamp => self.cut_behind_stamp().await,

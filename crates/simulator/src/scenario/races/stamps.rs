@@ -51,23 +51,28 @@ impl Scenario {
     /// the oracle: `ticket-generation`.
     pub(super) async fn pass_ticket(&self) -> Option<()> {
         let oracle = self.cast(PartitionId::SYSTEM, self.any_host())?;
-        let [Cast { partition, primary, backup, .. }] =
+        let [Cast { partition, primary, .. }] =
             self.casts_away_from(&[oracle.primary, oracle.backup])?;
+        let sibling = (0..self.workload.repertoire.partitions).map(PartitionId).find(|&it| {
+            it != partition && self.cast(it, primary).is_some_and(|it| it.primary == primary)
+        })?;
         let sign = Step::Sign(partition);
         let delay = Step::Sleep(millis(240) + 10 * self.moment());
         let slow = self.submit(primary, partition, vec![delay, sign.clone()]);
         self.sleep(self.moment()).await;
         _ = self.submit(primary, partition, vec![sign]);
-        // A reader of the feed has the node look at the time.
+        // A reader of the feed has the node look at the time. It would mark the writer's own partition.
         let read = || {
             self.world().spawn(primary, |mut session| {
-                Box::pin(async move { session.read_feed(partition).await })
+                Box::pin(async move { session.read_feed(sibling).await })
             })
         };
         self.sleep(millis(120) + 8 * self.moment()).await;
         read();
-        self.sleep(millis(120)).await;
-        self.block(&[primary, backup], &self.hosts_but(&[primary, backup]), Effect::Parks);
+        self.sleep(millis(60)).await;
+        let deaf = [oracle.primary, oracle.backup];
+        self.block(&self.hosts_but(&deaf), &deaf, Effect::Parks);
+        self.sleep(millis(60)).await;
         read();
         self.within(WAIT, slow).await?;
         let later = vec![Step::Sign(oracle.partition)];
@@ -93,7 +98,9 @@ impl Scenario {
                 self.within(WAIT, writer).await?;
             }
         }
-        let (delay, sign) = (Step::Sleep(48 * self.moment()), Step::Sign(home.partition));
+        // An agent runs the job again, and so sleeps too.
+        let (asleep, unheard) = if has_agent { (24, 64) } else { (48, 56) };
+        let (delay, sign) = (Step::Sleep(asleep * self.moment()), Step::Sign(home.partition));
         steps.extend([delay, Step::Defer(row.partition, vec![TOUCH]), sign]);
         let slow = self.submit(home.primary, home.partition, steps);
         self.sleep(self.moment() * if has_agent { 3 } else { 1 }).await;
@@ -104,9 +111,26 @@ impl Scenario {
         let sign = Step::Sign(oracle.partition);
         self.transact(oracle.primary, oracle.partition, vec![sign], WAIT).await?;
         self.transact(row.primary, row.partition, vec![at(row.partition, LOOK)], WAIT).await?;
-        self.sleep(56 * self.moment()).await;
+        self.sleep(unheard * self.moment()).await;
         self.unblock(&apart, &rest);
         self.within(WAIT, slow).await.map(drop)
+    }
+
+    /// A block in one partition has a ticket from its first statement. Its last begins after another
+    /// commit is acknowledged, by nodes whose clocks it cannot hear: `ticket-block`.
+    pub(super) async fn hold_block_across_tickets(&self) -> Option<()> {
+        let oracle = self.cast(PartitionId::SYSTEM, self.any_host())?;
+        let apart = [oracle.primary, oracle.backup];
+        let [home] = self.casts_away_from(&apart)?;
+        let [sign, other] = [home, oracle].map(|it| vec![Step::Sign(it.partition)]);
+        let first = vec![at(home.partition, TOUCH), Step::Sleep(24 * self.moment())];
+        let block = self.submit_block(home.primary, vec![first, sign.clone()]);
+        self.sleep(2 * self.moment()).await;
+        self.transact(home.primary, home.partition, sign, WAIT).await?;
+        self.block(&apart, &self.hosts_but(&apart), Effect::Parks);
+        self.transact(oracle.primary, oracle.partition, other, WAIT).await?;
+        self.within(32 * self.moment() + millis(50), block).await;
+        Some(())
     }
 
     /// `commit-deadline` and `deadline-handed-over`.

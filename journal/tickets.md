@@ -68,3 +68,4 @@ A request still lists each partition's position. A share still asks every shard,
 - Races now aim at `oracle-undecided`, `ticket-generation`, `ticket-delegated` and `ticket-confirmed`.
 - `vote-clock` and `cut-timestamp` are caught only because they also take the clock off the packets, which makes their own rules redundant from version 4.
 - Unlogged readers, blocks that skip a confirmation and replicas that change shards were read, with no finding: each ends in an unlock or a new term, and both leave marks.
+- Open: partitions never filter by share, in 0.3 either. `Sent::share` looks for a function named `=`, and the binder makes an `Op::Compare`. The reader filters, so answers are right.

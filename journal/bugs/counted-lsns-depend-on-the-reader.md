@@ -3,7 +3,7 @@
 ## How it showed
 Only in development, between tickets and lanes. Stamps could tie, so a slot numbered a generation's commits by counting them.
 
-- A share counted only its own, so a slot that changed shares skipped or repeated commits.
+- A share counted only its own, so a slot that changed shares would have skipped or repeated commits. It did not only because [partitions never filter by share](../tickets.md#attack).
 - Once a node had dropped another table's events, the count changed. The same change came again under another LSN, or the slot was invalidated.
 - Beyond 65,000 commits in a generation, LSNs repeated.
 - With `real_time_order = false`, a commit of over half a million rows overlapped others' LSNs. And for 100 ms after any stamp of the oracle, commits did not follow the time of day, on which their order rests.
@@ -26,7 +26,7 @@ An LSN again follows from the timestamp alone, and the reader's code is that fro
 Commits without tickets take the first half of a generation, and the oracle's stamps the second. The oracle's stamps are now commoner, so they are paced like tickets, and requests that waited together share a generation. Otherwise a few thousand a second would outrun the time of day.
 
 ## Test
-`a_position_means_the_same_in_every_share`, `a_position_means_the_same_once_other_tables_changes_are_dropped` and `without_tickets_commits_follow_clocks_that_agree`.
+`a_position_means_the_same_in_every_share`, `a_position_means_the_same_once_other_tables_changes_are_dropped` and `without_tickets_commits_follow_clocks_that_agree`. The last two failed before.
 The simulator again demands that no two commits share a number, and catches the mutant `lanes`.
 
 ## What it costs

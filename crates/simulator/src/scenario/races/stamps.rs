@@ -123,7 +123,8 @@ impl Scenario {
         let apart = [oracle.primary, oracle.backup];
         let [home] = self.casts_away_from(&apart)?;
         let [sign, other] = [home, oracle].map(|it| vec![Step::Sign(it.partition)]);
-        let first = vec![at(home.partition, TOUCH), Step::Sleep(24 * self.moment())];
+        let write = at(home.partition, Step::Write(OWN_SLOT, Write::Append));
+        let first = vec![write, Step::Sleep(24 * self.moment())];
         let block = self.submit_block(home.primary, vec![first, sign.clone()]);
         self.sleep(2 * self.moment()).await;
         self.transact(home.primary, home.partition, sign, WAIT).await?;

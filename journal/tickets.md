@@ -69,3 +69,4 @@ A request still lists each partition's position. A share still asks every shard,
 - `vote-clock` and `cut-timestamp` are caught only because they also take the clock off the packets, which makes their own rules redundant from version 4.
 - Unlogged readers, blocks that skip a confirmation and replicas that change shards were read, with no finding: each ends in an unlock or a new term, and both leave marks.
 - Open: partitions never filter by share, in 0.3 either. `Sent::share` looks for a function named `=`, and the binder makes an `Op::Compare`. The reader filters, so answers are right.
+- Open: `make check-splits` did not finish on a host with six times its load. After `add-and-kill`, moves took 10 to 27 s each, and the cluster was not whole in time. It stalled at that step before lanes too.

@@ -594,3 +594,52 @@ An optimised build. The 32 cores were 24 to 83% idle, at a load of 11 to 26. Not
 - Waits that are not judged: 8.1 s for the ledger while all machines lost 15% of their packets; and in `dense`, 2.1 s for a block after one power cut, and 3.1 s for the ledger between faults.
 - The checker's load ended before the last acts of several plans. The cases ran beside the rig's last half minute.
 - Not run: the judge's planted lies, the known issues' cases, `make test-upgrade`, `make test-applications` and the simulator. The tests changed since a164a409 were not read.
+
+## 777df6ec and 8ef50788, with several cores, zones and tickets
+
+Optimised builds; the second also had [the fix for a clock that is ahead](bugs/a-clock-years-ahead-keeps-a-node-out.md). Each start of a node drew 2 to 4 cores, and the checker's load now lasts through every act.
+The 32 cores were at a load of 140 to 350, to which these runs added much. Safety verdicts count in full. Nothing later than 8ef50788 was run.
+
+**No write was lost or repeated, no query was answered wrongly, the feed kept its order, and no node crashed. But one node hung for good beside nodes of 0.3, and promises 44, 45 and 46 broke, as did the waits of a return (34).**
+
+| What was run | Build | Result |
+|---|---|---|
+| The three tests of `make test-upgrade`, with the real 0.3 | 777df6ec, debug | All pass. |
+| Nine trials that shared one session with a build: 153,917 acknowledged transactions | 777df6ec | Safety held. None was whole again in 90 s: one by its certificate, and the others starved, with event loops up to 2 s late. Three more were stopped. |
+| Seed 41421 with a session for each node, all plans but `tls` and `schema`: 136 acts, 1,795,494 transactions | 777df6ec | `whole-again` and `wait:return` broke in `everything`, `wait:return` in `rebuild`, and `no-error:move` in `shares`. Nothing else broke, `upgrade` included. The judge noticed its eight lies. |
+| `everything` again, to trace it: 10 acts | 777df6ec | It broke `whole-again` and waits once more. |
+| `tls`, `schema`, `shares` and `one-machine` with seed 41421; `everything`, `dense`, `queue` and `upgrade` with 41424; and the next row: 78 acts, 1,029,092 transactions | 8ef50788 | `whole-again` broke in `upgrade`, `everything` and `tls`, which ended them early, and the first two broke their waits. Nothing else broke. |
+| `tls` with only `wild-clock`, seed 41422, which had failed; `everything --overlap`, seed 41426 | 8ef50788 | All held. |
+| The 247 cases that showed the bugs of f939824 | Both | 246 pass, 16 of them by refusing with 0A000. `large-rows-keep-a-new-backup-from-filling` could not set up, since a starved node was failed over. Alone it passed in 2 of 6 runs, and 3 of 5 on 0.3; the others could not run. |
+| The 19 cases found at bcdd59e6 | Both | 9 pass, and then 12. |
+
+| Verdict | Promises |
+|---|---|
+| **Broken** in the rig's record | 34, 37, 57, 72 and 104, by the hang; 34, 44 and 45 under overload; 46; 48; the waits of 96 |
+| **Broken**, and fixed | 44 and 61, by a clock that is years ahead |
+| **Unsure**, which is no pass | 35, 36, 49 to 52, 54, 90 and 94 |
+| Not judged | 25, 40, 42, 53, 74, 75, 80 to 85, 93, 95, 97, 98; 99, whose act was not reached; 92 but for the drain; 101 with `real_time_order = false` |
+| Held in the rig or in their cases, but for the [known issues](../docs/known-issues.md), whose cases were not run | All the others |
+
+- **The hang.** In `upgrade`, the only node of 0.4 stopped answering peers, clients and HTTP, half a second after a killed node of 0.3 had restarted. It had four cores, at cluster version 3.
+  It logged nothing, and was still hung 90 s later. The others failed it over and went on. No stack was taken, and the cause is not known.
+- **44 and 45 in `everything`.** With eight partitions, each has transactions that queue for seconds at the ledger's hot rows. A move yields to them, so 6,050 switchovers were postponed for 29 swaps that were made,
+  and blocks waited up to 3.8 s. Nodes that were failed over as slow added more moves. That was so in `tls` too, at a load of about 200.
+  The 40001s in that plan's drain seem to be those failovers': the rig does not note a failover during an act that fails.
+- **Is that new?** Drains under much the same load were run side by side. 0.3 finished two in a minute, with waits of 3.3 s, where 8ef50788 was not whole in 90 s after one.
+  Then 0.3 finished three, 8ef50788 five with one core a node, and one with three cores. So on a host that is this short of CPU, several cores look worse than 0.3, and one better. These are single runs.
+- **46.** One block got 40001 during a removal in which nothing was failed over. It did not recur in 94 more acts of `add-and-remove`.
+  A guess, untested: a question about its work overtook that work, as the replica changed shards.
+- **96.** At 100 Mbit/s a rebuild got no node failed over, but the main load waited 1.54 s, against a control of 0.13 s.
+- **90 and 94.** A lost zone cost a call 0.27 to 0.35 s. In `queue` and `shares` a silent machine cost it 0.18 to 0.34 s, and once 0.64 s. The controls were 0.24 to 0.28 s.
+- **The rig was changed after it had failed.** Linux shares the CPUs among sessions first, and beside a test suite's daemons all the trials together had the share of one.
+  Each node now has a session, as it does when deployed, and the same seed was run again. That gives the nodes more CPU on a crowded host; no limit or load was changed. The starved breaches stand.
+
+### Why the ledger waits with no fault
+
+It saturates three rows by design. Its 30 or more clients rest for 5 ms, so nearly all are always queued, and the mean wait is their number over the throughput: 112 ms at 240 a second in `neighbours`.
+Two postings in five take several hot rows, in any order; in `zones` there was a deadlock for every four commits by a last agent.
+
+The longest wait without a fault in `zones`, 2.0 s, was a convoy and no stall. For over a second, postings of two or three payments ended one at a time, about 100 ms apart, and the rest waited behind them.
+That fits the rule in `coordinator/retry.rs` by which a transaction that has met several deadlocks stops speculating, and holds its hot rows across each of its round trips. A longer queue then makes more of them do so.
+The rule was not switched off to prove this, and nothing was changed.

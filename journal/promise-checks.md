@@ -609,20 +609,20 @@ The 32 cores were at a load of 140 to 350, to which these runs added much. Safet
 | Seed 41421 with a session for each node, all plans but `tls` and `schema`: 136 acts, 1,795,494 transactions | 777df6ec | `whole-again` and `wait:return` broke in `everything`, `wait:return` in `rebuild`, and `no-error:move` in `shares`. Nothing else broke, `upgrade` included. The judge noticed its eight lies. |
 | `everything` again, to trace it: 10 acts | 777df6ec | It broke `whole-again` and waits once more. |
 | `tls`, `schema`, `shares` and `one-machine` with seed 41421; `everything`, `dense`, `queue` and `upgrade` with 41424; and the next row: 78 acts, 1,029,092 transactions | 8ef50788 | `whole-again` broke in `upgrade`, `everything` and `tls`, which ended them early, and the first two broke their waits. Nothing else broke. |
-| `tls` with only `wild-clock`, seed 41422, which had failed; `everything --overlap`, seed 41426 | 8ef50788 | All held. |
+| `tls` with `wild-clock`, seed 41422, which had failed, and then `new-authority`; `everything --overlap`, seed 41426 | 8ef50788 | All held. |
 | The 247 cases that showed the bugs of f939824 | Both | 246 pass, 16 of them by refusing with 0A000. `large-rows-keep-a-new-backup-from-filling` could not set up, since a starved node was failed over. Alone it passed in 2 of 6 runs, and 3 of 5 on 0.3; the others could not run. |
 | The 19 cases found at bcdd59e6 | Both | 9 pass, and then 12. |
 
 | Verdict | Promises |
 |---|---|
-| **Broken** in the rig's record | 34, 37, 57, 72 and 104, by the hang; 34, 44 and 45 under overload; 46; 48; the waits of 96 |
-| **Broken**, and fixed | 44 and 61, by a clock that is years ahead |
+| **Broken** in the rig's record | 34, 44 and 45 under overload; 46; 48; the waits of 96 |
+| **Broken**, and fixed | 34, 37, 57, 72 and 104, by the hang; 44 and 61, by a clock that is years ahead |
 | **Unsure**, which is no pass | 35, 36, 49 to 52, 54, 90 and 94 |
-| Not judged | 25, 40, 42, 53, 74, 75, 80 to 85, 93, 95, 97, 98; 99, whose act was not reached; 92 but for the drain; 101 with `real_time_order = false` |
+| Not judged | 25, 40, 42, 53, 74, 75, 80 to 85, 93, 95, 97, 98; 92 but for the drain; 101 with `real_time_order = false` |
 | Held in the rig or in their cases, but for the [known issues](../docs/known-issues.md), whose cases were not run | All the others |
 
 - **The hang.** In `upgrade`, the only node of 0.4 stopped answering peers, clients and HTTP, half a second after a killed node of 0.3 had restarted. It had four cores, at cluster version 3.
-  It logged nothing, and was still hung 90 s later. The others failed it over and went on. No stack was taken, and the cause is not known.
+  It logged nothing, and was still hung 90 s later. The others failed it over and went on. It was reproduced, and [is fixed](bugs/a-deadlock-trace-circles-before-version-4.md); the rig was not run on the fix.
 - **44 and 45 in `everything`.** With eight partitions, each has transactions that queue for seconds at the ledger's hot rows. A move yields to them, so 6,050 switchovers were postponed for 29 swaps that were made,
   and blocks waited up to 3.8 s. Nodes that were failed over as slow added more moves. That was so in `tls` too, at a load of about 200.
   The 40001s in that plan's drain seem to be those failovers': the rig does not note a failover during an act that fails.

@@ -610,6 +610,7 @@ The 32 cores were at a load of 140 to 350, to which these runs added much. Safet
 | `everything` again, to trace it: 10 acts | 777df6ec | It broke `whole-again` and waits once more. |
 | `tls`, `schema`, `shares` and `one-machine` with seed 41421; `everything`, `dense`, `queue` and `upgrade` with 41424; and the next row: 78 acts, 1,029,092 transactions | 8ef50788 | `whole-again` broke in `upgrade`, `everything` and `tls`, which ended them early, and the first two broke their waits. Nothing else broke. |
 | `tls` with `wild-clock`, seed 41422, which had failed, and then `new-authority`; `everything --overlap`, seed 41426 | 8ef50788 | All held. |
+| `tls` with a kill and `new-authority`, seed 41427 | 8ef50788 | The new authority cost no error. `wait:return` broke: after the first kill the main load waited 4.8 s, and the cluster took nearly 90 s to be whole. That was not traced. |
 | The 247 cases that showed the bugs of f939824 | Both | 246 pass, 16 of them by refusing with 0A000. `large-rows-keep-a-new-backup-from-filling` could not set up, since a starved node was failed over. Alone it passed in 2 of 6 runs, and 3 of 5 on 0.3; the others could not run. |
 | The 19 cases found at bcdd59e6 | Both | 9 pass, and then 12. |
 

@@ -501,3 +501,19 @@ and [`REINDEX` or `CLUSTER` by a role that is not the owner](anyone-may-reindex.
 - [PL/pgSQL lost part of a value where PostgreSQL gives an error](sql-lossy-casts.md)
 - [Two cursors gave other rows than PostgreSQL's](sql-two-cursors-that-are-refused.md)
 - [Every node dialled every other as it started](every-node-dials-every-other.md)
+- [A block in one partition committed with the ticket of its first statement](a-block-commits-with-an-old-ticket.md)
+- [A clock that is years ahead keeps a node out of its cluster](a-clock-years-ahead-keeps-a-node-out.md)
+- [A deadlock trace circles for ever before cluster version 4](a-deadlock-trace-circles-before-version-4.md)
+- [A founder's zone passed for another machine](a-founders-zone-passed-for-another-machine.md)
+- [A block showed a new reference row beside an old row](a-new-reference-row-beside-an-old-row.md)
+- [A page of a table read the whole of a partial or local index](a-page-reads-a-whole-index.md)
+- [A row that a filter had rejected was returned, with another statement's value](a-rejected-row-shows-stale-registers.md)
+- [A vote forgot which definitions its branch had used](a-second-vote-forgets-its-definitions.md)
+- [A block's read missed a payment that had been acknowledged](an-attested-read-misses-a-forgotten-commit.md)
+- [A block's read of a row that had just been paid waited for a timer](an-attested-read-waits-for-a-timer.md)
+- [LSNs that were counted depended on the reader](counted-lsns-depend-on-the-reader.md)
+- [Starved nodes failed each other over in a ring](starved-nodes-fail-each-other-over-in-a-ring.md)
+- [Stray echoes filled a node's memory](stray-echoes-fill-a-nodes-memory.md)
+- [The grace after a failover kept too much log](the-grace-keeps-too-much-log.md)
+- [Two additions together overflowed the sum in a check](two-additions-overflow-a-check.md)
+- [Two partial indexes made a query return a row that failed its conditions](two-partial-indexes-vouch-for-each-other.md)

@@ -32,6 +32,12 @@ crate::tally! {
     static RESERVED;
 }
 
+/// Tells the other shards that this one may take so much more. Returns the headroom less their claims.
+fn reserve(bytes: isize, headroom: isize) -> isize {
+    RESERVED.with(|it| it.change(it.own(), bytes.unsigned_abs()));
+    headroom.saturating_sub_unsigned(RESERVED.with(crate::Tally::of_others))
+}
+
 /// Call it between turns.
 pub fn end_reservations() {
     RESERVED.with(|it| it.change(it.own(), 0));
@@ -72,10 +78,7 @@ pub fn afford(bytes: usize) {
     if bytes > ALLOWANCE.unsigned_abs() && guard::may_unwind() {
         let wanted = isize::try_from(bytes).unwrap_or(isize::MAX);
         let growth = wanted - guard::share().held;
-        let free = || {
-            RESERVED.with(|it| it.change(it.own(), growth.unsigned_abs()));
-            headroom().saturating_sub_unsigned(RESERVED.with(crate::Tally::of_others))
-        };
+        let free = || reserve(growth, headroom());
         if growth > ALLOWANCE && (wanted > CEILING || growth > free() / 2) {
             end_reservations();
             guard::raise(Failure::Interrupted(Interrupt::OutOfMemory { held_bytes: bytes }));
@@ -188,7 +191,8 @@ impl Budget {
             // Messages that it has sent are freed by others. It cannot hold more than the process
             // has grown by, and that corrects the count.
             held = held.min(ALLOWANCE + (best - headroom));
-            limit = limit.min(headroom);
+            // Its pieces on other shards may all double at once, as they encode their replies.
+            limit = limit.min(reserve(held, headroom));
         }
         (held > limit).then_some(held.unsigned_abs())
     }

@@ -1,7 +1,8 @@
 //! How many round trips between nodes a transaction waits for, one after another.
 //!
-//! The least for a write is two: from the gateway to the coordinator, and from the coordinator to its backup.
-//! Other partitions add two more, for the prepare and for its backup, however many they are.
+//! Counts are rounded down. The least for a write is three hops: from the gateway to the coordinator, to its
+//! backup, and straight back. Other partitions add three more, for the prepare, its record and the backup's
+//! half of the vote, however many they are.
 
 use std::time::Duration;
 
@@ -64,25 +65,25 @@ fn most_round_trips(node: &TestNode, statement: &str) -> u128 {
 fn payments_wait_for_nothing_before_they_prepare() {
     let node = cluster();
     let expected = [
-        ("SELECT tap(#, 100 + #, 1, 1)", 2),
-        ("SELECT pay(#, 200 + #, 0, 5)", 4),
-        ("SELECT transfer(#, 300 + #, 50 + #, 5)", 4),
-        ("SELECT group_fare(#, 400 + #, 30 + #, 60 + #, 0, 5)", 4),
-        ("SELECT credit_first(#, 500 + #)", 4),
+        ("SELECT tap(#, 100 + #, 1, 1)", 1),
+        ("SELECT pay(#, 200 + #, 0, 5)", 3),
+        ("SELECT transfer(#, 300 + #, 50 + #, 5)", 3),
+        ("SELECT group_fare(#, 400 + #, 30 + #, 60 + #, 0, 5)", 3),
+        ("SELECT credit_first(#, 500 + #)", 3),
         (
             "UPDATE wallets SET city = 2 WHERE rider_id = #; INSERT INTO accounts VALUES (600 + #, '', 0)",
-            4,
+            3,
         ),
         (
             "WITH a AS (UPDATE wallets SET city = 3 WHERE rider_id = #),
                 b AS (UPDATE accounts SET name = '' WHERE account_id = 30 + #)
            INSERT INTO fare_ledger VALUES (900 + #, 1, 1, 1), (1000 + #, 1, 1, 1)",
-            4,
+            3,
         ),
         // A refund returns the balance of a rider that it learns from the ledger. Each node takes
         // a round trip for that until it has seen that nothing else follows.
-        ("SELECT refund(200 + #, 700 + #, 1)", 5),
-        ("SELECT refund(200 + #, 800 + #, 1)", 4),
+        ("SELECT refund(200 + #, 700 + #, 1)", 4),
+        ("SELECT refund(200 + #, 800 + #, 1)", 3),
     ];
     assert_eq!(expected.map(|(text, _)| (text, most_round_trips(&node, text))), expected);
 }

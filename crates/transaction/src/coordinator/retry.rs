@@ -145,7 +145,11 @@ impl Shared {
                 retries.deadlocks += 1;
                 // What it waited before its first deadlock counts too.
                 let spent = self.state().age_clock().saturating_sub(retries.age.micros);
+                // Locking would not let it win against an older one. And in a backlog all are overdue:
+                // if they locked, they would commit one at a time and make the rest overdue too.
+                let was_in_the_way = attempt.as_ref().is_some_and(|it| it.has_held_up_older());
                 if retries.deadlocks > CHEAP_RETRIES
+                    && !was_in_the_way
                     && Duration::from_micros(spent) > yielding_limit(&self.state().replication)
                 {
                     retries.cheap_retries = CHEAP_RETRIES;

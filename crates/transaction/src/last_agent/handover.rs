@@ -3,6 +3,7 @@
 use crate::Halt;
 use crate::coordinator::attempt::{Attempt, Phase};
 use crate::ids::Key;
+use crate::locks::Owner;
 use crate::participant::branch::Branch;
 
 /// How a delegated attempt has ended.
@@ -16,6 +17,7 @@ pub(crate) enum Verdict {
 #[derive(Default)]
 pub(crate) struct Handover {
     has_speculated: bool,
+    has_held_up_older: bool,
     /// See `Txn::remember`.
     pub(super) memo: Vec<(u64, i64)>,
     pub(super) verdict: Option<Verdict>,
@@ -30,6 +32,17 @@ impl Attempt {
     /// Returns whether this participant is the first.
     pub fn note_speculation(&mut self) -> bool {
         !std::mem::replace(&mut self.make_rare().last_agent.has_speculated, true)
+    }
+
+    /// Whether an older transaction's deadlock probe has reached it since it began to speculate.
+    pub fn has_held_up_older(&self) -> bool {
+        self.rare().is_some_and(|it| it.last_agent.has_held_up_older)
+    }
+
+    pub fn note_waiter(&mut self, waiter: Owner) {
+        if self.has_speculated() && waiter.age < self.age {
+            self.make_rare().last_agent.has_held_up_older = true;
+        }
     }
 
     pub fn conclude(&mut self, verdict: Verdict) {

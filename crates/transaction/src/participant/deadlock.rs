@@ -180,6 +180,7 @@ impl State {
     pub fn forward_probe(&mut self, id: AttemptId, probe: Probe) {
         let now = self.now();
         let Some(attempt) = self.attempts.get_mut(&id) else { return };
+        attempt.note_waiter(probe.initiator);
         let awaited: Vec<PartitionId> = match attempt.phase {
             Phase::Running if attempt.participants.unanswered() > FAN_OUT => {
                 // Its own come back from each of its waits, and one for each victim is enough.

@@ -644,3 +644,6 @@ Two postings in five take several hot rows, in any order; in `zones` there was a
 The longest wait without a fault in `zones`, 2.0 s, was a convoy and no stall. For over a second, postings of two or three payments ended one at a time, about 100 ms apart, and the rest waited behind them.
 That fits the rule in `coordinator/retry.rs` by which a transaction that has met several deadlocks stops speculating, and holds its hot rows across each of its round trips. A longer queue then makes more of them do so.
 The rule was not switched off to prove this, and nothing was changed.
+
+**Afterwards,** at 44126b0e, which has the fix for the hang, and at a load of about 90: `everything`, `dense` and `upgrade` with seed 41424, and two short trials of `upgrade`. No verdict broke in 59 acts and 587,357 transactions.
+Nothing was changed for `everything`, so its breaches above stand.

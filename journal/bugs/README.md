@@ -517,3 +517,4 @@ and [`REINDEX` or `CLUSTER` by a role that is not the owner](anyone-may-reindex.
 - [The grace after a failover kept too much log](the-grace-keeps-too-much-log.md)
 - [Two additions together overflowed the sum in a check](two-additions-overflow-a-check.md)
 - [Two partial indexes made a query return a row that failed its conditions](two-partial-indexes-vouch-for-each-other.md)
+- [A backlog sent a household back to locks](a-backlog-sends-a-household-back-to-locks.md)

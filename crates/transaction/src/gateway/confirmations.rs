@@ -152,7 +152,7 @@ impl Confirmations {
         let is_backup_late = evidence.question.take().is_some_and(|it| it.has_primary);
         evidence.confirmed_at = None;
         if has_ops {
-            evidence.steps_with_ops = step + 1;
+            evidence.steps_with_ops = step.saturating_add(1);
         }
         (self.step.works, self.step.is_complete) = (self.step.works.saturating_add(1), false);
         if finish != Finish::Confirm {

@@ -133,7 +133,7 @@ impl State {
         };
         (branch.sender, branch.since, branch.policy) = (Some(from), now, work.policy);
         branch.watch.note_work(work.breadth, now);
-        branch.inbox.steps += 1;
+        branch.inbox.steps = branch.inbox.steps.saturating_add(1);
         let is_busy = branch.task.is_some();
         step.task = *branch.task.get_or_insert(task);
         let mut step = Some(step);

@@ -9,7 +9,7 @@ A payment that reads a hot row and then draws an id is **14 times slower**.
 ## Method
 
 0.3 (`bcdd59e6`) and 0.4 at `1c4c5c5a` ran in turn, three times, with no warm-up, on a VM with 32 cores (AMD EPYC) that ran nothing else. Each was built by its own `make build`.
-[The benchmarks](../docs/benchmarks.md#one-machine) have the commands, and PostgreSQL's runs. No transaction failed, every check of the results passed, and no run is left out.
+[The benchmarks](../docs/benchmarks.md#one-machine) have the commands. No transaction failed, every check of the results passed, and no run is left out.
 [Kestrel was run again](#kestrel-again-at-495e80b2) on a later commit. No fix is measured by itself, except that `CACHE 1000` turns the ordering off.
 
 The host had other tenants. These are the seconds that the VM's CPUs together waited for it in each round. 0.4's rounds include PostgreSQL's trials.
@@ -40,6 +40,9 @@ The median throughputs differ by 3% at most, which is less than the runs of one 
 
 The median p99 is higher in all four trials on 16 nodes: by 2.4 ms flat out and with `production`, which is just outside 0.3's range, and by 4.7 and 7.5 ms at the fixed rates, which is inside it.
 The host may not explain that, since 0.4's worst p99 at 20,000 came in its quietest round. But runs of 8 s include pgbench's start, and three cannot settle it.
+
+PostgreSQL 15.18, with a synchronous standby and 16 clients, did 7,194, 7,697 and 7,491 tx/s (p50 1.8, 1.7 and 1.8; p99 24, 21 and 22).
+With `production` it did 6,856, 7,084 and 6,874 (p50 1.9, 1.8 and 1.9; p99 27, 23 and 26).
 
 ## Serial ids and a job queue
 

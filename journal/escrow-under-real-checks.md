@@ -25,14 +25,7 @@ A check is rewritten over the row before the update, as a guard already is. The 
 
 Where two counters of a hot row are both busy under one sum, the bounds do depend on the reading. A share or a last agent may then refuse, and the transaction runs again. That was not measured.
 
-## Not built: a foreign key's check that locks only the key
-
-The check takes `KeyShare`, which goes with additions and not with other updates.
-
-| Option | |
-|---|---|
-| A second lock name for the row's existence, which deletes and `FOR UPDATE` take too | No change to the lock table. But two locks are not taken at once, and either order adds a deadlock that PostgreSQL lacks: row first with "insert a child, update its parent", and existence first with "read a row, then `FOR UPDATE`" |
-| Two more modes, as PostgreSQL has: one for existence, and one for an update that keeps the key | The right one. A key's writer may then have other holders beside it, which the lock table, loans to a last agent and the restoring of prepared locks all rule out today |
+A foreign key's check has [a lock of its own](key-locks.md).
 
 ## Attack
 

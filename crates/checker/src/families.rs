@@ -48,12 +48,19 @@ pub enum Deed {
     },
     /// Answers with every member, in alphabetical order.
     Look,
+    /// Overwrites the parent's row, beside the locks that its children's inserts have on its key.
+    RewriteParent,
+    /// Adds a child and then rewrites the parent, in one transaction.
+    Adopt {
+        child: usize,
+        badge: usize,
+    },
 }
 
 impl Deed {
     pub fn any() -> Deed {
         let (child, badge) = (fastrand::usize(..2), fastrand::usize(..2));
-        match fastrand::u32(..20) {
+        match fastrand::u32(..24) {
             0..3 => Deed::AddParent,
             3..5 => Deed::RemoveParent,
             5 => Deed::VisitParent,
@@ -62,14 +69,19 @@ impl Deed {
             12..16 => Deed::RemoveChild { child },
             16..18 => Deed::AddPet { child },
             18 => Deed::FindBadge { badge },
+            19..21 => Deed::RewriteParent,
+            21..23 => Deed::Adopt { child, badge },
             _ => Deed::Look,
         }
     }
 
     pub(crate) fn send(self, connection: &mut Connection, family: i64) -> Result<String, Outcome> {
         let in_block = fastrand::u32(..4) == 0;
-        let statement = [(self.sql(), &[family][..])];
-        let answers = client::transact(connection, in_block, |open| open.pipeline(&statement))?;
+        let sequel = matches!(self, Deed::Adopt { .. }).then_some(Deed::RewriteParent);
+        let parameters = &[family][..];
+        let statements =
+            Vec::from_iter([self].into_iter().chain(sequel).map(|it| (it.sql(), parameters)));
+        let answers = client::transact(connection, in_block, |open| open.pipeline(&statements))?;
         let mut rows = answers.concat();
         rows.sort();
         let is_read = matches!(self, Deed::FindBadge { .. } | Deed::Look);
@@ -84,7 +96,8 @@ impl Deed {
             Deed::AddParent => "INSERT INTO parents VALUES ($1, 0)".into(),
             Deed::RemoveParent => "DELETE FROM parents WHERE id = $1".into(),
             Deed::VisitParent => "UPDATE parents SET visits = visits + 1 WHERE id = $1".into(),
-            Deed::AddChild { child, badge } => {
+            Deed::RewriteParent => "UPDATE parents SET visits = visits / 2 WHERE id = $1".into(),
+            Deed::AddChild { child, badge } | Deed::Adopt { child, badge } => {
                 format!("INSERT INTO children VALUES ({}, $1, {})", id(child), key(badge))
             }
             Deed::ChangeBadge { child, badge } => {

@@ -21,6 +21,7 @@ impl Family {
         let exists = |child: usize| self.badges[child].is_some();
         let is_taken = |child: usize, badge| self.badges[1 - child] == Some(badge);
         match (deed, code) {
+            (Deed::Adopt { child, badge }, _) => self.breaks(Deed::AddChild { child, badge }, code),
             (Deed::AddParent, DUPLICATE_KEY) => self.parent,
             (Deed::RemoveParent, FOREIGN_KEY_FAILED) => exists(0) || exists(1),
             (Deed::AddChild { child, badge }, DUPLICATE_KEY) => {
@@ -41,7 +42,12 @@ impl Family {
         let found = match deed {
             Deed::AddParent => !std::mem::replace(&mut self.parent, true),
             Deed::RemoveParent => std::mem::take(&mut self.parent),
-            Deed::VisitParent => self.parent,
+            Deed::VisitParent | Deed::RewriteParent => self.parent,
+            // The child's check has kept the parent, so both statements find a row.
+            Deed::Adopt { child, badge } => {
+                self.badges[child] = Some(badge);
+                return "2".into();
+            }
             Deed::AddChild { child, badge } => self.badges[child].replace(badge).is_none(),
             Deed::ChangeBadge { child, badge } => {
                 self.badges[child].as_mut().map(|worn| *worn = badge).is_some()

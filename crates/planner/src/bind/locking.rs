@@ -12,8 +12,10 @@ use super::from::Source;
 use super::recheck::{mark_of, streams_window};
 use super::{Binder, Rows};
 use crate::access::Privilege;
-use crate::catalog::{Oid, Schema, View};
-use crate::plan::{Clause, Expr, Intent, JoinKind, LockRows, Operator, Order, Plan, Slot, Wait};
+use crate::catalog::{Oid, Schema, Table, View};
+use crate::plan::{
+    Clause, Expr, Intent, JoinKind, LockRows, Operator, Order, Plan, Slot, Wait, Write,
+};
 use crate::{bail, refuse};
 
 /// A table whose rows an item of `FROM` shows. Those of a `WITH` query are never locked.
@@ -98,7 +100,12 @@ impl Binder<'_> {
                 }
                 self.needs.push((lockable.named, Privilege::Update));
                 for table in self.database.schema.family(lockable.table) {
-                    lock_scans(&mut source.plan, table, *mode, *wait);
+                    lock_scans(
+                        &mut source.plan,
+                        &self.database.schema.tables[&table],
+                        *mode,
+                        *wait,
+                    );
                 }
             }
             // PostgreSQL moves the clause into a subquery that sorts or limits.
@@ -107,6 +114,18 @@ impl Binder<'_> {
             }
         }
         Ok(())
+    }
+
+    /// Has the scans that find the rows for some writes take no stronger locks than those need.
+    pub(super) fn fit_write_locks<'w>(
+        &self,
+        input: &mut Plan,
+        mut writes: impl Iterator<Item = &'w Write>,
+    ) {
+        let schema = &self.database.schema;
+        if writes.all(|write| write.lock_mode(schema) == Mode::Update) {
+            lock_for_update(schema, input);
+        }
     }
 
     /// Sorts a plan's rows, and locks those that the limit lets through.
@@ -124,6 +143,17 @@ impl Binder<'_> {
     }
 }
 
+fn lock_for_update(schema: &Schema, plan: &mut Plan) {
+    if let Operator::Scan(scan) = &mut plan.operator
+        && scan.mode == Mode::Exclusive
+        && scan.clause.is_none()
+        && !schema.tables[&scan.table].is_reference()
+    {
+        scan.mode = Mode::Update;
+    }
+    plan.inputs.iter_mut().for_each(|input| lock_for_update(schema, input));
+}
+
 fn locking_clauses(select: &SelectStmt) -> Vec<LockingClause> {
     let clauses = select.locking_clause().iter().map(|clause| {
         let items = clause.locked_rels().iter().filter_map(|item| match item {
@@ -133,8 +163,9 @@ fn locking_clauses(select: &SelectStmt) -> Vec<LockingClause> {
         LockingClause {
             items: items.collect(),
             mode: match clause.strength {
-                LockClauseStrength::LCS_FORKEYSHARE => Mode::KeyShare,
+                LockClauseStrength::LCS_FORKEYSHARE => Mode::Exists,
                 LockClauseStrength::LCS_FORSHARE => Mode::Shared,
+                LockClauseStrength::LCS_FORNOKEYUPDATE => Mode::Update,
                 _ => Mode::Exclusive,
             },
             wait: match clause.wait_policy {
@@ -148,16 +179,19 @@ fn locking_clauses(select: &SelectStmt) -> Vec<LockingClause> {
 }
 
 /// Every read already takes the lock that `FOR KEY SHARE` asks for.
-fn lock_scans(plan: &mut Plan, table: Oid, mode: Mode, wait: Wait) {
+fn lock_scans(plan: &mut Plan, table: &Table, mode: Mode, wait: Wait) {
     if let Operator::Scan(scan) = &mut plan.operator
-        && scan.table == table
+        && scan.table == table.id
     {
         (scan.wait, scan.clause) = (scan.wait.max(wait), Some(Clause::Own));
         match mode {
-            Mode::KeyShare if scan.intent == Intent::Read => scan.intent = Intent::KeyShare,
-            Mode::KeyShare => {}
+            Mode::Exists if scan.intent == Intent::Read => scan.intent = Intent::KeyShare,
+            Mode::Exists | Mode::KeyShare => {}
             Mode::Shared => scan.intent = Intent::Share,
-            Mode::Escrow | Mode::Exclusive => {
+            Mode::Update if scan.mode != Mode::Exclusive && !table.is_reference() => {
+                (scan.mode, scan.intent) = (Mode::Update, Intent::Write)
+            }
+            Mode::Escrow | Mode::Update | Mode::Exclusive => {
                 (scan.mode, scan.intent) = (Mode::Exclusive, Intent::Write)
             }
         }

@@ -99,7 +99,8 @@ impl Binder<'_> {
         self.share_assigned_columns(target, &mut writes);
         cases.push(Expr::NULL);
         let exprs = (0..choice).map(Expr::Column).chain([Expr::Apply(Op::Case, cases)]);
-        let joined = joined.project(exprs.collect());
+        let mut joined = joined.project(exprs.collect());
+        self.fit_write_locks(&mut joined, writes.iter().map(|(_, write)| write));
 
         let (mut around, mut plan) =
             (StatementTriggers::on(target.id), Plan::leaf(Operator::Values(Vec::new()), 0));

@@ -38,14 +38,16 @@ impl Binder<'_> {
             let (input, write) = match node {
                 Node::InsertStmt(insert) => binder.insert(insert, table, names)?,
                 Node::UpdateStmt(update) => {
-                    let input = binder.victims(
+                    let mut input = binder.victims(
                         table,
                         names,
                         update.from_clause(),
                         update.where_clause(),
                     )?;
                     let assignments = binder.assignments(table, update.target_list())?;
-                    (input, Write::new(table.id, Action::Update, assignments))
+                    let write = Write::new(table.id, Action::Update, assignments);
+                    binder.fit_write_locks(&mut input, [&write].into_iter());
+                    (input, write)
                 }
                 Node::DeleteStmt(delete) => {
                     let input = binder.victims(

@@ -95,7 +95,7 @@ impl Builder<'_> {
             let absent = self.label();
             self.emit(Instruction::ClearKey);
             parts.into_iter().for_each(|part| self.emit(Instruction::Key { part, absent }));
-            self.emit(Instruction::Lock { space, mode: Mode::KeyShare });
+            self.emit(Instruction::Lock { space, mode: Mode::Exists });
             self.emit(Instruction::Require { row: row.clone(), space, foreign_key });
             self.place(absent);
         }

@@ -230,7 +230,7 @@ impl Builder<'_> {
             let escrow = Box::new(escrow.clone());
             self.emit(Instruction::Add { lookup: lookup.clone(), escrow, done });
         }
-        self.emit(Instruction::Lock { space, mode: Mode::Exclusive });
+        self.emit(Instruction::Lock { space, mode: Mode::Update });
         let old = self.decode(&lookup, absent);
         let mut new = old.clone();
         for (column, value) in &write.assignments {

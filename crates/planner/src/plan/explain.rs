@@ -187,13 +187,13 @@ impl Explainer<'_> {
         let lock = match scan.mode {
             _ if table.is_reference() => "none, a reference table".into(),
             _ if scan.wait == Wait::Skip => "none, skipping locked rows".into(),
-            Mode::KeyShare | Mode::Shared => match scan.intent {
+            Mode::Exists | Mode::KeyShare | Mode::Shared => match scan.intent {
                 Intent::Read | Intent::Share | Intent::KeyShare | Intent::Table => {
                     format!("shared, on the {extent}")
                 }
                 Intent::Write => "exclusive, for the write that follows".into(),
             },
-            Mode::Escrow | Mode::Exclusive => format!("exclusive, on the {extent}"),
+            Mode::Escrow | Mode::Update | Mode::Exclusive => format!("exclusive, on the {extent}"),
         };
         let placement = match scan.index.map(|index| &table.indexes[index]) {
             Some(index) if !table.is_beside_rows(index) => " (index: global)",

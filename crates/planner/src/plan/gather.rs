@@ -113,10 +113,11 @@ impl Gather {
         let mut input = input.clone();
         if is_for_0_3 {
             input.visit_plans_mut(&mut |plan| {
-                if let Operator::Scan(scan) = &mut plan.operator
-                    && matches!(scan.intent, Intent::KeyShare | Intent::Table)
-                {
-                    scan.intent = Intent::Read;
+                if let Operator::Scan(scan) = &mut plan.operator {
+                    scan.mode = scan.mode.for_release_0_3();
+                    if matches!(scan.intent, Intent::KeyShare | Intent::Table) {
+                        scan.intent = Intent::Read;
+                    }
                 } else if let Operator::Write(write) = &mut plan.operator {
                     let table = &schema.tables[&write.table];
                     write.escrow = write.escrow.take().and_then(|it| it.for_release_0_3(table));

@@ -84,7 +84,7 @@ pub enum Intent {
     Share,
     /// It is going to write the row, so it locks it exclusively now. `FOR UPDATE` says so too.
     Write,
-    /// It locks as `Read` does, for `FOR KEY SHARE`. Since cluster version 4.
+    /// `FOR KEY SHARE`. It locks only the key, unless it reads more. Since cluster version 4.
     KeyShare,
     /// It is for `LOCK TABLE`, whose `NOWAIT` fails on a plain reader too. Since cluster version 4.
     Table,
@@ -120,7 +120,7 @@ impl Scan {
             Intent::Read | Intent::Table => None,
             _ if self.mode != Mode::Shared => Some(self.mode),
             Intent::Share => Some(Mode::Shared),
-            Intent::KeyShare => Some(Mode::KeyShare),
+            Intent::KeyShare => Some(Mode::Exists),
             Intent::Write => None,
         }
     }
@@ -134,6 +134,12 @@ impl Scan {
     /// Whether it is for `FOR UPDATE` or `FOR SHARE`, for a write, or has a clause about others' locks.
     pub fn locks_explicitly(&self) -> bool {
         self.mode != Mode::Shared || self.wait != Wait::Block || self.intent == Intent::Share
+    }
+
+    /// Whether it is `FOR KEY SHARE`, and reads nothing that an update could change.
+    pub fn needs_only_key(&self, relation: &Relation) -> bool {
+        (self.mode, self.intent) == (Mode::Shared, Intent::KeyShare)
+            && !relation.stored.iter().any(|&column| self.wanted[column])
     }
 
     pub fn key_columns<'a>(&self, table: &'a Table) -> &'a [usize] {

@@ -1,6 +1,7 @@
 //! Changing a table, and whether a change can be made wholly on its row's own partition.
 
 use serde::{Deserialize, Serialize};
+use shardline_store::Mode;
 
 use super::{Credit, Escrow, Expr, Obstacle, RowTriggers};
 use crate::cache::Database;
@@ -160,6 +161,14 @@ impl Write {
     /// Whether it may take values of these columns out of the table.
     pub fn removes(&self, columns: &[usize]) -> bool {
         self.action == Action::Delete || self.assigns_any(columns)
+    }
+
+    /// The lock for the rows that it finds. If a trigger changes a key after all, the write that
+    /// moves the row takes the stronger one.
+    pub fn lock_mode(&self, schema: &Schema) -> Mode {
+        let keeps_keys = schema.tables.get(&self.table).is_some_and(|it| !self.removes(&it.key))
+            && schema.references_to(self.table).all(|(_, key)| !self.removes(&key.parent_columns));
+        if keeps_keys { Mode::Update } else { Mode::Exclusive }
     }
 
     /// Whether all that it reads and writes for a row is on that row's partition.

@@ -15,6 +15,8 @@ SELECT id FROM riders WHERE mood = 'glad' AND best = ROW('x', 9)::pair;
 SELECT id FROM riders ORDER BY id FOR UPDATE;
 SELECT id FROM riders WHERE city = 0 ORDER BY id FOR UPDATE NOWAIT;
 SELECT id FROM riders ORDER BY id LIMIT 5 FOR SHARE SKIP LOCKED;
+SELECT id FROM riders WHERE city = 1 ORDER BY id FOR NO KEY UPDATE;
+SELECT id FROM riders ORDER BY id LIMIT 5 FOR KEY SHARE SKIP LOCKED;
 SELECT * FROM tickets;
 SELECT obj_description('riders'::regclass), has_table_privilege('takings', 'SELECT');
 -- A search after a draw makes the addition's escrow lock exclusive.

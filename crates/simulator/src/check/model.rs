@@ -91,6 +91,9 @@ impl Run<'_> {
             &Step::Read(table, slot) => {
                 self.seen.push(Seen::Row(self.get(Key::Row(table, here, slot))));
             }
+            &Step::Exists(table, slot) => {
+                self.seen.push(Seen::Exists(self.get(Key::Row(table, here, slot)).is_some()));
+            }
             Step::Scan(table, slots) => drop(self.scan(*table, here, slots)),
             &Step::Require { slot, exists } => {
                 if self.get(Key::Row(Table::Lists, here, slot)).is_some() != exists {

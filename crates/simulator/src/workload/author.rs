@@ -265,7 +265,10 @@ impl Author<'_> {
         let mut leg = |(partition, slot), delta| {
             self.written.push(partition);
             let exact = Step::Write(slot, Write::Add(delta));
-            (partition, vec![if self.rng.chance(0.8) { Step::Claim(slot, delta) } else { exact }])
+            let write = if self.rng.chance(0.8) { Step::Claim(slot, delta) } else { exact };
+            // As when an entry is inserted before its account is updated.
+            let check = (amount % 4 == 0).then_some(Step::Exists(Table::Accounts, slot));
+            (partition, check.into_iter().chain([write]).collect())
         };
         let legs = vec![leg(from, -amount), leg(to, amount)];
         self.arrange(legs)
@@ -313,10 +316,10 @@ impl Author<'_> {
     }
 
     fn read_list(&mut self) -> Step {
-        if self.rng.chance(0.5) {
-            Step::Read(Table::Lists, self.slot())
-        } else {
-            Step::Scan(Table::Lists, self.slots())
+        match self.rng.below(5) {
+            0 => Step::Exists(Table::Lists, self.slot()),
+            1 | 2 => Step::Read(Table::Lists, self.slot()),
+            _ => Step::Scan(Table::Lists, self.slots()),
         }
     }
 

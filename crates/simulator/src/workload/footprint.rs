@@ -28,7 +28,9 @@ impl Footprint {
     fn add(&mut self, here: PartitionId, steps: &[Step]) {
         for step in steps {
             match step {
-                Step::Read(table, _) | Step::Scan(table, _) => _ = self.used.insert((here, *table)),
+                Step::Read(table, _) | Step::Exists(table, _) | Step::Scan(table, _) => {
+                    _ = self.used.insert((here, *table))
+                }
                 Step::Require { .. } => _ = self.used.insert((here, Table::Lists)),
                 Step::Pin(_) | Step::Band(_) => _ = self.used.insert((here, Table::Accounts)),
                 Step::Write(_, write) => self.write(here, write.table()),

@@ -121,9 +121,14 @@ impl Run {
                 let row = self.get(table, slot, Mode::Shared).await?;
                 self.report.seen.push(Seen::Row(row));
             }
+            &Step::Exists(table, slot) => {
+                let row = self.get(table, slot, Mode::Exists).await?;
+                self.report.seen.push(Seen::Exists(row.is_some()));
+            }
             Step::Scan(table, slots) => drop(self.scan(*table, slots, Mode::Shared).await?),
             &Step::Require { slot, exists } => {
-                if self.get(Table::Lists, slot, Mode::Shared).await?.is_some() != exists {
+                let mode = if self.id.0.is_multiple_of(2) { Mode::Shared } else { Mode::Exists };
+                if self.get(Table::Lists, slot, mode).await?.is_some() != exists {
                     return Err(self.fail(Fact::Unmet));
                 }
             }
@@ -306,7 +311,14 @@ impl Run {
     }
 
     async fn write(&mut self, slot: Slot, write: Write) -> Result<(), Stop> {
-        let old = self.get(write.table(), slot, Mode::Exclusive).await?;
+        // As `FOR UPDATE` does, some take the stronger lock whether they need it or not.
+        let is_strong = matches!(write, Write::Insert | Write::Delete | Write::Close)
+            || self.id.0.is_multiple_of(5);
+        let mode = if is_strong { Mode::Exclusive } else { Mode::Update };
+        let mut old = self.get(write.table(), slot, mode).await?;
+        if old.is_none() && !is_strong {
+            old = self.get(write.table(), slot, Mode::Exclusive).await?;
+        }
         let space = self.space(write.table());
         let new = write.apply(self.id, old, &mut self.report.seen).map_err(|it| self.fail(it))?;
         match new {
@@ -340,7 +352,7 @@ impl Run {
     async fn pin(&mut self, slot: Slot) -> Result<(), Abort> {
         let [weak, strong] = match slot % 2 {
             0 => [Mode::KeyShare, Mode::Shared],
-            _ => [Mode::Escrow, Mode::Exclusive],
+            _ => [Mode::Escrow, Mode::Update],
         };
         let mut row = self.get(Table::Accounts, slot, weak).await?;
         let pin = |Row(balance, _)| {

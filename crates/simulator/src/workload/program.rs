@@ -166,6 +166,9 @@ pub enum Step {
 
     /// Added by a session. Begins a step of a block that need not show the earlier ones to be still true.
     ShowOwnReads,
+
+    /// Reports only whether a row is there, as a foreign key's check does.
+    Exists(Table, Slot),
 }
 
 #[derive(Clone, Copy, Debug, Deserialize, Serialize)]
@@ -222,6 +225,7 @@ pub enum Seen {
     Balance(i64),
     Catalog(Row),
     Error(Fact),
+    Exists(bool),
 }
 
 /// What an error states.

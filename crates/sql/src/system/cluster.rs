@@ -76,7 +76,8 @@ pub fn lock_waits(run: &Run) -> Vec<Record> {
         let (table, key) = describe(run, wait.space, &wait.key);
         record! {
             partition: activity.partition.0, attempt: wait.attempt, table_name: table, key: key,
-            mode: format!("{:?}", wait.mode).to_lowercase(), waited: interval(wait.waited_micros),
+            mode: format!("{:?}", wait.mode.for_release_0_3()).to_lowercase(),
+            waited: interval(wait.waited_micros),
         }
     });
     rows.collect()

@@ -10,6 +10,7 @@ mod clients;
 mod concurrent_ddl;
 mod escrow;
 mod hot_rows;
+mod key_locks;
 mod limits;
 mod local_indexes;
 mod locks;

@@ -2,6 +2,8 @@
 //!
 //! A slot has the branch's whole rows *staged* in it, as a batch, so that its commit need only name the
 //! slot. Then come its attempt, whether the locks of those rows were left out, and the rest of it.
+//! If any that was left out is only `Update`, a bit for each row ends the slot and says which. Another
+//! branch may have prepared with `Exists` on that key, so it cannot come back as `Exclusive`.
 
 use serde::{Deserialize, Serialize};
 use shardline_replication::{ClusterVersion, PartitionId, encode_into};
@@ -39,10 +41,12 @@ pub(crate) struct StoredBranches {
 
 fn decode(value: &[u8]) -> (AttemptId, Prepared<Writes, Target>) {
     let (staged, rest) = split_staged(value);
-    let (attempt, are_implied, mut prepared): (_, bool, Prepared<Writes, Target>) =
-        postcard::from_bytes(rest).expect(AS_WRITTEN);
-    for key in prepared.writes.restore_staged(staged).filter(|_| are_implied) {
-        prepared.locks.push((Target::Key(key.clone()), LockMode::Exclusive, Vec::new()));
+    let ((attempt, are_implied, mut prepared), updates): ((_, bool, Prepared<Writes, Target>), _) =
+        postcard::take_from_bytes(rest).expect(AS_WRITTEN);
+    for (at, key) in prepared.writes.restore_staged(staged).enumerate().filter(|_| are_implied) {
+        let is_update = updates.get(at / 8).is_some_and(|bits| bits >> (at % 8) & 1 == 1);
+        let mode = if is_update { LockMode::Update } else { LockMode::Exclusive };
+        prepared.locks.push((Target::Key(key.clone()), mode, Vec::new()));
     }
     (attempt, prepared)
 }
@@ -78,18 +82,28 @@ impl StoredBranches {
             let row = encode(&(head, writes, Vec::from_iter(locks)));
             return batch.put(PREPARED, &attempt.key(), &row);
         };
-        locks.for_each(|lock| match lock {
-            (Target::Key(key), LockMode::Exclusive, []) if writes.surely_stages(key) => {
-                implied.push(lock)
+        locks.for_each(|lock| {
+            if let (Target::Key(key), LockMode::Update | LockMode::Exclusive, []) = lock
+                && let Some(at) = writes.staged_at(key)
+            {
+                implied.push((at, lock))
+            } else {
+                listed.push(lock)
             }
-            _ => listed.push(lock),
         });
         // A row may instead be written under a range's lock, or a loan.
         let are_implied = writes.stage_into(&mut self.staged) == implied.len();
         if !are_implied {
-            listed.extend(implied);
+            listed.extend(implied.drain(..).map(|(_, lock)| lock));
         }
         encode_into(&(attempt, are_implied, head, writes.unstaged(), &listed[..]), &mut self.rest);
+        let is_update = |&(_, (_, mode, _)): &(usize, (_, LockMode, _))| mode == LockMode::Update;
+        if implied.iter().any(is_update) {
+            implied.sort_unstable_by_key(|&(at, _)| at);
+            self.rest.extend(implied.chunks(8).map(|eight| {
+                eight.iter().rfold(0, |bits, it| bits << 1 | u8::from(is_update(it)))
+            }));
+        }
         batch.stage(slot, self.staged.as_bytes(), &self.rest);
         self.staged.clear(KEPT_BYTES);
         self.rest.clear();
@@ -192,6 +206,21 @@ mod tests {
         build(&mut StoredBranches::load(rows), &mut batch, rows);
         rows.apply(batch.as_bytes());
         batch.as_bytes().len()
+    }
+
+    #[test]
+    fn each_implied_lock_comes_back_in_its_own_mode() {
+        let (attempt, mut rows) = (AttemptId::new(Incarnation(1), 2), Rows::default());
+        let head = (PartitionId(3), Age { micros: 4, tie: 5 }, Timestamp(6));
+        let mut writes = Writes::default();
+        (0..20).for_each(|it| writes.set(key(it), Change::Put(Row::from_slice(&[it]))));
+        let mode = |it: u8| if it % 3 == 1 { LockMode::Update } else { LockMode::Exclusive };
+        let held = Vec::from_iter((0..20).map(|it| (Target::Key(key(it)), mode(it), Vec::new())));
+        let locks = held.iter().rev().map(|(target, mode, _)| (target, *mode, &[][..]));
+        append(&mut rows, |it, batch, rows| {
+            it.put(batch, (rows, ClusterVersion::RELEASE_0_4), attempt, head, &writes, locks)
+        });
+        assert_eq!(StoredBranches::all(&rows).next().unwrap().1.locks, held);
     }
 
     #[test]

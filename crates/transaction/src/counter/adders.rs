@@ -196,7 +196,8 @@ impl Txn {
         let keys = self.with_primary(|primary, replication| {
             let mut keys = Vec::new();
             for (target, mode) in primary.locks.held_by(self.attempt) {
-                if let (Target::Key(key), LockMode::Escrow | LockMode::Exclusive) = (target, mode)
+                if let Target::Key(key) = target
+                    && (mode == LockMode::Escrow || mode.is_exclusive())
                     && key.space() >= FIRST_ENGINE_SPACE
                     && Some(key.space()) != schema
                 {
@@ -215,7 +216,7 @@ impl Txn {
         };
         keys.iter().try_for_each(require_alone)?;
         for key in &keys {
-            self.lock(Target::Key(key.clone()), Mode::Exclusive, timeout).await?;
+            self.lock(Target::Key(key.clone()), Mode::Update, timeout).await?;
             // An addition that was already queued may have been let in meanwhile.
             require_alone(key)?;
             self.with_primary(|primary, _| primary.locks.forget_overlap(self.attempt, key))?;

@@ -32,7 +32,7 @@ fn bucket(key: &Key) -> usize {
 }
 
 fn is_read(mode: LockMode) -> bool {
-    matches!(mode, LockMode::KeyShare | LockMode::Shared)
+    mode.access().is_read()
 }
 
 impl Primary {

@@ -31,6 +31,8 @@ pub(crate) struct HotKeys {
 #[derive(Default)]
 struct Heat {
     count: u32,
+    /// How many of those counted could have deleted the row.
+    exclusions: u32,
     divergences: u32,
     /// Set while it is hot. It is coarse and seldom changes, so that the transactions on the same
     /// rows agree on their last agent and on the order of their loans. If they do not, they deadlock.
@@ -111,9 +113,11 @@ impl HotKeys {
         }
         self.decay(node);
         let heat = self.keys.get_mut(key).filter(|heat| heat.rank.is_some())?;
-        heat.count += u32::from(mode == Mode::Exclusive);
+        heat.count += u32::from(mode.is_exclusive());
+        heat.exclusions += u32::from(mode == Mode::Exclusive);
         heat.raise_rank();
-        heat.usable_rank()
+        // A lock on its existence holds up no update.
+        heat.usable_rank().filter(|_| mode != Mode::Exists || heat.exclusions > 0)
     }
 
     fn decay(&mut self, node: &Replication) {
@@ -132,6 +136,7 @@ impl HotKeys {
                 *uses > 0.5
             });
             heat.count >>= windows.min(31);
+            heat.exclusions >>= windows.min(31);
             heat.divergences >>= windows.min(31);
             heat.count > 0 || heat.rank.is_some()
         });

@@ -32,7 +32,7 @@ use crate::participant::primary::Primary;
 use crate::participant::writes::{Change, Writes};
 use crate::snapshot::Stamp;
 use crate::snapshot::pin::Effect;
-use crate::{Abort, Engine, Txn};
+use crate::{Abort, Engine, Mode, Txn};
 
 /// The lender's record of a loan. It is a row, so it survives a failover with the prepared branches.
 #[derive(Clone, Copy, Deserialize, Serialize)]
@@ -152,9 +152,27 @@ impl Txn {
     /// record, which must be appended at once.
     pub(crate) async fn lend(&self, terms: LoanTerms) -> Result<Batch, Abort> {
         let LoanTerms { borrower, hottest, may_wait } = terms;
-        let skipped = self.with_primary(|primary, _| primary.end_speculation(self.attempt))?;
+        let skipped = self.with_primary(|primary, _| {
+            let skipped = primary.end_speculation(self.attempt);
+            // A loan cannot be shared by one that has another lock on its row. The agent's run will look
+            // again at whether the row exists, so that lock can go.
+            let hot = skipped.iter().filter(|it| it.is_hot).map(|it| it.target.start().clone());
+            let checked =
+                Vec::from_iter(hot.filter(|it| {
+                    primary.locks.mode_of(self.attempt, it) == Some(LockMode::Exists)
+                }));
+            if !checked.is_empty() {
+                let granted = primary.locks.release_keys(self.attempt, &checked);
+                primary.wake_all(granted);
+            }
+            skipped
+        })?;
         for read in &skipped {
-            let mode = if read.is_hot { LockMode::Lent(borrower) } else { read.lock_mode() };
+            let mode = match read.mode {
+                _ if !read.is_hot => read.lock_mode(),
+                Mode::Exclusive => LockMode::Lent(borrower),
+                _ => LockMode::LentToUpdate(borrower),
+            };
             let timeout = if may_wait { read.timeout } else { Some(Duration::ZERO) };
             match self.lock(read.target.clone(), mode, timeout).await {
                 Err(Abort::LockTimeout) if !may_wait => return Err(Abort::Deadlock),
@@ -167,7 +185,7 @@ impl Txn {
                 primary.note_read(self.attempt, read.target.start(), false)?;
             }
             let held = primary.locks.held_by(self.attempt);
-            let lent = held.filter(|(_, mode)| matches!(mode, LockMode::Lent(_)));
+            let lent = held.filter(|(_, mode)| mode.is_loan());
             let lent: Vec<Key> = lent.map(|(target, _)| target.start().clone()).collect();
             let mut batch = Batch::with_capacity(250);
             for key in &lent {

@@ -101,7 +101,7 @@ impl Shadow {
         let only_pins = claims.iter().all(|claim| claim.delta == 0);
         if let Some(share) = &self.share {
             share.admit(claims).then_some(())?;
-        } else if self.holds(&target, if only_pins { Mode::Shared } else { Mode::Exclusive }) {
+        } else if self.holds(&target, if only_pins { Mode::Shared } else { Mode::Update }) {
             hold_alone(row, &deltas, claims, engine).then_some(())?;
         } else {
             let (.., admitted) = self.locks.iter_mut().find(|(held, ..)| *held == target)?;
@@ -316,9 +316,9 @@ impl Txn {
         // Its own hot rows come first. They may be lent elsewhere, and waiting for them with a borrowed
         // row locked would stop every other run on that row.
         let is_awaited =
-            |it: &&Skipped| it.is_hot && it.mode == Mode::Exclusive && it.timeout.is_none();
+            |it: &&Skipped| it.is_hot && it.mode.is_exclusive() && it.timeout.is_none();
         for own in skipped.iter().filter(|_| !borrowed.is_empty()).filter(is_awaited) {
-            self.lock(own.target.clone(), Mode::Exclusive, None).await?;
+            self.lock(own.target.clone(), own.mode, None).await?;
         }
         let timeout = skipped.iter().filter_map(|it| it.timeout).min();
         for key in &borrowed {

@@ -12,7 +12,7 @@ use shardline_store::Batch;
 use super::loans::Loan;
 use super::{MOST_BYTES, MOST_LOCKS};
 use crate::ids::{AttemptId, Key};
-use crate::locks::{LockMode, Target, join};
+use crate::locks::{LockMode, Target, join, without_claims};
 use crate::message::{Bytes, Candidate, HotRows, Registration, encode};
 use crate::participant::branch::{Branch, BranchState};
 use crate::participant::primary::{HeldLock, Primary};
@@ -49,7 +49,7 @@ pub(crate) struct Skipped {
 impl Skipped {
     /// Its claims were not made in the lock table, so an escrow lock would not cover them.
     pub fn lock_mode(&self) -> LockMode {
-        if self.mode.is_read() { LockMode::Shared } else { LockMode::Exclusive }
+        without_claims(self.mode).into()
     }
 }
 
@@ -121,6 +121,9 @@ impl Primary {
         let BranchState::Speculative(speculation) = &mut branch.state else { return Ok(false) };
         speculation.heat = speculation.heat.max(heat.unwrap_or(0));
         match speculation.skipped.iter_mut().find(|it| it.target == *target) {
+            Some(known) if known.mode == Mode::Exists => {
+                (known.mode, known.is_hot) = (mode, known.is_hot || heat.is_some())
+            }
             Some(known) => known.mode = join(known.mode, mode),
             None => {
                 speculation.skipped.push(Skipped {

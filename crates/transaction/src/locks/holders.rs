@@ -1,4 +1,4 @@
-//! Those who hold one key, in the order that they were granted it, but with the key-sharers last.
+//! Those who hold one key, in the order that they were granted it, but with the weaker modes last.
 //!
 //! Nearly every key has one holder, which is kept inline. A hot row has a holder for each payment in
 //! flight, so thousands after a stall. Finding or dropping one must not walk the others, or the
@@ -26,8 +26,8 @@ pub(super) struct Holders {
     others: Option<Box<Others>>,
 }
 
-/// By whether they are key-sharers.
-type Others = [Line; 2];
+/// By [`Holder::line`].
+type Others = [Line; 3];
 
 /// Holders leave in about the order that they came. One that leaves early makes a gap.
 #[derive(Default)]
@@ -72,8 +72,13 @@ impl Holder {
         self.request.owner.attempt
     }
 
-    fn is_key_sharer(&self) -> bool {
-        self.request.mode == LockMode::KeyShare
+    /// Different modes that go together have different lines, so each line has only one mode.
+    fn line(&self) -> usize {
+        match self.request.mode {
+            LockMode::Exists => 2,
+            LockMode::KeyShare | LockMode::LentToUpdate(_) => 1,
+            _ => 0,
+        }
     }
 }
 
@@ -101,6 +106,15 @@ impl Holders {
         self.iter().map(|holder| &holder.request)
     }
 
+    /// Those that conflict with a mode. It does not walk the others.
+    pub fn against(&self, mode: LockMode) -> impl Iterator<Item = &Request> {
+        let conflicts = move |it: &&Request| it.mode.conflicts_with(mode);
+        let others = self.lines().iter().flat_map(move |line| {
+            line.holders.iter().flatten().map(|it| &it.request).take_while(conflicts)
+        });
+        self.first().filter(conflicts).into_iter().chain(others)
+    }
+
     #[inline]
     pub fn get(&self, attempt: AttemptId) -> Option<&Holder> {
         self.first.as_ref().filter(|first| first.attempt() == attempt).or_else(|| {
@@ -118,9 +132,9 @@ impl Holders {
         })
     }
 
-    /// Whether two of them hold more than a key-share lock.
+    /// Whether two of them are in the first line.
     pub fn has_two_sharers(&self) -> bool {
-        self.iter().nth(1).is_some_and(|second| !second.is_key_sharer())
+        self.iter().nth(1).is_some_and(|second| second.line() == 0)
     }
 
     /// For a key that nobody holds.
@@ -154,10 +168,10 @@ impl Holders {
         if (first.request.mode, request.mode) == (LockMode::Escrow, LockMode::Escrow) {
             (first.has_overlapped, holder.has_overlapped) = (true, true);
         }
-        if first.is_key_sharer() && !holder.is_key_sharer() {
+        if holder.line() < first.line() {
             std::mem::swap(first, &mut holder);
         }
-        self.others.get_or_insert_default()[usize::from(holder.is_key_sharer())].push(holder);
+        self.others.get_or_insert_default()[holder.line()].push(holder);
         is_new
     }
 

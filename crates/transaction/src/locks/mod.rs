@@ -1,8 +1,9 @@
 //! The lock table of one partition: who holds each key or range, and who waits for it.
 //!
 //! Invariant: the granted requests that overlap are all shared, all escrow, all lent to one last
-//! agent, or one owner's. Key-share requests may go with the first two. Keys need not exist to be
-//! locked, and a range covers the keys that might be put in it, so there are no phantoms.
+//! agent, or one owner's. Key-share requests may go with the first two, and those for a key's existence
+//! with any that cannot insert or delete it. Keys need not exist to be locked,
+//! and a range covers the keys that might be put in it, so there are no phantoms.
 //!
 //! Waiters are served oldest first, so none starves, and each takes along those of its own mode, as in
 //! a phase-fair lock. But one that is stuck behind an idle holder
@@ -51,6 +52,12 @@ pub(crate) enum LockMode {
     /// Exclusive, but for other attempts with this borrower, which puts them in order itself.
     Lent(Borrower),
     Exclusive,
+    /// Since cluster version 4.
+    Exists,
+    /// Since cluster version 4.
+    Update,
+    /// Is to `Update` as `Lent` is to `Exclusive`, and shares its loan. Since cluster version 4.
+    LentToUpdate(Borrower),
 }
 
 /// A last agent, for as long as it remembers what it has written to the rows lent to it.
@@ -145,6 +152,8 @@ impl From<Mode> for LockMode {
             Mode::Shared => LockMode::Shared,
             Mode::Escrow => LockMode::Escrow,
             Mode::Exclusive => LockMode::Exclusive,
+            Mode::Exists => LockMode::Exists,
+            Mode::Update => LockMode::Update,
         }
     }
 }
@@ -154,9 +163,30 @@ pub(crate) fn join(one: Mode, other: Mode) -> Mode {
     LockMode::from(one).join(other.into()).access()
 }
 
+/// The weakest mode that gives all that this one could with claims.
+pub(crate) fn without_claims(mode: Mode) -> Mode {
+    if mode == Mode::Exists { mode } else { join(mode, Mode::Shared) }
+}
+
 impl LockMode {
     pub fn conflicts_with(self, other: LockMode) -> bool {
-        self.join(other) == LockMode::Exclusive
+        use LockMode::*;
+        match (self, other) {
+            (Exists, mode) | (mode, Exists) => matches!(mode, Lent(_) | Exclusive),
+            (KeyShare, mode) | (mode, KeyShare) => mode.access().is_exclusive(),
+            (Shared, Shared) | (Escrow, Escrow) => false,
+            (Lent(one) | LentToUpdate(one), Lent(other) | LentToUpdate(other)) => one != other,
+            _ => true,
+        }
+    }
+
+    pub fn is_loan(self) -> bool {
+        matches!(self, LockMode::Lent(_) | LockMode::LentToUpdate(_))
+    }
+
+    /// Whether its holder is a key's only writer.
+    pub fn is_exclusive(self) -> bool {
+        matches!(self, LockMode::Update | LockMode::Exclusive)
     }
 
     /// The weakest mode that is at least both.
@@ -164,19 +194,23 @@ impl LockMode {
         use LockMode::*;
         match (self, other) {
             _ if self == other => self,
+            (Exists, stronger) | (stronger, Exists) if !stronger.is_loan() => stronger,
             (KeyShare, stronger @ (Shared | Escrow)) | (stronger @ (Shared | Escrow), KeyShare) => {
                 stronger
             }
-            _ => Exclusive,
+            (Lent(_) | Exclusive, _) | (_, Lent(_) | Exclusive) => Exclusive,
+            _ => Update,
         }
     }
 
     /// What it allows its holder.
     pub fn access(self) -> Mode {
         match self {
+            LockMode::Exists => Mode::Exists,
             LockMode::KeyShare => Mode::KeyShare,
             LockMode::Shared => Mode::Shared,
             LockMode::Escrow => Mode::Escrow,
+            LockMode::LentToUpdate(_) | LockMode::Update => Mode::Update,
             LockMode::Lent(_) | LockMode::Exclusive => Mode::Exclusive,
         }
     }
@@ -250,11 +284,15 @@ impl Queue {
         self.waiters.partition_point(|waiter| waiter.owner < owner)
     }
 
-    /// Whether nobody waits, and the request goes with every holder. None is stronger than the first.
+    /// Whether nobody waits, and the request surely goes with every holder. Only `Lent` can go with
+    /// the first and not with the others.
     fn welcomes(&self, request: &Request) -> bool {
         let goes_with = |first: &Request| match first.owner.attempt == request.owner.attempt {
             true => self.holders.count() == 1,
-            false => !first.mode.conflicts_with(request.mode),
+            false => {
+                !first.mode.conflicts_with(request.mode)
+                    && !matches!(request.mode, LockMode::Lent(_))
+            }
         };
         self.waiters.is_empty() && self.holders.first().is_some_and(goes_with)
     }
@@ -342,6 +380,25 @@ impl LockTable {
         Grant::Queued
     }
 
+    /// What to request in place of `mode`, so that the lock which results is one that release 0.3 knows.
+    #[cold]
+    pub fn mode_for_release_0_3(
+        &self,
+        attempt: AttemptId,
+        target: &Target,
+        mode: LockMode,
+    ) -> LockMode {
+        let held = match target {
+            Target::Key(key) => self.mode_of(attempt, key),
+            Target::Range(_) => None,
+        };
+        match mode {
+            LockMode::Lent(borrower) | LockMode::LentToUpdate(borrower) => LockMode::Lent(borrower),
+            _ if held.is_some_and(|it| it.join(mode) == LockMode::Update) => LockMode::Exclusive,
+            _ => mode.access().for_release_0_3().into(),
+        }
+    }
+
     /// What `acquire` would do.
     pub fn would_queue(&self, owner: Owner, target: &Target, mode: LockMode) -> bool {
         let own = self.queues(target).next().filter(|_| matches!(target, Target::Key(_)));
@@ -363,10 +420,8 @@ impl LockTable {
         target: &'a Target,
         mode: LockMode,
     ) -> impl Iterator<Item = (AttemptId, Option<&'a Key>, LockMode)> {
-        // A key's holders have one mode, but for the key-sharers at the end. A hot row has hundreds.
         let of_keys = self.queues(target).flat_map(move |(key, queue)| {
-            let held = queue.holders.requests().take_while(move |it| it.mode.conflicts_with(mode));
-            held.map(move |held| (Some(key), held))
+            queue.holders.against(mode).map(move |held| (Some(key), held))
         });
         let ranges = self.ranges.near(target).filter(|it| it.target.overlaps(target));
         let all = ranges.map(|range| (None, &range.request)).chain(of_keys);
@@ -433,12 +488,18 @@ impl LockTable {
     }
 
     /// A request passes the waiters for anything that its owner holds, since they may be waiting
-    /// for it.
+    /// for it. An `Exists` lock passes only those that it conflicts with. It is granted past the
+    /// others, so they could starve.
     fn is_blocked(&self, target: &Target, request: &Request) -> bool {
         let held = || self.targets_of(request.owner.attempt);
         let waits_for_key = |(key, queue): (&Key, &Queue)| {
-            let mut older = queue.waiters.iter().take_while(|it| it.owner < request.owner);
-            older.any(|it| it.holds_up(request)) && !held().any(|mine| mine.contains(key))
+            let older = queue.waiters.iter().take_while(|it| it.owner < request.owner);
+            let mut ahead = older.filter(|it| it.holds_up(request));
+            if queue.mode_of(request.owner.attempt) == Some(LockMode::Exists) {
+                return ahead.any(|it| !it.mode.conflicts_with(LockMode::Exists))
+                    && !held().any(|mine| matches!(mine, Target::Range(_)) && mine.contains(key));
+            }
+            ahead.next().is_some() && !held().any(|mine| mine.contains(key))
         };
         let waits_for_range = |range: &RangeLock| {
             range.request.holds_up(request)
@@ -593,7 +654,7 @@ impl LockTable {
 
     pub fn writer_of(&self, key: &Key) -> Option<AttemptId> {
         let first = self.keys.get(key)?.holders.first()?;
-        (first.mode == LockMode::Exclusive).then_some(first.owner.attempt)
+        first.mode.is_exclusive().then_some(first.owner.attempt)
     }
 
     /// The change of the schema that is committing here.
@@ -615,6 +676,13 @@ impl LockTable {
 
     pub fn is_exclusive(&self, attempt: AttemptId, key: &Key) -> bool {
         self.writer_of(key) == Some(attempt)
-            || self.has_range_over(attempt, &Target::Key(key.clone()), LockMode::Exclusive)
+            || self.has_range_over(attempt, &Target::Key(key.clone()), LockMode::Update)
+    }
+
+    /// Whether an owner has a key, or a range over it, in at least this mode.
+    #[inline]
+    pub fn holds(&self, attempt: AttemptId, key: &Key, mode: LockMode) -> bool {
+        self.mode_of(attempt, key).is_some_and(|held| held.join(mode) == held)
+            || self.has_range_over(attempt, &Target::Key(key.clone()), mode)
     }
 }

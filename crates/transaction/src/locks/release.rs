@@ -175,12 +175,15 @@ impl LockTable {
         queue.holders.remove(attempt);
         // While two sharers are left, whoever waited for the holders still does.
         if !queue.waiters.is_empty() && !queue.holders.has_two_sharers() {
-            // Nobody passes an exclusive waiter but those who hold the key, or a range over it.
-            let is_barrier = |it: &Request| it.mode == LockMode::Exclusive && !it.yields;
+            // Nobody passes an exclusive waiter but those who hold the key or a range over it, or
+            // who want only its existence.
+            let is_barrier = |it: &Request| it.mode.is_exclusive() && !it.yields;
             let barrier = queue.waiters.iter().position(is_barrier);
             let front = barrier.filter(|_| !has_ranges).unwrap_or(usize::MAX);
             let waiters = queue.waiters.iter().enumerate().filter(|&(place, waiter)| {
-                place <= front || queue.mode_of(waiter.owner.attempt).is_some()
+                place <= front
+                    || waiter.mode == LockMode::Exists
+                    || queue.mode_of(waiter.owner.attempt).is_some()
             });
             hopeful.extend(waiters.map(|(_, waiter)| waiter.owner));
         }
@@ -210,7 +213,7 @@ impl LockTable {
     fn grant_phase(&mut self, first: AttemptId, granted: &mut Vec<AttemptId>) {
         let mut phase = vec![first];
         if let Some((Target::Key(key), Request { mode, .. })) = self.wanted(first)
-            && *mode != LockMode::Exclusive
+            && !mode.is_exclusive()
         {
             let queue = self.keys.get(key).expect("a waiter is in its key's queue");
             let alike = queue.waiters.iter().filter(|it| it.mode == *mode);

@@ -31,9 +31,11 @@ fn run(table: &mut LockTable, command: &str, out: &mut String) -> std::fmt::Resu
         ["acquire", who, what, mode] => {
             let range = what.split_once("..").map(|(from, to)| Target::range(key(from), key(to)));
             let mode = match mode {
+                "exists" => LockMode::Exists,
                 "key-share" => LockMode::KeyShare,
                 "shared" => LockMode::Shared,
                 "escrow" => LockMode::Escrow,
+                "update" => LockMode::Update,
                 _ => LockMode::Exclusive,
             };
             let target = range.unwrap_or(Target::Key(key(what)));
@@ -93,6 +95,9 @@ fn nobody_waits_behind_nobody() {
                 LockMode::Escrow,
                 LockMode::Lent(borrower),
                 LockMode::Exclusive,
+                LockMode::Exists,
+                LockMode::Update,
+                LockMode::LentToUpdate(borrower),
             ];
             let mode = dice.choice(modes).unwrap();
             let (from, to) = (dice.u8(..keys), dice.u8(1..=keys));
@@ -103,7 +108,8 @@ fn nobody_waits_behind_nobody() {
                 table.release_after(who.attempt, dice.usize(..3));
             } else if table.wanted_by(who.attempt).is_some() {
                 table.set_yielding(who.attempt, dice.bool());
-            } else if matches!(mode, LockMode::Shared | LockMode::Exclusive) && dice.f32() < ranges
+            } else if (mode.is_exclusive() || matches!(mode, LockMode::Exists | LockMode::Shared))
+                && dice.f32() < ranges
             {
                 table.acquire(who, Target::range(from, to), mode);
             } else {
@@ -123,6 +129,28 @@ fn nobody_waits_behind_nobody() {
         }
         (0..OWNERS).for_each(|number| drop(table.release(owner(&format!("t{number}")).attempt)));
         assert!(table.keys.is_empty() && !table.has_ranges(), "seed {seed} leaks");
+    }
+}
+
+/// They are logged, and sent to last agents.
+#[test]
+fn no_two_requests_for_release_0_3_add_up_to_a_mode_that_it_lacks() {
+    use LockMode::*;
+    let borrower = Borrower { partition: PartitionId(0), term: EpochNumber(1), generation: 0 };
+    let known = [KeyShare, Shared, Escrow, Lent(borrower), Exclusive];
+    let all = [&known[..], &[Exists, Update, LentToUpdate(borrower)]].concat();
+    for pair in all.iter().flat_map(|&first| all.iter().map(move |&second| [first, second])) {
+        let (mut table, who, target) = (LockTable::default(), owner("t1"), Target::Key(key("a")));
+        for wanted in pair {
+            table.acquire(
+                who,
+                target.clone(),
+                table.mode_for_release_0_3(who.attempt, &target, wanted),
+            );
+            let held = table.mode_of(who.attempt, &key("a")).unwrap();
+            assert!(known.contains(&held), "{pair:?}");
+            assert_eq!(join(held.access(), wanted.access()), held.access(), "{pair:?}");
+        }
     }
 }
 

@@ -9,7 +9,7 @@
 use std::time::Duration;
 
 use rustc_hash::FxHashSet;
-use shardline_replication::{Replication, Time};
+use shardline_replication::{ClusterVersion, Replication, Time};
 use shardline_store::Space;
 
 use super::branch::{Branch, BranchState};
@@ -17,7 +17,7 @@ use super::deadlock::FAN_OUT;
 use super::primary::Primary;
 use crate::ids::{AttemptId, Key};
 use crate::last_agent::loans::Loan;
-use crate::locks::{Grant, IfBlocked, LockMode, Owner, Target};
+use crate::locks::{Grant, IfBlocked, LockMode, Owner, Target, without_claims};
 use crate::message::WaitId;
 use crate::timeouts::{FAILOVER, GIVE_UP, POLL, TICK, commit_time};
 use crate::{Abort, Engine, FIRST_ENGINE_SPACE, Mode, Txn};
@@ -83,9 +83,13 @@ impl Primary {
         (replication, engine): (&Replication, &dyn Engine),
         attempt: AttemptId,
         target: &Target,
-        mode: LockMode,
+        mut mode: LockMode,
         if_blocked: IfBlocked,
     ) -> Result<Grant, Abort> {
+        let is_beside_0_3 = replication.version() < ClusterVersion::RELEASE_0_4;
+        if is_beside_0_3 {
+            mode = self.locks.mode_for_release_0_3(attempt, target, mode);
+        }
         let branch = self.branches.get_mut(&attempt).expect("the branch was just seen");
         if matches!(branch.state, BranchState::Snapshot(_)) {
             return Err(Abort::Mispredicted);
@@ -93,11 +97,12 @@ impl Primary {
         let (owner, key) = (Owner { age: branch.age, attempt }, target.start());
         let space = key.space();
         if branch.lock_weight.is_outgrown_in(space, replication.config())
-            && !matches!(mode, LockMode::Lent(_))
+            && !mode.is_loan()
             && Some(space) != engine.schema_space()
         {
-            let mode = if mode.access().is_read() { LockMode::Shared } else { LockMode::Exclusive };
-            return Ok(self.locks.request(owner, &Target::space(space), mode, if_blocked));
+            let mode = without_claims(mode.access());
+            let mode = if is_beside_0_3 { mode.for_release_0_3() } else { mode };
+            return Ok(self.locks.request(owner, &Target::space(space), mode.into(), if_blocked));
         }
         let grant = self.locks.request(owner, target, mode, if_blocked);
         if matches!(grant, Grant::Again | Grant::Refused) {
@@ -107,7 +112,7 @@ impl Primary {
         }
         if matches!(target, Target::Key(_)) && space >= FIRST_ENGINE_SPACE {
             branch.lock_weight.add(key, replication.config());
-            if grant == Grant::Queued && mode == LockMode::Exclusive {
+            if grant == Grant::Queued && mode.is_exclusive() {
                 self.hot_keys.count_conflict(key, replication);
             }
             if grant == Grant::Queued || grant == Grant::Together && mode != LockMode::Shared {
@@ -184,8 +189,8 @@ impl Primary {
     /// Loans are taken in order, so one that waits for another is seldom part of a deadlock.
     fn probes_from(&self, replication: &Replication, attempt: AttemptId) -> Time {
         match self.locks.wanted_by(attempt) {
-            Some((Target::Key(key), LockMode::Lent(_)))
-                if Loan::of(self.rows(replication), key).is_some() =>
+            Some((Target::Key(key), mode))
+                if mode.is_loan() && Loan::of(self.rows(replication), key).is_some() =>
             {
                 replication.now() + commit_time(replication)
             }

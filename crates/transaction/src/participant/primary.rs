@@ -124,7 +124,7 @@ impl Primary {
                 let grant = locks.acquire(Owner { attempt, age }, target, mode);
                 assert_ne!(grant, Grant::Queued, "prepared branches never conflict");
                 locks.restore_claims(attempt, &key, &claims);
-                if matches!(mode, LockMode::Lent(_)) {
+                if mode.is_loan() {
                     branch.restore_loan(key);
                 }
             }

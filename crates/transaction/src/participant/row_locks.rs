@@ -38,7 +38,7 @@ pub(crate) struct RowLocks {
 
 impl RowLocks {
     pub fn declare(&mut self, key: Key, mode: LockMode) {
-        if mode == LockMode::Exclusive && self.anticipated.remove(&key) {
+        if mode.is_exclusive() && self.anticipated.remove(&key) {
             return;
         }
         if self.declared.len() < MOST_DECLARED {

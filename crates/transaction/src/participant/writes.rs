@@ -472,11 +472,12 @@ impl Writes {
         self.changes.iter().filter_map(Written::staged).eq(changes(batch))
     }
 
-    /// Whether it would give this key. False if that would take long to find out.
+    /// A number that sorts this key among those that it would give. None if it would not, or if that
+    /// would take long to find out.
     #[inline]
-    pub fn surely_stages(&self, key: &Key) -> bool {
-        (self.changes.len() <= FEW || !self.index.is_empty())
-            && self.position(key).is_some_and(|at| self.changes[at].staged().is_some())
+    pub fn staged_at(&self, key: &Key) -> Option<usize> {
+        (self.changes.len() <= FEW || !self.index.is_empty()).then_some(())?;
+        self.position(key).filter(|&at| self.changes[at].staged().is_some())
     }
 
     /// All but those rows, in a form that decodes as `Writes`.

@@ -87,7 +87,7 @@ impl Txn {
         if !self.locks_for_itself() {
             return Ok(());
         }
-        let mut shares = BTreeMap::<_, Vec<_>>::new();
+        let (mut shares, mode) = (BTreeMap::<_, Vec<_>>::new(), self.mode_to_send(mode));
         for (partition, key) in keys {
             shares.entry(partition).or_default().push(Target::Key(Key::new(space, key)));
         }
@@ -118,7 +118,7 @@ impl Txn {
             Target::range(Key::new(*space, from), Key::end(*space, to.as_deref()))
         });
         (self.locks_for_itself() && !stretches.is_empty() && self.partition_count() > 1)
-            .then(|| LockSet { targets: targets.collect(), mode: Some(mode) })
+            .then(|| LockSet { targets: targets.collect(), mode: Some(self.mode_to_send(mode)) })
     }
 
     fn in_all_partitions(&self, set: LockSet) -> Vec<(PartitionId, LockSet)> {

@@ -3,10 +3,10 @@
 
 use std::time::Duration;
 
-use shardline_store::Space;
+use shardline_store::{Rows, Space};
 
 use crate::ids::{AttemptId, Key};
-use crate::locks::{Grant, IfBlocked, Target, join};
+use crate::locks::{Grant, IfBlocked, Target, without_claims};
 use crate::message::HotRows;
 use crate::participant::branch::BranchState;
 use crate::participant::bulk::ITEM_BYTES;
@@ -132,7 +132,7 @@ impl Txn {
                     || *mode == Mode::Escrow
                         && primary.counters.upgraded.contains(target.start(), node.now())
                 {
-                    *mode = join(*mode, Mode::Shared);
+                    *mode = without_claims(*mode);
                 }
                 grant = primary.request_lock(
                     (node, engine),
@@ -189,13 +189,20 @@ impl Txn {
     pub(super) fn write(&self, key: &Key, row: Option<&[u8]>) {
         let command = self.command();
         let change = || row.map_or(Change::Delete, |row| Change::Put(Row::from_slice(row)));
+
+        let needed = |rows: Option<&Rows>| {
+            let inserts = rows.is_some_and(|it| it.get(key.space(), key.bytes()).is_none());
+            if row.is_none() || inserts { Mode::Exclusive } else { Mode::Update }
+        };
         let is_locked = match self.is_shadow() {
             true => self.with_shadow(|shadow| {
-                let is_locked = shadow.holds(&Target::Key(key.clone()), Mode::Exclusive);
+                let is_locked = shadow.holds(&Target::Key(key.clone()), needed(Some(&shadow.rows)));
                 is_locked.then(|| shadow.writes.set_by(command, key.clone(), change()))
             }),
-            false => self.with_primary(|primary, _| {
-                let is_locked = primary.locks.is_exclusive(self.attempt, key);
+            false => self.with_primary(|primary, node| {
+                // To tell an insert from an update takes a lookup, so only checked builds do.
+                let mode = needed(cfg!(debug_assertions).then(|| primary.rows(node)));
+                let is_locked = primary.locks.holds(self.attempt, key, mode.into());
                 let branch = primary.branch(self.attempt);
                 (is_locked || branch.is_speculative())
                     .then(|| branch.writes.set_by(command, key.clone(), change()))

@@ -27,6 +27,7 @@ impl Txn {
 
     /// Locks a key, present or not, and reads it with this transaction's own writes.
     /// Under `Escrow` or `KeyShare` its counters may be changing: rely on one only by a claim.
+    /// Under `Exists` all its values may be.
     pub async fn get(&self, space: Space, key: &[u8], mode: Mode) -> Result<Option<Row>, Abort> {
         let row = match self.try_lock_row(space, key, mode)? {
             Some(row) => row,
@@ -43,7 +44,7 @@ impl Txn {
         to: Option<&[u8]>,
         mode: Mode,
     ) -> Result<Tree, Abort> {
-        assert!(matches!(mode, Mode::Shared | Mode::Exclusive), "claims are made on single keys");
+        assert!(mode == Mode::Shared || mode.is_exclusive(), "claims are made on single keys");
         self.run_deferred_here().await?;
         let (from, to) = (Key::new(space, from), Key::end(space, to));
         if from >= to {
@@ -149,7 +150,7 @@ impl Txn {
         })
     }
 
-    /// Writes a key that `get` or `scan` has locked exclusively.
+    /// Writes a key that `get` or `scan` has locked exclusively. `Update` is enough if it is present.
     pub fn put(&self, space: Space, key: &[u8], row: &[u8]) {
         self.write(&Key::new(space, key), Some(row));
     }
@@ -162,7 +163,7 @@ impl Txn {
     pub fn is_exclusive(&self, space: Space, key: &[u8]) -> bool {
         let key = Key::new(space, key);
         let holds = match self.is_shadow() {
-            true => self.with_shadow(|it| it.holds(&Target::Key(key), Mode::Exclusive)),
+            true => self.with_shadow(|it| it.holds(&Target::Key(key), Mode::Update)),
             false => self.with_primary(|primary, _| primary.locks.is_exclusive(self.attempt, &key)),
         };
         holds == Ok(true)

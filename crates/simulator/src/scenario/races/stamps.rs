@@ -6,7 +6,7 @@ use shardline_transaction::feed::Width;
 use super::{Cast, LOOK, OWN_SLOT, Scenario, TOUCH, WAIT, at};
 use crate::rng::millis;
 use crate::workload::feed::Published;
-use crate::workload::program::{Step, Write};
+use crate::workload::program::{Step, Table, Write};
 use crate::world::{Effect, HostId};
 
 impl Scenario {
@@ -101,7 +101,13 @@ impl Scenario {
         // An agent runs the job again, and so sleeps too.
         let (asleep, unheard) = if has_agent { (24, 64) } else { (48, 56) };
         let (delay, sign) = (Step::Sleep(asleep * self.moment()), Step::Sign(home.partition));
-        steps.extend([delay, Step::Defer(row.partition, vec![TOUCH]), sign]);
+        // A reader of a key's existence comes before only those who insert or delete it.
+        let toggle = Step::Write(OWN_SLOT, self.rng.pick(&[Write::Append, Write::Delete]));
+        let (touch, look) = match self.rng.chance(0.4) {
+            true => (toggle, Step::Exists(Table::Lists, OWN_SLOT)),
+            false => (TOUCH, LOOK),
+        };
+        steps.extend([delay, Step::Defer(row.partition, vec![touch]), sign]);
         let slow = self.submit(home.primary, home.partition, steps);
         self.sleep(self.moment() * if has_agent { 3 } else { 1 }).await;
         let sign = Step::Sign(decider.partition);
@@ -110,7 +116,7 @@ impl Scenario {
         self.block(&apart, &rest, Effect::Parks);
         let sign = Step::Sign(oracle.partition);
         self.transact(oracle.primary, oracle.partition, vec![sign], WAIT).await?;
-        self.transact(row.primary, row.partition, vec![at(row.partition, LOOK)], WAIT).await?;
+        self.transact(row.primary, row.partition, vec![at(row.partition, look)], WAIT).await?;
         self.sleep(unheard * self.moment()).await;
         self.unblock(&apart, &rest);
         self.within(WAIT, slow).await.map(drop)

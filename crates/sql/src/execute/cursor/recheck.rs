@@ -130,7 +130,7 @@ impl Run {
         opening: CommandId,
     ) -> Flow<(Option<CommandId>, bool)> {
         let spot = Spot::of_row(self, relation, read);
-        let mode = if is_key { Mode::KeyShare } else { Mode::Shared };
+        let mode = if is_key { Mode::Exists } else { Mode::Shared };
         let mut accesses = vec![spot.clone().access(Verb::Get(mode))];
         if !relation.table.is_reference() {
             accesses.push(spot.clone().access(Verb::ChangedBy));

@@ -31,12 +31,12 @@ impl Run {
         } else if !parent.leaves.is_empty()
             && let Some(spot) = self.spot_in_leaf(parent, key, &row)?
         {
-            return Ok(Some((spot, Verb::Require(Mode::KeyShare))));
+            return Ok(Some((spot, Verb::Require(Mode::Exists))));
         }
         // A partitioned table's own index is empty, so a key that no leaf would hold fails there.
         let index = parent.table.indexes.iter().find(|index| index.id == key.parent_index);
         let index = index.ok_or_else(|| SqlError::internal("a foreign key has lost its index"))?;
-        Ok(Some((Spot::of_entry(self, parent, index, &row), Verb::Require(Mode::KeyShare))))
+        Ok(Some((Spot::of_entry(self, parent, index, &row), Verb::Require(Mode::Exists))))
     }
 
     /// A unique key includes the partition key, and so tells which leaf would hold it.

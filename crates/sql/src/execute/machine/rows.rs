@@ -219,7 +219,7 @@ impl Machine<'_> {
         foreign_key: u32,
         code: &Code,
     ) -> Result<()> {
-        self.run.txn.declare_row_lock(space, &self.bytes, Mode::KeyShare);
+        self.run.txn.declare_row_lock(space, &self.bytes, Mode::Exists);
         if self.is_present {
             return Ok(());
         }

@@ -29,6 +29,8 @@ pub(super) const MOST_ROWS_LOCKED_APART: usize = 4096;
 const FEWEST_AWAITED_FIRST: usize = 5;
 /// Each costs a round trip.
 const MOST_LOCKED_IN_ORDER: usize = 64;
+/// The strongest first, so that none is upgraded.
+const SCAN_MODES: [Mode; 3] = [Mode::Exclusive, Mode::Update, Mode::Shared];
 
 #[derive(Clone)]
 pub(crate) struct KeyRange {
@@ -139,7 +141,7 @@ impl Run {
     /// For a piece that goes to every partition: locks the tables and ranges that it will read to
     /// their ends, in the way that holds up nobody while it waits.
     pub(crate) async fn lock_before_scans(&self, frame: &Frame<'_>, piece: &Plan) -> Flow<()> {
-        for mode in [Mode::Exclusive, Mode::Shared] {
+        for mode in SCAN_MODES {
             self.txn.lock_before_scans(&self.stretches(frame, piece, mode)?, mode).await?;
         }
         Ok(())
@@ -191,22 +193,23 @@ impl Run {
             {
                 let stretches =
                     |mode| self.stretches(frame, &plan.inputs[0], mode).unwrap_or_default();
-                pieces.push([Mode::Exclusive, Mode::Shared].map(stretches));
+                pieces.push(SCAN_MODES.map(stretches));
             }
             _ => {}
         });
-        pieces.retain(|[written, read]| !written.is_empty() || !read.is_empty());
+        pieces.retain(|piece| piece.iter().any(|it| !it.is_empty()));
         if pieces.len() < 2 {
             return Ok(());
         }
         self.all_partitions()?;
-        let [written, read] =
-            [0, 1].map(|mode| Vec::from_iter(pieces.iter().flat_map(|it| it[mode].clone())));
-        Box::pin(self.txn.wait_for_users(&[&written[..], &read].concat(), Mode::Shared)).await?;
+        let by_mode =
+            [0, 1, 2].map(|mode| Vec::from_iter(pieces.iter().flat_map(|it| it[mode].clone())));
+        Box::pin(self.txn.wait_for_users(&by_mode.concat(), Mode::Shared)).await?;
         // Together, or it would have to outlast the blocks on each table in turn.
         if !may_skip_pieces(plan) {
-            Box::pin(self.txn.lock_before_scans(&written, Mode::Exclusive)).await?;
-            Box::pin(self.txn.lock_before_scans(&read, Mode::Shared)).await?;
+            for (stretches, mode) in by_mode.iter().zip(SCAN_MODES) {
+                Box::pin(self.txn.lock_before_scans(stretches, mode)).await?;
+            }
         }
         Ok(())
     }
@@ -228,7 +231,7 @@ impl Run {
             let is_known = !is_joined || scan.low.is_none() && scan.high.is_none();
             let is_range = scan.prefix.is_empty() && scan.index.is_none() && scan.limit.is_none();
             // Two writers of one range of a local index would otherwise each get it in some partitions.
-            let is_written_index = mode == Mode::Exclusive
+            let is_written_index = mode.is_exclusive()
                 && !is_joined
                 && scan.limit.is_none()
                 && scan.index.is_some_and(|index| table.indexes[index].is_local());
@@ -322,7 +325,8 @@ impl Run {
         };
         match scan.intent {
             _ if scan.mode != Mode::Shared || relation.table.is_reference() => scan.mode,
-            Intent::Write if may_write() => Mode::Exclusive,
+            Intent::Write if may_write() => Mode::Update,
+            Intent::KeyShare if scan.needs_only_key(relation) => Mode::Exists,
             Intent::Read | Intent::KeyShare
                 if !relation.reads_counters(scan) || can_pin && is_worth_pinning() =>
             {
@@ -493,7 +497,7 @@ impl Run {
         };
         // Those reads look like plain ones to their partitions.
         let declared = reader.scan.declared_lock().filter(|mode| {
-            (mode.is_read() || matches!(verb, Verb::Examine)) && !relation.table.is_reference()
+            (mode.is_read() || matches!(verb, Verb::Examine(_))) && !relation.table.is_reference()
         });
         let (mut row_locks, mut wants_more) = (Vec::new(), true);
         for (key, row) in keys.iter().zip(rows) {
@@ -517,13 +521,13 @@ impl Run {
     /// counts as a row lock at once, which saves `FOR UPDATE` a round trip.
     pub(super) fn fetch_verb(&self, table: &Table, scan: &Scan, mode: Mode) -> Verb {
         let is_range = |it: &Index| !it.is_unique() || scan.prefix.len() < it.columns.len();
-        let may_reject = mode == Mode::Exclusive
+        let may_reject = mode.is_exclusive()
             && scan.wait == Wait::Block
             && scan.index.is_some_and(|index| is_range(&table.indexes[index]))
             && (!scan.conditions.is_empty() || scan.declared_lock().is_none())
             && !table.is_reference();
         match may_reject && self.txn.cluster_version() >= ClusterVersion::RELEASE_0_4 {
-            true => Verb::Examine,
+            true => Verb::Examine(mode),
             false => Verb::Read(mode),
         }
     }

@@ -51,7 +51,9 @@ impl Run {
     ) -> Flow<bool> {
         self.check_writable("SELECT FOR UPDATE")?;
         let relation = self.relation(frame, scan.table)?;
-        let (table, mode) = (&relation.table, scan.mode);
+        let table = &relation.table;
+        let is_key_enough = scan.index.is_none() && scan.needs_only_key(&relation);
+        let mode = if is_key_enough { self.txn.mode_to_send(Mode::Exists) } else { scan.mode };
         // A row may have changed since its index entry was read.
         let conditions = scan.all_conditions(table);
         let wanted = |column| scan.wanted[column] || scan.key_columns(table).contains(&column);

@@ -35,6 +35,8 @@ pub struct Upgrades {
 struct History {
     reads: Cell<u32>,
     upgrades: Cell<u32>,
+    /// What the latest was upgraded to.
+    upgraded_to: Cell<Option<Mode>>,
 }
 
 type Key = SmallVec<[u8; 24]>;
@@ -90,7 +92,11 @@ impl Read {
             Some(to) => (&self.from[..]..&to[..]).contains(&key),
             None => self.from[..] == *key,
         };
-        covers && self.space == space && (self.mode, mode) != (Mode::KeyShare, Mode::Escrow)
+        let goes_with_others = matches!(
+            (self.mode, mode),
+            (Mode::KeyShare, Mode::Escrow) | (Mode::Exists, Mode::Escrow | Mode::Update)
+        );
+        covers && self.space == space && !goes_with_others
     }
 }
 
@@ -134,12 +140,17 @@ impl Run {
     }
 
     /// Reads a row under an exclusive lock that is not yet a row lock.
-    pub(crate) async fn examine(&self, space: Space, key: &[u8]) -> Result<Option<Row>, Abort> {
+    pub(crate) async fn examine(
+        &self,
+        space: Space,
+        key: &[u8],
+        mode: Mode,
+    ) -> Result<Option<Row>, Abort> {
         if self.script.open_statement().is_some() {
-            self.count_upgrades(space, key, Mode::Exclusive);
+            self.count_upgrades(space, key, mode);
         }
         self.txn.anticipate(space, key);
-        self.txn.get(space, key, Mode::Exclusive).await
+        self.txn.get(space, key, mode).await
     }
 
     fn count_upgrades(&self, space: Space, from: &[u8], mode: Mode) {
@@ -147,6 +158,7 @@ impl Run {
         let reads = reads.entry(self.txn.id());
         for read in reads.extract_if(.., |read| read.is_upgraded_by(space, from, mode)) {
             read.history.upgrades.update(|count| count + 1);
+            read.history.upgraded_to.set(Some(mode));
         }
     }
 
@@ -169,7 +181,8 @@ impl Run {
         let mut reads = upgrades.reads.borrow_mut();
         let reads = reads.entry(self.txn.id());
         let history = upgrades.histories.borrow_mut().entry((statement, space)).clone();
-        let is_usually_upgraded = history.is_usually_upgraded();
+        let (is_usually_upgraded, upgraded_to) =
+            (history.is_usually_upgraded(), history.upgraded_to.get());
         let is_same =
             |read: &&mut Read| read.from[..] == *from && Rc::ptr_eq(&read.history, &history);
         if let Some(again) = reads.last_mut().filter(is_same) {
@@ -184,7 +197,7 @@ impl Run {
         if to.is_none() {
             self.txn.anticipate(space, from);
         }
-        Mode::Exclusive
+        upgraded_to.filter(|it| it.is_exclusive()).unwrap_or(Mode::Update)
     }
 
     /// A role that may only read must not be able to hold up other readers.

@@ -134,9 +134,9 @@ pub enum Verb {
     /// As `Insert`, in place of something that the transaction deletes, perhaps in another partition.
     /// A full node takes some. Since cluster version 4.
     Reinsert(#[serde(with = "serde_bytes")] Vec<u8>),
-    /// As `Read(Exclusive)`, for a row that may yet be rejected: it is no row lock until a `Require`
+    /// As an exclusive `Read`, for a row that may yet be rejected: it is no row lock until a `Require`
     /// or a write follows. Since cluster version 4.
-    Examine,
+    Examine(Mode),
 }
 
 #[derive(Clone, Debug, Deserialize, PartialEq, Serialize)]
@@ -176,6 +176,18 @@ impl Verb {
     /// The entries of an index are only read, whatever becomes of their rows.
     pub(crate) fn for_entries(to: Option<Vec<u8>>) -> Verb {
         to.map_or(Verb::Read(Mode::Shared), |to| Verb::Range { to })
+    }
+
+    fn mode_mut(&mut self) -> Option<&mut Mode> {
+        match self {
+            Verb::Get(mode)
+            | Verb::Read(mode)
+            | Verb::PeekIfFree(mode)
+            | Verb::LockIfUnchanged { mode, .. }
+            | Verb::Require(mode)
+            | Verb::Examine(mode) => Some(mode),
+            _ => None,
+        }
     }
 
     /// Where the keys that it reads end, if it reads more than its own.
@@ -287,6 +299,12 @@ impl Run {
         }
     }
 
+    fn job_of(&self, mut accesses: Vec<Access>) -> Job<'static> {
+        let modes = accesses.iter_mut().filter_map(|it| it.verb.mode_mut());
+        modes.for_each(|mode| *mode = self.txn.mode_to_send(*mode));
+        Job::Accesses { accesses }
+    }
+
     /// One answer for each access.
     pub(crate) async fn exchange(&self, accesses: Vec<(Place, Access)>) -> Flow<Vec<Answer>> {
         self.exchange_shares(accesses.len(), split(accesses)).await
@@ -310,7 +328,7 @@ impl Run {
             for &partition in &remote {
                 let (_, accesses) =
                     take_share(&mut shares, Place::Partition(partition)).unwrap_or_default();
-                self.defer(partition, None, &Job::Accesses { accesses });
+                self.defer(partition, None, &self.job_of(accesses));
             }
         }
         let answers = self.exchange_shares(count, shares).await?;
@@ -342,7 +360,7 @@ impl Run {
                     in_flight = 0;
                 }
                 let accesses = accesses.by_ref().take(count).collect();
-                calls.push(self.send(partition, &Job::Accesses { accesses })?);
+                calls.push(self.send(partition, &self.job_of(accesses))?);
                 sent.push(Vec::from_iter(positions.by_ref().take(count)));
                 in_flight += bytes;
                 shardline_fiber::step(bytes);
@@ -404,8 +422,8 @@ impl Run {
                     answers.push(if is_locked { Answer::Done } else { Answer::Failed });
                     continue;
                 }
-                Verb::Examine => {
-                    let row = Box::pin(self.examine(space, &key)).await?;
+                &Verb::Examine(mode) => {
+                    let row = Box::pin(self.examine(space, &key, mode)).await?;
                     answers.push(Answer::rows(self.visible_row(space, &key, row).as_deref()));
                     continue;
                 }
@@ -431,17 +449,21 @@ impl Run {
                 }
                 Verb::Get(mode) | Verb::Read(mode) | Verb::Require(mode) => *mode,
                 // It asks only about this transaction's own writes.
-                Verb::ChangedBy => Mode::KeyShare,
+                Verb::ChangedBy => Mode::Exists,
+                Verb::Put(_) => Mode::Update,
                 Verb::Insert(_)
                 | Verb::Reinsert(_)
                 | Verb::Ensure(_)
-                | Verb::Put(_)
                 | Verb::Delete
                 | Verb::DeleteIf(_) => Mode::Exclusive,
             };
             let latest = self.get(space, &key, mode).await?;
-            if let (Verb::Put(new), Some(old)) = (&verb, &latest) {
-                self.check_growth(old, new)?;
+            match (&verb, &latest) {
+                (Verb::Put(new), Some(old)) => self.check_growth(old, new)?,
+                (Verb::Put(_), None) => {
+                    _ = Box::pin(self.get(space, &key, Mode::Exclusive)).await?
+                }
+                _ => {}
             }
             let is_match = matches!(&verb, Verb::DeleteIf(row) if latest.as_deref() == Some(row));
             let answer = match verb {

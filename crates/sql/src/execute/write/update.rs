@@ -57,7 +57,7 @@ impl Run {
 
     /// Only another write of the same statement can have, since no function is concerned.
     async fn has_changed(&self, space: Space, write: &Write, key: &[u8]) -> Flow<bool> {
-        let mode = if write.escrow.is_some() { Mode::Escrow } else { Mode::Exclusive };
+        let mode = if write.escrow.is_some() { Mode::Escrow } else { Mode::Update };
         self.get(space, key, mode).await?;
         Ok(self.txn.overwritten(space, key).is_some())
     }
@@ -94,7 +94,7 @@ impl Run {
                 Tried::Refused => {}
             }
         }
-        let Some((stored, lock)) = self.get_to_change(space, bytes, Mode::Exclusive).await? else {
+        let Some((stored, lock)) = self.get_to_change(space, bytes, Mode::Update).await? else {
             return Ok(true);
         };
         // Its function may have been replaced by the time that a deferred trigger fires.

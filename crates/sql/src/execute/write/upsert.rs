@@ -88,7 +88,9 @@ impl Run {
         }
         let updates = matches!(write.action, Action::Upsert(_));
         let is_outdated = arbiters.iter().any(|index| relation.is_outdated(index));
-        let mut found = self.occupants(relation, &spots, updates || is_outdated).await?;
+        // The insert of a key that proves to be free takes the stronger lock.
+        let mode = if write.removes(&relation.table.key) { Mode::Exclusive } else { Mode::Update };
+        let mut found = self.occupants(relation, &spots, mode, updates || is_outdated).await?;
         // An entry that release 0.2 has left behind leads to a row that has other values by now.
         for (occupant, spot) in found.iter_mut().zip(spots.iter().flatten()) {
             occupant.take_if(|row| is_outdated && !spots_of(row).contains(spot));
@@ -148,9 +150,10 @@ impl Run {
         &self,
         relation: &Relation,
         spots: &[Vec<Spot>],
+        mode: Mode,
         needs_values: bool,
     ) -> Flow<Vec<Option<Row>>> {
-        let lock = |spot: Spot| spot.access(Verb::Get(Mode::Exclusive));
+        let lock = |spot: Spot| spot.access(Verb::Get(mode));
         let spots = spots.iter().flatten();
         let answers = self.exchange(spots.clone().cloned().map(lock).collect()).await?;
         let mut occupants = Vec::with_capacity(answers.len());

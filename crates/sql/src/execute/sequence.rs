@@ -20,7 +20,9 @@ use super::{Flow, Run};
 use crate::access::Privilege;
 use crate::bail;
 use crate::catalog::{Definer, Oid, Sequence};
+use crate::plan::{Expr, Op, Operator, Plan};
 use crate::session::{DrawnAhead, Sequences};
+use crate::system::Builtin;
 
 /// A block is this many times smaller than all that the node has drawn, which bounds the gaps.
 const DRAWN_FOR_EACH_RESERVED: u64 = 64;
@@ -63,6 +65,8 @@ pub struct Draws {
     by_counter: RefCell<FxHashMap<u64, Draw>>,
     /// Of the batch that it is working through, the current row included.
     rows_left: Cell<usize>,
+    /// Whether all those will draw as the current row does.
+    is_certain: Cell<bool>,
     /// Sequences that `setval` has replaced, each with a number that it must be moved past.
     owed: RefCell<Vec<(Sequence, i64)>>,
 }
@@ -89,6 +93,13 @@ impl Draws {
             }
             row
         })
+    }
+
+    /// For a plan that is about to be read to its end, for as long as the result is kept. If it is a
+    /// list of rows that all draw, the first can take the numbers of the rest, and leave no gap.
+    pub(super) fn expect(&self, plan: &Plan) -> impl Sized + use<'_> {
+        let outer = self.is_certain.replace(draws_evenly(plan));
+        scopeguard::guard(&self.is_certain, move |it| it.set(outer))
     }
 
     fn with<T>(&self, sequence: &Sequence, change: impl FnOnce(&mut Draw) -> T) -> T {
@@ -255,6 +266,7 @@ impl Run {
     async fn draw_in_order(&self, sequence: &Sequence) -> Flow<u64> {
         let mut drawer = self.draws.with(sequence, |own| mem::take(&mut own.ordered));
         let rows_left = self.draws.rows_left.get() as u64;
+        drawer.set_certain(self.draws.is_certain.get());
         let count = self.txn.draw(sequence.counter, &mut drawer, rows_left).await?;
         self.draws.with(sequence, |own| (own.ordered, own.end) = (drawer, count.saturating_add(1)));
         Ok(count)
@@ -377,6 +389,31 @@ impl Run {
                 "lastval is not yet defined in this session"
             ),
         }
+    }
+}
+
+/// Whether a plan lists several rows, which make the same draws and wait for nothing else.
+fn draws_evenly(plan: &Plan) -> bool {
+    fn is_draw(expr: &Expr) -> bool {
+        match expr {
+            Expr::Apply(Op::Cast(_), arguments) => arguments.iter().all(is_draw),
+            Expr::Apply(Op::Builtin(Builtin::NextValue), arguments) => {
+                matches!(arguments[..], [Expr::Constant(_)])
+            }
+            _ => false,
+        }
+    }
+    fn waiting(exprs: &[Expr]) -> impl Iterator<Item = &Expr> {
+        exprs.iter().filter(|it| it.waits())
+    }
+    match &plan.operator {
+        Operator::Project(exprs) => draws_evenly(&plan.inputs[0]) && waiting(exprs).all(is_draw),
+        Operator::Values(rows) => {
+            rows.len() > 1
+                && waiting(&rows[0]).all(is_draw)
+                && rows.iter().all(|row| waiting(row).eq(waiting(&rows[0])))
+        }
+        _ => false,
     }
 }
 

@@ -53,6 +53,15 @@ pub struct Drawer {
     observations: u64,
     pauses: u64,
     rows_left: u64,
+    /// Whether all the rows of the batch will draw.
+    is_certain: bool,
+}
+
+impl Drawer {
+    /// Says whether each of the next draw's `rows_left` will draw too, with no observation between them.
+    pub fn set_certain(&mut self, is_certain: bool) {
+        self.is_certain = is_certain;
+    }
 }
 
 impl Txn {
@@ -71,9 +80,11 @@ impl Txn {
         drawer: &mut Drawer,
         rows_left: u64,
     ) -> Result<u64, Abort> {
-        let Progress { observations, pauses, .. } = &*self.progress;
+        let (Progress { observations, pauses, .. }, is_certain) =
+            (&*self.progress, drawer.is_certain);
         if observations.get() != drawer.observations || pauses.get() > drawer.pauses + MOST_PAUSES {
             Box::pin(self.give_back(counter, drawer)).await;
+            drawer.is_certain = is_certain;
         }
         let number = match drawer.spare.next() {
             Some(number) => number,
@@ -95,6 +106,7 @@ impl Txn {
         self.upgrade_before_draw().await?;
         drawer.observations = self.progress.observations.get();
         let count = match drawer.rows_left == rows_left + 1 {
+            _ if drawer.is_certain => rows_left,
             true => rows_left.min(drawer.in_a_row * EXPECTED_FOR_EACH_DRAWN),
             false => drawer.in_a_row / DRAWN_FOR_EACH_GUESSED,
         };

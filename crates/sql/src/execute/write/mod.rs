@@ -98,7 +98,10 @@ impl Run {
     ) -> Flow<bool> {
         self.check_writable(write.operations()[0].sql())?;
         if !write.is_row_by_row {
-            let rows = self.collect(frame, input).await?;
+            let rows = {
+                let _expected = self.draws.expect(input);
+                self.collect(frame, input).await?
+            };
             return self.write_batch(frame, write, rows, sink).await;
         }
         let (mut input, mut wants_more) = (self.lazy_rows(frame, input), true);

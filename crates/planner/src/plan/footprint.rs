@@ -153,6 +153,15 @@ impl Footprint {
         self.add_other(&own, |expr| Some(expr.clone()));
     }
 
+    /// Adds a plan that is seldom run, so that its answer is no reason to be anywhere.
+    pub fn add_fallback(&mut self, database: &Database, plan: &Plan) {
+        let stakes = Vec::from_iter(self.places.iter().map(|(_, stake)| *stake));
+        self.add_plan(database, plan);
+        for (position, (_, stake)) in self.places.iter_mut().enumerate() {
+            *stake = stakes.get(position).copied().unwrap_or(Stake::Addition);
+        }
+    }
+
     pub fn add_expr(&mut self, database: &Database, expr: &Expr) {
         expr.visit(&mut |expr| match expr {
             Expr::Apply(Op::Subquery(subquery), _) => self.add_plan(database, &subquery.plan),

@@ -8,6 +8,7 @@ use pg_raw_parse::Node;
 use shardline_value::{Cast, Coercion, Kind, Result, SqlError, Type, Value};
 
 use super::ahead::opening_reads;
+use super::fallback::fallbacks;
 use super::parser;
 use super::program::{Declared, Fragment, FragmentId, Program, Purpose, Target};
 use super::trigger::Firing;
@@ -36,6 +37,8 @@ pub struct Function {
     pub credit: Credit,
     /// Whether such calls have been the last work that their transactions sent anywhere.
     pub finality: Rc<Credit>,
+    /// Whether calls that were run at their coordinators instead have deferred all their work.
+    pub deferral: Credit,
     pub program: Program,
     pub code: Code,
     /// Whether a call needs nothing but registers: no other role or settings, and no reads ahead.
@@ -187,6 +190,7 @@ impl Function {
             footprint,
             credit,
             finality: Rc::default(),
+            deferral: Credit::default(),
             program,
             variables,
             initial_values,
@@ -746,10 +750,12 @@ impl<'a> Compiler<'a> {
 
     /// Also fits the statements' locks to each other.
     fn footprint(&self, units: &mut [Result<Unit>], is_known: impl Fn(Slot) -> bool) -> Footprint {
-        let mut footprint = Footprint::default();
-
-        for (unit, fragment) in units.iter().zip(&self.program.fragments) {
+        let (mut footprint, fallbacks) = (Footprint::default(), fallbacks(self.program));
+        for (number, (unit, fragment)) in units.iter().zip(&self.program.fragments).enumerate() {
             match unit {
+                Ok(Unit { plan: Some(plan), .. }) if fallbacks.contains(&number) => {
+                    footprint.add_fallback(self.database, plan)
+                }
                 Ok(Unit { plan: Some(plan), stores, .. }) => {
                     match matches!(fragment.purpose, Purpose::Effect) && stores.is_empty() {
                         true => footprint.add_effect(self.database, plan),

@@ -8,6 +8,7 @@
 mod ahead;
 pub mod compile;
 mod cursors;
+mod fallback;
 mod parser;
 pub mod program;
 mod statements;

@@ -89,6 +89,64 @@ fn payments_wait_for_nothing_before_they_prepare() {
 }
 
 #[test]
+fn an_idempotency_key_costs_no_round_trip() {
+    let node = cluster();
+    let setup = "CREATE TABLE requests (id bigint PRIMARY KEY, reply bigint);
+        CREATE FUNCTION claim(request bigint) RETURNS bigint LANGUAGE plpgsql AS $$
+        DECLARE v bigint;
+        BEGIN
+            INSERT INTO requests VALUES (request) ON CONFLICT DO NOTHING;
+            IF FOUND THEN RETURN NULL; END IF;
+            SELECT reply INTO v FROM requests WHERE id = request;
+            RETURN v;
+        END $$";
+    assert_eq!(node.run(setup).error, None);
+
+    let insert = "INSERT INTO requests VALUES (request) ON CONFLICT DO NOTHING;";
+    let replay = "SELECT reply INTO v FROM requests WHERE id = request; RETURN v;";
+    let charge = "v := post_entry(rider, request, 'pay', -1);
+        UPDATE requests SET reply = v WHERE id = request; RETURN v;";
+    let bodies = [
+        format!("{insert} IF NOT FOUND THEN {replay} END IF; {charge}"),
+        format!("{insert} IF FOUND THEN {charge} END IF; {replay}"),
+        format!("{insert} IF FOUND THEN {charge} ELSE {replay} END IF;"),
+        format!("v := claim(request); IF v IS NOT NULL THEN RETURN v; END IF; {charge}"),
+    ];
+    for (number, body) in bodies.iter().enumerate() {
+        let function = format!(
+            "CREATE FUNCTION once_{number}(rider bigint, request bigint) RETURNS bigint LANGUAGE plpgsql AS $$
+             DECLARE v bigint;
+             BEGIN {body} END $$"
+        );
+        for text in [&function, "SELECT count(*) FROM wallets"] {
+            assert_eq!(node.run(text).error, None);
+        }
+        let call = format!("SELECT once_{number}(#, 1{number}00 + #)");
+        let plain = format!("SELECT pay(50 + #, 2{number}00 + #, 0, 1)");
+        assert_eq!(most_round_trips(&node, &call), most_round_trips(&node, &plain), "{body}");
+        let [again, balance] =
+            [&call.replace('#', "1"), "SELECT balance FROM wallets WHERE rider_id = 1"]
+                .map(|text| node.run(text).outcomes[0].rows[0][0].as_int());
+        assert_eq!([again, balance], [Some(999_999 - number as i64); 2]);
+    }
+}
+
+#[test]
+fn a_list_of_new_rows_draws_its_ids_at_once() {
+    let node = cluster();
+    assert_eq!(node.run("CREATE TABLE legs (id serial PRIMARY KEY, amount int)").error, None);
+    let trips = |rows: &str| {
+        let before = node.count("counter_asked");
+        assert_eq!(node.run(&format!("INSERT INTO legs {rows}")).error, None);
+        node.count("counter_asked") - before
+    };
+    assert_eq!(trips("(amount) VALUES (-5), (5)"), 1);
+    assert_eq!(trips("VALUES (DEFAULT, -5), (DEFAULT, 4), (DEFAULT, 1)"), 1);
+    assert_eq!(trips("VALUES (DEFAULT, -5), (-1, 5)"), 1);
+    assert_eq!(node.run("SELECT nextval('legs_id_seq')").outcomes[0].rows[0][0].as_int(), Some(7));
+}
+
+#[test]
 fn independent_reads_take_no_longer_than_one() {
     let node = cluster();
     // To the coordinator, the reads, and their confirmation by two hops.

@@ -19,7 +19,7 @@ use crate::bail;
 use crate::catalog::{BucketWidth, Definer, FunctionId, Table};
 use crate::execute::{Boxed, Flow, Frame, ITEM_STEPS, Run, ShortRow, Sink, Stop, breathe};
 use crate::job::{self, Header, Job};
-use crate::plan::{Credit, Expr, Gather, Op, Operator, Parcel, Plan, Reach, Route};
+use crate::plan::{Credit, Expr, Gather, Op, Operator, Parcel, Plan, Reach, Route, Stake};
 
 /// What the copies of one piece may weigh together, with their values.
 const MOST_SCATTERED_BYTES: usize = 256 << 20;
@@ -397,6 +397,16 @@ impl Run {
         let Some(partition) = partition.filter(|&partition| Some(partition) != self.here) else {
             return self.invoke(function.clone(), frame.into_variables()).await;
         };
+        // If its result needs no answer from that partition, its writes can be deferred one by one.
+        if is_result_needed
+            && function.footprint.coordinator().is_some_and(|(_, stake)| stake != Stake::Answer)
+            && self.may_defer(&function.deferral)
+        {
+            let calls = self.remote.calls.get();
+            let result = self.invoke(function.clone(), frame.into_variables()).await;
+            function.deferral.record(self.remote.calls.get() == calls);
+            return result;
+        }
         self.note_sent_work(&function.footprint);
         let job = Job::Call { function: routine, arguments: frame.into_variables() };
         if !is_result_needed && !function.footprint.reads_clock && self.may_defer(&function.credit)
@@ -500,6 +510,7 @@ impl Run {
     }
 
     fn encode(&self, job: &Job, is_assumed: bool) -> Vec<u8> {
+        self.remote.calls.update(|count| count + u64::from(!is_assumed));
         let (context, settings) = (Cow::Owned(self.context().fork()), self.settings());
         let (settings, acting) = (settings.bytes(), self.view.acting());
         job::encode(&(

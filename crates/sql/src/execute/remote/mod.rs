@@ -18,12 +18,14 @@ pub struct RemoteState {
     deferrals_left: Cell<u32>,
     /// The finality of the write that was last waited for, until more work is sent.
     latest_write: Cell<Option<Rc<Credit>>>,
+    /// How many jobs it has sent that were not deferred.
+    calls: Cell<u64>,
 }
 
 impl RemoteState {
     pub(super) fn new(is_coordinator: bool) -> RemoteState {
         let deferrals_left = Cell::new(if is_coordinator { MOST_DEFERRALS } else { 0 });
-        RemoteState { deferrals_left, latest_write: Cell::default() }
+        RemoteState { deferrals_left, latest_write: Cell::default(), calls: Cell::default() }
     }
 
     /// Returns what to give [`RemoteState::resume_deferring`].

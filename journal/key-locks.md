@@ -20,7 +20,7 @@ The planner's choice of `Update` only avoids upgrades. An insert or a delete tak
 | Where | The rule | Mutant |
 |---|---|---|
 | The lock table | A key's holders are in three lines, each of one mode | `key-exists`, `update-alone` |
-| Its queue | A holder passes a key's waiters. One that has only `Exists` passes just those that it conflicts with, or checks followed by additions would starve an update | |
+| Its queue | A holder passes a key's waiters. One that has only `Exists` does not pass one that waits only for other holders, or checks followed by additions would starve an update | |
 | Prepared slots | They leave out the locks of staged rows. A bit for each row now says which were `Update`. Restored as `Exclusive`, one would conflict with a prepared check. It cannot be worked out from the write, since a last agent may turn that into a delete | `implied-update`, `implied-exclusive` |
 | Loans | `LentToUpdate` goes with `Exists`, and shares a loan with `Lent`. A second run that deletes after all diverges | `key-exists-lent` |
 | Hot rows | A check really locks a row that is hot only with updates, so it needs no last agent. It gives that lock up if it then lends the row | |
@@ -46,4 +46,8 @@ It is weaker in one case: a change of a unique column that no foreign key refers
 Eight kinds of check against thirteen updates and five removals, in both orders (`sql/tests/engine/key_locks.rs`); failovers and last agents (`transaction/src/tests/key_locks.rs`); and the simulator, whose programs now use both modes.
 Each mutant above is caught. The checker's families have two new deeds, `RewriteParent` and `Adopt`.
 
-**Not yet run:** anything with real processes. That is the checker, the server's tests, the SQL files and the upgrade test, which alone shows that no new mode reaches a node of 0.3. Instructions were not counted.
+## Attack
+
+- **A cycle through the queue.** A check's holder did not pass an update that was itself only queued behind a delete, which waited for the check. Traces follow holders, so that lasted until a waiter yielded: 15 ms or more. It passes now.
+- Fourteen clients sent about 9,000 statements of 35 kinds, on five parents, while each of three nodes was killed in turn. They did so again while a cluster of 0.3 was rolled forward and finalized. There was no orphan, panic or unexpected error.
+- The checker passed with `--beside constraints,sequences,transfers`. Reading found nothing against loans, ranges or restored locks.

@@ -488,15 +488,19 @@ impl LockTable {
     }
 
     /// A request passes the waiters for anything that its owner holds, since they may be waiting
-    /// for it. An `Exists` lock passes only those that it conflicts with. It is granted past the
-    /// others, so they could starve.
+    /// for it. But an `Exists` lock is granted past those who wait only for the other holders, so it
+    /// gives no right to pass them, or they could starve.
     fn is_blocked(&self, target: &Target, request: &Request) -> bool {
         let held = || self.targets_of(request.owner.attempt);
         let waits_for_key = |(key, queue): (&Key, &Queue)| {
             let older = queue.waiters.iter().take_while(|it| it.owner < request.owner);
             let mut ahead = older.filter(|it| it.holds_up(request));
             if queue.mode_of(request.owner.attempt) == Some(LockMode::Exists) {
-                return ahead.any(|it| !it.mode.conflicts_with(LockMode::Exists))
+                let waits_for_others = |it: &Request| {
+                    !it.mode.conflicts_with(LockMode::Exists)
+                        && queue.holders.against(it.mode).any(|held| held.conflicts_with(it))
+                };
+                return ahead.any(waits_for_others)
                     && !held().any(|mine| matches!(mine, Target::Range(_)) && mine.contains(key));
             }
             ahead.next().is_some() && !held().any(|mine| mine.contains(key))

@@ -2,6 +2,7 @@
 
 use std::collections::{BTreeSet, VecDeque};
 
+use crate::archive::limit_backlogs;
 use crate::cluster::placement_driver::PlacementDriver;
 use crate::cluster::reports::Reports;
 use crate::context::{Common, Context};
@@ -243,6 +244,7 @@ impl Control<'_> {
             stays
         });
         self.release_vacated();
+        limit_backlogs(&mut self.cx, self.replicas);
         busy |= self.even_out();
         if self.summary_of(PartitionId::SYSTEM).is_some_and(|system| system.leads) {
             busy |= self

@@ -22,6 +22,8 @@ pub struct Config {
     pub is_put_back: bool,
     /// The log grows by at least this much between checkpoints.
     pub checkpoint_bytes: u64,
+    /// How many bytes of records the node's replicas may keep for an archive that is behind.
+    pub backlog_bytes: u64,
     /// How long an fsync can queue behind those of other nodes that share a healthy disk.
     pub disk_queue: Duration,
     /// How long a healthy node can wait for a CPU that it shares with other nodes.
@@ -59,6 +61,7 @@ impl Config {
             is_copy: false,
             is_put_back: false,
             checkpoint_bytes: 64 << 20,
+            backlog_bytes: 256 << 20,
             disk_queue: Duration::ZERO,
             cpu_queue: Duration::ZERO,
             chunk_bytes: 64 << 10,

@@ -20,12 +20,14 @@
 //! - `net`: packets, failure detection, relaying and aggregation.
 //! - `cluster`: the directory, membership, rebalancing and the cluster version.
 //! - `old_disks`: the guards against a disk that is old or copied.
+//! - `archive`: what the continuous archive is given.
 //! - `shard`: which state belongs to one thread, and which to the whole node.
 //!
 //! Nothing here does I/O, reads a clock or starts a thread. Time, packets and fsync completions are
 //! passed in; packets and log writes are polled out. A *turn* is one iteration of the caller's
 //! event loop. Timeouts affect liveness only, never safety.
 
+mod archive;
 mod clock;
 mod cluster;
 mod context;
@@ -43,6 +45,7 @@ mod shard;
 mod status;
 pub mod timeouts;
 
+pub use archive::Unarchived;
 pub use clock::Clock;
 pub use cluster::balancer::*;
 pub use cluster::member::*;
@@ -53,6 +56,8 @@ pub use epoch::recovery::{DiskState, RecoveryOutcome, decide_recovery};
 pub use epoch::{Epoch, EpochState};
 pub use ids::*;
 pub use io::*;
+pub use log::backlog::SharedRun;
+pub use log::genesis::Genesis;
 pub use log::history::History;
 pub use log::queue::LogQueue;
 pub use log::replay::Replay;

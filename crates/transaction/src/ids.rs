@@ -37,6 +37,9 @@ pub(crate) const EVENTS: Space = Space(11);
 pub(crate) const DOUBLING: Space = Space(12);
 /// The shares of counters that a partition holds, each followed by what has committed in it.
 pub(crate) const SHARES: Space = Space(13);
+/// In the catalog, the archive's setting. In a partition, the layer below has its mark here.
+/// Since cluster version 4.
+pub(crate) const ARCHIVE: Space = Space(14);
 
 /// One try at a transaction. Never reused.
 #[derive(Clone, Copy, Eq, Hash, Ord, PartialEq, PartialOrd, Deserialize, Serialize)]

@@ -14,6 +14,7 @@
 //! futures, but the [`Node`] polls them itself in a fixed order, so a run can be replayed exactly.
 
 mod ages;
+mod archive;
 mod bookkeeping;
 mod catalog;
 mod claims;
@@ -45,6 +46,7 @@ mod timeouts;
 mod txn;
 mod wire;
 
+pub use archive::{ArchiveMarks, Shipment, thin_out};
 pub use catalog::locks::{SchemaLocks, SchemaPriority};
 pub use catalog::read::Span;
 pub use catalog::{Catalog, CatalogVersion};

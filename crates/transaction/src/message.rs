@@ -413,6 +413,8 @@ pub(crate) enum Body {
     },
     /// Answered by a new generation; see `feed::ticket`. Since cluster version 4.
     Ticket,
+    /// The catalog's row for the archive, or none to stop it. Since cluster version 4.
+    SetArchive(Option<Bytes>),
 }
 
 /// An interactive transaction, passed from its gateway to the partition that is to commit it.

@@ -789,6 +789,7 @@ impl State {
             }
             primary.inherit_decisions(&mut self.replication);
             self.primaries.insert(Box::new(primary));
+            self.mark_if_new(partition);
         }
     }
 

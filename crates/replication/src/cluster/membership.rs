@@ -7,21 +7,21 @@
 //! The one that is listed keeps the name for as long as it answers. Peers turn the other away, and
 //! that one stops when it has reached its *rival*. Only the caller can dial an address to find out.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use crate::cluster::directory::{Delta, Founding, Summary};
 use crate::context::{Context, LocalRef};
 use crate::control::Control;
+use crate::log::genesis::founding_epochs;
 use crate::message::Message;
 use crate::net::packet::{Kind, Outbox, encode};
 use crate::old_disks::copies::Forks;
 use crate::shard::notices::Notice;
 use crate::timeouts::REFRESH;
 use crate::{
-    ClusterId, ClusterVersion, Epoch, EpochNumber, Hello, Host, Lsn, Member, MemberState, NodeId,
-    Packet, PartitionId, Peer, Profile, RecordId, Refusal, Replication, Time, active_machines,
-    first_placements, roles_needed,
+    ClusterId, ClusterVersion, EpochNumber, Hello, Member, MemberState, NodeId, Packet, Peer,
+    Profile, Refusal, Replication, Time, active_machines, roles_needed,
 };
 
 /// How many directory items a node hands out in a tick. Joiners that are turned away ask again, by
@@ -211,20 +211,8 @@ impl Control<'_> {
         let version = releases().map(|it| it.latest).min().expect("this node is a member");
         releases().try_for_each(|release| release.check(version))?;
         self.adopt_version(version);
-        let by_id: BTreeMap<NodeId, &Member> =
-            members.iter().map(|m| (m.profile.id(), m)).collect();
-        let hosts: Vec<Host> = by_id.values().map(|member| member.profile.host()).collect();
-        let peer = |node| Peer { node, incarnation: by_id[&node].incarnation };
-        let number = EpochNumber(1);
-        let epochs = first_placements(&hosts, partitions.max(1)).into_iter().map(|at| Epoch {
-            number,
-            primary: peer(at.primary),
-            backup: at.backup.map(peer),
-            arbiter: at.arbiter.map(peer),
-            inherits: RecordId { epoch: number, lsn: Lsn(0) },
-        });
-        let replicated = (0..).map(PartitionId).zip(epochs).collect();
-        let founders: Vec<NodeId> = by_id.into_keys().collect();
+        let replicated = founding_epochs(&members, partitions.max(1), EpochNumber(1));
+        let founders = BTreeSet::from_iter(members.iter().map(|member| member.profile.id()));
         let cluster = Some(ClusterId(self.cx.rng.u64(1..)));
         let founding = Founding { partitions: partitions.max(1), nodes: founders.len() as u32 };
         self.on_delta(Delta { cluster, founding, members, replicated });

@@ -9,6 +9,7 @@
 
 use shardline_store::Rows;
 
+use super::backlog::{Backlog, is_marked};
 use super::run::RecordRun;
 use super::tail::Tail;
 use crate::{EpochNumber, Lsn, RecordId};
@@ -33,13 +34,15 @@ pub struct History {
     /// epoch, logged or sent.
     tip: RecordId,
     tail: Tail,
+    /// It ends with the base, unless it is empty.
+    pub(crate) backlog: Backlog,
 }
 
 impl History {
     /// A replica that starts after a record known to be at or below the commit point.
     pub fn new(base: RecordId, rows: Option<Rows>) -> History {
-        let tail = Tail::default();
-        History { rows, base, commit_point: base.lsn, applied: base.lsn, tip: base, tail }
+        let (tail, backlog) = Default::default();
+        History { rows, base, commit_point: base.lsn, applied: base.lsn, tip: base, tail, backlog }
     }
 
     /// A follower's lack its latest records.
@@ -62,6 +65,15 @@ impl History {
     /// Whether the tail has become a burden on memory, and on whoever must go through it.
     pub fn has_long_tail(&self) -> bool {
         self.tail_bytes() > LONG_TAIL_BYTES.max(self.bytes() / 16)
+    }
+
+    /// Whether the backlog is too much for a checkpoint to log in one turn.
+    pub(crate) fn has_long_backlog(&self) -> bool {
+        self.backlog.bytes() > LONG_TAIL_BYTES
+    }
+
+    pub(crate) fn trim_backlog(&mut self) {
+        self.rows.iter().for_each(|rows| self.backlog.trim(rows));
     }
 
     pub fn base(&self) -> RecordId {
@@ -109,7 +121,24 @@ impl History {
     /// The next run after one of its records, and where that ends. It is empty only at the tip, and
     /// stops once it has passed `room` bytes.
     pub(crate) fn run_after(&self, after: RecordId, room: usize) -> (RecordRun<'_>, RecordId) {
-        let indexes = self.count_through(after.lsn)..self.count_through(self.tip.lsn);
+        self.run_between(after, self.tip.lsn, room)
+    }
+
+    /// All the runs from one of its records up to an LSN, each with where it ends.
+    pub(crate) fn runs_between(
+        &self,
+        after: RecordId,
+        through: Lsn,
+    ) -> impl Iterator<Item = (RecordRun<'_>, RecordId)> {
+        let next = move |at: RecordId| {
+            (at.lsn < through).then(|| self.run_between(at, through, usize::MAX))
+        };
+        std::iter::successors(next(after), move |&(_, end)| next(end))
+    }
+
+    #[inline]
+    fn run_between(&self, after: RecordId, through: Lsn, room: usize) -> (RecordRun<'_>, RecordId) {
+        let indexes = self.count_through(after.lsn)..self.count_through(through);
         let (epoch, (count, records)) = match indexes.is_empty() {
             true => (after.epoch, (0, &[][..])),
             false => (self.tail.epoch(indexes.start), self.tail.run(indexes, room)),
@@ -242,9 +271,21 @@ impl History {
         if lsn > self.base.lsn {
             self.apply_committed();
             let base = self.id_at(lsn).expect("the commit point is in the tail");
+            if self.backlog.bytes() > 0 || self.rows.as_ref().is_some_and(is_marked) {
+                self.add_to_backlog(lsn);
+            }
             self.tail.drop_front(self.count_through(lsn));
             self.base = base;
         }
+    }
+
+    #[inline(never)]
+    fn add_to_backlog(&mut self, through: Lsn) {
+        let mut backlog = std::mem::take(&mut self.backlog);
+        for (run, end) in self.runs_between(self.base, through) {
+            backlog.push(run, end, self.rows());
+        }
+        self.backlog = backlog;
     }
 
     /// Frees the buffers that only a busy partition needs.

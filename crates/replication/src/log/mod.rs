@@ -1,7 +1,9 @@
 //! The node's write-ahead log, shared by all its replicas. It is the only file: checkpoints go into
 //! it too. A write is the cluster version, in two bytes, and then entries.
 
+pub(crate) mod backlog;
 pub(crate) mod checkpoint;
+pub(crate) mod genesis;
 pub(crate) mod history;
 pub(crate) mod queue;
 pub(crate) mod replay;
@@ -55,6 +57,8 @@ pub(crate) enum Entry<'a> {
     Ancestors(VecDeque<(PartitionId, Ancestor)>),
     /// Since cluster version 4, in place of `Records`.
     Run(PartitionId, #[serde(borrow)] RecordRun<'a>),
+    /// Since cluster version 4. Follows a `Reopen`: earlier records, up to this one, that the archive lacks.
+    Backlog(PartitionId, #[serde(borrow)] RecordRun<'a>, RecordId),
 }
 
 /// Gathers the entries of a shard's turn into one write, and knows which of its writes are fsynced.

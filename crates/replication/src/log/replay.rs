@@ -138,6 +138,7 @@ impl Replay {
             | Entry::Reopen(partition, _)
             | Entry::Records(partition, _)
             | Entry::Run(partition, _)
+            | Entry::Backlog(partition, ..)
             | Entry::Chunk(partition, _)
             | Entry::Drop(partition) => partition,
         };
@@ -173,6 +174,15 @@ impl Recovered {
                 runs.try_for_each_run(|run| self.follow(run)).ok_or(Malformed)?
             }
             Entry::Run(_, run) => self.follow(run).ok_or(Malformed)?,
+            Entry::Backlog(_, run, through) => {
+                // One that was opened before this checkpoint has these records already.
+                if let Some(history) = self.history.as_mut().filter(|it| !it.is_complete())
+                    && through <= history.base()
+                    && history.backlog.runs_after(run.after).next().is_none()
+                {
+                    history.backlog.push(run, through, None);
+                }
+            }
             Entry::Chunk(_, chunk) => {
                 if let Some(history) = &mut self.history {
                     self.receiver.take(&chunk, history);
@@ -187,7 +197,12 @@ impl Recovered {
     }
 
     fn follow(&mut self, run: RecordRun) -> Option<()> {
-        self.history.as_mut().map_or(Some(()), |history| history.follow(run).map(drop))
+        let Some(history) = &mut self.history else { return Some(()) };
+        // If the archive has long been away, the log has more of these than the memory has room for.
+        if history.has_long_backlog() && history.backlog.bytes() > history.bytes() / 8 {
+            history.backlog = Default::default();
+        }
+        history.follow(run).map(drop)
     }
 
     /// This node may have promised the first epoch without a lost node, and never got its records.

@@ -50,6 +50,8 @@ pub(crate) struct Replica {
     /// The offset from which the log fully describes this replica.
     pub redo_point: RedoPoint,
     pub leader: Option<primary::Leader>,
+    /// Whether it has led since the archive last took all its records.
+    pub owes_archive: bool,
     following: Option<follower::Following>,
     proposal: Option<failover::Proposal>,
     absentee: Option<readmission::Absentee>,
@@ -79,6 +81,7 @@ impl Replica {
             receiver: SnapshotReceiver::default(),
             redo_point: cx.log.redo_point(),
             leader: None,
+            owes_archive: false,
             following: None,
             proposal: None,
             absentee: None,
@@ -294,7 +297,18 @@ impl Replica {
         let commit_point = history.commit_point();
         cx.log.append(&Entry::Reopen(self.partition, commit_point));
         cx.log.append_tail(self.partition, history, commit_point);
+        if !history.has_long_backlog() {
+            for run in history.backlog.runs_after(RecordId::default()) {
+                cx.log.append(&Entry::Backlog(self.partition, run.borrowed(), run.through));
+            }
+        }
         Some(SnapshotReader::new(cx.rng.u64(..), history.pin(commit_point)?))
+    }
+
+    /// The last record that it knows to be in the log of every later primary.
+    pub fn durable(&self) -> Option<RecordId> {
+        let committed = self.history.as_ref()?.commit_point();
+        Some(self.leader.as_ref().map_or(committed, |leader| leader.durable.max(committed)))
     }
 
     /// Whether it is a primary that is not about to hand over.

@@ -305,6 +305,7 @@ impl Replica {
             leader.retain_until = cx.now + ABSENCE * 3 / 2;
         }
         cx.count("epoch_started");
+        self.owes_archive = true;
         leader.epoch = epoch;
         (leader.backup, leader.learner) = (epoch.backup.map(Follower::new), None);
         leader.round_sent_at = Time::default();

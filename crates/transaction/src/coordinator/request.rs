@@ -47,6 +47,7 @@ enum Job<'a> {
     Engine(&'a [u8]),
     RepairCatalog,
     Split(PartitionId),
+    SetArchive(&'a Option<Bytes>),
 }
 
 impl Shared {
@@ -222,6 +223,9 @@ impl RequestContext {
             (Saved::Nothing, Body::Split(child)) => {
                 Box::pin(self.run_job(Job::Split(child))).await?
             }
+            (Saved::Nothing, Body::SetArchive(row)) => {
+                Box::pin(self.run_job(Job::SetArchive(&row))).await?
+            }
             (Saved::Nothing, Body::Commit(handoff)) => {
                 Box::pin(self.commit_interactive(*handoff)).await?
             }
@@ -349,6 +353,7 @@ impl RequestContext {
             }
             Job::RepairCatalog => Box::pin(txn.repair_catalog()).await,
             Job::Split(child) => Box::pin(txn.split(child)).await,
+            Job::SetArchive(row) => Box::pin(txn.set_archive(row.as_ref())).await,
         };
         let result = match result {
             Ok(reply) => Ok(reply),

@@ -114,7 +114,7 @@ impl Clock {
 }
 
 impl State {
-    pub(super) fn physical_time(&self) -> Timestamp {
+    pub fn physical_time(&self) -> Timestamp {
         let wall = self.feed.wall_offset.map(|offset| self.now().0.wrapping_add(offset));
         Timestamp::from_micros(wall.unwrap_or(self.age_clock()))
     }

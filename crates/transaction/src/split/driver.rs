@@ -33,6 +33,12 @@ impl State {
         }
     }
 
+    /// With those of a doubling that the system partition has only logged, if that is on this shard.
+    pub fn partitions_logged(&self) -> u32 {
+        let logged = self.unfinished_doubling().map(|it| 2 * it.first.0);
+        logged.unwrap_or(self.replication.partition_count())
+    }
+
     /// Size goes by this node's median, since no split would help a partition that one key has filled.
     fn wants_more_partitions(&self) -> bool {
         let size = |rows: &Rows| {

@@ -1,0 +1,96 @@
+//! Committed records that a replica has no more use for, but that the archive may still lack.
+//!
+//! A partition is archived while it has a *mark*: a row in which its primary notes how far the archive
+//! has got. Being a row, that reaches the backup, a learner and a replay by no means of its own, so
+//! whichever replica leads next has kept the records after it.
+
+use std::collections::VecDeque;
+use std::sync::Arc;
+
+use shardline_store::{Rows, Space};
+
+use super::run::RecordRun;
+use crate::{Lsn, RecordId};
+
+/// Has the mark, under the empty key: the last archived record's id, and then the shipper's own notes.
+/// Since cluster version 4.
+pub(crate) const MARK: Space = Space(14);
+const RUN_BYTES: usize = 16 << 10;
+
+#[inline]
+pub(crate) fn is_marked(rows: &Rows) -> bool {
+    rows.spaces().find(|&space| space >= MARK) == Some(MARK)
+}
+
+pub(crate) fn mark_in(rows: &Rows) -> Option<(RecordId, &[u8])> {
+    postcard::take_from_bytes(rows.get(MARK, &[])?).ok()
+}
+
+/// Consecutive records of one epoch, which another thread can be given without a copy.
+#[derive(Clone)]
+pub struct SharedRun {
+    pub after: RecordId,
+    pub through: RecordId,
+    records: Arc<Vec<u8>>,
+}
+
+impl SharedRun {
+    pub(crate) fn copy(run: RecordRun, through: RecordId) -> SharedRun {
+        SharedRun { after: run.after, through, records: Arc::new(run.records.to_vec()) }
+    }
+
+    pub(crate) fn borrowed(&self) -> RecordRun<'_> {
+        RecordRun::new(self.after, self.through.epoch, self.through.lsn, &self.records)
+    }
+
+    pub(crate) fn bytes(&self) -> usize {
+        self.records.len()
+    }
+
+    pub fn records(&self) -> impl Iterator<Item = (RecordId, &[u8])> {
+        let lsns = (self.after.lsn.0 + 1..).map(Lsn);
+        self.borrowed().iter().zip(lsns).map(|((epoch, it), lsn)| (RecordId { epoch, lsn }, it))
+    }
+}
+
+#[derive(Clone, Default)]
+pub(crate) struct Backlog {
+    runs: VecDeque<SharedRun>,
+    bytes: usize,
+}
+
+impl Backlog {
+    pub fn bytes(&self) -> u64 {
+        self.bytes as u64
+    }
+
+    pub fn runs_after(&self, after: RecordId) -> impl Iterator<Item = &SharedRun> {
+        self.runs.range(self.runs.partition_point(|run| run.through <= after)..)
+    }
+
+    /// `rows` are the replica's.
+    pub fn push(&mut self, run: RecordRun, through: RecordId, rows: Option<&Rows>) {
+        self.bytes += run.records.len();
+        if let Some(last) = self.runs.back_mut()
+            && (last.through, last.through.epoch) == (run.after, run.epoch)
+            && last.bytes() + run.records.len() <= RUN_BYTES
+            && let Some(records) = Arc::get_mut(&mut last.records)
+        {
+            records.reserve_exact(RUN_BYTES - records.len());
+            records.extend_from_slice(run.records);
+            last.through = through;
+        } else {
+            self.runs.push_back(SharedRun::copy(run, through));
+            rows.into_iter().for_each(|rows| self.trim(rows));
+        }
+    }
+
+    /// Frees what the mark in these rows says is archived, or everything if they have none.
+    pub fn trim(&mut self, rows: &Rows) {
+        let archived = mark_in(rows).map(|(archived, _)| archived);
+        let is_needless = |run: &mut SharedRun| archived.is_none_or(|it| run.through <= it);
+        while let Some(run) = self.runs.pop_front_if(is_needless) {
+            self.bytes -= run.bytes();
+        }
+    }
+}

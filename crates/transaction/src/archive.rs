@@ -1,0 +1,155 @@
+//! This layer's part in continuous archiving: the setting, the time, and how many partitions there are.
+//!
+//! The setting is a row of the catalog, so every node has it, whenever it joins or starts. It names its
+//! cluster, or a restored or copied one would write to its original's archive.
+
+use std::collections::BTreeMap;
+
+use shardline_replication::{Barrier, ClusterId, PartitionId, RecordId, Unarchived};
+use shardline_store::{Batch, Rows, Space, Tree};
+
+use crate::bookkeeping::prepared::StoredBranches;
+use crate::ids::ARCHIVE;
+use crate::locks::Target;
+use crate::message::{Body, Bytes, encode};
+use crate::split::copy::SHADOWS;
+use crate::state::State;
+use crate::timeouts::{FAILOVER, TICK};
+use crate::{CatalogVersion, Client, FIRST_ENGINE_SPACE, Failure, Halt, Mode, Txn};
+
+/// For some partitions, the last record that is archived, and the shipper's notes for its successor.
+pub type ArchiveMarks = BTreeMap<PartitionId, (RecordId, Vec<u8>)>;
+
+/// What one shard has for the archive.
+pub struct Shipment {
+    /// The time of day, as it was given to [`crate::Node::set_wall_clock`], and the clock just then.
+    pub wall_micros: u64,
+    pub clock: u64,
+    pub partitions: Vec<Unarchived>,
+    /// If the system partition is among them: up to its last record, there were no more than so many.
+    pub partition_count: u32,
+}
+
+/// Drops a partition's rows in the tables that are not wanted, but for those that recovery may need.
+pub fn thin_out(all: Rows, is_wanted: impl Fn(Space) -> bool) -> Rows {
+    let (mut rows, mut locked) = (all.clone(), Batch::new());
+    let tables = all.spaces().filter(|&space| space > FIRST_ENGINE_SPACE);
+    let unwanted = tables.filter(|space| !is_wanted(Space(space.0 & !SHADOWS)));
+    unwanted.for_each(|space| rows.set_tree(space, Tree::new()));
+    // A prepared branch may add to a row as it commits.
+    for (target, ..) in StoredBranches::all(&all).flat_map(|(_, branch)| branch.locks) {
+        let space = target.start().space();
+        match target {
+            Target::Range(_) => rows.set_tree(space, all.tree(space).clone()),
+            Target::Key(key) => all
+                .get(space, key.bytes())
+                .iter()
+                .for_each(|row| locked.put(space, key.bytes(), row)),
+        }
+    }
+    rows.apply(locked.as_bytes());
+    rows
+}
+
+impl Client {
+    /// By the latest catalog that this shard has seen.
+    pub fn archive_setting(&self) -> (CatalogVersion, Option<Vec<u8>>) {
+        let state = self.0.state();
+        (state.catalogs.latest.version, state.archive_setting())
+    }
+
+    /// The cluster must be at version 4 or later.
+    pub async fn set_archive(&self, setting: Option<Vec<u8>>) -> Result<(), Failure> {
+        let row = setting.map(|it| Bytes(encode(&(ClusterId(self.cluster_id()), it))));
+        self.0.request(PartitionId::SYSTEM, Body::SetArchive(row)).await.map(drop)
+    }
+
+    /// Marks this shard's partitions, closes their clocks, and returns about `room` bytes of their
+    /// durable records. It does not wait long for one that cannot commit.
+    pub async fn next_shipment(&self, marks: &ArchiveMarks, room: usize) -> Shipment {
+        let (closings, wall_micros, clock, deadline) = {
+            let state = &mut *self.0.state();
+            state.take_events();
+            state.advance_clock();
+            let (wall_micros, clock) = (state.physical_time().micros(), state.clock.get().0);
+            (state.close_for_archive(marks), wall_micros, clock, state.now() + FAILOVER / 4)
+        };
+        let is_waiting = |state: &State| {
+            let has_passed = |&(it, barrier): &_| state.replication.has_passed(it, barrier);
+            state.now() < deadline && !closings.iter().all(has_passed)
+        };
+        while is_waiting(&self.0.state()) {
+            self.sleep(TICK).await;
+        }
+        let state = &mut *self.0.state();
+        let archived = |partition| marks.get(&partition).map(|it| it.0).unwrap_or_default();
+        let partitions = state.replication.take_unarchived(archived, room);
+        Shipment { wall_micros, clock, partitions, partition_count: state.partitions_logged() }
+    }
+
+    pub fn pin_for_archive(&self, partition: PartitionId) -> Option<(RecordId, Rows)> {
+        self.0.state().replication.pin_durable(partition)
+    }
+
+    /// Takes the mark off each of this shard's partitions whose own catalog has no archive.
+    pub fn release_archive_marks(&self) {
+        let state = &mut *self.0.state();
+        state.take_events();
+        let latest = state.catalogs.latest.version;
+        let current = state.mapped_primaries().filter(|it| it.catalog.version == latest);
+        let marked = current.map(|it| it.partition).filter(|&it| state.replication.is_archived(it));
+        let marked = Vec::from_iter(marked);
+        if !marked.is_empty() && state.archive_setting().is_none() {
+            marked.into_iter().for_each(|it| state.replication.stop_archiving(it));
+            state.nudge();
+        }
+    }
+
+    /// How many partitions the cluster began with.
+    pub fn founding_partitions(&self) -> u32 {
+        self.0.state().replication.founding_partitions()
+    }
+}
+
+impl State {
+    fn archive_setting(&self) -> Option<Vec<u8>> {
+        let row = self.catalogs.latest.rows.get(ARCHIVE, &[])?;
+        let (cluster, setting) = postcard::from_bytes(row).ok()?;
+        (self.replication.hello().cluster == Some(cluster)).then_some(setting)
+    }
+
+    fn close_for_archive(&mut self, marks: &ArchiveMarks) -> Vec<(PartitionId, Barrier)> {
+        self.nudge();
+        let replication = &mut self.replication;
+        let close = |&partition: &PartitionId| {
+            match marks.get(&partition) {
+                Some((through, notes)) => replication.mark_archived(partition, *through, notes),
+                None if replication.is_archived(partition) => {}
+                None => replication.mark_archived(partition, RecordId::default(), &[]),
+            }
+            (partition, replication.close_clock(partition).1)
+        };
+        self.primaries.keys().map(close).collect()
+    }
+
+    /// As a term begins. A new partition must keep its records from the first, or the cluster could
+    /// not be restored to the time between its birth and its first base.
+    pub fn mark_if_new(&mut self, partition: PartitionId) {
+        if !self.replication.is_archived(partition) && self.archive_setting().is_some() {
+            self.replication.mark_archived(partition, RecordId::default(), &[]);
+        }
+    }
+}
+
+impl Txn {
+    pub(crate) async fn set_archive(&self, row: Option<&Bytes>) -> Result<Vec<u8>, Halt> {
+        self.lock_reference_rows(ARCHIVE, &[&[]], Mode::Exclusive).await?;
+        let mut change = Batch::new();
+        match row {
+            Some(Bytes(row)) => change.put(ARCHIVE, &[], row),
+            None => change.delete(ARCHIVE, &[]),
+        }
+        self.change_reference_rows(change)?;
+        Ok(Vec::new())
+    }
+}

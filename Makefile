@@ -15,7 +15,7 @@ TESTS   := --workspace --locked
 SIDE_BY_SIDE := --no-print-directory --keep-going --output-sync=recurse
 
 .PHONY: build build-quick package demo stop test prepare-tests build-tests nextest clients applications previous-release \
-    test-checker test-applications test-upgrade test-known-issues test-training test-faults test-promises \
+    test-checker test-s3 test-applications test-upgrade test-known-issues test-training test-faults test-promises \
     simulate simulate-scale simulate-faults fuzz build-checker build-bill count test-count lint packages
 
 # The fastest binary, for releases and benchmarks. It is compiled twice, the second time with a profile.
@@ -129,6 +129,11 @@ test-applications: applications
 
 applications:
 	crates/server/tests/applications/install
+
+# The continuous archive, in a real S3-compatible server.
+test-s3: packages
+	minio=$$(scripts/minio) && MINIO=$$minio \
+	    scripts/nextest run $(TESTS) --test cluster --run-ignored only -E 'test(/^archive::s3::/)' $(ARGS)
 
 # Builds the previous release from its commit, and rolls a loaded cluster to this one and back.
 test-upgrade: packages

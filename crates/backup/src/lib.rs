@@ -6,9 +6,14 @@
 //!
 //! Both first make the schema in a node of their own (`rehearsal`). What cannot be made there is
 //! named and left out, and the command fails, but only once it has done all the rest.
+//!
+//! A continuous archive is written and restored by the nodes themselves. Here it is only checked
+//! (`instant`), or one table is taken from it (`rescue`).
 
 mod archive;
+mod instant;
 mod rehearsal;
+mod rescue;
 mod restore;
 mod save;
 
@@ -16,10 +21,12 @@ use std::path::PathBuf;
 
 use anyhow::{Result, ensure};
 use indicatif::{ProgressBar, ProgressStyle};
-use shardline_client::{Cluster, Target};
+use shardline_client::{Cluster, RetryingConnection, Target};
 
 use crate::archive::Archive;
+pub use crate::instant::Instant;
 use crate::rehearsal::Extent;
+pub use crate::rescue::rescue;
 
 /// The database that every cluster has, and whose backup holds all the others.
 const FIRST_DATABASE: &str = "shardline";
@@ -48,23 +55,24 @@ const OLD_PATH: &str = "SET LOCAL search_path = public;";
 #[command(mut_arg("database", only_if_asked))]
 pub struct BackupArgs {
     #[command(flatten)]
-    target: Target,
-    /// The directory to write, which must not exist yet
-    #[arg(long, value_name = "DIR")]
-    to: PathBuf,
+    pub target: Target,
+    /// The directory to write, which must not exist yet. With --continuous: one that all nodes
+    /// share, or s3://BUCKET/PREFIX
+    #[arg(long, value_name = "PLACE")]
+    pub to: PathBuf,
 }
 
 #[derive(Debug, clap::Args)]
 #[command(mut_arg("database", only_if_asked))]
 pub struct RestoreArgs {
     #[command(flatten)]
-    target: Target,
-    /// The directory that `shardline backup` wrote
-    #[arg(long, value_name = "DIR")]
-    from: PathBuf,
+    pub target: Target,
+    /// Where `shardline backup` wrote
+    #[arg(long, value_name = "PLACE")]
+    pub from: PathBuf,
     /// Only check that the backup is whole; connect to nothing
     #[arg(long)]
-    check: bool,
+    pub check: bool,
 }
 
 /// A `PGDATABASE` that was set for psql must not narrow a backup.
@@ -98,6 +106,23 @@ pub fn restore(args: RestoreArgs) -> Result<()> {
     Ok(())
 }
 
+/// Where the cluster's members take an operator's orders.
+pub fn http_addresses(target: &Target) -> Result<Vec<String>> {
+    let cluster = connect(target, "")?;
+    ensure!(cluster.database() == FIRST_DATABASE, "an archive is of all a cluster's databases");
+    block_on(async {
+        let mut server = RetryingConnection::connect(&cluster, 0).await?;
+        let present = "SELECT http_address FROM shardline_nodes WHERE primaries + backups > 0";
+        Ok(server.query(present).await?.concat())
+    })
+}
+
+/// Fails unless the whole cluster is as a new one.
+pub fn require_empty(target: &Target) -> Result<()> {
+    let cluster = connect(target, "")?;
+    block_on(restore::check_empty(&cluster.with_database(FIRST_DATABASE), true))
+}
+
 fn connect(target: &Target, search_path: &str) -> Result<Cluster> {
     let cluster = Cluster::new(target)?;
     let own = [("session_authorization", cluster.user()), ("search_path", search_path)];
@@ -126,7 +151,7 @@ fn block_on<T>(work: impl Future<Output = Result<T>>) -> Result<T> {
 }
 
 /// Shown only on a terminal, and cleared when dropped.
-fn progress(doing: &'static str, steps: u64) -> ProgressBar {
+pub fn progress(doing: &'static str, steps: u64) -> ProgressBar {
     let style = ProgressStyle::with_template("{prefix} {msg} {wide_bar} {percent}%, {eta} left");
     ProgressBar::new(steps).with_prefix(doing).with_style(style.expect("the template is valid"))
 }

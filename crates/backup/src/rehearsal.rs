@@ -15,8 +15,10 @@ use anyhow::{Context as _, Result, anyhow, bail, ensure};
 use shardline_sql::{
     Control, CopyPiece, Reply, Script, Session, Sessions, Settings, SqlEngine, Statement,
 };
-use shardline_transaction::replication::{Config, Incarnation, Profile, Replay, Status, Time};
-use shardline_transaction::{Failure, Interactive, Node};
+use shardline_transaction::replication::{
+    Config, Incarnation, Member, MemberState, Profile, Replay, Status, Time,
+};
+use shardline_transaction::{Client, Failure, Interactive, Node};
 use shardline_value::copy::Decoder;
 use shardline_value::{Context, Value, quote_literal};
 
@@ -40,7 +42,7 @@ pub enum Extent {
 
 /// Takes out of the archive the statements that would fail, and names all that cannot be restored.
 pub fn rehearse(archive: &mut Archive, extent: Extent) -> Result<Vec<String>> {
-    let (stage, mut flaws) = (Stage::new(extent)?, Vec::new());
+    let (stage, mut flaws) = (Stage::new(Replay::default(), extent)?, Vec::new());
     let manifest = &archive.manifest;
     let has_roles = manifest.is_of_cluster() || manifest.only.is_some();
     for role in &manifest.roles {
@@ -50,7 +52,7 @@ pub fn rehearse(archive: &mut Archive, extent: Extent) -> Result<Vec<String>> {
     Ok(flaws)
 }
 
-struct Stage {
+pub struct Stage {
     engine: SqlEngine,
     node: Node,
     _sessions: Rc<Sessions>,
@@ -59,19 +61,48 @@ struct Stage {
 }
 
 impl Stage {
-    fn new(extent: Extent) -> Result<Stage> {
-        let (engine, began) = (SqlEngine::new(), Instant::now());
+    /// Its node, as of an earlier start.
+    pub fn member() -> Member {
         let profile = Profile { name: "rehearsal".into(), ..Profile::default() };
+        Member { version: 1, state: MemberState::Active, incarnation: Incarnation(2), profile }
+    }
+
+    /// From the log of a cluster with only that member.
+    pub fn recover(log: Replay) -> Result<Stage> {
+        let stage = Stage::new(log, Extent::Schema)?;
+        // A change of the catalog that was in doubt has then been settled.
+        while stage.client().settled_catalog().is_none() {
+            std::thread::sleep(stage.turn());
+        }
+        Ok(stage)
+    }
+
+    fn new(log: Replay, extent: Extent) -> Result<Stage> {
+        let (engine, began) = (SqlEngine::new(), Instant::now());
+        let profile = Stage::member().profile;
         let config = Config { split_bytes: None, ..Config::new(profile, Incarnation(1)) };
         let config = Config { checkpoint_bytes: 1 << 40, ..config };
-        let node = Node::new(config, Replay::default(), Rc::new(engine.clone()), Time(0));
-        node.bootstrap(1).map_err(|refusal| anyhow!("could not start a node: {refusal:?}"))?;
+        let node = Node::new(config, log, Rc::new(engine.clone()), Time(0));
+        if node.hello().cluster.is_none() {
+            node.bootstrap(1).map_err(|refusal| anyhow!("could not start a node: {refusal:?}"))?;
+        }
         let _sessions = Sessions::start(&engine, node.client(), Default::default(), drop);
         let stage = Stage { engine, node, _sessions, began, extent };
         while !Status::problems(&[stage.node.status()]).is_empty() {
             stage.turn();
         }
         Ok(stage)
+    }
+
+    pub fn client(&self) -> Client {
+        self.node.client()
+    }
+
+    pub fn enter(&self, database: &str) -> Result<Settings> {
+        let catalog = self.wait(self.client().fresh_catalog()).map_err(|it| anyhow!("{it:?}"))?;
+        let mut settings = Settings::default();
+        self.engine.enter(&catalog, &mut settings, database)?;
+        Ok(settings)
     }
 
     fn rehearse(
@@ -81,8 +112,7 @@ impl Stage {
         has_roles: bool,
         flaws: &mut Vec<String>,
     ) -> Result<()> {
-        let (manifest, mut settings) = (&mut archive.manifest, Settings::default());
-        self.engine.enter(&self.node.client().catalog(), &mut settings, database)?;
+        let (manifest, mut settings) = (&mut archive.manifest, self.enter(database)?);
         flaws.extend(manifest.unread.iter().cloned());
         upgrade(manifest);
         if !has_roles {
@@ -200,7 +230,7 @@ impl Stage {
     }
 
     /// As one transaction.
-    fn run(&self, settings: &Settings, statements: &[&str]) -> Result<Reply> {
+    pub fn run(&self, settings: &Settings, statements: &[&str]) -> Result<Reply> {
         let mut script = new_script(settings);
         for sql in statements {
             // Each holds text that some role has written, and must not run into the one after it.

@@ -15,20 +15,20 @@ use shardline_client::{Cluster, Failure, RetryingConnection};
 use crate::archive::{Archive, Table};
 use crate::{FIRST_DATABASE, flaw};
 
-const BATCH_BYTES: usize = 512 << 10;
+pub const BATCH_BYTES: usize = 512 << 10;
 /// How many of a table's rows may be refused one by one, before whole batches are given up.
 const MOST_REFUSALS: usize = 100;
 /// A role's check may run for this long, and for ten times as long as all the rows took to load.
 const LEAST_PATIENCE: Duration = Duration::from_secs(10);
 
 /// A table in which each transaction of a restore leaves its number, so that none commits twice.
-struct Steps {
-    namespace: String,
+pub struct Steps {
+    pub namespace: String,
     count: Cell<u64>,
 }
 
 impl Steps {
-    async fn create(server: &mut RetryingConnection) -> Result<Steps> {
+    pub async fn create(server: &mut RetryingConnection) -> Result<Steps> {
         let namespace =
             format!("shardline_restore_{}", std::time::UNIX_EPOCH.elapsed()?.as_nanos());
         let create = format!(
@@ -39,12 +39,12 @@ impl Steps {
         Ok(Steps { namespace, count: Cell::new(0) })
     }
 
-    fn next_marker(&self) -> String {
+    pub fn next_marker(&self) -> String {
         self.count.update(|count| count + 1);
         format!("INSERT INTO {}.steps VALUES ({})", self.namespace, self.count.get())
     }
 
-    fn removal(&self) -> String {
+    pub fn removal(&self) -> String {
         format!("DROP SCHEMA IF EXISTS {} CASCADE", self.namespace)
     }
 }
@@ -61,7 +61,7 @@ pub async fn restore(cluster: &Cluster, archive: &Archive) -> Result<Vec<String>
 }
 
 /// A new cluster has nothing that a dump would create, but perhaps a role for the operator.
-async fn check_empty(cluster: &Cluster, is_whole: bool) -> Result<()> {
+pub async fn check_empty(cluster: &Cluster, is_whole: bool) -> Result<()> {
     let mut server = RetryingConnection::connect(cluster, 0).await?;
     let dump = server.query("SELECT step, sql FROM shardline_dump").await?;
     let steps =

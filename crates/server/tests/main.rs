@@ -8,6 +8,7 @@ mod wire;
 mod access;
 mod anomalies;
 mod applications;
+mod archive;
 mod backup;
 mod bad_clients;
 mod bench;

@@ -22,10 +22,10 @@ enum Command {
     Certs(certs::Args),
     /// Drives a cluster with Kestrel's payments or another workload, and checks the results.
     Bench(Box<shardline_bench::Args>),
-    /// Writes one consistent copy of a whole cluster, while it goes on serving.
-    Backup(shardline_backup::BackupArgs),
-    /// Loads a backup into an empty cluster of any size.
-    Restore(shardline_backup::RestoreArgs),
+    /// Writes one consistent copy of a cluster while it serves, or has it keep a continuous archive.
+    Backup(cluster::Backup),
+    /// Loads a backup, or any instant of an archive, into an empty cluster of any size.
+    Restore(cluster::Restore),
 }
 
 pub fn run() -> anyhow::Result<ExitCode> {
@@ -34,7 +34,7 @@ pub fn run() -> anyhow::Result<ExitCode> {
         Command::Cluster(command) => cluster::run(command).map(|()| ExitCode::SUCCESS),
         Command::Certs(args) => certs::run(args).map(|()| ExitCode::SUCCESS),
         Command::Bench(args) => shardline_bench::run(*args),
-        Command::Backup(args) => shardline_backup::backup(args).map(|()| ExitCode::SUCCESS),
-        Command::Restore(args) => shardline_backup::restore(args).map(|()| ExitCode::SUCCESS),
+        Command::Backup(args) => cluster::backup(args).map(|()| ExitCode::SUCCESS),
+        Command::Restore(args) => cluster::restore(args).map(|()| ExitCode::SUCCESS),
     }
 }

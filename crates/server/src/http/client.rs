@@ -4,6 +4,7 @@ use std::path::Path;
 use std::time::Duration;
 
 use anyhow::{Context, Result, anyhow, bail};
+use serde::Serialize;
 use serde::de::DeserializeOwned;
 use shardline_replication::Status;
 use ureq::http::Response;
@@ -75,12 +76,22 @@ impl Api {
 
     /// Returns the node's answer.
     pub fn order_within(&self, address: &str, order: &Order, limit: Duration) -> Result<String> {
-        let request = self.agent.post(self.url(address, admin::ORDER));
+        self.post(address, admin::ORDER, order, limit)
+    }
+
+    pub fn post(
+        &self,
+        address: &str,
+        path: &str,
+        order: &impl Serialize,
+        limit: Duration,
+    ) -> Result<String> {
+        let request = self.agent.post(self.url(address, path));
         let request = request.config().timeout_global(Some(limit)).build();
         Ok(self.send(request, order)?.read_to_string()?)
     }
 
-    fn send(&self, request: RequestBuilder<WithBody>, order: &Order) -> Result<Body> {
+    fn send(&self, request: RequestBuilder<WithBody>, order: &impl Serialize) -> Result<Body> {
         let request = self.authorize(request);
         let json = serde_json::to_vec(order)?;
         accepted(request.content_type("application/json").send(json))

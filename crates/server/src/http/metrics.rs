@@ -127,6 +127,17 @@ impl Snapshot {
             let help = "When the node's certificate expires, in Unix time";
             (Gauge, "certificate_expiry_timestamp_seconds", help, end.as_secs())
         }));
+        if let Some(archive) = server.archive.report() {
+            let gaps = archive.contents.map_or(0, |it| it.gaps + it.flaws.len());
+            #[rustfmt::skip]
+            plain.extend([
+                (Gauge, "archive_lag_seconds", "Age of the oldest commit that may not be archived", archive.lag_seconds as u64),
+                (Gauge, "archive_failing", "1 while the archive cannot be used", (!archive.errors.is_empty()).into()),
+                (Gauge, "archive_partitions_awaiting_base", "Primaries that may not be restorable to the present", archive.awaiting_base as u64),
+                (Gauge, "archive_gaps", "Gaps and unreadable manifests, as counted by one node for the cluster", gaps as u64),
+                (Counter, "archive_written_bytes_total", "Bytes of segments and bases stored", archive.stored_bytes),
+            ]);
+        }
         // An alert on stalled replicas should find a zero, not a gap.
         let mut replicas = BTreeMap::from([("stalled", 0)]);
         for copy in &status.copies {

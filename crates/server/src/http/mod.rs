@@ -5,6 +5,7 @@
 
 mod access;
 pub mod admin;
+pub mod archive;
 pub mod client;
 mod console;
 mod health;
@@ -34,6 +35,7 @@ pub fn start(
     let guarded = Router::new()
         .route("/metrics", get(metrics::scrape))
         .merge(admin::routes())
+        .merge(archive::routes())
         .merge(console::routes(credentials.clone()));
     let is_local = credentials.is_none() && listener.local_addr()?.ip().is_loopback();
     let guarded = match is_local {

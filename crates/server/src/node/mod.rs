@@ -1,7 +1,7 @@
 //! `shardline node`. The [`process`] has what there is one of: the directory, the log, the ports, the
 //! links to peers and the memory limit. A [`shard`] is a thread with its own rows and clients.
 //!
-//! The process's tasks run on the first shard's thread. The disk and HTTP have a thread each, and
+//! The process's tasks run on the first shard's thread. The disk, HTTP and the archive have a thread each, and
 //! reach the shards only through queues.
 //!
 //! There is no orderly shutdown. A node must survive a power cut anyway, so every stop is one, and
@@ -21,7 +21,7 @@ use shardline_replication::ShardId;
 use tracing::error;
 
 pub use args::{Args, zone_label};
-pub use process::{Directory, Handle, Server};
+pub use process::{Directory, Handle, Server, default_limit, restoring};
 pub use shard::Shard;
 
 use crate::tuning::huge_pages;
@@ -48,7 +48,8 @@ pub fn run(args: Args) -> ExitCode {
 }
 
 fn serve(args: Args) -> Result<Infallible> {
-    if args.detach {
+    // One that has restarted itself has its session already.
+    if args.detach && rustix::process::getsid(None)? != rustix::process::getpid() {
         rustix::process::setsid()?;
     }
     let setup = Setup::claim(args)?;

@@ -3,18 +3,22 @@
 //! None of them does the work. A command states a wish to the nodes and watches until it has come
 //! true, so it can be interrupted and repeated, and the cluster never depends on it.
 
+mod archiving;
 mod lifecycle;
 mod local;
 mod membership;
 mod progress;
 mod report;
 mod resilience;
+mod restoring;
 mod survey;
 mod target;
 mod upgrade;
 
 use anyhow::Result;
 
+pub use archiving::{Backup, backup};
+pub use restoring::{Restore, restore};
 use target::{Selection, Target, TargetArgs};
 
 #[derive(clap::Subcommand)]

@@ -7,6 +7,7 @@ use anyhow::Result;
 use bytesize::ByteSize;
 use shardline_replication::{CopyState, Member, MemberState, Status};
 
+use super::archiving::Reports;
 use super::target::Target;
 use super::{resilience, upgrade};
 use crate::text::count;
@@ -15,11 +16,13 @@ pub fn status(target: &Target, json: bool) -> Result<()> {
     let survey = target.survey().require_answer()?;
     let problems = survey.until_whole();
     let resilience = resilience::ask(&target.api, &survey, problems.is_empty());
+    let archive = Reports::ask(&target.api, &survey);
     let mut out = std::io::stdout().lock();
     if json {
         let mut report = serde_json::to_value(&survey)?;
         report["problems"] = problems.into();
         report["resilience"] = serde_json::to_value(resilience)?;
+        report["archive"] = serde_json::to_value(archive)?;
         return Ok(writeln!(out, "{report:#}")?);
     }
 
@@ -54,7 +57,7 @@ pub fn status(target: &Target, json: bool) -> Result<()> {
     } else {
         writeln!(out, "\nThe cluster is not whole:\n  {}", problems.join("\n  "))?;
     }
-    for line in resilience.iter().flat_map(resilience::describe) {
+    for line in resilience.iter().flat_map(resilience::describe).chain(archive.describe()) {
         writeln!(out, "{line}")?;
     }
     writeln!(out, "{}", upgrade::progress(&survey))?;

@@ -62,8 +62,12 @@ impl Target {
         if address.is_empty() {
             return Target::local(Local::open(&dir)?, common.timeout);
         }
+        Target::at(address, &common)
+    }
+
+    pub fn at(addresses: Vec<String>, common: &CommonArgs) -> Result<Target> {
         let (api, deadline) = (Api::new(common.certs.as_deref())?, Deadline::after(common.timeout));
-        Ok(Target { api, local: None, addresses: address, deadline })
+        Ok(Target { api, local: None, addresses, deadline })
     }
 
     pub fn local(local: Local, timeout: Duration) -> Result<Target> {

@@ -17,6 +17,8 @@ use rustix::process::{Flock, FlockType, Pid, fcntl_getlk};
 use shardline_replication::NodeId;
 
 const LOG: &str = "log";
+/// A restored log, which is to take the place of that one.
+pub const NEXT_LOG: &str = "log-next";
 
 /// A directory that this process alone may use.
 pub struct Directory {
@@ -69,6 +71,24 @@ impl Directory {
 
     pub fn log(&self) -> PathBuf {
         self.path.join(LOG)
+    }
+
+    /// The log that it replaces is kept. Each step can be repeated after a crash.
+    pub fn take_up_restored_log(&self, address: &str) -> Result<()> {
+        let (next, place) = (self.path.join(NEXT_LOG), self.path.join("place"));
+        if !next.exists() {
+            return Ok(());
+        }
+        // Or the new log could be taken for an old copy that has been put back.
+        if place.exists() {
+            fs::remove_file(place)?;
+        }
+        if self.log().exists() {
+            let mut names = (1..).map(|it| self.path.join(format!("log-before-restore-{it}")));
+            rename_durably(&self.log(), &names.find(|it| !it.exists()).expect("they never end"))?;
+        }
+        rename_durably(&next, &self.log())?;
+        self.record_place(address)
     }
 
     /// Whose data this is. The id beside the name is its checksum, so that a damaged file reads as
@@ -151,6 +171,12 @@ impl Directory {
             }
         }
     }
+}
+
+/// Within one directory.
+pub fn rename_durably(from: &Path, to: &Path) -> Result<()> {
+    fs::rename(from, to).with_context(|| format!("could not rename {}", from.display()))?;
+    Ok(File::open(to.join(".."))?.sync_all()?)
 }
 
 /// Each ends with an inode and a time of birth, or 0. Some file systems number their inodes anew at

@@ -1,6 +1,7 @@
 //! What a node has one of, however many shards it runs.
 
 mod ancestry;
+mod archiving;
 mod background;
 mod capacity;
 mod clients;
@@ -13,6 +14,7 @@ mod host;
 mod memory;
 mod raise;
 mod replay;
+pub mod restoring;
 mod setup;
 
 use std::convert::Infallible;
@@ -31,6 +33,7 @@ use tracing::{info, warn};
 
 pub use directory::Directory;
 pub use handle::Handle;
+pub use memory::default_limit;
 pub use setup::Setup;
 
 use super::shard::{self, Clock, Fittings, Inboxes, Remote, Shard};
@@ -40,6 +43,7 @@ use crate::{http, ports};
 use disk::Disk;
 use host::Common;
 use memory::{Ledger, MemoryWatch};
+use restoring::{Restorer, Site};
 
 /// The parts of a running process, and its first shard, whose thread they never leave.
 pub struct Server {
@@ -47,6 +51,8 @@ pub struct Server {
     pub peers: Rc<Peers>,
     pub common: Arc<Common>,
     pub memory: MemoryWatch,
+    pub archive: Arc<shardline_archive::Monitor>,
+    pub restorer: Arc<Restorer>,
     pub credentials: Option<crate::certs::Credentials>,
 }
 
@@ -69,6 +75,13 @@ pub async fn serve(setup: Setup, failures: Sender<Error>) -> Result<Infallible> 
         disk::recover(&directory.log(), args.log_route(), &config, args.nodes_on_disk, start)?;
     info!(bytes = log.bytes(), seconds = began.elapsed().as_secs_f32(), "replayed the log");
 
+    let restorer = Arc::new(Restorer::new(Site {
+        node: profile.id(),
+        directory: args.dir.clone(),
+        route: args.log_route(),
+        memory_limit,
+        threads: cores.get().into(),
+    }));
     let first = others.remove(0);
     let (queue, count) = (first.log_queue(), usize::from(cores.get()));
     let all = Vec::from_iter((0..count).map(|_| Arc::default()));
@@ -130,6 +143,8 @@ pub async fn serve(setup: Setup, failures: Sender<Error>) -> Result<Infallible> 
         common: common.clone(),
         credentials: credentials.clone(),
         memory,
+        archive: archiving::start(remotes.clone())?,
+        restorer,
     });
     let handle = Handle::start(server.clone(), &remotes);
     http::start(http_listener, handle, credentials.clone())?;

@@ -27,6 +27,7 @@ impl Setup {
         let credentials = Credentials::follow(args.certs.as_deref())?;
         let directory = Directory::claim(&args.dir)?;
         let profile = args.profile(args.name.clone().or_else(|| directory.name()), &sockets);
+        directory.take_up_restored_log(&profile.peer_address)?;
         directory.note_copied_files()?;
         directory.set_name(&profile.name)?;
 
@@ -44,6 +45,7 @@ impl Setup {
         config.share_threshold = args.share_threshold.unwrap_or(config.share_threshold);
         config.split_bytes = (!args.no_splits).then(|| args.split_size.as_u64() as usize);
         let memory_limit = args.memory_limit.map_or_else(memory::default_limit, |it| it.as_u64());
+        config.backlog_bytes = memory_limit / 16;
         let cores = (args.cores.and_then(NonZero::new))
             .unwrap_or_else(|| cores::by_default(args.nodes_on_disk, memory_limit));
         Ok(Setup { args, sockets, credentials, directory, config, memory_limit, cores })

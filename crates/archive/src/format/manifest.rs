@@ -1,0 +1,93 @@
+//! What a volume holds. It grows with failovers and bases, not with time, so it is written whole.
+
+use std::ops::Range;
+
+use anyhow::Result;
+use serde::{Deserialize, Serialize};
+use shardline_replication::{PartitionId, RecordId};
+
+use super::base::Base;
+use super::encode;
+use super::segment::{Part, Sample};
+use crate::Archive;
+
+pub const MANIFESTS: &str = "manifests";
+
+#[derive(Deserialize, Serialize)]
+pub struct Manifest {
+    pub volume: u64,
+    pub segments: u64,
+    /// Those of its first segment and its last.
+    pub samples: [Sample; 2],
+    pub spans: Vec<Span>,
+    pub bases: Vec<Base>,
+    /// From the node that ships the system partition, whose log has each doubling first.
+    pub extents: Vec<Extent>,
+}
+
+/// An unbroken stretch of one partition's log. Those of different volumes may overlap.
+#[derive(Clone, Deserialize, Serialize)]
+pub struct Span {
+    pub partition: PartitionId,
+    pub segments: Range<u64>,
+    pub after: RecordId,
+    pub through: RecordId,
+    /// No later record has a clock as low as this.
+    pub closed: u64,
+}
+
+/// Up to this clock, the cluster had no more than so many partitions.
+#[derive(Clone, Copy, Deserialize, Serialize)]
+pub struct Extent {
+    pub through: u64,
+    pub partitions: u32,
+}
+
+impl Manifest {
+    pub fn new(sample: Sample) -> Manifest {
+        let (segments, spans, bases, extents) = Default::default();
+        Manifest {
+            volume: crate::random_id(),
+            segments,
+            samples: [sample; 2],
+            spans,
+            bases,
+            extents,
+        }
+    }
+
+    pub fn name(volume: u64) -> String {
+        format!("{MANIFESTS}/{volume:016x}")
+    }
+
+    /// `partitions` is how many the system partition's shard knows of.
+    pub fn add_segment(&mut self, sample: Sample, parts: &[Part], partitions: u32) {
+        let segments = self.segments..self.segments + 1;
+        (self.segments, self.samples[1]) = (segments.end, sample);
+        for &Part { partition, after, through, closed, .. } in parts {
+            let last = self.spans.iter_mut().rfind(|span| span.partition == partition);
+            if let Some(span) = last.filter(|span| span.through == after) {
+                (span.segments.end, span.through) = (segments.end, through);
+                span.closed = span.closed.max(closed);
+            } else {
+                let segments = segments.clone();
+                self.spans.push(Span { partition, segments, after, through, closed });
+            }
+            if partition == PartitionId::SYSTEM {
+                let last = self.extents.pop_if(|it| it.partitions == partitions);
+                let through = last.map_or(closed, |it| it.through.max(closed));
+                self.extents.push(Extent { through, partitions });
+            }
+        }
+    }
+
+    pub async fn write(&self, archive: &Archive) -> Result<()> {
+        let name = Manifest::name(self.volume);
+        archive.put(&name, archive.seal(&name).close(0, &encode(self))).await
+    }
+
+    pub async fn read(archive: &Archive, volume: u64) -> Result<Manifest> {
+        let name = Manifest::name(volume);
+        archive.seal(&name).decode(&archive.get(&name).await?).ok_or_else(|| archive.damaged(&name))
+    }
+}

@@ -1,0 +1,34 @@
+//! What an archive stores.
+//!
+//! | Object | What it has |
+//! |---|---|
+//! | `label` | The format, whose archive it is, and a way to tell the right key |
+//! | `segments/VOLUME/NUMBER` | About a second of one node's records |
+//! | `bases/PARTITION/CLOCK-ID-PIECE` | A piece of one partition's rows |
+//! | `manifests/VOLUME` | What is in those segments, and the bases that the node has finished |
+//! | `floors/CLOCK` | Nothing. What only an earlier instant would need may have been deleted |
+//!
+//! A *volume* is what one process writes over some hours, under a random id. Only its manifest is ever
+//! written twice, and nothing counts until a manifest lists it.
+
+pub mod base;
+pub mod label;
+pub mod manifest;
+pub mod seal;
+pub mod segment;
+
+pub const FLOORS: &str = "floors";
+
+pub fn floor_name(clock: u64) -> String {
+    format!("{FLOORS}/{clock:016x}")
+}
+
+/// The id or the clock with which a name ends.
+pub fn number_in(name: &str) -> Option<u64> {
+    let (_, digits) = name.split_once('/').filter(|(_, digits)| digits.len() == 16)?;
+    u64::from_str_radix(digits, 16).ok()
+}
+
+pub fn encode(value: &impl serde::Serialize) -> Vec<u8> {
+    postcard::to_stdvec(value).expect("a vector has room")
+}

@@ -1,0 +1,130 @@
+//! A segment is the length of its header, the header, and a block for each partition. So a node that
+//! restores only some of those fetches only theirs.
+
+use anyhow::Result;
+use bytes::Bytes;
+use serde::{Deserialize, Serialize};
+use shardline_replication::{Lsn, PartitionId, RecordId, encode_into};
+use shardline_store::{clock_of, varint};
+
+use super::encode;
+use super::seal::Seal;
+use crate::{Archive, Moment};
+
+pub const SEGMENTS: &str = "segments";
+/// A reader fetches this much at first, which is all of a quiet node's segment.
+const HEAD_BYTES: u64 = 32 << 10;
+
+/// A node's time of day, and its hybrid clock at the same instant. One fast clock drags all the hybrid
+/// ones ahead, so they cannot be read as times.
+#[derive(Clone, Copy, Debug, Default, Deserialize, Serialize)]
+pub struct Sample {
+    pub wall: Moment,
+    pub clock: u64,
+}
+
+#[derive(Deserialize, Serialize)]
+struct Header {
+    sample: Sample,
+    /// The length of each block.
+    parts: Vec<(PartitionId, u64)>,
+}
+
+/// One partition's records: the id of the record before them, and then the epoch and bytes of each.
+pub struct Part {
+    pub partition: PartitionId,
+    pub after: RecordId,
+    pub through: RecordId,
+    /// Clocks never fall along a log, so this is just below the last record's.
+    pub closed: u64,
+    bytes: Vec<u8>,
+}
+
+impl Part {
+    pub fn new(partition: PartitionId, after: RecordId) -> Part {
+        Part { partition, after, through: after, closed: 0, bytes: encode(&after) }
+    }
+
+    pub fn push(&mut self, id: RecordId, record: &[u8]) {
+        encode_into(&id.epoch, &mut self.bytes);
+        varint::push_field(&mut self.bytes, record);
+        self.through = id;
+        self.closed = clock_of(record).map_or(self.closed, |clock| clock.saturating_sub(1));
+    }
+
+    /// Each record in a part's bytes, after the id of the one before it and its own.
+    pub fn records(bytes: &[u8]) -> impl Iterator<Item = (RecordId, RecordId, &[u8])> {
+        let mut state = postcard::take_from_bytes::<RecordId>(bytes).ok();
+        std::iter::from_fn(move || {
+            let (before, rest) = state?;
+            let (epoch, rest) = postcard::take_from_bytes(rest).ok()?;
+            let (record, rest) = varint::split_field(rest)?;
+            let id = RecordId { epoch, lsn: Lsn(before.lsn.0.checked_add(1)?) };
+            state = Some((id, rest));
+            Some((before, id, record))
+        })
+    }
+}
+
+pub fn folder(volume: u64) -> String {
+    format!("{SEGMENTS}/{volume:016x}")
+}
+
+pub fn name(volume: u64, number: u64) -> String {
+    format!("{}/{number:08}", folder(volume))
+}
+
+pub fn assemble(seal: &Seal, sample: Sample, parts: &[Part]) -> Vec<u8> {
+    let blocks = Vec::from_iter(parts.iter().zip(1..).map(|(it, at)| seal.close(at, &it.bytes)));
+    let lengths = parts.iter().zip(&blocks).map(|(it, block)| (it.partition, block.len() as u64));
+    let header = seal.close(0, &encode(&Header { sample, parts: lengths.collect() }));
+    let mut bytes = [&(header.len() as u32).to_le_bytes(), &header[..]].concat();
+    blocks.iter().for_each(|block| bytes.extend_from_slice(block));
+    bytes
+}
+
+/// A segment's header, and some of its blocks.
+pub struct Segment {
+    pub sample: Sample,
+    seal: Seal,
+    blocks: Vec<((PartitionId, usize), Bytes)>,
+}
+
+impl Segment {
+    pub async fn read(archive: &Archive, name: &str, wanted: &[PartitionId]) -> Result<Segment> {
+        let (seal, mut head) = (archive.seal(name), archive.get_head(name, HEAD_BYTES).await?);
+        let length = head.first_chunk().ok_or_else(|| archive.damaged(name))?;
+        let mut end = 4 + u64::from(u32::from_le_bytes(*length));
+        if end > HEAD_BYTES {
+            head = archive.get_head(name, end).await?;
+        }
+        let header = head.get(4..end as usize).and_then(|block| seal.decode(block));
+        let Header { sample, parts } = header.ok_or_else(|| archive.damaged(name))?;
+
+        let (mut blocks, mut beyond, mut ranges) = (Vec::new(), Vec::new(), Vec::new());
+        for ((partition, length), index) in parts.into_iter().zip(1..) {
+            let start = end;
+            end = end.saturating_add(length);
+            match wanted.contains(&partition) {
+                false => {}
+                true if end <= head.len() as u64 => {
+                    blocks.push(((partition, index), head.slice(start as usize..end as usize)));
+                }
+                true => {
+                    beyond.push((partition, index));
+                    ranges.push(start..end);
+                }
+            }
+        }
+        if !ranges.is_empty() {
+            blocks.extend(beyond.into_iter().zip(archive.get_ranges(name, &ranges).await?));
+        }
+        Ok(Segment { sample, seal, blocks })
+    }
+
+    /// The bytes of a part that was wanted, which are none if it has no such part. None if it is damaged.
+    pub fn part(&self, partition: PartitionId) -> Option<Vec<u8>> {
+        let found = self.blocks.iter().find(|((it, _), _)| *it == partition);
+        found.map_or(Some(Vec::new()), |((_, index), block)| self.seal.open(*index, block))
+    }
+}

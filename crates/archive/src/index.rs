@@ -1,0 +1,194 @@
+//! All the manifests together: which clocks the cluster can be restored to, and from what.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::ops::RangeInclusive;
+
+use anyhow::{Result, bail};
+use futures_util::{StreamExt, stream};
+use serde::{Deserialize, Serialize};
+use shardline_replication::{PartitionId, RecordId};
+
+use crate::format::base::Base;
+use crate::format::manifest::{Extent, MANIFESTS, Manifest, Span};
+use crate::format::segment::{self, SEGMENTS};
+use crate::format::{FLOORS, number_in};
+use crate::timeline::Timeline;
+use crate::{Archive, Moment};
+
+const READS_AT_ONCE: usize = 32;
+const WINDOWS_SHOWN: usize = 10;
+
+type Clocks = RangeInclusive<u64>;
+
+/// An instant that can be restored.
+#[derive(Clone, Copy, Debug, Deserialize, Serialize)]
+pub struct Point {
+    pub clock: u64,
+    pub time: Moment,
+    pub partitions: u32,
+}
+
+#[derive(Default)]
+pub struct Index {
+    pub(crate) manifests: Vec<Manifest>,
+    pub(crate) logs: BTreeMap<PartitionId, Log>,
+    extents: Vec<Extent>,
+    floor: u64,
+    /// The manifests that are missing or damaged. An instant that needs none of them can be restored.
+    pub flaws: Vec<String>,
+}
+
+/// All that there is of one partition.
+#[derive(Default)]
+pub(crate) struct Log {
+    pub bases: Vec<Base>,
+    /// Each with its volume.
+    spans: Vec<(u64, Span)>,
+}
+
+/// The way to a partition's rows as of some clock.
+pub(crate) struct Route {
+    pub base: Base,
+    pub spans: Vec<(u64, Span)>,
+}
+
+impl Log {
+    /// A partition that was added by a doubling begins with no rows, before any record.
+    fn starts(&self, partition: PartitionId) -> impl Iterator<Item = Base> {
+        self.bases.iter().copied().chain([Base { partition, ..Base::default() }])
+    }
+
+    /// Only durable records are shipped, and no span crosses an accepted loss. So ids that lie between
+    /// a span's ends are in it.
+    fn chain(&self, from: RecordId) -> impl Iterator<Item = &(u64, Span)> {
+        let next = move |at: RecordId| {
+            let spans = self.spans.iter().filter(|(_, it)| (it.after..it.through).contains(&at));
+            spans.max_by_key(|(_, it)| it.through)
+        };
+        std::iter::successors(next(from), move |(_, span)| next(span.through))
+    }
+
+    fn reach(&self, base: Base) -> Option<Clocks> {
+        Some(base.clock..=self.chain(base.at).map(|(_, span)| span.closed).max()?)
+    }
+}
+
+impl Index {
+    pub async fn read(archive: &Archive) -> Result<Index> {
+        // A manifest is written before its segments and deleted after them, hence this order.
+        let folders = archive.folders_in(SEGMENTS).await?;
+        let mut volumes = BTreeSet::from_iter(folders.iter().filter_map(|it| number_in(it)));
+        volumes.extend(archive.list(MANIFESTS, number_in).await?);
+        let read = |volume| async move { (volume, Manifest::read(archive, volume).await) };
+        let mut manifests = stream::iter(volumes).map(read).buffered(READS_AT_ONCE);
+        let mut index = Index::default();
+        while let Some((volume, manifest)) = manifests.next().await {
+            match manifest {
+                Ok(manifest) => index.add(manifest),
+                Err(_)
+                    if archive.list(&segment::folder(volume), |_| Some(())).await?.is_empty() => {}
+                Err(flaw) => index.flaws.push(format!("{flaw:#}")),
+            }
+        }
+        index.floor = archive.list(FLOORS, number_in).await?.into_iter().max().unwrap_or(0);
+        Ok(index)
+    }
+
+    fn add(&mut self, manifest: Manifest) {
+        for span in &manifest.spans {
+            self.logs
+                .entry(span.partition)
+                .or_default()
+                .spans
+                .push((manifest.volume, span.clone()));
+        }
+        for base in &manifest.bases {
+            self.logs.entry(base.partition).or_default().bases.push(*base);
+        }
+        self.extents.extend(&manifest.extents);
+        self.manifests.push(manifest);
+    }
+
+    /// The clocks at which a partition can be restored or did not exist, in order.
+    fn coverage(&self, partition: PartitionId) -> Vec<Clocks> {
+        let without = self.extents.iter().filter(|it| it.partitions <= partition.0);
+        let mut all = Vec::from_iter(without.map(|it| 0..=it.through));
+        if let Some(log) = self.logs.get(&partition) {
+            all.extend(log.starts(partition).filter_map(|base| log.reach(base)));
+        }
+        all.retain(|clocks| !clocks.is_empty());
+        all.sort_by_key(|clocks| *clocks.start());
+        all.dedup_by(|next, last| {
+            let joins = *next.start() <= last.end().saturating_add(1);
+            if joins {
+                *last = *last.start()..=*last.end().max(next.end());
+            }
+            joins
+        });
+        all
+    }
+
+    /// The clocks at which the whole cluster can be restored, in order.
+    pub(crate) fn windows(&self) -> Vec<Clocks> {
+        let counted = self.extents.iter().map(|it| it.through).max();
+        let partitions = self.extents.iter().map(|it| it.partitions).max().unwrap_or(0);
+        let narrow = |windows: Vec<Clocks>, partition| {
+            let covered = self.coverage(PartitionId(partition));
+            let pairs = windows.iter().flat_map(|one| covered.iter().map(move |it| (one, it)));
+            let shared = pairs.map(|(a, b)| *a.start().max(b.start())..=*a.end().min(b.end()));
+            shared.filter(|clocks| !clocks.is_empty()).collect()
+        };
+        (0..partitions).fold(Vec::from_iter(counted.map(|end| self.floor..=end)), narrow)
+    }
+
+    /// The times of the latest few of those.
+    pub async fn periods(&self, archive: &Archive) -> Vec<[Moment; 2]> {
+        let (timeline, windows) = (Timeline::of(archive, self), self.windows());
+        let mut periods = Vec::new();
+        for it in &windows[windows.len().saturating_sub(WINDOWS_SHOWN)..] {
+            periods.push([timeline.time_at(*it.start()).await, timeline.time_at(*it.end()).await]);
+        }
+        periods
+    }
+
+    /// The point at a time, or else the latest.
+    pub async fn point(&self, archive: &Archive, time: Option<Moment>) -> Result<Point> {
+        let (timeline, windows) = (Timeline::of(archive, self), self.windows());
+        let clock = match time {
+            Some(time) => timeline.clock_at(time).await?,
+            None => windows.last().map(|it| *it.end()).filter(|_| self.flaws.is_empty()),
+        };
+        if let Some(clock) = clock.filter(|clock| windows.iter().any(|it| it.contains(clock))) {
+            let extents = self.extents.iter().filter(|it| it.through >= clock);
+            let partitions =
+                extents.map(|it| it.partitions).min().expect("a window is in an extent");
+            let time = match time {
+                Some(time) => time,
+                None => timeline.time_at(clock).await,
+            };
+            return Ok(Point { clock, time, partitions });
+        }
+        let periods = self.periods(archive).await;
+        let periods =
+            Vec::from_iter(periods.iter().map(|[from, to]| format!("from {from} to {to}")));
+        let has = match periods.is_empty() {
+            true => "it has no instant of the whole cluster".into(),
+            false => format!("it has the instants {}", periods.join(", and ")),
+        };
+        let asked = time.map_or("its latest instant".into(), |time| time.to_string());
+        let reasons = [&self.flaws[..], &[has]].concat().join("; ");
+        bail!("{} cannot be restored to {asked}: {reasons}", archive.place)
+    }
+
+    pub(crate) fn route(&self, partition: PartitionId, clock: u64) -> Option<Route> {
+        let log = self.logs.get(&partition).filter(|_| clock >= self.floor)?;
+        let reaches = |base: &Base| log.reach(*base).is_some_and(|it| it.contains(&clock));
+        let base = log.starts(partition).filter(reaches).max_by_key(|it| (it.clock, it.id))?;
+        let mut spans = Vec::from_iter(log.chain(base.at).cloned());
+        spans.truncate(spans.iter().position(|(_, span)| span.closed >= clock)? + 1);
+        for (_, span) in spans.iter_mut().filter(|(volume, _)| *volume == base.sequel.0) {
+            span.segments.start = span.segments.start.max(base.sequel.1);
+        }
+        Some(Route { base, spans })
+    }
+}

@@ -1,0 +1,44 @@
+//! The continuous archive: every partition's records, and now and then its rows, outside the cluster.
+//!
+//! Each record carries a clock, and the records up to one reading, in all partitions, are a state that
+//! a power failure could have left. So nothing here knows of transactions. A restore replays each
+//! partition up to that reading, and ordinary recovery settles whatever was in doubt.
+//!
+//! - `format` is what is stored. Each object has only one writer, so nodes need no agreement.
+//! - `ship` runs on every node, on threads of its own, and `prune` on one of them.
+//! - [`Index`] says which readings can be restored, and `timeline` what time of day those were.
+//! - [`Reading`] rebuilds the rows.
+
+mod archive;
+mod format;
+mod index;
+mod moment;
+mod place;
+mod prune;
+mod reading;
+mod ship;
+mod timeline;
+
+pub use archive::{Archive, Source};
+pub use index::{Index, Point};
+pub use moment::Moment;
+pub use place::Place;
+pub use reading::{Progress, Reading};
+pub use ship::{Contents, Monitor, Report, Setting, Shards, ship_for_ever};
+
+/// Runs work on an archive on the calling thread. An [`Archive`] must not outlive the call that opened it.
+pub fn block_on<T>(work: impl Future<Output = anyhow::Result<T>>) -> anyhow::Result<T> {
+    let mut runtime = tokio::runtime::Builder::new_current_thread();
+    runtime.enable_all().thread_name("archive").build()?.block_on(work)
+}
+
+fn random<const N: usize>() -> [u8; N] {
+    use ring::rand::{SecureRandom, SystemRandom};
+    let mut bytes = [0; N];
+    SystemRandom::new().fill(&mut bytes).expect("the kernel has random numbers");
+    bytes
+}
+
+fn random_id() -> u64 {
+    u64::from_le_bytes(random())
+}

@@ -1,0 +1,67 @@
+//! The time of day, as timestamps count it.
+
+use std::fmt;
+use std::str::FromStr;
+use std::time::{Duration, UNIX_EPOCH};
+
+use anyhow::{Context, Result};
+use serde::{Deserialize, Serialize};
+
+const UNIX_MICROS_IN_2025: i64 = 1_735_689_600_000_000;
+
+/// Microseconds since the start of 2025.
+#[derive(Clone, Copy, Debug, Default, Eq, Ord, PartialEq, PartialOrd, Deserialize, Serialize)]
+pub struct Moment(pub(crate) i64);
+
+impl Moment {
+    pub fn now() -> Moment {
+        Moment(-UNIX_MICROS_IN_2025).plus(UNIX_EPOCH.elapsed().unwrap_or_default())
+    }
+
+    pub(crate) fn plus(self, span: Duration) -> Moment {
+        Moment(self.0.saturating_add(span.as_micros().try_into().unwrap_or(i64::MAX)))
+    }
+
+    pub(crate) fn minus(self, span: Duration) -> Moment {
+        Moment(self.0.saturating_sub(Moment(0).plus(span).0))
+    }
+
+    pub(crate) fn distance(self, other: Moment) -> Duration {
+        Duration::from_micros(self.0.abs_diff(other.0))
+    }
+}
+
+/// The offset is required: to guess a zone could restore to hours after the mistake.
+impl FromStr for Moment {
+    type Err = anyhow::Error;
+
+    fn from_str(text: &str) -> Result<Moment> {
+        let time: jiff::Timestamp = (text.parse().ok()).context(
+            "expected a time with its offset from UTC, such as '2027-01-08 06:31:00+00'",
+        )?;
+        Ok(Moment(time.as_microsecond() - UNIX_MICROS_IN_2025))
+    }
+}
+
+impl fmt::Display for Moment {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        let time = jiff::Timestamp::from_microsecond(self.0.saturating_add(UNIX_MICROS_IN_2025));
+        write!(f, "{}", time.unwrap_or(jiff::Timestamp::MAX).strftime("%F %T%.3f+00"))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_time_is_read_as_postgresql_writes_it_and_needs_its_offset() {
+        let read = |text: &str| text.parse::<Moment>().map(|it| it.to_string()).ok();
+        for text in
+            ["2027-01-08 06:31:00.25+00", "2027-01-08 12:01:00.25+05:30", "2027-01-08T06:31:00.25Z"]
+        {
+            assert_eq!(read(text).unwrap(), "2027-01-08 06:31:00.250+00");
+        }
+        assert_eq!([read("2027-01-08 06:31:00"), read("yesterday")], [None, None]);
+    }
+}

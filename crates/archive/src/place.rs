@@ -1,0 +1,150 @@
+//! Where an archive is: in a directory that all nodes share, or in an S3 bucket.
+
+use std::fmt;
+use std::fs::DirBuilder;
+use std::os::unix::fs::DirBuilderExt;
+use std::path::PathBuf;
+use std::str::FromStr;
+use std::sync::Arc;
+use std::time::Duration;
+
+use anyhow::{Context, Result, bail, ensure};
+use object_store::aws::{AmazonS3Builder, AwsCredential};
+use object_store::local::LocalFileSystem;
+use object_store::path::Path;
+use object_store::prefix::PrefixStore;
+use object_store::{ObjectStore, RetryConfig, StaticCredentialProvider};
+use serde::{Deserialize, Serialize};
+
+/// Looks up an environment variable.
+type Environment<'a> = &'a dyn Fn(&str) -> Option<String>;
+
+/// It holds no secret and names no server. Both come from each process's own environment.
+#[derive(Clone, Debug, Eq, PartialEq, Deserialize, Serialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Place {
+    Directory(PathBuf),
+    S3 { bucket: String, prefix: String },
+}
+
+impl FromStr for Place {
+    type Err = anyhow::Error;
+
+    fn from_str(text: &str) -> Result<Place> {
+        let rest = match text.split_once("://") {
+            None => return Ok(Place::Directory(std::path::absolute(text)?)),
+            Some(("s3", rest)) => rest,
+            Some(_) => bail!("expected a directory, or s3://BUCKET/PREFIX"),
+        };
+        let (bucket, prefix) = rest.split_once('/').unwrap_or((rest, ""));
+        let is_allowed = |c: char| c.is_ascii_alphanumeric() || ".-_".contains(c);
+        ensure!(
+            bucket.starts_with(char::is_alphanumeric) && bucket.chars().all(is_allowed),
+            "expected s3://BUCKET/PREFIX; the server and the credentials come from the environment"
+        );
+        Ok(Place::S3 { bucket: bucket.into(), prefix: Path::parse(prefix)?.to_string() })
+    }
+}
+
+impl fmt::Display for Place {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        match self {
+            Place::Directory(path) => write!(f, "{}", path.display()),
+            Place::S3 { bucket, prefix } if prefix.is_empty() => write!(f, "s3://{bucket}"),
+            Place::S3 { bucket, prefix } => write!(f, "s3://{bucket}/{prefix}"),
+        }
+    }
+}
+
+impl Place {
+    /// A new directory is private, since it will hold every row.
+    pub(crate) fn create(&self) -> Result<()> {
+        let Place::Directory(path) = self else { return Ok(()) };
+        let created = DirBuilder::new().recursive(true).mode(0o700).create(path);
+        created.with_context(|| format!("could not create {self}"))
+    }
+
+    pub(crate) fn open(&self) -> Result<Arc<dyn ObjectStore>> {
+        match self {
+            Place::Directory(path) => {
+                std::fs::read_dir(path).with_context(|| format!("could not open {self}"))?;
+                let files = LocalFileSystem::new_with_prefix(path)?;
+                Ok(Arc::new(files.with_fsync(true).with_automatic_cleanup(true)))
+            }
+            Place::S3 { bucket, prefix } => {
+                let client = s3_client(&|name| std::env::var(name).ok())?;
+                let bucket = client.with_bucket_name(bucket).build()?;
+                Ok(Arc::new(PrefixStore::new(bucket, Path::parse(prefix)?)))
+            }
+        }
+    }
+}
+
+/// It always has credentials of its own. Without any, the library would ask the machine's metadata service.
+fn s3_client(environment: Environment) -> Result<AmazonS3Builder> {
+    let optional = |name: &str| environment(name).filter(|value| !value.is_empty());
+    let required =
+        |name| optional(name).with_context(|| format!("S3 needs {name} in the environment"));
+    let credential = AwsCredential {
+        key_id: required("AWS_ACCESS_KEY_ID")?,
+        secret_key: required("AWS_SECRET_ACCESS_KEY")?,
+        token: optional("AWS_SESSION_TOKEN"),
+    };
+    let region = optional("AWS_REGION").or_else(|| optional("AWS_DEFAULT_REGION"));
+    let endpoint = optional("AWS_ENDPOINT_URL_S3").or_else(|| optional("AWS_ENDPOINT_URL"));
+    // The library panics on what cannot go in a request's head, and a panic ends a node.
+    let sent = [Some(&credential.key_id), credential.token.as_ref(), endpoint.as_ref()];
+    ensure!(
+        sent.into_iter().flatten().all(|it| it.bytes().all(|byte| byte.is_ascii_graphic()))
+            && region.iter().all(|it| it.chars().all(|c| c.is_ascii_alphanumeric() || c == '-')),
+        "an AWS_ variable in the environment has a character that it cannot have"
+    );
+    #[allow(deprecated, reason = "ring lacks post-quantum key exchange, but builds anywhere")]
+    let provider = rustls::crypto::ring::default_provider();
+    // It fails only if the process has one already.
+    _ = provider.install_default();
+    // Briefly, so that the shipper can report a failure. It then tries again by itself.
+    let retry_timeout = Duration::from_secs(10);
+    let mut client = AmazonS3Builder::new()
+        .with_credentials(Arc::new(StaticCredentialProvider::new(credential)))
+        .with_retry(RetryConfig { max_retries: 5, retry_timeout, ..RetryConfig::default() });
+    if let Some(region) = region {
+        client = client.with_region(region);
+    }
+    if let Some(endpoint) = endpoint {
+        let url = (reqwest::Url::parse(&endpoint).ok())
+            .filter(|url| ["http", "https"].contains(&url.scheme()))
+            .context("AWS_ENDPOINT_URL is not an http:// or https:// address")?;
+        client = client.with_allow_http(url.scheme() == "http").with_endpoint(url);
+    }
+    Ok(client)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_place_has_no_secret_and_names_no_server() {
+        assert_eq!("s3://b/x/y/".parse::<Place>().unwrap().to_string(), "s3://b/x/y");
+        for text in
+            ["s3://key:secret@b/x", "s3://host:9000/b", "s3://", "s3://b/../x", "http://b", ""]
+        {
+            assert!(text.parse::<Place>().is_err(), "{text}");
+        }
+    }
+
+    /// No client is built here, so nothing could be sent.
+    #[test]
+    fn s3_takes_its_credentials_only_from_the_environment() {
+        for missing in ["AWS_ACCESS_KEY_ID", "AWS_SECRET_ACCESS_KEY"] {
+            for value in [None, Some(String::new())] {
+                let environment = |name: &str| match name == missing {
+                    true => value.clone(),
+                    false => name.contains("ACCESS_KEY").then(|| "x".into()),
+                };
+                assert!(s3_client(&environment).unwrap_err().to_string().contains(missing));
+            }
+        }
+    }
+}

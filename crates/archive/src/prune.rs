@@ -1,0 +1,55 @@
+//! Deletes what only instants older than the time to keep would need. Any number of nodes may do that
+//! at once, or stop at any step.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use anyhow::Result;
+
+use crate::format::base::{BASES, Base};
+use crate::format::manifest::Manifest;
+use crate::format::{FLOORS, floor_name, number_in, segment};
+use crate::timeline::Timeline;
+use crate::{Archive, Index, Moment};
+
+/// It counts back from the latest instant that can be restored, so neither an outage nor this node's
+/// own wrong time can make it delete too much.
+pub async fn prune(archive: &Archive, index: &Index, keep: Duration, now: Moment) -> Result<()> {
+    let timeline = Timeline::of(archive, index);
+    let Some(latest) = index.windows().pop().map(|it| *it.end()) else { return Ok(()) };
+    let horizon = timeline.time_at(latest).await.min(now).minus(keep);
+    let Some(floor) = timeline.clock_at(horizon).await?.map(|it| it.min(latest)) else {
+        return Ok(());
+    };
+    let oldest_needed = BTreeMap::from_iter(index.logs.iter().filter_map(|(&partition, log)| {
+        let early = log.bases.iter().filter(|base| base.clock <= floor);
+        Some((partition, early.max_by_key(|base| (base.clock, base.id))?))
+    }));
+    let is_superseded =
+        |partition, clock| oldest_needed.get(&partition).is_some_and(|it| clock < it.clock);
+    let precedes_base = |partition, id| oldest_needed.get(&partition).is_some_and(|it| id <= it.at);
+    let volumes = Vec::from_iter(index.manifests.iter().filter(|it| {
+        it.samples[1].clock < floor
+            && it.extents.iter().all(|extent| extent.through < floor)
+            && it.spans.iter().all(|span| precedes_base(span.partition, span.through))
+            && it.bases.iter().all(|base| is_superseded(base.partition, base.clock))
+    }));
+    // By their names, since no manifest lists the pieces that a crash has left.
+    let needless = |name: &str| {
+        Base::named(name).filter(|&(it, clock)| is_superseded(it, clock)).map(|_| name.to_owned())
+    };
+    let pieces = archive.list(BASES, needless).await?;
+    if pieces.is_empty() && volumes.is_empty() {
+        return Ok(());
+    }
+
+    archive.put(&floor_name(floor), Vec::new()).await?;
+    archive.delete(pieces).await?;
+    for Manifest { volume, .. } in volumes {
+        let segments = archive.list(&segment::folder(*volume), |it| Some(it.to_owned())).await?;
+        archive.delete(segments).await?;
+        archive.delete(vec![Manifest::name(*volume)]).await?;
+    }
+    let lower = |name: &str| number_in(name).filter(|&it| it < floor).map(floor_name);
+    archive.delete(archive.list(FLOORS, lower).await?).await
+}

@@ -1,0 +1,208 @@
+//! Rebuilds partitions as of a clock: each one's last base before it, and then its records.
+
+use std::collections::{BTreeMap, VecDeque};
+use std::pin::pin;
+use std::sync::atomic::Ordering::Relaxed;
+use std::sync::atomic::{AtomicBool, AtomicI64, AtomicU64};
+
+use anyhow::{Context, Result, ensure};
+use futures_util::{StreamExt, TryStreamExt, stream};
+use parking_lot::Mutex;
+use shardline_replication::{PartitionId, RecordId};
+use shardline_store::{Rows, clock_header, clock_of};
+
+use crate::format::manifest::Span;
+use crate::format::segment::{self, Part, Segment};
+use crate::index::Route;
+use crate::{Archive, Index, Source};
+
+const SEGMENTS_AT_ONCE: usize = 8;
+/// A piece of a base counts for as much progress as so many of a partition's parts.
+const PIECE_STEPS: u64 = 100;
+
+#[derive(Default)]
+pub struct Progress {
+    done: AtomicU64,
+    total: AtomicU64,
+    row_bytes: AtomicI64,
+    is_canceled: AtomicBool,
+}
+
+impl Progress {
+    /// How many steps are done, and of how many.
+    pub fn steps(&self) -> (u64, u64) {
+        (self.done.load(Relaxed), self.total.load(Relaxed))
+    }
+
+    pub fn cancel(&self) {
+        self.is_canceled.store(true, Relaxed);
+    }
+}
+
+pub struct Reading<'a> {
+    pub index: &'a Index,
+    pub clock: u64,
+    /// If not, the pieces are only checked.
+    pub keeps_rows: bool,
+    pub memory_limit: u64,
+    pub progress: &'a Progress,
+}
+
+/// A partition on its way.
+struct Replay {
+    partition: PartitionId,
+    rows: Rows,
+    counted_bytes: i64,
+    at: RecordId,
+    /// Those that it has yet to finish, each with its volume. None are left once it has reached the clock.
+    spans: VecDeque<(u64, Span)>,
+}
+
+fn length((_, span): &(u64, Span)) -> u64 {
+    span.segments.end.saturating_sub(span.segments.start)
+}
+
+impl Reading<'_> {
+    /// Gives each partition's rows to `take`, on one of so many threads.
+    pub fn run(
+        &self,
+        source: &Source,
+        partitions: &[PartitionId],
+        threads: usize,
+        take: impl Fn(PartitionId, Rows) -> Result<()> + Sync,
+    ) -> Result<()> {
+        let (mut routes, failure) = (self.routes(partitions)?, Mutex::new(None));
+        // Those that one node has shipped go to one thread, which then fetches its segments once.
+        routes.sort_by_key(|it| it.spans.iter().max_by_key(|span| length(span)).map(|span| span.0));
+        let work = |routes| {
+            let all =
+                crate::block_on(async { self.read(&Archive::open(source).await?, routes).await });
+            let taken =
+                all.and_then(|all| all.into_iter().try_for_each(|(it, rows)| take(it, rows)));
+            if let Err(error) = taken {
+                failure.lock().get_or_insert(error);
+                self.progress.cancel();
+            }
+        };
+        std::thread::scope(|scope| {
+            for share in routes.chunks(routes.len().div_ceil(threads.max(1)).max(1)) {
+                scope.spawn(|| work(share));
+            }
+        });
+        failure.into_inner().map_or(Ok(()), Err)
+    }
+
+    fn routes(&self, partitions: &[PartitionId]) -> Result<Vec<Route>> {
+        let find = |&partition: &PartitionId| {
+            let route = self.index.route(partition, self.clock).with_context(|| {
+                let lack = format!("the archive lacks partition {partition} as of that instant");
+                [&self.index.flaws[..], &[lack]].concat().join("; ")
+            })?;
+            let parts: u64 = route.spans.iter().map(length).sum();
+            self.progress
+                .total
+                .fetch_add(u64::from(route.base.pieces) * PIECE_STEPS + parts, Relaxed);
+            Ok(route)
+        };
+        partitions.iter().map(find).collect()
+    }
+
+    async fn read(&self, archive: &Archive, routes: &[Route]) -> Result<Vec<(PartitionId, Rows)>> {
+        let mut all = Vec::new();
+        for Route { base, spans } in routes {
+            let (partition, at, spans) = (base.partition, base.at, spans.clone().into());
+            let mut replay =
+                Replay { partition, rows: Rows::default(), counted_bytes: 0, at, spans };
+            // The restored cluster's clock starts from here.
+            replay.rows.apply(&clock_header(self.clock));
+            let mut batches = pin!(base.read(archive));
+            while let Some(batch) = batches.try_next().await? {
+                replay.rows.apply(&batch);
+                self.account(&mut replay, PIECE_STEPS)?;
+            }
+            all.push(replay);
+        }
+        loop {
+            let mut by_volume = BTreeMap::<u64, Vec<&mut Replay>>::new();
+            for replay in all.iter_mut().filter(|it| !it.spans.is_empty()) {
+                by_volume.entry(replay.spans[0].0).or_default().push(replay);
+            }
+            match by_volume.into_iter().max_by_key(|(_, replays)| replays.len()) {
+                Some((volume, mut replays)) => self.follow(archive, volume, &mut replays).await?,
+                None => return Ok(all.into_iter().map(|it| (it.partition, it.rows)).collect()),
+            }
+        }
+    }
+
+    /// Takes each of these through its next span, which is in this volume.
+    async fn follow(&self, archive: &Archive, volume: u64, all: &mut [&mut Replay]) -> Result<()> {
+        let spans = Vec::from_iter(all.iter().map(|it| it.spans[0].1.clone()));
+        let first = spans.iter().map(|it| it.segments.start).min().unwrap_or(0);
+        let end = spans.iter().map(|it| it.segments.end).max().unwrap_or(0);
+        let fetches = (first..end).filter_map(|number| {
+            let within = spans.iter().filter(|span| span.segments.contains(&number));
+            let wanted = Vec::from_iter(within.map(|span| span.partition));
+            let name = segment::name(volume, number);
+            (!wanted.is_empty())
+                .then_some(async { (Segment::read(archive, &name, &wanted).await, name, wanted) })
+        });
+        let mut segments = stream::iter(fetches).buffered(SEGMENTS_AT_ONCE);
+        while all.iter().any(|it| !it.spans.is_empty())
+            && let Some((segment, name, wanted)) = segments.next().await
+        {
+            let needs_it = |it: &Replay| !it.spans.is_empty() && wanted.contains(&it.partition);
+            if all.iter().any(|it| needs_it(it)) {
+                let segment = segment?;
+                for replay in all.iter_mut().filter(|it| needs_it(it)) {
+                    let steps =
+                        segment.part(replay.partition).and_then(|it| replay.apply(&it, self.clock));
+                    self.account(replay, steps.ok_or_else(|| archive.damaged(&name))?)?;
+                }
+            }
+        }
+        for replay in all {
+            let Some((_, span)) = replay.spans.pop_front() else { continue };
+            ensure!(
+                replay.at == span.through && !replay.spans.is_empty(),
+                "{}/{} lacks records of partition {} that its manifest lists",
+                archive.place,
+                segment::folder(volume),
+                replay.partition
+            );
+        }
+        Ok(())
+    }
+
+    fn account(&self, Replay { rows, counted_bytes, .. }: &mut Replay, steps: u64) -> Result<()> {
+        if !self.keeps_rows {
+            *rows = Rows::default();
+        }
+        let Progress { done, row_bytes, is_canceled, .. } = self.progress;
+        done.fetch_add(steps, Relaxed);
+        let growth = rows.bytes() as i64 - *counted_bytes;
+        *counted_bytes += growth;
+        let held = (row_bytes.fetch_add(growth, Relaxed) + growth) as u64;
+        ensure!(held <= self.memory_limit, "the rows would not fit within the memory limit");
+        ensure!(!is_canceled.load(Relaxed), "the restore has been called off");
+        Ok(())
+    }
+}
+
+impl Replay {
+    /// Returns how many steps that has done or spared, or None if the records do not follow on.
+    fn apply(&mut self, part: &[u8], clock: u64) -> Option<u64> {
+        for (before, id, record) in Part::records(part) {
+            if id.lsn <= self.at.lsn {
+                continue;
+            } else if before != self.at {
+                return None;
+            } else if clock_of(record) > Some(clock) {
+                return Some(self.spans.drain(..).map(|span| length(&span)).sum());
+            }
+            self.rows.apply(record);
+            self.at = id;
+        }
+        self.spans[0].1.segments.start += 1;
+        Some(1)
+    }
+}

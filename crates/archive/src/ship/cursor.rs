@@ -1,0 +1,103 @@
+//! How far one partition has been shipped, and whether it needs a base.
+
+use std::time::{Duration, Instant};
+
+use serde::{Deserialize, Serialize};
+use shardline_replication::{RecordId, Unarchived};
+
+use crate::Moment;
+use crate::format::base::Base;
+use crate::format::encode;
+use crate::format::segment::Part;
+
+/// A base is also due once the records since the last are so many times its size, and at least so large.
+const LOG_FOR_EACH_BASE: u64 = 4;
+const LEAST_LOG_BYTES: u64 = 64 << 20;
+
+#[derive(Clone, Copy)]
+pub struct Cursor {
+    through: RecordId,
+    notes: Notes,
+    pub leads: bool,
+    row_bytes: u64,
+    /// All that was durable then has been shipped.
+    pub current_at: Instant,
+}
+
+/// What a mark tells the next node that leads the partition.
+#[derive(Clone, Copy, Default, Deserialize, Serialize)]
+struct Notes {
+    archive: u64,
+    /// Every record after this one has been shipped. Some before it may not have been.
+    unbroken_since: RecordId,
+    /// When a base was last taken, if that was since then.
+    based_at: Option<Moment>,
+    bytes_since_base: u64,
+}
+
+impl Cursor {
+    /// Goes on from this node's own or from the partition's mark, whichever is further.
+    pub fn resume(
+        own: Option<&Cursor>,
+        replica: &Unarchived,
+        archive: u64,
+        now: Instant,
+    ) -> Cursor {
+        let (marked, notes) = &replica.mark;
+        let notes = postcard::from_bytes(notes).ok().filter(|it: &Notes| it.archive == archive);
+        let known = [notes.map(|it| (*marked, it)), own.map(|it| (it.through, it.notes))];
+        let first = (RecordId::default(), Notes { archive, ..Notes::default() });
+        let (through, notes) = known.into_iter().flatten().max_by_key(|it| it.0).unwrap_or(first);
+        let current_at = own.map_or(now, |it| it.current_at);
+        Cursor { through, notes, leads: replica.leads, row_bytes: replica.row_bytes, current_at }
+    }
+
+    pub fn mark(&self) -> (RecordId, Vec<u8>) {
+        (self.through, encode(&self.notes))
+    }
+
+    /// Moves past a replica's records, and returns those that are new.
+    pub fn advance(&mut self, replica: &Unarchived, now: Instant) -> Option<Part> {
+        let mut part = Part::new(replica.partition, self.through.max(replica.after));
+        for (id, record) in replica.runs.iter().flat_map(|run| run.records()) {
+            if id <= part.through {
+                continue;
+            } else if id.lsn.0 == part.through.lsn.0 + 1 && !id.follows_a_loss_since(part.through) {
+                part.push(id, record);
+                self.notes.bytes_since_base += record.len() as u64;
+            } else {
+                part = Part::new(replica.partition, id);
+            }
+        }
+        if part.after != self.through {
+            (self.notes.unbroken_since, self.notes.based_at) = (part.after, None);
+        }
+        self.through = part.through;
+        let has_records = part.through != part.after;
+        if has_records && !replica.has_more {
+            self.current_at = now;
+        }
+        has_records.then_some(part)
+    }
+
+    pub fn note_base(&mut self, base: &Base) {
+        if base.at >= self.notes.unbroken_since {
+            (self.notes.based_at, self.notes.bytes_since_base) = (Some(Moment::now()), 0);
+        }
+    }
+
+    pub fn based_at(&self) -> Option<Moment> {
+        self.notes.based_at
+    }
+
+    /// Whether its latest records may be of no use, for want of a base before them.
+    pub fn lacks_base(&self) -> bool {
+        self.leads && self.notes.based_at.is_none()
+    }
+
+    pub fn wants_base(&self, period: Duration) -> bool {
+        let most_bytes = LEAST_LOG_BYTES.max(LOG_FOR_EACH_BASE * self.row_bytes);
+        let is_old = self.notes.based_at.is_none_or(|it| it.distance(Moment::now()) >= period);
+        self.leads && (is_old || self.notes.bytes_since_base > most_bytes)
+    }
+}

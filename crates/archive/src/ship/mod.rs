@@ -1,0 +1,135 @@
+//! A node's shipper. Once a second it stores its primaries' new records, and beside that their bases.
+//!
+//! It owns nothing that must survive it. How far each partition has got is in that partition's mark,
+//! and records that two nodes both ship are simply skipped by a restore.
+
+mod bases;
+mod cursor;
+mod monitor;
+mod rounds;
+mod upkeep;
+
+use std::cell::{Cell, RefCell};
+use std::collections::BTreeMap;
+use std::convert::Infallible;
+use std::sync::Arc;
+use std::time::Duration;
+
+use anyhow::Result;
+use serde::{Deserialize, Serialize};
+use shardline_replication::{PartitionId, RecordId};
+use shardline_store::Rows;
+use shardline_transaction::{ArchiveMarks, Shipment};
+use tokio::time::sleep;
+
+pub use monitor::{Contents, Monitor, Report};
+
+use crate::{Archive, Source};
+use bases::Bases;
+use cursor::Cursor;
+use monitor::Task;
+
+const PERIOD: Duration = Duration::from_secs(1);
+
+/// What the cluster's catalog says of its archive.
+#[derive(Clone, Debug, Deserialize, Serialize)]
+pub struct Setting {
+    pub source: Source,
+    pub keep: Duration,
+    /// The id in its label.
+    pub archive: u64,
+}
+
+impl Setting {
+    pub fn encode(&self) -> Vec<u8> {
+        crate::format::encode(self)
+    }
+
+    /// A volume is deleted whole, so an archive holds up to this much more than it must.
+    fn volume_period(&self) -> Duration {
+        self.keep / 8
+    }
+
+    /// A restore fetches a segment for each second since the base.
+    fn base_period(&self) -> Duration {
+        (self.keep / 4).min(Duration::from_hours(6))
+    }
+}
+
+/// A node's shards, as seen from another thread.
+pub trait Shards {
+    /// By the latest catalog that any has. If that has none, they stop keeping records.
+    fn setting(&self) -> impl Future<Output = Option<Vec<u8>>>;
+    /// One from each, of about `room` bytes in all.
+    fn shipments(
+        &self,
+        marks: Arc<ArchiveMarks>,
+        room: usize,
+    ) -> impl Future<Output = Vec<Shipment>>;
+    fn pin(&self, partition: PartitionId) -> impl Future<Output = Option<(RecordId, Rows)>>;
+}
+
+struct Shipper<'a, S> {
+    shards: &'a S,
+    monitor: &'a Monitor,
+    setting: &'a Setting,
+    archive: &'a Archive,
+    /// What is known to be in the archive, with a manifest that lists it.
+    cursors: RefCell<BTreeMap<PartitionId, Cursor>>,
+    /// The current volume, and the number of its next segment.
+    position: Cell<(u64, u64)>,
+    /// That of its first segment.
+    first_clock: Cell<Option<u64>>,
+    bases: RefCell<Bases>,
+}
+
+pub async fn ship_for_ever(shards: &impl Shards, monitor: &Monitor) -> Infallible {
+    loop {
+        let stored = shards.setting().await;
+        let setting: Option<Setting> = stored.as_ref().and_then(|it| postcard::from_bytes(it).ok());
+        monitor.reset(setting.as_ref());
+        let change = async {
+            while shards.setting().await == stored {
+                sleep(PERIOD / 2).await;
+            }
+        };
+        match &setting {
+            None => change.await,
+            Some(setting) => tokio::select! {
+                () = change => {}
+                never = ship(shards, monitor, setting) => match never {},
+            },
+        }
+    }
+}
+
+async fn ship(shards: &impl Shards, monitor: &Monitor, setting: &Setting) -> Infallible {
+    let open = async || {
+        let archive = Archive::open(&setting.source).await?;
+        anyhow::ensure!(
+            archive.id() == setting.archive,
+            "{} now has another archive",
+            archive.place
+        );
+        Ok(archive)
+    };
+    let archive = &persist(monitor, open).await;
+    let (cursors, position, first_clock, bases) = Default::default();
+    let shipper =
+        Shipper { shards, monitor, setting, archive, cursors, position, first_clock, bases };
+    tokio::select! {
+        never = shipper.ship_records() => never,
+        never = shipper.ship_bases() => never,
+        never = shipper.keep_up() => never,
+    }
+}
+
+/// Tries until it succeeds. Meanwhile the replicas keep their records, for as long as they have room.
+async fn persist<T>(monitor: &Monitor, attempt: impl AsyncFn() -> Result<T>) -> T {
+    loop {
+        match monitor.note(Task::Records, attempt().await) {
+            Some(done) => return done,
+            None => sleep(PERIOD).await,
+        }
+    }
+}

@@ -1,0 +1,157 @@
+//! `shardline backup --continuous`, and what `cluster status` says of the archive.
+
+use std::collections::BTreeMap;
+use std::path::{Path, PathBuf};
+use std::time::Duration;
+
+use anyhow::{Context, Result, ensure};
+use serde::Serialize;
+use shardline_archive::{Contents, Report, Setting, Source};
+
+use super::survey::Survey;
+use super::target::{CommonArgs, Target};
+use crate::http::archive::{ARCHIVE, ArchiveOrder};
+use crate::http::client::{Api, for_all};
+use crate::text::count;
+
+pub const HEADING: &str = "Continuous archive";
+const DEFAULT_KEEP: Duration = Duration::from_hours(7 * 24);
+const LEAST_KEEP: Duration = Duration::from_secs(10);
+
+#[derive(clap::Args)]
+pub struct Backup {
+    #[command(flatten)]
+    dump: shardline_backup::BackupArgs,
+    /// Has the cluster archive every change from now on, and returns once it can be restored
+    #[arg(long, help_heading = HEADING)]
+    continuous: bool,
+    /// How far back it can be restored, such as 36h [default: as it was, or else 7days]
+    #[arg(long, value_name = "TIME", requires = "continuous", help_heading = HEADING)]
+    #[arg(value_parser = time_to_keep)]
+    keep: Option<Duration>,
+    /// Encrypts it with the 64 hexadecimal digits in this file, which every node must have
+    #[arg(long, value_name = "FILE", requires = "continuous", help_heading = HEADING)]
+    key_file: Option<PathBuf>,
+    /// Ends archiving. What has been archived stays
+    #[arg(long, conflicts_with = "continuous", help_heading = HEADING)]
+    stop: bool,
+    #[command(flatten, next_help_heading = HEADING)]
+    common: CommonArgs,
+}
+
+fn time_to_keep(text: &str) -> Result<Duration> {
+    let keep = humantime::parse_duration(text).ok().filter(|&it| it >= LEAST_KEEP);
+    keep.context("expected a time of at least 10s, such as 36h or 7days")
+}
+
+pub fn source(place: &Path, key_file: Option<&Path>) -> Result<Source> {
+    let place = place.to_str().context("the place's name is not UTF-8")?.parse()?;
+    Ok(Source { place, key_file: key_file.map(std::path::absolute).transpose()? })
+}
+
+pub fn backup(Backup { dump, continuous, keep, key_file, stop, common }: Backup) -> Result<()> {
+    if !continuous && !stop {
+        ensure!(!dump.to.starts_with("s3://"), "only a --continuous backup can go to S3");
+        return shardline_backup::backup(dump);
+    }
+    let source = source(&dump.to, key_file.as_deref())?;
+    let target = Target::at(shardline_backup::http_addresses(&dump.target)?, &common)?;
+    let survey = target.survey().require_answer()?;
+    let current = Reports::ask(&target.api, &survey).setting().cloned();
+    let set = |setting| {
+        let (address, order) = (&survey.addresses()[0], ArchiveOrder::Set(setting));
+        target.api.post(address, ARCHIVE, &order, target.deadline.left())
+    };
+    let place = source.place.clone();
+    if let Some(Setting { source: Source { place: other, .. }, .. }) = &current {
+        ensure!(*other == place, "the cluster archives to {other}; give that and --stop to end it");
+    }
+    if stop {
+        set(None)?;
+        println!("The cluster no longer archives. {place} keeps what it has.");
+        return Ok(());
+    }
+
+    let archive = prepare(&target, &survey, &source)?;
+    let keep = keep.or(current.map(|it| it.keep)).unwrap_or(DEFAULT_KEEP);
+    set(Some(Setting { source, keep, archive }))?;
+    target
+        .wait("archiving", |survey| Reports::ask(&target.api, survey).until_restorable(archive))?;
+    Reports::ask(&target.api, &survey).describe().iter().for_each(|line| println!("{line}"));
+    Ok(())
+}
+
+/// Makes sure that every node can use the archive, and returns its id.
+fn prepare(target: &Target, survey: &Survey, source: &Source) -> Result<u64> {
+    let ask = |address: &String| {
+        let order = ArchiveOrder::Prepare(source.clone());
+        let answer = target.api.post(address, ARCHIVE, &order, target.deadline.left());
+        anyhow::Ok(answer.with_context(|| format!("{address} cannot archive"))?.parse()?)
+    };
+    let addresses = survey.addresses();
+    let first = ask(&addresses[0])?;
+    for id in for_all(&addresses[1..], ask) {
+        ensure!(id? == first, "{} is not the same place on every node", source.place);
+    }
+    Ok(first)
+}
+
+/// From the nodes that are archiving, by name.
+#[derive(Serialize)]
+pub struct Reports(BTreeMap<String, Report>);
+
+impl Reports {
+    pub fn ask(api: &Api, survey: &Survey) -> Reports {
+        let reports = for_all(&survey.answers, |status| {
+            let name = &status.profile.name;
+            let address = survey.address_of(name).filter(|_| !survey.has_left(name))?;
+            Some((name.clone(), api.get::<Option<Report>>(address, ARCHIVE).ok()??))
+        });
+        Reports(reports.into_iter().flatten().collect())
+    }
+
+    /// The node that leads the system partition has the latest.
+    fn setting(&self) -> Option<&Setting> {
+        self.0.values().max_by_key(|it| it.contents.is_some()).map(|it| &it.setting)
+    }
+
+    fn contents(&self) -> Option<&Contents> {
+        self.0.values().find_map(|report| report.contents.as_ref())
+    }
+
+    fn problems(&self) -> Vec<String> {
+        let errors = self.0.iter().filter_map(|(name, report)| {
+            Some(format!("{name}: {}", report.errors.values().next()?))
+        });
+        let awaiting = self.0.values().map(|report| report.awaiting_base).sum();
+        let awaiting = (awaiting > 0)
+            .then(|| format!("a base is awaited for {}", count(awaiting, "partition")));
+        let flaws = self.contents().into_iter().flat_map(|it| it.flaws.clone());
+        errors.chain(flaws).chain(awaiting).collect()
+    }
+
+    fn until_restorable(&self, archive: u64) -> Vec<String> {
+        let is_current = self.setting().is_some_and(|it| it.archive == archive);
+        match is_current && self.contents().is_some_and(|it| it.is_continued) {
+            true => Vec::new(),
+            false => [self.problems(), vec!["nothing can be restored yet".into()]].concat(),
+        }
+    }
+
+    pub fn describe(&self) -> Vec<String> {
+        let Some(Setting { source, keep, .. }) = self.setting() else { return Vec::new() };
+        let lag = self.0.values().map(|report| report.lag_seconds).fold(0.0, f64::max);
+        let (place, keep) = (&source.place, humantime::format_duration(*keep));
+        let mut lines =
+            vec![format!("It archives to {place}, {lag:.1} s behind, and keeps {keep}.")];
+        let periods = self.contents().map_or(&[][..], |it| &it.periods);
+        if let Some(([from, _], [_, to])) = periods.first().zip(periods.last()) {
+            lines
+                .push(format!("When last read, the archive had the instants from {from} to {to}."));
+        }
+        let gaps =
+            periods.windows(2).map(|it| format!("it has a gap from {} to {}", it[0][1], it[1][0]));
+        lines.extend(gaps.chain(self.problems()).map(|problem| format!("  {problem}")));
+        lines
+    }
+}

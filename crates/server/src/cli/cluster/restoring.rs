@@ -1,0 +1,170 @@
+//! `shardline restore`, from an archive. The nodes fetch their own replicas; see `node::restoring`.
+
+use std::collections::BTreeSet;
+use std::path::PathBuf;
+use std::time::Duration;
+
+use anyhow::{Context, Result, anyhow, bail, ensure};
+use shardline_archive::{Moment, Source};
+use shardline_backup::Instant;
+use shardline_replication::{ClusterId, Member, MemberState};
+
+use super::archiving::{HEADING, source};
+use super::progress::Deadline;
+use super::survey::Survey;
+use super::target::{CommonArgs, Target};
+use crate::http::archive::{RESTORE, RestoreOrder, RestoreStage};
+use crate::http::client::{Api, for_all};
+use crate::node::default_limit;
+use crate::node::restoring::{Plan, Stage};
+use crate::text::count;
+
+/// How long a node may take to answer.
+const PATIENCE: Duration = Duration::from_mins(1);
+const STEPS_A_NODE: u64 = 1000;
+
+#[derive(clap::Args)]
+pub struct Restore {
+    #[command(flatten)]
+    dump: shardline_backup::RestoreArgs,
+    /// The instant to restore, such as '2027-01-08 06:31:00+00' [default: the latest]
+    #[arg(long, value_name = "TIME", help_heading = HEADING)]
+    as_of: Option<Moment>,
+    /// The file with the archive's key, here and on every node
+    #[arg(long, value_name = "FILE", help_heading = HEADING)]
+    key_file: Option<PathBuf>,
+    /// Copies only this table, into a cluster that need not be empty
+    #[arg(long, value_name = "NAME", requires = "into", help_heading = HEADING)]
+    #[arg(conflicts_with_all = ["check", "finish"])]
+    table: Option<String>,
+    /// The new table for its rows, in the same schema
+    #[arg(long, value_name = "NAME", requires = "table", help_heading = HEADING)]
+    into: Option<String>,
+    /// Finishes a restore that was cut short while its nodes restarted, by one's HTTP address
+    #[arg(long, value_name = "HOST:PORT", conflicts_with = "check", help_heading = HEADING)]
+    finish: Option<String>,
+    #[command(flatten, next_help_heading = HEADING)]
+    common: CommonArgs,
+}
+
+pub fn restore(args: Restore) -> Result<()> {
+    let Restore { dump, as_of, key_file, table, into, finish, common } = args;
+    if let Some(address) = finish {
+        return resume(Target::at(vec![address], &common)?);
+    }
+    let source = source(&dump.from, key_file.as_deref())?;
+    if !source.may_be_archive() {
+        let is_plain = as_of.is_none() && key_file.is_none() && table.is_none();
+        ensure!(is_plain, "{} has no continuous archive", source.place);
+        return shardline_backup::restore(dump);
+    }
+    let instant = Instant::find(source, as_of)?;
+    let time = instant.point.time;
+    if dump.check {
+        instant.check()?;
+        println!("The archive is whole as of {time}.");
+        return Ok(());
+    } else if let Some(names) = table.as_deref().zip(into.as_deref()) {
+        let (name, rows) =
+            shardline_backup::rescue(&instant, &dump.target, names, default_limit())?;
+        println!("Restored {} as of {time} into {name}.", count(rows, "row"));
+        return Ok(());
+    }
+
+    shardline_backup::require_empty(&dump.target)?;
+    let mut target = Target::at(shardline_backup::http_addresses(&dump.target)?, &common)?;
+    let survey = whole_survey(&target)?;
+    let (plan, addresses) = (plan(&survey, instant)?, survey.addresses());
+    let loaded = load(&target.api, &addresses, &plan).context("nothing was changed");
+    if let Err(error) = loaded.and_then(|()| shardline_backup::require_empty(&dump.target)) {
+        _ = tell_all(&target.api, &addresses, &RestoreOrder::Discard);
+        return Err(error);
+    }
+    target.deadline = Deadline::after(common.timeout);
+    install(&target, &addresses, plan.cluster)?;
+    let Source { place, .. } = plan.source;
+    println!("Restored {place} as of {time}. This cluster has no archive yet.");
+    Ok(())
+}
+
+fn whole_survey(target: &Target) -> Result<Survey> {
+    let survey = target.survey().require_answer()?;
+    let mut present = survey.members.iter().filter(|(_, member)| member.is_present());
+    match present.find(|(name, _)| survey.answer_of(name).is_none()) {
+        Some((name, _)) => bail!("{name} does not answer, and a restore needs every node"),
+        None => Ok(survey),
+    }
+}
+
+fn plan(survey: &Survey, Instant { source, point, .. }: Instant) -> Result<Plan> {
+    let present = survey.members.values().filter(|member| member.is_present());
+    let members = present.map(|it| Member { version: 1, state: MemberState::Active, ..it.clone() });
+    let cluster = ClusterId(getrandom::u64()?.max(1));
+    Ok(Plan { source, point, cluster, members: members.collect() })
+}
+
+fn tell_all(api: &Api, addresses: &[String], order: &RestoreOrder) -> Result<()> {
+    let tell = |address: &String| {
+        api.post(address, RESTORE, order, PATIENCE).map(drop).with_context(|| address.clone())
+    };
+    for_all(addresses, tell).into_iter().collect()
+}
+
+fn load(api: &Api, addresses: &[String], plan: &Plan) -> Result<()> {
+    tell_all(api, addresses, &RestoreOrder::Load(plan.clone()))?;
+    let bar = shardline_backup::progress("restoring", addresses.len() as u64 * STEPS_A_NODE);
+    let mut patience = Deadline::after(PATIENCE);
+    loop {
+        let stages = for_all(addresses, |address| api.get::<RestoreStage>(address, RESTORE));
+        if stages.iter().all(Result::is_ok) {
+            patience = Deadline::after(PATIENCE);
+        }
+        let (mut steps, mut ready) = (0, 0);
+        for (address, stage) in addresses.iter().zip(stages) {
+            match stage.map(|it| it.filter(|(cluster, _)| *cluster == plan.cluster)) {
+                Ok(Some((_, Stage::Ready))) => ready += 1,
+                Ok(Some((_, Stage::Loading { done, total }))) => {
+                    steps += (STEPS_A_NODE * done).checked_div(total).unwrap_or(0)
+                }
+                Ok(Some((_, Stage::Failed(why)))) => bail!("{address}: {why}"),
+                Ok(None) => bail!("{address} has restarted, or has been given another restore"),
+                Err(error) if patience.has_passed() => bail!("{address}: {error:#}"),
+                Err(_) => {}
+            }
+        }
+        if ready == addresses.len() {
+            return Ok(());
+        }
+        bar.set_position(steps + ready as u64 * STEPS_A_NODE);
+        std::thread::sleep(Duration::from_millis(100));
+    }
+}
+
+fn install(target: &Target, addresses: &[String], cluster: ClusterId) -> Result<()> {
+    tell_all(&target.api, addresses, &RestoreOrder::Install(cluster)).map_err(|error| {
+        anyhow!("{error:#}. Once every node is running, repeat this with --finish {}", addresses[0])
+    })?;
+    let mut serving = BTreeSet::new();
+    target.wait("starting the restored cluster", |survey| {
+        let old = survey.answers.iter().filter(|status| status.cluster != Some(cluster));
+        let old = Vec::from_iter(old.map(|it| format!("{} has yet to restart", it.profile.name)));
+        if old.is_empty() { survey.until_serving(&mut serving) } else { old }
+    })
+}
+
+/// Only a restore that some node has already started on can be finished. Any other can be repeated.
+fn resume(target: Target) -> Result<()> {
+    let survey = whole_survey(&target)?;
+    let (mut waiting, mut restored) = (Vec::new(), None);
+    for address in survey.addresses() {
+        if let Some((cluster, Stage::Ready)) = target.api.get::<RestoreStage>(&address, RESTORE)?
+            && survey.answers.iter().any(|status| status.cluster == Some(cluster))
+        {
+            restored = Some(cluster);
+            waiting.push(address);
+        }
+    }
+    install(&target, &waiting, restored.context("no restore is half finished there")?)?;
+    println!("The restore is finished. This cluster has no archive yet.");
+    Ok(())
+}

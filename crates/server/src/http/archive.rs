@@ -1,0 +1,136 @@
+//! The orders that begin and end archiving, and those of a restore. They name files on the nodes and
+//! replace their logs, so they are an operator's, and no SQL role can give them.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use anyhow::{Context, Result, anyhow, ensure};
+use axum::extract::{DefaultBodyLimit, State};
+use axum::http::StatusCode;
+use axum::routing::get;
+use axum::{Json, Router};
+use serde::{Deserialize, Serialize};
+use shardline_archive::{Archive, Setting, Source};
+use shardline_replication::{ClusterId, ClusterVersion, Hello};
+use shardline_transaction::{Engine, FIRST_ENGINE_SPACE};
+use tokio::task::{spawn_blocking, spawn_local};
+use tracing::info;
+
+use crate::node::restoring::{Plan, Restorer, Stage, start_again};
+use crate::node::{Handle, Server};
+
+pub const ARCHIVE: &str = "/admin/archive";
+pub const RESTORE: &str = "/admin/restore";
+/// A plan lists every member.
+const PLAN_BYTES: usize = 4 << 20;
+
+#[derive(Deserialize, Serialize)]
+#[serde(rename_all = "snake_case")]
+pub enum ArchiveOrder {
+    /// Begins an archive unless this cluster has one there. It is answered with the archive's id.
+    Prepare(Source),
+    Set(Option<Setting>),
+}
+
+#[derive(Deserialize, Serialize)]
+#[serde(rename_all = "snake_case")]
+pub enum RestoreOrder {
+    Load(Plan),
+    Discard,
+    Install(ClusterId),
+}
+
+pub type RestoreStage = Option<(ClusterId, Stage)>;
+
+pub fn routes() -> Router<Handle> {
+    let report = async |State(node): State<Handle>| Json(node.ask(|it| it.archive.report()).await);
+    let stage = async |State(node)| answer(restorer(&node, Restorer::stage).await.map(Json));
+    let archive = async |State(node), Json(order)| answer(archive(node, order).await);
+    let restore = async |State(node), Json(order)| answer(restore(node, order).await);
+    Router::new()
+        .route(ARCHIVE, get(report).post(archive))
+        .route(RESTORE, get(stage).post(restore).layer(DefaultBodyLimit::max(PLAN_BYTES)))
+}
+
+fn answer<T>(outcome: Result<T>) -> Result<T, (StatusCode, String)> {
+    outcome.map_err(|error| (StatusCode::CONFLICT, format!("{error:#}")))
+}
+
+async fn finalized_cluster(node: &Handle) -> Result<ClusterId> {
+    let Hello { cluster, version, .. } = node.ask(|server| server.shard.node().hello()).await;
+    let cluster = cluster.context("the node does not belong to a cluster yet")?;
+    ensure!(version >= ClusterVersion::RELEASE_0_4, "run `shardline cluster finalize` first");
+    Ok(cluster)
+}
+
+async fn archive(node: Handle, order: ArchiveOrder) -> Result<String> {
+    let cluster = finalized_cluster(&node).await?;
+    match order {
+        ArchiveOrder::Prepare(source) => {
+            let partitions = node.ask(|it| it.shard.node().client().founding_partitions()).await;
+            let create =
+                async move || Ok(Archive::create(&source, cluster, partitions).await?.id());
+            Ok(spawn_blocking(move || shardline_archive::block_on(create())).await??.to_string())
+        }
+        ArchiveOrder::Set(setting) => {
+            info!(?setting, "an operator has set the archive");
+            let start = move |server: &Server| {
+                let (client, setting) =
+                    (server.shard.node().client(), setting.map(|it| it.encode()));
+                spawn_local(async move { client.set_archive(setting).await })
+            };
+            node.ask(start).await.await?.map_err(|it| anyhow!("could not commit: {it:?}"))?;
+            Ok(String::new())
+        }
+    }
+}
+
+async fn restore(node: Handle, order: RestoreOrder) -> Result<()> {
+    match order {
+        RestoreOrder::Discard => restorer(&node, Restorer::discard).await,
+        RestoreOrder::Load(plan) => {
+            check_replaceable(&node).await?;
+            let me = node.ask(|server| server.shard.node().me().node).await;
+            ensure!(
+                plan.members.iter().any(|it| it.profile.id() == me),
+                "the plan omits this node"
+            );
+            let partitions = 1..=super::admin::MAX_PARTITIONS;
+            ensure!(partitions.contains(&plan.point.partitions), "the plan has no such partitions");
+            info!(place = %plan.source.place, as_of = %plan.point.time, "loading a restore");
+            restorer(&node, |it| it.load(plan)).await
+        }
+        RestoreOrder::Install(cluster) => {
+            check_replaceable(&node).await?;
+            restorer(&node, move |it| {
+                it.install(cluster)?;
+                info!(%cluster, "starting again, as a node of the restored cluster");
+                std::thread::spawn(|| {
+                    // Time for the reply to leave.
+                    std::thread::sleep(Duration::from_millis(100));
+                    start_again()
+                });
+                Ok(())
+            })
+            .await
+        }
+    }
+}
+
+/// The command has looked more closely, but perhaps at another cluster than this address leads to.
+async fn check_replaceable(node: &Handle) -> Result<()> {
+    finalized_cluster(node).await?;
+    let spaces =
+        |Server { shard, .. }: &Server| shard.engine.spaces(&shard.node().client().catalog());
+    let is_empty = node.ask(spaces).await.is_some_and(|it| it == [FIRST_ENGINE_SPACE]);
+    ensure!(is_empty, "its cluster has tables");
+    Ok(())
+}
+
+async fn restorer<T: Send + 'static>(
+    node: &Handle,
+    work: impl FnOnce(&Restorer) -> Result<T> + Send + 'static,
+) -> Result<T> {
+    let restorer = node.ask(|server| Arc::clone(&server.restorer)).await;
+    spawn_blocking(move || work(&restorer)).await?
+}

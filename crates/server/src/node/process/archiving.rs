@@ -1,0 +1,65 @@
+//! The thread that ships to the archive, and its way to the shards.
+
+use std::sync::Arc;
+
+use anyhow::Result;
+use shardline_archive::{Monitor, Shards, ship_for_ever};
+use shardline_replication::{PartitionId, RecordId};
+use shardline_store::Rows;
+use shardline_transaction::{ArchiveMarks, Client, Shipment};
+use tokio::task::spawn_local;
+
+use crate::node::shard::Remote;
+
+pub fn start(shards: Vec<Remote>) -> Result<Arc<Monitor>> {
+    let mut runtime = tokio::runtime::Builder::new_current_thread();
+    let runtime = runtime.enable_all().thread_name("archive").build()?;
+    let monitor = Arc::<Monitor>::default();
+    let shared = monitor.clone();
+    let ship = move || runtime.block_on(ship_for_ever(&Remotes(shards), &shared));
+    std::thread::Builder::new().name("archive".into()).spawn(ship)?;
+    Ok(monitor)
+}
+
+struct Remotes(Vec<Remote>);
+
+impl Remotes {
+    /// Runs a task on every shard at once.
+    async fn on_each<T: Send + 'static>(
+        &self,
+        task: impl AsyncFnOnce(Client) -> T + Clone + Send + 'static,
+    ) -> Vec<T> {
+        let tasks = self.0.iter().zip(std::iter::repeat(task));
+        let started = tasks.map(|(remote, task)| {
+            remote.ask(|shard| {
+                let client = shard.node().client();
+                spawn_local(async { task(client).await })
+            })
+        });
+        let mut results = Vec::new();
+        for task in Vec::from_iter(started) {
+            results.push(task.await.await.expect("a shard ends only with the process"));
+        }
+        results
+    }
+}
+
+impl Shards for Remotes {
+    async fn setting(&self) -> Option<Vec<u8>> {
+        let look = async |client: Client| {
+            client.release_archive_marks();
+            client.archive_setting()
+        };
+        self.on_each(look).await.into_iter().max()?.1
+    }
+
+    async fn shipments(&self, marks: Arc<ArchiveMarks>, room: usize) -> Vec<Shipment> {
+        let room = room / self.0.len();
+        self.on_each(async move |client: Client| client.next_shipment(&marks, room).await).await
+    }
+
+    async fn pin(&self, partition: PartitionId) -> Option<(RecordId, Rows)> {
+        let pins = self.on_each(async move |client: Client| client.pin_for_archive(partition));
+        pins.await.into_iter().flatten().next()
+    }
+}

@@ -1,0 +1,195 @@
+//! Every instant of a run with faults can be restored, and has the payments that it should.
+
+use std::thread::sleep;
+use std::time::{Duration, SystemTime};
+
+use rustix::process::Signal;
+
+use super::{archive, await_success, check, gauge, lull, place, restore, run, start};
+use crate::harness::{Clock, Cluster, Payments, Record, ask, eventually, fail, succeed};
+
+/// With a wrong clock in the cluster, a restore may end up to a segment early.
+const EARLY: Duration = Duration::from_secs(2);
+const LATE: Duration = Duration::from_millis(500);
+
+/// What clients have seen of a cluster that is being archived.
+struct History<'a> {
+    source: &'a Cluster,
+    began: SystemTime,
+    /// The ledger's size, between the two times.
+    counts: Vec<(SystemTime, u64, SystemTime)>,
+    refused: Vec<i64>,
+    /// One drawn from each phase.
+    instants: Vec<SystemTime>,
+}
+
+fn ledger(client: &mut postgres::Client) -> Option<u64> {
+    ask(client, "SELECT count(*) FROM ledger").parse().ok()
+}
+
+impl History<'_> {
+    fn begin(source: &Cluster) -> History<'_> {
+        Payments::create_tables(source);
+        succeed(&mut archive(source));
+        let (counts, refused, instants) = Default::default();
+        History { source, began: SystemTime::now(), counts, refused, instants }
+    }
+
+    /// Pays through the first node meanwhile.
+    fn phase(&mut self, act: impl FnOnce() + Send) {
+        let (payments, mut client) = (Payments::start(self.source, &[0]), self.source.connect(0));
+        let began = SystemTime::now();
+        std::thread::scope(|scope| {
+            let actor = scope.spawn(act);
+            while !actor.is_finished() {
+                let asked = SystemTime::now();
+                self.counts.extend(ledger(&mut client).map(|it| (asked, it, SystemTime::now())));
+                sleep(Duration::from_millis(100));
+            }
+        });
+        self.instants.push(began + began.elapsed().unwrap().mul_f64(rand::random()));
+        self.refused.extend(payments.finish().refused);
+    }
+
+    fn verify(self) {
+        let (source, ended) = (self.source, SystemTime::now());
+        await_success(&mut check(source, ended));
+        let times = (0..).map(|step| self.began + step * Duration::from_millis(300));
+        times.take_while(|&it| it < ended).for_each(|it| _ = succeed(&mut check(source, it)));
+
+        let record = Record { refused: self.refused, ..Record::default() };
+        for (&time, nodes) in self.instants.iter().zip([1, 3, 2].into_iter().cycle()) {
+            let target = start(nodes);
+            succeed(&mut restore(source, &target, time));
+            record.check(&target, 0);
+            let least = self.counts.iter().rfind(|it| it.2 < time - EARLY).map_or(0, |it| it.1);
+            let most = self.counts.iter().find(|it| it.0 > time + LATE).map_or(u64::MAX, |it| it.1);
+            let (count, offset) =
+                (ledger(&mut target.connect(0)).unwrap(), time.duration_since(self.began));
+            assert!(
+                (least..=most).contains(&count),
+                "{count} at {offset:?}, not {least} to {most}"
+            );
+
+            succeed(restore(source, &target, time).args(["--table", "ledger", "--into", "alone"]));
+            let differences = "SELECT count(*) FROM ledger l FULL JOIN alone a ON l.id = a.id
+                WHERE l.id IS NULL OR a.id IS NULL";
+            assert_eq!(ask(&mut target.connect(0), differences), "0");
+        }
+    }
+}
+
+#[test]
+fn failovers_moves_and_power_cuts_leave_no_gap() {
+    let source =
+        Cluster::start_with(4, &["--partitions", "20", "--", "--checkpoint-bytes", "64KiB"]);
+    let mut history = History::begin(&source);
+    history.phase(|| {
+        source.kill(3);
+        sleep(Duration::from_secs(1));
+        source.restart(3);
+        source.wait();
+    });
+    history.phase(|| {
+        source.signal(2, Signal::STOP);
+        sleep(Duration::from_secs(2));
+        source.signal(2, Signal::CONT);
+        source.wait();
+    });
+    history.phase(|| _ = source.run(&["add"]));
+    history.phase(|| _ = source.run(&["remove", "--node", "1"]));
+    for _ in 0..2 {
+        history.phase(|| {
+            sleep(Duration::from_millis(1500));
+            source.run(&["stop"]);
+            succeed(&mut source.start_command());
+        });
+    }
+    history.verify();
+}
+
+#[test]
+fn splits_leave_no_gap() {
+    let source = Cluster::start_with(3, &["--partitions", "2", "--", "--split-size", "1MB"]);
+    run(&source, "CREATE TABLE filler (n int PRIMARY KEY, padding text)");
+    let mut history = History::begin(&source);
+    run(&source, "CREATE PUBLICATION entries FOR TABLE ledger");
+    let mut filled = 0..;
+    for partitions in [4, 8] {
+        history.phase(|| {
+            let client = &mut source.connect(0);
+            eventually("the partitions have split", || {
+                let batch = filled.next().unwrap();
+                let rows =
+                    format!("{batch} * 100 + n, repeat('x', 500) FROM generate_series(0, 99) n");
+                ask(client, &format!("INSERT INTO filler SELECT {rows}"));
+                ask(client, &format!("SELECT count(*) >= {partitions} FROM shardline_partitions"))
+                    == "t"
+            });
+            source.wait();
+        });
+    }
+    history.verify();
+}
+
+#[test]
+fn one_wrong_clock_does_not_move_the_instants() {
+    const YEAR: Duration = Duration::from_hours(365 * 24);
+    let source = start(3);
+    let mut history = History::begin(&source);
+    let clock = Clock::of(&source, 2, 0);
+    for ahead in [YEAR.as_secs() as i64, 0, -3600] {
+        history.phase(|| {
+            clock.set(ahead);
+            sleep(Duration::from_secs(4));
+        });
+    }
+    let seen_by_one = history.instants[2] - Duration::from_hours(1);
+    assert!(fail(&mut check(&source, seen_by_one)).contains("cannot be restored"));
+    history.verify();
+}
+
+#[test]
+fn payments_go_on_while_the_archive_is_away_and_it_catches_up() {
+    let source = start(3);
+    let (mut history, away) = (History::begin(&source), source.dir().join("away"));
+    std::fs::rename(place(&source), &away).unwrap();
+    history.phase(|| eventually("the lag shows", || gauge(&source, 1, "lag_seconds") > Some(4)));
+    assert_eq!(gauge(&source, 1, "failing"), Some(1));
+    assert!(source.run(&["status"]).contains("label is missing"));
+    put_back(&away, &source);
+    history.verify();
+}
+
+fn put_back(away: &std::path::Path, source: &Cluster) {
+    // A write that was under way may have made the directory again.
+    _ = std::fs::remove_dir_all(place(source));
+    std::fs::rename(away, place(source)).unwrap();
+}
+
+#[test]
+fn an_outage_that_outlasts_the_memory_leaves_a_gap_that_is_reported() {
+    let source = Cluster::start_with(1, &["--partitions", "4", "--", "--memory-limit", "400MB"]);
+    run(&source, "CREATE TABLE t (n int PRIMARY KEY, round int, padding text)");
+    run(&source, "INSERT INTO t SELECT n, 0, '' FROM generate_series(1, 1000) n");
+    succeed(&mut archive(&source));
+    let (before, away) = (lull(), source.dir().join("away"));
+    await_success(&mut check(&source, before));
+    std::fs::rename(place(&source), &away).unwrap();
+    eventually("it fails", || gauge(&source, 0, "lag_seconds") > Some(2));
+    for round in 1..=50 {
+        run(&source, &format!("UPDATE t SET round = {round}, padding = repeat('{round:02}', 500)"));
+    }
+    let during = lull();
+    put_back(&away, &source);
+    eventually("the gap shows", || gauge(&source, 0, "gaps") == Some(1));
+    assert!(source.run(&["status"]).contains("it has a gap from "));
+    assert!(fail(&mut check(&source, during)).contains(", and from "));
+    let after = lull();
+    await_success(&mut check(&source, after));
+    for (time, sum) in [(before, "0"), (after, "50000")] {
+        let target = start(1);
+        succeed(&mut restore(&source, &target, time));
+        assert_eq!(ask(&mut target.connect(0), "SELECT sum(round) FROM t"), sum);
+    }
+}

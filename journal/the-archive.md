@@ -65,21 +65,9 @@ No rule has been taken out to see a test fail.
 2. **The checker.** A `--beside archive` that restores to random instants under all its faults and workloads. Loans, shares, bulk loads and changes of schema have not been cut through on purpose.
 3. **The targets:** under 10% of throughput and p99, a point under 3 s old, and bases at 200 MB/s a node. Bases have no rate limit, and all are due at once at first. Each node cuts two at a time, and compresses its segments on one thread.
 4. **A kept archive** in `tests/kept`, and this crate's types in `tests/formats`, before format 1 is released. A later cluster version must be recorded in the manifests; `Genesis` writes version 4.
-5. **The standby,** below.
+5. What is left of [the standby and the guard against clones](the-standby.md).
 6. Smaller things:
    - A restore fetches a segment for each second since the base, from each node that led its partitions. Merging old segments by partition would spare that.
    - A hole that no shipper knows of, such as a deleted manifest, lasts until the next base. The node that reads the manifests should ask for one. `--stop` and `--continuous` do it by hand.
-   - A clone of whole disks keeps the cluster's id, and can reuse record ids. Spans should name their epochs' primaries, so that a reader can refuse two histories.
    - `--table` could guess its spaces from the system partition and read once, load in parallel, and page by key instead of `OFFSET`.
    - A restore compares rows' bytes with the memory limit, which is on resident memory.
-
-## The standby (not built)
-
-It is a restore whose nodes do not stop at the point. Each keeps its `Reading` and its draft log, rereads the manifests that have changed, and appends new records to the log as runs of the founding epoch, renumbered by their distance from an agreed record.
-
-- Records go to the log as soon as they are fetched, but their commit point follows only R, the least clock that every node has synced. Nodes learn R from each other's `/admin/restore`. So the standby needs the archive no more once it has them.
-- `cluster promote` stops the fetching, takes R, and has each node log it. A node cuts each tail at R, and installs the log as a restore does. A node that is down is an empty disk, and its partners have the rows.
-- A replay of 30 GB would miss the 10 s. So the draft's writes also go to a `Replay` in memory, which is the only copy of the rows, and the process starts its shards from that. The standby is thus a phase before `disk::recover` returns, and serves no SQL.
-- The draft needs checkpoints: a `Reopen` and chunks for one partition at a time. After a gap, a partition is opened again from its new base, beside the old rows until all have passed the gap. A doubling adds to the directory.
-- Sequences log their ceilings before use, so none repeats a number that the standby holds. Numbers given in the lost seconds may come again.
-- The promoted cluster has a new id, so the old region cannot join it or share its archive. Clients must be fenced by the operator. The old region returns empty, as a standby of the new archive.

@@ -78,8 +78,11 @@ impl Archive {
 
     /// Writes would succeed in a directory that has been emptied, or is no longer mounted.
     pub(crate) async fn check_presence(&self) -> Result<()> {
-        let label = read_label(&*self.store, &self.place).await?;
-        ensure!(label.id == self.label.id, "{} now has another archive", self.place);
+        self.require_id(read_label(&*self.store, &self.place).await?.id)
+    }
+
+    pub fn require_id(&self, id: u64) -> Result<()> {
+        ensure!(id == self.label.id, "{} now has another archive", self.place);
         Ok(())
     }
 

@@ -12,7 +12,8 @@ use crate::format::base::Base;
 use crate::format::manifest::{Extent, MANIFESTS, Manifest, Span};
 use crate::format::segment::{self, SEGMENTS};
 use crate::format::{FLOORS, number_in};
-use crate::timeline::Timeline;
+use crate::lineage::{Lineage, without_strays};
+use crate::timeline::{SKEW, Timeline};
 use crate::{Archive, Moment};
 
 const READS_AT_ONCE: usize = 32;
@@ -23,6 +24,8 @@ type Clocks = RangeInclusive<u64>;
 /// An instant that can be restored.
 #[derive(Clone, Copy, Debug, Deserialize, Serialize)]
 pub struct Point {
+    /// The id in the label, since one path may lead to different archives on different machines.
+    pub archive: u64,
     pub clock: u64,
     pub time: Moment,
     pub partitions: u32,
@@ -34,7 +37,9 @@ pub struct Index {
     pub(crate) logs: BTreeMap<PartitionId, Log>,
     extents: Vec<Extent>,
     floor: u64,
-    /// The manifests that are missing or damaged. An instant that needs none of them can be restored.
+    /// The clock beyond which the archive has two histories.
+    fork: Option<u64>,
+    /// That, and the manifests that are missing or damaged. An instant that is clear of them can be restored.
     pub flaws: Vec<String>,
 }
 
@@ -81,14 +86,23 @@ impl Index {
         volumes.extend(archive.list(MANIFESTS, number_in).await?);
         let read = |volume| async move { (volume, Manifest::read(archive, volume).await) };
         let mut manifests = stream::iter(volumes).map(read).buffered(READS_AT_ONCE);
-        let mut index = Index::default();
+        let (mut index, mut found) = (Index::default(), Vec::new());
         while let Some((volume, manifest)) = manifests.next().await {
             match manifest {
-                Ok(manifest) => index.add(manifest),
+                Ok(manifest) => found.push(manifest),
                 Err(_)
                     if archive.list(&segment::folder(volume), |_| Some(())).await?.is_empty() => {}
                 Err(flaw) => index.flaws.push(format!("{flaw:#}")),
             }
+        }
+        without_strays(found).into_iter().for_each(|manifest| index.add(manifest));
+        index.fork = Lineage::of(&index.manifests).fork();
+        if let Some(clock) = index.fork {
+            let time = Timeline::of(archive, &index).time_at(clock).await;
+            let place = &archive.place;
+            index.flaws.push(format!(
+                "{place} has two histories after {time}, from copies of the same disks"
+            ));
         }
         index.floor = archive.list(FLOORS, number_in).await?.into_iter().max().unwrap_or(0);
         Ok(index)
@@ -131,6 +145,7 @@ impl Index {
     /// The clocks at which the whole cluster can be restored, in order.
     pub(crate) fn windows(&self) -> Vec<Clocks> {
         let counted = self.extents.iter().map(|it| it.through).max();
+        let counted = counted.map(|end| end.min(self.fork.unwrap_or(end)));
         let partitions = self.extents.iter().map(|it| it.partitions).max().unwrap_or(0);
         let narrow = |windows: Vec<Clocks>, partition| {
             let covered = self.coverage(PartitionId(partition));
@@ -159,14 +174,10 @@ impl Index {
             None => windows.last().map(|it| *it.end()).filter(|_| self.flaws.is_empty()),
         };
         if let Some(clock) = clock.filter(|clock| windows.iter().any(|it| it.contains(clock))) {
-            let extents = self.extents.iter().filter(|it| it.through >= clock);
-            let partitions =
-                extents.map(|it| it.partitions).min().expect("a window is in an extent");
-            let time = match time {
-                Some(time) => time,
-                None => timeline.time_at(clock).await,
-            };
-            return Ok(Point { clock, time, partitions });
+            let point = self.point_at(archive, clock).await;
+            // With a wrong clock and few samples, the point may be well before the time that was asked.
+            let time = time.filter(|asked| *asked <= point.time.plus(SKEW));
+            return Ok(Point { time: time.unwrap_or(point.time), ..point });
         }
         let periods = self.periods(archive).await;
         let periods =
@@ -180,11 +191,26 @@ impl Index {
         bail!("{} cannot be restored to {asked}: {reasons}", archive.place)
     }
 
+    /// For a clock in one of the windows.
+    pub(crate) async fn point_at(&self, archive: &Archive, clock: u64) -> Point {
+        let time = Timeline::of(archive, self).time_before(clock).await;
+        Point { archive: archive.id(), clock, time, partitions: self.partitions_at(clock) }
+    }
+
+    pub(crate) fn partitions_at(&self, clock: u64) -> u32 {
+        let extents = self.extents.iter().filter(|it| it.through >= clock);
+        extents.map(|it| it.partitions).min().expect("a window is in an extent")
+    }
+
     pub(crate) fn route(&self, partition: PartitionId, clock: u64) -> Option<Route> {
         let log = self.logs.get(&partition).filter(|_| clock >= self.floor)?;
         let reaches = |base: &Base| log.reach(*base).is_some_and(|it| it.contains(&clock));
         let base = log.starts(partition).filter(reaches).max_by_key(|it| (it.clock, it.id))?;
-        let mut spans = Vec::from_iter(log.chain(base.at).cloned());
+        self.route_from(base, clock)
+    }
+
+    pub(crate) fn route_from(&self, base: Base, clock: u64) -> Option<Route> {
+        let mut spans = Vec::from_iter(self.logs.get(&base.partition)?.chain(base.at).cloned());
         spans.truncate(spans.iter().position(|(_, span)| span.closed >= clock)? + 1);
         for (_, span) in spans.iter_mut().filter(|(volume, _)| *volume == base.sequel.0) {
             span.segments.start = span.segments.start.max(base.sequel.1);

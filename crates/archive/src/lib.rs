@@ -7,11 +7,14 @@
 //! - `format` is what is stored. Each object has only one writer, so nodes need no agreement.
 //! - `ship` runs on every node, on threads of its own, and `prune` on one of them.
 //! - [`Index`] says which readings can be restored, and `timeline` what time of day those were.
-//! - [`Reading`] rebuilds the rows.
+//! - [`Reading`] rebuilds the rows, and a standby goes on from its [`Position`].
+//! - `lineage` keeps out the records of a clone of the cluster.
 
 mod archive;
+mod follow;
 mod format;
 mod index;
+mod lineage;
 mod moment;
 mod place;
 mod prune;
@@ -20,10 +23,11 @@ mod ship;
 mod timeline;
 
 pub use archive::{Archive, Source};
+pub use follow::{Advance, Bookmark, Position, Records};
 pub use index::{Index, Point};
 pub use moment::Moment;
 pub use place::Place;
-pub use reading::{Progress, Reading};
+pub use reading::{Keep, Progress, Reading};
 pub use ship::{Contents, Monitor, Report, Setting, Shards, ship_for_ever};
 
 /// Runs work on an archive on the calling thread. An [`Archive`] must not outlive the call that opened it.

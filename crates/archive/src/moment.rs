@@ -18,6 +18,10 @@ impl Moment {
         Moment(-UNIX_MICROS_IN_2025).plus(UNIX_EPOCH.elapsed().unwrap_or_default())
     }
 
+    pub fn age(self) -> Duration {
+        Moment::now().max(self).distance(self)
+    }
+
     pub(crate) fn plus(self, span: Duration) -> Moment {
         Moment(self.0.saturating_add(span.as_micros().try_into().unwrap_or(i64::MAX)))
     }

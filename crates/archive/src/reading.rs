@@ -8,13 +8,13 @@ use std::sync::atomic::{AtomicBool, AtomicI64, AtomicU64};
 use anyhow::{Context, Result, ensure};
 use futures_util::{StreamExt, TryStreamExt, stream};
 use parking_lot::Mutex;
-use shardline_replication::{PartitionId, RecordId};
+use shardline_replication::PartitionId;
 use shardline_store::{Rows, clock_header, clock_of};
 
 use crate::format::manifest::Span;
 use crate::format::segment::{self, Part, Segment};
 use crate::index::Route;
-use crate::{Archive, Index, Source};
+use crate::{Archive, Bookmark, Index, Records, Source};
 
 const SEGMENTS_AT_ONCE: usize = 8;
 /// A piece of a base counts for as much progress as so many of a partition's parts.
@@ -39,21 +39,29 @@ impl Progress {
     }
 }
 
+#[derive(Clone, Copy, Eq, PartialEq)]
+pub enum Keep {
+    /// The pieces are only checked.
+    Nothing,
+    Rows,
+    Records,
+}
+
 pub struct Reading<'a> {
     pub index: &'a Index,
     pub clock: u64,
-    /// If not, the pieces are only checked.
-    pub keeps_rows: bool,
+    pub keeps: Keep,
     pub memory_limit: u64,
     pub progress: &'a Progress,
 }
 
 /// A partition on its way.
-struct Replay {
-    partition: PartitionId,
+pub(crate) struct Replay {
+    pub partition: PartitionId,
     rows: Rows,
     counted_bytes: i64,
-    at: RecordId,
+    pub records: Records,
+    pub bookmark: Bookmark,
     /// Those that it has yet to finish, each with its volume. None are left once it has reached the clock.
     spans: VecDeque<(u64, Span)>,
 }
@@ -70,15 +78,19 @@ impl Reading<'_> {
         partitions: &[PartitionId],
         threads: usize,
         take: impl Fn(PartitionId, Rows) -> Result<()> + Sync,
-    ) -> Result<()> {
+    ) -> Result<BTreeMap<PartitionId, Bookmark>> {
+        let bookmarks = Mutex::new(BTreeMap::new());
+        let take = |read: Replay| {
+            bookmarks.lock().insert(read.partition, read.bookmark);
+            take(read.partition, read.rows)
+        };
         let (mut routes, failure) = (self.routes(partitions)?, Mutex::new(None));
         // Those that one node has shipped go to one thread, which then fetches its segments once.
         routes.sort_by_key(|it| it.spans.iter().max_by_key(|span| length(span)).map(|span| span.0));
         let work = |routes| {
             let all =
                 crate::block_on(async { self.read(&Archive::open(source).await?, routes).await });
-            let taken =
-                all.and_then(|all| all.into_iter().try_for_each(|(it, rows)| take(it, rows)));
+            let taken = all.and_then(|all| all.into_iter().try_for_each(take));
             if let Err(error) = taken {
                 failure.lock().get_or_insert(error);
                 self.progress.cancel();
@@ -89,7 +101,7 @@ impl Reading<'_> {
                 scope.spawn(|| work(share));
             }
         });
-        failure.into_inner().map_or(Ok(()), Err)
+        failure.into_inner().map_or(Ok(bookmarks.into_inner()), Err)
     }
 
     fn routes(&self, partitions: &[PartitionId]) -> Result<Vec<Route>> {
@@ -107,12 +119,13 @@ impl Reading<'_> {
         partitions.iter().map(find).collect()
     }
 
-    async fn read(&self, archive: &Archive, routes: &[Route]) -> Result<Vec<(PartitionId, Rows)>> {
+    pub(crate) async fn read(&self, archive: &Archive, routes: &[Route]) -> Result<Vec<Replay>> {
         let mut all = Vec::new();
         for Route { base, spans } in routes {
-            let (partition, at, spans) = (base.partition, base.at, spans.clone().into());
-            let mut replay =
-                Replay { partition, rows: Rows::default(), counted_bytes: 0, at, spans };
+            let (partition, spans) = (base.partition, spans.clone().into());
+            let bookmark = Bookmark { at: base.at, sequel: base.sequel };
+            let (rows, counted_bytes, records) = Default::default();
+            let mut replay = Replay { partition, rows, counted_bytes, records, bookmark, spans };
             // The restored cluster's clock starts from here.
             replay.rows.apply(&clock_header(self.clock));
             let mut batches = pin!(base.read(archive));
@@ -129,7 +142,7 @@ impl Reading<'_> {
             }
             match by_volume.into_iter().max_by_key(|(_, replays)| replays.len()) {
                 Some((volume, mut replays)) => self.follow(archive, volume, &mut replays).await?,
-                None => return Ok(all.into_iter().map(|it| (it.partition, it.rows)).collect()),
+                None => return Ok(all),
             }
         }
     }
@@ -155,7 +168,7 @@ impl Reading<'_> {
                 let segment = segment?;
                 for replay in all.iter_mut().filter(|it| needs_it(it)) {
                     let steps =
-                        segment.part(replay.partition).and_then(|it| replay.apply(&it, self.clock));
+                        segment.part(replay.partition).and_then(|it| replay.apply(&it, self));
                     self.account(replay, steps.ok_or_else(|| archive.damaged(&name))?)?;
                 }
             }
@@ -163,7 +176,7 @@ impl Reading<'_> {
         for replay in all {
             let Some((_, span)) = replay.spans.pop_front() else { continue };
             ensure!(
-                replay.at == span.through && !replay.spans.is_empty(),
+                replay.bookmark.at == span.through && !replay.spans.is_empty(),
                 "{}/{} lacks records of partition {} that its manifest lists",
                 archive.place,
                 segment::folder(volume),
@@ -174,7 +187,7 @@ impl Reading<'_> {
     }
 
     fn account(&self, Replay { rows, counted_bytes, .. }: &mut Replay, steps: u64) -> Result<()> {
-        if !self.keeps_rows {
+        if self.keeps == Keep::Nothing {
             *rows = Rows::default();
         }
         let Progress { done, row_bytes, is_canceled, .. } = self.progress;
@@ -190,17 +203,21 @@ impl Reading<'_> {
 
 impl Replay {
     /// Returns how many steps that has done or spared, or None if the records do not follow on.
-    fn apply(&mut self, part: &[u8], clock: u64) -> Option<u64> {
+    fn apply(&mut self, part: &[u8], reading: &Reading) -> Option<u64> {
         for (before, id, record) in Part::records(part) {
-            if id.lsn <= self.at.lsn {
+            if id.lsn <= self.bookmark.at.lsn {
                 continue;
-            } else if before != self.at {
+            } else if before != self.bookmark.at {
                 return None;
-            } else if clock_of(record) > Some(clock) {
+            } else if clock_of(record) > Some(reading.clock) {
+                self.bookmark.sequel = (self.spans[0].0, self.spans[0].1.segments.start);
                 return Some(self.spans.drain(..).map(|span| length(&span)).sum());
             }
-            self.rows.apply(record);
-            self.at = id;
+            match reading.keeps {
+                Keep::Records => self.records.push(record),
+                Keep::Rows | Keep::Nothing => self.rows.apply(record),
+            }
+            self.bookmark.at = id;
         }
         self.spans[0].1.segments.start += 1;
         Some(1)

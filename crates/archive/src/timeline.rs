@@ -18,7 +18,7 @@ const VOTERS: usize = 7;
 /// Tickets and failovers take the clock this far ahead for a moment, when no node's time is wrong.
 const LEAD_MICROS: i128 = 50_000;
 /// Two nodes whose times are this close agree.
-const SKEW: Duration = Duration::from_secs(2);
+pub(crate) const SKEW: Duration = Duration::from_secs(2);
 
 /// Two samples with no other of their node's between them.
 #[derive(Clone, Copy)]
@@ -44,6 +44,13 @@ impl Interval {
 
     fn time_at(self, clock: u64) -> Moment {
         let micros = (i128::from(clock) - self.lead()) >> LOGICAL_BITS;
+        Moment(micros as i64).min(self.0[1].wall).max(self.0[0].wall)
+    }
+
+    /// A time at which the clock had certainly not passed this reading.
+    fn time_before(self, clock: u64) -> Moment {
+        let [first, last] = self.0.map(|it| i128::from(it.clock) - ticks(it.wall));
+        let micros = (i128::from(clock) - first.max(last)) >> LOGICAL_BITS;
         Moment(micros as i64).min(self.0[1].wall).max(self.0[0].wall)
     }
 
@@ -78,10 +85,19 @@ impl<'a> Timeline<'a> {
         Ok(None)
     }
 
-    /// If no segment says, it goes by the nearest sample in a manifest.
     pub async fn time_at(&self, clock: u64) -> Moment {
+        self.vote(clock, Interval::time_at).await
+    }
+
+    /// All that was committed by then is within the reading.
+    pub async fn time_before(&self, clock: u64) -> Moment {
+        self.vote(clock, Interval::time_before).await
+    }
+
+    /// If no segment says, it goes by the nearest sample in a manifest.
+    async fn vote(&self, clock: u64, time: fn(Interval, u64) -> Moment) -> Moment {
         let votes = self.intervals(|sample| sample.clock <= clock).await.unwrap_or_default();
-        let mut times = Vec::from_iter(votes.iter().map(|it| it.time_at(clock)));
+        let mut times = Vec::from_iter(votes.iter().map(|&it| time(it, clock)));
         times.sort_unstable();
         let nearest = || self.ends().min_by_key(|it| it.clock.abs_diff(clock)).unwrap_or_default();
         times.get(times.len().saturating_sub(1) / 2).copied().unwrap_or_else(|| nearest().wall)
@@ -128,5 +144,21 @@ impl<'a> Timeline<'a> {
             (numbers[side], samples[side]) = (number, sample);
         }
         Ok(Interval(samples))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// No samples are taken while the archive is away, and a clock that was dragged ahead stands still.
+    #[test]
+    fn a_clock_that_stood_still_vouches_only_for_the_start_of_its_interval() {
+        let sample = |seconds: i64, count: u64| Sample {
+            wall: Moment(seconds * 1_000_000),
+            clock: (1 << 60) + count,
+        };
+        let outage = Interval([sample(100, 0), sample(700, 1000)]);
+        assert_eq!(outage.time_before((1 << 60) + 10), outage.0[0].wall);
     }
 }

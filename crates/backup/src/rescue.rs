@@ -63,14 +63,17 @@ impl Past {
         let (members, partitions) = (vec![Stage::member()], instant.point.partitions);
         let genesis = Genesis::new(ClusterId(1), members, instant.founded_with, partitions);
         let mut replay = Replay::default();
-        replay.replay(&genesis.directory())?;
+        genesis
+            .founding(Stage::member().profile.id())
+            .iter()
+            .try_for_each(|it| replay.replay(it))?;
         let loaded = Mutex::new((replay, 0));
         instant.read("reading", true, |partition, rows| {
             let rows = thin_out(rows, |space| spaces.contains(&space));
             let (replay, bytes) = &mut *loaded.lock().expect("no reader has panicked");
             *bytes += rows.bytes() as u64;
             ensure!(*bytes <= memory_limit, "{table} would not fit in this machine's memory");
-            Ok(genesis.replica(partition, rows).try_for_each(|write| replay.replay(&write))?)
+            Ok(Genesis::replica(partition, rows).try_for_each(|write| replay.replay(&write))?)
         })?;
         let stage = Stage::recover(loaded.into_inner().expect("no reader has panicked").0)?;
         let mut past = Past { settings: stage.enter(database)?, stage, id: 0, leaves: Vec::new() };

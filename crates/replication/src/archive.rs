@@ -10,7 +10,7 @@ use crate::log::backlog::{Backlog, MARK, SharedRun, is_marked, mark_in};
 use crate::net::packet::encode;
 use crate::replica::{Replica, Replicas};
 use crate::shard::Local;
-use crate::{PartitionId, RecordId, Replication};
+use crate::{Incarnation, PartitionId, RecordId, Replication};
 
 /// What a replica has that the archive may lack.
 pub struct Unarchived {
@@ -35,6 +35,11 @@ impl RecordId {
 }
 
 impl Replication {
+    /// The latest that it knows of each member.
+    pub fn incarnations(&self) -> Vec<Incarnation> {
+        self.node().common.directory.members().values().map(|it| it.incarnation).collect()
+    }
+
     pub fn is_archived(&self, partition: PartitionId) -> bool {
         self.rows(partition).is_some_and(is_marked)
     }

@@ -57,6 +57,7 @@ pub use epoch::{Epoch, EpochState};
 pub use ids::*;
 pub use io::*;
 pub use log::backlog::SharedRun;
+pub use log::draft::Draft;
 pub use log::genesis::Genesis;
 pub use log::history::History;
 pub use log::queue::LogQueue;

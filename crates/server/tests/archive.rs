@@ -1,7 +1,9 @@
 //! `shardline backup --continuous` and `shardline restore --as-of`, between real clusters.
 
+mod clones;
 mod faults;
 mod s3;
+mod standby;
 
 use std::fs;
 use std::path::{Path, PathBuf};
@@ -216,7 +218,8 @@ fn a_restore_that_only_one_node_has_started_on_can_be_finished() {
     for node in 0..3 {
         order(
             node,
-            json!({"load": {"source": from, "point": point, "cluster": 7, "members": members}}),
+            json!({"load": {"source": from, "point": point, "cluster": 7, "members": members,
+                "founded_with": 6, "purpose": "restore"}}),
         );
         eventually("it has loaded", || says(node, "restore", "ready"));
     }

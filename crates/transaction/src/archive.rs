@@ -5,7 +5,7 @@
 
 use std::collections::BTreeMap;
 
-use shardline_replication::{Barrier, ClusterId, PartitionId, RecordId, Unarchived};
+use shardline_replication::{Barrier, ClusterId, Incarnation, PartitionId, RecordId, Unarchived};
 use shardline_store::{Batch, Rows, Space, Tree};
 
 use crate::bookkeeping::prepared::StoredBranches;
@@ -103,6 +103,12 @@ impl Client {
             marked.into_iter().for_each(|it| state.replication.stop_archiving(it));
             state.nudge();
         }
+    }
+
+    /// This node's, and the latest that it knows of each member.
+    pub fn incarnations(&self) -> (Incarnation, Vec<Incarnation>) {
+        let replication = &self.0.state().replication;
+        (replication.hello().incarnation, replication.incarnations())
     }
 
     /// How many partitions the cluster began with.

@@ -9,6 +9,7 @@ use shardline_store::{clock_of, varint};
 
 use super::encode;
 use super::seal::Seal;
+use crate::lineage::Landmarks;
 use crate::{Archive, Moment};
 
 pub const SEGMENTS: &str = "segments";
@@ -37,18 +38,21 @@ pub struct Part {
     pub through: RecordId,
     /// Clocks never fall along a log, so this is just below the last record's.
     pub closed: u64,
+    pub landmarks: Landmarks,
     bytes: Vec<u8>,
 }
 
 impl Part {
     pub fn new(partition: PartitionId, after: RecordId) -> Part {
-        Part { partition, after, through: after, closed: 0, bytes: encode(&after) }
+        let landmarks = Landmarks::default();
+        Part { partition, after, through: after, closed: 0, landmarks, bytes: encode(&after) }
     }
 
     pub fn push(&mut self, id: RecordId, record: &[u8]) {
         encode_into(&id.epoch, &mut self.bytes);
         varint::push_field(&mut self.bytes, record);
         self.through = id;
+        self.landmarks.push((id, clock_of(record)));
         self.closed = clock_of(record).map_or(self.closed, |clock| clock.saturating_sub(1));
     }
 

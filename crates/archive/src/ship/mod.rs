@@ -17,13 +17,14 @@ use std::time::Duration;
 
 use anyhow::Result;
 use serde::{Deserialize, Serialize};
-use shardline_replication::{PartitionId, RecordId};
+use shardline_replication::{Incarnation, PartitionId, RecordId};
 use shardline_store::Rows;
 use shardline_transaction::{ArchiveMarks, Shipment};
 use tokio::time::sleep;
 
 pub use monitor::{Contents, Monitor, Report};
 
+use crate::format::manifest::Writer;
 use crate::{Archive, Source};
 use bases::Bases;
 use cursor::Cursor;
@@ -66,6 +67,8 @@ pub trait Shards {
         marks: Arc<ArchiveMarks>,
         room: usize,
     ) -> impl Future<Output = Vec<Shipment>>;
+    /// The node's own, and the latest that it knows of each member.
+    fn incarnations(&self) -> impl Future<Output = (Incarnation, Vec<Incarnation>)>;
     fn pin(&self, partition: PartitionId) -> impl Future<Output = Option<(RecordId, Rows)>>;
 }
 
@@ -81,6 +84,24 @@ struct Shipper<'a, S> {
     /// That of its first segment.
     first_clock: Cell<Option<u64>>,
     bases: RefCell<Bases>,
+    writer: RefCell<Writer>,
+}
+
+impl<S: Shards> Shipper<'_, S> {
+    async fn note_peers(&self) {
+        let (own, peers) = self.shards.incarnations().await;
+        let writer = &mut *self.writer.borrow_mut();
+        writer.incarnation = own;
+        writer.peers.extend(peers.into_iter().chain([own]));
+    }
+
+    /// A peer may start, ship and end while one of this node's rounds is stuck.
+    async fn watch_peers(&self) -> Infallible {
+        loop {
+            sleep(PERIOD / 2).await;
+            self.note_peers().await;
+        }
+    }
 }
 
 pub async fn ship_for_ever(shards: &impl Shards, monitor: &Monitor) -> Infallible {
@@ -106,20 +127,26 @@ pub async fn ship_for_ever(shards: &impl Shards, monitor: &Monitor) -> Infallibl
 async fn ship(shards: &impl Shards, monitor: &Monitor, setting: &Setting) -> Infallible {
     let open = async || {
         let archive = Archive::open(&setting.source).await?;
-        anyhow::ensure!(
-            archive.id() == setting.archive,
-            "{} now has another archive",
-            archive.place
-        );
+        archive.require_id(setting.archive)?;
         Ok(archive)
     };
     let archive = &persist(monitor, open).await;
-    let (cursors, position, first_clock, bases) = Default::default();
-    let shipper =
-        Shipper { shards, monitor, setting, archive, cursors, position, first_clock, bases };
+    let (cursors, position, first_clock, bases, writer) = Default::default();
+    let shipper = Shipper {
+        shards,
+        monitor,
+        setting,
+        archive,
+        cursors,
+        position,
+        first_clock,
+        bases,
+        writer,
+    };
     tokio::select! {
         never = shipper.ship_records() => never,
         never = shipper.ship_bases() => never,
+        never = shipper.watch_peers() => never,
         never = shipper.keep_up() => never,
     }
 }

@@ -5,16 +5,18 @@ use std::convert::Infallible;
 use std::sync::Arc;
 use std::time::Instant;
 
+use anyhow::ensure;
 use bytes::Bytes;
 use shardline_transaction::Shipment;
 use tokio::time::sleep_until;
 
 use super::cursor::Cursor;
 use super::{PERIOD, Shards, Shipper, persist};
-use crate::Moment;
 use crate::format::base::Base;
 use crate::format::manifest::Manifest;
 use crate::format::segment::{self, Part, Sample};
+use crate::lineage::Lineage;
+use crate::{Index, Moment};
 
 const SEGMENT_BYTES: usize = 16 << 20;
 
@@ -25,17 +27,17 @@ struct Volume {
 
 impl<S: Shards> Shipper<'_, S> {
     pub(super) async fn ship_records(&self) -> Infallible {
-        let mut volume = None;
+        let (mut volume, mut found) = (None, None);
         loop {
             let next = Instant::now() + PERIOD;
-            if !self.round(&mut volume).await {
+            if !self.round(&mut volume, &mut found).await {
                 sleep_until(next.into()).await;
             }
         }
     }
 
     /// Returns whether more records are waiting.
-    async fn round(&self, volume: &mut Option<Volume>) -> bool {
+    async fn round(&self, volume: &mut Option<Volume>, found: &mut Option<Lineage>) -> bool {
         let (now, known) = (Instant::now(), self.cursors.borrow().clone());
         // Before the records, so that some of those follow each base.
         let bases = self.bases.borrow_mut().take_finished();
@@ -58,6 +60,7 @@ impl<S: Shards> Shipper<'_, S> {
             has_more |= replica.has_more;
         }
         if !parts.is_empty() || !bases.is_empty() {
+            self.require_same_history(found, &parts).await;
             let manifest = self.current_manifest(volume, sample).await;
             self.store(manifest, (sample, parts), &bases, partitions).await;
         }
@@ -65,6 +68,28 @@ impl<S: Shards> Shipper<'_, S> {
         self.cursors.replace(cursors);
         self.bases.borrow_mut().note_listed(&bases);
         has_more
+    }
+
+    /// Never returns if the parts contradict what the archive had when this process began to ship.
+    async fn require_same_history(&self, found: &mut Option<Lineage>, parts: &[Part]) {
+        if found.is_none() {
+            let read = async || {
+                let index = Index::read(self.archive).await?;
+                self.archive.check_presence().await.map(|()| Lineage::of(&index.manifests))
+            };
+            *found = Some(persist(self.monitor, read).await);
+        }
+        let fits = |part: &Part| found.iter().all(|it| it.admits(part.partition, &part.landmarks));
+        let check = async || {
+            ensure!(
+                parts.iter().all(fits),
+                "{} has another history of this cluster, from a copy of the same disks. Give this \
+                 one a new place",
+                self.archive.place
+            );
+            Ok(())
+        };
+        persist(self.monitor, check).await;
     }
 
     async fn current_manifest<'a>(
@@ -100,6 +125,8 @@ impl<S: Shards> Shipper<'_, S> {
         manifest.add_segment(sample, &parts, partitions);
         manifest.bases.extend(bases);
         drop(parts);
+        self.note_peers().await;
+        manifest.writer = self.writer.borrow().clone();
         let manifest = &*manifest;
         let write = async || {
             self.archive.check_presence().await?;

@@ -46,7 +46,9 @@ impl<S> Shipper<'_, S> {
             is_continued: reached.is_some_and(|(latest, first)| latest >= first),
             flaws: index.flaws.clone(),
         }));
-        if pruned_at.is_none_or(|at| at.elapsed() >= self.setting.volume_period()) {
+        // A clone whose volume does not count must not apply its own time to keep.
+        let counts = index.manifests.iter().any(|it| it.volume == self.position.get().0);
+        if counts && pruned_at.is_none_or(|at| at.elapsed() >= self.setting.volume_period()) {
             prune(self.archive, &index, self.setting.keep, Moment::now()).await?;
             *pruned_at = Some(Instant::now());
         }

@@ -3,7 +3,7 @@
 //! They are what a power failure would have left of it, so ordinary cold-start recovery does the rest.
 //! Until every node has started on its log, the partitions that need that node serve nobody.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use shardline_store::{Rows, Tree};
 
@@ -13,8 +13,8 @@ use super::snapshot::SnapshotReader;
 use crate::cluster::directory::{Delta, Founding};
 use crate::net::packet::encode;
 use crate::{
-    ClusterId, ClusterVersion, Epoch, EpochNumber, EpochState, Lsn, Member, NodeId, PartitionId,
-    Peer, RecordId, first_placements,
+    ClusterId, ClusterVersion, Epoch, EpochNumber, EpochState, Lsn, Member, MemberState, NodeId,
+    PartitionId, Peer, RecordId, first_placements,
 };
 
 const CHUNK_BYTES: usize = 1 << 20;
@@ -57,33 +57,62 @@ impl Genesis {
         Genesis(Delta { cluster: Some(cluster), founding, members, replicated })
     }
 
-    pub fn replicas_on(&self, node: NodeId) -> Vec<PartitionId> {
-        let own = self.0.replicated.iter().filter(|(_, epoch)| epoch.has_copy_on(node));
-        own.map(|&(partition, _)| partition).collect()
+    /// That of a standby which began as this one, has since doubled, and goes on without some nodes.
+    pub fn promoted(self, cluster: ClusterId, partitions: u32, lost: &BTreeSet<NodeId>) -> Genesis {
+        let replicated = (0..partitions).map(PartitionId).map(|it| (it, self.epoch(it))).collect();
+        let mut delta = Delta { cluster: Some(cluster), replicated, ..self.0 };
+        let lost = delta.members.iter_mut().filter(|it| lost.contains(&it.profile.id()));
+        lost.for_each(|member| member.state = MemberState::Lost);
+        Genesis(delta)
     }
 
-    /// The first write of each node's log.
-    pub fn directory(&self) -> Vec<u8> {
-        write_of(&Entry::Directory(self.0.clone()))
+    /// A partition that a later doubling adds stays with the one that its rows come from.
+    fn epoch(&self, partition: PartitionId) -> Epoch {
+        self.0.replicated[partition.index() % self.0.replicated.len()].1
+    }
+
+    pub fn has_copy_on(&self, partition: PartitionId, node: NodeId) -> bool {
+        self.epoch(partition).has_copy_on(node)
+    }
+
+    pub fn replicas_on(&self, node: NodeId) -> Vec<PartitionId> {
+        self.0.replicated.iter().map(|it| it.0).filter(|&it| self.has_copy_on(it, node)).collect()
+    }
+
+    /// Whether every partition has a replica on some other node.
+    pub fn is_whole_without(&self, absent: &BTreeSet<NodeId>) -> bool {
+        self.0.replicated.iter().all(|(_, it)| it.copies().any(|it| !absent.contains(&it.node)))
+    }
+
+    /// The writes that follow a node's replicas, and make it a member.
+    pub fn founding(&self, node: NodeId) -> Vec<Vec<u8>> {
+        let state = |it| Entry::EpochState(it, Box::new(EpochState::new(self.epoch(it))));
+        let states = self.replicas_on(node).into_iter().map(state);
+        [Entry::Directory(self.0.clone())]
+            .into_iter()
+            .chain(states)
+            .map(|it| write_of(&it))
+            .collect()
     }
 
     /// The writes that give a node a replica. Both of a partition's must be given the same rows.
-    pub fn replica(
-        &self,
-        partition: PartitionId,
-        mut rows: Rows,
-    ) -> impl Iterator<Item = Vec<u8>> + use<> {
+    pub fn replica(partition: PartitionId, mut rows: Rows) -> impl Iterator<Item = Vec<u8>> {
         rows.set_tree(MARK, Tree::new());
-        let state = Box::new(EpochState::new(self.0.replicated[partition.index()].1));
-        let opening = [Entry::EpochState(partition, state), Entry::Open(partition, START)];
-        let mut reader = SnapshotReader::new(0, (START, rows));
-        let chunks = std::iter::from_fn(move || reader.next(CHUNK_BYTES));
-        let chunks = chunks.map(move |chunk| Entry::Chunk(partition, chunk));
-        opening.into_iter().chain(chunks).map(|entry| write_of(&entry))
+        [write_of(&Entry::Open(partition, START))]
+            .into_iter()
+            .chain(chunks(partition, (START, rows)))
     }
 }
 
-fn write_of(entry: &Entry) -> Vec<u8> {
+pub(super) fn chunks(
+    partition: PartitionId,
+    rows: (RecordId, Rows),
+) -> impl Iterator<Item = Vec<u8>> {
+    let mut reader = SnapshotReader::new(0, rows);
+    std::iter::from_fn(move || Some(write_of(&Entry::Chunk(partition, reader.next(CHUNK_BYTES)?))))
+}
+
+pub(super) fn write_of(entry: &Entry) -> Vec<u8> {
     let mut write = ClusterVersion::RELEASE_0_4.0.to_le_bytes().to_vec();
     encode(entry, &mut write);
     write

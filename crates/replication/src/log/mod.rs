@@ -3,6 +3,7 @@
 
 pub(crate) mod backlog;
 pub(crate) mod checkpoint;
+pub(crate) mod draft;
 pub(crate) mod genesis;
 pub(crate) mod history;
 pub(crate) mod queue;
@@ -59,6 +60,8 @@ pub(crate) enum Entry<'a> {
     Run(PartitionId, #[serde(borrow)] RecordRun<'a>),
     /// Since cluster version 4. Follows a `Reopen`: earlier records, up to this one, that the archive lacks.
     Backlog(PartitionId, #[serde(borrow)] RecordRun<'a>, RecordId),
+    /// Since cluster version 4. See [`draft::Draft::note`].
+    Note(u64, #[serde(borrow)] &'a serde_bytes::Bytes),
 }
 
 /// Gathers the entries of a shard's turn into one write, and knows which of its writes are fsynced.

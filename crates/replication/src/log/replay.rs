@@ -32,6 +32,8 @@ pub struct Replay {
     pub(crate) unlinked: BTreeSet<Incarnation>,
     /// None for a partition of another share.
     pub(crate) partitions: BTreeMap<PartitionId, Option<Recovered>>,
+    /// Those of a standby, each with where it was last written.
+    pub(crate) notes: BTreeMap<u64, (RedoPoint, Vec<u8>)>,
     /// Where the next write starts.
     pub(crate) end: RedoPoint,
 }
@@ -46,7 +48,7 @@ pub(crate) struct Recovered {
     epoch_state_redo: RedoPoint,
     /// Where the latest snapshot began, and where the latest whole one did.
     snapshot_began: RedoPoint,
-    history_redo: RedoPoint,
+    pub history_redo: RedoPoint,
 }
 
 impl Default for Replay {
@@ -70,6 +72,7 @@ impl Replay {
             has_just_forked,
             unlinked: BTreeSet::new(),
             partitions,
+            notes: BTreeMap::new(),
             end,
         }
     }
@@ -127,6 +130,13 @@ impl Replay {
                 self.directory.ancestors = ancestors;
                 return Ok(());
             }
+            Entry::Note(key, note) => {
+                match note.is_empty() {
+                    true => self.notes.remove(&key),
+                    false => self.notes.insert(key, (self.end, note.to_vec())),
+                };
+                return Ok(());
+            }
             Entry::Fork(cluster) => {
                 self.directory.set_cluster(cluster);
                 self.votes.clear();
@@ -149,9 +159,10 @@ impl Replay {
         }
     }
 
-    /// Adds a later share to the first.
+    /// Adds a later share to the first. Once it has them all, it can go on by itself.
     pub fn join(mut self, other: Replay) -> Replay {
         self.partitions.extend(other.partitions.into_iter().filter(|(_, copy)| copy.is_some()));
+        self.shares = 1;
         self
     }
 }
@@ -159,7 +170,7 @@ impl Replay {
 impl Recovered {
     fn apply(&mut self, entry: Entry, at: RedoPoint) -> Result<(), Malformed> {
         match entry {
-            Entry::Directory(_) | Entry::Fork(_) | Entry::Ancestors(_) => {}
+            Entry::Directory(_) | Entry::Fork(_) | Entry::Ancestors(_) | Entry::Note(..) => {}
             Entry::EpochState(_, epoch_state) => {
                 self.note_chosen(epoch_state.established);
                 (self.epoch_state, self.epoch_state_redo) = (Some(*epoch_state), at);

@@ -26,6 +26,8 @@ enum Command {
     Backup(cluster::Backup),
     /// Loads a backup, or any instant of an archive, into an empty cluster of any size.
     Restore(cluster::Restore),
+    /// Has an empty cluster follow another's archive, until `cluster promote`.
+    Standby(cluster::Standby),
 }
 
 pub fn run() -> anyhow::Result<ExitCode> {
@@ -35,6 +37,7 @@ pub fn run() -> anyhow::Result<ExitCode> {
         Command::Certs(args) => certs::run(args).map(|()| ExitCode::SUCCESS),
         Command::Bench(args) => shardline_bench::run(*args),
         Command::Backup(args) => cluster::backup(args).map(|()| ExitCode::SUCCESS),
+        Command::Standby(args) => cluster::standby(args).map(|()| ExitCode::SUCCESS),
         Command::Restore(args) => cluster::restore(args).map(|()| ExitCode::SUCCESS),
     }
 }

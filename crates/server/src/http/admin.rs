@@ -1,8 +1,6 @@
 //! The JSON interface behind `shardline cluster`. Each node speaks only for itself, and answers
 //! whether or not its cluster works; the caller puts the answers together.
 
-use std::time::Duration;
-
 use axum::extract::State;
 use axum::http::StatusCode;
 use axum::routing::{get, post};
@@ -58,7 +56,10 @@ pub fn routes() -> Router<Handle> {
     };
     Router::new()
         .route(STATUS, get(async |State(node): State<Handle>| Json(node.status().await)))
-        .route(BRIEF_STATUS, get(brief_status))
+        .route(
+            BRIEF_STATUS,
+            get(async |State(node): State<Handle>| Json(abridge(node.status().await))),
+        )
         .route(RESILIENCE, get(resilience))
         .route("/admin/placements", get(placements))
         .route("/admin/activity", get(activity))
@@ -66,10 +67,9 @@ pub fn routes() -> Router<Handle> {
         .route(ORDER, post(obey))
 }
 
-async fn brief_status(State(node): State<Handle>) -> Json<Status> {
-    let mut status = node.status().await;
+pub fn abridge(mut status: Status) -> Status {
     status.members.retain(|member| member.profile.name == status.profile.name);
-    Json(status)
+    status
 }
 
 async fn obey(State(node): State<Handle>, Json(order): Json<Order>) -> (StatusCode, String) {
@@ -138,13 +138,7 @@ fn carry_out(server: &Server, order: Order) -> Result<(), Refusal> {
         }
         Order::Finalize => node.finalize()?,
         Order::Rebuild => unreachable!("it is not done at once"),
-        Order::Stop => {
-            tokio::task::spawn_local(async {
-                // Time for the reply to leave.
-                tokio::time::sleep(Duration::from_millis(100)).await;
-                std::process::exit(0);
-            });
-        }
+        Order::Stop => super::after_reply(|| std::process::exit(0)),
     }
     Ok(())
 }

@@ -2,7 +2,6 @@
 //! replace their logs, so they are an operator's, and no SQL role can give them.
 
 use std::sync::Arc;
-use std::time::Duration;
 
 use anyhow::{Context, Result, anyhow, ensure};
 use axum::extract::{DefaultBodyLimit, State};
@@ -16,13 +15,15 @@ use shardline_transaction::{Engine, FIRST_ENGINE_SPACE};
 use tokio::task::{spawn_blocking, spawn_local};
 use tracing::info;
 
-use crate::node::restoring::{Plan, Restorer, Stage, start_again};
+use super::standby::STANDBY;
+use crate::node::restoring::{Plan, Purpose, Restorer, Stage, start_again};
+use crate::node::standby::{Promotion, Role};
 use crate::node::{Handle, Server};
 
 pub const ARCHIVE: &str = "/admin/archive";
 pub const RESTORE: &str = "/admin/restore";
 /// A plan lists every member.
-const PLAN_BYTES: usize = 4 << 20;
+pub const PLAN_BYTES: usize = 4 << 20;
 
 #[derive(Deserialize, Serialize)]
 #[serde(rename_all = "snake_case")]
@@ -48,11 +49,12 @@ pub fn routes() -> Router<Handle> {
     let archive = async |State(node), Json(order)| answer(archive(node, order).await);
     let restore = async |State(node), Json(order)| answer(restore(node, order).await);
     Router::new()
+        .route(STANDBY, get(async |State(node)| answer(role(node).await.map(Json))))
         .route(ARCHIVE, get(report).post(archive))
         .route(RESTORE, get(stage).post(restore).layer(DefaultBodyLimit::max(PLAN_BYTES)))
 }
 
-fn answer<T>(outcome: Result<T>) -> Result<T, (StatusCode, String)> {
+pub fn answer<T>(outcome: Result<T>) -> Result<T, (StatusCode, String)> {
     outcome.map_err(|error| (StatusCode::CONFLICT, format!("{error:#}")))
 }
 
@@ -85,34 +87,33 @@ async fn archive(node: Handle, order: ArchiveOrder) -> Result<String> {
     }
 }
 
+async fn role(node: Handle) -> Result<Option<Role>> {
+    let cluster = node.ask(|server| server.shard.node().hello().cluster).await;
+    let kept = restorer(&node, |it| Ok(Promotion::kept_in(&it.site.directory))).await?;
+    Ok(kept.filter(|it| Some(it.cluster) == cluster).map(Role::Promoted))
+}
+
 async fn restore(node: Handle, order: RestoreOrder) -> Result<()> {
+    // An empty node cannot join a standby, which has no links, so it is loaded while in no cluster.
+    let is_free = node.ask(|server| server.shard.node().hello().cluster.is_none()).await;
     match order {
-        RestoreOrder::Discard => restorer(&node, Restorer::discard).await,
-        RestoreOrder::Load(plan) => {
-            check_replaceable(&node).await?;
-            let me = node.ask(|server| server.shard.node().me().node).await;
-            ensure!(
-                plan.members.iter().any(|it| it.profile.id() == me),
-                "the plan omits this node"
-            );
-            let partitions = 1..=super::admin::MAX_PARTITIONS;
-            ensure!(partitions.contains(&plan.point.partitions), "the plan has no such partitions");
-            info!(place = %plan.source.place, as_of = %plan.point.time, "loading a restore");
-            restorer(&node, |it| it.load(plan)).await
-        }
+        RestoreOrder::Discard => {}
+        RestoreOrder::Load(Plan { purpose: Purpose::Reload, .. }) | RestoreOrder::Install(_)
+            if is_free => {}
+        RestoreOrder::Load(_) | RestoreOrder::Install(_) => check_replaceable(&node).await?,
+    }
+    restorer(&node, |it| obey_restore(it, order)).await
+}
+
+pub fn obey_restore(restorer: &Restorer, order: RestoreOrder) -> Result<()> {
+    match order {
+        RestoreOrder::Discard => restorer.discard(),
+        RestoreOrder::Load(plan) => restorer.load(plan),
         RestoreOrder::Install(cluster) => {
-            check_replaceable(&node).await?;
-            restorer(&node, move |it| {
-                it.install(cluster)?;
-                info!(%cluster, "starting again, as a node of the restored cluster");
-                std::thread::spawn(|| {
-                    // Time for the reply to leave.
-                    std::thread::sleep(Duration::from_millis(100));
-                    start_again()
-                });
-                Ok(())
-            })
-            .await
+            restorer.install(cluster)?;
+            info!(%cluster, "starting again, as a node of the restored cluster");
+            super::after_reply(|| start_again());
+            Ok(())
         }
     }
 }
@@ -132,5 +133,11 @@ async fn restorer<T: Send + 'static>(
     work: impl FnOnce(&Restorer) -> Result<T> + Send + 'static,
 ) -> Result<T> {
     let restorer = node.ask(|server| Arc::clone(&server.restorer)).await;
-    spawn_blocking(move || work(&restorer)).await?
+    blocking(move || work(&restorer)).await
+}
+
+pub async fn blocking<T: Send + 'static>(
+    work: impl FnOnce() -> Result<T> + Send + 'static,
+) -> Result<T> {
+    spawn_blocking(work).await?
 }

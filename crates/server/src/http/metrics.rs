@@ -17,11 +17,26 @@ use shardline_replication::{CopyState, Outlook, Resilience, Status};
 use shardline_sql::{ExpiryMetrics, FeedMetrics};
 
 use super::add_counts;
+use crate::node::standby::Report;
 use crate::node::{Handle, Server, Shard};
 
 pub async fn scrape(State(node): State<Handle>) -> impl IntoResponse {
     let shards = node.gather(Shards::take, Shards::merge).await;
     let snapshot = node.ask(|server| Snapshot::take(server, shards)).await;
+    page(snapshot)
+}
+
+pub fn of_standby(report: Report) -> impl IntoResponse {
+    let is_failing = !report.errors.is_empty() || report.is_held;
+    #[rustfmt::skip]
+    let plain = vec![
+        (Gauge, "standby_lag_seconds", "Age of the latest instant on this node's disk", report.fetched.time.age().as_secs()),
+        (Gauge, "standby_failing", "1 while the node cannot follow the archive", is_failing.into()),
+    ];
+    page(Plain(plain))
+}
+
+fn page(snapshot: impl Collector) -> impl IntoResponse {
     let mut registry = Registry::with_prefix("shardline");
     registry.register_collector(Box::new(snapshot));
     let mut body = String::new();
@@ -29,10 +44,13 @@ pub async fn scrape(State(node): State<Handle>) -> impl IntoResponse {
     ([(header::CONTENT_TYPE, "text/plain; version=0.0.4; charset=utf-8")], body)
 }
 
+/// Type, name, help and value.
+#[derive(Debug)]
+struct Plain(Vec<(MetricType, &'static str, &'static str, u64)>);
+
 #[derive(Debug)]
 struct Snapshot {
-    /// Type, name, help and value.
-    plain: Vec<(MetricType, &'static str, &'static str, u64)>,
+    plain: Plain,
     replicas: BTreeMap<&'static str, u64>,
     events: BTreeMap<&'static str, u64>,
     resilience: Option<Resilience>,
@@ -145,7 +163,14 @@ impl Snapshot {
         }
         let fsync_time = Duration::from_micros(read(&disk.sync_micros));
         let resilience = server.shard.node().resilience();
-        Snapshot { plain, replicas, events, resilience, latency: sql.latency, fsync_time }
+        Snapshot {
+            plain: Plain(plain),
+            replicas,
+            events,
+            resilience,
+            latency: sql.latency,
+            fsync_time,
+        }
     }
 }
 
@@ -163,13 +188,26 @@ fn state_label(state: &CopyState) -> &'static str {
 
 /// The encoder is for OpenMetrics, where a counter is declared without its `_total`. Prometheus's own
 /// format, which more tools read, wants it in both places. So counters' values are written as gauges'.
-impl Collector for Snapshot {
-    fn encode(&self, mut encoder: DescriptorEncoder) -> fmt::Result {
-        for &(kind, name, help, value) in &self.plain {
+impl Plain {
+    fn write(&self, encoder: &mut DescriptorEncoder) -> fmt::Result {
+        for &(kind, name, help, value) in &self.0 {
             encoder
                 .encode_descriptor(name, help, None, kind)?
                 .encode_gauge(&(value.min(i64::MAX as u64) as i64))?;
         }
+        Ok(())
+    }
+}
+
+impl Collector for Plain {
+    fn encode(&self, mut encoder: DescriptorEncoder) -> fmt::Result {
+        self.write(&mut encoder)
+    }
+}
+
+impl Collector for Snapshot {
+    fn encode(&self, mut encoder: DescriptorEncoder) -> fmt::Result {
+        self.plain.write(&mut encoder)?;
         encoder
             .encode_descriptor("log_fsync_seconds_total", "Time spent in fsync", None, Counter)?
             .encode_gauge(&self.fsync_time.as_secs_f64())?;

@@ -10,17 +10,31 @@ pub mod client;
 mod console;
 mod health;
 mod metrics;
+pub mod standby;
 
 use std::collections::BTreeMap;
+use std::thread::{self, JoinHandle};
+use std::time::Duration;
 
 use anyhow::Result;
 use axum::Router;
 use axum::extract::DefaultBodyLimit;
 use axum::routing::get;
 use tokio::net::TcpListener;
+use tokio::sync::oneshot;
 
 use crate::certs::Credentials;
 use crate::node::Handle;
+
+/// Time for a reply to leave.
+const REPLY_TIME: Duration = Duration::from_millis(100);
+
+fn after_reply(act: fn()) {
+    thread::spawn(move || {
+        thread::sleep(REPLY_TIME);
+        act();
+    });
+}
 
 fn add_counts<K: Ord>(mut sums: BTreeMap<K, u64>, more: BTreeMap<K, u64>) -> BTreeMap<K, u64> {
     more.into_iter().for_each(|(key, count)| *sums.entry(key).or_default() += count);
@@ -37,24 +51,60 @@ pub fn start(
         .merge(admin::routes())
         .merge(archive::routes())
         .merge(console::routes(credentials.clone()));
-    let is_local = credentials.is_none() && listener.local_addr()?.ip().is_loopback();
-    let guarded = match is_local {
-        true => guarded.layer(axum::middleware::from_fn(access::require_local_names)),
-        false => guarded,
-    };
-    let app = guarded
-        .layer(axum::middleware::from_fn_with_state(credentials.clone(), access::require_token))
+    let open = Router::new()
         .route("/healthz", get(health::is_alive))
-        .route("/readyz", get(health::is_ready))
-        .layer(DefaultBodyLimit::max(access::REQUEST_BYTES))
-        .with_state(node);
+        .route("/readyz", get(health::is_ready));
+    let routes = Routes { guarded: guarded.with_state(node.clone()), open: open.with_state(node) };
+    Port::open(listener, routes, credentials).map(drop)
+}
 
-    let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
-    let listener = {
-        let _inside = runtime.enter();
-        TcpListener::from_std(listener)?
-    };
-    let serve = access::serve(listener, access::strangers(), credentials, app);
-    std::thread::Builder::new().name("http".into()).spawn(move || runtime.block_on(serve))?;
-    Ok(())
+pub struct Routes {
+    guarded: Router,
+    /// These need no token.
+    open: Router,
+}
+
+/// It stays open if this is dropped.
+pub struct Port(oneshot::Sender<()>, JoinHandle<()>);
+
+impl Port {
+    pub fn open(
+        listener: std::net::TcpListener,
+        Routes { guarded, open }: Routes,
+        credentials: Option<Credentials>,
+    ) -> Result<Port> {
+        let is_local = credentials.is_none() && listener.local_addr()?.ip().is_loopback();
+        let guarded = match is_local {
+            true => guarded.layer(axum::middleware::from_fn(access::require_local_names)),
+            false => guarded,
+        };
+        let guarded = guarded.layer(axum::middleware::from_fn_with_state(
+            credentials.clone(),
+            access::require_token,
+        ));
+        let app = open.merge(guarded).layer(DefaultBodyLimit::max(access::REQUEST_BYTES));
+
+        let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
+        let listener = {
+            let _inside = runtime.enter();
+            TcpListener::from_std(listener)?
+        };
+        let (close, closed) = oneshot::channel();
+        let serve = async {
+            tokio::select! {
+                () = access::serve(listener, access::strangers(), credentials, app) => {}
+                Ok(()) = closed => {}
+            }
+        };
+        Ok(Port(
+            close,
+            thread::Builder::new().name("http".into()).spawn(move || runtime.block_on(serve))?,
+        ))
+    }
+
+    pub fn close(self) {
+        thread::sleep(REPLY_TIME);
+        _ = self.0.send(());
+        self.1.join().expect("a panic aborts");
+    }
 }

@@ -9,6 +9,7 @@ use shardline_replication::MemberState;
 use super::local::{self, Layout, Local, Proposal};
 use super::progress::Deadline;
 use super::report;
+use super::standby::Roles;
 use super::survey::Survey;
 use super::target::{CommonArgs, DEFAULT_DIR, Target};
 use crate::http::admin::{MAX_PARTITIONS, Order};
@@ -58,8 +59,15 @@ pub fn start(args: StartArgs) -> Result<()> {
     let nodes = local.layout.nodes.clone();
 
     if local.layout.bootstrapped {
-        let mut serving = BTreeSet::new();
-        target.wait("waiting for the partitions", |survey| survey.until_serving(&mut serving))?;
+        let (mut serving, mut standby) = (BTreeSet::new(), None);
+        target.wait("waiting for the partitions", |survey| {
+            standby = Roles::of_standby(&target.api, survey).map(|it| it.describe(survey));
+            if standby.is_some() { Vec::new() } else { survey.until_serving(&mut serving) }
+        })?;
+        if let Some(lines) = standby {
+            println!("{}", lines.join("\n"));
+            return Ok(());
+        }
     } else {
         // An earlier start may have been interrupted after it bootstrapped the cluster.
         if target.survey().answers.iter().all(|status| status.cluster.is_none()) {
@@ -189,6 +197,9 @@ pub fn restart(mut target: Target, node: &str) -> Result<()> {
 pub fn wait(mut target: Target) -> Result<()> {
     let mut first_whole = None;
     target.wait("waiting for the cluster to be whole", |survey| {
+        if let Some(roles) = Roles::of_standby(&target.api, survey) {
+            return roles.problems(survey);
+        }
         let obstacles = survey.until_whole();
         if !obstacles.is_empty() {
             return obstacles;

@@ -8,9 +8,11 @@ mod lifecycle;
 mod local;
 mod membership;
 mod progress;
+mod promotion;
 mod report;
 mod resilience;
 mod restoring;
+mod standby;
 mod survey;
 mod target;
 mod upgrade;
@@ -19,6 +21,7 @@ use anyhow::Result;
 
 pub use archiving::{Backup, backup};
 pub use restoring::{Restore, restore};
+pub use standby::{Standby, standby};
 use target::{Selection, Target, TargetArgs};
 
 #[derive(clap::Subcommand)]
@@ -83,6 +86,14 @@ pub enum Command {
     Remove(NodeArgs),
     /// Ends an upgrade: has the cluster use the new release's formats. No node can go back after this.
     Finalize(TargetArgs),
+    /// Has a standby serve, and says up to when it has the commits. Fence the original first.
+    Promote {
+        #[command(flatten)]
+        target: TargetArgs,
+        /// Goes on without these nodes, by index or name. They join empty if they return.
+        #[arg(long, value_name = "NODE", value_delimiter = ',')]
+        without: Vec<String>,
+    },
     /// Declares a dead node or zone gone for good, so that partitions stop waiting for it.
     Forget {
         #[command(flatten)]
@@ -122,6 +133,7 @@ pub fn run(command: Command) -> Result<()> {
         Command::Drain { target, nodes } => membership::drain(&open(target)?, &nodes),
         Command::Remove(NodeArgs { target, node }) => membership::remove(open(target)?, &node),
         Command::Finalize(target) => upgrade::finalize(&open(target)?),
+        Command::Promote { target, without } => promotion::promote(&open(target)?, &without),
         Command::Forget { target, nodes, accept_data_loss } => {
             membership::forget(open(target)?, &nodes, accept_data_loss)
         }

@@ -8,12 +8,20 @@ use bytesize::ByteSize;
 use shardline_replication::{CopyState, Member, MemberState, Status};
 
 use super::archiving::Reports;
+use super::standby::Roles;
 use super::target::Target;
 use super::{resilience, upgrade};
 use crate::text::count;
 
 pub fn status(target: &Target, json: bool) -> Result<()> {
     let survey = target.survey().require_answer()?;
+    if let Some(roles) = Roles::of_standby(&target.api, &survey) {
+        let mut report = serde_json::to_value(&survey)?;
+        report["problems"] = roles.problems(&survey).into();
+        report["standby"] = serde_json::to_value(&roles)?;
+        let text = if json { format!("{report:#}") } else { roles.describe(&survey).join("\n") };
+        return Ok(writeln!(std::io::stdout(), "{text}")?);
+    }
     let problems = survey.until_whole();
     let resilience = resilience::ask(&target.api, &survey, problems.is_empty());
     let archive = Reports::ask(&target.api, &survey);

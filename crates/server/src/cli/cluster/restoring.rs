@@ -7,16 +7,17 @@ use std::time::Duration;
 use anyhow::{Context, Result, anyhow, bail, ensure};
 use shardline_archive::{Moment, Source};
 use shardline_backup::Instant;
-use shardline_replication::{ClusterId, Member, MemberState};
+use shardline_replication::{ClusterId, Member, MemberState, NodeId};
 
 use super::archiving::{HEADING, source};
 use super::progress::Deadline;
+use super::standby::Roles;
 use super::survey::Survey;
 use super::target::{CommonArgs, Target};
 use crate::http::archive::{RESTORE, RestoreOrder, RestoreStage};
 use crate::http::client::{Api, for_all};
 use crate::node::default_limit;
-use crate::node::restoring::{Plan, Stage};
+use crate::node::restoring::{Plan, Purpose, Stage};
 use crate::text::count;
 
 /// How long a node may take to answer.
@@ -73,34 +74,58 @@ pub fn restore(args: Restore) -> Result<()> {
 
     shardline_backup::require_empty(&dump.target)?;
     let mut target = Target::at(shardline_backup::http_addresses(&dump.target)?, &common)?;
-    let survey = whole_survey(&target)?;
-    let (plan, addresses) = (plan(&survey, instant)?, survey.addresses());
-    let loaded = load(&target.api, &addresses, &plan).context("nothing was changed");
-    if let Err(error) = loaded.and_then(|()| shardline_backup::require_empty(&dump.target)) {
-        _ = tell_all(&target.api, &addresses, &RestoreOrder::Discard);
-        return Err(error);
-    }
-    target.deadline = Deadline::after(common.timeout);
-    install(&target, &addresses, plan.cluster)?;
+    let survey = target.survey().require_answer()?;
+    let plan = plan(&survey, instant, Purpose::Restore)?;
+    let check = |_: &Target| shardline_backup::require_empty(&dump.target);
+    replace_logs(&mut target, &survey, &plan, common.timeout, check)?;
     let Source { place, .. } = plan.source;
     println!("Restored {place} as of {time}. This cluster has no archive yet.");
     Ok(())
 }
 
-fn whole_survey(target: &Target) -> Result<Survey> {
-    let survey = target.survey().require_answer()?;
+/// `check` has the last word, once every node has loaded. The time for that is not limited.
+pub fn replace_logs(
+    target: &mut Target,
+    survey: &Survey,
+    plan: &Plan,
+    timeout: Duration,
+    check: impl Fn(&Target) -> Result<()>,
+) -> Result<()> {
+    let addresses = survey.addresses();
+    let loaded = load(&target.api, &addresses, plan).context("nothing was changed");
+    if let Err(error) = loaded.and_then(|()| check(target)) {
+        _ = tell_all(&target.api, &addresses, &RestoreOrder::Discard);
+        return Err(error);
+    }
+    target.deadline = Deadline::after(timeout);
+    install(target, survey, &addresses, plan.cluster)
+}
+
+/// Also returns the nodes that the operator has named.
+pub fn survey_without(target: &Target, nodes: &[String]) -> Result<(Survey, BTreeSet<NodeId>)> {
+    let mut survey = target.survey().require_answer()?;
+    let names =
+        nodes.iter().map(|it| target.member_named(&survey, it)).collect::<Result<Vec<_>>>()?;
+    names.iter().for_each(|name| survey.leave_out(name));
+    ensure!(!survey.answers.is_empty(), "--without names every node that answers");
+    Ok((survey, names.iter().map(|name| NodeId::named(name)).collect()))
+}
+
+fn require_all(survey: &Survey) -> Result<()> {
     let mut present = survey.members.iter().filter(|(_, member)| member.is_present());
     match present.find(|(name, _)| survey.answer_of(name).is_none()) {
         Some((name, _)) => bail!("{name} does not answer, and a restore needs every node"),
-        None => Ok(survey),
+        None => Ok(()),
     }
 }
 
-fn plan(survey: &Survey, Instant { source, point, .. }: Instant) -> Result<Plan> {
+pub fn plan(survey: &Survey, instant: Instant, purpose: Purpose) -> Result<Plan> {
+    require_all(survey)?;
+    let Instant { source, point, founded_with, .. } = instant;
     let present = survey.members.values().filter(|member| member.is_present());
     let members = present.map(|it| Member { version: 1, state: MemberState::Active, ..it.clone() });
     let cluster = ClusterId(getrandom::u64()?.max(1));
-    Ok(Plan { source, point, cluster, members: members.collect() })
+    Ok(Plan { source, point, cluster, members: members.collect(), founded_with, purpose })
 }
 
 fn tell_all(api: &Api, addresses: &[String], order: &RestoreOrder) -> Result<()> {
@@ -140,21 +165,36 @@ fn load(api: &Api, addresses: &[String], plan: &Plan) -> Result<()> {
     }
 }
 
-fn install(target: &Target, addresses: &[String], cluster: ClusterId) -> Result<()> {
+fn install(
+    target: &Target,
+    survey: &Survey,
+    addresses: &[String],
+    cluster: ClusterId,
+) -> Result<()> {
     tell_all(&target.api, addresses, &RestoreOrder::Install(cluster)).map_err(|error| {
         anyhow!("{error:#}. Once every node is running, repeat this with --finish {}", addresses[0])
     })?;
+    await_start(target, survey, cluster)
+}
+
+/// Waits until the nodes that answered a survey serve as this cluster, or are this standby.
+pub fn await_start(target: &Target, before: &Survey, cluster: ClusterId) -> Result<()> {
     let mut serving = BTreeSet::new();
-    target.wait("starting the restored cluster", |survey| {
-        let old = survey.answers.iter().filter(|status| status.cluster != Some(cluster));
-        let old = Vec::from_iter(old.map(|it| format!("{} has yet to restart", it.profile.name)));
-        if old.is_empty() { survey.until_serving(&mut serving) } else { old }
+    target.deadline.wait("starting the cluster", || {
+        let survey = Survey::take(&target.api, &before.addresses());
+        let names = before.answers.iter().map(|status| &status.profile.name);
+        let old =
+            names.filter(|it| survey.answer_of(it).is_none_or(|it| it.cluster != Some(cluster)));
+        let old = Vec::from_iter(old.map(|name| format!("{name} has yet to start")));
+        let is_to_serve = old.is_empty() && Roles::of_standby(&target.api, &survey).is_none();
+        Ok(if is_to_serve { survey.until_serving(&mut serving) } else { old })
     })
 }
 
 /// Only a restore that some node has already started on can be finished. Any other can be repeated.
 fn resume(target: Target) -> Result<()> {
-    let survey = whole_survey(&target)?;
+    let survey = target.survey().require_answer()?;
+    require_all(&survey)?;
     let (mut waiting, mut restored) = (Vec::new(), None);
     for address in survey.addresses() {
         if let Some((cluster, Stage::Ready)) = target.api.get::<RestoreStage>(&address, RESTORE)?
@@ -164,7 +204,7 @@ fn resume(target: Target) -> Result<()> {
             waiting.push(address);
         }
     }
-    install(&target, &waiting, restored.context("no restore is half finished there")?)?;
+    install(&target, &survey, &waiting, restored.context("no restore is half finished there")?)?;
     println!("The restore is finished. This cluster has no archive yet.");
     Ok(())
 }

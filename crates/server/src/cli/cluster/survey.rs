@@ -89,6 +89,12 @@ impl Survey {
         }
     }
 
+    pub fn leave_out(&mut self, name: &str) {
+        self.members.remove(name);
+        self.reached_at.remove(name);
+        self.answers.retain(|status| status.profile.name != name);
+    }
+
     pub fn answer_of(&self, name: &str) -> Option<&Status> {
         self.answers.iter().find(|status| status.profile.name == name)
     }

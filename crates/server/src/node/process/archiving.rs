@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use anyhow::Result;
 use shardline_archive::{Monitor, Shards, ship_for_ever};
-use shardline_replication::{PartitionId, RecordId};
+use shardline_replication::{Incarnation, PartitionId, RecordId};
 use shardline_store::Rows;
 use shardline_transaction::{ArchiveMarks, Client, Shipment};
 use tokio::task::spawn_local;
@@ -56,6 +56,10 @@ impl Shards for Remotes {
     async fn shipments(&self, marks: Arc<ArchiveMarks>, room: usize) -> Vec<Shipment> {
         let room = room / self.0.len();
         self.on_each(async move |client: Client| client.next_shipment(&marks, room).await).await
+    }
+
+    async fn incarnations(&self) -> (Incarnation, Vec<Incarnation>) {
+        self.0[0].ask(|shard| shard.node().client().incarnations()).await
     }
 
     async fn pin(&self, partition: PartitionId) -> Option<(RecordId, Rows)> {

@@ -151,12 +151,7 @@ impl Directory {
         if fs::read(&path).is_ok_and(|recorded| recorded == place.as_bytes()) {
             return Ok(());
         }
-        let draft = path.with_extension("new");
-        let mut file = File::create(&draft)?;
-        file.write_all(place.as_bytes())?;
-        file.sync_all()?;
-        fs::rename(draft, path)?;
-        Ok(File::open(&self.path)?.sync_all()?)
+        write_durably(&path, place.as_bytes())
     }
 
     pub fn set_name(&self, name: &str) -> Result<()> {
@@ -173,10 +168,18 @@ impl Directory {
     }
 }
 
+pub fn write_durably(path: &Path, bytes: &[u8]) -> Result<()> {
+    let draft = path.with_extension("new");
+    let mut file = File::create(&draft)?;
+    file.write_all(bytes)?;
+    file.sync_all()?;
+    rename_durably(&draft, path)
+}
+
 /// Within one directory.
 pub fn rename_durably(from: &Path, to: &Path) -> Result<()> {
     fs::rename(from, to).with_context(|| format!("could not rename {}", from.display()))?;
-    Ok(File::open(to.join(".."))?.sync_all()?)
+    Ok(File::open(to.with_file_name("."))?.sync_all()?)
 }
 
 /// Each ends with an inode and a time of birth, or 0. Some file systems number their inodes anew at

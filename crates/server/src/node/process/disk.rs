@@ -36,7 +36,8 @@ pub fn is_disk_failure(error: &anyhow::Error) -> bool {
         || error.downcast_ref().is_some_and(is_full)
 }
 
-/// Rebuilds the node from its log; `start` makes its shards of the replayed state.
+/// Rebuilds the node from its log. `finish` may add to a log that is sound, as a standby does, and
+/// `start` makes the shards of the replayed state.
 ///
 /// What lies before damage is not known to be the latest state, so none of it is used. The node
 /// starts empty and takes its data from the other replicas, provided that there can be any.
@@ -45,6 +46,7 @@ pub fn recover(
     route: Route,
     config: &Config,
     sharers: u32,
+    finish: impl FnOnce((Replay, Log)) -> Result<(Replay, Log)>,
     start: impl Fn(Replay) -> Vec<ShardSeed>,
 ) -> Result<(Vec<ShardSeed>, Log)> {
     let Opened { log, replayed, version } = replay::open(directory, route, sharers);
@@ -60,6 +62,7 @@ pub fn recover(
             let replayed = replayed.with_context(|| {
                 format!("{} was written by another version of Shardline", directory.display())
             })?;
+            let (replayed, log) = finish((replayed, log))?;
             return Ok((start(replayed), log));
         }
         Err(damage @ Error::Damaged { .. }) => damage,

@@ -16,6 +16,7 @@ mod raise;
 mod replay;
 pub mod restoring;
 mod setup;
+pub mod standby;
 
 use std::convert::Infallible;
 use std::rc::Rc;
@@ -71,10 +72,6 @@ pub async fn serve(setup: Setup, failures: Sender<Error>) -> Result<Infallible> 
     let profile = &config.profile;
     let (began, clock) = (Instant::now(), Clock::start());
     let start = |replay| ShardSeed::all(config.clone(), replay, cores, clock.time(Instant::now()));
-    let (mut others, log) =
-        disk::recover(&directory.log(), args.log_route(), &config, args.nodes_on_disk, start)?;
-    info!(bytes = log.bytes(), seconds = began.elapsed().as_secs_f32(), "replayed the log");
-
     let restorer = Arc::new(Restorer::new(Site {
         node: profile.id(),
         directory: args.dir.clone(),
@@ -82,6 +79,14 @@ pub async fn serve(setup: Setup, failures: Sender<Error>) -> Result<Infallible> 
         memory_limit,
         threads: cores.get().into(),
     }));
+    let finish = |(replay, log): (_, shardline_wal::Log)| {
+        info!(bytes = log.bytes(), seconds = began.elapsed().as_secs_f32(), "replayed the log");
+        standby::await_promotion((replay, log), &config, &restorer, (sockets.http, &credentials))
+    };
+    let (route, sharers) = (args.log_route(), args.nodes_on_disk);
+    let (mut others, log) =
+        disk::recover(&directory.log(), route, &config, sharers, finish, start)?;
+
     let first = others.remove(0);
     let (queue, count) = (first.log_queue(), usize::from(cores.get()));
     let all = Vec::from_iter((0..count).map(|_| Arc::default()));

@@ -3,25 +3,32 @@
 //! Beside its own log, it writes the one that it would have in the restored cluster. That reads every
 //! piece it needs, and changes nothing. Once all nodes have done so, each is told to start again on it.
 
+use std::collections::BTreeMap;
 use std::fs;
 use std::os::unix::process::CommandExt;
 use std::path::PathBuf;
 use std::sync::{Arc, OnceLock};
 use std::thread::{self, JoinHandle};
 
-use anyhow::{Context, Result};
+use anyhow::{Context, Result, ensure};
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
-use shardline_archive::{Archive, Index, Point, Progress, Reading, Source, block_on};
+use shardline_archive::{
+    Archive, Index, Keep, Point, Position, Progress, Reading, Source, block_on,
+};
 use shardline_replication::{ClusterId, Genesis, Member, NodeId};
 use shardline_wal::{Log, Route};
 
 use super::directory::{NEXT_LOG, rename_durably};
+use super::standby::Store;
+use crate::http::admin::MAX_PARTITIONS;
 
 const DRAFT: &str = "log-restoring";
 /// Followed by the id of the cluster that it is for.
 const READY: &str = "log-restored-";
-const WRITES_AN_FSYNC: usize = 8;
+pub const WRITES_AN_FSYNC: usize = 8;
+/// A standby keeps its rows in memory while it is reloaded, so it reads the new ones in so many shares.
+const RELOAD_SHARES: usize = 8;
 
 /// The same for every node.
 #[derive(Clone, Deserialize, Serialize)]
@@ -30,6 +37,23 @@ pub struct Plan {
     pub point: Point,
     pub cluster: ClusterId,
     pub members: Vec<Member>,
+    pub founded_with: u32,
+    pub purpose: Purpose,
+}
+
+#[derive(Clone, Copy, Eq, PartialEq, Deserialize, Serialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Purpose {
+    Restore,
+    Standby,
+    /// Of a cluster that is a standby already.
+    Reload,
+}
+
+impl Plan {
+    pub fn genesis(&self) -> Genesis {
+        Genesis::new(self.cluster, self.members.clone(), self.founded_with, self.point.partitions)
+    }
 }
 
 #[derive(Deserialize, Serialize)]
@@ -51,7 +75,7 @@ pub struct Site {
 
 /// Its methods may block.
 pub struct Restorer {
-    site: Site,
+    pub site: Site,
     job: Mutex<Option<Job>>,
 }
 
@@ -70,6 +94,13 @@ impl Restorer {
 
     /// Takes the place of any earlier one.
     pub fn load(&self, plan: Plan) -> Result<()> {
+        let is_member = plan.members.iter().any(|it| it.profile.id() == self.site.node);
+        ensure!(is_member, "the plan omits this node");
+        ensure!(
+            (1..=MAX_PARTITIONS).contains(&plan.point.partitions),
+            "the plan has no such partitions"
+        );
+        tracing::info!(place = %plan.source.place, as_of = %plan.point.time, "loading a restore");
         let job = &mut *self.job.lock();
         self.end(job)?;
         let (cluster, state) = (plan.cluster, Arc::<(Progress, OnceLock<String>)>::default());
@@ -132,33 +163,38 @@ impl Site {
     }
 
     fn write_log(&self, plan: Plan, progress: &Progress) -> Result<()> {
-        let Plan { source, point: Point { clock, partitions, .. }, cluster, members } = plan;
-        let (founded_with, index) = block_on(async {
-            let archive = Archive::open(&source).await?;
-            Ok((archive.founded_with(), Index::read(&archive).await?))
+        let index = &block_on(async {
+            let archive = Archive::open(&plan.source).await?;
+            archive.require_id(plan.point.archive)?;
+            ensure!(archive.founded_with() == plan.founded_with, "the plan has no such partitions");
+            Index::read(&archive).await
         })?;
-        let genesis = Genesis::new(cluster, members, founded_with, partitions);
-        let draft = self.directory.join(DRAFT);
+        let (genesis, draft) = (plan.genesis(), self.directory.join(DRAFT));
         let log = Mutex::new(Log::open(&draft, self.route, |_| {})?);
-        log.lock().append(&[genesis.directory()])?;
+        let write = |partition, rows| {
+            let mut writes = Genesis::replica(partition, rows).peekable();
+            while writes.peek().is_some() {
+                let group = Vec::from_iter(writes.by_ref().take(WRITES_AN_FSYNC));
+                log.lock().append(&group)?;
+            }
+            Ok(())
+        };
 
-        let (index, memory_limit) = (&index, self.memory_limit);
-        let reading = Reading { index, clock, keeps_rows: true, memory_limit, progress };
-        reading.run(
-            &source,
-            &genesis.replicas_on(self.node),
-            self.threads,
-            |partition, rows| {
-                let mut writes = genesis.replica(partition, rows).peekable();
-                while writes.peek().is_some() {
-                    let group = Vec::from_iter(writes.by_ref().take(WRITES_AN_FSYNC));
-                    log.lock().append(&group)?;
-                }
-                Ok(())
-            },
-        )?;
-        log.into_inner().seal()?;
-        rename_durably(&draft, &self.ready_log(cluster))
+        let (point, memory_limit) = (plan.point, self.memory_limit);
+        let reading =
+            Reading { index, clock: point.clock, keeps: Keep::Rows, memory_limit, progress };
+        let (partitions, mut bookmarks) = (genesis.replicas_on(self.node), BTreeMap::new());
+        let shares = if plan.purpose == Purpose::Reload { RELOAD_SHARES } else { 1 };
+        for share in partitions.chunks(partitions.len().div_ceil(shares).max(1)) {
+            bookmarks.extend(reading.run(&plan.source, share, self.threads, write)?);
+        }
+        log.into_inner().append_sealed(&match plan.purpose {
+            Purpose::Restore => genesis.founding(self.node),
+            Purpose::Standby | Purpose::Reload => {
+                Store::first_notes(&plan, Position { point, bookmarks })?
+            }
+        })?;
+        rename_durably(&draft, &self.ready_log(plan.cluster))
     }
 }
 

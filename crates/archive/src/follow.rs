@@ -1,0 +1,128 @@
+//! Fetches the records that have been archived since a reading, for a standby.
+
+use std::collections::BTreeMap;
+
+use anyhow::{Context, Result, ensure};
+use futures_util::future::try_join_all;
+use serde::{Deserialize, Serialize};
+use shardline_replication::{PartitionId, RecordId};
+use shardline_store::{clock_of, varint};
+
+use crate::format::base::Base;
+use crate::format::segment::{self, Segment};
+use crate::index::Route;
+use crate::{Archive, Index, Keep, Point, Progress, Reading};
+
+/// One that is far behind catches up by so many of each node's segments at a time.
+const STRIDE: usize = 16;
+
+/// Where the reading of a partition has stopped.
+#[derive(Clone, Copy, Default, Deserialize, Serialize)]
+pub struct Bookmark {
+    pub(crate) at: RecordId,
+    /// The volume and the segment that have the next record.
+    pub(crate) sequel: (u64, u64),
+}
+
+#[derive(Clone, Deserialize, Serialize)]
+pub struct Position {
+    pub point: Point,
+    pub bookmarks: BTreeMap<PartitionId, Bookmark>,
+}
+
+/// Consecutive records of one partition, each a length and a batch.
+#[derive(Default, Deserialize, Serialize)]
+pub struct Records(Vec<u8>);
+
+pub struct Advance {
+    pub position: Position,
+    pub records: Vec<(PartitionId, Records)>,
+    /// Whether the archive had no later instant.
+    pub is_latest: bool,
+}
+
+impl Records {
+    /// An epoch's first record is empty, and has no clock to be placed by.
+    pub(crate) fn push(&mut self, record: &[u8]) {
+        if !record.is_empty() {
+            varint::push_field(&mut self.0, record);
+        }
+    }
+
+    /// The offset and the clock of each.
+    fn clocks(&self) -> impl Iterator<Item = (usize, Option<u64>)> {
+        let mut rest = &self.0[..];
+        std::iter::from_fn(move || {
+            let (offset, record);
+            offset = self.0.len() - rest.len();
+            (record, rest) = varint::split_field(rest)?;
+            Some((offset, clock_of(record)))
+        })
+    }
+
+    /// Those after one clock, up to another.
+    pub fn between(&self, after: u64, through: u64) -> &[u8] {
+        let end =
+            |clock| self.clocks().find(|it| it.1 > Some(clock)).map_or(self.0.len(), |it| it.0);
+        &self.0[end(after)..end(through)]
+    }
+}
+
+impl Position {
+    /// None if the archive has no later instant. Partitions that are new are read from their start.
+    pub async fn advance(
+        &self,
+        archive: &Archive,
+        is_wanted: impl Fn(PartitionId) -> bool,
+    ) -> Result<Option<Advance>> {
+        archive.require_id(self.point.archive)?;
+        archive.check_presence().await?;
+        let (index, from) = (&Index::read(archive).await?, self.point.clock);
+        let windows = index.windows();
+        let Some(window) = windows.iter().find(|it| *it.end() > from) else {
+            ensure!(index.flaws.is_empty(), "{}", index.flaws.join("; "));
+            return Ok(None);
+        };
+        let routes = |clock| {
+            let all = (0..index.partitions_at(clock).max(self.point.partitions)).map(PartitionId);
+            let routes = all.filter(|&it| is_wanted(it)).map(|it| self.route(index, it, clock));
+            routes.collect::<Result<Vec<_>>>()
+        };
+        let stride = stride(archive, &routes(*window.end())?).await?.filter(|&it| it > from);
+        let clock = stride.unwrap_or(u64::MAX).clamp(*window.start(), *window.end());
+
+        let (keeps, progress) = (Keep::Records, &Progress::default());
+        let reading = Reading { index, clock, keeps, memory_limit: u64::MAX, progress };
+        let (mut bookmarks, mut records) = (BTreeMap::new(), Vec::new());
+        for read in reading.read(archive, &routes(clock)?).await? {
+            let clocks = [Some(from + 1)].into_iter().chain(read.records.clocks().map(|it| it.1));
+            ensure!(clocks.is_sorted(), "partition {} has records out of order", read.partition);
+            bookmarks.insert(read.partition, read.bookmark);
+            records.push((read.partition, read.records));
+        }
+        let point = index.point_at(archive, clock).await;
+        let is_latest = windows.last().is_some_and(|it| *it.end() == clock);
+        Ok(Some(Advance { position: Position { point, bookmarks }, records, is_latest }))
+    }
+
+    fn route(&self, index: &Index, partition: PartitionId, clock: u64) -> Result<Route> {
+        let Bookmark { at, sequel } = self.bookmarks.get(&partition).copied().unwrap_or_default();
+        index.route_from(Base { partition, at, sequel, ..Base::default() }, clock).with_context(|| {
+            let time = self.point.time;
+            let gap = format!(
+                "the archive has a gap after {time}. If that lasts, run `shardline standby --reload`"
+            );
+            [&index.flaws[..], &[gap]].concat().join("; ")
+        })
+    }
+}
+
+/// The clock that is one stride along these routes, if any is so long.
+async fn stride(archive: &Archive, routes: &[Route]) -> Result<Option<u64>> {
+    let ends = BTreeMap::from_iter(routes.iter().filter_map(|route| {
+        let spans = route.spans.iter();
+        spans.flat_map(|(volume, it)| it.segments.clone().map(|it| (*volume, it))).nth(STRIDE)
+    }));
+    let read = async |(volume, it)| Segment::read(archive, &segment::name(volume, it), &[]).await;
+    Ok(try_join_all(ends.into_iter().map(read)).await?.iter().map(|it| it.sample.clock).min())
+}

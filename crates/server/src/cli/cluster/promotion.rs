@@ -1,0 +1,125 @@
+//! `shardline cluster promote`, in two phases: every node stops applying records, and then all are given
+//! the latest instant that all have. Once one node has that decision, the others learn it from there.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
+
+use anyhow::{Context, Result, bail, ensure};
+use shardline_archive::Point;
+use shardline_replication::{ClusterId, NodeId};
+
+use super::progress::Deadline;
+use super::restoring::{await_start, survey_without};
+use super::standby::Roles;
+use super::survey::Survey;
+use super::target::Target;
+use crate::http::client::for_all;
+use crate::http::standby::{STANDBY, StandbyOrder};
+use crate::node::standby::Promotion;
+
+/// An archive that has yielded nothing for so long is taken to be lost with its region.
+const PATIENCE: Duration = Duration::from_secs(4);
+
+pub fn promote(target: &Target, without: &[String]) -> Result<()> {
+    let (survey, absent) = survey_without(target, without)?;
+    let roles = Roles::ask(&target.api, &survey);
+    // An earlier decision may come to light meanwhile, since a node is silent as it starts its shards.
+    let overtaken = |error| {
+        std::thread::sleep(PATIENCE / 4);
+        let (survey, _) = survey_without(target, without)?;
+        Roles::ask(&target.api, &survey).promotion().cloned().ok_or(error)
+    };
+    let Promotion { cluster, point, .. } = match roles.promotion() {
+        Some(promotion) => promotion.clone(),
+        None => decide(target, &survey, &roles, absent).or_else(overtaken)?,
+    };
+    await_start(target, &survey, cluster)?;
+    println!("Promoted. The cluster has the commits up to {}, and no archive yet.", point.time);
+    Ok(())
+}
+
+fn decide(
+    target: &Target,
+    survey: &Survey,
+    roles: &Roles,
+    without: BTreeSet<NodeId>,
+) -> Result<Promotion> {
+    let tell_all = |order: StandbyOrder| {
+        let tell = |address: &String| {
+            let answer = target.api.post(address, STANDBY, &order, target.deadline.left());
+            answer.map(drop).with_context(|| address.clone())
+        };
+        for_all(&survey.addresses(), tell)
+    };
+    let standby = require_all(roles, survey)?;
+    drain(target, survey, roles)?;
+    // A hold is for good, so it is not begun in vain.
+    common_point(target, survey)?;
+    tell_all(StandbyOrder::Hold { without: without.clone() })
+        .into_iter()
+        .collect::<Result<()>>()?;
+
+    let point = common_point(target, survey)?;
+    let promotion =
+        Promotion { standby, cluster: ClusterId(getrandom::u64()?.max(1)), point, without };
+    let answers = tell_all(StandbyOrder::Promote(promotion.clone()));
+    answers.into_iter().reduce(Result::or).transpose()?;
+    Ok(promotion)
+}
+
+/// Returns the id of the standby to which all the members belong.
+fn require_all(roles: &Roles, survey: &Survey) -> Result<ClusterId> {
+    ensure!(roles.promotion().is_none(), "another command is promoting it");
+    let standby = roles.slowest().context("the cluster is not a standby")?.1.standby;
+    if let absences @ [_, ..] = &roles.absences(survey)[..] {
+        bail!("{}. To go on without a node, name it with --without", absences.join("; "));
+    }
+    ensure!(
+        roles.reports().all(|(_, report)| report.standby == standby),
+        "a reload was cut short; finish it with `shardline restore --finish`"
+    );
+    Ok(standby)
+}
+
+/// Waits until every node has all that the archive had when the command began, or can get no more.
+fn drain(target: &Target, survey: &Survey, first: &Roles) -> Result<()> {
+    // The reading that was under way may have begun too early.
+    let goals = BTreeMap::from_iter(first.reports().map(|(name, it)| (name, it.readings + 2)));
+    let (mut reached, mut patience) = (None, Deadline::after(PATIENCE));
+    target.deadline.wait("reading the rest of the archive", || {
+        let roles = Roles::ask(&target.api, survey);
+        let least = roles.slowest().map(|(_, report)| report.fetched.clock);
+        if least > reached {
+            (reached, patience) = (least, Deadline::after(PATIENCE));
+        }
+        let behind = roles.reports().filter(|(name, it)| Some(&it.readings) < goals.get(name));
+        let behind = Vec::from_iter(behind.map(|(name, report)| {
+            format!("{name}: {}", report.errors.values().next().map_or("still reading", |it| it))
+        }));
+        if let Some(why) = behind.first().filter(|_| patience.has_passed()) {
+            println!(
+                "The archive could not be read to its end, and may have later commits ({why})."
+            );
+            return Ok(Vec::new());
+        }
+        Ok(behind)
+    })
+}
+
+fn common_point(target: &Target, survey: &Survey) -> Result<Point> {
+    // Nodes answer at different moments, so what they have applied is read before what they have fetched.
+    let [earlier, roles] = [(); 2].map(|()| Roles::ask(&target.api, survey));
+    require_all(&earlier, survey).and(require_all(&roles, survey))?;
+    let (name, slowest) = roles.slowest().expect("it is a standby");
+    let mut point = slowest.fetched;
+    for (_, report) in earlier.reports() {
+        ensure!(
+            report.applied.clock <= point.clock,
+            "{name} has the commits only up to {}, which the others have passed. Let it catch up, or \
+             name it with --without",
+            point.time
+        );
+        point.partitions = point.partitions.max(report.applied.partitions);
+    }
+    Ok(point)
+}

@@ -1,0 +1,62 @@
+//! The HTTP port of a standby's node, which has no shards to ask.
+
+use std::collections::BTreeSet;
+use std::sync::Arc;
+
+use anyhow::{Result, ensure};
+use axum::extract::{DefaultBodyLimit, State};
+use axum::http::StatusCode;
+use axum::routing::{get, post};
+use axum::{Json, Router};
+use serde::{Deserialize, Serialize};
+use shardline_replication::NodeId;
+
+use super::admin::{BRIEF_STATUS, ORDER, Order, STATUS, abridge};
+use super::archive::{PLAN_BYTES, RESTORE, answer, blocking, obey_restore};
+use super::{Routes, after_reply, metrics};
+use crate::node::standby::{Promotion, Standby};
+
+pub const STANDBY: &str = "/admin/standby";
+const NOT_PROMOTED: &str = "the node belongs to a standby, which has not been promoted\n";
+
+#[derive(Deserialize, Serialize)]
+#[serde(rename_all = "snake_case")]
+pub enum StandbyOrder {
+    Hold { without: BTreeSet<NodeId> },
+    Promote(Promotion),
+}
+
+type Node = State<Arc<Standby>>;
+
+pub fn routes(standby: Arc<Standby>) -> Routes {
+    let role = async |State(node): Node| Json(node.role());
+    let promote = async |State(node): Node, Json(order)| {
+        let obey = move || match order {
+            StandbyOrder::Hold { without } => node.hold(&without),
+            StandbyOrder::Promote(promotion) => node.promote(&promotion),
+        };
+        answer(blocking(obey).await)
+    };
+    let stage =
+        async |State(node): Node| answer(blocking(move || node.restorer.stage()).await.map(Json));
+    let reload = async |State(node): Node, Json(order)| {
+        answer(blocking(move || obey_restore(&node.restorer, order)).await)
+    };
+    let guarded = Router::new()
+        .route(STANDBY, get(role).post(promote))
+        .route(RESTORE, get(stage).post(reload).layer(DefaultBodyLimit::max(PLAN_BYTES)))
+        .route(STATUS, get(async |State(node): Node| Json(node.status())))
+        .route(BRIEF_STATUS, get(async |State(node): Node| Json(abridge(node.status()))))
+        .route(ORDER, post(async |Json(order)| answer(stop(order))))
+        .route("/metrics", get(async |State(node): Node| metrics::of_standby(node.report())));
+    let open = Router::new()
+        .route("/healthz", get("ok\n"))
+        .route("/readyz", get((StatusCode::SERVICE_UNAVAILABLE, NOT_PROMOTED)));
+    Routes { guarded: guarded.with_state(standby), open }
+}
+
+fn stop(order: Order) -> Result<()> {
+    ensure!(matches!(order, Order::Stop), NOT_PROMOTED);
+    after_reply(|| std::process::exit(0));
+    Ok(())
+}

@@ -1,0 +1,190 @@
+//! A node of a standby: the replay of its log goes on from the archive, until it is promoted. Only then
+//! does the process start its shards, so meanwhile it has no SQL port and no links to peers.
+//!
+//! Each node fetches its own replicas' records, and syncs them. It applies them only as far as the
+//! others have synced theirs, so there is an instant that all can reach even if the archive is lost.
+
+mod store;
+mod tasks;
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::fs;
+use std::net::SocketAddr;
+use std::path::Path;
+use std::sync::mpsc::{Sender, channel};
+use std::sync::{Arc, OnceLock};
+
+use anyhow::{Context, Result, anyhow, ensure};
+use parking_lot::Mutex;
+use serde::{Deserialize, Serialize};
+use shardline_archive::{Place, Point};
+use shardline_replication::{ClusterId, ClusterVersion, Config, NodeId, Replay, Status};
+use shardline_wal::Log;
+use tracing::info;
+
+pub use store::Store;
+
+use super::directory::write_durably;
+use super::restoring::{Plan, Restorer};
+use crate::certs::Credentials;
+use crate::{http, ports};
+use tasks::Task;
+
+const PROMOTION: &str = "promotion";
+const PROMOTED: &str = "it has been promoted";
+
+#[derive(Deserialize, Serialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Role {
+    Standby(Report),
+    Promoted(Promotion),
+}
+
+#[derive(Clone, Deserialize, Serialize)]
+pub struct Report {
+    pub standby: ClusterId,
+    pub place: Place,
+    /// The node can be promoted to any instant from the one to the other.
+    pub applied: Point,
+    pub fetched: Point,
+    pub is_held: bool,
+    /// How often this process has read the archive to its end.
+    pub readings: u64,
+    pub errors: BTreeMap<Task, String>,
+}
+
+/// An operator's decision. Each node keeps it in a file, to tell those that have missed it.
+#[derive(Clone, Deserialize, Serialize)]
+pub struct Promotion {
+    pub standby: ClusterId,
+    /// New for each decision, so nodes that were given different instants cannot form one cluster.
+    pub cluster: ClusterId,
+    pub point: Point,
+    pub without: BTreeSet<NodeId>,
+}
+
+impl Promotion {
+    pub fn kept_in(directory: &Path) -> Option<Promotion> {
+        serde_json::from_slice(&fs::read(directory.join(PROMOTION)).ok()?).ok()
+    }
+}
+
+/// Its methods may block.
+pub struct Standby {
+    config: Config,
+    plan: Plan,
+    credentials: Option<Credentials>,
+    pub restorer: Arc<Restorer>,
+    /// None once it has been promoted, or its log has failed.
+    store: Mutex<Option<Store>>,
+    /// Says only what is on the disk.
+    report: Mutex<Report>,
+    promotion: OnceLock<Promotion>,
+    outcome: Sender<Result<(Replay, Log)>>,
+}
+
+/// Returns the log once it is that of a cluster, which is at once unless it is a standby's.
+pub fn await_promotion(
+    (replay, log): (Replay, Log),
+    config: &Config,
+    restorer: &Arc<Restorer>,
+    (address, credentials): (SocketAddr, &Option<Credentials>),
+) -> Result<(Replay, Log)> {
+    if !replay.is_draft() {
+        return Ok((replay, log));
+    }
+    let (store, (outcome, ended)) = (Store::open(replay, log)?, channel());
+    let report = Report {
+        standby: store.plan.cluster,
+        place: store.plan.source.place.clone(),
+        applied: store.state.applied,
+        fetched: store.state.fetched.point,
+        is_held: store.state.is_held,
+        readings: 0,
+        errors: BTreeMap::new(),
+    };
+    info!(place = %report.place, as_of = %report.fetched.time, "standing by");
+    let standby = Arc::new(Standby {
+        config: config.clone(),
+        plan: store.plan.clone(),
+        credentials: credentials.clone(),
+        restorer: restorer.clone(),
+        store: Mutex::new(Some(store)),
+        report: Mutex::new(report),
+        promotion: OnceLock::new(),
+        outcome,
+    });
+    let routes = http::standby::routes(standby.clone());
+    let port = http::Port::open(ports::listen(address)?, routes, credentials.clone())?;
+    tasks::start(&standby)?;
+    let promoted = ended.recv()??;
+    port.close();
+    let restorer = restorer.clone();
+    std::thread::spawn(move || restorer.discard());
+    Ok(promoted)
+}
+
+impl Standby {
+    pub fn report(&self) -> Report {
+        self.report.lock().clone()
+    }
+
+    pub fn role(&self) -> Role {
+        self.promotion.get().cloned().map_or_else(|| Role::Standby(self.report()), Role::Promoted)
+    }
+
+    /// Enough for the operator's commands to find the other nodes.
+    pub fn status(&self) -> Status {
+        Status {
+            profile: self.config.profile.clone(),
+            cluster: Some(self.plan.cluster),
+            version: ClusterVersion::RELEASE_0_4,
+            partition_count: self.report.lock().applied.partitions,
+            members: self.plan.members.clone(),
+            directory_digest: Some(self.plan.cluster.0),
+            copies: Vec::new(),
+            moves_wanted: None,
+        }
+    }
+
+    /// A failure stops the node, since its memory may then be ahead of its log.
+    fn change(&self, change: impl FnOnce(&mut Store) -> Result<()>) -> Result<()> {
+        let slot = &mut *self.store.lock();
+        let store = slot.as_mut().context(PROMOTED)?;
+        if let Err(error) = change(store) {
+            let copy = anyhow!("{error:#}");
+            *slot = None;
+            _ = self.outcome.send(Err(error));
+            return Err(copy);
+        }
+        let (report, state) = (&mut *self.report.lock(), &store.state);
+        (report.applied, report.fetched) = (state.applied, state.fetched.point);
+        report.is_held = state.is_held;
+        Ok(())
+    }
+
+    /// The first phase of a promotion.
+    pub fn hold(&self, without: &BTreeSet<NodeId>) -> Result<()> {
+        self.store.lock().as_ref().context(PROMOTED)?.check_can_spare(without)?;
+        self.change(Store::hold)
+    }
+
+    pub fn promote(&self, promotion: &Promotion) -> Result<()> {
+        let (slot, site) = (&mut *self.store.lock(), &self.restorer.site);
+        let Some(store) = slot else {
+            ensure!(
+                self.promotion.get().is_some_and(|it| it.cluster == promotion.cluster),
+                PROMOTED
+            );
+            return Ok(());
+        };
+        ensure!(!promotion.without.contains(&site.node), "the promotion leaves this node out");
+        store.check(promotion)?;
+        write_durably(&site.directory.join(PROMOTION), &serde_json::to_vec(promotion)?)?;
+        _ = self.promotion.set(promotion.clone());
+        info!(as_of = %promotion.point.time, cluster = %promotion.cluster, "promoted");
+        let store = slot.take().expect("it was just checked");
+        _ = self.outcome.send(store.promote(promotion, site.node));
+        Ok(())
+    }
+}

@@ -1,0 +1,164 @@
+//! What a standby's node has on its disk: rows as of one point, and the records up to a later one.
+//!
+//! It can be promoted to any instant between the two, without the archive. Each step is one group of
+//! the log, so a crash leaves all of it or none.
+
+use std::collections::BTreeSet;
+
+use anyhow::{Context, Result, ensure};
+use serde::de::DeserializeOwned;
+use serde::{Deserialize, Serialize};
+use shardline_archive::{Advance, Point, Position, Records};
+use shardline_replication::{Draft, NodeId, PartitionId, Replay};
+use shardline_wal::Log;
+
+use super::Promotion;
+use crate::node::restoring::{Plan, WRITES_AN_FSYNC};
+
+/// The keys of the draft's notes. Any other is a clock, and has fetched records up to that.
+const PLAN: u64 = 0;
+const STATE: u64 = 1;
+/// A promotion waits for this much of a checkpoint, or for one partition's.
+const CHECKPOINT_STEP_BYTES: usize = 16 << 20;
+
+#[derive(Deserialize, Serialize)]
+pub struct State {
+    pub applied: Point,
+    pub fetched: Position,
+    /// A promotion is choosing its instant, or has told it to other nodes. So nothing more is applied.
+    pub is_held: bool,
+}
+
+pub struct Store {
+    log: Log,
+    draft: Draft,
+    pub plan: Plan,
+    pub state: State,
+}
+
+fn note(key: u64, value: &impl Serialize) -> Vec<u8> {
+    Draft::note(key, &postcard::to_stdvec(value).expect("a vector has room"))
+}
+
+fn read<T: DeserializeOwned>(draft: &Draft, key: u64) -> Result<T> {
+    let found = draft.notes().find(|it| it.0 == key);
+    found.and_then(|it| postcard::from_bytes(it.1).ok()).context(OTHER_VERSION)
+}
+
+const OTHER_VERSION: &str = "the standby's log was written by another version of Shardline";
+
+impl Store {
+    /// The writes that make a standby's log of one that has only replicas.
+    pub fn first_notes(plan: &Plan, fetched: Position) -> Result<Vec<Vec<u8>>> {
+        let state = State { applied: fetched.point, fetched, is_held: false };
+        Ok(vec![Draft::note(PLAN, &serde_json::to_vec(plan)?), note(STATE, &state)])
+    }
+
+    pub fn open(replay: Replay, log: Log) -> Result<Store> {
+        let draft = Draft::new(replay);
+        let plan = draft.notes().next().and_then(|it| serde_json::from_slice(it.1).ok());
+        Ok(Store { plan: plan.context(OTHER_VERSION)?, state: read(&draft, STATE)?, log, draft })
+    }
+
+    pub fn bytes(&self) -> u64 {
+        self.draft.bytes()
+    }
+
+    pub fn unapplied_bytes(&self) -> u64 {
+        self.draft.notes().filter(|it| it.0 > STATE).map(|it| it.1.len() as u64).sum()
+    }
+
+    fn commit(&mut self) -> Result<()> {
+        self.draft.push(note(STATE, &self.state));
+        Ok(self.log.append(&self.draft.take_writes()).map(drop)?)
+    }
+
+    pub fn add(&mut self, Advance { position, records, .. }: Advance) -> Result<()> {
+        self.draft.push(note(position.point.clock, &records));
+        self.state.fetched = position;
+        self.commit()
+    }
+
+    pub fn hold(&mut self) -> Result<()> {
+        self.state.is_held = true;
+        self.commit()
+    }
+
+    /// For a point that it has fetched. It can never again be promoted to an earlier one.
+    pub fn apply(&mut self, point: Point) -> Result<()> {
+        if self.state.is_held || point.clock <= self.state.applied.clock {
+            return Ok(());
+        }
+        self.move_rows_to(point)?;
+        self.commit()
+    }
+
+    fn move_rows_to(&mut self, point: Point) -> Result<()> {
+        let applied = self.state.applied;
+        for clock in Vec::from_iter(self.draft.notes().map(|it| it.0).filter(|&it| it > STATE)) {
+            for (partition, records) in read::<Vec<(PartitionId, Records)>>(&self.draft, clock)? {
+                if let due @ [_, ..] = records.between(applied.clock, point.clock) {
+                    self.draft.append(partition, due);
+                }
+            }
+            if clock > point.clock {
+                break;
+            }
+            self.draft.push(Draft::note(clock, &[]));
+        }
+        self.state.applied =
+            Point { partitions: point.partitions.max(applied.partitions), ..point };
+        Ok(())
+    }
+
+    /// Takes a step towards a log of no more than twice the rows, or else `least_bytes`.
+    pub fn checkpoint(&mut self, least_bytes: u64) -> Result<()> {
+        let (most, mut written) = (least_bytes.max(2 * self.draft.bytes()), 0);
+        let room = CHECKPOINT_STEP_BYTES.min(most as usize);
+        while written < room && self.draft.needed().1 > most {
+            for (write, count) in self.draft.checkpoint().zip(1..) {
+                written += write.len();
+                self.draft.push(write);
+                if count % WRITES_AN_FSYNC == 0 {
+                    self.commit()?;
+                }
+            }
+        }
+        if written > 0 {
+            self.commit()?;
+            // Or damage to the checkpoint could pass for a torn write, with the older rows gone.
+            self.log.seal()?;
+            self.log.trim(self.draft.needed().0);
+        }
+        Ok(())
+    }
+
+    pub fn check_can_spare(&self, absent: &BTreeSet<NodeId>) -> Result<()> {
+        let is_whole = self.plan.genesis().is_whole_without(absent);
+        ensure!(is_whole, "some partitions are only on the nodes that would be left out");
+        Ok(())
+    }
+
+    pub fn check(&self, Promotion { standby, point, without, .. }: &Promotion) -> Result<()> {
+        let State { applied, fetched, .. } = &self.state;
+        ensure!(*standby == self.plan.cluster, "it belongs to another standby");
+        ensure!(
+            (applied.clock..=fetched.point.clock).contains(&point.clock)
+                && (applied.partitions..=crate::http::admin::MAX_PARTITIONS)
+                    .contains(&point.partitions),
+            "it has only the instants from {} to {}",
+            applied.time,
+            fetched.point.time
+        );
+        self.check_can_spare(without)
+    }
+
+    pub fn promote(mut self, promotion: &Promotion, node: NodeId) -> Result<(Replay, Log)> {
+        let Promotion { cluster, point, without, .. } = promotion;
+        self.move_rows_to(*point)?;
+        let genesis = self.plan.genesis().promoted(*cluster, point.partitions, without);
+        self.draft.finish(&genesis, node, point.clock);
+        self.log.append_sealed(&self.draft.take_writes())?;
+        Ok((self.draft.into_replay(), self.log))
+    }
+}

@@ -65,7 +65,7 @@ No rule has been taken out to see a test fail.
 2. **The checker.** A `--beside archive` that restores to random instants under all its faults and workloads. Loans, shares, bulk loads and changes of schema have not been cut through on purpose.
 3. **The targets:** under 10% of throughput and p99, a point under 3 s old, and bases at 200 MB/s a node. Bases have no rate limit, and all are due at once at first. Each node cuts two at a time, and compresses its segments on one thread.
 4. **A kept archive** in `tests/kept`, and this crate's types in `tests/formats`, before format 1 is released. A later cluster version must be recorded in the manifests; `Genesis` writes version 4.
-5. What is left of [the standby and the guard against clones](the-standby.md).
+5. What is left of [the standby](the-standby.md), and of [the guard against clones](bugs/a-clone-mixes-two-histories-in-one-archive.md).
 6. Smaller things:
    - A restore fetches a segment for each second since the base, from each node that led its partitions. Merging old segments by partition would spare that.
    - A hole that no shipper knows of, such as a deleted manifest, lasts until the next base. The node that reads the manifests should ask for one. `--stop` and `--continuous` do it by hand.

@@ -27,35 +27,14 @@ A node that misses it learns it from a peer. One that is left out is marked lost
 
 Sequences needed no change. A ceiling is durable before its numbers leave, so its record's clock is below that of any row with one of them.
 
-The time that promotion prints is a lower bound. The archive's conversion went by the smaller of two samples' leads. If the clock had stood still, that named the *end* of their interval, which is as long as any outage of the archive.
-For the same reason, `--as-of` can land at the start of such an outage. It used to print the time that was asked, and now prints the one it has.
-
-## Clones
-
-A clone of whole disks has the cluster's id and setting. It would ship records under ids that the original uses too, and a restore would take some partitions from each.
-
-| Option | Against |
-|---|---|
-| A new id at each cold start | Every power cut would end the archive |
-| A lease in the archive | A clone takes it whenever the original is down, and still mixes with its last seconds |
-| Spans name their epochs' primaries | A shipper does not know those of earlier epochs. And an original that stays in its epoch shares no epoch number with the clone |
-| **Spans keep the first and last record of each epoch, with their clocks** | It sees one partition at a time |
-
-Along one log, LSNs and clocks rise with the ids, and two histories break that. A shipper compares its records with what the archive had at its start, and stores none that contradict it.
-If both have written all the same, readers stop at the last clock that they share.
-
-That leaves a partition which the original had not shipped past the snapshot. The clone would continue it, beside the original's last second in the others, and restore half a payment.
-So a manifest names its writer's incarnation and those that it has known, and a volume counts only once every partition has been shipped by a process that knew its writer.
-
-Not covered: a clone that has dropped its backlog, or accepted a loss, in *every* partition that the original had shipped further, once the original has stopped. It can pass for a gap there,
-and the original's instants after the snapshot are then mixed. Volumes that do not count are never pruned.
+The time that promotion prints [is a lower bound](bugs/a-restore-names-a-later-time-than-it-has.md).
 
 ## How it was tried
 
 `crates/server/tests/archive/standby.rs` has payments and draws through kills on both sides, nodes that end at different points, a deleted archive and a power cut; splits, trimming and catching up;
-a switch and the way back; a dead node; a decision that reached one node; and a gap and an emptied disk. `clones.rs` has a clone that starts later, and two that start at once. The rule of writers has only a unit test.
+a switch and the way back; a dead node; a decision that reached one node; and a gap and an emptied disk.
 
-Three rules were taken out by hand, and each made its tests fail: the comparison of histories, the hold, and the common instant in place of each node's own.
+Two rules were taken out by hand, and each made a test fail: the hold, and the common instant in place of each node's own.
 
 A repeated `promote` failed if the first decision came to light while it ran. It now looks again before it gives up.
 

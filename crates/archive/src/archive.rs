@@ -121,9 +121,19 @@ impl Archive {
         folder: &str,
         pick: impl Fn(&str) -> Option<T>,
     ) -> Result<Vec<T>> {
+        Ok(self.list_tagged(folder, pick).await?.into_iter().map(|(it, _)| it).collect())
+    }
+
+    /// The same, each with a tag that changes whenever its object does.
+    pub(crate) async fn list_tagged<T>(
+        &self,
+        folder: &str,
+        pick: impl Fn(&str) -> Option<T>,
+    ) -> Result<Vec<(T, Option<String>)>> {
         let objects = self.store.list(Some(&Path::from(folder)));
-        let picked =
-            objects.try_filter_map(|it| std::future::ready(Ok(pick(it.location.as_ref()))));
+        let picked = objects.try_filter_map(|it| {
+            std::future::ready(Ok(pick(it.location.as_ref()).zip(Some(it.e_tag))))
+        });
         picked.try_collect().await.map_err(|error| unreadable(&self.place, folder, error))
     }
 

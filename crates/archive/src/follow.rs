@@ -3,15 +3,15 @@
 use std::collections::BTreeMap;
 
 use anyhow::{Context, Result, ensure};
-use futures_util::future::try_join_all;
+use futures_util::future::{OptionFuture, try_join_all};
 use serde::{Deserialize, Serialize};
 use shardline_replication::{PartitionId, RecordId};
 use shardline_store::{clock_of, varint};
 
 use crate::format::base::Base;
 use crate::format::segment::{self, Segment};
-use crate::index::Route;
-use crate::{Archive, Index, Keep, Point, Progress, Reading};
+use crate::index::{Clocks, Route};
+use crate::{Archive, Cache, Index, Keep, Point, Progress, Reading};
 
 /// One that is far behind catches up by so many of each node's segments at a time.
 const STRIDE: usize = 16;
@@ -68,41 +68,97 @@ impl Records {
     }
 }
 
-impl Position {
+/// One reading of all the manifests. A node that has one can spare the others theirs.
+pub struct Outlook {
+    index: Index,
+    windows: Vec<Clocks>,
+    latest: Option<Point>,
+}
+
+/// The way from one node's position to a later point.
+#[derive(Deserialize, Serialize)]
+pub struct Step {
+    point: Point,
+    routes: Vec<Route>,
+    is_latest: bool,
+}
+
+impl Outlook {
+    pub async fn read(archive: &Archive, cache: &mut Cache) -> Result<Outlook> {
+        archive.check_presence().await?;
+        let index = Index::refresh(archive, cache).await?;
+        let windows = index.windows();
+        let latest =
+            OptionFuture::from(windows.last().map(|it| index.point_at(archive, *it.end())));
+        Ok(Outlook { latest: latest.await, index, windows })
+    }
+
     /// None if the archive has no later instant. Partitions that are new are read from their start.
-    pub async fn advance(
+    pub async fn step(
         &self,
         archive: &Archive,
+        from: &Position,
         is_wanted: impl Fn(PartitionId) -> bool,
-    ) -> Result<Option<Advance>> {
-        archive.require_id(self.point.archive)?;
-        archive.check_presence().await?;
-        let (index, from) = (&Index::read(archive).await?, self.point.clock);
-        let windows = index.windows();
-        let Some(window) = windows.iter().find(|it| *it.end() > from) else {
-            ensure!(index.flaws.is_empty(), "{}", index.flaws.join("; "));
-            return Ok(None);
-        };
-        let routes = |clock| {
-            let all = (0..index.partitions_at(clock).max(self.point.partitions)).map(PartitionId);
-            let routes = all.filter(|&it| is_wanted(it)).map(|it| self.route(index, it, clock));
-            routes.collect::<Result<Vec<_>>>()
-        };
-        let stride = stride(archive, &routes(*window.end())?).await?.filter(|&it| it > from);
+    ) -> Result<Option<Step>> {
+        if let step @ Ok(_) = self.last_step(from, &is_wanted) {
+            return step;
+        }
+        let Some(window) = self.window_after(from)? else { return Ok(None) };
+        let routes = |clock| self.routes(from, &is_wanted, clock);
+        let stride =
+            stride(archive, &routes(*window.end())?).await?.filter(|&it| it > from.point.clock);
         let clock = stride.unwrap_or(u64::MAX).clamp(*window.start(), *window.end());
+        let (point, is_latest) = (
+            self.index.point_at(archive, clock).await,
+            self.latest.is_some_and(|it| it.clock == clock),
+        );
+        Ok(Some(Step { point, routes: routes(clock)?, is_latest }))
+    }
 
+    /// The same without any reading. It fails unless the latest instant is within a stride.
+    pub fn last_step(
+        &self,
+        from: &Position,
+        is_wanted: impl Fn(PartitionId) -> bool,
+    ) -> Result<Option<Step>> {
+        let Some(point) = self.window_after(from)?.and(self.latest) else { return Ok(None) };
+        let routes = self.routes(from, is_wanted, point.clock)?;
+        ensure!(stride_ends(&routes).is_empty(), "it is too far behind");
+        Ok(Some(Step { point, routes, is_latest: true }))
+    }
+
+    fn window_after(&self, from: &Position) -> Result<Option<&Clocks>> {
+        let window = self.windows.iter().find(|it| *it.end() > from.point.clock);
+        ensure!(window.is_some() || self.index.flaws.is_empty(), "{}", self.index.flaws.join("; "));
+        Ok(window)
+    }
+
+    fn routes(
+        &self,
+        from: &Position,
+        is_wanted: impl Fn(PartitionId) -> bool,
+        clock: u64,
+    ) -> Result<Vec<Route>> {
+        let all = (0..self.index.partitions_at(clock).max(from.point.partitions)).map(PartitionId);
+        all.filter(|&it| is_wanted(it)).map(|it| from.route(&self.index, it, clock)).collect()
+    }
+}
+
+impl Position {
+    pub async fn advance(&self, archive: &Archive, step: Step) -> Result<Advance> {
+        let Step { point, routes, is_latest } = step;
         let (keeps, progress) = (Keep::Records, &Progress::default());
-        let reading = Reading { index, clock, keeps, memory_limit: u64::MAX, progress };
+        let reading = Reading { clock: point.clock, keeps, memory_limit: u64::MAX, progress };
         let (mut bookmarks, mut records) = (BTreeMap::new(), Vec::new());
-        for read in reading.read(archive, &routes(clock)?).await? {
-            let clocks = [Some(from + 1)].into_iter().chain(read.records.clocks().map(|it| it.1));
+        for read in reading.read(archive, &routes).await? {
+            let clocks = [Some(self.point.clock + 1)]
+                .into_iter()
+                .chain(read.records.clocks().map(|it| it.1));
             ensure!(clocks.is_sorted(), "partition {} has records out of order", read.partition);
             bookmarks.insert(read.partition, read.bookmark);
             records.push((read.partition, read.records));
         }
-        let point = index.point_at(archive, clock).await;
-        let is_latest = windows.last().is_some_and(|it| *it.end() == clock);
-        Ok(Some(Advance { position: Position { point, bookmarks }, records, is_latest }))
+        Ok(Advance { position: Position { point, bookmarks }, records, is_latest })
     }
 
     fn route(&self, index: &Index, partition: PartitionId, clock: u64) -> Result<Route> {
@@ -117,12 +173,16 @@ impl Position {
     }
 }
 
-/// The clock that is one stride along these routes, if any is so long.
-async fn stride(archive: &Archive, routes: &[Route]) -> Result<Option<u64>> {
-    let ends = BTreeMap::from_iter(routes.iter().filter_map(|route| {
+/// For each volume, the segment that is one stride along these routes, if any is so long.
+fn stride_ends(routes: &[Route]) -> BTreeMap<u64, u64> {
+    BTreeMap::from_iter(routes.iter().filter_map(|route| {
         let spans = route.spans.iter();
         spans.flat_map(|(volume, it)| it.segments.clone().map(|it| (*volume, it))).nth(STRIDE)
-    }));
+    }))
+}
+
+async fn stride(archive: &Archive, routes: &[Route]) -> Result<Option<u64>> {
+    let ends = stride_ends(routes);
     let read = async |(volume, it)| Segment::read(archive, &segment::name(volume, it), &[]).await;
     Ok(try_join_all(ends.into_iter().map(read)).await?.iter().map(|it| it.sample.clock).min())
 }

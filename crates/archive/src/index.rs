@@ -1,6 +1,6 @@
 //! All the manifests together: which clocks the cluster can be restored to, and from what.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 use std::ops::RangeInclusive;
 
 use anyhow::{Result, bail};
@@ -12,14 +12,14 @@ use crate::format::base::Base;
 use crate::format::manifest::{Extent, MANIFESTS, Manifest, Span};
 use crate::format::segment::{self, SEGMENTS};
 use crate::format::{FLOORS, number_in};
-use crate::lineage::{Lineage, without_strays};
-use crate::timeline::{SKEW, Timeline};
+use crate::lineage::{Lineage, closed_by_peers, without_strays};
+use crate::timeline::{Estimate, PRECISION, Timeline};
 use crate::{Archive, Moment};
 
 const READS_AT_ONCE: usize = 32;
 const WINDOWS_SHOWN: usize = 10;
 
-type Clocks = RangeInclusive<u64>;
+pub(crate) type Clocks = RangeInclusive<u64>;
 
 /// An instant that can be restored.
 #[derive(Clone, Copy, Debug, Deserialize, Serialize)]
@@ -49,9 +49,12 @@ pub(crate) struct Log {
     pub bases: Vec<Base>,
     /// Each with its volume.
     spans: Vec<(u64, Span)>,
+    /// By the volume and the end of each that a gap follows: the last clock that can be restored through it.
+    limits: BTreeMap<(u64, RecordId), u64>,
 }
 
 /// The way to a partition's rows as of some clock.
+#[derive(Deserialize, Serialize)]
 pub(crate) struct Route {
     pub base: Base,
     pub spans: Vec<(u64, Span)>,
@@ -74,29 +77,51 @@ impl Log {
     }
 
     fn reach(&self, base: Base) -> Option<Clocks> {
-        Some(base.clock..=self.chain(base.at).map(|(_, span)| span.closed).max()?)
+        let (volume, last) = self.chain(base.at).last()?;
+        let closed = self.chain(base.at).map(|(_, span)| span.closed).max()?;
+        Some(base.clock..=closed.min(*self.limits.get(&(*volume, last.through)).unwrap_or(&closed)))
     }
 }
 
+/// The manifests of the last reading, each with its entity tag. Only a node's latest ever changes.
+#[derive(Default)]
+pub struct Cache(BTreeMap<u64, (String, Manifest)>);
+
 impl Index {
     pub async fn read(archive: &Archive) -> Result<Index> {
+        Index::refresh(archive, &mut Cache::default()).await
+    }
+
+    pub async fn refresh(archive: &Archive, cache: &mut Cache) -> Result<Index> {
         // A manifest is written before its segments and deleted after them, hence this order.
         let folders = archive.folders_in(SEGMENTS).await?;
-        let mut volumes = BTreeSet::from_iter(folders.iter().filter_map(|it| number_in(it)));
-        volumes.extend(archive.list(MANIFESTS, number_in).await?);
-        let read = |volume| async move { (volume, Manifest::read(archive, volume).await) };
+        let mut volumes =
+            BTreeMap::from_iter(folders.iter().filter_map(|it| Some((number_in(it)?, None))));
+        volumes.extend(archive.list_tagged(MANIFESTS, number_in).await?);
+        let mut known = std::mem::take(&mut cache.0);
+        let read = |(volume, tag): (u64, Option<String>)| {
+            let known = known.remove(&volume).filter(|it| Some(&it.0) == tag.as_ref());
+            async move {
+                match known {
+                    Some((_, manifest)) => (volume, tag, Ok(manifest)),
+                    None => (volume, tag, Manifest::read(archive, volume).await),
+                }
+            }
+        };
         let mut manifests = stream::iter(volumes).map(read).buffered(READS_AT_ONCE);
         let (mut index, mut found) = (Index::default(), Vec::new());
-        while let Some((volume, manifest)) = manifests.next().await {
+        while let Some((volume, tag, manifest)) = manifests.next().await {
             match manifest {
-                Ok(manifest) => found.push(manifest),
+                Ok(manifest) => {
+                    cache.0.extend(tag.map(|tag| (volume, (tag, manifest.clone()))));
+                    found.push(manifest);
+                }
                 Err(_)
                     if archive.list(&segment::folder(volume), |_| Some(())).await?.is_empty() => {}
                 Err(flaw) => index.flaws.push(format!("{flaw:#}")),
             }
         }
-        without_strays(found).into_iter().for_each(|manifest| index.add(manifest));
-        index.fork = Lineage::of(&index.manifests).fork();
+        index.add_all(found);
         if let Some(clock) = index.fork {
             let time = Timeline::of(archive, &index).time_at(clock).await;
             let place = &archive.place;
@@ -106,6 +131,23 @@ impl Index {
         }
         index.floor = archive.list(FLOORS, number_in).await?.into_iter().max().unwrap_or(0);
         Ok(index)
+    }
+
+    pub(crate) fn add_all(&mut self, found: Vec<Manifest>) {
+        without_strays(found).into_iter().for_each(|manifest| self.add(manifest));
+        self.fork = Lineage::of(&self.manifests).fork();
+        let mut limits = BTreeMap::new();
+        for log in self.logs.values_mut() {
+            let is_cut_off = |it: &Span| {
+                log.chain(it.through).next().is_none()
+                    && log.spans.iter().any(|(_, later)| later.after > it.through)
+            };
+            let limit = |(volume, span): &(u64, Span)| {
+                let find = || closed_by_peers(&self.manifests, *volume);
+                ((*volume, span.through), *limits.entry(*volume).or_insert_with(find))
+            };
+            log.limits = log.spans.iter().filter(|(_, it)| is_cut_off(it)).map(limit).collect();
+        }
     }
 
     fn add(&mut self, manifest: Manifest) {
@@ -169,14 +211,23 @@ impl Index {
     /// The point at a time, or else the latest.
     pub async fn point(&self, archive: &Archive, time: Option<Moment>) -> Result<Point> {
         let (timeline, windows) = (Timeline::of(archive, self), self.windows());
-        let clock = match time {
+        let latest = windows.last().filter(|_| self.flaws.is_empty());
+        let estimate = match time {
             Some(time) => timeline.clock_at(time).await?,
-            None => windows.last().map(|it| *it.end()).filter(|_| self.flaws.is_empty()),
+            None => latest.map(|it| Estimate { clock: *it.end(), doubt: None }),
         };
-        if let Some(clock) = clock.filter(|clock| windows.iter().any(|it| it.contains(clock))) {
+        let is_held = |found: &Estimate| windows.iter().any(|it| it.contains(&found.clock));
+        if let Some(Estimate { clock, doubt }) = estimate.filter(is_held) {
+            if let Some([from, to]) = doubt {
+                bail!(
+                    "{} cannot tell which commits came before that time: a clock had been wrong, and \
+                     it has no node's time from {from} to {to}. Give a time outside those",
+                    archive.place
+                );
+            }
             let point = self.point_at(archive, clock).await;
-            // With a wrong clock and few samples, the point may be well before the time that was asked.
-            let time = time.filter(|asked| *asked <= point.time.plus(SKEW));
+            // If the nodes' clocks are evenly split, some say that it was much earlier.
+            let time = time.filter(|asked| *asked <= point.time.plus(2 * PRECISION));
             return Ok(Point { time: time.unwrap_or(point.time), ..point });
         }
         let periods = self.periods(archive).await;

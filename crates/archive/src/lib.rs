@@ -23,12 +23,12 @@ mod ship;
 mod timeline;
 
 pub use archive::{Archive, Source};
-pub use follow::{Advance, Bookmark, Position, Records};
-pub use index::{Index, Point};
+pub use follow::{Advance, Bookmark, Outlook, Position, Records, Step};
+pub use index::{Cache, Index, Point};
 pub use moment::Moment;
 pub use place::Place;
 pub use reading::{Keep, Progress, Reading};
-pub use ship::{Contents, Monitor, Report, Setting, Shards, ship_for_ever};
+pub use ship::{Contents, Cursors, Monitor, Report, Setting, Shards, ship_for_ever};
 
 /// Runs work on an archive on the calling thread. An [`Archive`] must not outlive the call that opened it.
 pub fn block_on<T>(work: impl Future<Output = anyhow::Result<T>>) -> anyhow::Result<T> {

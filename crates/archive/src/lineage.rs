@@ -7,8 +7,10 @@
 //!   contradicts what it found there, and a reader goes no further than a contradiction.
 //! - A partition that the original had not shipped past the snapshot shows nothing. So a volume counts
 //!   only once its own cluster has been heard from in every partition: see [`without_strays`].
+//! - A clone that has dropped its first records contradicts nothing, and looks like the far side of a gap.
+//!   So the instants before a gap need no later process's word: see [`closed_by_peers`].
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use serde::{Deserialize, Serialize};
 use shardline_replication::{PartitionId, RecordId};
@@ -74,19 +76,24 @@ fn fork(mut all: Vec<Landmark>) -> Option<u64> {
 /// process of an original knows one of its clone's. A writer may also have ended before all had heard of
 /// it, or their volumes may have been pruned. Then later volumes stand in, unless it contradicts them.
 pub fn without_strays(all: Vec<Manifest>) -> Vec<Manifest> {
-    let mut shippers = BTreeMap::<_, Vec<&Manifest>>::new();
-    for manifest in &all {
-        manifest
-            .spans
-            .iter()
-            .for_each(|it| shippers.entry(it.partition.0).or_default().push(manifest));
+    let mut shippers = BTreeMap::<_, BTreeSet<usize>>::new();
+    for (rank, manifest) in all.iter().enumerate() {
+        for span in &manifest.spans {
+            shippers.entry(span.partition.0).or_default().insert(rank);
+        }
     }
+    // Many partitions have had the same shippers, and the lowest stands for them all.
+    let partitions = 0..all.iter().map(|it| it.partitions).max().unwrap_or(0);
+    let groups = partitions.rev().map(|it| (shippers.remove(&it).unwrap_or_default(), it));
+    let groups = BTreeMap::from_iter(groups);
     let is_vouched_for = |volume: &Manifest, or_followed: bool| {
-        let vouches = |other: &&Manifest| {
-            other.writer.peers.contains(&volume.writer.incarnation)
-                || or_followed && other.samples[0].clock > volume.samples[1].clock
+        let vouches = |&rank: &usize| {
+            all[rank].writer.peers.contains(&volume.writer.incarnation)
+                || or_followed && all[rank].samples[0].clock >= volume.samples[1].clock
         };
-        (0..volume.partitions).all(|it| shippers.get(&it).is_some_and(|it| it.iter().any(vouches)))
+        groups
+            .iter()
+            .all(|(group, &lowest)| lowest >= volume.partitions || group.iter().any(vouches))
     };
     let certain = Lineage::of(all.iter().filter(|it| is_vouched_for(it, false)));
     let counts = Vec::from_iter(all.iter().map(|volume| {
@@ -95,6 +102,28 @@ pub fn without_strays(all: Vec<Manifest>) -> Vec<Manifest> {
                 && volume.spans.iter().all(|it| certain.admits(it.partition, &it.landmarks))
     }));
     all.into_iter().zip(counts).filter_map(|(volume, counts)| counts.then_some(volume)).collect()
+}
+
+/// The clock up to which every partition has been closed by processes that came before a volume's
+/// writer, or that it knew.
+pub fn closed_by_peers(all: &[Manifest], volume: u64) -> u64 {
+    let own = all.iter().find(|it| it.volume == volume).expect("a span is in a volume");
+    let is_peer = |other: &&Manifest| {
+        own.writer.peers.contains(&other.writer.incarnation)
+            || other.samples[1].clock <= own.samples[0].clock
+    };
+    let extents = Vec::from_iter(all.iter().filter(is_peer).flat_map(|it| &it.extents));
+    let partitions = extents.iter().map(|it| it.partitions).max().unwrap_or(0);
+    let unborn_until = |partition| {
+        extents.iter().filter(|it| it.partitions <= partition).map(|it| it.through).max()
+    };
+    let mut closed = Vec::from_iter((0..partitions).map(|it| unborn_until(it).unwrap_or(0)));
+    for span in all.iter().filter(is_peer).flat_map(|it| &it.spans) {
+        if let Some(closed) = closed.get_mut(span.partition.index()) {
+            *closed = span.closed.max(*closed);
+        }
+    }
+    closed.into_iter().min().unwrap_or(0)
 }
 
 #[cfg(test)]
@@ -148,6 +177,26 @@ mod tests {
         let after_loss = &[(1, 1, 5, 0), (1_000_001, 6, 20, 100)];
         assert_eq!(fork_of(ORIGINAL, after_loss), None);
         assert_eq!(fork_of(&[(1, 1, 200, 0)], after_loss), Some(4));
+    }
+
+    #[test]
+    fn a_clone_that_passes_for_a_gap_adds_no_instant_before_it() {
+        let original = || {
+            vec![
+                volume(1, &[1, 2], 5, 0, &[(1, 1, 30, 0)]),
+                volume(2, &[1, 2], 5, 1, UP_TO_SNAPSHOT),
+            ]
+        };
+        let windows = |manifests| {
+            let mut index = crate::Index::default();
+            index.add_all(manifests);
+            index.windows()
+        };
+        let mut after_gap = volume(3, &[3, 4], 150, 0, &[(2, 41, 50, 100)]);
+        after_gap.spans[0].after = RecordId { epoch: EpochNumber(2), lsn: Lsn(40) };
+        let clone = [after_gap, volume(4, &[3, 4], 150, 1, RESTARTED)];
+        assert_eq!(windows(original()), [0..=9]);
+        assert_eq!(windows(original().into_iter().chain(clone).collect()), [0..=9]);
     }
 
     #[test]

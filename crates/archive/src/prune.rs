@@ -18,7 +18,7 @@ pub async fn prune(archive: &Archive, index: &Index, keep: Duration, now: Moment
     let timeline = Timeline::of(archive, index);
     let Some(latest) = index.windows().pop().map(|it| *it.end()) else { return Ok(()) };
     let horizon = timeline.time_at(latest).await.min(now).minus(keep);
-    let Some(floor) = timeline.clock_at(horizon).await?.map(|it| it.min(latest)) else {
+    let Some(floor) = timeline.clock_at(horizon).await?.map(|it| it.clock.min(latest)) else {
         return Ok(());
     };
     let oldest_needed = BTreeMap::from_iter(index.logs.iter().filter_map(|(&partition, log)| {

@@ -48,7 +48,6 @@ pub enum Keep {
 }
 
 pub struct Reading<'a> {
-    pub index: &'a Index,
     pub clock: u64,
     pub keeps: Keep,
     pub memory_limit: u64,
@@ -74,7 +73,7 @@ impl Reading<'_> {
     /// Gives each partition's rows to `take`, on one of so many threads.
     pub fn run(
         &self,
-        source: &Source,
+        (source, index): (&Source, &Index),
         partitions: &[PartitionId],
         threads: usize,
         take: impl Fn(PartitionId, Rows) -> Result<()> + Sync,
@@ -84,7 +83,7 @@ impl Reading<'_> {
             bookmarks.lock().insert(read.partition, read.bookmark);
             take(read.partition, read.rows)
         };
-        let (mut routes, failure) = (self.routes(partitions)?, Mutex::new(None));
+        let (mut routes, failure) = (self.routes(index, partitions)?, Mutex::new(None));
         // Those that one node has shipped go to one thread, which then fetches its segments once.
         routes.sort_by_key(|it| it.spans.iter().max_by_key(|span| length(span)).map(|span| span.0));
         let work = |routes| {
@@ -104,11 +103,11 @@ impl Reading<'_> {
         failure.into_inner().map_or(Ok(bookmarks.into_inner()), Err)
     }
 
-    fn routes(&self, partitions: &[PartitionId]) -> Result<Vec<Route>> {
+    fn routes(&self, index: &Index, partitions: &[PartitionId]) -> Result<Vec<Route>> {
         let find = |&partition: &PartitionId| {
-            let route = self.index.route(partition, self.clock).with_context(|| {
+            let route = index.route(partition, self.clock).with_context(|| {
                 let lack = format!("the archive lacks partition {partition} as of that instant");
-                [&self.index.flaws[..], &[lack]].concat().join("; ")
+                [&index.flaws[..], &[lack]].concat().join("; ")
             })?;
             let parts: u64 = route.spans.iter().map(length).sum();
             self.progress

@@ -6,6 +6,7 @@
 use std::time::Duration;
 
 use anyhow::Result;
+use futures_util::TryFutureExt;
 use futures_util::future::join_all;
 
 use crate::format::manifest::Manifest;
@@ -15,10 +16,12 @@ use crate::{Archive, Index, Moment};
 /// A clock is microseconds, above so many bits that count.
 pub(crate) const LOGICAL_BITS: u32 = 12;
 const VOTERS: usize = 7;
-/// Tickets and failovers take the clock this far ahead for a moment, when no node's time is wrong.
-const LEAD_MICROS: i128 = 50_000;
 /// Two nodes whose times are this close agree.
-pub(crate) const SKEW: Duration = Duration::from_secs(2);
+const SKEW: Duration = Duration::from_millis(500);
+/// A time is refused if the commits from so long before it might be missing.
+pub(crate) const PRECISION: Duration = Duration::from_secs(1);
+/// The latest instant is the one most asked for, and is within so many segments of a volume's end.
+const RECENT_SEGMENTS: u64 = 4;
 
 /// Two samples with no other of their node's between them.
 #[derive(Clone, Copy)]
@@ -29,34 +32,45 @@ fn ticks(time: Moment) -> i128 {
 }
 
 impl Interval {
-    /// How far the clock was ahead throughout. In doubt it is less, so a restore errs on the early side.
-    fn lead(self) -> i128 {
+    /// How far the clock was ahead of the time of day at its ends: the less, and the more.
+    fn leads(self) -> [i128; 2] {
         let [first, last] = self.0.map(|it| i128::from(it.clock) - ticks(it.wall));
-        Some(first.min(last))
-            .filter(|it| !(0..LEAD_MICROS << LOGICAL_BITS).contains(it))
-            .unwrap_or(0)
+        [first.min(last), first.max(last)]
     }
 
+    /// A clock that was ahead at both ends may have stood still between them. So this assumes no
+    /// lead, and a restore never has a mistake that was made after its time.
     fn clock_at(self, time: Moment) -> u64 {
         let [first, last] = self.0.map(|it| i128::from(it.clock));
-        (ticks(time) + self.lead()).min(last).max(first) as u64
+        (ticks(time) + self.leads()[0].min(0)).min(last - 1).max(first) as u64
     }
 
+    /// The inverse of that.
     fn time_at(self, clock: u64) -> Moment {
-        let micros = (i128::from(clock) - self.lead()) >> LOGICAL_BITS;
-        Moment(micros as i64).min(self.0[1].wall).max(self.0[0].wall)
+        self.time_with_lead(clock, self.leads()[0].min(0))
     }
 
     /// A time at which the clock had certainly not passed this reading.
     fn time_before(self, clock: u64) -> Moment {
-        let [first, last] = self.0.map(|it| i128::from(it.clock) - ticks(it.wall));
-        let micros = (i128::from(clock) - first.max(last)) >> LOGICAL_BITS;
+        self.time_with_lead(clock, self.leads()[1])
+    }
+
+    fn time_with_lead(self, clock: u64, lead: i128) -> Moment {
+        let micros = (i128::from(clock) - lead) >> LOGICAL_BITS;
         Moment(micros as i64).min(self.0[1].wall).max(self.0[0].wall)
     }
 
-    fn is_around(self, time: Moment) -> bool {
-        (self.0[0].wall.minus(SKEW)..=self.0[1].wall.plus(SKEW)).contains(&time)
+    fn is_precise_at(self, time: Moment) -> bool {
+        time <= self.time_before(self.clock_at(time)).plus(PRECISION)
     }
+}
+
+/// What the clock read at some time.
+pub(crate) struct Estimate {
+    /// It had reached this.
+    pub clock: u64,
+    /// If it may have been far beyond that, the nearest times at which it is known.
+    pub doubt: Option<[Moment; 2]>,
 }
 
 pub(crate) struct Timeline<'a> {
@@ -70,16 +84,24 @@ impl<'a> Timeline<'a> {
     }
 
     /// None if the time is before the archive or after it.
-    pub async fn clock_at(&self, time: Moment) -> Result<Option<u64>> {
+    pub async fn clock_at(&self, time: Moment) -> Result<Option<Estimate>> {
         let votes = self.intervals(|sample| sample.wall <= time).await?;
-        let mut clocks = Vec::from_iter(votes.iter().map(|it| it.clock_at(time)));
-        clocks.sort_unstable();
-        while !clocks.is_empty() {
-            // A node whose time is wrong may be the only one that has seen this time.
-            let clock = clocks.remove((clocks.len() - 1) / 2);
-            let witnesses = self.intervals(|sample| sample.clock <= clock).await?;
-            if 2 * witnesses.iter().filter(|it| it.is_around(time)).count() >= witnesses.len() {
-                return Ok(Some(clock));
+        // A node that was paused just then, or whose clock was set, knows less than the others.
+        let (precise, vague): (Vec<_>, _) =
+            votes.into_iter().partition(|it| it.is_precise_at(time));
+        for mut votes in [precise, vague] {
+            votes.sort_by_key(|it| it.clock_at(time));
+            while !votes.is_empty() {
+                // A node whose time is wrong may be the only one that has seen this time.
+                let vote = votes.remove((votes.len() - 1) / 2);
+                let clock = vote.clock_at(time);
+                let witnesses = self.intervals(|sample| sample.clock <= clock).await?;
+                let earlier = witnesses.iter().filter(|it| it.0[1].wall.plus(SKEW) < time).count();
+                let later = witnesses.iter().filter(|it| it.0[0].wall.minus(SKEW) > time).count();
+                if 2 * earlier.max(later) <= witnesses.len() {
+                    let doubt = (!vote.is_precise_at(time)).then(|| vote.0.map(|it| it.wall));
+                    return Ok(Some(Estimate { clock, doubt }));
+                }
             }
         }
         Ok(None)
@@ -129,21 +151,29 @@ impl<'a> Timeline<'a> {
         volume: &Manifest,
         is_before: impl Fn(Sample) -> bool,
     ) -> Result<Interval> {
-        let (mut numbers, mut samples) = ([0, volume.segments - 1], volume.samples);
-        while numbers[0] + 1 < numbers[1] {
-            let read = async |number| {
-                let name = segment::name(volume.volume, number);
-                Segment::read(self.archive, &name, &[]).await.map(|it| (number, it.sample))
-            };
+        let read = async |number| {
+            let name = segment::name(volume.volume, number);
+            Segment::read(self.archive, &name, &[]).await.map(|it| (number, it.samples))
+        };
+        let (mut unread, [mut before, mut after]) = (0..volume.segments, volume.samples);
+        let mut next = volume.segments.saturating_sub(RECENT_SEGMENTS);
+        while !unread.is_empty() {
             // Damage after the instant must not keep it from being restored.
-            let (number, sample) = match read(numbers[0].midpoint(numbers[1])).await {
+            let (number, samples) = match read(next).await {
                 Ok(found) => found,
-                Err(_) => read(numbers[0] + 1).await?,
+                Err(_) => read(unread.start.midpoint(next)).or_else(|_| read(unread.start)).await?,
             };
-            let side = usize::from(!is_before(sample));
-            (numbers[side], samples[side]) = (number, sample);
+            let (earlier, later) =
+                samples.split_at(samples.iter().take_while(|&&it| is_before(it)).count());
+            if let Some(&last) = earlier.last() {
+                (before, unread.start) = (last, number + 1);
+            }
+            if let Some(&first) = later.first() {
+                (after, unread.end) = (first, number);
+            }
+            next = unread.start.midpoint(unread.end);
         }
-        Ok(Interval(samples))
+        Ok(Interval([before, after]))
     }
 }
 
@@ -151,14 +181,29 @@ impl<'a> Timeline<'a> {
 mod tests {
     use super::*;
 
-    /// No samples are taken while the archive is away, and a clock that was dragged ahead stands still.
+    fn at(seconds: i64) -> Moment {
+        Moment(seconds * 1_000_000)
+    }
+
+    /// From 100 s to 700 s, with the clock so many seconds ahead at each end.
+    fn power_cut(leads: [i64; 2]) -> Interval {
+        let sample = |wall, lead| Sample { wall: at(wall), clock: ticks(at(wall + lead)) as u64 };
+        Interval([sample(100, leads[0]), sample(700, leads[1])])
+    }
+
     #[test]
     fn a_clock_that_stood_still_vouches_only_for_the_start_of_its_interval() {
-        let sample = |seconds: i64, count: u64| Sample {
-            wall: Moment(seconds * 1_000_000),
-            clock: (1 << 60) + count,
-        };
-        let outage = Interval([sample(100, 0), sample(700, 1000)]);
-        assert_eq!(outage.time_before((1 << 60) + 10), outage.0[0].wall);
+        let interval = power_cut([3600, 3001]);
+        assert_eq!(interval.time_before(interval.0[0].clock + 10), at(100));
+    }
+
+    #[test]
+    fn a_long_interval_places_a_time_only_if_no_clock_was_ahead() {
+        assert!(power_cut([0, 0]).is_precise_at(at(400)));
+        assert_eq!(i128::from(power_cut([0, 0]).clock_at(at(400))), ticks(at(400)));
+        for interval in [[3600, 3001], [3600, 3600]].map(power_cut) {
+            assert_eq!(interval.clock_at(at(400)), interval.0[0].clock);
+            assert!(interval.is_precise_at(at(101)) && !interval.is_precise_at(at(400)));
+        }
     }
 }

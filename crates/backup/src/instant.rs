@@ -43,14 +43,14 @@ impl Instant {
     ) -> Result<()> {
         let (index, clock, progress) = (&self.index, self.point.clock, &Progress::default());
         let keeps = if keeps_rows { Keep::Rows } else { Keep::Nothing };
-        let reading = Reading { index, clock, keeps, memory_limit: u64::MAX, progress };
+        let reading = Reading { clock, keeps, memory_limit: u64::MAX, progress };
         let partitions = Vec::from_iter((0..self.point.partitions).map(PartitionId));
         let threads = std::thread::available_parallelism().map_or(1, usize::from);
         let at_once = if keeps_rows { HELD_AT_ONCE } else { partitions.len() };
         let (bar, begun) = (crate::progress(doing, 0), AtomicU64::new(0));
         let read = |some: &[PartitionId]| {
             begun.fetch_add(some.len() as u64, Relaxed);
-            reading.run(&self.source, some, threads, &take).map(drop)
+            reading.run((&self.source, index), some, threads, &take).map(drop)
         };
         std::thread::scope(|scope| {
             let reader = scope.spawn(|| partitions.chunks(at_once).try_for_each(read));

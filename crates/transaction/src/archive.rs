@@ -20,11 +20,14 @@ use crate::{CatalogVersion, Client, FIRST_ENGINE_SPACE, Failure, Halt, Mode, Txn
 /// For some partitions, the last record that is archived, and the shipper's notes for its successor.
 pub type ArchiveMarks = BTreeMap<PartitionId, (RecordId, Vec<u8>)>;
 
-/// What one shard has for the archive.
-pub struct Shipment {
-    /// The time of day, as it was given to [`crate::Node::set_wall_clock`], and the clock just then.
+/// A shard's time of day, as it was given to [`crate::Node::set_wall_clock`], and its clock just then.
+pub struct ClockReading {
     pub wall_micros: u64,
     pub clock: u64,
+}
+
+/// What one shard has for the archive.
+pub struct Shipment {
     pub partitions: Vec<Unarchived>,
     /// If the system partition is among them: up to its last record, there were no more than so many.
     pub partition_count: u32,
@@ -64,15 +67,23 @@ impl Client {
         self.0.request(PartitionId::SYSTEM, Body::SetArchive(row)).await.map(drop)
     }
 
+    /// Its records so far are within the reading, and all later ones are above both that and `seen`.
+    pub fn read_clock(&self, seen: u64) -> ClockReading {
+        let state = self.0.state();
+        state.advance_clock();
+        let clock = state.replication.clock();
+        clock.observe(seen);
+        ClockReading { wall_micros: state.physical_time().micros(), clock: clock.tick() - 1 }
+    }
+
     /// Marks this shard's partitions, closes their clocks, and returns about `room` bytes of their
     /// durable records. It does not wait long for one that cannot commit.
     pub async fn next_shipment(&self, marks: &ArchiveMarks, room: usize) -> Shipment {
-        let (closings, wall_micros, clock, deadline) = {
+        let (closings, deadline) = {
             let state = &mut *self.0.state();
             state.take_events();
             state.advance_clock();
-            let (wall_micros, clock) = (state.physical_time().micros(), state.clock.get().0);
-            (state.close_for_archive(marks), wall_micros, clock, state.now() + FAILOVER / 4)
+            (state.close_for_archive(marks), state.now() + FAILOVER / 4)
         };
         let is_waiting = |state: &State| {
             let has_passed = |&(it, barrier): &_| state.replication.has_passed(it, barrier);
@@ -84,7 +95,7 @@ impl Client {
         let state = &mut *self.0.state();
         let archived = |partition| marks.get(&partition).map(|it| it.0).unwrap_or_default();
         let partitions = state.replication.take_unarchived(archived, room);
-        Shipment { wall_micros, clock, partitions, partition_count: state.partitions_logged() }
+        Shipment { partitions, partition_count: state.partitions_logged() }
     }
 
     pub fn pin_for_archive(&self, partition: PartitionId) -> Option<(RecordId, Rows)> {

@@ -40,12 +40,13 @@ impl Base {
         Some((PartitionId(partition.parse().ok()?), u64::from_str_radix(clock, 16).ok()?))
     }
 
-    /// Also returns how many bytes it has stored.
+    /// Also returns how many bytes it has stored. `pace` is awaited with the size of each piece.
     pub async fn write(
         archive: &Archive,
         partition: PartitionId,
         (at, rows): (RecordId, Rows),
         sequel: (u64, u64),
+        pace: &impl AsyncFn(usize),
     ) -> Result<(Base, u64)> {
         let (clock, id) = (rows.clock().unwrap_or(0), crate::random_id());
         let base = Base { partition, at, clock, id, pieces: 0, sequel };
@@ -57,6 +58,7 @@ impl Base {
             async { Ok::<_, Error>(spawn_blocking(next).await?) }
         };
         let store = |(piece, batch): (u32, Vec<u8>)| async move {
+            pace(batch.len()).await;
             let name = base.name(piece);
             let seal = archive.seal(&name);
             let block = spawn_blocking(move || seal.close(0, &batch)).await?;

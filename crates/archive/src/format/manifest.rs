@@ -15,14 +15,14 @@ use crate::lineage::Landmarks;
 
 pub const MANIFESTS: &str = "manifests";
 
-#[derive(Deserialize, Serialize)]
+#[derive(Clone, Deserialize, Serialize)]
 pub struct Manifest {
     pub volume: u64,
     pub writer: Writer,
     /// How many the cluster had at its first segment.
     pub partitions: u32,
     pub segments: u64,
-    /// Those of its first segment and its last.
+    /// The first in its segments, and the last.
     pub samples: [Sample; 2],
     pub spans: Vec<Span>,
     pub bases: Vec<Base>,

@@ -26,7 +26,8 @@ pub struct Sample {
 
 #[derive(Deserialize, Serialize)]
 struct Header {
-    sample: Sample,
+    /// In order, from the last of the node's round before.
+    samples: Vec<Sample>,
     /// The length of each block.
     parts: Vec<(PartitionId, u64)>,
 }
@@ -78,10 +79,11 @@ pub fn name(volume: u64, number: u64) -> String {
     format!("{}/{number:08}", folder(volume))
 }
 
-pub fn assemble(seal: &Seal, sample: Sample, parts: &[Part]) -> Vec<u8> {
+pub fn assemble(seal: &Seal, samples: &[Sample], parts: &[Part]) -> Vec<u8> {
     let blocks = Vec::from_iter(parts.iter().zip(1..).map(|(it, at)| seal.close(at, &it.bytes)));
     let lengths = parts.iter().zip(&blocks).map(|(it, block)| (it.partition, block.len() as u64));
-    let header = seal.close(0, &encode(&Header { sample, parts: lengths.collect() }));
+    let header =
+        seal.close(0, &encode(&Header { samples: samples.to_vec(), parts: lengths.collect() }));
     let mut bytes = [&(header.len() as u32).to_le_bytes(), &header[..]].concat();
     blocks.iter().for_each(|block| bytes.extend_from_slice(block));
     bytes
@@ -89,6 +91,8 @@ pub fn assemble(seal: &Seal, sample: Sample, parts: &[Part]) -> Vec<u8> {
 
 /// A segment's header, and some of its blocks.
 pub struct Segment {
+    pub samples: Vec<Sample>,
+    /// The last of them.
     pub sample: Sample,
     seal: Seal,
     blocks: Vec<((PartitionId, usize), Bytes)>,
@@ -103,7 +107,8 @@ impl Segment {
             head = archive.get_head(name, end).await?;
         }
         let header = head.get(4..end as usize).and_then(|block| seal.decode(block));
-        let Header { sample, parts } = header.ok_or_else(|| archive.damaged(name))?;
+        let Header { samples, parts } = header.ok_or_else(|| archive.damaged(name))?;
+        let sample = *samples.last().ok_or_else(|| archive.damaged(name))?;
 
         let (mut blocks, mut beyond, mut ranges) = (Vec::new(), Vec::new(), Vec::new());
         for ((partition, length), index) in parts.into_iter().zip(1..) {
@@ -123,7 +128,7 @@ impl Segment {
         if !ranges.is_empty() {
             blocks.extend(beyond.into_iter().zip(archive.get_ranges(name, &ranges).await?));
         }
-        Ok(Segment { sample, seal, blocks })
+        Ok(Segment { samples, sample, seal, blocks })
     }
 
     /// The bytes of a part that was wanted, which are none if it has no such part. None if it is damaged.

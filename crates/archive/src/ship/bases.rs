@@ -2,27 +2,42 @@
 
 use std::collections::BTreeSet;
 use std::convert::Infallible;
+use std::time::Duration;
 
 use futures_util::future::select_all;
 use shardline_replication::PartitionId;
-use tokio::time::sleep;
+use tokio::time::{Instant, sleep, sleep_until};
 
 use super::monitor::Task;
 use super::{PERIOD, Shards, Shipper};
 use crate::format::base::Base;
 
 const AT_ONCE: usize = 2;
+/// Bytes of rows a second, from one node: while some partition cannot be restored for want of a base,
+/// and otherwise. The second leaves the cores and the network to the payments.
+const URGENT_RATE: f64 = 400e6;
+const ROUTINE_RATE: f64 = 40e6;
 
 #[derive(Default)]
 pub struct Bases {
     /// Those that are being written, or that no manifest lists yet.
     under_way: BTreeSet<PartitionId>,
     finished: Vec<Base>,
+    /// When the pieces so far have been paid for.
+    paced_until: Option<Instant>,
 }
 
 impl Bases {
     pub fn take_finished(&mut self) -> Vec<Base> {
         std::mem::take(&mut self.finished)
+    }
+
+    /// When a piece may leave.
+    fn reserve(&mut self, bytes: usize, is_urgent: bool, now: Instant) -> Instant {
+        let rate = if is_urgent { URGENT_RATE } else { ROUTINE_RATE };
+        let start = self.paced_until.map_or(now, |it| it.max(now));
+        self.paced_until = Some(start + Duration::from_secs_f64(bytes as f64 / rate));
+        start
     }
 
     pub fn note_listed(&mut self, bases: &[Base]) {
@@ -54,7 +69,8 @@ impl<S: Shards> Shipper<'_, S> {
             self.archive.check_presence().await?;
             let sequel = self.position.get();
             let Some(pinned) = self.shards.pin(partition).await else { return Ok(None) };
-            let (base, bytes) = Base::write(self.archive, partition, pinned, sequel).await?;
+            let pace = async |bytes| self.pace(bytes).await;
+            let (base, bytes) = Base::write(self.archive, partition, pinned, sequel, &pace).await?;
             self.monitor.note_stored(bytes);
             self.archive.check_presence().await.map(|()| Some(base))
         };
@@ -67,13 +83,35 @@ impl<S: Shards> Shipper<'_, S> {
         base.is_some()
     }
 
+    async fn pace(&self, bytes: usize) {
+        let is_urgent = self.cursors.borrow().0.values().any(|it| it.lacks_base());
+        let start = self.bases.borrow_mut().reserve(bytes, is_urgent, Instant::now());
+        sleep_until(start).await;
+    }
+
     fn claim_base(&self) -> Option<PartitionId> {
         let (cursors, bases) = (self.cursors.borrow(), &mut *self.bases.borrow_mut());
-        let due = cursors.iter().filter(|(partition, cursor)| {
+        let due = cursors.0.iter().filter(|(partition, cursor)| {
             cursor.wants_base(self.setting.base_period()) && !bases.under_way.contains(partition)
         });
         let (&partition, _) = due.min_by_key(|(_, cursor)| cursor.based_at())?;
         bases.under_way.insert(partition);
         Some(partition)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn pieces_share_one_rate_and_save_up_nothing() {
+        let (mut bases, start) = (Bases::default(), Instant::now());
+        let mut leaves_at = |now_ms, is_urgent| {
+            let now = start + Duration::from_millis(now_ms);
+            (bases.reserve(100_000_000, is_urgent, now) - start).as_millis()
+        };
+        assert_eq!([leaves_at(0, false), leaves_at(0, true), leaves_at(0, true)], [0, 2500, 2750]);
+        assert_eq!([leaves_at(60_000, false), leaves_at(60_000, false)], [60_000, 62_500]);
     }
 }

@@ -1,18 +1,58 @@
 //! How far one partition has been shipped, and whether it needs a base.
 
+use std::collections::BTreeMap;
 use std::time::{Duration, Instant};
 
 use serde::{Deserialize, Serialize};
-use shardline_replication::{RecordId, Unarchived};
+use shardline_replication::{PartitionId, RecordId, Unarchived};
+use shardline_transaction::{ArchiveMarks, Shipment};
 
 use crate::Moment;
 use crate::format::base::Base;
 use crate::format::encode;
-use crate::format::segment::Part;
+use crate::format::seal::Seal;
+use crate::format::segment::{self, Part};
 
 /// A base is also due once the records since the last are so many times its size, and at least so large.
 const LOG_FOR_EACH_BASE: u64 = 4;
 const LEAST_LOG_BYTES: u64 = 64 << 20;
+
+/// Those of the partitions that a node ships.
+#[derive(Clone, Default)]
+pub struct Cursors(pub(super) BTreeMap<PartitionId, Cursor>);
+
+impl Cursors {
+    pub fn marks(&self) -> ArchiveMarks {
+        self.0.iter().map(|(&partition, it)| (partition, it.mark())).collect()
+    }
+
+    /// Moves past the shipments, and returns the records that are new.
+    pub(super) fn advance(
+        &mut self,
+        shipments: Vec<Shipment>,
+        bases: &[Base],
+        archive: u64,
+        now: Instant,
+    ) -> Vec<Part> {
+        // A replica that has just changed shards may be in two shipments.
+        let replicas = shipments.into_iter().flat_map(|it| it.partitions);
+        let replicas = BTreeMap::from_iter(replicas.map(|it| (it.partition, it)));
+        let (known, mut parts) = (std::mem::take(&mut self.0), Vec::new());
+        for (partition, replica) in replicas {
+            let mut cursor = Cursor::resume(known.get(&partition), &replica, archive, now);
+            bases.iter().filter(|it| it.partition == partition).for_each(|it| cursor.note_base(it));
+            parts.extend(cursor.advance(&replica, now));
+            self.0.extend((replica.leads || replica.has_more).then_some((partition, cursor)));
+        }
+        parts
+    }
+
+    /// The segment that a round would store, for those who count its cost and have no archive.
+    pub fn dry_run(&mut self, shipments: Vec<Shipment>) -> Vec<u8> {
+        let parts = self.advance(shipments, &[], u64::MAX, Instant::now());
+        segment::assemble(&Seal::new(0, "", None), &[], &parts)
+    }
+}
 
 #[derive(Clone, Copy)]
 pub struct Cursor {
@@ -37,12 +77,7 @@ struct Notes {
 
 impl Cursor {
     /// Goes on from this node's own or from the partition's mark, whichever is further.
-    pub fn resume(
-        own: Option<&Cursor>,
-        replica: &Unarchived,
-        archive: u64,
-        now: Instant,
-    ) -> Cursor {
+    fn resume(own: Option<&Cursor>, replica: &Unarchived, archive: u64, now: Instant) -> Cursor {
         let (marked, notes) = &replica.mark;
         let notes = postcard::from_bytes(notes).ok().filter(|it: &Notes| it.archive == archive);
         let known = [notes.map(|it| (*marked, it)), own.map(|it| (it.through, it.notes))];
@@ -52,12 +87,12 @@ impl Cursor {
         Cursor { through, notes, leads: replica.leads, row_bytes: replica.row_bytes, current_at }
     }
 
-    pub fn mark(&self) -> (RecordId, Vec<u8>) {
+    fn mark(&self) -> (RecordId, Vec<u8>) {
         (self.through, encode(&self.notes))
     }
 
     /// Moves past a replica's records, and returns those that are new.
-    pub fn advance(&mut self, replica: &Unarchived, now: Instant) -> Option<Part> {
+    fn advance(&mut self, replica: &Unarchived, now: Instant) -> Option<Part> {
         let mut part = Part::new(replica.partition, self.through.max(replica.after));
         for (id, record) in replica.runs.iter().flat_map(|run| run.records()) {
             if id <= part.through {

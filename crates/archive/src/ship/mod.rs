@@ -7,10 +7,11 @@ mod bases;
 mod cursor;
 mod monitor;
 mod rounds;
+mod samples;
 mod upkeep;
 
 use std::cell::{Cell, RefCell};
-use std::collections::BTreeMap;
+
 use std::convert::Infallible;
 use std::sync::Arc;
 use std::time::Duration;
@@ -19,16 +20,18 @@ use anyhow::Result;
 use serde::{Deserialize, Serialize};
 use shardline_replication::{Incarnation, PartitionId, RecordId};
 use shardline_store::Rows;
-use shardline_transaction::{ArchiveMarks, Shipment};
+use shardline_transaction::{ArchiveMarks, ClockReading, Shipment};
 use tokio::time::sleep;
 
+pub use cursor::Cursors;
 pub use monitor::{Contents, Monitor, Report};
 
 use crate::format::manifest::Writer;
 use crate::{Archive, Source};
 use bases::Bases;
-use cursor::Cursor;
+
 use monitor::Task;
+use samples::Samples;
 
 const PERIOD: Duration = Duration::from_secs(1);
 
@@ -67,6 +70,8 @@ pub trait Shards {
         marks: Arc<ArchiveMarks>,
         room: usize,
     ) -> impl Future<Output = Vec<Shipment>>;
+    /// One from each, which has first taken up `seen`.
+    fn read_clocks(&self, seen: u64) -> impl Future<Output = Vec<ClockReading>>;
     /// The node's own, and the latest that it knows of each member.
     fn incarnations(&self) -> impl Future<Output = (Incarnation, Vec<Incarnation>)>;
     fn pin(&self, partition: PartitionId) -> impl Future<Output = Option<(RecordId, Rows)>>;
@@ -77,8 +82,9 @@ struct Shipper<'a, S> {
     monitor: &'a Monitor,
     setting: &'a Setting,
     archive: &'a Archive,
+    samples: &'a Samples,
     /// What is known to be in the archive, with a manifest that lists it.
-    cursors: RefCell<BTreeMap<PartitionId, Cursor>>,
+    cursors: RefCell<Cursors>,
     /// The current volume, and the number of its next segment.
     position: Cell<(u64, u64)>,
     /// That of its first segment.
@@ -114,17 +120,24 @@ pub async fn ship_for_ever(shards: &impl Shards, monitor: &Monitor) -> Infallibl
                 sleep(PERIOD / 2).await;
             }
         };
+        let samples = Samples::default();
         match &setting {
             None => change.await,
             Some(setting) => tokio::select! {
                 () = change => {}
-                never = ship(shards, monitor, setting) => match never {},
+                never = samples.read_for_ever(shards) => match never {},
+                never = ship(shards, monitor, setting, &samples) => match never {},
             },
         }
     }
 }
 
-async fn ship(shards: &impl Shards, monitor: &Monitor, setting: &Setting) -> Infallible {
+async fn ship(
+    shards: &impl Shards,
+    monitor: &Monitor,
+    setting: &Setting,
+    samples: &Samples,
+) -> Infallible {
     let open = async || {
         let archive = Archive::open(&setting.source).await?;
         archive.require_id(setting.archive)?;
@@ -137,6 +150,7 @@ async fn ship(shards: &impl Shards, monitor: &Monitor, setting: &Setting) -> Inf
         monitor,
         setting,
         archive,
+        samples,
         cursors,
         position,
         first_clock,

@@ -1,22 +1,19 @@
 //! A *round* stores one segment, and then the manifest that lists it.
 
-use std::collections::BTreeMap;
 use std::convert::Infallible;
 use std::sync::Arc;
 use std::time::Instant;
 
 use anyhow::ensure;
 use bytes::Bytes;
-use shardline_transaction::Shipment;
 use tokio::time::sleep_until;
 
-use super::cursor::Cursor;
 use super::{PERIOD, Shards, Shipper, persist};
+use crate::Index;
 use crate::format::base::Base;
 use crate::format::manifest::Manifest;
 use crate::format::segment::{self, Part, Sample};
 use crate::lineage::Lineage;
-use crate::{Index, Moment};
 
 const SEGMENT_BYTES: usize = 16 << 20;
 
@@ -38,33 +35,20 @@ impl<S: Shards> Shipper<'_, S> {
 
     /// Returns whether more records are waiting.
     async fn round(&self, volume: &mut Option<Volume>, found: &mut Option<Lineage>) -> bool {
-        let (now, known) = (Instant::now(), self.cursors.borrow().clone());
+        let (now, mut cursors) = (Instant::now(), self.cursors.borrow().clone());
         // Before the records, so that some of those follow each base.
         let bases = self.bases.borrow_mut().take_finished();
-        let marks = known.iter().map(|(&partition, it)| (partition, it.mark())).collect();
-        let shipments = self.shards.shipments(Arc::new(marks), SEGMENT_BYTES).await;
-        let latest = shipments.iter().max_by_key(|it| it.clock).expect("a node has a shard");
-        let sample = Sample { wall: Moment(latest.wall_micros as i64), clock: latest.clock };
+        let shipments = self.shards.shipments(Arc::new(cursors.marks()), SEGMENT_BYTES).await;
+        let samples = self.samples.take(self.shards).await;
         let partitions = shipments.iter().map(|it| it.partition_count).max().unwrap_or(0);
-
-        // A replica that has just changed shards may be in two shipments.
-        let replicas = shipments.into_iter().flat_map(|Shipment { partitions, .. }| partitions);
-        let replicas = BTreeMap::from_iter(replicas.map(|it| (it.partition, it)));
-        let (mut cursors, mut parts, mut has_more) = (BTreeMap::new(), Vec::new(), false);
-        for (partition, replica) in replicas {
-            let mut cursor =
-                Cursor::resume(known.get(&partition), &replica, self.setting.archive, now);
-            bases.iter().filter(|it| it.partition == partition).for_each(|it| cursor.note_base(it));
-            parts.extend(cursor.advance(&replica, now));
-            cursors.extend((replica.leads || replica.has_more).then_some((partition, cursor)));
-            has_more |= replica.has_more;
-        }
+        let has_more = shipments.iter().flat_map(|it| &it.partitions).any(|it| it.has_more);
+        let parts = cursors.advance(shipments, &bases, self.setting.archive, now);
         if !parts.is_empty() || !bases.is_empty() {
             self.require_same_history(found, &parts).await;
-            let manifest = self.current_manifest(volume, sample).await;
-            self.store(manifest, (sample, parts), &bases, partitions).await;
+            let manifest = self.current_manifest(volume, samples[0]).await;
+            self.store(manifest, (samples, parts), &bases, partitions).await;
         }
-        self.monitor.note_round(now, cursors.values());
+        self.monitor.note_round(now, cursors.0.values());
         self.cursors.replace(cursors);
         self.bases.borrow_mut().note_listed(&bases);
         has_more
@@ -116,12 +100,13 @@ impl<S: Shards> Shipper<'_, S> {
     async fn store(
         &self,
         manifest: &mut Manifest,
-        (sample, parts): (Sample, Vec<Part>),
+        (samples, parts): (Vec<Sample>, Vec<Part>),
         bases: &[Base],
         partitions: u32,
     ) {
         let name = segment::name(manifest.volume, manifest.segments);
-        let bytes = Bytes::from(segment::assemble(&self.archive.seal(&name), sample, &parts));
+        let bytes = Bytes::from(segment::assemble(&self.archive.seal(&name), &samples, &parts));
+        let sample = samples[samples.len() - 1];
         manifest.add_segment(sample, &parts, partitions);
         manifest.bases.extend(bases);
         drop(parts);

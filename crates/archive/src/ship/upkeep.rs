@@ -11,7 +11,7 @@ use tokio::time::sleep;
 use super::monitor::Task;
 use super::{Contents, PERIOD, Shipper};
 use crate::prune::prune;
-use crate::{Index, Moment};
+use crate::{Cache, Index, Moment};
 
 /// It rests for so many times as long as it took to read the manifests.
 const REST: u32 = 20;
@@ -19,12 +19,13 @@ const LONGEST_REST: Duration = Duration::from_mins(1);
 
 impl<S> Shipper<'_, S> {
     pub(super) async fn keep_up(&self) -> Infallible {
-        let mut pruned_at = None;
+        let (mut pruned_at, mut cache) = Default::default();
         loop {
             let began = Instant::now();
-            let leads = self.cursors.borrow().get(&PartitionId::SYSTEM).is_some_and(|it| it.leads);
+            let leads =
+                self.cursors.borrow().0.get(&PartitionId::SYSTEM).is_some_and(|it| it.leads);
             let outcome = match leads {
-                true => self.review(&mut pruned_at).await,
+                true => self.review(&mut pruned_at, &mut cache).await,
                 false => {
                     self.monitor.note_contents(None);
                     Ok(())
@@ -35,9 +36,9 @@ impl<S> Shipper<'_, S> {
         }
     }
 
-    async fn review(&self, pruned_at: &mut Option<Instant>) -> Result<()> {
+    async fn review(&self, pruned_at: &mut Option<Instant>, cache: &mut Cache) -> Result<()> {
         self.archive.check_presence().await?;
-        let index = Index::read(self.archive).await?;
+        let index = Index::refresh(self.archive, cache).await?;
         let windows = index.windows();
         let reached = windows.last().map(|it| *it.end()).zip(self.first_clock.get());
         self.monitor.note_contents(Some(Contents {

@@ -17,6 +17,7 @@ use super::{Routes, after_reply, metrics};
 use crate::node::standby::{Promotion, Standby};
 
 pub const STANDBY: &str = "/admin/standby";
+pub const STEP: &str = "/admin/standby/step";
 const NOT_PROMOTED: &str = "the node belongs to a standby, which has not been promoted\n";
 
 #[derive(Deserialize, Serialize)]
@@ -42,8 +43,12 @@ pub fn routes(standby: Arc<Standby>) -> Routes {
     let reload = async |State(node): Node, Json(order)| {
         answer(blocking(move || obey_restore(&node.restorer, order)).await)
     };
+    let step = async |State(node): Node, Json((peer, from))| {
+        answer(blocking(move || node.step_for(peer, &from)).await.map(Json))
+    };
     let guarded = Router::new()
         .route(STANDBY, get(role).post(promote))
+        .route(STEP, post(step))
         .route(RESTORE, get(stage).post(reload).layer(DefaultBodyLimit::max(PLAN_BYTES)))
         .route(STATUS, get(async |State(node): Node| Json(node.status())))
         .route(BRIEF_STATUS, get(async |State(node): Node| Json(abridge(node.status()))))

@@ -161,6 +161,34 @@ fn payments_go_on_while_the_archive_is_away_and_it_catches_up() {
     history.verify();
 }
 
+/// While a fast clock is mended, the hybrid clocks stand still. `afterwards` is how fast it is again.
+fn mend_a_fast_clock_in_an_outage(afterwards: i64) {
+    let source = start(3);
+    let (mut history, away) = (History::begin(&source), source.dir().join("away"));
+    let clock = Clock::of(&source, 2, 3600);
+    await_success(&mut check(&source, lull()));
+    std::fs::rename(place(&source), &away).unwrap();
+    eventually("the lag shows", || gauge(&source, 1, "lag_seconds") > Some(2));
+    clock.set(0);
+    let midway = SystemTime::now() + Duration::from_secs(4);
+    history.phase(|| sleep(Duration::from_secs(7)));
+    history.instants = vec![midway];
+    clock.set(afterwards);
+    sleep(Duration::from_secs(1));
+    put_back(&away, &source);
+    history.verify();
+}
+
+#[test]
+fn an_instant_in_an_outage_is_not_early_after_a_fast_clock() {
+    mend_a_fast_clock_in_an_outage(0);
+}
+
+#[test]
+fn an_instant_in_an_outage_is_not_late_between_two_fast_clocks() {
+    mend_a_fast_clock_in_an_outage(3600);
+}
+
 fn put_back(away: &std::path::Path, source: &Cluster) {
     // A write that was under way may have made the directory again.
     _ = std::fs::remove_dir_all(place(source));

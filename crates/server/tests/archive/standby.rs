@@ -185,7 +185,38 @@ fn a_dead_node_is_left_out_by_name_and_joins_when_it_returns() {
 }
 
 #[test]
-fn a_promotion_that_reached_one_node_reaches_all() {
+fn one_node_leads_and_the_next_stands_in_for_it() {
+    let (source, standby) = with_cards(3);
+    let await_leader = |name: &str| {
+        eventually("it alone leads", || {
+            let status = standby.command(&["status", "--json"]).output().unwrap().stdout;
+            let status: Value = serde_json::from_slice(&status).unwrap();
+            let roles = status["standby"].as_object().unwrap().iter();
+            roles.filter(|(_, role)| role["standby"]["leads"] == true).map(|it| it.0).eq([name])
+        });
+    };
+    await_leader("node-0");
+    standby.signal(0, Signal::STOP);
+    run(&source, "DELETE FROM cards WHERE id > 400");
+    await_leader("node-1");
+    catch_up(&standby);
+    standby.signal(0, Signal::CONT);
+    await_leader("node-0");
+    standby.run(&["promote"]);
+    assert_eq!(ask(&mut standby.connect(0), COUNT), "400");
+}
+
+#[test]
+fn a_promotion_that_reached_only_the_leader_reaches_all() {
+    promote_through(0);
+}
+
+#[test]
+fn a_promotion_that_reached_one_other_node_reaches_all() {
+    promote_through(1);
+}
+
+fn promote_through(first: u16) {
     let (_source, standby) = with_cards(3);
     let agent: ureq::Agent = ureq::Agent::config_builder().proxy(None).build().into();
     let order = |node, order: Value| {
@@ -207,7 +238,7 @@ fn a_promotion_that_reached_one_node_reaches_all() {
     standby.kill(2);
     standby.restart(2);
     (0..2).for_each(|_| catch_up(&standby));
-    assert!(order(0, decision));
+    assert!(order(first, decision));
     standby.run(&["promote"]);
     assert_eq!(ask(&mut standby.connect(2), COUNT), "500");
 }

@@ -15,7 +15,7 @@ use super::survey::Survey;
 use super::target::Target;
 use crate::http::client::for_all;
 use crate::http::standby::{STANDBY, StandbyOrder};
-use crate::node::standby::Promotion;
+use crate::node::standby::{Promotion, Report};
 
 /// An archive that has yielded nothing for so long is taken to be lost with its region.
 const PATIENCE: Duration = Duration::from_secs(4);
@@ -85,14 +85,19 @@ fn require_all(roles: &Roles, survey: &Survey) -> Result<ClusterId> {
 fn drain(target: &Target, survey: &Survey, first: &Roles) -> Result<()> {
     // The reading that was under way may have begun too early.
     let goals = BTreeMap::from_iter(first.reports().map(|(name, it)| (name, it.readings + 2)));
-    let (mut reached, mut patience) = (None, Deadline::after(PATIENCE));
+    let (mut reached, mut end, mut patience) = (None, None, Deadline::after(PATIENCE));
     target.deadline.wait("reading the rest of the archive", || {
         let roles = Roles::ask(&target.api, survey);
         let least = roles.slowest().map(|(_, report)| report.fetched.clock);
         if least > reached {
             (reached, patience) = (least, Deadline::after(PATIENCE));
         }
-        let behind = roles.reports().filter(|(name, it)| Some(&it.readings) < goals.get(name));
+        let has_read = |(name, it): (&String, &Report)| Some(&it.readings) >= goals.get(name);
+        // A node may have gone by its leader's reading from before that.
+        if roles.reports().all(has_read) {
+            end = end.or(roles.reports().map(|(_, it)| it.fetched.clock).max());
+        }
+        let behind = roles.reports().filter(|&it| !has_read(it) || Some(it.1.fetched.clock) < end);
         let behind = Vec::from_iter(behind.map(|(name, report)| {
             format!("{name}: {}", report.errors.values().next().map_or("still reading", |it| it))
         }));

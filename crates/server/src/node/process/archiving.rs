@@ -6,7 +6,7 @@ use anyhow::Result;
 use shardline_archive::{Monitor, Shards, ship_for_ever};
 use shardline_replication::{Incarnation, PartitionId, RecordId};
 use shardline_store::Rows;
-use shardline_transaction::{ArchiveMarks, Client, Shipment};
+use shardline_transaction::{ArchiveMarks, Client, ClockReading, Shipment};
 use tokio::task::spawn_local;
 
 use crate::node::shard::Remote;
@@ -56,6 +56,10 @@ impl Shards for Remotes {
     async fn shipments(&self, marks: Arc<ArchiveMarks>, room: usize) -> Vec<Shipment> {
         let room = room / self.0.len();
         self.on_each(async move |client: Client| client.next_shipment(&marks, room).await).await
+    }
+
+    async fn read_clocks(&self, seen: u64) -> Vec<ClockReading> {
+        self.on_each(async move |client: Client| client.read_clock(seen)).await
     }
 
     async fn incarnations(&self) -> (Incarnation, Vec<Incarnation>) {

@@ -181,12 +181,11 @@ impl Site {
         };
 
         let (point, memory_limit) = (plan.point, self.memory_limit);
-        let reading =
-            Reading { index, clock: point.clock, keeps: Keep::Rows, memory_limit, progress };
+        let reading = Reading { clock: point.clock, keeps: Keep::Rows, memory_limit, progress };
         let (partitions, mut bookmarks) = (genesis.replicas_on(self.node), BTreeMap::new());
         let shares = if plan.purpose == Purpose::Reload { RELOAD_SHARES } else { 1 };
         for share in partitions.chunks(partitions.len().div_ceil(shares).max(1)) {
-            bookmarks.extend(reading.run(&plan.source, share, self.threads, write)?);
+            bookmarks.extend(reading.run((&plan.source, index), share, self.threads, write)?);
         }
         log.into_inner().append_sealed(&match plan.purpose {
             Purpose::Restore => genesis.founding(self.node),

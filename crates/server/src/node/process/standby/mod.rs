@@ -3,6 +3,9 @@
 //!
 //! Each node fetches its own replicas' records, and syncs them. It applies them only as far as the
 //! others have synced theirs, so there is an instant that all can reach even if the archive is lost.
+//!
+//! The first member that answers is the *leader*. Only it asks every node and reads every manifest, and
+//! the others ask it. All that it tells them stays true, so two leaders cost only the work.
 
 mod store;
 mod tasks;
@@ -13,12 +16,13 @@ use std::net::SocketAddr;
 use std::path::Path;
 use std::sync::mpsc::{Sender, channel};
 use std::sync::{Arc, OnceLock};
+use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, anyhow, ensure};
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
-use shardline_archive::{Place, Point};
-use shardline_replication::{ClusterId, ClusterVersion, Config, NodeId, Replay, Status};
+use shardline_archive::{Outlook, Place, Point, Position, Step};
+use shardline_replication::{ClusterId, ClusterVersion, Config, Genesis, NodeId, Replay, Status};
 use shardline_wal::Log;
 use tracing::info;
 
@@ -32,6 +36,8 @@ use tasks::Task;
 
 const PROMOTION: &str = "promotion";
 const PROMOTED: &str = "it has been promoted";
+/// A leader that has finished no reading for so long may have lost its own way to the archive.
+const OUTLOOK_LIFE: Duration = Duration::from_secs(3);
 
 #[derive(Deserialize, Serialize)]
 #[serde(rename_all = "snake_case")]
@@ -48,6 +54,7 @@ pub struct Report {
     pub applied: Point,
     pub fetched: Point,
     pub is_held: bool,
+    pub leads: bool,
     /// How often this process has read the archive to its end.
     pub readings: u64,
     pub errors: BTreeMap<Task, String>,
@@ -73,12 +80,17 @@ impl Promotion {
 pub struct Standby {
     config: Config,
     plan: Plan,
+    genesis: Genesis,
     credentials: Option<Credentials>,
     pub restorer: Arc<Restorer>,
     /// None once it has been promoted, or its log has failed.
     store: Mutex<Option<Store>>,
     /// Says only what is on the disk.
     report: Mutex<Report>,
+    /// Its HTTP address, unless this node leads.
+    leader: Mutex<Option<String>>,
+    /// This node's last reading of the archive, for as long as it goes on reading.
+    outlook: Mutex<Option<(Instant, Arc<Outlook>)>>,
     promotion: OnceLock<Promotion>,
     outcome: Sender<Result<(Replay, Log)>>,
 }
@@ -100,6 +112,7 @@ pub fn await_promotion(
         applied: store.state.applied,
         fetched: store.state.fetched.point,
         is_held: store.state.is_held,
+        leads: false,
         readings: 0,
         errors: BTreeMap::new(),
     };
@@ -107,10 +120,13 @@ pub fn await_promotion(
     let standby = Arc::new(Standby {
         config: config.clone(),
         plan: store.plan.clone(),
+        genesis: store.plan.genesis(),
         credentials: credentials.clone(),
         restorer: restorer.clone(),
         store: Mutex::new(Some(store)),
         report: Mutex::new(report),
+        leader: Mutex::default(),
+        outlook: Mutex::default(),
         promotion: OnceLock::new(),
         outcome,
     });
@@ -161,6 +177,17 @@ impl Standby {
         (report.applied, report.fetched) = (state.applied, state.fetched.point);
         report.is_held = state.is_held;
         Ok(())
+    }
+
+    /// What another node should fetch next. If this fails, that reads the manifests itself.
+    pub fn step_for(&self, node: NodeId, from: &Position) -> Result<Option<Step>> {
+        let fresh = self.outlook.lock().clone().filter(|(at, _)| at.elapsed() < OUTLOOK_LIFE);
+        let (_, outlook) = fresh.context("it has not read the archive lately")?;
+        ensure!(
+            from.point.partitions <= http::admin::MAX_PARTITIONS,
+            "there are no such partitions"
+        );
+        outlook.last_step(from, |it| self.genesis.has_copy_on(it, node))
     }
 
     /// The first phase of a promotion.

@@ -8,13 +8,13 @@ use std::time::{Duration, Instant};
 
 use anyhow::{Result, ensure};
 use serde::{Deserialize, Serialize};
-use shardline_archive::{Archive, Point, block_on};
+use shardline_archive::{Archive, Cache, Outlook, Point, Position, Step, block_on};
 use shardline_replication::Profile;
 use tracing::{info, warn};
 
-use super::{Promotion, Role, Standby};
+use super::{Promotion, Report, Role, Standby};
 use crate::http::client::{Api, for_all};
-use crate::http::standby::STANDBY;
+use crate::http::standby::{STANDBY, STEP};
 use crate::node::process::directory::NEXT_LOG;
 use crate::node::restoring::start_again;
 
@@ -38,7 +38,11 @@ struct Peer<'a> {
 
 pub fn start(standby: &Arc<Standby>) -> Result<()> {
     let (fetcher, applier) = (standby.clone(), standby.clone());
-    let fetch = move || fetcher.repeat(Task::Fetch, || block_on(fetcher.fetch()));
+    let fetch = move || {
+        fetcher.repeat(Task::Fetch, || {
+            block_on(fetcher.fetch()).inspect_err(|_| *fetcher.outlook.lock() = None)
+        })
+    };
     thread::Builder::new().name("standby-fetch".into()).spawn(fetch)?;
     thread::Builder::new().name("standby-apply".into()).spawn(move || {
         let (fetched, heard_at) = (applier.report().applied, Instant::now());
@@ -79,7 +83,8 @@ impl Standby {
     }
 
     async fn fetch(&self) -> Result<()> {
-        let (archive, genesis) = (Archive::open(&self.plan.source).await?, self.plan.genesis());
+        let (archive, mut cache) = (Archive::open(&self.plan.source).await?, Cache::default());
+        archive.require_id(self.plan.point.archive)?;
         let site = &self.restorer.site;
         loop {
             let position = {
@@ -92,10 +97,12 @@ impl Standby {
                 ensure!(has_room, "it is too far ahead of the other nodes");
                 store.state.fetched.clone()
             };
-            let advance =
-                position.advance(&archive, |it| genesis.has_copy_on(it, site.node)).await?;
-            let is_latest = advance.as_ref().is_none_or(|it| it.is_latest);
-            advance.map_or(Ok(()), |advance| self.change(|store| store.add(advance)))?;
+            let mut is_latest = true;
+            if let Some(step) = self.next_step(&archive, &mut cache, &position).await? {
+                let advance = position.advance(&archive, step).await?;
+                is_latest = advance.is_latest;
+                self.change(|store| store.add(advance))?;
+            }
             self.note(Task::Fetch, Ok(()));
             if is_latest {
                 self.report.lock().readings += 1;
@@ -104,43 +111,93 @@ impl Standby {
         }
     }
 
+    async fn next_step(
+        &self,
+        archive: &Archive,
+        cache: &mut Cache,
+        from: &Position,
+    ) -> Result<Option<Step>> {
+        let (leader, node) = (self.leader.lock().clone(), self.restorer.site.node);
+        let told =
+            leader.and_then(|it| self.api().post(&it, STEP, &(node, from), PEER_TIMEOUT).ok());
+        if let Some(step) = told.and_then(|json| serde_json::from_str(&json).ok()) {
+            return Ok(step);
+        }
+        let outlook = Arc::new(Outlook::read(archive, cache).await?);
+        *self.outlook.lock() = Some((Instant::now(), outlook.clone()));
+        outlook.step(archive, from, |it| self.genesis.has_copy_on(it, node)).await
+    }
+
     /// Applies what the other nodes have fetched too, or follows them into a promotion.
     fn keep_step(&self, peers: &mut [Peer]) -> Result<()> {
         let kept = Promotion::kept_in(&self.restorer.site.directory);
         let (kept, began) = (kept.filter(|it| it.standby == self.plan.cluster), Instant::now());
-        if let Some(promotion) = kept.or_else(|| self.ask(peers)) {
-            return self.follow(&promotion);
-        }
+        let limit = match kept.map(Role::Promoted).or_else(|| self.find_leader(peers)) {
+            Some(Role::Promoted(promotion)) => return self.follow(&promotion),
+            Some(Role::Standby(leader)) => {
+                // Should this node take over, every other gets its grace from then.
+                peers.iter_mut().for_each(|peer| peer.heard_at = began);
+                Ok(Some(leader.applied))
+            }
+            None => self.least_fetched(peers, began),
+        };
+        self.change(|store| {
+            if let &Ok(limit) = &limit {
+                let fetched = store.state.fetched.point;
+                store.apply(limit.filter(|it| it.clock < fetched.clock).unwrap_or(fetched))?;
+            }
+            store.checkpoint(self.config.checkpoint_bytes)
+        })?;
+        limit.map(drop)
+    }
+
+    /// Among the peers that count. Those that have answered since `began` always do.
+    fn least_fetched(&self, peers: &[Peer], began: Instant) -> Result<Option<Point>> {
         let unapplied = self.store.lock().as_ref().map_or(0, |it| it.unapplied_bytes());
         let grace = if unapplied > self.room_for_unapplied() / 2 { Duration::ZERO } else { GRACE };
         let (present, absent): (Vec<_>, Vec<_>) =
             peers.iter().partition(|it| it.heard_at + grace >= began);
         let absent = BTreeSet::from_iter(absent.iter().map(|it| it.profile.id()));
-        let is_whole = absent.is_empty() || self.plan.genesis().is_whole_without(&absent);
-        self.change(|store| {
-            let points = present.iter().map(|it| it.fetched).chain([store.state.fetched.point]);
-            let least = points.min_by_key(|it| it.clock).filter(|_| is_whole);
-            least.map_or(Ok(()), |point| store.apply(point))?;
-            store.checkpoint(self.config.checkpoint_bytes)
-        })?;
+        let is_whole = self.genesis.is_whole_without(&absent);
         ensure!(is_whole, "some partitions are only on nodes that it cannot reach");
-        Ok(())
+        Ok(present.iter().map(|it| it.fetched).min_by_key(|it| it.clock))
     }
 
-    fn ask(&self, peers: &mut [Peer]) -> Option<Promotion> {
+    fn api(&self) -> Api {
         let credentials = self.credentials.as_ref().map(|it| it.current());
-        let api = Api::with_credentials(credentials.as_ref().map(|it| &it.operator), PEER_TIMEOUT);
-        let roles = for_all(peers, |it| api.get::<Option<Role>>(&it.profile.http_address, STANDBY));
+        Api::with_credentials(credentials.as_ref().map(|it| &it.operator), PEER_TIMEOUT)
+    }
+
+    /// The role of a peer that has been promoted, or else the leader's. None if this node leads.
+    fn find_leader(&self, peers: &mut [Peer]) -> Option<Role> {
+        let (api, known) = (self.api(), self.leader.lock().clone());
+        let ask = |address: &str| {
+            api.get::<Option<Role>>(address, STANDBY).ok()?.filter(|role| match role {
+                Role::Standby(it) => it.standby == self.plan.cluster,
+                Role::Promoted(it) => it.standby == self.plan.cluster,
+            })
+        };
+        match known.and_then(|address| ask(&address)) {
+            None | Some(Role::Standby(Report { leads: false, .. })) => *self.leader.lock() = None,
+            role => return role,
+        }
+        let (roles, mut leader) = (for_all(peers, |it| ask(&it.profile.http_address)), None);
         for (peer, role) in peers.iter_mut().zip(roles) {
             match role {
-                Ok(Some(Role::Standby(it))) if it.standby == self.plan.cluster => {
-                    (peer.fetched, peer.heard_at) = (it.fetched, Instant::now());
+                Some(Role::Standby(report)) => {
+                    (peer.fetched, peer.heard_at) = (report.fetched, Instant::now());
+                    if peer.profile.name < self.config.profile.name {
+                        leader.get_or_insert((peer.profile.http_address.clone(), report));
+                    }
                 }
-                Ok(Some(Role::Promoted(it))) if it.standby == self.plan.cluster => return Some(it),
-                _ => {}
+                Some(promoted) => return Some(promoted),
+                None => {}
             }
         }
-        None
+        let (address, report) = leader.unzip();
+        self.report.lock().leads = address.is_none();
+        *self.leader.lock() = address;
+        report.map(Role::Standby)
     }
 
     fn follow(&self, promotion: &Promotion) -> Result<()> {

@@ -64,7 +64,7 @@ clients:
 
 # The black-box checker on the optimised build: every fault once, and each kind of work briefly.
 # It judges waits, so each run has eight cores: five for its nodes, and the rest for its clients.
-CHECKS := every-fault growth rights ledger feed splits shares two-disks
+CHECKS := every-fault growth rights ledger feed splits shares archive two-disks
 test-checker: build-checker
 	rm -rf target/tmp/check-*
 	@$(MAKE) $(SIDE_BY_SIDE) --jobs=$$(($(CORES) < 8 ? 1 : $(CORES) / 8)) $(CHECKS:%=timed-check-%)
@@ -95,6 +95,10 @@ check-shares:
 	$(CHECKER) local --dir target/tmp/$@ --seconds 25 --rate 2000 --hot --read-only \
 	    --beside feed,functions,transfers --faults kill,pause,kill-all \
 	    --expect-events run_in_share -- --share-threshold 4
+check-archive:
+	$(CHECKER) local --dir target/tmp/$@ --seconds 25 --rate 500 --partitions 2 \
+	    --beside ledger,transfers,functions,sequences,copy --faults kill,add,pause,remove,drain-and-restart \
+	    --wrong-clock --restores 6 --standby --expect-events split_finished -- --split-size 2MB
 check-two-disks:
 	$(CHECKER) two-disks --dir target/tmp/$@ --circumstances whole,after-failover
 
@@ -117,6 +121,8 @@ test-faults: build-checker
 	    --faults storm,add-and-kill,kill-all --expect-events split_finished -- --split-size 2MB
 	$(CHECKER) local --dir target/tmp/checker --seed $(SEED) --seconds 200 --rate 2000 --hot --read-only \
 	    --beside feed,functions,transfers --expect-events run_in_share -- --share-threshold 4
+	$(CHECKER) local --dir target/tmp/checker --seed $(SEED) --seconds 200 --rate 500 --restores 30 --may-refuse \
+	    --beside ledger,transfers,schema,functions,sequences,copy,constraints,jobs,feed -- --share-threshold 4
 
 # A verdict on each promise, with a network namespace for each node. Needs root. ARGS=-h lists the plans.
 test-promises: build-checker

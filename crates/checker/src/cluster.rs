@@ -11,6 +11,8 @@ use anyhow::{Context, Result, ensure};
 use fastrand::Rng;
 use rustix::process::{Pid, Signal, kill_process};
 
+use crate::clock::Clock;
+
 const SETTLING_SECONDS: &str = "90";
 const BIG_FILE: usize = 4096;
 pub const PEER_OFFSET: u16 = 2000;
@@ -51,6 +53,8 @@ pub struct Cluster {
     pub members: Vec<usize>,
     /// How many nodes there have ever been.
     pub numbered: usize,
+    /// A node that starts with a clock of its own.
+    pub wrong_clock: Option<(usize, Clock)>,
 }
 
 impl Cluster {
@@ -66,6 +70,7 @@ impl Cluster {
             directory,
             members: (0..nodes).collect(),
             numbered: nodes,
+            wrong_clock: None,
         };
         let partitions = partitions.map_or(String::new(), |count| format!("--partitions {count}"));
         let start = format!("start --nodes {nodes} --base-port {base_port} {partitions} --");
@@ -84,10 +89,18 @@ impl Cluster {
     }
 
     pub fn restart(&self, node: usize) -> Result<()> {
-        self.command(&["restart", "--node", &node.to_string()])
+        let mut command = self.prepare(&["restart", "--node", &node.to_string()]);
+        if let Some((_, clock)) = self.wrong_clock.as_ref().filter(|it| it.0 == node) {
+            clock.give_to(&mut command);
+        }
+        run(&mut command).map(drop)
     }
 
     pub fn restart_all(&self) -> Result<()> {
+        if let Some((node, _)) = self.wrong_clock.as_ref().filter(|it| self.members.contains(&it.0))
+        {
+            self.restart(*node)?;
+        }
         self.command(&["start"])
     }
 
@@ -200,14 +213,23 @@ impl Cluster {
     }
 
     fn command(&self, arguments: &[&str]) -> Result<()> {
+        run(&mut self.prepare(arguments)).map(drop)
+    }
+
+    pub fn prepare(&self, arguments: &[&str]) -> Command {
         let mut command = Command::new(&self.binaries[fastrand::usize(..self.binaries.len())]);
         crate::cores::vary(&mut command);
         command.args(["cluster", arguments[0], "--dir"]).arg(&self.directory).args(&arguments[1..]);
-        let output = command.output().with_context(|| format!("cannot run {command:?}"))?;
-        let said = [output.stdout, output.stderr].concat();
-        ensure!(output.status.success(), "{command:?} failed:\n{}", String::from_utf8_lossy(&said));
-        Ok(())
+        command
     }
+}
+
+/// Returns what it has printed.
+pub fn run(command: &mut Command) -> Result<String> {
+    let output = command.output().with_context(|| format!("cannot run {command:?}"))?;
+    let said = String::from_utf8_lossy(&[output.stdout, output.stderr].concat()).into_owned();
+    ensure!(output.status.success(), "{command:?} failed:\n{said}");
+    Ok(said)
 }
 
 impl Drop for Cluster {

@@ -5,12 +5,14 @@
 //! [`check`] holds a history against the promises, and [`waits`] says what each fault cost. Neither
 //! cares who causes the faults: [`trial`] does on one machine, and anything else may on several.
 //! [`reread`] and [`two_disks`] cover the loss of both replicas, after which no history can be closed.
+//! [`restores`] holds instants of the archive against a history.
 
 mod backfill;
 mod beside;
 pub mod bystanders;
 pub mod check;
 pub mod client;
+pub mod clock;
 mod cluster;
 pub mod cores;
 pub mod deliveries;
@@ -30,6 +32,7 @@ mod plan;
 pub mod ports;
 pub mod record;
 pub mod reread;
+pub mod restores;
 pub mod sequences;
 mod socket;
 pub mod statements;

@@ -10,6 +10,7 @@ use shardline_checker::check::check;
 use shardline_checker::history::History;
 use shardline_checker::record::{Load, Recorder};
 use shardline_checker::reread::reread;
+use shardline_checker::restores::{Archive, Restores};
 use shardline_checker::trial::Trial;
 use shardline_checker::two_disks::TwoDisks;
 use shardline_checker::waits::{self, Event};
@@ -39,6 +40,21 @@ enum Command {
         /// The faults, one a line: seconds since 1970, nodes (as 0,3 or -), and a description.
         #[arg(long)]
         events: Option<PathBuf>,
+    },
+    /// Restore the archive of a recorded run, and hold each result against its history.
+    Restore {
+        history: PathBuf,
+        archive: PathBuf,
+        /// The `shardline` program.
+        #[arg(long, default_value = "target/release/shardline")]
+        binary: PathBuf,
+        /// Where to make the clusters.
+        #[arg(long)]
+        dir: PathBuf,
+        #[arg(long, default_value_t = 1)]
+        seed: u64,
+        #[command(flatten)]
+        restores: Restores,
     },
     /// Demand that nodes either refuse or answer as they did at the close of a history.
     Reread {
@@ -72,6 +88,10 @@ fn main() -> Result<()> {
             println!("{}\n{verdict}", waits::report(&history, &events));
             ensure!(verdict.passed(), "promises were broken");
             Ok(())
+        }
+        Command::Restore { history, archive, binary, dir, seed, restores } => {
+            let archive = Archive { binary: &binary, place: archive };
+            restores.check(&archive, &History::read(&history)?, &dir, seed)
         }
         Command::Reread { history, nodes, seconds } => {
             let closing = History::read(&history)?.closing;

@@ -16,10 +16,13 @@ use clap::ValueEnum;
 use fastrand::Rng;
 use rustix::process::Signal;
 
+use crate::clock::Clock;
 use crate::cluster::{Cluster, copy_directory};
 use crate::history::now;
 use crate::network::Network;
 use crate::waits::Event;
+
+const CLOCK_ERRORS: [i64; 8] = [-86_400, -20, -3, 0, 0, 3, 20, 86_400];
 
 #[derive(Clone, Copy, Debug, Eq, PartialEq, ValueEnum)]
 pub enum Fault {
@@ -123,9 +126,26 @@ impl Nemesis {
         self.cluster.wait()
     }
 
+    /// From now on, one node's clock is set anew before each fault.
+    pub fn unsettle_a_clock(&mut self, stem: &Path) -> Result<()> {
+        let node = self.rng.choice(self.cluster.members.clone()).context("there is no node")?;
+        self.cluster.wrong_clock = Some((node, Clock::build(stem)?));
+        self.cluster.kill(&[node])?;
+        self.cluster.restart(node)?;
+        self.cluster.wait()
+    }
+
+    fn set_clock(&mut self) -> Result<()> {
+        let Some((node, clock)) = &self.cluster.wrong_clock else { return Ok(()) };
+        let seconds = CLOCK_ERRORS[self.rng.usize(..CLOCK_ERRORS.len())];
+        clock.set(seconds)?;
+        self.note(&format!("clock {node} is {seconds:+} s"), &[])
+    }
+
     pub fn run(&mut self, faults: &[Fault], duration: Duration) -> Result<()> {
         let started = Instant::now();
         for (done, &fault) in faults.iter().cycle().enumerate() {
+            self.set_clock()?;
             self.linger(500..1500);
             if done >= faults.len() && started.elapsed() > duration {
                 break;

@@ -13,12 +13,12 @@ use std::sync::atomic::{AtomicBool, Ordering};
 use std::thread::{scope, sleep};
 use std::time::{Duration, Instant};
 
-use anyhow::{Context, Result, bail};
+use anyhow::{Context, Result, bail, ensure};
 
 use crate::beside::Progress;
 use crate::client;
 use crate::editions::Beside;
-use crate::history::{Answer, Closing, Line};
+use crate::history::{Act, Answer, Closing, History, Line, Outcome};
 use crate::plan::Plan;
 use crate::statements::{
     ACCOUNTS, NOTICE, OPENING_BALANCE, OPENING_COUNTER, SLOTS, Step, Verb, schema,
@@ -30,7 +30,7 @@ const PROBES_A_NODE: usize = 32;
 pub(crate) const TIMEOUT: Duration = Duration::from_secs(20);
 pub(crate) const CLOSING_PATIENCE: Duration = Duration::from_secs(90);
 
-#[derive(Clone, clap::Args)]
+#[derive(Clone, Default, clap::Args)]
 pub struct Load {
     /// How long the load runs.
     #[arg(long, default_value_t = 120)]
@@ -98,7 +98,14 @@ impl Recorder {
             connection.query("CREATE INDEX lists_by_label ON lists (label)")?;
             distribute(&mut connection, "SELECT create_reference_table('notices')")?;
         }
-        let recorder = Recorder {
+        let recorder = Recorder::new(nodes, load, plan, history)?;
+        recorder.write(&Line::Stock(stock))?;
+        recorder.set_up_beside(&mut connection)?;
+        Ok(recorder)
+    }
+
+    fn new(nodes: Vec<String>, load: Load, plan: Plan, history: &Path) -> Result<Recorder> {
+        Ok(Recorder {
             nodes,
             load,
             progress: Progress::default(),
@@ -106,10 +113,20 @@ impl Recorder {
             resends: Mutex::default(),
             file: Mutex::new(BufWriter::new(File::create(history)?)),
             stopping: AtomicBool::new(false),
-        };
-        recorder.write(&Line::Stock(stock))?;
-        recorder.set_up_beside(&mut connection)?;
-        Ok(recorder)
+        })
+    }
+
+    /// A history of nothing but these acts and the closing state, from tables that exist already.
+    pub(crate) fn audit(node: &str, acts: &[Act], path: &Path) -> Result<History> {
+        let load = Load::default();
+        let recorder = Recorder::new(vec![node.into()], load.clone(), Plan::new(&load), path)?;
+        let mut connection = Connection::open(node, TIMEOUT)?;
+        for &act in acts {
+            let outcome = recorder.send(&mut connection, 0, act)?;
+            ensure!(outcome == Outcome::Acknowledged, "{act:?}: {outcome:?}");
+        }
+        recorder.close()?;
+        History::read(path)
     }
 
     /// Runs the load for as long as `meanwhile` takes.

@@ -18,6 +18,7 @@ use crate::network::{HIDDEN_HOST, Network, PUBLIC_HOST};
 use crate::ports::Ports;
 use crate::record::{Load, Recorder};
 use crate::reread::reread;
+use crate::restores::{Archive, Restores};
 use crate::{metrics, waits};
 
 /// Clients stand ready for this many nodes to be added.
@@ -54,6 +55,14 @@ pub struct Trial {
     /// Keep the directory even if the check passes.
     #[arg(long)]
     keep: bool,
+    /// Set one node's clock anew before each fault, by up to a day. It needs a C compiler.
+    #[arg(long)]
+    wrong_clock: bool,
+    #[command(flatten)]
+    restores: Restores,
+    /// Keep a standby through the faults, and promote it under load.
+    #[arg(long, requires = "restores")]
+    standby: bool,
     #[command(flatten)]
     load: Load,
     /// Flags for every node, after `--`.
@@ -102,11 +111,22 @@ impl Trial {
         let path = self.dir.join("history");
         let recorder = Recorder::set_up(addresses.clone(), self.load.clone(), &path)?;
         nemesis.grow_to(self.nodes.into())?;
+        if self.wrong_clock {
+            nemesis.unsettle_a_clock(&self.dir.join("clock"))?;
+        }
+        let archive = Archive { binary: &self.binary, place: self.dir.join("archive") };
+        let archive = (self.restores.restores > 0).then_some(archive);
+        archive.iter().try_for_each(|it| it.begin(&addresses[0]))?;
+        let standby = archive.as_ref().filter(|_| self.standby);
+        let standby = standby.map(|it| it.start_standby(self.dir.join("standby"))).transpose()?;
         let duration = Duration::from_secs(self.load.seconds);
         let http: Vec<_> =
             (0..ports).map(|i| format!("{host}:{}", base_port + i + HTTP_OFFSET)).collect();
         let (ran, events) = metrics::count_during(&self.expect_events, &http, || {
-            recorder.run(|| nemesis.run(faults, duration))
+            recorder.run(|| {
+                nemesis.run(faults, duration)?;
+                standby.as_ref().map(|it| self.restores.promote(it)).transpose()
+            })
         });
         // A cluster that did not heal may still be readable, and its history is worth checking.
         let healed = ran?;
@@ -118,10 +138,17 @@ impl Trial {
         let history = History::read(&path)?;
         let verdict = check(&history);
         println!("\n{}\n{verdict}", waits::report(&history, &nemesis.events));
-        healed?;
+        let promoted_as_of = healed?;
         ensure!(verdict.passed(), "promises were broken");
         events.iter().for_each(|(event, count)| println!("{count:>9}  {event}"));
         ensure!(events.values().all(|&count| count > 0), "the load missed a path that it is for");
+
+        if let Some((standby, time)) = standby.zip(promoted_as_of) {
+            standby.check_promoted(&history, time)?;
+        }
+        if let Some(archive) = &archive {
+            self.restores.check(archive, &history, &self.dir, self.load.seed)?;
+        }
 
         nemesis.destroy_both_copies()?;
         let tally = reread(&addresses, &history.closing, Duration::from_secs(5))?;

@@ -21,7 +21,7 @@ use crate::wire::{Connection, Failure};
 use super::{BETWEEN_TURNS_MS, WITHIN_REPORTS_MS};
 
 impl Recorder {
-    pub(super) fn send(
+    pub(crate) fn send(
         &self,
         connection: &mut Connection,
         node: usize,

@@ -21,6 +21,7 @@ mod linearize;
 mod lists;
 mod migrations;
 mod passes;
+pub mod restore;
 mod search;
 mod sequences;
 mod transfers;
@@ -104,6 +105,17 @@ struct Inquiry<'a> {
 }
 
 impl<'a> Inquiry<'a> {
+    fn new(history: &'a History) -> Inquiry<'a> {
+        let spans =
+            history.transactions.iter().map(|t| (t.start, t.acknowledged().then_some(t.end)));
+        Inquiry {
+            history,
+            left_trace: vec![false; history.transactions.len()],
+            graph: Graph::new(spans),
+            verdict: Verdict::default(),
+        }
+    }
+
     fn transaction(&self, index: usize) -> &'a Transaction {
         &self.history.transactions[index]
     }
@@ -165,14 +177,7 @@ pub(crate) fn claims_nothing(code: &str) -> bool {
 }
 
 pub fn check(history: &History) -> Verdict {
-    let mut inquiry = Inquiry {
-        history,
-        left_trace: vec![false; history.transactions.len()],
-        graph: Graph::new(
-            history.transactions.iter().map(|t| (t.start, t.acknowledged().then_some(t.end))),
-        ),
-        verdict: Verdict::default(),
-    };
+    let mut inquiry = Inquiry::new(history);
     let lists = lists::trace(&mut inquiry);
     let pairs = counters::trace(&mut inquiry);
     (0..history.transactions.len()).for_each(|index| inquiry.check_outcome(index));

@@ -1,0 +1,149 @@
+//! Restores a run's archive to random instants, or promotes its standby, and checks each result.
+
+use std::fs;
+use std::ops::Range;
+use std::path::{Path, PathBuf};
+use std::process::Command;
+use std::time::{Duration, UNIX_EPOCH};
+
+use anyhow::{Context, Result, ensure};
+use fastrand::Rng;
+
+use crate::check::restore;
+use crate::cluster::{Cluster, run};
+use crate::history::{History, Micros, now};
+use crate::ports::Ports;
+use crate::record::Recorder;
+
+/// The manual promises an instant within this of the time that was asked.
+const PRECISION: Micros = 1_000_000;
+/// Nothing is demanded of the archive or the standby that is more recent.
+const MOST_LAG: Micros = 5_000_000;
+/// What `shardline restore` says of a gap, and of a time that wrong clocks have left in doubt.
+const REFUSALS: [&str; 2] = [", and from ", "cannot tell which commits"];
+
+#[derive(clap::Args)]
+pub struct Restores {
+    /// Restore the cluster's archive to this many random instants of the run.
+    #[arg(long, default_value_t = 0)]
+    pub restores: usize,
+    /// Let as many again be refused, as the manual allows after faults that overlap.
+    #[arg(long)]
+    pub may_refuse: bool,
+}
+
+pub struct Archive<'a> {
+    pub binary: &'a Path,
+    pub place: PathBuf,
+}
+
+/// A new cluster, for a restore or a standby.
+pub struct Target {
+    cluster: Cluster,
+    directory: PathBuf,
+    address: String,
+    _ports: Ports,
+}
+
+impl Archive<'_> {
+    pub fn begin(&self, address: &str) -> Result<()> {
+        run(self.command("backup", address, "--to").arg("--continuous")).map(drop)
+    }
+
+    pub fn start_standby(&self, directory: PathBuf) -> Result<Target> {
+        let target = Target::start(self.binary, directory, 3)?;
+        run(&mut self.command("standby", &target.address, "--from")).map(|_| target)
+    }
+
+    fn command(&self, verb: &str, address: &str, flag: &str) -> Command {
+        let mut command = Command::new(self.binary);
+        command.args([verb, address, flag]).arg(&self.place);
+        command
+    }
+}
+
+impl Restores {
+    /// The clusters are made in `directory`, where one that fails is left.
+    pub fn check(
+        &self,
+        archive: &Archive,
+        history: &History,
+        directory: &Path,
+        seed: u64,
+    ) -> Result<()> {
+        let starts = || history.transactions.iter().map(|it| it.start);
+        let span = starts().min().zip(starts().max()).map(|(first, last)| first..last - MOST_LAG);
+        let span = span.filter(|it| !it.is_empty()).context("the run is too short")?;
+        let (mut rng, mut restored, mut refused) = (Rng::with_seed(seed), 0, 0);
+        while restored < self.restores {
+            let instant = rng.u64(span.clone());
+            let time =
+                humantime::format_rfc3339_micros(UNIX_EPOCH + Duration::from_micros(instant))
+                    .to_string();
+            let target = Target::start(archive.binary, directory.join("restored"), rng.u16(1..=3))?;
+            match run(archive
+                .command("restore", &target.address, "--from")
+                .args(["--as-of", &time]))
+            {
+                Ok(said) => {
+                    print!("{said}");
+                    target.check(history, instant - PRECISION..instant + PRECISION)?;
+                    restored += 1;
+                }
+                Err(error) => {
+                    println!("{error}");
+                    refused += 1;
+                    let is_allowed =
+                        self.may_refuse && REFUSALS.iter().any(|it| error.to_string().contains(it));
+                    ensure!(is_allowed && refused <= self.restores, "{time} cannot be restored");
+                }
+            }
+            target.cluster.kill(&target.cluster.members)?;
+            fs::remove_dir_all(&target.directory)?;
+        }
+        println!("{restored} instants were restored and right, and {refused} refused.");
+        Ok(())
+    }
+
+    /// Returns the time up to which it says that it has the commits.
+    pub fn promote(&self, standby: &Target) -> Result<Micros> {
+        let (began, said) = (now(), run(&mut standby.cluster.prepare(&["promote"]))?);
+        print!("{said}");
+        let time = said.split_once("has the commits up to ").and_then(|it| it.1.split_once("+00"));
+        let time = humantime::parse_rfc3339_weak(time.context("it names no time")?.0)?;
+        let time = time.duration_since(UNIX_EPOCH)?.as_micros() as Micros;
+        ensure!(self.may_refuse || time + MOST_LAG > began, "the standby had stopped following");
+        Ok(time)
+    }
+}
+
+impl Target {
+    fn start(binary: &Path, directory: PathBuf, nodes: u16) -> Result<Target> {
+        let ports = Ports::claim(nodes)?;
+        let cluster =
+            Cluster::start(binary, directory.clone(), (nodes.into(), Some(4)), ports.base, &[])?;
+        Ok(Target {
+            cluster,
+            directory,
+            address: format!("127.0.0.1:{}", ports.base),
+            _ports: ports,
+        })
+    }
+
+    /// It may have some later commits than its promotion has said.
+    pub fn check_promoted(&self, history: &History, time: Micros) -> Result<()> {
+        self.check(history, time - PRECISION..Micros::MAX).context("in the standby")
+    }
+
+    fn check(&self, history: &History, span: Range<Micros>) -> Result<()> {
+        self.cluster.wait()?;
+        let restored = Recorder::audit(
+            &self.address,
+            &restore::audits(history),
+            &self.directory.join("audit"),
+        )?;
+        let verdict = restore::check(history, &span, restored);
+        ensure!(verdict.passed(), "the rows are of no instant in {span:?}:\n{verdict}");
+        Ok(())
+    }
+}

@@ -8,10 +8,10 @@ use std::time::Duration;
 use anyhow::Result;
 use shardline_postgres::{Frontend, Options};
 use shardline_sql::{SqlEngine, compare_clocks_for_ever};
-use shardline_transaction::Node;
 use shardline_transaction::replication::{
     Config, Incarnation, Packet, Peer, Profile, Replay, Status, Time, WriteNumber, frames,
 };
+use shardline_transaction::{Client, Node};
 use tokio::task::{spawn_local, yield_now};
 
 pub const NODES: usize = 4;
@@ -81,6 +81,10 @@ impl Cluster {
     fn is_healthy(&self) -> bool {
         let statuses = Vec::from_iter(self.members.iter().map(|member| member.node.status()));
         Status::problems(&statuses).is_empty()
+    }
+
+    pub fn client(&self, rank: usize) -> Client {
+        self.members[rank].node.client()
     }
 
     /// The client's end of a new connection to a node.

@@ -6,6 +6,7 @@ use std::hint::black_box;
 use anyhow::{Context, Result};
 use shardline_bench::workload::{Choice, Workload};
 
+use crate::archive::Shippers;
 use crate::client::Client;
 use crate::cluster::{Cluster, Delay, NODES, Traffic};
 use crate::heap;
@@ -34,6 +35,7 @@ pub type Counts = BTreeMap<String, f64>;
 
 /// A case is a statement's name, with perhaps a variant's after a colon.
 pub async fn count(case: &str) -> Result<Counts> {
+    let (case, is_archived) = case.strip_suffix("+archive").map_or((case, false), |it| (it, true));
     let (name, variant) = case.split_once(':').map_or((case, None), |it| (it.0, Some(it.1)));
     let (_, sql) = (STATEMENTS.iter().find(|it| it.0 == name))
         .with_context(|| format!("{name} is none of {:?}", STATEMENTS.map(|it| it.0)))?;
@@ -46,12 +48,20 @@ pub async fn count(case: &str) -> Result<Counts> {
     }
     let mut rng = fastrand::Rng::with_seed(1);
     let mut draw = || [rng.i64(2..=RIDERS), rng.i64(1..), rng.i64(1..=OTHERS)];
+    let mut shippers = if is_archived { Some(Shippers::start(cluster).await?) } else { None };
     keep_busy(cluster, &mut clients, PAYMENTS / 2, &mut draw).await?;
+    if let Some(shippers) = &mut shippers {
+        shippers.ship(cluster).await?;
+    }
 
     cluster.traffic = Traffic::default();
     heap::take_usage();
     counting_begins();
     keep_busy(cluster, &mut clients, PAYMENTS, &mut draw).await?;
+    // A node has had about as many payments as it has in a second of Kestrel's peak.
+    if let Some(shippers) = &mut shippers {
+        shippers.ship(cluster).await?;
+    }
     counting_ends();
     let (heap, traffic) = (heap::take_usage(), cluster.traffic);
     let totals = [

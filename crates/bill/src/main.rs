@@ -4,6 +4,7 @@
 //! peers. They move in lockstep on a virtual clock, so the counts are the same on a busy host. Left
 //! out are the kernel, the peers' sockets, the disk's thread, and a variant's reports and feed reader.
 
+mod archive;
 mod client;
 mod cluster;
 mod count;
@@ -34,7 +35,7 @@ const ROWS: [&str; 8] = [
 /// Counts what one of Kestrel's payments costs, over all nodes
 #[derive(Parser)]
 struct Args {
-    /// Each is tap, pay, wallet, read or update, with perhaps :VARIANT
+    /// Each is tap, pay, wallet, read or update, with perhaps :VARIANT, and then +archive
     #[arg(default_values = ["tap", "pay", "tap:production", "pay:production"])]
     cases: Vec<String>,
     /// Count instructions too, and leave a profile of each case here, for callgrind_annotate

@@ -79,6 +79,9 @@ pub struct Experiment {
     /// Nodes checkpoint, and take their packets through relays, at a fraction of the usual load
     #[arg(long)]
     pub small_limits: bool,
+    /// Every node ships its records to an archive
+    #[arg(long)]
+    pub archive: bool,
     /// Stop when the load ends, and check no invariants. A large cluster that has collapsed takes
     /// long to drain
     #[arg(long)]
@@ -111,6 +114,14 @@ impl Experiment {
         let mut cluster = self.cluster(&mut rng);
         cluster.started = self.progress.then(Instant::now);
         cluster.bootstrap(self.nodes, self.partitions)?;
+        if self.archive {
+            cluster.wait_until(|cluster| {
+                let knows = cluster.each(|it| {
+                    it.node().is_none_or(|node| node.client().archive_setting().1.is_some())
+                });
+                knows.contains(&false).then(|| "the archive is not set".into())
+            })?;
+        }
         cluster.log("bootstrapped");
         cluster.load(&workload, self.nodes)?;
         cluster.log("rows loaded");
@@ -186,7 +197,7 @@ impl Experiment {
         let directory = Arc::new(directory);
         let seeds = Vec::from_iter((0..machines).map(|_| rng.random()));
         let threads = self.threads.min(machines / NODES_PER_THREAD).max(1);
-        let Experiment { small_limits, zones, cores, vary_cores, .. } = *self;
+        let Experiment { small_limits, zones, cores, vary_cores, archive, .. } = *self;
         Cluster::new(machines, threads, move |id| {
             let configure = move |config: &mut Config| {
                 config.profile.zone = zones.map(|zones| format!("zone-{}", id % zones));
@@ -195,6 +206,7 @@ impl Experiment {
                 }
             };
             let mut machine = Machine::new(id, seeds[id], directory.clone(), Box::new(configure));
+            machine.archives = archive;
             machine.cores = if vary_cores { 1 } else { cores.get() }..=cores.get();
             machine
         })

@@ -16,6 +16,10 @@ const MEAN_FSYNC: Duration = Duration::from_micros(420);
 /// From when an idle thread is given work until it runs, on a host that is not busy.
 const WAKE_UP_DELAY: Duration = Duration::from_micros(30);
 
+pub const PACKET_BYTES: u32 = 1400;
+/// Kestrel's records are at least so many times the size of their segments; see `journal/the-archive.md`.
+pub const ARCHIVE_COMPRESSION: u32 = 2;
+
 /// CPU time.
 pub mod cost {
     use std::time::Duration;
@@ -29,6 +33,8 @@ pub mod cost {
     pub const STATEMENT: Duration = Duration::from_micros(22);
     /// Each run of a transaction, or of a piece of one, in the SQL engine.
     pub const JOB: Duration = Duration::from_micros(5);
+    /// To collect a record for the archive and compress it.
+    pub const ARCHIVED_BYTE: Duration = Duration::from_nanos(5);
     /// A packet, in or out, on the tunnel's thread.
     pub const TUNNEL: Duration = Duration::from_micros(22);
     /// A request or a response, on the load generator's thread.

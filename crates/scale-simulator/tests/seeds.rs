@@ -44,6 +44,15 @@ fn a_run_is_the_same_on_any_number_of_threads() {
 }
 
 #[test]
+fn an_archived_cluster_ships_its_payments_through_a_failover() {
+    let faults = vec!["kill@0.5-1".parse().unwrap()];
+    let report =
+        Experiment { nodes: 3, archive: true, faults, ..small_experiment() }.run().unwrap();
+    assert_eq!(report.violations, [""; 0]);
+    assert!(report.events()["bytes_archived"] > 500 * 50);
+}
+
+#[test]
 fn a_check_that_finds_rows_is_a_violation() {
     let checks = vec!["SELECT 'paid' FROM fare_ledger WHERE request_id > 0 LIMIT 1".into()];
     let report = Experiment { nodes: 3, checks, ..small_experiment() }.run().unwrap();

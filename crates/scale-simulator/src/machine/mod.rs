@@ -8,6 +8,7 @@ mod gateway;
 mod generator;
 mod network;
 mod process;
+mod shipper;
 mod transaction;
 
 use std::collections::BTreeMap;
@@ -45,6 +46,7 @@ pub struct Machine {
     steal: f64,
     /// The node draws its number of shards from these at each start.
     pub cores: RangeInclusive<u16>,
+    pub archives: bool,
     shard_threads: Vec<Thread>,
     process: Option<Process>,
     has_power: bool,
@@ -94,6 +96,7 @@ impl Machine {
             configure,
             steal: 0.0,
             cores: 1..=1,
+            archives: false,
             shard_threads: Vec::new(),
             process: None,
             has_power: true,

@@ -25,6 +25,7 @@ use shardline_transaction::{Catalog, Distribution, Engine, Halt, Node, ShardSeed
 
 use super::gateway::{ConnectionId, Gateway};
 use super::network::PeerMessage;
+use super::shipper::{self, Shipper};
 use super::{Command, Event, Machine, MachineId, Message, profile};
 use crate::hardware::cost;
 
@@ -54,6 +55,7 @@ enum Link {
 struct Shard {
     /// Declared before the node, so that its sessions are dropped while the node is still whole.
     gateway: Gateway,
+    shipper: Option<Shipper>,
     node: Node,
     woken: Arc<Flag>,
     inbox: Vec<Input>,
@@ -135,12 +137,14 @@ impl Machine {
         };
         let (count, jobs) = (NonZero::new(count).expect("a node has a shard"), Rc::default());
         let seeds = ShardSeed::all(config, self.disk.replay(), count, time(self.now));
-        let shards = Vec::from_iter(seeds.into_iter().map(|seed| {
+        let phase = self.archives.then(|| shipper::PERIOD.mul_f64(self.rng.random()));
+        let shards = Vec::from_iter(seeds.into_iter().enumerate().map(|(rank, seed)| {
             let (engine, woken) = (SqlEngine::new(), Arc::<Flag>::default());
             let node = Node::from_seed(seed, Rc::new(Metered(engine.clone(), Rc::clone(&jobs))));
             node.set_waker(woken.clone().into());
             Shard {
                 gateway: Gateway::new(node.client(), engine, self.rng.random()),
+                shipper: phase.map(|it| Shipper::new(node.client(), it, (self.id, rank) == (0, 0))),
                 node,
                 woken,
                 inbox: Vec::new(),
@@ -329,6 +333,7 @@ impl Machine {
         shard.woken.take();
         let wanted = shard.node.turn(time(now));
         shard.gateway.run(now);
+        cpu += self.ship(shard.shipper.as_mut().map_or(0, Shipper::run));
         shard.deadline = if shard.woken.take() { now } else { now + (wanted - time(now)) };
         if id == ShardId::FIRST {
             shard.deadline = shard.deadline.min(process.next_chores);

@@ -6,11 +6,14 @@
 use shardline_store::{Batch, Rows};
 
 use crate::epoch::recovery::spans_a_loss;
+use crate::log::Entry;
 use crate::log::backlog::{Backlog, MARK, SharedRun, is_marked, mark_in};
+use crate::log::run::RecordRun;
+use crate::message::Topic;
 use crate::net::packet::encode;
 use crate::replica::{Replica, Replicas};
-use crate::shard::Local;
-use crate::{Incarnation, PartitionId, RecordId, Replication};
+use crate::shard::{Local, Outlet};
+use crate::{History, Incarnation, NodeId, PartitionId, RecordId, Replication};
 
 /// What a replica has that the archive may lack.
 pub struct Unarchived {
@@ -86,7 +89,45 @@ impl Replication {
     }
 }
 
+/// Those after one record, which may begin earlier, and at least up to another.
+fn kept_runs(
+    history: &History,
+    after: RecordId,
+    through: RecordId,
+) -> impl Iterator<Item = SharedRun> {
+    let start = Some(after).filter(|&it| history.contains(it)).unwrap_or(history.base());
+    let recent =
+        history.runs_between(start, through.lsn).map(|(run, end)| SharedRun::copy(run, end));
+    history.backlog.runs_after(after).cloned().chain(recent)
+}
+
+/// To a replica that begins at `base`, ahead of its rows. Those that have the records may all be gone
+/// before their next round, as when a node is drained and stopped.
+pub(crate) fn send_backlog(
+    cx: &mut Outlet,
+    to: NodeId,
+    partition: PartitionId,
+    history: &History,
+    base: RecordId,
+) {
+    if let Some((marked, _)) = history.rows().and_then(mark_in)
+        && !history.has_long_backlog()
+        && (history.contains(base) || base < history.base())
+    {
+        for run in kept_runs(history, marked, base).map_while(|run| run.up_to(base)) {
+            cx.tell(to, partition, Topic::Backlog(run.borrowed(), run.through));
+        }
+    }
+}
+
 impl Replica {
+    pub fn on_backlog(&mut self, cx: &mut Local, run: RecordRun, through: RecordId) {
+        if self.history.as_mut().is_some_and(|it| it.inherit_backlog(run, through)) {
+            cx.count("archive_backlog_inherited");
+            cx.log.append(&Entry::Backlog(self.partition, run, through));
+        }
+    }
+
     fn take_unarchived(&mut self, archived: RecordId, mut room: usize) -> Option<Unarchived> {
         let leads = self.leader.is_some();
         self.owes_archive = leads;
@@ -94,10 +135,8 @@ impl Replica {
         let (marked, notes) = mark_in(history.rows()?)?;
         let archived = archived.max(marked);
 
-        let kept = history.backlog.runs_after(archived).cloned();
         let start = Some(archived).filter(|&it| history.contains(it)).unwrap_or(history.base());
-        let recent = history.runs_between(start, durable.lsn);
-        let mut all = kept.chain(recent.map(|(run, through)| SharedRun::copy(run, through)));
+        let mut all = kept_runs(history, archived, durable);
         let mut runs = Vec::new();
         while room > 0
             && let Some(run) = all.next()

@@ -234,6 +234,8 @@ pub(crate) enum Topic<'a> {
         snapshot: u64,
         bytes_per_second: u64,
     },
+    /// Since cluster version 4. Goes before a snapshot: earlier records, up to this one, that the archive lacks.
+    Backlog(#[serde(borrow)] RecordRun<'a>, RecordId),
 }
 
 impl Topic<'_> {

@@ -7,7 +7,7 @@
 use std::collections::VecDeque;
 use std::sync::Arc;
 
-use shardline_store::{Rows, Space};
+use shardline_store::{Rows, Space, varint};
 
 use super::run::RecordRun;
 use crate::{Lsn, RecordId};
@@ -37,6 +37,19 @@ pub struct SharedRun {
 impl SharedRun {
     pub(crate) fn copy(run: RecordRun, through: RecordId) -> SharedRun {
         SharedRun { after: run.after, through, records: Arc::new(run.records.to_vec()) }
+    }
+
+    /// Without the records after this one, if that leaves any.
+    pub(crate) fn up_to(self, last: RecordId) -> Option<SharedRun> {
+        if self.through <= last {
+            return Some(self);
+        }
+        let (mut records, mut through) = (Vec::new(), None);
+        for (id, record) in self.records().take_while(|it| it.0 <= last) {
+            varint::push_field(&mut records, record);
+            through = Some(id);
+        }
+        Some(SharedRun { after: self.after, through: through?, records: Arc::new(records) })
     }
 
     pub(crate) fn borrowed(&self) -> RecordRun<'_> {

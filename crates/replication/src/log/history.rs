@@ -72,6 +72,17 @@ impl History {
         self.backlog.bytes() > LONG_TAIL_BYTES
     }
 
+    /// For a replica that awaits its rows. Returns whether the records were new to it.
+    pub(crate) fn inherit_backlog(&mut self, run: RecordRun, through: RecordId) -> bool {
+        let is_new = !self.is_complete()
+            && through <= self.base
+            && self.backlog.runs_after(run.after).next().is_none();
+        if is_new {
+            self.backlog.push(run, through, None);
+        }
+        is_new
+    }
+
     pub(crate) fn trim_backlog(&mut self) {
         self.rows.iter().for_each(|rows| self.backlog.trim(rows));
     }

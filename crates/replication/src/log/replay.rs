@@ -186,12 +186,8 @@ impl Recovered {
             }
             Entry::Run(_, run) => self.follow(run).ok_or(Malformed)?,
             Entry::Backlog(_, run, through) => {
-                // One that was opened before this checkpoint has these records already.
-                if let Some(history) = self.history.as_mut().filter(|it| !it.is_complete())
-                    && through <= history.base()
-                    && history.backlog.runs_after(run.after).next().is_none()
-                {
-                    history.backlog.push(run, through, None);
+                if let Some(history) = &mut self.history {
+                    history.inherit_backlog(run, through);
                 }
             }
             Entry::Chunk(_, chunk) => {

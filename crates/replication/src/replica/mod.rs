@@ -131,6 +131,7 @@ impl Replica {
             Topic::Witness(durable) => self.on_witness(cx, from, durable),
             Topic::Witnessed(durable) => self.on_witnessed(from, durable),
             Topic::Chunk(chunk) => self.on_chunk(cx, from, chunk),
+            Topic::Backlog(run, through) => self.on_backlog(cx, run, through),
             Topic::Propose { parent, proposal } => self.on_propose(cx, from, *parent, *proposal),
             Topic::Move(target) => self.on_move(cx, target),
             Topic::RecoveryQuery => self.on_recovery_query(cx, from),

@@ -14,6 +14,7 @@ use std::time::Duration;
 
 use shardline_store::Rows;
 
+use crate::archive::send_backlog;
 use crate::context::Context;
 use crate::log::history::History;
 use crate::log::snapshot::{Chunk, SnapshotReader};
@@ -305,6 +306,9 @@ impl Transfer {
         }));
         for Sent { chunk, last_at, .. } in self.unsynced.range_mut(first..) {
             *last_at = cx.now;
+            if let Some(history) = history.filter(|_| chunk.index == 0) {
+                send_backlog(cx, self.want.to, self.want.partition, history, self.want.base);
+            }
             cx.tell(self.want.to, self.want.partition, Topic::Chunk(chunk.borrowed()));
         }
         Some(got_on)

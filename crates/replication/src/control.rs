@@ -84,7 +84,7 @@ impl Control<'_> {
     ) -> T {
         let cx = &mut self.cx;
         let new = || Replica::new(partition, EpochState::new(cx.replicated(partition)), cx);
-        let replica = self.replicas.entry(partition).or_insert_with(new);
+        let replica = self.replicas.get_or_insert_with(partition, new);
         let result = work(replica, cx);
         self.summaries.replicas.insert(partition, replica.summary());
         result

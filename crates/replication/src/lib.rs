@@ -28,6 +28,7 @@
 //! event loop. Timeouts affect liveness only, never safety.
 
 mod archive;
+mod by_partition;
 mod clock;
 mod cluster;
 mod context;
@@ -46,6 +47,7 @@ mod status;
 pub mod timeouts;
 
 pub use archive::Unarchived;
+pub use by_partition::ByPartition;
 pub use clock::Clock;
 pub use cluster::balancer::*;
 pub use cluster::member::*;

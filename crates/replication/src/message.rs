@@ -5,6 +5,7 @@ use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 use serde_bytes::Bytes;
+use shardline_store::varint;
 
 use crate::cluster::directory::{Delta, Summary};
 use crate::cluster::holdings::Holdings;
@@ -85,10 +86,37 @@ pub(crate) enum Message<'a> {
     Half(Half),
 }
 
+/// The fields of a [`Topic::Run`], after its partition.
+type ShippedRun<'a> = (PartitionId, EpochNumber, ShardId, RecordRun<'a>);
+
 impl Message<'_> {
     /// Positions among the variants.
     const ABOUT: u8 = 6;
     const WATERMARKS: u8 = 18;
+    /// The same among the topics.
+    const RUN: u8 = 25;
+
+    /// Gives the bytes that postcard would for a [`Topic::Run`], in a third of the instructions.
+    #[inline(always)]
+    pub fn encode_run((partition, epoch, shard, run): ShippedRun, to: &mut Vec<u8>) {
+        varint::append::<32>(to, |head| {
+            head.bytes([Message::ABOUT])
+                .number(partition.0)
+                .bytes([Message::RUN])
+                .number(epoch.0)
+                .number(shard.0)
+        });
+        run.encode(to);
+    }
+
+    /// None for any other message.
+    #[inline(always)]
+    pub fn decode_run(encoded: &[u8]) -> Option<ShippedRun<'_>> {
+        let (partition, rest) = varint::decode(encoded.strip_prefix(&[Message::ABOUT])?)?;
+        let rest = &mut rest.strip_prefix(&[Message::RUN])?;
+        let (epoch, shard) = (varint::take(rest)?, varint::take(rest)?.try_into().ok()?);
+        Some((PartitionId(partition), EpochNumber(epoch), ShardId(shard), RecordRun::decode(rest)?))
+    }
 
     /// Which shard an encoded message is for, by its first few bytes.
     pub fn recipient(encoded: &[u8]) -> Recipient {
@@ -255,6 +283,36 @@ impl Topic<'_> {
 #[cfg(test)]
 mod tests {
     use super::*;
+    use crate::Lsn;
+    use crate::log::Entry;
+
+    #[test]
+    fn a_run_is_spelt_as_postcard_spells_it() {
+        for number in (0..64).flat_map(|bits| [1 << bits, u64::MAX >> bits]) {
+            let (partition, epoch, shard) =
+                (PartitionId(number as u32), EpochNumber(number), ShardId(number as u16));
+            let after = RecordId { epoch: EpochNumber(number / 3), lsn: Lsn(number / 2) };
+            for commit_point in [0, number / 2, number].map(Lsn) {
+                let records = vec![7; number as usize % 300];
+                let run = RecordRun::new(after, epoch, commit_point, &records);
+                let derived = |(partition, epoch, shard, run)| {
+                    postcard::to_stdvec(&Message::About(
+                        partition,
+                        Topic::Run { epoch, shard, run },
+                    ))
+                    .unwrap()
+                };
+                let (shipped, mut message, mut entry) =
+                    ((partition, epoch, shard, run), vec![], vec![]);
+                Message::encode_run(shipped, &mut message);
+                assert_eq!(message, derived(shipped));
+                assert_eq!(message, derived(Message::decode_run(&message).unwrap()));
+                assert!(Message::decode_run(&message[..message.len() - 1]).is_none());
+                Entry::encode_run(partition, run, &mut entry);
+                assert_eq!(entry, postcard::to_stdvec(&Entry::Run(partition, run)).unwrap());
+            }
+        }
+    }
 
     #[test]
     fn the_dealer_sees_whom_a_message_is_for() {

@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
-use shardline_store::{Batch, Rows, clock_header};
+use shardline_store::{Batch, Rows};
 
 use crate::context::Context;
 use crate::control::Control;
@@ -23,9 +23,9 @@ use crate::shard::watermarks::Watermark;
 use crate::shard::{Local, Outlet};
 use crate::timeouts::SUSPICION;
 use crate::{
-    Address, Barrier, Clock, ClusterVersion, Config, Dealer, Epoch, EpochNumber, Event, LogQueue,
-    LogWrite, Lsn, Malformed, MemberState, NodeId, Packet, PartitionId, Peer, Placement, Recipient,
-    ShardId, Status, Time, WriteNumber,
+    Address, Barrier, Clock, ClusterId, ClusterVersion, Config, Dealer, Epoch, EpochNumber, Event,
+    LogQueue, LogWrite, LogicalTime, Lsn, Malformed, MemberState, NodeId, Packet, PartitionId,
+    Peer, Placement, Recipient, ShardId, Status, Time, WriteNumber,
 };
 
 /// One shard of a node. What concerns the whole node, such as a hello or an operator's order, is for
@@ -42,6 +42,14 @@ pub struct Replication {
     /// Those whose rows have come, and are being brought up to date.
     pub(crate) catching_up: BTreeSet<PartitionId>,
     pub(crate) shared: Arc<Shared>,
+    receiving: Receiving,
+}
+
+/// What has been done for the packet that is being received, and need not be for its other frames.
+#[derive(Default)]
+struct Receiving {
+    has_taken_header: bool,
+    has_heard_sender: bool,
 }
 
 impl Replication {
@@ -61,6 +69,7 @@ impl Replication {
             dirty: Vec::new(),
             catching_up: BTreeSet::new(),
             shared,
+            receiving: Receiving::default(),
         }
     }
 
@@ -94,41 +103,98 @@ impl Replication {
         }
     }
 
-    /// Handles a frame, or returns it with its sender if it is for the layer above.
+    /// Handles a frame, or returns it with its sender if it is for the layer above. It must be given
+    /// each of a packet's frames in turn.
+    #[inline(always)]
     pub fn receive<'a>(
         &mut self,
         from: Peer,
         frame: Frame<'a>,
     ) -> Result<Option<(Address, &'a [u8])>, Malformed> {
-        // A follower must know of a new connection before it acknowledges anything that came by it.
-        self.take_news();
-
-        let ours = self.local.outbox.cluster;
-        let same_cluster = ours.is_some() && frame.cluster == ours;
-        let release = &self.local.config.profile.release;
-        if frame.version > self.version() {
-            if frame.version > release.latest {
-                return Err(Malformed);
-            } else if same_cluster {
-                self.control(|node| node.adopt_version(frame.version));
-            }
-        }
-        if same_cluster && frame.version >= ClusterVersion::RELEASE_0_4 {
-            self.local.clock.on_packet(frame.sent);
-        }
-        if self.awaits_raise() && from != self.local.me {
+        if (frame.is_first || !self.receiving.has_taken_header)
+            && !self.take_header(from, frame.cluster, frame.version, frame.sent)?
+        {
             return Ok(None);
         }
+        let same_cluster = self.is_own_cluster(frame.cluster);
+        match frame.kind {
+            Kind::Upper if same_cluster => {
+                self.local.has_worked = true;
+                if !self.receiving.has_heard_sender {
+                    self.hear(from, frame.sent);
+                }
+                Ok(self.deliver(from, frame.addressing, frame.body))
+            }
+            Kind::Replication if same_cluster && self.receive_shipped(from, frame.body) => Ok(None),
+            _ => self.receive_other(from, frame),
+        }
+    }
+
+    #[inline(always)]
+    fn is_own_cluster(&self, cluster: Option<ClusterId>) -> bool {
+        cluster.is_some() && cluster == self.local.outbox.cluster
+    }
+
+    /// Returns whether the packet is to be read.
+    fn take_header(
+        &mut self,
+        from: Peer,
+        cluster: Option<ClusterId>,
+        version: ClusterVersion,
+        sent: LogicalTime,
+    ) -> Result<bool, Malformed> {
+        self.receiving = Receiving::default();
+        // A follower must know of a new connection before it acknowledges anything that came by it.
+        self.take_news();
+        let same_cluster = self.is_own_cluster(cluster);
+        if version > self.version() {
+            if version > self.local.config.profile.release.latest {
+                return Err(Malformed);
+            } else if same_cluster {
+                self.control(|node| node.adopt_version(version));
+            }
+        }
+        if same_cluster && version >= ClusterVersion::RELEASE_0_4 {
+            self.local.clock.on_packet(sent);
+        }
+        if self.awaits_raise() && from != self.local.me {
+            return Ok(false);
+        }
+        // Otherwise one of its frames may make this node a member.
+        self.receiving.has_taken_header = same_cluster;
+        Ok(true)
+    }
+
+    fn hear(&mut self, from: Peer, sent: LogicalTime) {
+        self.receiving.has_heard_sender = true;
+        if self.local.hear(from, sent) {
+            self.aggregation.on_direct(from.node);
+        }
+    }
+
+    /// Takes a run for one of this shard's replicas, and returns false for any other message.
+    fn receive_shipped(&mut self, from: Peer, message: &[u8]) -> bool {
+        if !self.local.cache.is_quarantined
+            && let Some((partition, epoch, shard, run)) = Message::decode_run(message)
+            && let Some(it) = self.replicas.get_mut(&partition)
+        {
+            it.on_run(&mut Outlet::new(&mut self.local, None), (from, shard), epoch, run);
+            return true;
+        }
+        false
+    }
+
+    fn receive_other<'a>(
+        &mut self,
+        from: Peer,
+        frame: Frame<'a>,
+    ) -> Result<Option<(Address, &'a [u8])>, Malformed> {
+        let same_cluster = self.is_own_cluster(frame.cluster);
         self.local.has_worked |= frame.kind != Kind::Replication;
         match frame.kind {
             Kind::Replication => {}
             _ if !same_cluster => return Ok(None),
-            Kind::Upper => {
-                if self.local.hear(from, frame.sent) {
-                    self.aggregation.on_direct(from.node);
-                }
-                return Ok(self.deliver(from, frame.addressing, frame.body));
-            }
+            Kind::Upper => unreachable!("it has been delivered"),
             Kind::Relayed => {
                 let relayed = self.consult(|node| node.cx.on_relayed(from.node, frame))?;
                 let Some((envelope, body)) = relayed else {
@@ -136,8 +202,10 @@ impl Replication {
                 };
                 return match envelope.is_upper {
                     true => Ok(self.deliver(envelope.from, frame.addressing, body)),
-                    false => self
-                        .receive(envelope.from, Frame { kind: Kind::Replication, body, ..frame }),
+                    false => self.receive_other(
+                        envelope.from,
+                        Frame { kind: Kind::Replication, body, ..frame },
+                    ),
                 };
             }
             Kind::Aggregated => {
@@ -154,8 +222,7 @@ impl Replication {
             Message::Watermarks(_, marks) => {
                 let mut rest = &marks[..];
                 while !rest.is_empty() {
-                    let mark: Watermark;
-                    (mark, rest) = postcard::take_from_bytes(rest).map_err(|_| Malformed)?;
+                    let mark = Watermark::take(&mut rest).ok_or(Malformed)?;
                     match self.replicas.get_mut(&mark.partition).filter(|_| may_ship) {
                         Some(it) => {
                             it.on_synced(&mut Outlet::new(&mut self.local, None), from, mark)
@@ -188,27 +255,32 @@ impl Replication {
 
     /// Passes a message of the layer above to another shard, if its partition has gone there since it
     /// was dealt.
-    #[inline]
+    #[inline(always)]
     fn deliver<'a>(
         &mut self,
         from: Peer,
         addressing: Addressing,
         body: &'a [u8],
     ) -> Option<(Address, &'a [u8])> {
-        if let Recipient::Partition(partition) = addressing.to
-            && self.local.shard_count > 1
+        if self.local.shard_count > 1
+            && let Recipient::Partition(partition) = addressing.to
             && !self.replicas.contains_key(&partition)
             && self.shared.dealer.owner(partition).is_some_and(|it| it != self.local.shard)
         {
-            let envelope = Envelope { from, to: self.local.me.node, is_upper: true };
-            self.local.count("frame_dealt_again");
-            self.local.outbox.push_addressed(envelope.to, Kind::Relayed, addressing, |bytes| {
-                encode(&envelope, bytes);
-                bytes.extend_from_slice(body);
-            });
+            self.deal_again(from, addressing, body);
             return None;
         }
         Some((Address { peer: from, shard: addressing.from }, body))
+    }
+
+    #[cold]
+    fn deal_again(&mut self, from: Peer, addressing: Addressing, body: &[u8]) {
+        let envelope = Envelope { from, to: self.local.me.node, is_upper: true };
+        self.local.count("frame_dealt_again");
+        self.local.outbox.push_addressed(envelope.to, Kind::Relayed, addressing, |bytes| {
+            encode(&envelope, bytes);
+            bytes.extend_from_slice(body);
+        });
     }
 
     pub fn link_broken(&mut self, node: NodeId) {
@@ -335,6 +407,7 @@ impl Replication {
         is_sending || !self.catching_up.is_empty()
     }
 
+    #[inline]
     pub fn poll_event(&mut self) -> Option<Event> {
         self.local.events.pop_front()
     }
@@ -345,6 +418,7 @@ impl Replication {
     }
 
     /// Whether there are events or own packets to poll.
+    #[inline]
     pub fn has_pending(&self) -> bool {
         !self.local.events.is_empty() || self.local.outbox.has_own_packet()
     }
@@ -408,6 +482,7 @@ impl Replication {
     }
 
     /// If this node is the partition's primary, the first epoch of its term and the latest.
+    #[inline]
     pub fn term(&self, partition: PartitionId) -> Option<(EpochNumber, EpochNumber)> {
         let leader = self.replicas.get(&partition)?.leader.as_ref()?;
         Some((leader.since, leader.epoch.number))
@@ -420,6 +495,7 @@ impl Replication {
         self.replicas.get(&partition)?.history.as_ref().and_then(History::rows)
     }
 
+    #[inline]
     fn led(&mut self, partition: PartitionId) -> (&mut Leader, &mut History) {
         let replica = self.replicas.get_mut(&partition);
         let led = replica.and_then(|replica| replica.leader.as_mut().zip(replica.history.as_mut()));
@@ -437,9 +513,8 @@ impl Replication {
     /// For a record that nobody waits for. It is durable with the next one, or at the next tick,
     /// and so costs no fsync or packet of its own.
     pub fn append_lazily(&mut self, partition: PartitionId, batch: impl AsRef<[u8]>) -> Barrier {
-        let header = clock_header(self.local.clock.get());
-        let header = if self.version() >= ClusterVersion::RELEASE_0_4 { &header[..] } else { &[] };
-        Barrier::for_write(self.led(partition).1.apply_pending(&[header, batch.as_ref()]))
+        let clock = (self.version() >= ClusterVersion::RELEASE_0_4).then(|| self.local.clock.get());
+        Barrier::for_write(self.led(partition).1.apply_pending(clock, batch.as_ref()))
     }
 
     pub fn clock(&self) -> &Clock {
@@ -460,6 +535,7 @@ impl Replication {
         self.led(partition).0.read_barrier(seen)
     }
 
+    #[inline]
     pub fn has_passed(&self, partition: PartitionId, barrier: Barrier) -> bool {
         let leader = self.replicas.get(&partition).and_then(|replica| replica.leader.as_ref());
         leader.is_some_and(|leader| leader.has_passed(barrier))
@@ -478,6 +554,7 @@ impl Replication {
     }
 
     /// Whether a transaction may start on this node in this partition.
+    #[inline]
     pub fn accepts_work(&self, partition: PartitionId) -> bool {
         // A primary that has lost both its backup and its arbiter can commit nothing.
         let is_able = |it: &Replica| {

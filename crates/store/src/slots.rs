@@ -68,19 +68,28 @@ impl Cell {
     }
 
     /// A buffer of up to `slack` bytes stays, however little is in it.
-    #[inline]
+    #[inline(always)]
     fn write(&mut self, kept: usize, rest: &[u8], slack: usize) {
         let kept = kept.min(self.len);
         let len = kept + rest.len();
-        match self.buffer.as_mut().and_then(Arc::get_mut) {
-            Some(buffer) if (len..=slack.max(2 * len)).contains(&buffer.len()) => {
-                buffer[kept..len].copy_from_slice(rest);
-            }
-            _ if len == 0 => self.buffer = None,
-            _ if kept == 0 => self.buffer = Some(Arc::from(rest)),
-            _ => self.buffer = Some(Arc::from([&self.value()[..kept], rest].concat())),
+        if len == 0 {
+            self.buffer.take_if(|buffer| buffer.len() > slack);
+        } else if let Some(buffer) = self.buffer.as_mut().and_then(Arc::get_mut)
+            && (len..=slack.max(2 * len)).contains(&buffer.len())
+        {
+            buffer[kept..len].copy_from_slice(rest);
+        } else {
+            self.replace_buffer(kept, rest);
         }
         self.len = len;
+    }
+
+    #[inline(never)]
+    fn replace_buffer(&mut self, kept: usize, rest: &[u8]) {
+        self.buffer = Some(match kept {
+            0 => Arc::from(rest),
+            _ => Arc::from([&self.value()[..kept], rest].concat()),
+        });
     }
 }
 
@@ -105,12 +114,13 @@ impl Slots {
     }
 
     /// Replaces all but the first `kept` bytes of a value.
+    #[inline]
     pub fn write(&mut self, index: u32, kept: usize, rest: &[u8]) {
         let number = index as usize / PAGE_CELLS;
-        if number >= self.pages.len() {
-            self.pages.resize(number + 1, None);
-        }
-        let page = Arc::make_mut(self.pages[number].get_or_insert_default());
+        let page = match self.pages.get_mut(number).and_then(|it| Arc::get_mut(it.as_mut()?)) {
+            Some(page) => page,
+            None => own_page(&mut self.pages, number),
+        };
         let cell = &mut page.cells[index as usize % PAGE_CELLS];
         if cell.len > 0 {
             (page.filled, self.bytes) = (page.filled - 1, self.bytes - cell.len - SLOT_OVERHEAD);
@@ -119,10 +129,22 @@ impl Slots {
         if cell.len > 0 {
             (page.filled, self.bytes) = (page.filled + 1, self.bytes + cell.len + SLOT_OVERHEAD);
         } else if page.filled == 0 && number > 0 {
-            self.pages[number] = None;
-            while self.pages.pop_if(|page| page.is_none()).is_some() {}
+            self.free_page(number);
         }
     }
+
+    #[cold]
+    fn free_page(&mut self, number: usize) {
+        self.pages[number] = None;
+        while self.pages.pop_if(|page| page.is_none()).is_some() {}
+    }
+}
+
+/// Makes a page that is missing, or copies one that is pinned.
+#[cold]
+fn own_page(pages: &mut Vec<Option<Arc<Page>>>, number: usize) -> &mut Page {
+    pages.resize(pages.len().max(number + 1), None);
+    Arc::make_mut(pages[number].get_or_insert_default())
 }
 
 impl PartialEq for Slots {

@@ -198,22 +198,26 @@ impl Node {
     pub fn receive(&self, now: Time, link: Peer, packet: &[u8]) -> Result<(), Malformed> {
         self.shared.state().replication.set_time(now);
         for frame in frames(packet) {
-            let upper = self.shared.state().replication.receive(link, frame?)?;
-            self.shared.state().take_events();
-            let paired =
-                upper.map_or_else(|| self.shared.state().replication.poll_paired(), |_| None);
-            if let Some((from, bytes)) =
-                upper.or(paired.as_ref().map(|(from, it)| (*from, &it[..])))
-            {
-                tracing::trace!(from = %from.peer.node, message = ?wire::decode(bytes));
-                let is_read = wire::read(bytes, &mut Arrival { node: self, from }).is_some();
-                // This node may pass on or complete another's message, and is not to blame for it.
-                if !is_read && (link == from.peer || link != self.me()) {
-                    return Err(Malformed);
-                }
+            let mut state = self.shared.state();
+            let upper = state.replication.receive(link, frame?)?;
+            state.take_events();
+            if let Some((from, bytes)) = upper {
+                drop(state);
+                self.read(link, from, bytes)?;
+            } else if let Some((from, bytes)) = state.replication.poll_paired() {
+                drop(state);
+                self.read(link, from, &bytes)?;
             }
         }
         Ok(())
+    }
+
+    #[inline(always)]
+    fn read(&self, link: Peer, from: Address, bytes: &[u8]) -> Result<(), Malformed> {
+        tracing::trace!(from = %from.peer.node, message = ?wire::decode(bytes));
+        let is_read = wire::read(bytes, &mut Arrival { node: self, from }).is_some();
+        // This node may pass on or complete another's message, and is not to blame for it.
+        if is_read || link != from.peer && link == self.me() { Ok(()) } else { Err(Malformed) }
     }
 
     fn handle(&self, from: Address, message: Message) {
@@ -788,8 +792,8 @@ impl State {
                 self.replication.count("prepared_locks_restored");
             }
             primary.inherit_decisions(&mut self.replication);
-            self.primaries.insert(Box::new(primary));
             self.mark_if_new(partition);
+            self.primaries.insert(partition, primary);
         }
     }
 

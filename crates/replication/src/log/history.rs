@@ -111,6 +111,7 @@ impl History {
         Some(RecordId { epoch, lsn })
     }
 
+    #[inline]
     pub fn contains(&self, record_id: RecordId) -> bool {
         self.id_at(record_id.lsn) == Some(record_id)
     }
@@ -131,6 +132,7 @@ impl History {
 
     /// The next run after one of its records, and where that ends. It is empty only at the tip, and
     /// stops once it has passed `room` bytes.
+    #[inline(always)]
     pub(crate) fn run_after(&self, after: RecordId, room: usize) -> (RecordRun<'_>, RecordId) {
         self.run_between(after, self.tip.lsn, room)
     }
@@ -180,12 +182,15 @@ impl History {
         shared.filter(|&record_id| record_id.lsn >= start && self.contains(record_id))
     }
 
-    /// Applies a primary's new record, which comes in parts, and returns the LSN that it will have.
+    /// Applies a primary's new record, and returns the LSN that it will have.
     #[inline]
-    pub fn apply_pending(&mut self, parts: &[&[u8]]) -> Lsn {
-        assert!(self.is_complete(), "a primary has rows");
-        self.tail.push(UNSEQUENCED, parts);
-        self.apply_all();
+    pub fn apply_pending(&mut self, clock: Option<u64>, batch: &[u8]) -> Lsn {
+        if self.count_through(self.applied) < self.tail.len() {
+            self.apply_all();
+        }
+        let rows = self.rows.as_mut().expect("a primary has rows");
+        self.tail.push(UNSEQUENCED, clock, batch, Some(rows));
+        self.applied.0 += 1;
         self.applied
     }
 
@@ -208,6 +213,7 @@ impl History {
         }
     }
 
+    #[inline]
     pub fn sequence_pending(&mut self, epoch: EpochNumber) {
         if self.applied > self.tip.lsn {
             self.tail.set_epochs(self.count_through(self.tip.lsn), epoch);
@@ -244,7 +250,7 @@ impl History {
                 if self.count_through(last.lsn) < self.tail.len() {
                     self.truncate(last.lsn);
                 }
-                self.tail.push(epoch, &[batch]);
+                self.tail.push(epoch, None, batch, None);
                 self.tip = record_id;
             }
             last = record_id;
@@ -265,6 +271,7 @@ impl History {
     }
 
     /// A replica without rows keeps its commit point, since it must keep its whole tail.
+    #[inline]
     pub fn advance_commit_point(&mut self, lsn: Lsn) {
         let lsn = lsn.min(self.tip.lsn);
         if self.is_complete() && lsn > self.commit_point {
@@ -277,6 +284,7 @@ impl History {
     }
 
     /// Frees the records up to an LSN, or up to the commit point if that is lower.
+    #[inline]
     pub fn forget_through(&mut self, lsn: Lsn) {
         let lsn = lsn.min(self.commit_point);
         if lsn > self.base.lsn {
@@ -391,7 +399,7 @@ mod tests {
         for _ in 0..records {
             let mut batch = Batch::new();
             batch.put(Space(0), &[], &[history.tip().lsn.0 as u8 + 1]);
-            history.apply_pending(&[batch.as_bytes()]);
+            history.apply_pending(None, batch.as_bytes());
             history.sequence_pending(EpochNumber(epoch));
         }
     }
@@ -441,7 +449,7 @@ mod tests {
     #[test]
     fn a_follower_that_leads_applies_its_tail_and_can_still_take_it_back() {
         let (primary, mut follower) = following();
-        assert_eq!(follower.apply_pending(&[]), Lsn(11));
+        assert_eq!(follower.apply_pending(None, &[]), Lsn(11));
         assert_eq!(follower.rows(), primary.rows());
         follower.truncate(Lsn(5));
         assert_eq!(follower.rows().unwrap().get(Space(0), &[]), Some(&[5][..]));
@@ -453,7 +461,7 @@ mod tests {
         primary.truncate(Lsn(7));
         write(&mut primary, 2, 200);
         for _ in 0..3 {
-            primary.apply_pending(&[&[0; 5000]]);
+            primary.apply_pending(None, &[0; 5000]);
         }
         primary.sequence_pending(EpochNumber(3));
         let (mut after, mut runs) = (primary.commit_point(), 0);

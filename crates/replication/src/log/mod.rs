@@ -17,6 +17,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
+use shardline_store::varint;
 
 use crate::cluster::directory::Delta;
 use crate::log::history::History;
@@ -62,6 +63,18 @@ pub(crate) enum Entry<'a> {
     Backlog(PartitionId, #[serde(borrow)] RecordRun<'a>, RecordId),
     /// Since cluster version 4. See [`draft::Draft::note`].
     Note(u64, #[serde(borrow)] &'a serde_bytes::Bytes),
+}
+
+impl Entry<'_> {
+    /// Its position among the variants.
+    const RUN: u8 = 9;
+
+    /// Gives the bytes that postcard would for an [`Entry::Run`].
+    #[inline(always)]
+    pub fn encode_run(partition: PartitionId, run: RecordRun, to: &mut Vec<u8>) {
+        varint::append::<8>(to, |head| head.bytes([Entry::RUN]).number(partition.0));
+        run.encode(to);
+    }
 }
 
 /// Gathers the entries of a shard's turn into one write, and knows which of its writes are fsynced.
@@ -111,6 +124,7 @@ impl Log {
     }
 
     /// Makes sure that there is a next write, even if it has no entries.
+    #[inline]
     pub fn begin_write(&mut self) {
         if self.buffer.is_empty() {
             self.buffer.extend(self.version.0.to_le_bytes());
@@ -122,11 +136,13 @@ impl Log {
         encode(entry, &mut self.buffer);
     }
 
+    #[inline]
     pub fn append_run(&mut self, partition: PartitionId, run: RecordRun) {
-        match self.version >= ClusterVersion::RELEASE_0_4 {
-            true => self.append(&Entry::Run(partition, run)),
-            false => self.append(&Entry::Records(partition, run.into())),
+        if self.version < ClusterVersion::RELEASE_0_4 {
+            return self.append(&Entry::Records(partition, run.into()));
         }
+        self.begin_write();
+        Entry::encode_run(partition, run, &mut self.buffer);
     }
 
     /// Appends a replica's commit point, and all its records after one.

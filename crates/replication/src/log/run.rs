@@ -24,6 +24,27 @@ impl<'a> RecordRun<'a> {
         RecordRun { after, epoch, lag: after.lsn.0.wrapping_sub(commit_point.0) as i64, records }
     }
 
+    /// As postcard would.
+    #[inline]
+    pub fn encode(&self, to: &mut Vec<u8>) {
+        let RecordRun { after, epoch, lag, records } = *self;
+        varint::append::<48>(to, |head| {
+            let head = head.number(after.epoch.0).number(after.lsn.0).number(epoch.0);
+            head.number((lag << 1 ^ lag >> 63) as u64).length(records.len())
+        });
+        to.extend_from_slice(records);
+    }
+
+    #[inline(always)]
+    pub fn decode(mut bytes: &'a [u8]) -> Option<RecordRun<'a>> {
+        let from = &mut bytes;
+        let after =
+            RecordId { epoch: EpochNumber(varint::take(from)?), lsn: Lsn(varint::take(from)?) };
+        let (epoch, zigzag) = (EpochNumber(varint::take(from)?), varint::take(from)?);
+        let lag = (zigzag >> 1) as i64 ^ -((zigzag & 1) as i64);
+        Some(RecordRun { after, epoch, lag, records: varint::split_field(from)?.0 })
+    }
+
     pub fn commit_point(&self) -> Lsn {
         Lsn(self.after.lsn.0.wrapping_sub(self.lag as u64))
     }

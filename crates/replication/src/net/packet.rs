@@ -15,18 +15,50 @@ use serde::{Deserialize, Serialize};
 use crate::message::Message;
 use crate::net::aggregation::Label;
 use crate::{
-    ClusterId, ClusterVersion, LogicalTime, Malformed, NodeId, Packet, Peer, Recipient, ShardId,
+    ClusterId, ClusterVersion, LogicalTime, Malformed, NodeId, Packet, PartitionId, Peer,
+    Recipient, ShardId,
 };
 
 const HEADER_BYTES: usize = 18;
+/// So many are searched faster than a hash table is.
+const FEW_PACKETS: usize = 6;
+/// In a frame's first byte. The kind is in the lowest bits, and the variant of its recipient in between.
 const ADDRESSED: u8 = 0x80;
+const KIND_BITS: u32 = 4;
 
 /// Since cluster version 4. The shards at the two ends of a message of the layer above. The default,
 /// from one first shard to another, is left out.
-#[derive(Clone, Copy, Default, PartialEq, Deserialize, Serialize)]
+#[derive(Clone, Copy, Default, PartialEq)]
 pub(crate) struct Addressing {
     pub from: ShardId,
     pub to: Recipient,
+}
+
+impl Addressing {
+    /// The recipient's variant, and then the sender and the recipient's number.
+    #[inline(always)]
+    fn encode(self) -> (u8, [u8; 6]) {
+        let (variant, number) = match self.to {
+            Recipient::Node => (0, 0),
+            Recipient::Partition(partition) => (1, partition.0),
+            Recipient::Shard(shard) => (2, shard.0.into()),
+            Recipient::Every => (3, 0),
+        };
+        let ([a, b], [c, d, e, f]) = (self.from.0.to_le_bytes(), number.to_le_bytes());
+        (variant, [a, b, c, d, e, f])
+    }
+
+    #[inline(always)]
+    fn decode(variant: u8, &[a, b, number @ ..]: &[u8; 6]) -> Option<Addressing> {
+        let to = match (variant, u32::from_le_bytes(number)) {
+            (0, _) => Recipient::Node,
+            (1, number) => Recipient::Partition(PartitionId(number)),
+            (2, number) => Recipient::Shard(ShardId(number as u16)),
+            (3, _) => Recipient::Every,
+            _ => return None,
+        };
+        Some(Addressing { from: ShardId(u16::from_le_bytes([a, b])), to })
+    }
 }
 
 #[derive(Clone, Copy, Debug, Eq, PartialEq)]
@@ -54,6 +86,8 @@ pub struct Frame<'a> {
     pub(crate) cluster: Option<ClusterId>,
     pub(crate) sent: LogicalTime,
     pub(crate) version: ClusterVersion,
+    /// Whether no other comes before it in its packet.
+    pub(crate) is_first: bool,
     pub(crate) kind: Kind,
     pub(crate) addressing: Addressing,
     pub(crate) body: &'a [u8],
@@ -100,31 +134,61 @@ pub(crate) fn split(
 }
 
 /// Splits a packet into its frames.
+#[inline]
 pub fn frames(packet: &[u8]) -> impl Iterator<Item = Result<Frame<'_>, Malformed>> {
-    let header = packet.split_first_chunk::<HEADER_BYTES>();
-    let [both @ .., low, high] = header.map_or([0; HEADER_BYTES], |(header, _)| *header);
-    let (both, version) =
-        (u128::from_le_bytes(both), ClusterVersion(u16::from_le_bytes([low, high])));
-    let (cluster, sent) =
-        (Some(ClusterId(both as u64)).filter(|id| id.0 != 0), LogicalTime((both >> 64) as u64));
-    let mut rest = header.map_or(packet, |(_, rest)| rest);
-    let next = move |start| {
-        let (&[kind, a, b, c, d], bytes) = <[u8]>::split_first_chunk(start)?;
-        let (body, bytes) = bytes.split_at_checked(u32::from_le_bytes([a, b, c, d]) as usize)?;
-        let (addressing, body) = match kind & ADDRESSED {
-            0 => (Addressing::default(), body),
-            _ => postcard::take_from_bytes(body).ok()?,
+    let (header, rest) = packet.split_first_chunk().unwrap_or((&[0; HEADER_BYTES], packet));
+    Frames { header, rest, is_first: true }
+}
+
+struct Frames<'a> {
+    header: &'a [u8; HEADER_BYTES],
+    rest: &'a [u8],
+    is_first: bool,
+}
+
+impl<'a> Frames<'a> {
+    /// Nothing is left after one that is malformed.
+    #[inline(always)]
+    fn take_frame(&mut self) -> Option<Frame<'a>> {
+        let start = std::mem::take(&mut self.rest);
+        let (&[kind, length @ ..], bytes) = start.split_first_chunk::<5>()?;
+        let (body, rest) = bytes.split_at_checked(u32::from_le_bytes(length) as usize)?;
+        let (kind, addressing, body) = match kind.checked_sub(ADDRESSED) {
+            None => (kind, Addressing::default(), body),
+            Some(kind) => {
+                let (addressing, body) = body.split_first_chunk()?;
+                (kind % (1 << KIND_BITS), Addressing::decode(kind >> KIND_BITS, addressing)?, body)
+            }
         };
-        let encoded = &start[..start.len() - bytes.len()];
-        let kind = *[Kind::Replication, Kind::Upper, Kind::Relayed, Kind::Aggregated]
-            .get(usize::from(kind & !ADDRESSED))?;
-        Some((Frame { cluster, sent, version, kind, addressing, body, encoded }, bytes))
-    };
-    std::iter::from_fn(move || {
-        let parsed = next(Some(rest).filter(|rest| !rest.is_empty())?);
-        rest = parsed.map_or(&[], |(_, rest)| rest);
-        Some(parsed.map(|(frame, _)| frame).ok_or(Malformed))
-    })
+        let kind = match kind {
+            0 => Kind::Replication,
+            1 => Kind::Upper,
+            2 => Kind::Relayed,
+            3 => Kind::Aggregated,
+            _ => return None,
+        };
+        let (&[cluster, sent], &[low, high]) = self.header.as_chunks() else { return None };
+        self.rest = rest;
+        Some(Frame {
+            cluster: Some(ClusterId(u64::from_le_bytes(cluster))).filter(|id| id.0 != 0),
+            sent: LogicalTime(u64::from_le_bytes(sent)),
+            version: ClusterVersion(u16::from_le_bytes([low, high])),
+            is_first: std::mem::take(&mut self.is_first),
+            kind,
+            addressing,
+            body,
+            encoded: &start[..start.len() - rest.len()],
+        })
+    }
+}
+
+impl<'a> Iterator for Frames<'a> {
+    type Item = Result<Frame<'a>, Malformed>;
+
+    #[inline(always)]
+    fn next(&mut self) -> Option<Self::Item> {
+        if self.rest.is_empty() { None } else { Some(self.take_frame().ok_or(Malformed)) }
+    }
 }
 
 /// Appends a value's postcard encoding.
@@ -175,10 +239,12 @@ impl Outbox {
         Outbox { cluster: None, version, me, own, packets, packet_for }
     }
 
+    #[inline(always)]
     pub fn push(&mut self, to: NodeId, kind: Kind, write_body: impl FnOnce(&mut Vec<u8>)) {
         self.push_addressed(to, kind, Addressing::default(), write_body);
     }
 
+    #[inline(always)]
     pub fn push_addressed(
         &mut self,
         to: NodeId,
@@ -186,30 +252,52 @@ impl Outbox {
         addressing: Addressing,
         write_body: impl FnOnce(&mut Vec<u8>),
     ) {
-        let bytes = if to == self.me {
-            &mut self.own
-        } else {
-            let index = *self.packet_for.entry(to).or_insert_with(|| {
-                self.packets.push(Packet { to, bytes: Vec::new() });
-                self.packets.len() - 1
-            });
-            &mut self.packets[index].bytes
-        };
-        if bytes.is_empty() {
-            bytes.reserve(2000);
-            bytes.extend([0; HEADER_BYTES]);
-        }
-        // Set each time, since the node may have joined a cluster since the packet was begun.
-        bytes[..8].copy_from_slice(&self.cluster.unwrap_or_default().0.to_le_bytes());
-        bytes.extend([kind as u8, 0, 0, 0, 0]);
+        let is_addressed =
+            addressing != Addressing::default() && self.version >= ClusterVersion::RELEASE_0_4;
+        let bytes = self.packet_to(to);
         let start = bytes.len();
-        if addressing != Addressing::default() && self.version >= ClusterVersion::RELEASE_0_4 {
-            bytes[start - 5] |= ADDRESSED;
-            encode(&addressing, bytes);
+        if is_addressed {
+            let (variant, [a, b, c, d, e, f]) = addressing.encode();
+            let kind = ADDRESSED | variant << KIND_BITS | kind as u8;
+            bytes.extend_from_slice(&[kind, 0, 0, 0, 0, a, b, c, d, e, f]);
+        } else {
+            bytes.extend_from_slice(&[kind as u8, 0, 0, 0, 0]);
         }
         write_body(bytes);
-        let length = u32::try_from(bytes.len() - start).expect("a message is under 4 GB");
-        bytes[start - 4..start].copy_from_slice(&length.to_le_bytes());
+        let ([_, length @ ..], body) =
+            bytes[start..].split_first_chunk_mut::<5>().expect("it was just begun");
+        *length = u32::try_from(body.len()).expect("a message is under 4 GB").to_le_bytes();
+    }
+
+    fn packet_to(&mut self, to: NodeId) -> &mut Vec<u8> {
+        // Set each time, since the node may have joined a cluster since the packet was begun.
+        let cluster = self.cluster.unwrap_or_default().0.to_le_bytes();
+        let place = match self.packets.len() {
+            _ if to == self.me => None,
+            ..=FEW_PACKETS => self.packets.iter().position(|packet| packet.to == to),
+            _ => self.packet_for.get(&to).copied(),
+        };
+        let bytes = match place {
+            Some(place) => &mut self.packets[place].bytes,
+            None if to == self.me && !self.own.is_empty() => &mut self.own,
+            None => self.begin_packet(to),
+        };
+        bytes[..cluster.len()].copy_from_slice(&cluster);
+        bytes
+    }
+
+    #[inline(never)]
+    fn begin_packet(&mut self, to: NodeId) -> &mut Vec<u8> {
+        let mut bytes = Vec::with_capacity(2000);
+        bytes.extend([0; HEADER_BYTES]);
+        if to == self.me {
+            self.own = bytes;
+            return &mut self.own;
+        }
+        let place = self.packets.len();
+        self.packet_for.insert(to, place);
+        self.packets.push(Packet { to, bytes });
+        &mut self.packets[place].bytes
     }
 
     pub fn has_packet_for(&self, to: NodeId) -> bool {
@@ -223,10 +311,12 @@ impl Outbox {
         Some(packet)
     }
 
+    #[inline]
     pub fn has_own_packet(&self) -> bool {
         !self.own.is_empty()
     }
 
+    #[inline]
     pub fn has_packet(&self) -> bool {
         !self.packets.is_empty()
     }

@@ -89,7 +89,7 @@ impl Replica {
     }
 
     /// Returns None if it refuses the run.
-    pub(super) fn on_run(
+    pub fn on_run(
         &mut self,
         cx: &mut Outlet,
         (from, shard): (Peer, ShardId),

@@ -24,7 +24,7 @@ mod witness;
 pub use attest::{LogPosition, PrimaryLink};
 pub use primary::Barrier;
 pub(crate) use primary::Leader;
-use rustc_hash::FxHashMap;
+
 use shardline_store::Rows;
 
 use crate::context::{Context, LocalRef};
@@ -40,7 +40,7 @@ use crate::{
     ShardId, Time,
 };
 
-pub(crate) type Replicas = FxHashMap<PartitionId, Replica>;
+pub(crate) type Replicas = crate::ByPartition<Replica>;
 
 pub(crate) struct Replica {
     pub partition: PartitionId,

@@ -20,9 +20,7 @@ use crate::shard::watermarks::Watermark;
 use crate::shard::{Local, Outlet};
 use crate::timeouts::ABSENCE;
 use crate::timeouts::HEARTBEAT;
-use crate::{
-    ClusterVersion, CopyState, Epoch, EpochNumber, Event, Lsn, PartitionId, Peer, RecordId, Time,
-};
+use crate::{CopyState, Epoch, EpochNumber, Event, Lsn, PartitionId, Peer, RecordId, Time};
 
 /// The most that is sent to a follower beyond what it has fsynced.
 const WINDOW_BYTES: usize = 2 << 20;
@@ -179,16 +177,12 @@ impl Follower {
         };
         let window = self.pace.as_ref().map_or(WINDOW_BYTES, |pace| pace.window);
         let Some(room) = window.checked_sub(self.bytes_in_flight) else { return };
-        let (room, shard, mut bytes) = (room.min(4 * cx.config.chunk_bytes), cx.shard, 0);
+        let (room, mut bytes) = (room.min(4 * cx.config.chunk_bytes), 0);
         loop {
             let run;
             (run, after) = history.run_after(after, room - bytes);
             bytes += run.records.len();
-            let topic = match cx.version() >= ClusterVersion::RELEASE_0_4 {
-                true => Topic::Run { epoch, shard, run },
-                false => Topic::Append { epoch, run: run.into() },
-            };
-            cx.tell(self.peer.node, id, topic);
+            cx.send_run(self.peer.node, id, epoch, run);
             if after == history.tip() || bytes > room {
                 break;
             }
@@ -313,7 +307,7 @@ impl Replica {
         // Inherited records become durable only with a record of this epoch, as with Raft's no-op.
         // Two disks may hold an older record while a third holds a divergent one of a later epoch,
         // which would win a recovery.
-        history.apply_pending(&[]);
+        history.apply_pending(None, &[]);
         self.flush(&mut cx.outlet());
     }
 

@@ -3,11 +3,12 @@
 use std::ops::{Deref, DerefMut};
 
 use crate::cluster::directory::Delta;
+use crate::log::run::RecordRun;
 use crate::message::{Message, Topic};
 use crate::net::packet::{Kind, encode};
 use crate::old_disks::quarantine::Gate;
 use crate::shard::Local;
-use crate::{NodeId, PartitionId};
+use crate::{ClusterVersion, EpochNumber, NodeId, PartitionId};
 
 /// More than Ethernet's usual MTU.
 const LARGE_PACKET_BYTES: usize = 1600;
@@ -41,6 +42,26 @@ impl<'a> Outlet<'a> {
                     packet.resize(packet.len().max(LARGE_PACKET_BYTES), 0);
                 }
             }),
+        }
+    }
+
+    #[inline(always)]
+    pub fn send_run(
+        &mut self,
+        to: NodeId,
+        partition: PartitionId,
+        epoch: EpochNumber,
+        run: RecordRun,
+    ) {
+        let shard = self.shard;
+        if self.version() < ClusterVersion::RELEASE_0_4 {
+            self.tell(to, partition, Topic::Append { epoch, run: run.into() });
+        } else if self.gate.is_some() || !self.relays.is_empty() {
+            self.tell(to, partition, Topic::Run { epoch, shard, run });
+        } else {
+            self.outbox.push(to, Kind::Replication, |packet| {
+                Message::encode_run((partition, epoch, shard, run), packet)
+            });
         }
     }
 

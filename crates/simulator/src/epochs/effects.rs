@@ -227,7 +227,7 @@ fn copy_on(disk: &mut Disk) -> &mut Log {
 }
 
 fn stamp_one(stream: &mut Log, epoch: &Epoch) {
-    stream.apply_pending(&[]);
+    stream.apply_pending(None, &[]);
     stream.sequence_pending(epoch.number);
 }
 

@@ -8,7 +8,6 @@ pub mod deadlock;
 pub mod key_times;
 pub mod lock_wait;
 pub mod orphans;
-pub mod primaries;
 pub mod primary;
 pub mod row_locks;
 pub mod step;

@@ -13,7 +13,9 @@ use std::collections::{BTreeSet, VecDeque};
 use std::rc::Weak;
 use std::task::Waker;
 
-use shardline_replication::{Address, Barrier, EpochNumber, Lsn, PartitionId, Replication, Time};
+use shardline_replication::{
+    Address, Barrier, ByPartition, EpochNumber, Lsn, PartitionId, Replication, Time,
+};
 use shardline_store::{Batch, Rows, Space};
 
 use super::activity::Contention;
@@ -47,6 +49,9 @@ use crate::{Abort, Claim, Engine};
 
 const KEPT_RECORD_BYTES: usize = 4 << 10;
 const MOST_WAITING: usize = 50_000;
+
+/// Those of one shard.
+pub(crate) type Primaries = ByPartition<Primary>;
 
 pub(crate) struct Primary {
     pub partition: PartitionId,
@@ -164,6 +169,7 @@ impl Primary {
         primary
     }
 
+    #[inline]
     pub fn rows<'a>(&self, replication: &'a Replication) -> &'a Rows {
         replication.rows(self.partition).expect("a primary has rows")
     }

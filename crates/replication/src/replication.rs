@@ -81,6 +81,7 @@ impl Replication {
         self.local.shard_count
     }
 
+    #[inline]
     pub fn address(&self) -> Address {
         Address { peer: self.local.me, shard: self.local.shard }
     }
@@ -477,6 +478,7 @@ impl Replication {
         Vec::from_iter(self.node().common.directory.present()).into_iter()
     }
 
+    #[inline]
     pub fn partition_count(&self) -> u32 {
         self.local.routes.len() as u32
     }
@@ -613,12 +615,18 @@ impl Replication {
         self.local.rng.u64(..)
     }
 
+    #[inline]
     pub fn count(&mut self, what: &'static str) {
         self.local.count(what);
     }
 
     pub fn counts(&self) -> BTreeMap<&'static str, u64> {
-        self.local.counts.iter().map(|(&what, &count)| (what, count)).collect()
+        let mut all = BTreeMap::new();
+        self.local
+            .counts
+            .values()
+            .for_each(|&(what, count)| *all.entry(what).or_default() += count);
+        all
     }
 
     pub fn placements(&self) -> Vec<Placement> {

@@ -1,83 +1,81 @@
-//! A map that keeps the entry in use in front.
+//! A hash table that remembers where its last entry was.
 //!
-//! A task works on one attempt, and asks for that, its branch and its locks many times
-//! in a row. Only the first of those is a hash lookup, and the others compare one key. An entry that is
-//! removed before another is used, as a payment in one partition is, never enters the slab. Entries
-//! move, so large values should be boxed.
+//! A task works on one attempt, and asks for that, its branch and its locks many times in a row. Only
+//! the first of those hashes, and the others compare one key. It probes linearly, and entries move,
+//! so large values should be boxed.
 
+use std::cell::Cell;
 use std::hash::{BuildHasher, Hash};
 use std::ops::Index;
 
 use rustc_hash::FxBuildHasher;
 
-use crate::slab::{Place, Slab};
+const LEAST_CELLS: usize = 8;
 
 pub(crate) struct Table<K, V> {
-    front: Option<(K, V)>,
-    /// The place that is kept empty for it, if it has been in the slab.
-    home: Option<Place>,
-    others: Slab<Option<(K, V)>>,
+    /// None, or a power of two, of which at most half are filled.
+    cells: Box<[Option<(K, V)>]>,
+    len: usize,
+    last: Cell<usize>,
 }
 
 impl<K, V> Default for Table<K, V> {
     fn default() -> Self {
-        Table { front: None, home: None, others: Slab::default() }
+        Table { cells: Box::default(), len: 0, last: Cell::new(0) }
     }
-}
-
-#[inline]
-fn hash(key: impl Hash) -> u32 {
-    FxBuildHasher.hash_one(key) as u32
 }
 
 impl<K: Copy + Eq + Hash, V> Table<K, V> {
     #[inline(always)]
-    fn is_in_front(&self, key: &K) -> bool {
-        matches!(&self.front, Some((found, _)) if found == key)
+    fn wrap(&self, place: usize) -> usize {
+        place & self.cells.len().wrapping_sub(1)
     }
 
     #[inline(always)]
-    fn place_of(&self, key: &K) -> Option<Place> {
-        if self.others.is_empty() {
-            return None;
+    fn home_of(&self, key: &K) -> usize {
+        self.wrap(FxBuildHasher.hash_one(key) as usize)
+    }
+
+    /// Where a key is, or else where it would go.
+    #[inline(always)]
+    fn probe(&self, key: &K) -> usize {
+        let mut place = self.home_of(key);
+        while matches!(self.cells.get(place), Some(Some((other, _))) if other != key) {
+            place = self.wrap(place + 1);
         }
-        self.others.find(hash(key), |it| matches!(it, Some((it, _)) if it == key))
+        self.last.set(place);
+        place
+    }
+
+    #[inline(always)]
+    fn is_last(&self, key: &K) -> bool {
+        matches!(self.cells.get(self.last.get()), Some(Some((last, _))) if last == key)
     }
 
     #[inline(never)]
     fn look_up(&self, key: &K) -> Option<&V> {
-        self.others[self.place_of(key)?].as_ref().map(|(_, value)| value)
+        Some(&self.cells.get(self.probe(key))?.as_ref()?.1)
     }
 
-    #[inline(always)]
-    fn clear_front(&mut self) {
-        if let Some((key, _)) = &self.front {
-            let home = self.home.take().unwrap_or_else(|| self.others.occupy(hash(key)).0);
-            self.others[home] = self.front.take();
-        }
-    }
-
-    /// Returns whether there is such an entry.
     #[inline(never)]
-    fn bring_forward(&mut self, key: &K) -> bool {
-        let Some(place) = self.place_of(key) else { return false };
-        self.clear_front();
-        (self.front, self.home) = (self.others[place].take(), Some(place));
-        true
+    fn look_up_mut(&mut self, key: &K) -> Option<&mut V> {
+        Some(&mut self.cells.get_mut(self.probe(key))?.as_mut()?.1)
     }
 
     #[inline(always)]
     pub fn get(&self, key: &K) -> Option<&V> {
-        match &self.front {
-            Some((found, value)) if found == key => Some(value),
-            _ => self.look_up(key),
+        match self.is_last(key) {
+            true => Some(&self.cells[self.last.get()].as_ref()?.1),
+            false => self.look_up(key),
         }
     }
 
     #[inline(always)]
     pub fn get_mut(&mut self, key: &K) -> Option<&mut V> {
-        (self.is_in_front(key) || self.bring_forward(key)).then_some(())?;
-        self.front.as_mut().map(|(_, value)| value)
+        match self.is_last(key) {
+            true => Some(&mut self.cells[self.last.get()].as_mut()?.1),
+            false => self.look_up_mut(key),
+        }
     }
 
     #[inline]
@@ -85,18 +83,9 @@ impl<K: Copy + Eq + Hash, V> Table<K, V> {
         self.get(key).is_some()
     }
 
-    /// The entry of a key, which is empty if that is new.
     #[inline(always)]
-    fn entry(&mut self, key: &K) -> &mut Option<(K, V)> {
-        if !self.is_in_front(key) && (self.others.is_empty() || !self.bring_forward(key)) {
-            self.clear_front();
-        }
-        &mut self.front
-    }
-
-    #[inline]
     pub fn insert(&mut self, key: K, value: V) -> &mut V {
-        &mut self.entry(&key).insert((key, value)).1
+        &mut self.claim(&key).insert((key, value)).1
     }
 
     #[inline(always)]
@@ -104,44 +93,82 @@ impl<K: Copy + Eq + Hash, V> Table<K, V> {
     where
         V: Default,
     {
-        &mut self.entry(&key).get_or_insert_with(|| (key, V::default())).1
-    }
-
-    #[inline]
-    pub fn remove(&mut self, key: &K) -> Option<V> {
-        let entry = match self.is_in_front(key) {
-            true => {
-                self.home.take().into_iter().for_each(|home| self.others.vacate(home));
-                &mut self.front
-            }
-            false => {
-                let place = self.place_of(key)?;
-                self.others.vacate(place);
-                &mut self.others[place]
-            }
+        let cell = match self.is_last(&key) {
+            true => &mut self.cells[self.last.get()],
+            false => self.claim(&key),
         };
-        entry.take().map(|(_, value)| value)
+        &mut cell.get_or_insert_with(|| (key, V::default())).1
     }
 
-    /// See [`Slab::trim`].
+    /// A key's cell, which the caller must fill if it is empty.
+    #[inline(never)]
+    fn claim(&mut self, key: &K) -> &mut Option<(K, V)> {
+        if 2 * self.len >= self.cells.len() {
+            self.resize(LEAST_CELLS.max(2 * self.cells.len()));
+        }
+        let cell = &mut self.cells[self.probe(key)];
+        self.len += usize::from(cell.is_none());
+        cell
+    }
+
+    #[inline(always)]
+    pub fn remove(&mut self, key: &K) -> Option<V> {
+        self.get(key)?;
+        let place = self.last.get();
+        let (_, value) = self.cells[place].take()?;
+        self.len -= 1;
+        if self.cells[self.wrap(place + 1)].is_some() {
+            self.close_gap(place);
+        }
+        Some(value)
+    }
+
+    /// Moves back each entry that a probe could no longer reach.
+    fn close_gap(&mut self, mut gap: usize) {
+        let mut place = self.wrap(gap + 1);
+        while let Some((key, _)) = &self.cells[place] {
+            let distance = |from: usize| self.wrap(place.wrapping_sub(from));
+            if distance(self.home_of(key)) >= distance(gap) {
+                self.cells.swap(std::mem::replace(&mut gap, place), place);
+            }
+            place = self.wrap(place + 1);
+        }
+    }
+
+    #[cold]
+    fn resize(&mut self, cells: usize) {
+        let new = std::iter::repeat_with(|| None).take(cells).collect();
+        for (key, value) in std::mem::replace(&mut self.cells, new).into_iter().flatten() {
+            self.cells[self.probe(&key)] = Some((key, value));
+        }
+    }
+
+    /// Gives back what a burst has left unused.
     pub fn trim(&mut self) {
-        self.others.trim();
+        let cells = (4 * self.len).next_power_of_two().max(4 * LEAST_CELLS);
+        if cells < self.cells.len() {
+            self.resize(cells);
+        }
     }
 
     pub fn len(&self) -> usize {
-        self.others.len() + usize::from(self.front.is_some() && self.home.is_none())
+        self.len
     }
 
     pub fn is_empty(&self) -> bool {
-        self.len() == 0
+        self.len == 0
     }
 
     pub fn iter(&self) -> impl Iterator<Item = (&K, &V)> + Clone {
-        self.others.values().flatten().chain(&self.front).map(|(key, value)| (key, value))
+        self.cells.iter().filter_map(Option::as_ref).take(self.len).map(|(key, value)| (key, value))
     }
 
     pub fn iter_mut(&mut self) -> impl Iterator<Item = (&K, &mut V)> {
-        self.others.values_mut().flatten().chain(&mut self.front).map(|(key, value)| (&*key, value))
+        self.cells
+            .iter_mut()
+            .filter_map(Option::as_mut)
+            .take(self.len)
+            .map(|(key, value)| (&*key, value))
     }
 
     pub fn keys(&self) -> impl Iterator<Item = &K> + Clone {
@@ -173,16 +200,17 @@ mod tests {
     use super::*;
 
     #[test]
-    fn it_is_a_map_whichever_entry_is_in_front() {
+    fn it_is_a_map_whichever_entry_was_used_last() {
         let (mut dice, mut table) = (fastrand::Rng::with_seed(0), Table::default());
         let mut map = BTreeMap::new();
         for step in 0..20_000 {
-            let key = dice.u8(..6);
+            let key = dice.u8(..[6, 40, 255][step / 1000 % 3]);
             match dice.u8(..6) {
                 0 => _ = (table.insert(key, step), map.insert(key, step)),
                 1 => assert_eq!(table.get_or_default(key), map.entry(key).or_default()),
                 2 => assert_eq!(table.get(&key), map.get(&key)),
                 3 => assert_eq!(table.get_mut(&key), map.get_mut(&key)),
+                4 if step % 50 == 0 => table.trim(),
                 _ => assert_eq!(table.remove(&key), map.remove(&key)),
             }
             assert_eq!(

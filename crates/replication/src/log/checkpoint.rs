@@ -117,7 +117,7 @@ impl Checkpointer {
         if cx.log.stall(cx.now) < 4 * TICK || cx.now - self.wrote_at > 4 * TICK {
             while cx.log.own_bytes() - start < owed && self.step(cx, replicas, log_directory) {}
             let bytes = cx.log.own_bytes() - start;
-            *cx.counts.entry("checkpoint_bytes").or_default() += bytes;
+            cx.count_by("checkpoint_bytes", bytes);
             cx.log.count_as_checkpoint(bytes);
             (self.wrote_at, self.wrote_at_bytes) = (cx.now, cx.log.foreground_bytes());
         }

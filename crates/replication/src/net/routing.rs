@@ -96,7 +96,7 @@ impl Replication {
     }
 
     /// Lets the layer above write such a message into its packet.
-    #[inline]
+    #[inline(always)]
     pub fn send_directly(&mut self, to: Destination, write: impl FnOnce(&mut Vec<u8>)) {
         let addressing = Addressing { from: self.local.shard, to: to.recipient };
         self.local.outbox.push_addressed(to.node, Kind::Upper, addressing, write);
@@ -149,11 +149,13 @@ impl Replication {
     }
 
     /// Whether the partition's primary is known not to be listening, so that sending is no use.
+    #[inline]
     pub fn is_primary_unreachable(&self, partition: PartitionId) -> bool {
         self.is_unreachable(self.route(partition).primary.node)
     }
 
     /// Whether a watched node is unreachable by any path, even if its own messages still arrive.
+    #[inline]
     pub fn is_unreachable(&self, node: NodeId) -> bool {
         self.trouble(node, |it| it.is_suspected(node, self.local.now))
             && !self.local.relays.contains_key(&node)
@@ -181,6 +183,7 @@ impl Replication {
     }
 
     /// How long to wait for an overdue reply before polling.
+    #[inline]
     pub fn retry_delay(&self) -> Duration {
         (RTTS_PER_REPLY * self.local.cache.median_rtt).min(REFRESH)
     }
@@ -210,6 +213,7 @@ impl Replication {
     }
 
     /// Asks the failure detector a question whose answer for an untroubled node is the default.
+    #[inline]
     fn trouble<T: Default>(&self, node: NodeId, ask: impl FnOnce(&FailureDetector) -> T) -> T {
         match self.local.cache.may_be_in_trouble(node, self.local.now) {
             true => ask(&self.node().common.detector),

@@ -78,7 +78,8 @@ pub(crate) struct Local {
     /// arrived.
     pub heard: FxHashMap<NodeId, (Incarnation, LogicalTime, Time)>,
     pub events: VecDeque<Event>,
-    pub counts: FxHashMap<&'static str, u64>,
+    /// By the address and length of each name, which are quicker to hash than its text.
+    pub counts: FxHashMap<(usize, usize), (&'static str, u64)>,
     pub ticked_at: Time,
     pub tick_at: Time,
     pub watermarks: Watermarks,
@@ -187,7 +188,15 @@ impl Local {
     }
 
     pub fn count(&mut self, what: &'static str) {
-        *self.counts.entry(what).or_default() += 1;
+        self.count_by(what, 1);
+    }
+
+    pub fn count_by(&mut self, what: &'static str, more: u64) {
+        let key = (what.as_ptr().addr(), what.len());
+        match self.counts.get_mut(&key) {
+            Some((_, count)) => *count += more,
+            None => _ = self.counts.insert(key, (what, more)),
+        }
     }
 
     /// The way to a partition that is newer than this node's directory leads to the placement driver.

@@ -20,7 +20,7 @@ use crate::last_agent::handover::Verdict;
 use crate::message::{Ack, FinalWrites, Message, Outcome, ToCoordinator, ToPrimary};
 use crate::participant::primary::{Primary, Then};
 use crate::snapshot::Stamp;
-use crate::state::{State, tell};
+use crate::state::State;
 use crate::timeouts::{FAILOVER, TIDY, fan_out};
 use crate::wire;
 
@@ -54,6 +54,7 @@ impl Decision {
         Decision { writes, ..Decision::new(awaited, stamp) }
     }
 
+    #[inline]
     fn outcome_for(&self, participant: PartitionId) -> Outcome {
         match self.writes.iter().find(|(partition, _)| *partition == participant) {
             Some((_, writes)) => Outcome::Replace(self.stamp, Box::new(writes.clone())),
@@ -108,8 +109,8 @@ impl Primary {
             if decision.repeat_at.is_some() {
                 replication.rediscover(participant);
             }
-            let (coordinator, outcome) = (self.partition, decision.outcome_for(participant));
-            tell(replication, participant, ToPrimary::Outcome { attempt, coordinator, outcome });
+            let outcome = decision.outcome_for(participant);
+            wire::send_outcome(replication, participant, (attempt, self.partition), outcome);
         }
         // Participants are in no hurry to acknowledge, and ask if they miss an outcome.
         decision.repeat_at = Some(replication.now() + FAILOVER + fan_out(decision.awaited.len()));

@@ -130,7 +130,7 @@ impl Participant {
         (is_recent && !replication.is_unreachable(node)).then_some(node)
     }
 
-    #[inline]
+    #[inline(always)]
     pub(super) fn deliver(&mut self, node: &mut Replication, partition: PartitionId, work: Work) {
         let is_in_vain = match self.snapshot_at {
             // A cut can name a node that has only just joined.
@@ -145,12 +145,7 @@ impl Participant {
         } else {
             (self.sent_to, self.questions) = (Some(node.route(partition).primary), 0);
             let to = self.snapshot_at.map_or(node.primary_of(partition), Destination::from);
-            wire::send_by(
-                work.policy.hot_rows.path(),
-                node,
-                to,
-                &Message::For(partition, ToPrimary::Work(work)),
-            );
+            wire::send_work(node, to, partition, work);
         }
     }
 

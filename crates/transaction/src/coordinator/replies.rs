@@ -11,7 +11,7 @@
 
 use std::collections::BTreeMap;
 
-use rustc_hash::FxHashSet;
+use rustc_hash::{FxHashMap, FxHashSet};
 use serde::{Deserialize, Serialize};
 use shardline_replication::{EpochNumber, Incarnation, NodeId, Peer, Replication, Time};
 use shardline_store::{Batch, Rows};
@@ -20,7 +20,7 @@ use crate::bookkeeping::replies::StoredReplies;
 use crate::ids::{AttemptId, FORGOTTEN_REPLIES, Key, REPLIES};
 use crate::message::{RequestId, encode};
 use crate::participant::primary::Primary;
-use crate::table::Table;
+
 use crate::timeouts::GIVE_UP;
 
 /// A longer reply is not saved at all, and one above the second size only while a resend is likely.
@@ -32,7 +32,9 @@ const MERGED_TOMBSTONE: &[u8] = &[];
 
 pub(crate) struct Slots {
     stored: StoredReplies,
-    pub seen: Table<(Peer, u32), Box<Seen>>,
+    seen: Vec<Seen>,
+    /// Where each is among those, for the whole term.
+    places: FxHashMap<(Peer, u32), u32>,
     /// What the last sweep found expendable, by key and request number, and this one deletes.
     expiring: FxHashSet<([u8; 20], u64)>,
 }
@@ -50,20 +52,30 @@ impl Slots {
     pub fn new(rows: &Rows) -> Slots {
         Slots {
             stored: StoredReplies::load(rows),
-            seen: Table::default(),
+            seen: Vec::new(),
+            places: FxHashMap::default(),
             expiring: FxHashSet::default(),
         }
     }
 
-    /// Unless its gateway has moved on.
+    /// A request's slot, with its place.
     #[inline]
-    pub fn latest(&mut self, id: RequestId) -> Option<&mut Seen> {
-        self.seen.get_mut(&id.slot()).map(Box::as_mut).filter(|seen| seen.number == id.number)
+    pub fn slot_of(&mut self, id: RequestId) -> (u32, &mut Seen) {
+        let place = *self.places.entry(id.slot()).or_insert_with(|| {
+            self.seen.push(Seen::default());
+            self.seen.len() as u32 - 1
+        });
+        (place, &mut self.seen[place as usize])
     }
 
+    /// The same slot again, unless its gateway has moved on.
     #[inline]
+    pub fn latest(&mut self, place: u32, id: RequestId) -> Option<&mut Seen> {
+        Some(&mut self.seen[place as usize]).filter(|seen| seen.number == id.number)
+    }
+
     pub fn running(&mut self, id: RequestId) -> Option<&mut Running> {
-        self.latest(id)?.running.as_mut()
+        self.latest(*self.places.get(&id.slot())?, id)?.running.as_mut()
     }
 }
 
@@ -237,7 +249,7 @@ impl Primary {
 
     /// Cancels the requests that their gateways no longer ask after, and returns their attempts.
     pub fn forsaken_attempts(&mut self, now: Time) -> Vec<AttemptId> {
-        let running = self.slots.seen.values_mut().filter_map(|it| it.running.as_mut());
+        let running = self.slots.seen.iter_mut().filter_map(|it| it.running.as_mut());
         let forsaken = running.filter(|it| now - it.heard_at > 3 * GIVE_UP);
         let cancel = |running: &mut Running| {
             running.canceled = true;

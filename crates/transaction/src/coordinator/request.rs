@@ -35,6 +35,8 @@ pub(crate) struct RequestContext {
     here: PartitionId,
     term: EpochNumber,
     id: RequestId,
+    /// That of its slot.
+    place: u32,
     gateway_shard: ShardId,
     age: Age,
     /// None for a first try.
@@ -81,7 +83,7 @@ impl Shared {
 
         let (id, heard_at) = (RequestId { gateway, slot, number }, state.now());
         let slots = &mut state.primaries.get_mut(&here)?.slots;
-        let seen = slots.seen.get_or_default(id.slot());
+        let (place, seen) = slots.slot_of(id);
         if (number, try_number) <= (seen.number, seen.try_number) {
             return None;
         }
@@ -96,7 +98,16 @@ impl Shared {
             state.abort(attempt, Abort::Canceled);
         }
         let (shared, first_epoch) = (self.clone(), (try_number > 1).then_some(request.first_epoch));
-        Some(RequestContext { shared, here, term, id, gateway_shard: from.shard, age, first_epoch })
+        Some(RequestContext {
+            shared,
+            here,
+            term,
+            id,
+            place,
+            gateway_shard: from.shard,
+            age,
+            first_epoch,
+        })
     }
 }
 
@@ -122,6 +133,7 @@ impl State {
 /// A request's answer, while that waits for the log.
 pub(crate) struct Answer {
     id: RequestId,
+    place: u32,
     shard: ShardId,
     recorded: bool,
     result: Result<Vec<u8>, Failure>,
@@ -131,9 +143,9 @@ impl Primary {
     pub fn answer(
         &mut self,
         replication: &mut Replication,
-        Answer { id, shard, recorded, result }: Answer,
+        Answer { id, place, shard, recorded, result }: Answer,
     ) {
-        let Some(seen) = self.slots.latest(id) else { return };
+        let Some(seen) = self.slots.latest(place, id) else { return };
         seen.running = None;
         let answer =
             ToGateway::Answer { try_number: seen.try_number, recorded, result: result.map(Bytes) };
@@ -169,7 +181,7 @@ impl RequestContext {
     fn with_primary<T>(&self, act: impl FnOnce(&mut Primary, &mut Replication) -> T) -> Option<T> {
         let state = &mut *self.shared.state();
         let primary = state.primaries.get_mut(&self.here).filter(|it| it.term == self.term)?;
-        primary.slots.latest(self.id)?;
+        primary.slots.latest(self.place, self.id)?;
         Some(act(primary, &mut state.replication))
     }
 
@@ -256,7 +268,8 @@ impl RequestContext {
     }
 
     fn answer(&self, (result, Decided { barrier, recorded }): Ending) {
-        let answer = Answer { id: self.id, shard: self.gateway_shard, recorded, result };
+        let answer =
+            Answer { id: self.id, place: self.place, shard: self.gateway_shard, recorded, result };
         self.with_primary(|primary, replication| {
             match replication.has_passed(self.here, barrier) {
                 true => primary.answer(replication, answer),
@@ -287,7 +300,7 @@ impl RequestContext {
     /// Ties an attempt to the request, unless that has been canceled. Returns whether it has.
     fn adopt(&self, attempt: AttemptId) -> Option<bool> {
         self.with_primary(|primary, _| {
-            let running = primary.slots.running(self.id)?;
+            let running = primary.slots.latest(self.place, self.id)?.running.as_mut()?;
             running.attempt = (!running.canceled).then_some(attempt);
             Some(running.canceled)
         })?

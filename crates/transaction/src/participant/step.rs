@@ -16,7 +16,7 @@ use crate::catalog::{Catalog, Definers};
 use crate::feed::width::FEW_EVENTS;
 use crate::message::{Bytes, Done, Finish, HotRows, Message, Op, Report, ToCoordinator, Work};
 use crate::state::{Shared, State};
-use crate::{Abort, Halt, Task, Txn};
+use crate::{Abort, Halt, Task, Txn, wire};
 
 pub(crate) struct Step {
     pub(super) work: Work,
@@ -200,7 +200,6 @@ impl State {
         }
     }
 
-    #[inline]
     fn answer_to(
         &self,
         step: &Step,
@@ -235,7 +234,7 @@ impl State {
     }
 
     /// The answer, and how many events the branch has published, if it publishes.
-    #[inline]
+    #[inline(always)]
     fn conclude(&mut self, step: &mut Step) -> (Done, Option<u32>) {
         let Work { attempt, finish, policy, .. } = step.work;
         let has_voted =
@@ -279,7 +278,10 @@ impl State {
                     read_set()
                 }
                 _ if step.is_for_agent && step.was_prepared => read_set(),
-                _ => primary.registration(attempt).map_or(Report::Nothing, Report::Speculative),
+                _ if branch.is_speculative() => {
+                    primary.registration(attempt).map_or(Report::Nothing, Report::Speculative)
+                }
+                _ => Report::Nothing,
             };
             if let Some(catalog) = step.catalog.as_ref().filter(|_| has_voted) {
                 offer = primary.offer(&self.replication, attempt, (&*self.engine, catalog));
@@ -299,7 +301,7 @@ impl State {
     }
 
     /// Then ends the branch, or starts its next step.
-    #[inline]
+    #[inline(always)]
     fn send_answer(
         &mut self,
         step: &Step,
@@ -309,8 +311,13 @@ impl State {
     ) {
         let (attempt, partition, is_last) =
             (step.work.attempt, step.partition, step.is_last(&done));
-        let answer = self.answer_to(step, done, events, sent_ahead);
-        self.answer_work(step.sender, step.work.policy.hot_rows, &answer);
+        let (to, hot_rows) = (step.sender, step.work.policy.hot_rows);
+        if sent_ahead.is_none() && events <= Some(FEW_EVENTS) {
+            let (node, about) = (&mut self.replication, (attempt, partition));
+            wire::send_done(hot_rows.path(), node, to.into(), about, done, events.is_some());
+        } else {
+            self.answer_work(to, hot_rows, &self.answer_to(step, done, events, sent_ahead));
+        }
 
         let Some(branch) = self.branch_of(step) else { return };
         if !is_last && let Some(next) = branch.inbox.take_next() {

@@ -139,12 +139,14 @@ impl Txn {
         &self,
         act: impl FnOnce(&mut Attempt, &mut Replication) -> T,
     ) -> Result<T, Abort> {
+        if !self.leads {
+            return Err(Abort::Canceled);
+        }
         let state = &mut *self.shared.state();
-        if let Some(rerun) = self.rerun.as_ref().filter(|_| self.leads) {
+        if let Some(rerun) = &self.rerun {
             return Ok(act(&mut rerun.attempt.borrow_mut(), &mut state.replication));
         }
-        let attempt = state.attempts.get_mut(&self.attempt).filter(|_| self.leads);
-        let attempt = attempt.ok_or(Abort::Canceled)?;
+        let attempt = state.attempts.get_mut(&self.attempt).ok_or(Abort::Canceled)?;
         attempt.check_alive().map(|()| act(attempt, &mut state.replication))
     }
 

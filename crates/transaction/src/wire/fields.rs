@@ -3,6 +3,7 @@
 
 use shardline_replication::{Incarnation, PartitionId};
 use shardline_store::Space;
+use shardline_store::varint::{self, Head};
 
 use crate::catalog::{CatalogVersion, Definers, few_definers};
 use crate::feed::Timestamp;
@@ -10,54 +11,20 @@ use crate::ids::{Age, AttemptId};
 use crate::message::Bytes;
 use crate::snapshot::Stamp;
 
-/// The fields at the start of a message, which go into the packet together.
-pub(super) struct Head {
-    bytes: [u8; 96],
-    len: usize,
+/// Lets a head take our fields.
+pub(super) trait And: Sized {
+    fn and(self, field: impl Field) -> Self;
 }
 
-impl Head {
+impl<const N: usize> And for Head<'_, N> {
     #[inline(always)]
-    pub fn new<const N: usize>(start: [u8; N]) -> Head {
-        let mut head = Head { bytes: [0; _], len: 0 };
-        head.chunk(start);
-        head
-    }
-
-    #[inline(always)]
-    fn chunk<const N: usize>(&mut self, chunk: [u8; N]) {
-        self.bytes[self.len..self.len + N].copy_from_slice(&chunk);
-        self.len += N;
-    }
-
-    #[inline(always)]
-    fn push(&mut self, byte: u8) {
-        self.bytes[self.len] = byte;
-        self.len += 1;
-    }
-
-    #[inline(always)]
-    pub fn and(&mut self, field: impl Field) -> &mut Head {
-        field.put(self);
-        self
-    }
-
-    #[inline(always)]
-    pub fn write(&self, to: &mut Vec<u8>) {
-        to.extend_from_slice(&self.bytes[..self.len]);
-    }
-
-    #[inline(always)]
-    pub fn write_with(&mut self, Bytes(bytes): &Bytes, to: &mut Vec<u8>) {
-        self.and(u32::try_from(bytes.len()).expect("a message is under 4 GB")).write(to);
-        if !bytes.is_empty() {
-            to.extend_from_slice(bytes);
-        }
+    fn and(self, field: impl Field) -> Self {
+        field.put(self)
     }
 }
 
 pub(super) trait Field: Sized {
-    fn put(&self, to: &mut Head);
+    fn put<const N: usize>(self, to: Head<N>) -> Head<N>;
 
     /// None if the bytes are malformed.
     fn take(from: &mut &[u8]) -> Option<Self>;
@@ -82,38 +49,22 @@ fn chunk<const N: usize>(from: &mut &[u8]) -> Option<[u8; N]> {
 
 impl Field for u32 {
     #[inline(always)]
-    fn put(&self, to: &mut Head) {
-        let mut left = *self;
-        while left >= 0x80 {
-            to.push(left as u8 | 0x80);
-            left >>= 7;
-        }
-        to.push(left as u8);
+    fn put<const N: usize>(self, to: Head<N>) -> Head<N> {
+        to.number(self)
     }
 
     #[inline(always)]
     fn take(from: &mut &[u8]) -> Option<u32> {
-        let (number, rest) = match **from {
-            [small @ ..0x80, ref rest @ ..] => (small.into(), rest),
-            [low, high @ ..0x80, ref rest @ ..] => {
-                (u32::from(low & 0x7f) | u32::from(high) << 7, rest)
-            }
-            _ => take_long_varint(from)?,
-        };
+        let (number, rest) = varint::decode(from)?;
         *from = rest;
         Some(number)
     }
 }
 
-#[inline(never)]
-fn take_long_varint(from: &[u8]) -> Option<(u32, &[u8])> {
-    postcard::take_from_bytes(from).ok()
-}
-
 impl Field for u64 {
     #[inline(always)]
-    fn put(&self, to: &mut Head) {
-        to.chunk(self.to_le_bytes());
+    fn put<const N: usize>(self, to: Head<N>) -> Head<N> {
+        to.bytes(self.to_le_bytes())
     }
 
     #[inline(always)]
@@ -127,8 +78,8 @@ macro_rules! fields {
     ($($name:ident { $($field:tt),* })*) => {$(
         impl Field for $name {
             #[inline(always)]
-            fn put(&self, to: &mut Head) {
-                $(self.$field.put(to);)*
+            fn put<const N: usize>(self, to: Head<N>) -> Head<N> {
+                to$(.and(self.$field))*
             }
 
             #[inline(always)]
@@ -149,8 +100,8 @@ fields! {
 
 impl Field for AttemptId {
     #[inline(always)]
-    fn put(&self, to: &mut Head) {
-        to.chunk(self.key());
+    fn put<const N: usize>(self, to: Head<N>) -> Head<N> {
+        to.bytes(self.key())
     }
 
     #[inline(always)]
@@ -161,9 +112,8 @@ impl Field for AttemptId {
 
 impl Field for Age {
     #[inline(always)]
-    fn put(&self, to: &mut Head) {
-        self.micros.put(to);
-        to.chunk(self.tie.to_le_bytes());
+    fn put<const N: usize>(self, to: Head<N>) -> Head<N> {
+        to.and(self.micros).bytes(self.tie.to_le_bytes())
     }
 
     #[inline(always)]

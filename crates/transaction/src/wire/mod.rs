@@ -13,13 +13,15 @@ use serde::Serialize;
 use shardline_replication::{
     ClusterVersion, Destination, EpochNumber, Incarnation, PartitionId, Replication,
 };
+use shardline_store::varint::append;
 
 use crate::ids::AttemptId;
 use crate::message::{
-    Ack, Body, Done, Finish, HotRows, Message, Op, Outcome, Policy, Report, Request, ToCoordinator,
-    ToGateway, ToPrimary, Versions, Work,
+    Ack, Body, Bytes, Done, Finish, HotRows, Message, Op, Outcome, Policy, Report, Request,
+    ToCoordinator, ToGateway, ToPrimary, Versions, Work,
 };
-use fields::{Field, Head, flags, put_definers, take_bytes, take_definers, unpack_flags};
+use crate::snapshot::Stamp;
+use fields::{And, Field, flags, put_definers, take_bytes, take_definers, unpack_flags};
 pub(crate) use whole::decode;
 
 // Above every variant of `Message`, which is what the other encoding starts with.
@@ -55,9 +57,7 @@ pub(crate) fn send_by(
     to: Destination,
     message: &Message,
 ) {
-    if replication.version() >= ClusterVersion::RELEASE_0_4
-        && replication.is_direct(to.node, path == Path::Any)
-    {
+    if may_be_compact(path, replication, to) {
         replication.send_directly(to, |bytes| encode(message, bytes));
     } else if path == Path::Any {
         replication.send(to, message);
@@ -66,10 +66,69 @@ pub(crate) fn send_by(
     }
 }
 
+#[inline(always)]
+fn may_be_compact(path: Path, replication: &Replication, to: Destination) -> bool {
+    replication.version() >= ClusterVersion::RELEASE_0_4
+        && replication.is_direct(to.node, path == Path::Any)
+}
+
+// The next three take a message in its parts, and put it together only if it has no compact form.
+
+#[inline(always)]
+pub(crate) fn send_work(
+    node: &mut Replication,
+    to: Destination,
+    partition: PartitionId,
+    work: Work,
+) {
+    let path = work.policy.hot_rows.path();
+    match is_plain(&work) && may_be_compact(path, node, to) {
+        true => node.send_directly(to, |bytes| put_work(partition, &work, bytes)),
+        false => send_by(path, node, to, &Message::For(partition, ToPrimary::Work(work))),
+    }
+}
+
+#[inline(always)]
+pub(crate) fn send_done(
+    path: Path,
+    node: &mut Replication,
+    to: Destination,
+    (attempt, partition): (AttemptId, PartitionId),
+    done: Done,
+    publishes: bool,
+) {
+    if let Ok(reply) = &done.result
+        && may_be_compact(path, node, to)
+    {
+        return node.send_directly(to, |bytes| {
+            put_done((attempt, partition), (&done, reply), publishes, bytes)
+        });
+    }
+    let answer = if publishes { ToCoordinator::Published } else { ToCoordinator::Done };
+    send_by(path, node, to, &Message::About(attempt, partition, answer(done)));
+}
+
+#[inline(always)]
+pub(crate) fn send_outcome(
+    node: &mut Replication,
+    partition: PartitionId,
+    (attempt, coordinator): (AttemptId, PartitionId),
+    outcome: Outcome,
+) {
+    let to = node.primary_of(partition);
+    match outcome {
+        Outcome::Commit(stamp) if may_be_compact(Path::Any, node, to) => node
+            .send_directly(to, |bytes| put_commit(partition, (attempt, coordinator), stamp, bytes)),
+        _ => send(
+            node,
+            to,
+            &Message::For(partition, ToPrimary::Outcome { attempt, coordinator, outcome }),
+        ),
+    }
+}
+
 fn encode(message: &Message, to: &mut Vec<u8>) {
-    let start = to.len();
     if put_compact(message, to).is_none() {
-        to.truncate(start);
         put_derived(message, to);
     }
 }
@@ -79,7 +138,7 @@ fn put_derived(value: &impl Serialize, to: &mut Vec<u8>) {
     postcard::to_io(value, to).expect("writing to memory cannot fail");
 }
 
-/// None if it has no such form.
+/// None, with nothing written, if it has no such form.
 #[inline]
 fn put_compact(message: &Message, to: &mut Vec<u8>) -> Option<()> {
     match message {
@@ -91,37 +150,35 @@ fn put_compact(message: &Message, to: &mut Vec<u8>) -> Option<()> {
             number,
             ToGateway::Answer { try_number: 1, recorded, result: Ok(reply) },
         ) => {
-            Head::new([ANSWER, flags([*recorded])])
-                .and(*gateway)
-                .and(*number)
-                .write_with(reply, to);
+            append::<32>(to, |head| {
+                head.bytes([ANSWER, flags([*recorded])])
+                    .and(*gateway)
+                    .and(*number)
+                    .length(reply.0.len())
+            });
+            to.extend_from_slice(&reply.0);
         }
-        Message::For(partition, ToPrimary::Work(work)) => put_work(*partition, work, to)?,
+        Message::For(partition, ToPrimary::Work(work)) if is_plain(work) => {
+            put_work(*partition, work, to)
+        }
         Message::About(
             attempt,
             partition,
             answer @ (ToCoordinator::Done(done) | ToCoordinator::Published(done)),
         ) => put_done(
             (*attempt, *partition),
-            done,
+            (done, done.result.as_ref().ok()?),
             matches!(answer, ToCoordinator::Published(_)),
             to,
-        )?,
+        ),
         Message::For(
             partition,
             ToPrimary::Outcome { attempt, coordinator, outcome: Outcome::Commit(stamp) },
-        ) => {
-            Head::new([COMMIT])
-                .and(*attempt)
-                .and(*stamp)
-                .and(*partition)
-                .and(*coordinator)
-                .write(to);
-        }
+        ) => put_commit(*partition, (*attempt, *coordinator), *stamp, to),
         Message::Acks(acks) => {
             to.push(ACKS);
             for Ack { attempt, coordinator, participant } in acks {
-                Head::new([]).and(*attempt).and(*coordinator).and(*participant).write(to);
+                append::<32>(to, |head| head.and(*attempt).and(*coordinator).and(*participant));
             }
         }
         _ => return None,
@@ -197,8 +254,11 @@ fn put_request(partition: PartitionId, request: &Request, to: &mut Vec<u8>) -> O
         return None;
     };
     u32::try_from(epoch.0).ok().filter(|_| epoch == first_epoch).map(|epoch| {
-        let mut head = Head::new([REQUEST]);
-        head.and(*number).and(*age).and(partition).and(*slot).and(epoch).write_with(job, to);
+        append::<48>(to, |head| {
+            let head = head.bytes([REQUEST]).and(*number).and(*age).and(partition);
+            head.and(*slot).and(epoch).length(job.0.len())
+        });
+        to.extend_from_slice(&job.0);
     })
 }
 
@@ -215,24 +275,31 @@ fn read_request(from: &mut &[u8], reader: &mut impl Reader) -> Option<()> {
     Some(())
 }
 
-#[inline]
-fn put_work(partition: PartitionId, work: &Work, to: &mut Vec<u8>) -> Option<()> {
-    let Work {
-        attempt,
-        age,
-        step,
-        catalog,
-        cut: None,
-        policy,
-        breadth,
-        ops,
-        finish,
-        omits_read_set,
-    } = work
-    else {
-        return None;
-    };
-    let Versions { base, draft: None, must_be_latest, definers } = catalog else { return None };
+#[inline(always)]
+fn put_commit(
+    partition: PartitionId,
+    (attempt, coordinator): (AttemptId, PartitionId),
+    stamp: Stamp,
+    to: &mut Vec<u8>,
+) {
+    append::<48>(to, |head| {
+        head.bytes([COMMIT]).and(attempt).and(stamp).and(partition).and(coordinator)
+    });
+}
+
+/// Whether it has a compact form.
+#[inline(always)]
+fn is_plain(work: &Work) -> bool {
+    work.cut.is_none()
+        && work.catalog.draft.is_none()
+        && !matches!(work.finish, Finish::Lend { .. })
+        && work.ops.iter().all(|op| matches!(op, Op::Job(_) | Op::Assumed(_)))
+}
+
+fn put_work(partition: PartitionId, work: &Work, to: &mut Vec<u8>) {
+    let Work { attempt, age, step, catalog, cut: _, policy, breadth, ops, finish, omits_read_set } =
+        work;
+    let Versions { base, draft: _, must_be_latest, definers } = catalog;
     let Policy { hot_rows, is_cheap_to_retry, is_read_only, is_degraded } = *policy;
     let (finish, coordinator) = match *finish {
         Finish::Nothing => (0, None),
@@ -241,20 +308,24 @@ fn put_work(partition: PartitionId, work: &Work, to: &mut Vec<u8>) -> Option<()>
         Finish::Prepare { coordinator, early } => (3 + u8::from(early), Some(coordinator)),
         Finish::Attest => (5, None),
         Finish::PrepareWrites { coordinator } => (6, Some(coordinator)),
-        _ => return None,
+        Finish::Lend { .. } => unreachable!("it is plain"),
     };
 
     let bits =
         flags([*must_be_latest, is_cheap_to_retry, is_read_only, is_degraded, *omits_read_set]);
-    let mut head = Head::new([WORK, bits, hot_rows as u8, finish]);
-    head.and(*attempt).and(*age).and(*base).and(partition).and(coordinator.unwrap_or_default());
-    head.and(*step).and(*breadth).and(definers.len() as u32).write(to);
+    append::<80>(to, |head| {
+        let head = head.bytes([WORK, bits, hot_rows as u8, finish]).and(*attempt).and(*age);
+        let head = head.and(*base).and(partition).and(coordinator.unwrap_or_default());
+        head.and(*step).and(*breadth).length(definers.len())
+    });
     put_definers(definers, to);
     for op in ops {
-        let (Op::Job(job) | Op::Assumed(job)) = op else { return None };
-        Head::new([flags([matches!(op, Op::Assumed(_))])]).write_with(job, to);
+        let (Op::Job(job) | Op::Assumed(job)) = op else { unreachable!("it is plain") };
+        append::<8>(to, |head| {
+            head.bytes([flags([matches!(op, Op::Assumed(_))])]).length(job.0.len())
+        });
+        to.extend_from_slice(&job.0);
     }
-    Some(())
 }
 
 #[inline(always)]
@@ -312,26 +383,26 @@ fn take_jobs(from: &mut &[u8]) -> Option<Vec<Op>> {
     Some(ops)
 }
 
-#[inline]
 fn put_done(
     (attempt, partition): (AttemptId, PartitionId),
-    done: &Done,
+    (done, Bytes(reply)): (&Done, &Bytes),
     publishes: bool,
     to: &mut Vec<u8>,
-) -> Option<()> {
-    let Done { step, result: Ok(reply), wrote, vote, micros, report, offer, definers } = done
-    else {
-        return None;
-    };
+) {
+    let Done { step, result: _, wrote, vote, micros, report, offer, definers } = done;
     let has_more = !matches!(report, Report::Nothing) || offer.is_some();
-    let mut head = Head::new([DONE, flags([*wrote, publishes, vote.is_some(), has_more])]);
-    head.and(attempt).and(vote.unwrap_or_default()).and(partition).and(*step).and(*micros);
-    head.and(definers.len() as u32).write_with(reply, to);
+    append::<64>(to, |head| {
+        let head = head.bytes([DONE, flags([*wrote, publishes, vote.is_some(), has_more])]);
+        let head = head.and(attempt).and(vote.unwrap_or_default()).and(partition).and(*step);
+        head.and(*micros).length(definers.len()).length(reply.len())
+    });
+    if !reply.is_empty() {
+        to.extend_from_slice(reply);
+    }
     put_definers(definers, to);
     if has_more {
         put_derived(&(report, offer), to);
     }
-    Some(())
 }
 
 #[inline(always)]

@@ -13,11 +13,13 @@ const DELETE: u8 = 2;
 const CLEAR: u8 = 3;
 const SWAP: u8 = 4;
 const CLOCK: u8 = 5;
-/// These four too are since cluster version 4.
+/// These too are since cluster version 4.
 const FILL: u8 = 6;
 const REFILL: u8 = 7;
 const FREE: u8 = 8;
 const COMMIT: u8 = 9;
+/// A `FILL` whose value goes on with the clock of its record.
+const DATED: u8 = 16;
 
 #[derive(Clone, Copy, Debug, Eq, PartialEq)]
 pub enum Change<'a> {
@@ -34,6 +36,8 @@ pub enum Change<'a> {
 pub enum SlotChange<'a> {
     /// Replaces all but the first `kept` bytes. A slot with nothing in it is free.
     Write { kept: usize, rest: &'a [u8] },
+    /// Fills it with these bytes, and then the eight of its record's clock.
+    Dated(&'a [u8]),
     /// Applies the rows that are staged in it, and frees it.
     Commit,
 }
@@ -109,11 +113,20 @@ impl Batch {
     }
 
     /// Fills a slot with puts and deletes that a later batch may commit, and with anything else.
+    #[inline]
     pub fn stage(&mut self, slot: Slot, staged: &[u8], rest: &[u8]) {
         self.push_slot(FILL, slot);
         varint::push(&mut self.0, varint::size(staged.len()) + staged.len() + rest.len());
         varint::push_field(&mut self.0, staged);
         self.0.extend_from_slice(rest);
+    }
+
+    /// Has the record's clock added to the value of the slot that `fill` fills, which spares logging it twice.
+    #[inline]
+    pub fn dated(&mut self, fill: impl FnOnce(&mut Batch)) {
+        let start = self.0.len();
+        fill(self);
+        assert_eq!(std::mem::replace(&mut self.0[start], DATED), FILL);
     }
 
     #[inline]
@@ -245,6 +258,7 @@ fn split_slot_change(tag: u8, bytes: &[u8]) -> Option<(SlotChange<'_>, &[u8])> {
         REFILL => varint::decode(bytes)?,
         FREE => return Some((SlotChange::Write { kept: 0, rest: &[] }, bytes)),
         COMMIT => return Some((SlotChange::Commit, bytes)),
+        DATED => return split_field(bytes).map(|(value, rest)| (SlotChange::Dated(value), rest)),
         _ => return None,
     };
     split_field(bytes).map(|(rest, bytes)| (SlotChange::Write { kept: kept as usize, rest }, bytes))

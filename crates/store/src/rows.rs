@@ -114,10 +114,11 @@ impl Rows {
     }
 
     pub fn apply(&mut self, batch: &[u8]) {
-        self.clock = self.clock.max(clock_of(batch));
+        let clock = clock_of(batch);
+        self.clock = self.clock.max(clock);
         for change in changes(batch) {
             match change {
-                Change::Slot(slot, change) => self.change_slot(slot, change, Trees::apply),
+                Change::Slot(slot, change) => self.change_slot(slot, change, clock, Trees::apply),
                 change => self.trees.apply(change),
             }
         }
@@ -151,7 +152,8 @@ impl Rows {
 
     /// Returns the range that it has added to `undo`.
     pub fn apply_with_undo(&mut self, batch: &[u8], undo: &mut Undo) -> Range<usize> {
-        self.clock = self.clock.max(clock_of(batch));
+        let clock = clock_of(batch);
+        self.clock = self.clock.max(clock);
         let start = undo.opposites.as_bytes().len();
         for change in changes(batch) {
             let Change::Slot(slot, change) = change else {
@@ -159,7 +161,9 @@ impl Rows {
                 continue;
             };
             undo.opposites.write_slot(slot, 0, [self.slot(slot).unwrap_or_default()]);
-            self.change_slot(slot, change, |trees, staged| trees.apply_with_undo(staged, undo));
+            self.change_slot(slot, change, clock, |trees, staged| {
+                trees.apply_with_undo(staged, undo)
+            });
         }
         start..undo.opposites.as_bytes().len()
     }
@@ -174,26 +178,28 @@ impl Rows {
                 Change::Clear(space) => {
                     self.set_tree(space, cleared.next().expect("a tree for each clear").clone());
                 }
-                Change::Slot(slot, change) => self.change_slot(slot, change, Trees::apply),
+                Change::Slot(slot, change) => self.change_slot(slot, change, None, Trees::apply),
                 opposite => self.trees.apply(opposite),
             }
         }
     }
 
-    #[inline]
+    #[inline(always)]
     fn change_slot(
         &mut self,
         slot: Slot,
         change: SlotChange,
+        clock: Option<u64>,
         mut apply: impl FnMut(&mut Trees, Change),
     ) {
         let slots = &mut self.slots[slot.space()];
         match change {
-            SlotChange::Write { kept, rest } => slots.write(slot.index(), kept, rest),
+            SlotChange::Write { kept, rest } => slots.write(slot.index(), kept, rest, None),
+            SlotChange::Dated(value) => slots.write(slot.index(), 0, value, clock.or(Some(0))),
             SlotChange::Commit => {
                 let (staged, _) = split_staged(slots.get(slot.index()));
                 changes(staged).for_each(|change| apply(&mut self.trees, change));
-                slots.write(slot.index(), 0, &[]);
+                slots.write(slot.index(), 0, &[], None);
             }
         }
     }

@@ -69,26 +69,30 @@ impl Cell {
 
     /// A buffer of up to `slack` bytes stays, however little is in it.
     #[inline(always)]
-    fn write(&mut self, kept: usize, rest: &[u8], slack: usize) {
+    fn write(&mut self, kept: usize, rest: &[u8], date: Option<u64>, slack: usize) {
         let kept = kept.min(self.len);
-        let len = kept + rest.len();
+        let date = date.map(u64::to_le_bytes);
+        let len = kept + rest.len() + date.map_or(0, |it| it.len());
         if len == 0 {
             self.buffer.take_if(|buffer| buffer.len() > slack);
         } else if let Some(buffer) = self.buffer.as_mut().and_then(Arc::get_mut)
             && (len..=slack.max(2 * len)).contains(&buffer.len())
         {
-            buffer[kept..len].copy_from_slice(rest);
+            if let Some(date) = date {
+                buffer[len - date.len()..len].copy_from_slice(&date);
+            }
+            buffer[kept..kept + rest.len()].copy_from_slice(rest);
         } else {
-            self.replace_buffer(kept, rest);
+            self.replace_buffer(kept, rest, date);
         }
         self.len = len;
     }
 
     #[inline(never)]
-    fn replace_buffer(&mut self, kept: usize, rest: &[u8]) {
-        self.buffer = Some(match kept {
-            0 => Arc::from(rest),
-            _ => Arc::from([&self.value()[..kept], rest].concat()),
+    fn replace_buffer(&mut self, kept: usize, rest: &[u8], date: Option<[u8; 8]>) {
+        self.buffer = Some(match (kept, date) {
+            (0, None) => Arc::from(rest),
+            _ => Arc::from([&self.value()[..kept], rest, date.as_slice().as_flattened()].concat()),
         });
     }
 }
@@ -113,9 +117,9 @@ impl Slots {
         all.filter(|(_, value)| !value.is_empty())
     }
 
-    /// Replaces all but the first `kept` bytes of a value.
+    /// Replaces all but the first `kept` bytes of a value, by `rest` and then any `date`.
     #[inline]
-    pub fn write(&mut self, index: u32, kept: usize, rest: &[u8]) {
+    pub fn write(&mut self, index: u32, kept: usize, rest: &[u8], date: Option<u64>) {
         let number = index as usize / PAGE_CELLS;
         let page = match self.pages.get_mut(number).and_then(|it| Arc::get_mut(it.as_mut()?)) {
             Some(page) => page,
@@ -125,7 +129,7 @@ impl Slots {
         if cell.len > 0 {
             (page.filled, self.bytes) = (page.filled - 1, self.bytes - cell.len - SLOT_OVERHEAD);
         }
-        cell.write(kept, rest, if number == 0 { KEPT_BYTES } else { 0 });
+        cell.write(kept, rest, date, if number == 0 { KEPT_BYTES } else { 0 });
         if cell.len > 0 {
             (page.filled, self.bytes) = (page.filled + 1, self.bytes + cell.len + SLOT_OVERHEAD);
         } else if page.filled == 0 && number > 0 {

@@ -214,7 +214,12 @@ proptest! {
                     *value = [&[row.as_bytes().len() as u8], row.as_bytes(), &bytes].concat();
                     staged.insert((space, index), (vec![kept as u8 % 3], vec![number]));
                 }
-                (_, None) => {
+                (_, None) if kept % 4 == 1 && length > 0 => {
+batch = Batch::from(shardline_store::clock_header(number.into()).to_vec());
+batch.dated(|batch| batch.write_slot(slot, 0, [&bytes]));
+*value = [&bytes[..], &u64::from(number).to_le_bytes()].concat();
+}
+(_, None) => {
                     batch.write_slot(slot, kept, [&bytes]);
                     value.truncate(kept);
                     value.extend(bytes);

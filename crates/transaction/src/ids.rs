@@ -5,6 +5,7 @@ use std::fmt;
 use serde::{Deserialize, Serialize};
 use shardline_replication::Incarnation;
 use shardline_store::Space;
+use shardline_store::varint::Head;
 use smallvec::SmallVec;
 
 use crate::packed::Packed;
@@ -52,6 +53,16 @@ pub(crate) struct AttemptId {
 impl AttemptId {
     pub fn new(incarnation: Incarnation, number: u64) -> AttemptId {
         AttemptId { incarnation: incarnation.0, number }
+    }
+
+    pub fn incarnation(self) -> Incarnation {
+        Incarnation(self.incarnation)
+    }
+
+    /// As postcard would.
+    #[inline(always)]
+    pub fn put<const N: usize>(self, head: Head<N>) -> Head<N> {
+        head.bytes(self.incarnation.to_le_bytes()).number(self.number)
     }
 
     pub fn number(self) -> u64 {

@@ -34,11 +34,6 @@ struct Slot<T> {
 
 impl<T: Default> Slab<T> {
     #[inline]
-    pub fn len(&self) -> usize {
-        self.len
-    }
-
-    #[inline]
     pub fn is_empty(&self) -> bool {
         self.len == 0
     }
@@ -130,14 +125,6 @@ impl<T: Default> Slab<T> {
     pub fn values(&self) -> impl ExactSizeIterator<Item = &T> + Clone {
         self.places().map(|place| &self[place])
     }
-
-    /// In the order of their places.
-    pub fn values_mut(&mut self) -> impl Iterator<Item = &mut T> {
-        let used = &self.order[..self.len];
-        let slots = self.slots.iter_mut().zip(0..);
-        let slots = slots.filter(|(slot, place)| used.get(slot.rank as usize) == Some(place));
-        slots.take(used.len()).map(|(slot, _)| &mut slot.value)
-    }
 }
 
 impl<T> Index<Place> for Slab<T> {
@@ -182,10 +169,6 @@ mod tests {
                 }
                 if step % 100 == 99 {
                     assert!(BTreeSet::from_iter(slab.values()).into_iter().eq(map.keys()));
-                    assert_eq!(
-                        slab.values_mut().filter(|it| map.contains_key(it)).count(),
-                        map.len()
-                    );
                 }
             }
         }
@@ -201,6 +184,6 @@ mod tests {
         slab.occupy(0);
         slab.vacate(last);
         slab.trim();
-        assert_eq!((slab.len(), slab.slots.capacity()), (1, 1));
+        assert_eq!((slab.len, slab.slots.capacity()), (1, 1));
     }
 }

@@ -93,11 +93,16 @@ impl<K: Copy + Eq + Hash, V> Table<K, V> {
     where
         V: Default,
     {
+        self.get_or_insert_with(key, V::default)
+    }
+
+    #[inline(always)]
+    pub fn get_or_insert_with(&mut self, key: K, new: impl FnOnce() -> V) -> &mut V {
         let cell = match self.is_last(&key) {
             true => &mut self.cells[self.last.get()],
             false => self.claim(&key),
         };
-        &mut cell.get_or_insert_with(|| (key, V::default())).1
+        &mut cell.get_or_insert_with(|| (key, new())).1
     }
 
     /// A key's cell, which the caller must fill if it is empty.

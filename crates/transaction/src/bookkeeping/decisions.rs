@@ -1,19 +1,33 @@
-//! Logged decisions. A slot holds the attempt, and then its decision.
+//! Logged decisions. A slot holds the attempt, who decided, the participants, any writes, and the timestamp.
 
-use shardline_replication::{ClusterVersion, encode_into};
-use shardline_store::{Batch, Rows};
+use shardline_replication::{ClusterVersion, Incarnation, encode_into};
+use shardline_store::{Batch, Rows, varint};
 
-use super::{DECISION_SLOTS, SlotIndex};
+use super::{DECISION_SLOTS, Date, SlotIndex};
 use crate::coordinator::decision::Decision;
 use crate::ids::{AttemptId, DECISIONS};
 use crate::message::encode;
+use crate::snapshot::Stamp;
 
 const AS_WRITTEN: &str = "a decision is as it was written";
-const KEPT_BYTES: usize = 256;
+/// A shard's name differs from its incarnation only from this bit up.
+const SHARD_SHIFT: u32 = 16;
 
 pub(crate) struct StoredDecisions {
     index: SlotIndex<AttemptId>,
     buffer: Vec<u8>,
+}
+
+fn decode(value: &[u8]) -> Option<(AttemptId, Decision)> {
+    let (value, timestamp) = Date::split_off(value)?;
+    let ((attempt, node, awaited), writes): ((AttemptId, u64, _), _) =
+        postcard::take_from_bytes(value).ok()?;
+    let node = Incarnation(node.rotate_left(SHARD_SHIFT) ^ attempt.incarnation().0);
+    let mut decision = Decision::new(awaited, Stamp { node, timestamp });
+    if !writes.is_empty() {
+        decision.writes = postcard::from_bytes(writes).ok()?;
+    }
+    Some((attempt, decision))
 }
 
 impl StoredDecisions {
@@ -27,31 +41,86 @@ impl StoredDecisions {
 
     pub fn all(rows: &Rows) -> Vec<(AttemptId, Decision)> {
         let old = rows.tree(DECISIONS).range(&[], None);
-        let old = old.map(|(key, row)| Ok((AttemptId::from_key(key), postcard::from_bytes(row)?)));
-        let new = rows.slots(DECISION_SLOTS).map(|(_, value)| postcard::from_bytes(value));
-        old.chain(new).collect::<Result<_, _>>().expect(AS_WRITTEN)
+        let old =
+            old.map(|(key, row)| Some((AttemptId::from_key(key), postcard::from_bytes(row).ok()?)));
+        let new = rows.slots(DECISION_SLOTS).map(|(_, value)| decode(value));
+        old.chain(new).collect::<Option<_>>().expect(AS_WRITTEN)
     }
 
+    /// See [`Date`] for `is_records`.
     pub fn put(
         &mut self,
         batch: &mut Batch,
         version: ClusterVersion,
         attempt: AttemptId,
         decision: &Decision,
+        is_records: bool,
     ) {
         let Some(slot) = self.index.assign(attempt, version) else {
             return batch.put(DECISIONS, &attempt.key(), &encode(decision));
         };
-        encode_into(&(attempt, decision), &mut self.buffer);
-        batch.write_slot(slot, 0, [&self.buffer]);
-        self.buffer.clear();
-        self.buffer.shrink_to(KEPT_BYTES);
+        let Decision { awaited, stamp: Stamp { node, timestamp }, writes, .. } = decision;
+        let node = (node.0 ^ attempt.incarnation().0).rotate_right(SHARD_SHIFT);
+        let value = &mut self.buffer;
+        varint::append::<48>(value, |head| attempt.put(head).number(node).length(awaited.len()));
+        awaited.iter().for_each(|partition| varint::push(value, partition.index()));
+        if !writes.is_empty() {
+            encode_into(writes, value);
+        }
+        let date = Date { timestamp: *timestamp, is_records };
+        date.end(value, batch, |batch, value| batch.write_slot(slot, 0, [value]));
     }
 
     pub fn delete(&mut self, batch: &mut Batch, attempt: AttemptId) {
         match self.index.release(&attempt) {
             Some(slot) => batch.free_slot(slot),
             None => batch.delete(DECISIONS, &attempt.key()),
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use shardline_replication::PartitionId;
+    use shardline_store::clock_header;
+
+    use super::*;
+    use crate::feed::Timestamp;
+    use crate::message::{Bytes, FinalWrites};
+
+    #[test]
+    fn a_new_primary_finds_each_decision_as_it_was_made() {
+        let (mut dice, mut rows, mut open) =
+            (fastrand::Rng::with_seed(0), Rows::default(), Vec::new());
+        let mut stored = StoredDecisions::load(&rows);
+        for step in 0..1000 {
+            let (mut batch, clock) = (Batch::new(), dice.u64(..));
+            if !open.is_empty() && dice.u8(..3) == 0 {
+                let (attempt, _) = open.remove(dice.usize(..open.len()));
+                stored.delete(&mut batch, attempt);
+            } else {
+                let (attempt, is_records) =
+                    (AttemptId::new(Incarnation(dice.u64(..)), dice.u64(..)), dice.bool());
+                let timestamp = Timestamp(if is_records { clock } else { dice.u64(..) });
+                let stamp = Stamp { node: Incarnation(dice.u64(..)), timestamp };
+                let last = FinalWrites { writes: Bytes(vec![7; 9]), ..FinalWrites::default() };
+                let decision = match dice.bool() {
+                    true => Decision::replacing(vec![(PartitionId(300), last)], stamp),
+                    false => Decision::new((0..dice.u32(1..200)).map(PartitionId).collect(), stamp),
+                };
+                stored.put(&mut batch, ClusterVersion::RELEASE_0_4, attempt, &decision, is_records);
+                open.push((attempt, encode(&decision)));
+            }
+            rows.apply(&[&clock_header(clock), batch.as_bytes()].concat());
+            if step % 50 == 49 {
+                let mut found = Vec::from_iter(
+                    StoredDecisions::all(&rows).iter().map(|(id, it)| (*id, encode(it))),
+                );
+                found.sort();
+                open.sort();
+                assert_eq!(found, open);
+                stored = StoredDecisions::load(&rows);
+            }
         }
     }
 }

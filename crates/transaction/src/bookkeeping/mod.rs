@@ -4,41 +4,46 @@
 //! has which key, and it finds that out when its term begins. Earlier versions kept them in trees, and
 //! what they have left there is read, and deleted when it is finished or written again.
 
+mod branch_slot;
 pub(crate) mod decisions;
 pub(crate) mod prepared;
 pub(crate) mod replies;
 
-use std::cmp::Reverse;
-use std::collections::BinaryHeap;
 use std::hash::Hash;
 
-use rustc_hash::FxHashMap;
 use shardline_replication::ClusterVersion;
-use shardline_store::{Rows, Slot, SlotSpace};
+use shardline_store::{Batch, Rows, Slot, SlotSpace};
+
+use crate::feed::Timestamp;
+use crate::table::Table;
 
 const PREPARED_SLOTS: SlotSpace = SlotSpace(0);
 const DECISION_SLOTS: SlotSpace = SlotSpace(1);
 const REPLY_SLOTS: SlotSpace = SlotSpace(2);
+/// Of a buffer, from one use to the next.
+const KEPT_BYTES: usize = 2 << 10;
 
 /// Gives out the slots of one space. A freed slot is given out again at once, so the record that
 /// frees it must be appended before any that is built later.
 struct SlotIndex<K> {
     space: SlotSpace,
-    slots: FxHashMap<K, Slot>,
-    /// The lowest goes first, so that the pages of a burst are freed.
-    free: BinaryHeap<Reverse<u32>>,
-    end: u32,
+    slots: Table<K, Slot>,
+    /// A bit for each slot that is in use. The lowest is given first, so that the pages of a burst are freed.
+    used: Vec<u64>,
+    /// The words before this one are full.
+    first_open: usize,
 }
 
-impl<K: Eq + Hash> SlotIndex<K> {
+impl<K: Copy + Eq + Hash> SlotIndex<K> {
     fn load(space: SlotSpace, rows: &Rows, key_in: impl Fn(&[u8]) -> K) -> SlotIndex<K> {
-        let (mut slots, mut free, mut end) = (FxHashMap::default(), BinaryHeap::new(), 0);
+        let (mut slots, mut used) = (Table::default(), Vec::new());
         for (slot, value) in rows.slots(space) {
-            free.extend((end..slot.index()).map(Reverse));
+            let word = (slot.index() / u64::BITS) as usize;
+            used.resize(word + 1, 0);
+            used[word] |= 1 << (slot.index() % u64::BITS);
             slots.insert(key_in(value), slot);
-            end = slot.index() + 1;
         }
-        SlotIndex { space, slots, free, end }
+        SlotIndex { space, slots, used, first_open: 0 }
     }
 
     #[inline]
@@ -50,18 +55,60 @@ impl<K: Eq + Hash> SlotIndex<K> {
     /// even if this shard has yet to hear.
     #[inline]
     fn assign(&mut self, key: K, version: ClusterVersion) -> Option<Slot> {
-        let next = || {
-            let index = self.free.pop().map_or(self.end, |Reverse(index)| index);
-            Slot::new(self.space, index)
+        let is_allowed = version >= ClusterVersion::RELEASE_0_4 || !self.used.is_empty();
+        let lowest_free = || loop {
+            match self.used.get_mut(self.first_open) {
+                None => self.used.push(0),
+                Some(&mut u64::MAX) => self.first_open += 1,
+                Some(word) => {
+                    let bit = word.trailing_ones();
+                    *word |= 1 << bit;
+                    return Slot::new(self.space, self.first_open as u32 * u64::BITS + bit);
+                }
+            }
         };
-        let is_allowed = version >= ClusterVersion::RELEASE_0_4 || self.end > 0;
-        let slot = is_allowed.then(|| *self.slots.entry(key).or_insert_with(next))?;
-        self.end = self.end.max(slot.index() + 1);
-        Some(slot)
+        is_allowed.then(|| *self.slots.get_or_insert_with(key, lowest_free))
     }
 
     #[inline]
     fn release(&mut self, key: &K) -> Option<Slot> {
-        self.slots.remove(key).inspect(|slot| self.free.push(Reverse(slot.index())))
+        let slot = self.slots.remove(key)?;
+        let word = (slot.index() / u64::BITS) as usize;
+        self.used[word] &= !(1 << (slot.index() % u64::BITS));
+        self.first_open = self.first_open.min(word);
+        Some(slot)
+    }
+}
+
+/// The timestamp that ends the slot of a prepared branch or a decision.
+#[derive(Clone, Copy)]
+pub(crate) struct Date {
+    pub timestamp: Timestamp,
+    /// Whether it is the clock of the record that will fill the slot, and so need not be logged again.
+    pub is_records: bool,
+}
+
+impl From<Timestamp> for Date {
+    fn from(timestamp: Timestamp) -> Date {
+        Date { timestamp, is_records: false }
+    }
+}
+
+impl Date {
+    /// Has `fill` fill a slot with a value that ends with `bytes`, and then this.
+    #[inline(always)]
+    fn end(self, bytes: &mut Vec<u8>, batch: &mut Batch, fill: impl Fn(&mut Batch, &[u8])) {
+        if self.is_records {
+            batch.dated(|batch| fill(batch, bytes));
+        } else {
+            bytes.extend_from_slice(&self.timestamp.0.to_le_bytes());
+            fill(batch, bytes);
+        }
+        bytes.clear();
+        bytes.shrink_to(KEPT_BYTES);
+    }
+
+    fn split_off(value: &[u8]) -> Option<(&[u8], Timestamp)> {
+        value.split_last_chunk().map(|(rest, date)| (rest, Timestamp(u64::from_le_bytes(*date))))
     }
 }

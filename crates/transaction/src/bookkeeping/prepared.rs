@@ -1,26 +1,20 @@
-//! Logged prepared branches.
-//!
-//! A slot has the branch's whole rows *staged* in it, as a batch, so that its commit need only name the
-//! slot. Then come its attempt, whether the locks of those rows were left out, and the rest of it.
-//! If any that was left out is only `Update`, a bit for each row ends the slot and says which. Another
-//! branch may have prepared with `Exists` on that key, so it cannot come back as `Exclusive`.
+//! Logged prepared branches. `branch_slot` has the layout of a slot.
 
 use serde::{Deserialize, Serialize};
-use shardline_replication::{ClusterVersion, PartitionId, encode_into};
+use shardline_replication::{ClusterVersion, PartitionId};
 use shardline_store::{Batch, Rows, split_staged};
-use smallvec::SmallVec;
 
-use super::{PREPARED_SLOTS, SlotIndex};
-use crate::Claim;
+use super::branch_slot::{self, Lock};
+use super::{Date, KEPT_BYTES, PREPARED_SLOTS, SlotIndex};
+
 use crate::feed::Timestamp;
 use crate::ids::{Age, AttemptId, PREPARED};
-use crate::locks::{LockMode, Target};
+use crate::locks::Target;
 use crate::message::encode;
 use crate::participant::primary::HeldLock;
 use crate::participant::writes::Writes;
 
 const AS_WRITTEN: &str = "a prepared branch is as it was written";
-const KEPT_BYTES: usize = 2 << 10;
 
 /// A prepared branch, as it is logged.
 #[derive(Deserialize, Serialize)]
@@ -34,29 +28,27 @@ pub(crate) struct Prepared<W, T> {
 
 pub(crate) struct StoredBranches {
     index: SlotIndex<AttemptId>,
+    /// Whether any may be in the tree.
+    has_old: bool,
     // Only their buffers are kept.
     staged: Batch,
     rest: Vec<u8>,
 }
 
 fn decode(value: &[u8]) -> (AttemptId, Prepared<Writes, Target>) {
-    let (staged, rest) = split_staged(value);
-    let ((attempt, are_implied, mut prepared), updates): ((_, bool, Prepared<Writes, Target>), _) =
-        postcard::take_from_bytes(rest).expect(AS_WRITTEN);
-    for (at, key) in prepared.writes.restore_staged(staged).enumerate().filter(|_| are_implied) {
-        let is_update = updates.get(at / 8).is_some_and(|bits| bits >> (at % 8) & 1 == 1);
-        let mode = if is_update { LockMode::Update } else { LockMode::Exclusive };
-        prepared.locks.push((Target::Key(key.clone()), mode, Vec::new()));
-    }
-    (attempt, prepared)
+    branch_slot::decode(value).expect(AS_WRITTEN)
 }
 
 impl StoredBranches {
     pub fn load(rows: &Rows) -> StoredBranches {
-        let attempt_in =
-            |value: &[u8]| postcard::from_bytes(split_staged(value).1).expect(AS_WRITTEN);
+        let attempt_in = |value: &[u8]| branch_slot::attempt_in(value).expect(AS_WRITTEN);
         let index = SlotIndex::load(PREPARED_SLOTS, rows, attempt_in);
-        StoredBranches { index, staged: Batch::new(), rest: Vec::new() }
+        StoredBranches {
+            index,
+            has_old: !rows.tree(PREPARED).is_empty(),
+            staged: Batch::new(),
+            rest: Vec::new(),
+        }
     }
 
     pub fn all(rows: &Rows) -> impl Iterator<Item = (AttemptId, Prepared<Writes, Target>)> {
@@ -66,49 +58,27 @@ impl StoredBranches {
         old.chain(rows.slots(PREPARED_SLOTS).map(|(_, value)| decode(value)))
     }
 
-    /// Logs a branch, in place of anything that it has logged before. `head` is the first three fields
-    /// of a [`Prepared`].
+    /// Logs a branch, in place of anything that it has logged before.
     pub fn put<'a>(
         &mut self,
         batch: &mut Batch,
         (rows, version): (&Rows, ClusterVersion),
         attempt: AttemptId,
-        head: (PartitionId, Age, Timestamp),
+        (decider, age, floor): (PartitionId, Age, Date),
         writes: &Writes,
-        locks: impl Iterator<Item = (&'a Target, LockMode, &'a [Claim])>,
+        locks: impl Iterator<Item = Lock<'a>>,
     ) {
-        let (mut listed, mut implied) = (SmallVec::<[_; 4]>::new(), SmallVec::<[_; 4]>::new());
         let Some(slot) = self.index.assign(attempt, version) else {
-            let row = encode(&(head, writes, Vec::from_iter(locks)));
+            self.has_old = true;
+            let row = encode(&(decider, age, floor.timestamp, writes, Vec::from_iter(locks)));
             return batch.put(PREPARED, &attempt.key(), &row);
         };
-        locks.for_each(|lock| {
-            if let (Target::Key(key), LockMode::Update | LockMode::Exclusive, []) = lock
-                && let Some(at) = writes.staged_at(key)
-            {
-                implied.push((at, lock))
-            } else {
-                listed.push(lock)
-            }
+        branch_slot::encode((attempt, decider), writes, locks, &mut self.staged, &mut self.rest);
+        floor.end(&mut self.rest, batch, |batch, rest| {
+            batch.stage(slot, self.staged.as_bytes(), rest)
         });
-        // A row may instead be written under a range's lock, or a loan.
-        let are_implied = writes.stage_into(&mut self.staged) == implied.len();
-        if !are_implied {
-            listed.extend(implied.drain(..).map(|(_, lock)| lock));
-        }
-        encode_into(&(attempt, are_implied, head, writes.unstaged(), &listed[..]), &mut self.rest);
-        let is_update = |&(_, (_, mode, _)): &(usize, (_, LockMode, _))| mode == LockMode::Update;
-        if implied.iter().any(is_update) {
-            implied.sort_unstable_by_key(|&(at, _)| at);
-            self.rest.extend(implied.chunks(8).map(|eight| {
-                eight.iter().rfold(0, |bits, it| bits << 1 | u8::from(is_update(it)))
-            }));
-        }
-        batch.stage(slot, self.staged.as_bytes(), &self.rest);
         self.staged.clear(KEPT_BYTES);
-        self.rest.clear();
-        self.rest.shrink_to(KEPT_BYTES);
-        if rows.get(PREPARED, &attempt.key()).is_some() {
+        if self.has_old && rows.get(PREPARED, &attempt.key()).is_some() {
             batch.delete(PREPARED, &attempt.key());
         }
     }
@@ -130,7 +100,7 @@ impl StoredBranches {
         change(&mut logged);
         let Prepared { decider, age, floor, writes, locks } = logged;
         let locks = locks.iter().map(|(target, mode, claims)| (target, *mode, &claims[..]));
-        self.put(batch, (rows, version), attempt, (decider, age, floor), &writes, locks);
+        self.put(batch, (rows, version), attempt, (decider, age, floor.into()), &writes, locks);
     }
 
     /// Changes only the floor. Unlike `amend` it decodes no locks, of which a bulk load has many.
@@ -141,20 +111,14 @@ impl StoredBranches {
         attempt: AttemptId,
         floor: Timestamp,
     ) {
-        let raised = |before: &[u8], prepared: &[u8]| {
-            let ((decider, age, _), after): ((PartitionId, Age, Timestamp), _) =
-                postcard::take_from_bytes(prepared).expect(AS_WRITTEN);
-            [before, &encode(&(decider, age, floor)), after].concat()
-        };
         if let Some(slot) = self.index.get(&attempt) {
-            let (staged, rest) = split_staged(rows.slot(slot).expect("it has prepared"));
-            let (before, prepared) =
-                postcard::take_from_bytes::<(AttemptId, bool)>(rest).expect(AS_WRITTEN);
-            batch.stage(slot, staged, &raised(&encode(&before), prepared));
-        } else {
-            let row = rows.get(PREPARED, &attempt.key()).expect("it has prepared");
-            batch.put(PREPARED, &attempt.key(), &raised(&[], row));
+            let (kept, _) = rows.slot(slot).and_then(Date::split_off).expect("it has prepared");
+            return batch.write_slot(slot, kept.len(), [&floor.0.to_le_bytes()]);
         }
+        let row = rows.get(PREPARED, &attempt.key()).expect("it has prepared");
+        let ((decider, age, _), after): ((PartitionId, Age, Timestamp), _) =
+            postcard::take_from_bytes(row).expect(AS_WRITTEN);
+        batch.put(PREPARED, &attempt.key(), &[&encode(&(decider, age, floor)), after].concat());
     }
 
     pub fn delete(&mut self, batch: &mut Batch, attempt: AttemptId) {
@@ -188,6 +152,7 @@ mod tests {
 
     use super::*;
     use crate::ids::{Key, Row};
+    use crate::locks::LockMode;
     use crate::participant::writes::Change;
 
     const VERSIONS: [ClusterVersion; 2] =
@@ -211,7 +176,7 @@ mod tests {
     #[test]
     fn each_implied_lock_comes_back_in_its_own_mode() {
         let (attempt, mut rows) = (AttemptId::new(Incarnation(1), 2), Rows::default());
-        let head = (PartitionId(3), Age { micros: 4, tie: 5 }, Timestamp(6));
+        let head = (PartitionId(3), Age { micros: 4, tie: 5 }, Timestamp(6).into());
         let mut writes = Writes::default();
         (0..20).for_each(|it| writes.set(key(it), Change::Put(Row::from_slice(&[it]))));
         let mode = |it: u8| if it % 3 == 1 { LockMode::Update } else { LockMode::Exclusive };
@@ -226,12 +191,12 @@ mod tests {
     #[test]
     fn a_branch_of_either_version_is_found_with_its_locks_and_commits() {
         let attempt = AttemptId::new(Incarnation(1), 2);
-        let head = (PartitionId(3), Age { micros: 4, tie: 5 }, Timestamp(6));
+        let head = (PartitionId(3), Age { micros: 4, tie: 5 }, Timestamp(6).into());
         let mut writes = Writes::default();
         writes.set(key(1), Change::Put(Row::from_slice(&[7; 100])));
         writes.set(key(2), Change::Delete);
         let by_key = [Target::Key(key(1)), Target::Key(key(2))];
-        let by_range = [Target::range(key(2), key(3)), Target::Key(key(1))];
+        let by_range = [Target::Key(key(1)), Target::range(key(2), key(3))];
         for targets in [by_key, by_range] {
             for [first, second] in [[0, 0], [0, 1], [1, 1]].map(|it| it.map(|it| VERSIONS[it])) {
                 let mut rows = Rows::default();

@@ -242,11 +242,14 @@ impl Txn {
         let (mut batch, spans) = (primary.new_record(), !prepared.is_empty());
         primary.record_reply(&state.replication, &mut batch, request, reply);
         if spans {
-            primary.decisions.record_into(
+            let date = primary.date_in_next_record(&state.replication, stamp.timestamp);
+            let decision = Decision::new(prepared, stamp);
+            primary.decisions.record(
                 &state.replication,
                 &mut batch,
                 self.attempt,
-                Decision::new(prepared, stamp),
+                decision,
+                date.is_records,
             );
         }
         let barrier = match prepares_too {

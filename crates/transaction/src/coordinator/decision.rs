@@ -34,10 +34,10 @@ pub(crate) struct Decisions {
 #[derive(Deserialize, Serialize)]
 pub(crate) struct Decision {
     /// Who has yet to acknowledge it. In order, since there may be thousands.
-    awaited: Vec<PartitionId>,
-    stamp: Stamp,
+    pub awaited: Vec<PartitionId>,
+    pub stamp: Stamp,
     /// If a last agent made it, or it is a share's.
-    writes: Vec<(PartitionId, FinalWrites)>,
+    pub writes: Vec<(PartitionId, FinalWrites)>,
     /// None until it has been announced.
     #[serde(skip)]
     repeat_at: Option<Time>,
@@ -79,7 +79,20 @@ impl Decisions {
         attempt: AttemptId,
         decision: Decision,
     ) {
-        self.stored.put(batch, replication.version(), attempt, &decision);
+        self.record(replication, batch, attempt, decision, false);
+    }
+
+    /// See [`crate::bookkeeping::Date`] for `is_records`.
+    #[inline]
+    pub fn record(
+        &mut self,
+        replication: &Replication,
+        batch: &mut Batch,
+        attempt: AttemptId,
+        decision: Decision,
+        is_records: bool,
+    ) {
+        self.stored.put(batch, replication.version(), attempt, &decision, is_records);
         let earlier = self.open.insert(attempt, decision);
         assert!(earlier.is_none(), "an attempt is decided once");
     }
@@ -88,8 +101,11 @@ impl Decisions {
         self.open.contains_key(&attempt)
     }
 
+    #[inline]
     pub fn forget_into(&mut self, batch: &mut Batch) {
-        self.finished.drain(..).for_each(|attempt| self.stored.delete(batch, attempt));
+        while let Some(attempt) = self.finished.pop() {
+            self.stored.delete(batch, attempt);
+        }
     }
 }
 

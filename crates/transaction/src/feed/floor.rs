@@ -37,8 +37,8 @@ impl Floor {
     }
 
     /// An earlier floor stays.
-    pub fn hold_at(&mut self, clock: Timestamp) {
-        self.below.get_or_insert(clock);
+    pub fn hold_at(&mut self, clock: Timestamp) -> Timestamp {
+        *self.below.get_or_insert(clock)
     }
 
     pub(super) fn ask_oracle(&mut self, clock: Timestamp) {

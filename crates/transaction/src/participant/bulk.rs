@@ -230,7 +230,7 @@ impl Primary {
         let mut granted = self.locks.release_among(attempt, exclusion);
         granted
             .extend(self.locks.release_keys(attempt, &[Key::catalog_name(), Key::schema_commit()]));
-        self.record_prepared(replication, attempt, &mut batch);
+        self.record_prepared(replication, attempt, &mut batch, false);
         self.clock.observe(stamp.timestamp);
         self.append(replication, batch, true);
         self.key_times.write(&Key::catalog_name(), self.tip);

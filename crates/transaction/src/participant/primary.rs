@@ -14,7 +14,7 @@ use std::rc::Weak;
 use std::task::Waker;
 
 use shardline_replication::{
-    Address, Barrier, ByPartition, EpochNumber, Lsn, PartitionId, Replication, Time,
+    Address, Barrier, ByPartition, ClusterVersion, EpochNumber, Lsn, PartitionId, Replication, Time,
 };
 use shardline_store::{Batch, Rows, Space};
 
@@ -24,6 +24,7 @@ use super::key_times::KeyTimes;
 use super::step::Step;
 use super::switchover::WaitingMove;
 use super::waiting::Waiting;
+use crate::bookkeeping::Date;
 use crate::bookkeeping::prepared::{Prepared, StoredBranches};
 use crate::catalog::Pointer;
 use crate::catalog::alterations::Alterations;
@@ -76,6 +77,8 @@ pub(crate) struct Primary {
     spare_branches: Pool<Branch>,
     pub prepared: StoredBranches,
     spare_record: Batch,
+    /// The clock that the next record must have, if a slot in it relies on that.
+    record_clock: Option<Timestamp>,
     pub decisions: Decisions,
     pub slots: Slots,
     pub counters: Counters,
@@ -151,6 +154,7 @@ impl Primary {
             spare_branches: Pool::default(),
             prepared: StoredBranches::load(rows),
             spare_record: Batch::new(),
+            record_clock: None,
             decisions: Decisions::new(rows),
             slots: Slots::new(rows),
             counters: Counters::default(),
@@ -225,7 +229,22 @@ impl Primary {
         std::mem::take(&mut self.spare_record)
     }
 
+    /// For a slot in a record that is appended before the clock moves.
+    #[inline]
+    pub fn date_in_next_record(&mut self, node: &Replication, timestamp: Timestamp) -> Date {
+        let is_records =
+            timestamp == self.clock.get() && node.version() >= ClusterVersion::RELEASE_0_4;
+        if is_records {
+            self.record_clock = Some(timestamp);
+        }
+        Date { timestamp, is_records }
+    }
+
     pub fn append(&mut self, node: &mut Replication, mut batch: Batch, awaited: bool) -> Barrier {
+        assert!(
+            self.record_clock.take().is_none_or(|it| it == self.clock.get()),
+            "a slot would get the wrong date"
+        );
         self.decisions.forget_into(&mut batch);
         let has_ceiling = self.raise_ceiling(node.version(), &mut batch);
         if let Some(tail) = self.tail.upgrade() {
@@ -290,27 +309,32 @@ impl Primary {
         mut batch: Batch,
     ) -> Barrier {
         let (clock, branch) = (self.clock.get(), self.branch(attempt));
-        branch.floor.hold_at(clock);
+        let floor = branch.floor.hold_at(clock);
         assert!(matches!(branch.state, BranchState::Active | BranchState::Prepared(_)));
         (branch.state, branch.since) = (BranchState::Prepared(decider), replication.now());
         if batch.is_empty() {
             batch = self.new_record();
         }
-        self.record_prepared(replication, attempt, &mut batch);
+        let is_records = self.date_in_next_record(replication, floor).is_records;
+        self.record_prepared(replication, attempt, &mut batch, is_records);
         self.append(replication, batch, true)
     }
 
+    /// See [`Date`] for `is_records`.
+    #[inline(always)]
     pub(super) fn record_prepared(
         &mut self,
         replication: &Replication,
         attempt: AttemptId,
         batch: &mut Batch,
+        is_records: bool,
     ) {
         let branch @ &Branch { age, ref writes, .. } = &*self.branches[&attempt];
         let (decider, floor) =
             branch.prepared_for().zip(branch.floor.get()).expect("it has prepared");
         let (stored, locks) =
             ((self.rows(replication), replication.version()), self.locks.locks_of(attempt));
+        let floor = Date { timestamp: floor, is_records };
         self.prepared.put(batch, stored, attempt, (decider, age, floor), writes, locks);
     }
 

@@ -480,6 +480,25 @@ impl Writes {
         self.position(key).filter(|&at| self.changes[at].staged().is_some())
     }
 
+    /// Whether its change to a key is just to add each of these claims' deltas to a column of its own.
+    /// False if that would take long to find out.
+    #[inline]
+    pub fn surely_adds_just(&self, key: &Key, claims: &[Claim]) -> bool {
+        let claimed = claims.iter().filter(|it| it.delta != 0).map(|it| (it.column, it.delta));
+        (self.changes.len() <= FEW || !self.index.is_empty())
+            && matches!(self.get(key), Some(Change::Add(deltas)) if deltas.iter().copied().eq(claimed))
+    }
+
+    /// How many keys it changes, if it does nothing else.
+    #[inline]
+    pub fn only_keys(&self) -> Option<usize> {
+        let is_plain = self.dropped.is_empty()
+            && self.shadowed.is_empty()
+            && self.slices == 0
+            && self.published.is_none();
+        is_plain.then(|| self.latest().count())
+    }
+
     /// All but those rows, in a form that decodes as `Writes`.
     pub fn unstaged(&self) -> impl Serialize {
         let mut changes = SmallVec::<[_; 4]>::new();

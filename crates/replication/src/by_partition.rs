@@ -5,27 +5,26 @@ use std::ops::Index;
 use crate::PartitionId;
 
 pub struct ByPartition<T> {
-    /// Boxed, since the values are large, and come and go.
-    all: Vec<(PartitionId, Box<T>)>,
-    /// Where each partition is among those. That is beyond them if it is absent.
-    places: Vec<u32>,
+    values: Vec<Option<Box<T>>>,
+    /// Those that have one, in order. A shard of a large cluster has few of them.
+    partitions: Vec<PartitionId>,
 }
 
 impl<T> Default for ByPartition<T> {
     fn default() -> Self {
-        ByPartition { all: Vec::new(), places: Vec::new() }
+        ByPartition { values: Vec::new(), partitions: Vec::new() }
     }
 }
 
 impl<T> ByPartition<T> {
     #[inline(always)]
     pub fn get(&self, partition: &PartitionId) -> Option<&T> {
-        self.all.get(*self.places.get(partition.index())? as usize).map(|it| &*it.1)
+        self.values.get(partition.index())?.as_deref()
     }
 
     #[inline(always)]
     pub fn get_mut(&mut self, partition: &PartitionId) -> Option<&mut T> {
-        self.all.get_mut(*self.places.get(partition.index())? as usize).map(|it| &mut *it.1)
+        self.values.get_mut(partition.index())?.as_deref_mut()
     }
 
     #[inline(always)]
@@ -34,10 +33,11 @@ impl<T> ByPartition<T> {
     }
 
     pub fn insert(&mut self, partition: PartitionId, value: T) {
-        self.remove(&partition);
-        self.places.resize(self.places.len().max(partition.index() + 1), u32::MAX);
-        self.places[partition.index()] = self.all.len() as u32;
-        self.all.push((partition, Box::new(value)));
+        self.values.resize_with(self.values.len().max(partition.index() + 1), || None);
+        self.values[partition.index()] = Some(Box::new(value));
+        if let Err(rank) = self.partitions.binary_search(&partition) {
+            self.partitions.insert(rank, partition);
+        }
     }
 
     pub fn get_or_insert_with(
@@ -52,48 +52,47 @@ impl<T> ByPartition<T> {
     }
 
     pub fn remove(&mut self, partition: &PartitionId) -> Option<T> {
-        self.get(partition)?;
-        let (place, last) = (self.places[partition.index()], self.all.last()?.0);
-        self.places[last.index()] = place;
-        self.places[partition.index()] = u32::MAX;
-        Some(*self.all.swap_remove(place as usize).1)
+        self.partitions.remove(self.partitions.binary_search(partition).ok()?);
+        self.values[partition.index()].take().map(|it| *it)
     }
 
     pub fn retain(&mut self, mut keep: impl FnMut(&PartitionId, &mut T) -> bool) {
-        for place in (0..self.all.len()).rev() {
-            let (partition, ref mut value) = self.all[place];
-            if !keep(&partition, value) {
-                self.remove(&partition);
-            }
-        }
+        self.partitions.retain(|partition| {
+            let value = &mut self.values[partition.index()];
+            value.take_if(|it| !keep(partition, it)).is_none()
+        });
     }
 
     pub fn len(&self) -> usize {
-        self.all.len()
+        self.partitions.len()
     }
 
     pub fn is_empty(&self) -> bool {
-        self.all.is_empty()
+        self.partitions.is_empty()
     }
 
     pub fn iter(&self) -> impl Iterator<Item = (&PartitionId, &T)> + Clone {
-        self.all.iter().map(|(partition, it)| (partition, &**it))
+        self.partitions.iter().map(|partition| (partition, &self[partition]))
     }
 
     pub fn iter_mut(&mut self) -> impl Iterator<Item = (PartitionId, &mut T)> {
-        self.all.iter_mut().map(|(partition, it)| (*partition, &mut **it))
+        let (mut rest, mut passed) = (self.values.iter_mut(), 0);
+        self.partitions.iter().filter_map(move |&partition| {
+            let skipped = partition.index() - std::mem::replace(&mut passed, partition.index() + 1);
+            Some((partition, rest.nth(skipped)?.as_deref_mut()?))
+        })
     }
 
     pub fn keys(&self) -> impl Iterator<Item = &PartitionId> + Clone {
-        self.all.iter().map(|it| &it.0)
+        self.partitions.iter()
     }
 
     pub fn values(&self) -> impl ExactSizeIterator<Item = &T> + Clone {
-        self.all.iter().map(|it| &*it.1)
+        self.partitions.iter().map(|partition| &self[partition])
     }
 
     pub fn values_mut(&mut self) -> impl Iterator<Item = &mut T> {
-        self.all.iter_mut().map(|it| &mut *it.1)
+        self.iter_mut().map(|(_, it)| it)
     }
 }
 

@@ -75,6 +75,7 @@ impl PartitionId {
     /// Holds the catalog besides its share of the rows, and its primary runs the balancer.
     pub const SYSTEM: PartitionId = PartitionId(0);
 
+    #[inline]
     pub fn index(self) -> usize {
         self.0 as usize
     }
@@ -84,6 +85,7 @@ impl ShardId {
     /// Gets whatever is for the node as a whole.
     pub const FIRST: ShardId = ShardId(0);
 
+    #[inline]
     pub fn index(self) -> usize {
         self.0.into()
     }

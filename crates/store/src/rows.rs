@@ -57,7 +57,9 @@ impl Undo {
     /// Frees the spaces that were cleared by batches which will never be taken back.
     #[inline]
     pub fn forget_trees_before(&mut self, end: usize) {
-        self.cleared.retain(|(at, _)| *at >= end);
+        if !self.cleared.is_empty() {
+            self.cleared.retain(|(at, _)| *at >= end);
+        }
     }
 }
 

@@ -24,3 +24,9 @@ impl<T> Pool<T> {
         }
     }
 }
+
+/// Allocates first and then builds the value in its place, where `Box::new` would copy it there.
+#[inline(always)]
+pub(crate) fn boxed<T>(make: impl FnOnce() -> T) -> Box<T> {
+    Box::write(Box::new_uninit(), make())
+}

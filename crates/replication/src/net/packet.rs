@@ -137,11 +137,16 @@ pub(crate) fn split(
 #[inline]
 pub fn frames(packet: &[u8]) -> impl Iterator<Item = Result<Frame<'_>, Malformed>> {
     let (header, rest) = packet.split_first_chunk().unwrap_or((&[0; HEADER_BYTES], packet));
-    Frames { header, rest, is_first: true }
+    let word = |at: usize| u64::from_le_bytes(header.as_chunks().0[at]);
+    let version = ClusterVersion(u16::from_le_bytes([header[16], header[17]]));
+    let cluster = Some(ClusterId(word(0))).filter(|id| id.0 != 0);
+    Frames { cluster, sent: LogicalTime(word(1)), version, rest, is_first: true }
 }
 
 struct Frames<'a> {
-    header: &'a [u8; HEADER_BYTES],
+    cluster: Option<ClusterId>,
+    sent: LogicalTime,
+    version: ClusterVersion,
     rest: &'a [u8],
     is_first: bool,
 }
@@ -167,12 +172,12 @@ impl<'a> Frames<'a> {
             3 => Kind::Aggregated,
             _ => return None,
         };
-        let (&[cluster, sent], &[low, high]) = self.header.as_chunks() else { return None };
+
         self.rest = rest;
         Some(Frame {
-            cluster: Some(ClusterId(u64::from_le_bytes(cluster))).filter(|id| id.0 != 0),
-            sent: LogicalTime(u64::from_le_bytes(sent)),
-            version: ClusterVersion(u16::from_le_bytes([low, high])),
+            cluster: self.cluster,
+            sent: self.sent,
+            version: self.version,
             is_first: std::mem::take(&mut self.is_first),
             kind,
             addressing,

@@ -56,7 +56,14 @@ impl Replication {
 
     #[inline]
     pub fn primary_of(&self, partition: PartitionId) -> Destination {
-        Destination::partition_on(self.route(partition).primary.node, partition)
+        Destination::partition_on(self.primary_peer(partition).node, partition)
+    }
+
+    /// That of [`Replication::route`], without copying the rest.
+    #[inline]
+    pub fn primary_peer(&self, partition: PartitionId) -> Peer {
+        let known = self.local.routes.get(partition.index());
+        known.map_or_else(|| self.route(partition).primary, |epoch| epoch.primary)
     }
 
     /// Whether a message would come straight back to this shard.

@@ -439,7 +439,11 @@ impl Replica {
         if both.epoch == leader.epoch.number && both > leader.durable {
             leader.durable = both;
             cx.events.push_back(Event::Advanced(self.partition));
+        } else if from == cx.me && !begins && leader.switchover.is_none() {
+            // The backup has yet to acknowledge it, and the rest is done then.
+            return;
         }
+
         if leader.is_fully_replicated() {
             history.advance_commit_point(leader.durable.lsn);
             let retaining = cx.now < leader.retain_until

@@ -69,13 +69,11 @@ fn add_definers(to: &mut Definers, more: &[Space]) {
     }
 }
 
-/// Returns whether any is new.
-fn add_all(to: &mut Definers, more: impl ExactSizeIterator<Item = Space> + Clone) -> bool {
+/// Returns whether any is new. One that `more` repeats may be kept twice, which does no harm.
+#[inline]
+fn add_all(to: &mut Definers, more: impl ExactSizeIterator<Item = Space>) -> bool {
     let known = to.len();
-    if known == 0
-        && more.len() <= to.inline_size()
-        && more.clone().is_sorted_by(|one, next| one < next)
-    {
+    if known == 0 && more.len() <= to.inline_size() {
         *to = few_definers(more);
     } else {
         for definer in more {

@@ -44,6 +44,12 @@ pub(super) fn covering(space: Space, spans: &[Span]) -> Vec<Target> {
 }
 
 impl Primary {
+    /// Whether it goes by this catalog, with no change of the schema under way.
+    #[inline]
+    pub fn is_settled_on(&self, version: CatalogVersion) -> bool {
+        self.catalog.version == version && self.locks.schema_changer().is_none()
+    }
+
     /// The change of the schema that may have its place in the serial order already. That takes this
     /// partition's vote or, if it is the coordinator, a request to the timestamp oracle.
     fn schema_change_in_doubt(&self) -> Option<(AttemptId, &Branch)> {
@@ -250,27 +256,6 @@ impl Txn {
             }
         }
         Err(Abort::Lost(PartitionId::SYSTEM))
-    }
-
-    /// At a participant: notes what some work was planned for. Returns whether that is the catalog that
-    /// it has, and its partition too, with no change under way. If not, `adopt_catalog` must follow.
-    #[inline]
-    pub(crate) fn plan_for(&self, versions: &mut Versions) -> Result<bool, Abort> {
-        self.with_branch(|branch| {
-            branch.plan.sequence = versions.base.sequence;
-            std::mem::swap(&mut branch.plan.definers, &mut versions.definers);
-        })?;
-        Ok(versions.draft.is_none()
-            && versions.base == self.catalog.version
-            && self.has_settled_catalog())
-    }
-
-    #[inline]
-    fn has_settled_catalog(&self) -> bool {
-        let is_settled = |it: &Primary| {
-            it.catalog.version == self.catalog.version && it.locks.schema_changer().is_none()
-        };
-        matches!(self.with_primary(|primary, _| is_settled(primary)), Ok(true))
     }
 
     /// Takes up the catalog that some work was planned for.

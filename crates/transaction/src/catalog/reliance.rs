@@ -114,6 +114,17 @@ pub(crate) struct PlannedFor {
 }
 
 impl PlannedFor {
+    #[inline]
+    pub fn set_catalog(&mut self, version: CatalogVersion) {
+        self.sequence = version.sequence;
+    }
+
+    /// In place of those of the branch's last step.
+    #[inline]
+    pub fn take_definers(&mut self, definers: &mut Definers) {
+        std::mem::swap(&mut self.definers, definers);
+    }
+
     pub fn sequence(&self) -> u64 {
         self.sequence
     }

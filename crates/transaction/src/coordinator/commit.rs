@@ -30,6 +30,17 @@ pub(crate) struct Decided {
     pub recorded: bool,
 }
 
+/// What settles the way in which an attempt ends.
+#[derive(Clone, Copy)]
+struct Outline {
+    is_snapshot: bool,
+    changes_catalog: bool,
+    has_ops_here: bool,
+    is_speculative: bool,
+    may_write: bool,
+    has_others: bool,
+}
+
 pub(crate) type Ending = (Result<Vec<u8>, Failure>, Decided);
 
 impl Txn {
@@ -40,10 +51,8 @@ impl Txn {
         job: &[u8],
         request: RequestId,
     ) -> Result<Ending, Abort> {
-        let (is_snapshot, changes_catalog, has_ops_here) = self.with_attempt(|attempt, _| {
-            attempt.participants.are_ending = true;
-            (attempt.is_snapshot(), attempt.catalog.is_changed(), attempt.deferred.has_ops_here())
-        })?;
+        let mut outline = self.outline()?;
+        let Outline { is_snapshot, changes_catalog, has_ops_here, .. } = outline;
         if is_snapshot && changes_catalog {
             return Err(Abort::Mispredicted);
         } else if is_snapshot {
@@ -59,19 +68,9 @@ impl Txn {
         }
         if result.is_ok() && (has_ops_here || changes_catalog) {
             Box::pin(self.run_deferred_here()).await?;
+            outline = self.outline()?;
         }
-        let (is_speculative, may_write, has_others) = self.with_context(|attempt, own, _| {
-            let may_write = |it: &Participant| it.wrote || it.is_awaited() || !it.unsent.is_empty();
-            // The participants of an interactive transaction have yet to tell this node.
-            let may_write = !own.writes.is_empty()
-                || attempt.tries.is_none()
-                || attempt.participants.values().any(may_write);
-            (
-                attempt.has_speculated() || own.is_speculative(),
-                may_write,
-                !attempt.participants.is_empty(),
-            )
-        })?;
+        let Outline { is_speculative, may_write, has_others, .. } = outline;
         if is_speculative && changes_catalog {
             return Err(Abort::Diverged);
         }
@@ -102,6 +101,25 @@ impl Txn {
             Ok(_) | Err(_) => self.release().await?,
         };
         Ok((result.map_err(Failure::Error), decided))
+    }
+
+    #[inline(always)]
+    fn outline(&self) -> Result<Outline, Abort> {
+        self.with_context(|attempt, own, _| {
+            attempt.participants.are_ending = true;
+            let may_write = |it: &Participant| it.wrote || it.is_awaited() || !it.unsent.is_empty();
+            Outline {
+                is_snapshot: attempt.is_snapshot(),
+                changes_catalog: attempt.catalog.is_changed(),
+                has_ops_here: attempt.deferred.has_ops_here(),
+                is_speculative: attempt.has_speculated() || own.is_speculative(),
+                // The participants of an interactive transaction have yet to tell this node.
+                may_write: !own.writes.is_empty()
+                    || attempt.tries.is_none()
+                    || attempt.participants.values().any(may_write),
+                has_others: !attempt.participants.is_empty(),
+            }
+        })
     }
 
     fn use_shares(&self) -> bool {

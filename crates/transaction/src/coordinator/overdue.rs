@@ -137,13 +137,13 @@ impl Participant {
             Some(holder) => work.step == 0 && !node.has_address_of(holder.peer.node),
             None => {
                 work.step == 0 && node.is_primary_unreachable(partition)
-                    || !node.has_address_of(node.route(partition).primary.node)
+                    || !node.has_address_of(node.primary_peer(partition).node)
             }
         };
         if is_in_vain {
             self.hold(work, node.now());
         } else {
-            (self.sent_to, self.questions) = (Some(node.route(partition).primary), 0);
+            (self.sent_to, self.questions) = (Some(node.primary_peer(partition)), 0);
             let to = self.snapshot_at.map_or(node.primary_of(partition), Destination::from);
             wire::send_work(node, to, partition, work);
         }

@@ -25,6 +25,7 @@ use crate::message::{
     Body, Bytes, Handoff, HotRows, Message, Request, RequestId, ToGateway, encode,
 };
 use crate::participant::primary::{Primary, Then};
+use crate::pool::boxed;
 use crate::state::{Shared, State};
 use crate::timeouts::{GIVE_UP, TICK};
 use crate::{Abort, Failure, Halt, Task, Txn, wire};
@@ -177,7 +178,7 @@ impl Answer {
 
 impl RequestContext {
     /// Runs `act`, unless the term is over or the gateway has moved on.
-    #[inline]
+    #[inline(always)]
     fn with_primary<T>(&self, act: impl FnOnce(&mut Primary, &mut Replication) -> T) -> Option<T> {
         let state = &mut *self.shared.state();
         let primary = state.primaries.get_mut(&self.here).filter(|it| it.term == self.term)?;
@@ -189,11 +190,11 @@ impl RequestContext {
     #[inline]
     pub fn start(self, body: Body) -> Task<()> {
         match body {
-            Body::Run(job) if self.first_epoch.is_none() => Box::pin(async move {
+            Body::Run(job) if self.first_epoch.is_none() => Box::into_pin(boxed(|| async move {
                 if let Some(ending) = self.run_job(Job::Engine(&job.0)).await {
                     self.answer(ending);
                 }
-            }),
+            })),
             body => self.start_any(body),
         }
     }
@@ -298,6 +299,7 @@ impl RequestContext {
     }
 
     /// Ties an attempt to the request, unless that has been canceled. Returns whether it has.
+    #[inline]
     fn adopt(&self, attempt: AttemptId) -> Option<bool> {
         self.with_primary(|primary, _| {
             let running = primary.slots.latest(self.place, self.id)?.running.as_mut()?;
@@ -326,23 +328,39 @@ impl RequestContext {
         }
     }
 
-    /// Begins an attempt, and its branch here.
-    fn open(&self, id: AttemptId, retries: &Retries) -> Result<Txn, Abort> {
+    /// Begins an attempt, and its branch here. Also returns whether it starts from the shard's catalog,
+    /// which it does only if that is surely its partition's and current.
+    #[inline(always)]
+    fn open(&self, id: AttemptId, job: Job, retries: &Retries) -> Result<(Txn, bool), Abort> {
         let (txn, policy) = (Txn::new(&self.shared, id, Some(self.here), true), retries.policy());
+        let (version, is_first) = (txn.catalog.version, retries.count == 0);
         let opened = self.with_primary(|primary, replication| {
-            (retries.count == 0 || replication.accepts_work(self.here))
-                .then(|| primary.open(id, self.age, replication.now()).policy = policy)
+            (is_first || replication.accepts_work(self.here)).then(|| {
+                let has_started = is_first
+                    && matches!(job, Job::Engine(_))
+                    && primary.is_settled_on(version)
+                    && primary.is_mapped(replication);
+                let branch = primary.open(id, self.age, replication.now());
+                branch.policy = policy;
+                if has_started {
+                    branch.plan.set_catalog(version);
+                }
+                has_started
+            })
         });
-        opened.flatten().ok_or(Abort::Lost(self.here))?;
+        let has_started = opened.flatten().ok_or(Abort::Lost(self.here))?;
         let state = &mut *self.shared.state();
         let mut attempt =
-            Box::new(Attempt::new(id, self.age, Some(self.here), txn.catalog.clone(), state.now()));
+            boxed(|| Attempt::new(id, self.age, Some(self.here), txn.catalog.clone(), state.now()));
         (attempt.tries, attempt.policy) = (Some(retries.count), policy);
         attempt.deferred.allow(retries.may_defer);
         attempt.snapshot.allow(retries.may_snapshot);
         attempt.participants.flow_control = (!retries.has_room).then(|| state.flow_control.clone());
+        if has_started {
+            attempt.schema.fix();
+        }
         state.attempts.insert(id, attempt);
-        Ok(txn)
+        Ok((txn, has_started))
     }
 
     async fn attempt(
@@ -351,7 +369,7 @@ impl RequestContext {
         job: Job<'_>,
         retries: &Retries,
     ) -> Result<Ending, Abort> {
-        let mut txn = self.open(id, retries)?;
+        let (mut txn, has_started) = self.open(id, job, retries)?;
         let result = match job {
             Job::Engine(job) => {
                 if let Some(locks) = &retries.schema_locks {
@@ -359,7 +377,10 @@ impl RequestContext {
                 }
                 match &retries.snapshot {
                     Some(scope) => Box::pin(txn.begin_snapshot(scope)).await?,
-                    None => txn.start_from_current_catalog(retries.has_been_stale()).await?,
+                    None if has_started => {}
+                    None => {
+                        Box::pin(txn.start_from_current_catalog(retries.has_been_stale())).await?
+                    }
                 }
                 let engine = self.shared.state().engine.clone();
                 engine.run(txn.clone(), job.to_vec()).await

@@ -83,7 +83,9 @@ impl Queue {
         }
         let mut exact =
             Envelope { column, reach: Some((0, 0)), floor: i128::MIN, ceiling: i128::MAX };
-        self.holders.iter().for_each(|holder| exact.widen(&holder.claims));
+        for holder in self.holders.iter() {
+            exact.widen(&holder.claims);
+        }
         let holds = exact.holds(value);
         self.envelopes.retain(|kept| kept.column != column);
         self.envelopes.extend(Some(exact).filter(|_| self.holders.count() > 1));

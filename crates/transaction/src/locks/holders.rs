@@ -146,11 +146,13 @@ impl Holders {
     /// Drops the holder, if there is just one.
     #[inline]
     pub fn remove_only(&mut self) -> bool {
-        let is_alone = self.lines().iter().all(|line| line.holders.is_empty());
-        if is_alone {
-            *self = Holders::default();
+        if self.others.is_some() {
+            self.others.take_if(|lines| lines.iter().all(|line| line.holders.is_empty()));
         }
-        is_alone
+        if self.others.is_none() {
+            self.first = None;
+        }
+        self.others.is_none()
     }
 
     /// Adds a holder or strengthens its lock. Returns whether it is new.

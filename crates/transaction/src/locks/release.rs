@@ -20,7 +20,9 @@ impl LockTable {
             self.remove_barriers(attempt, &mut hopeful);
         }
         if let Some(Holdings { held, .. }) = &self.owners.remove(&attempt) {
-            held.iter().rev().for_each(|held| self.unlock(attempt, held, &mut hopeful));
+            for held in held.iter().rev() {
+                self.unlock(attempt, held, &mut hopeful);
+            }
             if held.len() > MANY_LOCKS {
                 self.trim();
             }
@@ -146,7 +148,7 @@ impl LockTable {
         hopeful.extend(waiters.filter(|it| it.conflicts_with(request)).map(|it| it.owner));
     }
 
-    #[inline]
+    #[inline(always)]
     fn unlock(&mut self, attempt: AttemptId, held: &Held, hopeful: &mut Vec<Owner>) {
         if let Held::Key(spot) = *held
             && let queue = &mut self.keys[spot].queue

@@ -120,7 +120,8 @@ impl Branch {
         } = self;
         writes.clear();
         *state = BranchState::Active;
-        (*policy, *plan, *lock_weight, *seen, *floor, *inbox) = Default::default();
+        (*policy, *plan, *lock_weight, *seen, *floor) = Default::default();
+        inbox.clear();
         (*sender, *task, *wait, *waker, *row_locks, *rare) = Default::default();
     }
 

@@ -35,7 +35,7 @@ use crate::counter::owner::Counters;
 use crate::feed::Timestamp;
 use crate::feed::clock::Clock;
 use crate::feed::outbox::Outbox;
-use crate::ids::{Age, AttemptId, Key};
+use crate::ids::{Age, AttemptId, CATALOG_NAME, Key};
 use crate::last_agent::hot_keys::HotKeys;
 use crate::last_agent::loans::Borrowed;
 use crate::locks::{Grant, LockMode, LockTable, Owner, Target};
@@ -179,6 +179,7 @@ impl Primary {
     }
 
     /// Begins an attempt's branch.
+    #[inline(always)]
     pub fn open(&mut self, attempt: AttemptId, age: Age, now: Time) -> &mut Branch {
         let mut branch =
             self.spare_branches.take().unwrap_or_else(|| Box::new(Branch::new(age, now)));
@@ -278,7 +279,7 @@ impl Primary {
         self.waiting.len() > 0
     }
 
-    #[inline]
+    #[inline(always)]
     pub fn after(&mut self, barrier: Barrier, then: Then) {
         self.waiting.push(barrier, then);
     }
@@ -372,7 +373,11 @@ impl Primary {
         mut batch: Batch,
     ) -> Barrier {
         self.note_timestamp(attempt, stamp.timestamp);
-        let pins = self.show_pins_own_decision(attempt, stamp);
+        let pins = if self.pins.is_empty() {
+            Vec::new()
+        } else {
+            self.show_pins_own_decision(attempt, stamp)
+        };
         let branch = self.remove(replication, attempt, &mut batch).expect("a branch to commit");
         assert!(!branch.is_speculative(), "a prediction is never committed");
         let rows = self.rows(replication);
@@ -399,10 +404,12 @@ impl Primary {
         branch.writes.commit_into(&mut batch, rows, stamp, engine);
         // A participant's commit is certain whether or not this record survives.
         let barrier = self.append(replication, batch, !branch.is_prepared());
-        pins.into_iter().for_each(|pin| self.after(barrier, Then::Confirm(pin)));
+        if !pins.is_empty() {
+            pins.into_iter().for_each(|pin| self.after(barrier, Then::Confirm(pin)));
+        }
         for key in branch.writes.keys() {
             self.key_times.write(key, self.tip);
-            if *key == Key::catalog_name() {
+            if key.space() == CATALOG_NAME && *key == Key::catalog_name() {
                 let pointer = Pointer::stored_in(self.rows(replication));
                 self.follow_pointer(pointer, branch.alters());
             }
@@ -443,6 +450,7 @@ impl Primary {
     }
 
     /// Adds to the batch what ends its loans.
+    #[inline(always)]
     fn remove(
         &mut self,
         replication: &mut Replication,
@@ -452,15 +460,16 @@ impl Primary {
         self.unlock(attempt);
         let mut branch = self.branches.remove(&attempt)?;
         branch.wake();
-        if branch.may_be_decided() {
+        if !self.pins.is_empty() && branch.may_be_decided() {
             self.settle_pins(attempt);
         }
-        if branch.is_prepared() {
+        if !branch.lent().is_empty() && branch.is_prepared() {
             self.end_loans(replication, branch.lent(), batch);
         }
         Some(branch)
     }
 
+    #[inline(always)]
     pub fn unlock(&mut self, attempt: AttemptId) {
         self.mark_locks(attempt);
         let granted = self.locks.release(attempt);

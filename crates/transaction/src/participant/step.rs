@@ -14,7 +14,10 @@ use super::branch::{Branch, BranchState};
 use super::primary::Then;
 use crate::catalog::{Catalog, Definers};
 use crate::feed::width::FEW_EVENTS;
-use crate::message::{Bytes, Done, Finish, HotRows, Message, Op, Report, ToCoordinator, Work};
+use crate::message::{
+    Bytes, Done, Finish, HotRows, Message, Op, Report, ToCoordinator, Versions, Work,
+};
+use crate::pool::boxed;
 use crate::state::{Shared, State};
 use crate::{Abort, Halt, Task, Txn, wire};
 
@@ -42,7 +45,7 @@ pub(crate) struct Step {
 impl Step {
     #[inline(always)]
     pub fn new(work: Work, partition: PartitionId, sender: Address) -> Box<Step> {
-        Box::new(Step {
+        boxed(|| Step {
             is_for_agent: matches!(
                 (&work.ops[..], work.finish),
                 ([Op::Register], _) | ([], Finish::Nothing)
@@ -63,28 +66,23 @@ impl Step {
     }
 
     pub fn serve(mut self: Box<Step>, shared: Shared) -> Task<()> {
-        Box::pin(async move {
+        Box::into_pin(boxed(|| async move {
+            // A coordinator forgets no definer, so a vote need not repeat those that came with the work.
+            let is_vote =
+                matches!(self.work.finish, Finish::Prepare { .. } | Finish::PrepareWrites { .. });
+            let known = if is_vote { self.work.catalog.definers.len() } else { 0 };
+            let Some(is_settled) = self.begin(&mut shared.state()) else { return };
             let mut txn = Txn::new(&shared, self.work.attempt, Some(self.partition), false);
             txn.task = Some(self.task);
-            if txn.with_branch(|branch| branch.sender.is_some()) != Ok(true) {
-                return;
-            }
-            self.began = shared.state().now();
-            if let Finish::PrepareWrites { coordinator } = self.work.finish {
-                (self.work.finish, self.may_only_confirm) =
-                    (Finish::Prepare { coordinator, early: false }, true);
-            }
-            // A coordinator forgets no definer, so a vote need not repeat those that came with the work.
-            let is_vote = matches!(self.work.finish, Finish::Prepare { .. });
-            let known = if is_vote { self.work.catalog.definers.len() } else { 0 };
-            self.result = txn.run_ops(&mut self.work, self.sender).await;
+            self.result = txn.run_ops(&mut self.work, self.sender, is_settled).await;
             if matches!(self.work.finish, Finish::Confirm | Finish::Attest)
                 && !self.has_aborted()
                 && let Err(abort) = txn.wait_for_redefinition().await
             {
                 self.fail(abort);
             }
-            let finished = match self.choose_finish(&txn, known) {
+            let pace = self.choose_finish(&txn, known);
+            let finished = match pace {
                 Pace::AtOnce => txn.finish_at_once(self.work.finish),
                 Pace::InTurns => Box::pin(txn.finish_in_turns(self.work.finish)).await,
             };
@@ -98,7 +96,29 @@ impl Step {
                 true => Box::pin(self.answer_in_parts(&txn, barrier)).await,
                 false => shared.state().answer_step_after(barrier, self),
             }
-        })
+        }))
+    }
+
+    /// Notes what the work was planned for. Returns whether that is the shard's catalog and its partition's,
+    /// with no change under way; or None if the branch is no longer its own.
+    #[inline]
+    fn begin(&mut self, state: &mut State) -> Option<bool> {
+        let Versions { base, draft, .. } = self.work.catalog;
+        let branch = state.branch_of(self).filter(|branch| branch.sender.is_some())?;
+        branch.plan.set_catalog(base);
+        branch.plan.take_definers(&mut self.work.catalog.definers);
+        let is_snapshot = matches!(branch.state, BranchState::Snapshot(_));
+        self.began = state.now();
+        if let Finish::PrepareWrites { coordinator } = self.work.finish {
+            (self.work.finish, self.may_only_confirm) =
+                (Finish::Prepare { coordinator, early: false }, true);
+        }
+        let primary = state.primaries.get(&self.partition).filter(|_| !is_snapshot);
+        Some(
+            draft.is_none()
+                && base == state.catalogs.latest.version
+                && primary.is_some_and(|it| it.is_settled_on(base)),
+        )
     }
 
     fn has_aborted(&self) -> bool {
@@ -113,19 +133,27 @@ impl Step {
     /// definers are `known` to its coordinator.
     fn choose_finish(&mut self, txn: &Txn, known: usize) -> Pace {
         let (mut is_speculative, mut is_heavy) = (false, false);
-        _ = txn.with_branch(|it| {
+        let (state, attempt, mut are_bulky) = (txn.shared.state(), self.work.attempt, false);
+        let primary = state.primaries.get(&self.partition);
+        let live = primary.and_then(|it| it.branches.get(&attempt));
+        let branch =
+            live.map(Box::as_ref).or_else(|| state.cuts.branches.get(&(self.partition, attempt)));
+        if let Some(it) = branch.filter(|it| it.task == Some(self.task)) {
             if let Some(new @ [_, ..]) = it.plan.definers().get(known..) {
                 self.definers = Definers::from_slice(new);
             }
             (self.wrote, self.was_prepared) = (!it.writes.is_empty(), it.is_prepared());
             (is_speculative, is_heavy) = (it.is_speculative(), it.is_heavy());
-        });
-        if !self.has_aborted() && txn.is_redefined() {
-            self.fail(Abort::StaleCatalog);
+            if let Some(primary) = live.and(primary) {
+                are_bulky = it.writes.are_bulky(state.replication.config());
+                if !self.has_aborted() && primary.has_redefined_for(it) {
+                    self.fail(Abort::StaleCatalog);
+                }
+            }
         }
+        drop(state);
         let holds_nothing = || txn.with_primary(|it, _| it.locks.holds_nothing(txn.attempt));
-        let (asked, is_prepared, are_bulky) =
-            (self.work.finish, self.was_prepared, txn.is_bulky() == Ok(true));
+        let (asked, is_prepared) = (self.work.finish, self.was_prepared);
         self.is_bulky =
             matches!(asked, Finish::Prepare { early: true, .. }) && !is_speculative && are_bulky;
         self.work.finish = match asked {
@@ -172,6 +200,7 @@ enum Pace {
 }
 
 impl State {
+    #[inline]
     fn answer_step_after(&mut self, barrier: Option<Barrier>, mut step: Box<Step>) {
         match barrier.filter(|&it| !self.replication.has_passed(step.partition, it)) {
             Some(barrier) => {
@@ -228,7 +257,7 @@ impl State {
         self.send_answer(step, done, events, None);
     }
 
-    #[inline]
+    #[inline(always)]
     fn branch_of(&mut self, step: &Step) -> Option<&mut Branch> {
         self.branch(step.partition, step.work.attempt).filter(|it| it.task == Some(step.task))
     }
@@ -363,6 +392,7 @@ impl Txn {
     }
 
     /// Returns what the answer must wait for.
+    #[inline]
     fn finish_at_once(&self, finish: Finish) -> Result<Option<Barrier>, Abort> {
         match finish {
             Finish::Nothing => self.with_branch(|_| None),

@@ -10,7 +10,7 @@ use shardline_store::Batch;
 use smallvec::SmallVec;
 
 use super::branch::{Branch, BranchState};
-use super::primary::Then;
+use super::primary::{Primary, Then};
 use super::step::Step;
 
 use crate::counter::adders::Upgrade;
@@ -35,6 +35,13 @@ pub(crate) struct Inbox {
 impl Inbox {
     pub fn steps(&self) -> u32 {
         self.steps
+    }
+
+    pub(super) fn clear(&mut self) {
+        match self.queue.capacity() == 0 && !self.marks.spilled() {
+            true => (self.steps, self.marks) = Default::default(),
+            false => *self = Inbox::default(),
+        }
     }
 
     pub(super) fn take_next(&mut self) -> Option<Box<Step>> {
@@ -182,26 +189,32 @@ impl State {
     }
 }
 
+impl Primary {
+    #[inline]
+    pub(super) fn has_redefined_for(&self, Branch { plan, .. }: &Branch) -> bool {
+        self.has_redefined(plan.definers(), plan.sequence()) && !plan.definers().is_empty()
+    }
+}
+
 impl Txn {
     /// After a branch's work, since a job may come to rely on a definer only after it has read.
     pub(crate) fn is_redefined(&self) -> bool {
-        let is_redefined = self.with_primary(|primary, _| {
-            let branch = &primary.branches[&self.attempt];
-            !branch.plan.definers().is_empty()
-                && primary.has_redefined(branch.plan.definers(), branch.plan.sequence())
-        });
+        let is_redefined = self
+            .with_primary(|primary, _| primary.has_redefined_for(&primary.branches[&self.attempt]));
         is_redefined == Ok(true)
     }
 
+    /// `is_settled` says that the work was planned for the catalog that this handle and its partition have.
     pub(super) async fn run_ops(
         &mut self,
         work: &mut Work,
         sender: Address,
+        is_settled: bool,
     ) -> Result<Vec<u8>, Halt> {
         let is_job =
             |op: &Op| matches!(op, Op::Job(_) | Op::Assumed(_) | Op::InShare(_) | Op::Share(_));
         let mut reply = Ok(Vec::new());
-        if !self.plan_for(&mut work.catalog)? {
+        if !is_settled {
             let runs_jobs = work.ops.iter().any(is_job);
             if let Err(abort) = Box::pin(self.adopt_catalog(&work.catalog, runs_jobs, sender)).await
             {

@@ -247,24 +247,31 @@ impl Writes {
         self.set_by(CommandId::default(), key, change);
     }
 
-    #[inline]
+    #[inline(always)]
     pub fn set_by(&mut self, command: CommandId, key: Key, change: Change) {
         self.latest_command = self.latest_command.max(command);
-        if self.changes.len() >= FEW && self.index.is_empty() {
-            self.index = self.changes.iter().map(|written| written.key.clone()).zip(0..).collect();
-        }
+
         self.bytes += key.bytes().len();
         if let Change::Put(row) = &change {
             self.bytes += row.len();
         }
-        let replaces = self.position(&key).inspect(|&at| self.changes[at].is_replaced = true);
-        if !self.index.is_empty() {
-            self.index.insert(key.clone(), self.changes.len());
-        }
+        let replaces = if self.changes.is_empty() { None } else { self.replace(&key) };
         let written = Written { key, change, replaces, is_replaced: false, command };
         self.event_bytes += written.event_bytes();
         self.new_event_bytes += written.event_bytes();
         self.changes.push(written);
+    }
+
+    /// Before a key's next change is added. Returns where its last one is.
+    fn replace(&mut self, key: &Key) -> Option<usize> {
+        if self.changes.len() >= FEW && self.index.is_empty() {
+            self.index = self.changes.iter().map(|written| written.key.clone()).zip(0..).collect();
+        }
+        let replaces = match self.index.is_empty() {
+            true => self.position(key),
+            false => self.index.insert(key.clone(), self.changes.len()),
+        };
+        replaces.inspect(|&at| self.changes[at].is_replaced = true)
     }
 
     /// What it has added to a row's counters, unless it has replaced or deleted the row.

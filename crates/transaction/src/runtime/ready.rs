@@ -4,7 +4,7 @@
 //! which waits for all earlier stores. These are only a pair of numbers, and find their queue among
 //! the calling thread's. That is enough, since nothing that a task waits for leaves its thread.
 
-use std::cell::RefCell;
+use std::cell::{Cell, RefCell};
 use std::collections::VecDeque;
 use std::marker::PhantomData;
 use std::ptr;
@@ -14,6 +14,8 @@ use std::task::{RawWaker, RawWakerVTable, Waker};
 thread_local! {
     /// A simulator has many nodes on a thread.
     static QUEUES: RefCell<Vec<Option<VecDeque<usize>>>> = const { RefCell::new(Vec::new()) };
+/// No fewer than they have in all. It is far cheaper to read than they are.
+static READY: Cell<usize> = const { Cell::new(0) };
 }
 
 const TASK_BITS: u32 = 32;
@@ -33,6 +35,7 @@ fn wake(data: *const ()) {
     let data = data.addr() ^ thread_tag();
     debug_assert_eq!(data >> THREAD_SHIFT, 0, "a task was woken from another thread");
     let (queue, task) = (data >> TASK_BITS, data % (1 << TASK_BITS));
+    READY.set(READY.get() + 1);
     QUEUES.with_borrow_mut(|all| all.get_mut(queue)?.as_mut().map(|it| it.push_back(task)));
 }
 
@@ -60,7 +63,10 @@ impl ReadyQueue {
 
     #[inline]
     pub fn pop(&self) -> Option<usize> {
-        QUEUES.with_borrow_mut(|queues| queues[self.0].as_mut()?.pop_front())
+        let others = READY.get().checked_sub(1)?;
+        QUEUES
+            .with_borrow_mut(|queues| queues[self.0].as_mut()?.pop_front())
+            .inspect(|_| READY.set(others))
     }
 }
 

@@ -52,6 +52,7 @@ impl Tasks {
         self.slots[index].1.wake_by_ref();
     }
 
+    #[inline]
     fn place(&mut self, task: Task<()>) -> usize {
         let index = self.free.pop().unwrap_or_else(|| {
             self.slots.push((None, self.ready.waker(self.slots.len())));

@@ -18,6 +18,8 @@ use crate::{Abort, Claim, Mode, Row, Txn};
 #[derive(Clone)]
 pub struct RowHandle {
     key: Key,
+    /// What it was locked with.
+    mode: Mode,
     /// The row, if it is a snapshot's.
     pinned: Option<Box<Option<Row>>>,
 }
@@ -53,14 +55,14 @@ impl Txn {
     ) -> Result<Option<RowHandle>, Abort> {
         let target = Target::Key(Key::new(space, key));
         match (self.protect_if_free(&target, mode)?, target) {
-            (true, Target::Key(key)) => Ok(Some(RowHandle { key, pinned: None })),
+            (true, Target::Key(key)) => Ok(Some(RowHandle { key, mode, pinned: None })),
             _ => Ok(None),
         }
     }
 
     pub async fn lock_row(&self, space: Space, key: &[u8], mode: Mode) -> Result<RowHandle, Abort> {
         self.run_deferred_here().await?;
-        let mut row = RowHandle { key: Key::new(space, key), pinned: None };
+        let mut row = RowHandle { key: Key::new(space, key), mode, pinned: None };
         let target = Target::Key(row.key.clone());
         match self.pin(mode)? {
             Some(pin) => {
@@ -94,7 +96,6 @@ impl Txn {
     }
 
     /// The same without a wait. Returns whether it has.
-    #[inline]
     fn protect_if_free(&self, target: &Target, mut mode: Mode) -> Result<bool, Abort> {
         if self.has_deferred_here()? {
             Ok(false)
@@ -110,6 +111,7 @@ impl Txn {
         self.with_shadow(|it| it.holds(target, mode))?.then_some(()).ok_or(Abort::Diverged)
     }
 
+    #[inline(always)]
     fn try_protect(
         &self,
         target: &Target,
@@ -174,11 +176,11 @@ impl Txn {
 
     /// For a row that is locked exclusively.
     pub fn put_row(&self, row: &RowHandle, bytes: &[u8]) {
-        self.write(&row.key, Some(bytes));
+        self.write(&row.key, Some(bytes), Some(row.mode));
     }
 
     pub fn delete_row(&self, row: &RowHandle) {
-        self.write(&row.key, None);
+        self.write(&row.key, None, Some(row.mode));
     }
 
     /// See [`Txn::claim`].
@@ -186,7 +188,8 @@ impl Txn {
         self.claim_key(&row.key, claims)
     }
 
-    pub(super) fn write(&self, key: &Key, row: Option<&[u8]>) {
+    /// `held` is a mode in which the key is known to have been locked.
+    pub(super) fn write(&self, key: &Key, row: Option<&[u8]>, held: Option<Mode>) {
         let command = self.command();
         let change = || row.map_or(Change::Delete, |row| Change::Put(Row::from_slice(row)));
 
@@ -202,7 +205,9 @@ impl Txn {
             false => self.with_primary(|primary, node| {
                 // To tell an insert from an update takes a lookup, so only checked builds do.
                 let mode = needed(cfg!(debug_assertions).then(|| primary.rows(node)));
-                let is_locked = primary.locks.holds(self.attempt, key, mode.into());
+                let is_known = !cfg!(debug_assertions)
+                    && held.is_some_and(|it| it == mode || it == Mode::Exclusive);
+                let is_locked = is_known || primary.locks.holds(self.attempt, key, mode.into());
                 let branch = primary.branch(self.attempt);
                 (is_locked || branch.is_speculative())
                     .then(|| branch.writes.set_by(command, key.clone(), change()))

@@ -36,6 +36,8 @@ pub struct Txn {
     pub(crate) shared: Shared,
     pub(crate) attempt: AttemptId,
     here: Option<PartitionId>,
+    /// The partition of its real branch: in a last agent's run, the agent's. A block has none.
+    branch_at: PartitionId,
     /// Whether this is the attempt's own job, rather than a piece that was sent on.
     pub(crate) leads: bool,
     pub(crate) catalog: Rc<Catalog>,
@@ -49,6 +51,7 @@ pub struct Txn {
 }
 
 impl Txn {
+    #[inline]
     pub(crate) fn new(
         shared: &Shared,
         attempt: AttemptId,
@@ -57,7 +60,20 @@ impl Txn {
     ) -> Txn {
         let (catalog, shared) = (shared.state().catalogs.latest.clone(), shared.clone());
         let (task, rerun, command, lock_timeout, progress) = Default::default();
-        Txn { shared, attempt, here, leads, catalog, task, rerun, command, lock_timeout, progress }
+        let branch_at = here.unwrap_or(PartitionId(u32::MAX));
+        Txn {
+            shared,
+            attempt,
+            here,
+            branch_at,
+            leads,
+            catalog,
+            task,
+            rerun,
+            command,
+            lock_timeout,
+            progress,
+        }
     }
 
     /// Tells apart the attempts that a node's jobs belong to.
@@ -113,6 +129,7 @@ impl Txn {
     }
 
     /// A handle that can reach only this partition.
+    #[inline]
     pub(crate) fn piece(&self) -> Txn {
         let (command, lock_timeout) = Default::default();
         Txn { leads: false, catalog: self.catalog(), command, lock_timeout, ..self.clone() }
@@ -128,6 +145,7 @@ impl Txn {
         Txn { leads: true, ..self.clone() }
     }
 
+    #[inline]
     pub(crate) fn run_piece(&self, job: Vec<u8>) -> Task<Result<Vec<u8>, Halt>> {
         let engine = self.shared.state().engine.clone();
         engine.run(self.piece(), job)
@@ -147,20 +165,17 @@ impl Txn {
             return Ok(act(&mut rerun.attempt.borrow_mut(), &mut state.replication));
         }
         let attempt = state.attempts.get_mut(&self.attempt).ok_or(Abort::Canceled)?;
-        attempt.check_alive().map(|()| act(attempt, &mut state.replication))
-    }
-
-    /// The partition of its real branch: in a last agent's run, the agent's.
-    #[inline]
-    fn branch_partition(&self) -> PartitionId {
-        self.rerun.as_ref().map_or_else(|| self.partition(), |rerun| rerun.agent)
+        attempt.check_alive()?;
+        Ok(act(attempt, &mut state.replication))
     }
 
     /// Why the branch is gone.
     #[cold]
     fn loss(&self, state: &State) -> Abort {
         let aborted = state.attempts.get(&self.attempt).and_then(|it| it.check_alive().err());
-        aborted.unwrap_or(Abort::Lost(self.branch_partition()))
+        aborted.unwrap_or(Abort::Lost(
+            self.rerun.as_ref().map_or_else(|| self.partition(), |it| it.agent),
+        ))
     }
 
     /// Runs `act` if this attempt still has its branch.
@@ -193,9 +208,14 @@ impl Txn {
         let state = &mut *self.shared.state();
         let attempt = state.attempts.get_mut(&self.attempt).ok_or(Abort::Canceled)?;
         attempt.check_alive()?;
-        let primary =
-            self.primary_among(&mut state.primaries).ok_or(Abort::Lost(self.partition()))?;
-        Ok(act(attempt, primary.branch(self.attempt), &state.replication))
+        let branch = state
+            .primaries
+            .get_mut(&self.branch_at)
+            .and_then(|it| it.branches.get_mut(&self.attempt));
+        let branch = branch
+            .filter(|it| it.task == self.task)
+            .ok_or_else(|| Abort::Lost(self.partition()))?;
+        Ok(act(attempt, branch, &state.replication))
     }
 
     /// As `with_primary`.
@@ -214,7 +234,7 @@ impl Txn {
     /// The one that has its branch.
     #[inline(always)]
     fn primary_among<'a>(&self, primaries: &'a mut Primaries) -> Option<&'a mut Primary> {
-        let primary = primaries.get_mut(&self.branch_partition())?;
+        let primary = primaries.get_mut(&self.branch_at)?;
         (primary.branches.get_mut(&self.attempt)?.task == self.task).then_some(primary)
     }
 
@@ -222,8 +242,7 @@ impl Txn {
     #[inline(always)]
     pub(crate) fn with_branch<T>(&self, act: impl FnOnce(&mut Branch) -> T) -> Result<T, Abort> {
         let state = &mut *self.shared.state();
-        match state.branch(self.branch_partition(), self.attempt).filter(|it| it.task == self.task)
-        {
+        match state.branch(self.branch_at, self.attempt).filter(|it| it.task == self.task) {
             Some(branch) => Ok(act(branch)),
             None => Err(self.loss(state)),
         }

@@ -152,11 +152,11 @@ impl Txn {
 
     /// Writes a key that `get` or `scan` has locked exclusively. `Update` is enough if it is present.
     pub fn put(&self, space: Space, key: &[u8], row: &[u8]) {
-        self.write(&Key::new(space, key), Some(row));
+        self.write(&Key::new(space, key), Some(row), None);
     }
 
     pub fn delete(&self, space: Space, key: &[u8]) {
-        self.write(&Key::new(space, key), None);
+        self.write(&Key::new(space, key), None, None);
     }
 
     /// Whether it already has an exclusive lock on a row. A run on copies has all of the first run's.

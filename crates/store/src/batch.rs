@@ -129,6 +129,18 @@ impl Batch {
         assert_eq!(std::mem::replace(&mut self.0[start], DATED), FILL);
     }
 
+    /// Gives its dated slots this date after all, for a record whose clock has moved on.
+    #[cold]
+    pub fn redate(&mut self, date: u64) {
+        let mut dates = Batch::new();
+        for change in changes(&self.0) {
+            if let Change::Slot(slot, SlotChange::Dated(value)) = change {
+                dates.write_slot(slot, value.len(), [&date.to_le_bytes()]);
+            }
+        }
+        self.0.extend(dates.0);
+    }
+
     #[inline]
     pub fn commit_slot(&mut self, slot: Slot) {
         self.push_slot(COMMIT, slot);

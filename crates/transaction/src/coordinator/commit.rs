@@ -260,14 +260,16 @@ impl Txn {
         let (mut batch, spans) = (primary.new_record(), !prepared.is_empty());
         primary.record_reply(&state.replication, &mut batch, request, reply);
         if spans {
-            let date = primary.date_in_next_record(&state.replication, stamp.timestamp);
+            // Filing events moves the clock on.
+            let is_records = !primary.branch(self.attempt).publishes()
+                && primary.date_in_next_record(&state.replication, stamp.timestamp).is_records;
             let decision = Decision::new(prepared, stamp);
             primary.decisions.record(
                 &state.replication,
                 &mut batch,
                 self.attempt,
                 decision,
-                date.is_records,
+                is_records,
             );
         }
         let barrier = match prepares_too {

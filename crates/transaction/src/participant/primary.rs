@@ -77,7 +77,7 @@ pub(crate) struct Primary {
     spare_branches: Pool<Branch>,
     pub prepared: StoredBranches,
     spare_record: Batch,
-    /// The clock that the next record must have, if a slot in it relies on that.
+    /// The clock that a slot in the next record expects it to have.
     record_clock: Option<Timestamp>,
     pub decisions: Decisions,
     pub slots: Slots,
@@ -230,7 +230,7 @@ impl Primary {
         std::mem::take(&mut self.spare_record)
     }
 
-    /// For a slot in a record that is appended before the clock moves.
+    /// For a slot in the record that is appended next.
     #[inline]
     pub fn date_in_next_record(&mut self, node: &Replication, timestamp: Timestamp) -> Date {
         let is_records =
@@ -242,10 +242,9 @@ impl Primary {
     }
 
     pub fn append(&mut self, node: &mut Replication, mut batch: Batch, awaited: bool) -> Barrier {
-        assert!(
-            self.record_clock.take().is_none_or(|it| it == self.clock.get()),
-            "a slot would get the wrong date"
-        );
+        if let Some(date) = self.record_clock.take().filter(|&it| it != self.clock.get()) {
+            batch.redate(date.0);
+        }
         self.decisions.forget_into(&mut batch);
         let has_ceiling = self.raise_ceiling(node.version(), &mut batch);
         if let Some(tail) = self.tail.upgrade() {

@@ -5,9 +5,10 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::task::Waker;
 use std::time::Duration;
 
-use shardline_replication::{Address, Destination, NodeId, PartitionId, ShardId};
+use shardline_replication::{Address, ClusterVersion, Destination, NodeId, PartitionId, ShardId};
 
-use super::{CutId, CutMessage, Pins, Scope, Stamp};
+use super::members::Roster;
+use super::{Attendance, CutId, CutMessage, Pins, Scope, Stamp};
 use crate::state::{Shared, State};
 use crate::timeouts::{FAILOVER, POLL, TICK, TIDY, pause_limit};
 
@@ -44,7 +45,9 @@ struct Round {
     counted: BTreeSet<NodeId>,
     /// How many partitions are led by nodes that have yet to pause.
     unaccounted: u32,
-    members: BTreeMap<Address, (Stamp, bool)>,
+    members: BTreeMap<Address, Attendance>,
+    /// Those for whom each node keeps its pins. Sorted.
+    readers: BTreeMap<NodeId, Vec<Address>>,
     /// The last stamps that nodes have been left.
     known: Vec<Stamp>,
     /// None until the members are resumed.
@@ -77,19 +80,13 @@ impl Leader {
         !std::mem::replace(&mut self.is_running, true)
     }
 
-    pub fn on_paused(
-        &mut self,
-        (from, shards): (Address, u16),
-        cut: CutId,
-        stamp: Stamp,
-        leads: u32,
-        has_pins: bool,
-    ) {
+    pub fn on_paused(&mut self, from: Address, cut: CutId, attendance: Attendance) {
+        let Attendance { leads, shards, .. } = attendance;
         if let Some(round) = self.round.as_mut().filter(|it| it.cut == cut && it.pins.is_none()) {
             if round.counted.insert(from.peer.node) && round.unaccounted > 0 {
                 round.awaited.extend((1..shards).map(|it| (from.peer.node, ShardId(it))));
             }
-            if leads > 0 && round.members.insert(from, (stamp, has_pins)).is_none() {
+            if leads > 0 && round.members.insert(from, attendance).is_none() {
                 round.unaccounted = round.unaccounted.saturating_sub(leads);
             }
             if round.unaccounted == 0 {
@@ -131,6 +128,28 @@ impl Leader {
         rest.clamp(if self.holds_moves { POLL / 2 } else { Duration::ZERO }, FAILOVER / 2)
     }
 
+    /// That of the oldest request, with as many others as fit. Many narrow readers never add up to a
+    /// wide cut: it would hold every commit, and more readers would then ask for cuts.
+    fn next_scope(&self) -> Option<Scope> {
+        let scopes = self.requests.iter().map(|it| it.scope.clone());
+        scopes.reduce(|so_far, next| match (so_far.union(&next), &so_far, &next) {
+            (Scope::All, Scope::Only(_), Scope::Only(_)) => so_far,
+            (both, ..) => both,
+        })
+    }
+
+    /// Those of the served that may read what these shards have pinned.
+    fn readers_of(&self, shards: &[&Attendance], served: &[(Address, u64)]) -> Vec<Address> {
+        let may_read = |scope: &Scope, shard: &Attendance| {
+            shard.pinned.as_ref().is_none_or(|all| all.iter().any(|&it| scope.contains(it)))
+        };
+        let requests = self.requests.iter().filter(|request| {
+            shards.iter().any(|shard| may_read(&request.scope, shard))
+                && served.binary_search(&(request.reader, request.number)).is_ok()
+        });
+        BTreeSet::from_iter(requests.map(|it| it.reader)).into_iter().collect()
+    }
+
     fn round(&mut self) -> &mut Round {
         self.round.as_mut().expect("a cut is being made")
     }
@@ -161,6 +180,7 @@ impl State {
             counted: BTreeSet::new(),
             unaccounted,
             members,
+            readers: BTreeMap::new(),
             known: Vec::new(),
             pins: None,
             is_spoilt: false,
@@ -171,30 +191,48 @@ impl State {
     }
 
     fn resume_all(&mut self, nodes: &[NodeId], served: &[(Address, u64)]) {
-        let round = self.cuts.leader.round();
-        let (cut, members) = (round.cut, round.members.clone());
+        let mut round = self.cuts.leader.round.take().expect("a cut is being made");
+        let (cut, members) = (round.cut, &round.members);
         (round.awaited, round.pins) =
             (members.keys().map(|it| (it.peer.node, it.shard)).collect(), Some(Vec::new()));
-        let mut all = Vec::from_iter(members.values().map(|&(stamp, _)| stamp));
+        let mut all = Vec::from_iter(members.values().map(|it| it.stamp));
         all.sort_unstable();
         let mut known = std::mem::take(&mut round.known);
-        known.retain(|stamp| all.iter().all(|member| member.node != stamp.node));
+        known.retain(|stamp| all.binary_search_by_key(&stamp.node, |it| it.node).is_err());
         known.sort_unstable();
         known.dedup();
-        let mut readers = Vec::from_iter(served.iter().map(|&(reader, _)| reader));
-        readers.dedup();
+        let timestamp = all.iter().map(|it| it.timestamp).max().unwrap_or_default();
+        let names = all.iter().map(|it| it.node).collect();
+        let (roster, differences) = Roster::for_cut(cut, names, self.cuts.member.roster.as_ref());
+        if !served.is_empty() {
+            self.cuts.member.roster = Some(roster.clone());
+        }
+        let mut by_node = BTreeMap::<_, Vec<_>>::new();
+        members.iter().for_each(|(at, it)| by_node.entry(at.peer.node).or_default().push(it));
         for &node in nodes {
-            let own = members.iter().filter(|(at, _)| at.peer.node == node).map(|(_, it)| it);
-            let (members, readers) = match own.clone().any(|&(_, has_pins)| has_pins) {
-                true => (all.clone(), readers.clone()),
-                false => (own.map(|&(stamp, _)| stamp).collect(), Vec::new()),
-            };
-            let to = Destination::every_shard_of(node);
-            if !readers.is_empty() && !known.is_empty() {
+            let own = by_node.remove(&node).unwrap_or_default();
+            let readers = self.cuts.leader.readers_of(&own, served);
+            let (to, has_readers) = (Destination::every_shard_of(node), !readers.is_empty());
+            round.readers.extend(has_readers.then(|| (node, readers.clone())));
+            if has_readers && !known.is_empty() {
                 self.send_cut(to, CutMessage::BeforeCut(cut, known.clone()));
             }
-            self.send_cut(to, CutMessage::ResumeFor { cut, members, readers });
+            let stamps = own.iter().map(|it| it.stamp).collect();
+            let resume = if self.replication.version() >= ClusterVersion::RELEASE_0_4 {
+                let has_roster = own.iter().all(|it| it.roster == Some(roster.id));
+                let members = has_readers.then(|| roster.roll_call(&differences, has_roster));
+                CutMessage::ResumeAbove { cut, timestamp, stamps, members, readers }
+            } else {
+                let members = if has_readers { all.clone() } else { stamps };
+                CutMessage::Resume {
+                    cut,
+                    members,
+                    readers: readers.iter().map(|it| it.peer).collect(),
+                }
+            };
+            self.send_cut(to, resume);
         }
+        self.cuts.leader.round = Some(round);
     }
 
     /// A node that has not replied may be cut off from this one alone. Its readers would then be given
@@ -229,11 +267,8 @@ impl Shared {
                 if primaries.is_empty() {
                     leader.requests.clear();
                 }
-                let Some(oldest) = leader.requests.first() else {
-                    return leader.is_running = false;
-                };
-                let scopes = leader.requests.iter().map(|it| &it.scope);
-                (scopes.fold(oldest.scope.clone(), |all, one| all.union(one)), oldest.tries)
+                let Some(scope) = leader.next_scope() else { return leader.is_running = false };
+                (scope, leader.requests[0].tries)
             };
             let began = self.state().now();
             let (paused_for, is_usable) = self.make_cut(&scope, tries).await;
@@ -274,7 +309,7 @@ impl Shared {
         }
 
         let state = &mut *self.state();
-        let Round { cut, awaited, pins, is_spoilt, .. } =
+        let Round { cut, awaited, pins, readers, is_spoilt, .. } =
             state.cuts.leader.round.take().expect("a cut is being made");
         let pins = pins.unwrap_or_default();
         let is_sound = is_whole && awaited.is_empty() && !is_spoilt;
@@ -293,7 +328,11 @@ impl Shared {
             let numbers = of_one_node.iter().filter(|_| is_usable).map(|it| it.1).collect();
             let reader = of_one_node[0].0;
             let to = reader.peer.incarnation;
-            state.send_cut(reader, CutMessage::ReadyAt { cut, to, numbers, pins: pins.clone() });
+            let keeps_for_it = |holder: Address| {
+                readers.get(&holder.peer.node).is_some_and(|all| all.binary_search(&reader).is_ok())
+            };
+            let pins = pins.iter().filter(|it| keeps_for_it(it.0)).cloned().collect();
+            state.send_cut(reader, CutMessage::ReadyAt { cut, to, numbers, pins });
         }
         (paused_for, is_usable)
     }

@@ -9,7 +9,8 @@
 //!    the rows of those that it leads, and replies with its logical clock.
 //! 2. When all have replied, they are all paused, and that is the cut. The leader resumes them.
 //! 3. Each decision carries a *stamp*, from its node's clock or the oracle's (`feed::order`). A pin
-//!    takes in the commits that arrive later but were stamped before their node paused ([`pin`]).
+//!    takes in the commits that arrive later but were stamped before their node paused ([`pin`],
+//!    [`members`]).
 //! 4. A read waits for the prepared writers of its rows, until they end or their coordinators say
 //!    that they are undecided. So it never waits for an idle transaction ([`reader`]).
 //!
@@ -21,10 +22,12 @@
 //! leaves its last stamp with its successor, who tells the leader that this is before the cut.
 
 pub mod leader;
+pub mod members;
 pub mod pause;
 pub mod pin;
 pub mod reader;
 
+use std::rc::Rc;
 use std::time::Duration;
 
 use rustc_hash::FxHashMap;
@@ -33,6 +36,7 @@ use shardline_replication::{
     Address, Destination, EpochNumber, Incarnation, NodeId, PartitionId, Peer, ShardId,
 };
 
+use self::members::{Members, RollCall};
 use crate::coordinator::readers::CutWatch;
 use crate::feed::Timestamp;
 use crate::ids::AttemptId;
@@ -78,13 +82,18 @@ pub(crate) enum Scope {
 }
 
 impl Scope {
-    const MOST_LISTED: usize = 32;
+    const MOST_FOR_ONE_READER: usize = 32;
+    const MOST_FOR_ALL_READERS: usize = 256;
 
     pub fn of(partitions: impl IntoIterator<Item = PartitionId>) -> Scope {
+        Scope::of_at_most(Scope::MOST_FOR_ONE_READER, partitions)
+    }
+
+    fn of_at_most(most: usize, partitions: impl IntoIterator<Item = PartitionId>) -> Scope {
         let mut listed = Vec::from_iter(partitions);
         listed.sort_unstable();
         listed.dedup();
-        if listed.len() <= Scope::MOST_LISTED { Scope::Only(listed) } else { Scope::All }
+        if listed.len() <= most { Scope::Only(listed) } else { Scope::All }
     }
 
     pub fn contains(&self, partition: PartitionId) -> bool {
@@ -96,7 +105,9 @@ impl Scope {
 
     pub fn union(&self, other: &Scope) -> Scope {
         match (self, other) {
-            (Scope::Only(one), Scope::Only(other)) => Scope::of(one.iter().chain(other).copied()),
+            (Scope::Only(one), Scope::Only(other)) => {
+                Scope::of_at_most(Scope::MOST_FOR_ALL_READERS, one.iter().chain(other).copied())
+            }
             (Scope::Timestamped, _) | (_, Scope::Timestamped) => Scope::Timestamped,
             (Scope::All, _) | (_, Scope::All) => Scope::All,
         }
@@ -164,18 +175,16 @@ pub(crate) enum CutMessage {
     KnownAtPause(CutId, Vec<Stamp>),
     /// Ahead of `Resume`: those of them whose nodes are no members. Since cluster version 3.
     BeforeCut(CutId, Vec<Stamp>),
-    /// As `Paused`, from one of so many shards, each of which answers. Since cluster version 4.
-    ShardPaused {
+    /// In place of `Paused`, from each of a node's shards. Since cluster version 4.
+    ShardPaused(CutId, Attendance),
+    /// In place of `Resume`. Since cluster version 4.
+    ResumeAbove {
         cut: CutId,
-        stamp: Stamp,
-        leads: u32,
-        has_pins: bool,
-        shards: u16,
-    },
-    /// As `Resume`, if some reader is not a first shard. Since cluster version 4.
-    ResumeFor {
-        cut: CutId,
-        members: Vec<Stamp>,
+        timestamp: Timestamp,
+        /// Those of the node's own shards that are members.
+        stamps: Vec<Stamp>,
+        /// If any of its pins is to be read.
+        members: Option<RollCall>,
         readers: Vec<Address>,
     },
     /// As `Ready`, if some pin is not on a first shard. Since cluster version 4.
@@ -187,8 +196,21 @@ pub(crate) enum CutMessage {
     },
 }
 
-/// Since cluster version 4. The partitions that each member has pinned.
-/// Since cluster version 4.
+/// What a shard says as it pauses.
+#[derive(Debug, Deserialize, Serialize)]
+pub(crate) struct Attendance {
+    /// The last that is before the cut.
+    stamp: Stamp,
+    /// How many partitions.
+    leads: u32,
+    /// None if it has pins, but does not say of what.
+    pinned: Option<Vec<PartitionId>>,
+    /// How many its node has.
+    shards: u16,
+    roster: Option<CutId>,
+}
+
+/// The partitions that each member has pinned.
 pub(crate) type Pins = Vec<(Address, Vec<PartitionId>)>;
 
 impl CutMessage {
@@ -196,13 +218,6 @@ impl CutMessage {
     fn in_oldest_form(self) -> CutMessage {
         let is_first = |it: &Address| it.shard == ShardId::FIRST;
         match self {
-            CutMessage::ShardPaused { cut, stamp, leads, has_pins, shards: 1 } => {
-                CutMessage::Paused { cut, stamp, leads, has_pins }
-            }
-            CutMessage::ResumeFor { cut, members, readers } if readers.iter().all(is_first) => {
-                let readers = readers.iter().map(|it| it.peer).collect();
-                CutMessage::Resume { cut, members, readers }
-            }
             CutMessage::ReadyAt { cut, to, numbers, pins }
                 if pins.iter().all(|it| is_first(&it.0)) =>
             {
@@ -248,17 +263,25 @@ impl State {
                 self.on_pause(from, cut, scope, limit);
             }
             CutMessage::Paused { cut, stamp, leads, has_pins } => {
-                self.cuts.leader.on_paused((from, 1), cut, stamp, leads, has_pins);
+                let pinned = (!has_pins).then(Vec::new);
+                let attendance = Attendance { stamp, leads, pinned, shards: 1, roster: None };
+                self.cuts.leader.on_paused(from, cut, attendance);
             }
-            CutMessage::ShardPaused { cut, stamp, leads, has_pins, shards } => {
-                self.cuts.leader.on_paused((from, shards), cut, stamp, leads, has_pins);
+            CutMessage::ShardPaused(cut, attendance) => {
+                self.cuts.leader.on_paused(from, cut, attendance);
             }
             CutMessage::Resume { cut, members, readers } => {
-                let readers = readers.into_iter().map(Address::first_shard_of).collect();
-                self.on_resume(from, cut, members, readers);
+                if let Some(pause) = self.end_pause(from, cut, &members) {
+                    let readers = readers.into_iter().map(Address::first_shard_of).collect();
+                    let members = Rc::new(Members::Each(members));
+                    self.resume(from, pause, members.timestamp(), Some(members), readers);
+                }
             }
-            CutMessage::ResumeFor { cut, members, readers } => {
-                self.on_resume(from, cut, members, readers)
+            CutMessage::ResumeAbove { cut, timestamp, stamps, members, readers } => {
+                if let Some(mut pause) = self.end_pause(from, cut, &stamps) {
+                    let members = members.and_then(|it| it.members(timestamp, pause.roster.take()));
+                    self.resume(from, pause, timestamp, members.map(Rc::new), readers);
+                }
             }
             CutMessage::Resumed { cut, pinned } => self.cuts.leader.on_resumed(from, cut, pinned),
             CutMessage::Ready { cut, to, numbers, pins } => {

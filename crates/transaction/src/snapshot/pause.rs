@@ -7,8 +7,9 @@ use std::time::Duration;
 use rustc_hash::FxHashMap;
 use shardline_replication::{Address, ClusterVersion, Destination, PartitionId, Time};
 
+use super::members::{Members, Roster};
 use super::pin::{Pin, SharedPin};
-use super::{CutId, CutMessage, Scope, Stamp};
+use super::{Attendance, CutId, CutMessage, Scope, Stamp};
 use crate::feed::Timestamp;
 use crate::ids::Age;
 use crate::message::Message;
@@ -24,15 +25,18 @@ pub(crate) struct Member {
     pub moves_held_until: Time,
     /// Of nodes that have lately given up their last partitions, each with when it came.
     last_stamps: Vec<(Stamp, Time)>,
+    pub(super) roster: Option<Rc<Roster>>,
 }
 
-struct Pause {
+pub(super) struct Pause {
     cut: CutId,
     scope: Scope,
     /// The last before it.
     stamp: Stamp,
     /// Of nodes that are no members.
     before_cut: Vec<Stamp>,
+    /// The one that its leader was told of.
+    pub roster: Option<Rc<Roster>>,
     until: Time,
     pins: FxHashMap<PartitionId, SharedPin>,
 }
@@ -147,19 +151,11 @@ impl State {
         if !known.is_empty() {
             self.send_cut(leader, CutMessage::KnownAtPause(cut, known));
         }
-        let leads = self.primaries.len() as u32;
-        let shards = match self.replication.version() >= ClusterVersion::RELEASE_0_4 {
-            true => self.replication.shard_count(),
-            false => 1,
-        };
         self.advance_clock();
         self.cover_oracle_stamps();
         let stamp = self.stamp_at(self.clock.tick());
-        if leads == 0 {
-            return self.send_cut(
-                leader,
-                CutMessage::ShardPaused { shards, cut, stamp, leads, has_pins: false },
-            );
+        if self.primaries.is_empty() {
+            return self.attend(leader, cut, stamp, Vec::new());
         } else if self.cuts.member.pauses.iter().any(|it| it.cut == cut) {
             return;
         }
@@ -175,37 +171,61 @@ impl State {
                 pins.insert(partition, pin);
             }
         }
-        self.send_cut(
-            leader,
-            CutMessage::ShardPaused { shards, cut, stamp, leads, has_pins: !pins.is_empty() },
-        );
+        self.attend(leader, cut, stamp, pins.keys().copied().collect());
         self.replication.count("paused_for_cut");
-        let before_cut = Vec::new();
-        self.cuts.member.pauses.push(Pause { cut, scope, stamp, before_cut, until, pins });
+        let (before_cut, roster) = (Vec::new(), self.cuts.member.roster.clone());
+        self.cuts.member.pauses.push(Pause { cut, scope, stamp, before_cut, roster, until, pins });
     }
 
-    pub(super) fn on_resume(
+    fn attend(&mut self, leader: Address, cut: CutId, stamp: Stamp, pinned: Vec<PartitionId>) {
+        let leads = self.primaries.len() as u32;
+        if self.replication.version() < ClusterVersion::RELEASE_0_4 {
+            let has_pins = !pinned.is_empty();
+            return self.send_cut(leader, CutMessage::Paused { cut, stamp, leads, has_pins });
+        }
+        let roster = self.cuts.member.roster.as_ref().map(|it| it.id);
+        let (pinned, shards) = (Some(pinned), self.replication.shard_count());
+        let attendance = Attendance { stamp, leads, pinned, shards, roster };
+        self.send_cut(leader, CutMessage::ShardPaused(cut, attendance));
+    }
+
+    /// Returns the pause if it has lasted until now, and is one of those that the leader counts on.
+    pub(super) fn end_pause(
         &mut self,
         leader: Address,
         cut: CutId,
-        members: Vec<Stamp>,
-        readers: Vec<Address>,
-    ) {
+        counted: &[Stamp],
+    ) -> Option<Pause> {
         self.cuts.watch.note_cut(self.replication.now());
         let member = &mut self.cuts.member;
         member.writers.drain(..).for_each(Waker::wake);
         let pause = member.pauses.extract_if(.., |it| it.cut == cut).next();
         // A duplicated message could have paused it again, but not with the same stamp.
-        let Some(Pause { mut pins, scope, before_cut, .. }) =
-            pause.filter(|it| members.contains(&it.stamp))
-        else {
-            return self.send_cut(leader, CutMessage::Resumed { cut, pinned: None });
-        };
-        let members: Rc<[Stamp]> = members.into();
-        members.iter().for_each(|member| self.clock.observe(member.timestamp));
+        let pause = pause.filter(|it| counted.contains(&it.stamp));
+        if pause.is_none() {
+            self.send_cut(leader, CutMessage::Resumed { cut, pinned: None });
+        }
+        pause
+    }
+
+    pub(super) fn resume(
+        &mut self,
+        leader: Address,
+        Pause { cut, mut pins, scope, before_cut, .. }: Pause,
+        above: Timestamp,
+        members: Option<Rc<Members>>,
+        readers: Vec<Address>,
+    ) {
+        self.clock.observe(above);
         self.feed.tickets.on_cut(&self.clock.tickets, &scope);
+        if let Some(Members::All { roster, .. }) = members.as_deref() {
+            self.cuts.member.roster = Some(roster.clone());
+        }
         pins.retain(|partition, pin| {
-            let primary = self.primaries.get_mut(partition).filter(|_| !readers.is_empty());
+            let Some(members) = members.as_ref().filter(|_| !readers.is_empty()) else {
+                return false;
+            };
+            let primary = self.primaries.get_mut(partition);
             let Some(primary) = primary.filter(|_| !pin.borrow().is_broken()) else { return false };
             primary.mark_everything();
             let prepared = primary.branches.iter().filter(|(_, it)| it.may_be_decided());

@@ -13,6 +13,7 @@ use rustc_hash::{FxHashMap, FxHashSet};
 use shardline_replication::{Lsn, Replication, Time};
 use shardline_store::{Batch, Rows};
 
+use super::members::Members;
 use super::{CutId, Stamp};
 use crate::Engine;
 use crate::feed::Timestamp;
@@ -45,7 +46,7 @@ enum Phase {
     Paused(Vec<(Stamp, Rc<Effect>)>),
     /// `pending` are the prepared branches that may be.
     Resumed {
-        members: Rc<[Stamp]>,
+        members: Rc<Members>,
         /// Of other nodes. Their later stamps may be on either side of the cut.
         before_cut: Vec<Stamp>,
         pending: FxHashSet<AttemptId>,
@@ -80,7 +81,7 @@ impl Pin {
 
     pub fn resume(
         &mut self,
-        members: Rc<[Stamp]>,
+        members: Rc<Members>,
         before_cut: Vec<Stamp>,
         pending: FxHashSet<AttemptId>,
     ) {
@@ -94,16 +95,14 @@ impl Pin {
     fn take_in(&mut self, stamp: Stamp, effect: Rc<Effect>) {
         match &mut self.phase {
             Phase::Paused(early) => early.push((stamp, effect)),
-            Phase::Resumed { members, before_cut, .. } => {
-                match members.binary_search_by_key(&stamp.node, |member| member.node) {
-                    Ok(rank) if stamp <= members[rank] => self.taken_in.push(effect),
-                    Ok(_) => {}
-                    Err(_) if before_cut.iter().any(|last| last.covers(stamp)) => {
-                        self.taken_in.push(effect)
-                    }
-                    Err(_) => self.give_up(),
+            Phase::Resumed { members, before_cut, .. } => match members.is_before_cut(stamp) {
+                Some(true) => self.taken_in.push(effect),
+                Some(false) => {}
+                None if before_cut.iter().any(|last| last.covers(stamp)) => {
+                    self.taken_in.push(effect)
                 }
-            }
+                None => self.give_up(),
+            },
             Phase::Broken => {}
         }
     }
@@ -168,7 +167,7 @@ impl Pin {
     /// Every commit before the cut is at or below it, and its members have resumed above it.
     pub fn timestamp(&self) -> Option<Timestamp> {
         let Phase::Resumed { members, .. } = &self.phase else { return None };
-        members.iter().map(|member| member.timestamp).max()
+        Some(members.timestamp())
     }
 
     pub fn is_broken(&self) -> bool {
@@ -200,6 +199,11 @@ impl Pin {
 impl Primary {
     fn live_pins(&self) -> impl Iterator<Item = SharedPin> {
         self.pins.iter().filter_map(Weak::upgrade)
+    }
+
+    pub fn write_to_paused_pins(&self, batch: &Batch) {
+        let paused = self.live_pins().filter(|pin| matches!(pin.borrow().phase, Phase::Paused(_)));
+        paused.for_each(|pin| pin.borrow_mut().rows.apply(batch.as_bytes()));
     }
 
     /// Shows the pins what a prepared branch is about to write.
@@ -294,7 +298,11 @@ mod tests {
         let pin = &mut *pin.borrow_mut();
         pin.take_in(stamp(1, 1), effect(Change::Put(Row::from_slice(&[0]))));
         pin.take_in(stamp(2, 0), effect(Change::Add([(0, 1)].into())));
-        pin.resume([stamp(1, 0), stamp(2, 0)].into(), Vec::new(), FxHashSet::default());
+        pin.resume(
+            Members::Each(vec![stamp(1, 0), stamp(2, 0)]).into(),
+            Vec::new(),
+            FxHashSet::default(),
+        );
         assert_eq!(pin.rows.get(FIRST_ENGINE_SPACE, b"k"), None);
     }
 
@@ -305,7 +313,11 @@ mod tests {
         {
             let pin = Pin::of(CutId(Incarnation(1), 1), Rows::default());
             let pin = &mut *pin.borrow_mut();
-            pin.resume([stamp(1, 9)].into(), vec![stamp(2, 5)], FxHashSet::default());
+            pin.resume(
+                Members::Each(vec![stamp(1, 9)]).into(),
+                vec![stamp(2, 5)],
+                FxHashSet::default(),
+            );
             pin.take_in(late, Rc::new(Effect::Batch(Vec::new())));
             assert_eq!((pin.taken_in.len() == 1, pin.is_broken()), (is_covered, !is_covered));
         }
@@ -336,7 +348,7 @@ mod shard_tests {
         let stamps = Vec::from_iter(seeds.into_iter().map(stamp));
         let pin = Pin::of(CutId(Incarnation(1), 1), Rows::default());
         let pin = &mut *pin.borrow_mut();
-        pin.resume([stamps[0]].into(), Vec::new(), FxHashSet::default());
+        pin.resume(Members::Each(vec![stamps[0]]).into(), Vec::new(), FxHashSet::default());
         for (stamp, is_broken) in stamps.into_iter().zip([false, true]) {
             pin.take_in(stamp, Rc::new(Effect::Batch(Vec::new())));
             assert_eq!(pin.is_broken(), is_broken);

@@ -21,6 +21,7 @@ use crate::ids::{Age, AttemptId, Key};
 use crate::locks::{Borrower, Owner, Target};
 use crate::share::offer::Offer;
 use crate::snapshot::{CutId, CutMessage, Question, Stamp};
+use crate::split::copy::Import;
 use crate::txn::everywhere::LockSet;
 use crate::{Claim, Failure, Halt, Mode};
 
@@ -415,6 +416,9 @@ pub(crate) enum Body {
     Ticket,
     /// The catalog's row for the archive, or none to stop it. Since cluster version 4.
     SetArchive(Option<Bytes>),
+    /// As `Split`, into so many children from this one on. Since cluster version 4.
+    SplitWave(PartitionId, u32),
+    Import(Box<Import>),
 }
 
 /// An interactive transaction, passed from its gateway to the partition that is to commit it.
@@ -531,6 +535,10 @@ pub(crate) enum Op {
     /// For an interactive transaction's coordinator: it is not to commit with a later timestamp.
     /// Since cluster version 4.
     CommitBy(Timestamp),
+    /// For the parent of this child; see `split::wave`. Since cluster version 4.
+    BeginSplit(PartitionId),
+    /// The same, once its rows are locked.
+    FinishSplit,
 }
 
 #[derive(Clone, Debug, Deserialize, Serialize)]

@@ -54,7 +54,7 @@ impl Primary {
         self.mark_everything();
         let (old, new) = (self.catalog.version, pointer.version);
         match altered {
-            None if (new.sequence, new.splits) == (old.sequence + 1, old.splits + 1) => {
+            None if new.sequence == old.sequence + 1 && new.splits > old.splits => {
                 self.alterations.split_at = new.sequence;
             }
             Some(spaces) => self.alterations.note(spaces, pointer.version.sequence),

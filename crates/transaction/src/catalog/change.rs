@@ -285,23 +285,29 @@ impl Txn {
         self.queue_everywhere(change, |_, _| {})
     }
 
-    /// At a split's parent: queues a version that differs only by its map. Whoever was planned for an
-    /// earlier one can no longer use the parent.
-    pub(crate) async fn publish_split(&self, after: PartitionMap) -> Result<(), Abort> {
+    /// Queues a version that differs only by its map, in which these parents have these children.
+    /// Whoever was planned for an earlier one can no longer use the parents.
+    pub(crate) async fn publish_splits(
+        &self,
+        before: PartitionMap,
+        wave: &[(PartitionId, PartitionId)],
+    ) -> Result<(), Abort> {
         let base = self.lock_latest_version().await?;
-        let (nonce, next) = self.with_attempt(|_, replication| {
-            (replication.random(), PartitionMap::of(replication, base).next_split())
+        let (nonce, latest) = self.with_attempt(|_, replication| {
+            (replication.random(), PartitionMap::of(replication, base))
         })?;
-        let (parent, child, _) =
-            Some(next).filter(|it| it.2 == after).ok_or(Abort::StaleCatalog)?;
-        let version =
-            CatalogVersion { sequence: base.sequence + 1, nonce, splits: base.splits + 1 };
+        if latest != before {
+            return Err(Abort::StaleCatalog);
+        }
+        let splits = base.splits + wave.len() as u32;
+        let version = CatalogVersion { sequence: base.sequence + 1, nonce, splits };
         let (base, delta, (altered, dropped, retired)) =
             (Some(base), Some(Bytes::default()), Default::default());
         let change = CatalogChange { base, version, delta, altered, dropped, retired };
         self.queue_everywhere(change, |partition, change| {
-            change.altered.extend((partition == parent).then_some(EVERY_SPACE));
-            change.base.take_if(|_| partition == child);
+            let is_parent = wave.binary_search_by_key(&partition, |it| it.0).is_ok();
+            change.altered.extend(is_parent.then_some(EVERY_SPACE));
+            change.base.take_if(|_| !before.contains(partition));
         })
     }
 

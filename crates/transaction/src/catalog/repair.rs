@@ -136,7 +136,8 @@ impl Txn {
             if piece.is_empty() {
                 return self.with_branch(|branch| branch.writes.shadowed.push(CATALOG));
             }
-            let barrier = self.with_primary(|primary, node| primary.append(node, piece, true))?;
+            let barrier =
+                self.with_primary(|primary, node| primary.write_shadows(node, piece, true))?;
             self.shared.passed(self.partition(), barrier).await?;
             self.take_turn(Duration::ZERO).await?;
         }

@@ -49,8 +49,9 @@ pub(crate) struct RequestContext {
 enum Job<'a> {
     Engine(&'a [u8]),
     RepairCatalog,
-    Split(PartitionId),
     SetArchive(&'a Option<Bytes>),
+    /// Into so many children, from this one on.
+    Split(PartitionId, u32),
 }
 
 impl Shared {
@@ -234,7 +235,16 @@ impl RequestContext {
                 Box::pin(self.run_job(Job::RepairCatalog)).await?
             }
             (Saved::Nothing, Body::Split(child)) => {
-                Box::pin(self.run_job(Job::Split(child))).await?
+                Box::pin(self.run_job(Job::Split(child, 1))).await?
+            }
+            (Saved::Nothing, Body::SplitWave(first, count)) => {
+                Box::pin(self.run_job(Job::Split(first, count))).await?
+            }
+            (Saved::Nothing, Body::Import(import)) => {
+                match self.with_primary(|primary, node| primary.on_import(node, *import))? {
+                    Ok(barrier) => (Ok(Vec::new()), Decided { barrier, recorded: false }),
+                    Err(why) => self.ending(Err(Failure::Aborted(why)), false)?,
+                }
             }
             (Saved::Nothing, Body::SetArchive(row)) => {
                 Box::pin(self.run_job(Job::SetArchive(&row))).await?
@@ -386,8 +396,10 @@ impl RequestContext {
                 engine.run(txn.clone(), job.to_vec()).await
             }
             Job::RepairCatalog => Box::pin(txn.repair_catalog()).await,
-            Job::Split(child) => Box::pin(txn.split(child)).await,
             Job::SetArchive(row) => Box::pin(txn.set_archive(row.as_ref())).await,
+            // Its driver is to choose a smaller one.
+            Job::Split(_, 2..) if retries.count > 0 => Err(Abort::Canceled.into()),
+            Job::Split(first, count) => Box::pin(txn.split(first, count)).await,
         };
         let result = match result {
             Ok(reply) => Ok(reply),

@@ -19,6 +19,7 @@ use crate::last_agent::speculation::Speculation;
 use crate::message::Policy;
 use crate::share::offer::InShare;
 use crate::snapshot::pin::SharedPin;
+use crate::split::wave::SplitRole;
 use crate::txn::long_runs::LongRunReport;
 
 /// A participant's state in two-phase commit. A branch that has ended is simply gone.
@@ -68,6 +69,7 @@ pub(crate) struct Rare {
     pub change: ChangeState,
     pub last_agent: AgentRole,
     pub share: InShare,
+    pub split: SplitRole,
     pub tentative: TentativeLocks,
     pub long_run: LongRunReport,
 }

@@ -441,6 +441,9 @@ impl Primary {
             if branch.is_prepared() {
                 self.prepared.delete(&mut batch, attempt);
             }
+            if branch.rare().is_some_and(|it| it.split.has_shadows) {
+                self.clear_shadows_into(replication, &mut batch);
+            }
             self.spare_branches.give(branch, Branch::reset);
         }
         if !batch.is_empty() {

@@ -274,6 +274,8 @@ impl Txn {
             | Op::LockSchema(_)
             | Op::CloseCounter(_)
             | Op::Import(_)
+            | Op::BeginSplit(_)
+            | Op::FinishSplit
             | Op::InShare(_)
             | Op::Share(_)
             | Op::SetCatalog(_)
@@ -345,6 +347,8 @@ impl Txn {
             }
             Op::KeepSpaces(kept) => Box::pin(self.keep_spaces(kept)).await?,
             Op::Import(batch) => Box::pin(self.import_here(batch)).await?,
+            Op::BeginSplit(child) => Box::pin(self.begin_split(child)).await?,
+            Op::FinishSplit => Box::pin(self.finish_split()).await?,
             Op::SetCatalog(change) => Box::pin(self.set_catalog(*change)).await?,
         }
         Ok(Vec::new())

@@ -1,19 +1,20 @@
-//! The transaction that splits one partition.
+//! Sorting one parent's rows into its two halves.
 
 use std::cell::{Cell, RefCell};
 use std::collections::BTreeMap;
 use std::rc::Rc;
 
-use futures_util::future::try_join;
-use shardline_replication::PartitionId;
+use serde::{Deserialize, Serialize};
+use shardline_replication::{Barrier, PartitionId, Replication};
 use shardline_store::{Batch, Change, Image, Rows, Space, changes, is_valid};
 
 use super::map::PartitionMap;
-use crate::ids::{CATALOG_NAME, Key};
+use crate::ids::{AttemptId, CATALOG_NAME, Key};
 use crate::locks::Target;
-use crate::message::{Bytes, Op};
-use crate::timeouts::{GIVE_UP, POLL};
-use crate::{Abort, Distribution, FIRST_ENGINE_SPACE, Halt, Mode, Txn};
+use crate::message::{Body, Bytes, Op};
+use crate::participant::primary::Primary;
+use crate::timeouts::POLL;
+use crate::{Abort, Distribution, FIRST_ENGINE_SPACE, Mode, Txn};
 
 /// The engine's spaces are below this, and each has its shadow so far above it.
 pub(crate) const SHADOWS: u32 = 1 << 31;
@@ -31,7 +32,7 @@ pub(crate) fn is_engines(space: Space) -> bool {
     (FIRST_ENGINE_SPACE.0..SHADOWS).contains(&space.0)
 }
 
-fn all_rows() -> Target {
+pub(super) fn all_rows() -> Target {
     Target::range(Key::new(FIRST_ENGINE_SPACE, &[]), Key::new(Space(SHADOWS), &[]))
 }
 
@@ -41,111 +42,144 @@ fn clearing(rows: &Rows, from: Space) -> Batch {
     batch
 }
 
-struct Split<'a> {
-    txn: &'a Txn,
+/// Rows for a child, from a parent that does not coordinate the split. Since cluster version 4.
+#[derive(Clone, Debug, Deserialize, Serialize)]
+pub(crate) struct Import {
+    attempt: AttemptId,
+    /// How many have gone before it. A request may come again, even after the next.
+    number: u64,
+    batch: Bytes,
+}
+
+pub(super) struct Split {
+    txn: Txn,
     child: PartitionId,
     after: PartitionMap,
     chunk_bytes: usize,
     tail: Rc<Tail>,
     /// The spaces that have been copied, up to the start of the tail.
     copied: BTreeMap<Space, Distribution>,
+    imports: Cell<u64>,
+}
+
+impl Primary {
+    /// A pin that is still paused gets them too, since the commit that swaps them in may be before its cut.
+    pub fn write_shadows(
+        &mut self,
+        replication: &mut Replication,
+        batch: Batch,
+        is_urgent: bool,
+    ) -> Barrier {
+        self.write_to_paused_pins(&batch);
+        let tail = std::mem::take(&mut self.tail);
+        let barrier = self.append(replication, batch, is_urgent);
+        self.tail = tail;
+        barrier
+    }
+
+    fn clear_shadows(&mut self, replication: &mut Replication) {
+        let mut batch = Batch::new();
+        self.clear_shadows_into(replication, &mut batch);
+        self.write_shadows(replication, batch, false);
+    }
+
+    /// For the record that aborts a split.
+    pub fn clear_shadows_into(&self, replication: &Replication, batch: &mut Batch) {
+        let shadows = self.rows(replication).spaces().filter(|space| space.0 >= SHADOWS);
+        shadows.for_each(|space| batch.clear_space(space));
+    }
+
+    /// At a child. Nobody can read it yet, so rows go straight into it. No batch empties it.
+    fn import(
+        &mut self,
+        replication: &mut Replication,
+        batch: Option<Bytes>,
+    ) -> Result<Barrier, Abort> {
+        let batch = match batch {
+            _ if self.is_mapped(replication) => return Err(Abort::StaleCatalog),
+            Some(Bytes(bytes)) if !is_valid(&bytes) => return Err(Abort::Canceled),
+            Some(Bytes(bytes)) => Batch::from(bytes),
+            None => clearing(self.rows(replication), FIRST_ENGINE_SPACE),
+        };
+        // They lack these rows, and the split may yet be before their cuts.
+        self.break_pins();
+        Ok(self.append(replication, batch, true))
+    }
+
+    /// Only while the split has the branch that emptied this child.
+    pub fn on_import(
+        &mut self,
+        replication: &mut Replication,
+        Import { attempt, number, batch }: Import,
+    ) -> Result<Barrier, Abort> {
+        let branch = self.branches.get_mut(&attempt).ok_or(Abort::Lost(self.partition))?;
+        let imports = &mut branch.make_rare().split.imports;
+        if number < *imports {
+            return Ok(replication.read_index(self.partition, self.tip));
+        } else if number > *imports {
+            return Err(Abort::Lost(self.partition));
+        }
+        *imports += 1;
+        self.import(replication, Some(batch))
+    }
 }
 
 impl Txn {
-    /// At the parent. It does nothing unless this is the next split.
-    pub(crate) async fn split(&self, child: PartitionId) -> Result<Vec<u8>, Halt> {
-        // An earlier try may not know yet that it has lost the child, and shares these shadows.
-        self.lock_shadows().await?;
-        let (next, chunk_bytes) = self.with_primary(|primary, replication| {
-            (primary.map(replication).next_split(), replication.config().chunk_bytes)
-        })?;
-        let after = next.2;
-        if next != (self.partition(), child, after) {
-            return Ok(Vec::new());
-        }
-        self.import(child, None).await?;
-        let (tail, copied) = (Rc::<Tail>::default(), BTreeMap::new());
-        self.clear_shadows()?;
-        self.with_primary(|primary, replication| {
-            replication.count("split_begun");
-            primary.branch(self.attempt).policy.is_cheap_to_retry = false;
-            primary.tail = Rc::downgrade(&tail);
-        })?;
-        let result = Split { txn: self, child, after, chunk_bytes, tail, copied }.run().await;
-        if result.is_err() {
-            _ = self.clear_shadows();
-        }
-        result.map(|()| Vec::new()).map_err(Halt::from)
-    }
-
     pub(crate) async fn lock_shadows(&self) -> Result<(), Abort> {
         self.lock(Target::Key(Key::new(CATALOG_NAME, b"split")), Mode::Exclusive, None).await
     }
 
     pub(crate) fn clear_shadows(&self) -> Result<(), Abort> {
-        self.with_primary(|primary, replication| {
-            let batch = clearing(primary.rows(replication), Space(SHADOWS));
-            primary.append(replication, batch, false);
-        })
+        self.with_primary(Primary::clear_shadows)
     }
 
-    async fn import(&self, child: PartitionId, batch: Option<Batch>) -> Result<(), Abort> {
-        self.do_op(child, Op::Import(batch.map(|it| Bytes(it.into_bytes())))).done().await
-    }
-
-    /// At the child. Nobody can read it yet, so rows go straight into it, and no batch empties it.
     pub(crate) async fn import_here(&self, batch: Option<Bytes>) -> Result<(), Abort> {
         self.lock(all_rows(), Mode::Exclusive, None).await?;
-        let barrier = self.with_primary(|primary, replication| {
-            let batch = match batch {
-                _ if primary.is_mapped(replication) => return Err(Abort::StaleCatalog),
-                Some(Bytes(bytes)) if !is_valid(&bytes) => return Err(Abort::Canceled),
-                Some(Bytes(bytes)) => Batch::from(bytes),
-                None => clearing(primary.rows(replication), FIRST_ENGINE_SPACE),
-            };
-            // They lack these rows, and the split may yet be before their cuts.
-            primary.break_pins();
-            Ok(primary.append(replication, batch, true))
-        })??;
+        let barrier = self.with_primary(|primary, node| primary.import(node, batch))??;
         self.shared.passed(self.partition(), barrier).await
     }
 }
 
-impl Split<'_> {
-    async fn run(mut self) -> Result<(), Abort> {
-        self.lock_parent().await?;
-        self.catch_up().await?;
-        self.txn.publish_split(self.after).await?;
-        let spaces = Vec::from_iter(self.copied.into_keys());
-        self.txn.with_primary(|primary, replication| {
-            replication.count("split_finished");
-            primary.branch(self.txn.attempt).writes.shadowed = spaces;
-        })
+impl Split {
+    /// At the parent, with its shadows locked and the child emptied.
+    pub fn begin(txn: &Txn, child: PartitionId) -> Result<Split, Abort> {
+        let (tail, copied, imports) = (Rc::<Tail>::default(), BTreeMap::new(), Cell::new(0));
+        txn.clear_shadows()?;
+        let (after, chunk_bytes) = txn.with_primary(|primary, replication| {
+            replication.count("split_begun");
+            let branch = primary.branch(txn.attempt);
+            (branch.policy.is_cheap_to_retry, branch.make_rare().split.has_shadows) = (false, true);
+            primary.tail = Rc::downgrade(&tail);
+            (primary.map(replication).up_to(child), replication.config().chunk_bytes)
+        })?;
+        Ok(Split { txn: txn.clone(), child, after, chunk_bytes, tail, copied, imports })
     }
 
-    /// Keeps catching up while it waits, so that little is left to do under the lock.
-    async fn lock_parent(&mut self) -> Result<(), Abort> {
-        let (txn, is_waiting) = (self.txn, Cell::new(true));
+    pub async fn copy(&mut self) -> Result<(), Abort> {
         for _ in 0..MOST_ROUNDS {
             self.catch_up().await?;
             if self.tail.borrow().len() <= self.chunk_bytes {
                 break;
             }
         }
-        txn.check_all_reachable()?;
-        let lock = async {
-            let locked = txn.lock(all_rows(), Mode::Exclusive, Some(3 * GIVE_UP)).await;
-            is_waiting.set(false);
-            locked
-        };
-        let follow = async {
-            while is_waiting.get() {
-                self.catch_up().await?;
-                txn.shared.within(POLL, |_, _| (!is_waiting.get()).then_some(())).await;
-            }
-            Ok(())
-        };
-        try_join(lock, follow).await.map(drop)
+        Ok(())
+    }
+
+    /// Keeps catching up until all the parent's rows are locked, so that little is left to do then.
+    pub async fn finish_once(
+        mut self,
+        locked: impl Future<Output = Result<(), Abort>>,
+    ) -> Result<(), Abort> {
+        let mut locked = std::pin::pin!(locked);
+        while self.txn.shared.timeout(POLL, &mut locked).await.transpose()?.is_none() {
+            self.catch_up().await?;
+        }
+        self.catch_up().await?;
+        let spaces = Vec::from_iter(self.copied.into_keys());
+        self.txn.with_primary(|primary, replication| {
+            replication.count("split_finished");
+            primary.branch(self.txn.attempt).writes.shadowed = spaces;
+        })
     }
 
     /// Larger the more has been logged meanwhile, or it might never catch up.
@@ -209,18 +243,28 @@ impl Split<'_> {
 
     /// At the pace of both partitions' disks.
     async fn write(&self, kept: Batch, moved: Batch) -> Result<(), Abort> {
-        let txn = self.txn;
+        let txn = &self.txn;
         if txn.memory_is_short() {
             return Err(Abort::Canceled);
         }
         let barrier = txn.with_primary(|primary, replication| {
-            let tail = std::mem::take(&mut primary.tail);
-            let barrier = primary.append(replication, kept, true);
-            primary.tail = tail;
-            barrier
-        })?;
-        txn.import(self.child, Some(moved)).await?;
+            // A repeated message can bring an aborted branch back, while another try has the shadows.
+            let is_latest = primary.tail.as_ptr() == Rc::as_ptr(&self.tail);
+            is_latest.then(|| primary.write_shadows(replication, kept, true)).ok_or(Abort::Canceled)
+        })??;
+        self.import(Bytes(moved.into_bytes())).await?;
         txn.shared.passed(txn.partition(), barrier).await?;
         txn.pause().await
+    }
+
+    /// Only a coordinator can send ops.
+    async fn import(&self, batch: Bytes) -> Result<(), Abort> {
+        if self.txn.leads {
+            return self.txn.do_op(self.child, Op::Import(Some(batch))).done().await;
+        }
+        let number = self.imports.replace(self.imports.get() + 1);
+        let import = Box::new(Import { attempt: self.txn.attempt, number, batch });
+        let request = self.txn.shared.request(self.child, Body::Import(import));
+        request.await.map(drop).map_err(|_| Abort::Lost(self.child))
     }
 }

@@ -1,10 +1,12 @@
 //! Deciding on splits, at the system partition's primary.
 
+use rustc_hash::FxHashSet;
 use serde::{Deserialize, Serialize};
-use shardline_replication::{PartitionId, Peer, Placement};
+use shardline_replication::{ClusterVersion, PartitionId, Peer, Placement};
 use shardline_store::{Batch, Rows};
 
 use super::copy::is_engines;
+use super::map::PartitionMap;
 use crate::ids::DOUBLING;
 use crate::message::{Body, encode};
 use crate::state::{Shared, State};
@@ -17,6 +19,9 @@ struct Doubling {
     first: PartitionId,
     placements: Vec<Placement>,
 }
+
+/// A wave holds up its parents' transactions while it commits, so it has at most one partition in so many.
+const PARTITIONS_PER_PARENT: u32 = 16;
 
 /// The key of the row with the incarnations that start those partitions. Since cluster version 3.
 const FOUNDERS: &[u8] = b"founders";
@@ -51,6 +56,24 @@ impl State {
         self.replication.wants_more_partitions(median.copied().unwrap_or(0))
     }
 
+    /// How many of the next splits can be made together. No node is to copy two at once.
+    fn wave_size(&self, map: PartitionMap, most: u32) -> u32 {
+        let replication = &self.replication;
+        let most = match replication.version() >= ClusterVersion::RELEASE_0_4 {
+            true => most.min((map.count() / PARTITIONS_PER_PARENT).max(2)),
+            false => 1,
+        };
+        let mut busy = FxHashSet::default();
+        let ready = map.next_splits().take(most as usize).take_while(|&(parent, child)| {
+            // Rows are best copied once, to where the child will stay.
+            child.0 < replication.partition_count()
+                && replication.is_at_rest(parent)
+                && replication.is_at_rest(child)
+                && busy.insert(replication.route(parent).primary.node)
+        });
+        ready.count() as u32
+    }
+
     fn founders(&self) -> Option<Vec<Peer>> {
         let row = self.replication.rows(PartitionId::SYSTEM)?.get(DOUBLING, FOUNDERS)?;
         postcard::from_bytes(row).ok()
@@ -68,27 +91,32 @@ impl State {
 impl Shared {
     /// A task that ends when there is nothing to do for now.
     pub async fn drive_splits(self) {
-        while self.split_next().await.is_some() {
+        let mut most = u32::MAX;
+        while self.split_next(&mut most).await.is_some() {
             self.sleep(TICK).await;
         }
         self.state().is_driving_splits = false;
     }
 
-    async fn split_next(&self) -> Option<()> {
-        let (parent, child) = {
+    /// A fault in any of its partitions aborts a wave, so the next is then smaller.
+    async fn split_next(&self, most: &mut u32) -> Option<()> {
+        let ((parent, child, _), count) = {
             let state = self.state();
-            let replication = &state.replication;
-            let map = state.primaries.get(&PartitionId::SYSTEM)?.map(replication);
-            let (parent, child, _) = map.next_split();
-            let is_added = child.0 < replication.partition_count();
-            // Rows are best copied once, to where the child will stay.
-            if is_added && !(replication.is_at_rest(parent) && replication.is_at_rest(child)) {
-                return None;
-            }
-            (is_added.then_some(parent), child)
+            let map = state.primaries.get(&PartitionId::SYSTEM)?.map(&state.replication);
+            (map.next_split(), state.wave_size(map, *most))
         };
-        let Some(parent) = parent else { return self.double(child).await };
-        if self.request(parent, Body::Split(child)).await.is_err() {
+        if child.0 >= self.state().replication.partition_count() {
+            return self.double(child).await;
+        }
+        let body = match count {
+            0 => return None,
+            1 => Body::Split(child),
+            _ => Body::SplitWave(child, count),
+        };
+        if self.request(parent, body).await.is_ok() {
+            *most = most.saturating_mul(2);
+        } else {
+            *most = count.div_ceil(4);
             self.sleep(5 * FAILOVER).await;
         }
         Some(())

@@ -75,6 +75,18 @@ impl PartitionMap {
         let after = PartitionMap { count: self.count.saturating_add(1), ..self };
         (PartitionId(self.count.saturating_sub(self.level())), PartitionId(self.count), after)
     }
+
+    /// The parents and children of the splits that are left of this doubling, in order.
+    pub(crate) fn next_splits(self) -> impl Iterator<Item = (PartitionId, PartitionId)> {
+        let level = self.level();
+        (self.count.max(level)..level.saturating_mul(2))
+            .map(move |it| (PartitionId(it - level), PartitionId(it)))
+    }
+
+    /// The map in which this is the last partition.
+    pub(crate) fn up_to(self, last: PartitionId) -> PartitionMap {
+        PartitionMap { count: last.0.saturating_add(1), ..self }
+    }
 }
 
 impl Primary {

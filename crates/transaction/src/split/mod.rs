@@ -7,6 +7,7 @@
 //!    the child and into *shadow* spaces of its own, and then the records logged since ([`copy`]).
 //! 3. When it has nearly caught up, it locks all the parent's rows, finishes, and commits a new version
 //!    of the catalog, in which the map has one more partition. The parent swaps its shadows in.
+//!    Many splits share that commit ([`wave`]).
 //!
 //! So no prepared branch is ever split: the lock waits for them. Decisions, replies, counters and
 //! events stay with the parent, which is where they are asked for. An attempt that goes by the old
@@ -15,3 +16,4 @@
 pub mod copy;
 pub mod driver;
 pub mod map;
+pub mod wave;

@@ -132,11 +132,19 @@ impl Txn {
         set: LockSet,
         altered: &[Space],
     ) -> Result<Latest, Abort> {
-        let turns = set.targets.len() / RANGES_A_TURN * self.partition_count() as usize;
-        let (excludes, sets) = (set.mode.is_none(), &self.in_all_partitions(set));
+        self.lock_together(&self.in_all_partitions(set), altered).await
+    }
+
+    pub(crate) async fn lock_together(
+        &self,
+        sets: &LockSets,
+        altered: &[Space],
+    ) -> Result<Latest, Abort> {
+        let turns = sets.iter().map(|(_, set)| set.targets.len() / RANGES_A_TURN).sum();
+        let excludes = sets.iter().any(|(_, set)| set.mode.is_none());
         self.all_answered().await?;
         let mut limit = self.with_attempt(|_, replication| {
-            POLL + commit_time(replication) + fan_out(replication.partition_count() as usize) / 2
+            POLL + commit_time(replication) + fan_out(sets.len()) / 2
         })?;
         // A try that is too short even to take the locks would be made in vain.
         limit += turn_times(turns);

@@ -30,6 +30,8 @@ use crate::state::{Shared, State};
 use crate::timeouts::POLL;
 use crate::{Abort, Activity, CommandId, Engine, Halt, Mode, PartitionMap, Task};
 
+const ANY_TASK: u64 = u64::MAX;
+
 /// A job's handle on its transaction. Cheap to clone.
 #[derive(Clone)]
 pub struct Txn {
@@ -133,6 +135,16 @@ impl Txn {
     pub(crate) fn piece(&self) -> Txn {
         let (command, lock_timeout) = Default::default();
         Txn { leads: false, catalog: self.catalog(), command, lock_timeout, ..self.clone() }
+    }
+
+    /// For work at a participant that goes on beside its later steps. It must take no lock.
+    pub(crate) fn beside_steps(&self) -> Txn {
+        Txn { task: Some(ANY_TASK), ..self.clone() }
+    }
+
+    #[inline(always)]
+    fn may_use(&self, branch: &Branch) -> bool {
+        branch.task == self.task || self.task == Some(ANY_TASK)
     }
 
     /// For a last agent: the same handle, in another partition.

@@ -175,7 +175,7 @@ impl Past {
                 while batch.len() < BATCH_BYTES
                     && let Some(row) = rows.next()
                 {
-                    format.write_row(row, &context, &mut batch);
+                    format.write_row(row, &context, &mut batch)?;
                 }
                 server.commit_once(&steps.next_marker(), &statement, Some(batch.into())).await?;
             }

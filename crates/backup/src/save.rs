@@ -253,7 +253,7 @@ fn split_at_database<'a>(sql: &'a str, quoted: &str) -> Option<(&'a str, &'a str
 
 /// Quoted for SQL, and without those that every cluster has.
 async fn role_names(connection: &Connection) -> Result<Vec<String>> {
-    let roles = "SELECT quote_ident(rolname) FROM pg_roles WHERE rolname NOT IN ('shardline', 'pg_monitor')";
+    let roles = "SELECT quote_ident(rolname) FROM pg_roles WHERE rolname !~ '^(shardline$|pg_)'";
     Ok(connection.query(roles, &[]).await?.iter().map(|row| row.get(0)).collect())
 }
 

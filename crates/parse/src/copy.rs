@@ -1,8 +1,8 @@
 //! The options of `COPY`. The connection reads and writes the data; the engine sees only rows.
 
 use pg_raw_parse::nodes::{CopyStmt, DefElem};
-use shardline_value::Result;
-use shardline_value::copy::Options;
+use shardline_value::copy::{Decoder, Nulls, Options};
+use shardline_value::{Encoding, Result};
 
 use super::Query;
 use super::tree::{self, option_is_on, option_name, scalar_text};
@@ -18,6 +18,8 @@ pub struct Copy {
     pub options: Options,
     /// Whether the header must name the columns.
     pub checks_header: bool,
+    force_null: Vec<String>,
+    force_not_null: Vec<String>,
 }
 
 impl Copy {
@@ -37,6 +39,7 @@ impl Copy {
             Some(other) => bail!(INVALID_PARAMETER_VALUE, "COPY format \"{other}\" not recognized"),
         };
         let (mut escape, mut checks_header) = (None, false);
+        let (mut force_null, mut force_not_null) = (Vec::new(), Vec::new());
         for option in statement.options() {
             match option_name(option) {
                 // Rows have no visibility information to freeze.
@@ -59,7 +62,24 @@ impl Copy {
                 }
                 "quote" => options.quote = one_byte(option)?,
                 "escape" => escape = Some(one_byte(option)?),
-                "encoding" if is_utf8(option) => {}
+                "encoding" => {
+                    let name = tree::option_text(option)?;
+                    let Some(encoding) = Encoding::named(&name) else {
+                        refuse!("the encoding {name}")
+                    };
+                    options.encoding = Some(encoding);
+                }
+                name @ ("force_null" | "force_not_null")
+                    if format.as_deref() != Some("csv") || !statement.is_from =>
+                {
+                    bail!(
+                        FEATURE_NOT_SUPPORTED,
+                        "COPY {} available only in CSV mode, using COPY FROM",
+                        name.replace('_', " ")
+                    )
+                }
+                "force_null" => force_null = columns(option)?,
+                "force_not_null" => force_not_null = columns(option)?,
                 other => refuse!("the COPY option {other}"),
             }
         }
@@ -72,7 +92,31 @@ impl Copy {
             binary,
             options,
             checks_header,
+            force_null,
+            force_not_null,
         })
+    }
+
+    /// For the text of these columns, from a client that has this encoding.
+    pub fn decoder(&self, columns: &[String], encoding: Encoding) -> Result<Decoder> {
+        let mut forced = self.force_null.iter().chain(&self.force_not_null);
+        if let Some(name) = forced.find(|it| !columns.contains(it)) {
+            bail!(
+                INVALID_COLUMN_REFERENCE,
+                "FORCE_NULL or FORCE_NOT_NULL column \"{name}\" not referenced by COPY"
+            );
+        }
+        let encoding = self.options.encoding.or(Some(encoding));
+        let mut decoder = Decoder::new(Options { encoding, ..self.options.clone() });
+        let nulls = |name| Nulls {
+            quoted: self.force_null.contains(name),
+            unquoted: !self.force_not_null.contains(name),
+        };
+        decoder.force_nulls(columns.iter().map(nulls).collect());
+        if self.checks_header {
+            decoder.expect_header(columns.to_vec());
+        }
+        Ok(decoder)
     }
 }
 
@@ -86,6 +130,14 @@ fn one_byte(option: &DefElem) -> Result<u8> {
     }
 }
 
-fn is_utf8(option: &DefElem) -> bool {
-    scalar_text(option.arg()).is_some_and(|name| name.replace('-', "").eq_ignore_ascii_case("utf8"))
+fn columns(option: &DefElem) -> Result<Vec<String>> {
+    let names = Vec::from_iter(tree::members(option.arg()).into_iter().filter_map(scalar_text));
+    if names.is_empty() {
+        bail!(
+            INVALID_PARAMETER_VALUE,
+            "argument to option \"{}\" must be a list of column names",
+            option_name(option)
+        );
+    }
+    Ok(names)
 }

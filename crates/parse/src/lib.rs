@@ -9,6 +9,7 @@ mod cursor;
 pub mod lexer;
 mod literals;
 mod name;
+mod redact;
 mod replication;
 pub mod tree;
 
@@ -21,6 +22,7 @@ use lexer::{Kind, Lexer};
 pub use literals::lift_literals;
 pub use name::{PG_TEMP, QualifiedName, names_in};
 use pg_raw_parse::Node;
+pub use redact::redacted;
 pub use replication::{ReplicationCommand, SlotSnapshot, copied_table};
 use shardline_value::{Result, Type, Value, bail, codec, error, refuse};
 use tree::Tree;

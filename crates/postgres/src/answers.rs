@@ -194,7 +194,9 @@ impl<'s, 'a> Answers<'s, 'a> {
         if let Some(options) = options.filter(|options| options.header) {
             let names: Vec<Value> =
                 columns.iter().map(|column| column.name.as_str().into()).collect();
-            self.link.output.copy_data(|data| options.write_row(&names, &context, data));
+            self.write_guarded(|output| {
+                output.copy_data(|data| options.write_row(&names, &context, data))
+            })?;
         }
         // Clients expect the binary header in one message with whatever follows it.
         let mut header = BINARY_HEADER;
@@ -204,7 +206,7 @@ impl<'s, 'a> Answers<'s, 'a> {
                     Some(options) => options.write_row(&row, &context, data),
                     None => {
                         data.extend(take(&mut header));
-                        tuple(data, &row, columns, |_| Format::Binary, &context);
+                        tuple(data, &row, columns, |_| Format::Binary, &context)
                     }
                 })
             })?;
@@ -222,14 +224,19 @@ impl<'s, 'a> Answers<'s, 'a> {
 
     /// Writes values, whose text may be far bigger than they are. The transaction may have committed
     /// by now, so a failure must not look like a refusal.
-    fn write_guarded(&mut self, write: impl FnOnce(&mut Output)) -> Result<(), Closed> {
+    fn write_guarded(
+        &mut self,
+        write: impl FnOnce(&mut Output) -> Result<(), SqlError>,
+    ) -> Result<(), Closed> {
         let output = &mut self.link.output;
         let mark = output.mark();
-        shardline_fiber::guard(|| write(output)).map_err(|failure| {
-            output.truncate(mark);
-            let message = format!("could not send the result: {}", SqlError::from(failure).message);
-            SqlError::new(SqlState::TRANSACTION_RESOLUTION_UNKNOWN, message).into()
-        })
+        shardline_fiber::guard(|| write(output)).unwrap_or_else(|it| Err(it.into())).map_err(
+            |error| {
+                output.truncate(mark);
+                let message = format!("could not send the result: {}", error.message);
+                SqlError::new(SqlState::TRANSACTION_RESOLUTION_UNKNOWN, message).into()
+            },
+        )
     }
 
     fn write_notices(&mut self, notices: &[Notice]) {

@@ -5,6 +5,7 @@ use std::net::SocketAddr;
 use std::rc::Rc;
 
 use shardline_sql::{Settings, State};
+use shardline_value::Encoding;
 
 use crate::alarm::Alarm;
 use crate::batch::Batch;
@@ -64,6 +65,7 @@ impl<'a> Connection<'a> {
     pub async fn serve(mut self) -> Closed {
         let Pipeline { session, link: Link { output, .. }, .. } = &mut self.pipeline;
         session.alarm.listen(session.backend.interruption_check());
+        output.encoding = session.settings.current.encoding;
         for (name, value) in session.settings.current.news(None) {
             output.parameter_status(name, value);
         }
@@ -123,11 +125,14 @@ impl<'a> Connection<'a> {
                 Some(b'Q' | b'F') if !batch.is_empty() => return Ok(Next::RunBatch),
                 _ => {}
             }
-            let Some(frame) = link.socket.take_frame()? else {
+            let Some(mut frame) = link.socket.take_frame()? else {
                 return Ok(if link.flush_wanted { Next::Flush } else { Next::Receive });
             };
             if self.skipping && !matches!(frame.tag, b'S' | b'X') {
                 continue;
+            }
+            if session.settings.current.encoding != Encoding::Utf8 {
+                frame.transcode(session.settings.current.encoding);
             }
             batch.weigh(frame.body.len());
             if frame.is_refused && matches!(frame.tag, b'P' | b'Q') {
@@ -188,6 +193,7 @@ impl<'a> Connection<'a> {
     fn ready(&mut self) {
         self.skipping = false;
         if !Rc::ptr_eq(&self.reported_settings, &self.pipeline.session.settings.current) {
+            self.pipeline.link.output.encoding = self.pipeline.session.settings.current.encoding;
             for (name, value) in
                 self.pipeline.session.settings.current.news(Some(&self.reported_settings))
             {

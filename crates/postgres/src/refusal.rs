@@ -4,7 +4,7 @@
 //! to have committed. Every passing trouble gets that code, since it is the one that clients retry.
 
 use shardline_sql::Reply;
-use shardline_transaction::{Abort, Failure};
+use shardline_transaction::{Abort, Failure, OutcomeId};
 use shardline_value::{SqlError, SqlState};
 
 use crate::admission::WAIT_MAX;
@@ -24,16 +24,19 @@ pub fn failed(failure: Failure) -> SqlError {
                 "Two primaries of partition {} failed while they ran it, so it may be the cause.",
                 partition.0
             )),
-        Failure::Unknown { partition } => SqlError::new(
-            SqlState::TRANSACTION_RESOLUTION_UNKNOWN,
-            "could not learn whether the transaction committed",
-        )
-        .with_detail(format!("Partition {} decides it, and did not answer.", partition.0))
-        .with_hint(
-            "It takes effect once and whole, or not at all. Before you send it again, make sure \
-             that a repeat is harmless, for example by a unique request id.",
-        ),
+        Failure::Unknown { partition, id } => unknown(partition.0, id.as_deref()),
     }
+}
+
+fn unknown(partition: u32, id: Option<&OutcomeId>) -> SqlError {
+    let advice = match id {
+        Some(id) => format!("To learn which, and make that final, run SELECT shardline_outcome('{id}')."),
+        None => "Before you send it again, make sure that a repeat is harmless, for example by a unique request id.".into(),
+    };
+    let message = "could not learn whether the transaction committed";
+    SqlError::new(SqlState::TRANSACTION_RESOLUTION_UNKNOWN, message)
+        .with_detail(format!("Partition {partition} decides it, and did not answer."))
+        .with_hint(format!("It takes effect once and whole, or not at all. {advice}"))
 }
 
 fn aborted(abort: Abort) -> SqlError {
@@ -141,7 +144,7 @@ mod tests {
     #[test]
     fn only_an_unknown_outcome_is_08007() {
         let partition = PartitionId(7);
-        assert_eq!(failed(Failure::Unknown { partition }).code.as_str(), "08007");
+        assert_eq!(failed(Failure::Unknown { partition, id: None }).code.as_str(), "08007");
         assert_eq!(failed(Failure::Aborted(Abort::Lost(partition))).code.as_str(), "40001");
 
         let error = failed(Failure::Unavailable { partition, missing: vec!["node-2".into()] });

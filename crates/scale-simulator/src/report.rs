@@ -1,5 +1,6 @@
 //! The figures of one run.
 
+use std::cmp::Reverse;
 use std::collections::BTreeMap;
 use std::fmt;
 use std::ops::Range;
@@ -192,6 +193,23 @@ impl Report {
         for (name, total) in rates {
             let (median, max, machine) = self.spread(|usage| total(usage) / self.seconds());
             writeln!(f, "{name:<22}{median:>10.0}{max:>10.0}  n{machine}")?;
+        }
+        let mut machines = Vec::from_iter(self.usage.iter().enumerate());
+        machines.sort_by_key(|(_, usage)| Reverse(usage.node_cpu.max(usage.tunnel_cpu)));
+        for (id, usage) in machines.into_iter().take(4) {
+            let mut events = Vec::from_iter(&usage.events);
+            events.sort_by_key(|&(_, count)| Reverse(count));
+            let percent = |busy: Duration| 100.0 * busy.as_secs_f64() / self.seconds();
+            write!(
+                f,
+                "  n{id}: node {:.0}%, tunnel {:.0}%",
+                percent(usage.node_cpu),
+                percent(usage.tunnel_cpu)
+            )?;
+            for (event, &count) in events.into_iter().take(4) {
+                write!(f, ", {event} {:.0}", count as f64 / self.seconds())?;
+            }
+            writeln!(f)?;
         }
         for (name, quantile) in [("bare round trip p50", 0.5), ("bare round trip p99", 0.99)] {
             let (median, max) = self.round_trip_ms(quantile);

@@ -187,7 +187,7 @@ fn a_roles_settings_are_where_its_sessions_start() {
             "42501"
         );
     }
-    assert_eq!(code(admin.batch_execute("GRANT pg_monitor TO gate")), "0A000");
+    assert_eq!(code(admin.batch_execute("GRANT pg_read_all_data TO gate")), "0A000");
     let mut gate = log_in(&cluster, "gate", PASSWORD).unwrap();
     gate.batch_execute("SET lock_timeout = 0; RESET lock_timeout").unwrap();
     assert_eq!(gate.query_one("SHOW lock_timeout", &[]).unwrap().get::<_, &str>(0), "2s");

@@ -14,7 +14,7 @@ fn start(nodes: u16) -> Cluster {
     Cluster::start_with(nodes, &["--partitions", "8"])
 }
 
-fn log_in(cluster: &Cluster, role: &str) -> Client {
+pub fn log_in(cluster: &Cluster, role: &str) -> Client {
     let config = format!("host=127.0.0.1 port={} user={role} password=pw", cluster.sql_port(1));
     Client::connect(&config, NoTls).unwrap()
 }
@@ -24,7 +24,7 @@ fn code(error: Error) -> String {
 }
 
 /// The rows as psql would print them, or the SQLSTATE.
-fn ask(client: &mut Client, sql: &str) -> String {
+pub fn ask(client: &mut Client, sql: &str) -> String {
     let row = |message| match message {
         SimpleQueryMessage::Row(row) => {
             Some(Vec::from_iter((0..row.len()).map(|it| row.get(it).unwrap_or_default())).join("|"))
@@ -36,7 +36,7 @@ fn ask(client: &mut Client, sql: &str) -> String {
 }
 
 /// Runs a statement on another thread, and returns once the cluster shows it waiting for `event`.
-fn wait_in(
+pub fn wait_in(
     mut client: Client,
     sql: &'static str,
     event: &str,

@@ -116,7 +116,12 @@ pub enum Failure {
     /// Refused, because two of a partition's primaries have failed in turn while they ran it.
     Poison { partition: PartitionId },
     /// It commits once or not at all, and this node cannot tell which (SQLSTATE 08007).
-    Unknown { partition: PartitionId },
+    Unknown {
+        partition: PartitionId,
+        /// For [`crate::Client::final_outcome`]. The gateway adds it, from cluster version 4 on.
+        #[serde(skip)]
+        id: Option<Box<crate::OutcomeId>>,
+    },
 }
 
 /// Asks to add `delta` to a counter, provided that the sum lies in `min..=max` in whichever order

@@ -356,7 +356,7 @@ pub(crate) struct Ack {
     pub participant: PartitionId,
 }
 
-#[derive(Clone, Copy, Debug, Eq, PartialEq, Deserialize, Serialize)]
+#[derive(Clone, Copy, Debug, Eq, Hash, PartialEq, Deserialize, Serialize)]
 pub(crate) struct RequestId {
     pub gateway: Peer,
     pub slot: u32,
@@ -418,7 +418,10 @@ pub(crate) enum Body {
     SetArchive(Option<Bytes>),
     /// As `Split`, into so many children from this one on. Since cluster version 4.
     SplitWave(PartitionId, u32),
+    /// Since cluster version 4.
     Import(Box<Import>),
+    /// Answered by a `FinalOutcome`. Since cluster version 4.
+    Outcome(Box<crate::OutcomeId>),
 }
 
 /// An interactive transaction, passed from its gateway to the partition that is to commit it.
@@ -537,7 +540,7 @@ pub(crate) enum Op {
     CommitBy(Timestamp),
     /// For the parent of this child; see `split::wave`. Since cluster version 4.
     BeginSplit(PartitionId),
-    /// The same, once its rows are locked.
+    /// The same, once its rows are locked. Since cluster version 4.
     FinishSplit,
 }
 

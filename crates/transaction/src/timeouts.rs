@@ -20,6 +20,8 @@ pub const GIVE_UP: Duration = millis(10_000);
 
 /// How long the feed's readers have for an event, however full its outbox is.
 pub const FEED_GRACE: Duration = millis(5_000);
+/// How long a gateway keeps from overwriting the record of a request whose outcome it did not learn.
+pub const OUTCOME_KEPT: Duration = millis(3_600_000);
 
 /// An upper estimate of how long a commit holds its locks. A holder that takes longer is probably
 /// idle, or waiting itself.

@@ -97,13 +97,18 @@ impl Cast {
     /// What a literal becomes, if that is the same in every context. `'2024-01-01'` is always the
     /// same date, but not the same `timestamptz`; `'today'` is neither.
     pub fn apply_anywhere(self, literal: &Value) -> Result<Option<Value>> {
-        let here = self.apply(literal.clone(), &Context::default())?;
+        let here = self.apply(literal.clone(), &Context::default());
         if self.volatility() == Volatility::Immutable {
-            return Ok(Some(here));
+            return here.map(Some);
         }
         let mut elsewhere = Context::new(0, 0);
         elsewhere.time_zone = TimeZone::fixed(time::HOUR).unwrap_or_default();
-        Ok(self.apply(literal.clone(), &elsewhere).ok().filter(|there| there.is_identical(&here)))
+        elsewhere.date_order = crate::DateOrder::Dmy;
+        match (here, self.apply(literal.clone(), &elsewhere)) {
+            (Ok(here), Ok(there)) if there.is_identical(&here) => Ok(Some(here)),
+            (Err(error), Err(_)) => Err(error),
+            _ => Ok(None),
+        }
     }
 
     fn convert(self, value: Value, context: &Context) -> Result<Value> {

@@ -6,8 +6,16 @@ use serde::{Deserialize, Deserializer, Serialize, Serializer, de};
 use serde_bytes::Bytes;
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
-use crate::TimeZone;
 use crate::time::UNIX_EPOCH;
+use crate::{Encoding, TimeZone};
+
+/// How a date such as `03/04/05` is read.
+#[derive(Clone, Copy, Debug, Default, Eq, PartialEq)]
+pub enum DateOrder {
+    #[default]
+    Mdy,
+    Dmy,
+}
 
 /// Times are microseconds since 2000 in UTC, as in [`crate::Value::TimestampTz`].
 #[derive(Clone, Debug, Default)]
@@ -18,6 +26,9 @@ pub struct Context {
     pub time_zone: TimeZone,
     /// Whether intervals are written in the style of ISO 8601.
     pub has_iso_intervals: bool,
+    /// These two are not serialised, since a job's settings have them.
+    pub date_order: DateOrder,
+    pub encoding: Encoding,
     random: Random,
     /// Whether a call that would make much work of small arguments should fail instead.
     pub(crate) is_planning: bool,
@@ -34,6 +45,8 @@ impl Context {
             statement_start: now,
             time_zone: TimeZone::default(),
             has_iso_intervals: false,
+            date_order: DateOrder::default(),
+            encoding: Encoding::default(),
             random,
             is_planning: false,
         }
@@ -88,7 +101,17 @@ impl<'de> Deserialize<'de> for Context {
         };
         let [now, statement_start] = [now, start].map(i64::from_le_bytes);
         let random = Random { seed: u64::from_le_bytes(seed), draws };
-        Ok(Self { now, statement_start, time_zone, has_iso_intervals, random, is_planning: false })
+        let (date_order, encoding) = Default::default();
+        Ok(Self {
+            now,
+            statement_start,
+            time_zone,
+            has_iso_intervals,
+            date_order,
+            encoding,
+            random,
+            is_planning: false,
+        })
     }
 }
 

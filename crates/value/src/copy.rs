@@ -3,15 +3,19 @@
 //! A client may cut its data into messages anywhere, even inside a character or a quoted field. The
 //! [`Decoder`] keeps the unfinished row, and looks at each byte once however small the pieces are.
 
+use std::borrow::Cow;
+
 use serde::{Deserialize, Serialize};
 
-use crate::{Context, Result, SqlError, SqlState, Value, utf8};
+use crate::{Context, Encoding, Result, SqlError, SqlState, Value};
 
 /// Bounds what a client can make a node hold by never ending a row.
 const MAX_ROW_LENGTH: usize = 256 << 20;
 
 /// On a line of its own, this ends the data.
 const END_MARKER: &[u8] = b"\\.";
+
+const BYTE_ORDER_MARK: &[u8] = "\u{feff}".as_bytes();
 
 /// The control characters that the text format writes as a backslash and a letter.
 const ESCAPES: [(u8, u8); 6] =
@@ -35,6 +39,16 @@ pub struct Options {
     pub escape: u8,
     /// The first line names the columns. A decoder skips it; writing it is up to the caller.
     pub header: bool,
+    /// Unless it is the client's.
+    #[serde(skip)]
+    pub encoding: Option<Encoding>,
+}
+
+/// What a column of CSV data takes for NULL, of the fields that spell [`Options::null`].
+#[derive(Clone, Copy)]
+pub struct Nulls {
+    pub quoted: bool,
+    pub unquoted: bool,
 }
 
 impl Options {
@@ -51,6 +65,7 @@ impl Options {
             quote: b'"',
             escape: b'"',
             header: false,
+            encoding: None,
         }
     }
 
@@ -77,8 +92,8 @@ impl Options {
     }
 
     /// Appends a row and its newline.
-    pub fn write_row(&self, row: &[Value], context: &Context, out: &mut Vec<u8>) {
-        let mut field = Vec::new();
+    pub fn write_row(&self, row: &[Value], context: &Context, out: &mut Vec<u8>) -> Result<()> {
+        let (mut field, start) = (Vec::new(), out.len());
         for (index, value) in row.iter().enumerate() {
             out.extend((index > 0).then_some(self.delimiter));
             field.clear();
@@ -90,6 +105,7 @@ impl Options {
             }
         }
         out.push(b'\n');
+        self.encoding.unwrap_or(context.encoding).encode_from(start, out)
     }
 
     fn write_escaped(&self, field: &[u8], out: &mut Vec<u8>) {
@@ -104,7 +120,9 @@ impl Options {
 
     fn write_quoted(&self, field: &[u8], alone: bool, out: &mut Vec<u8>) {
         let special = |byte: &u8| [self.delimiter, self.quote, b'\n', b'\r'].contains(byte);
-        let mistakable = field == self.null.as_bytes() || alone && field == END_MARKER;
+        let mistakable = field == self.null.as_bytes()
+            || alone && field == END_MARKER
+            || field.starts_with(BYTE_ORDER_MARK);
         if !mistakable && !field.iter().any(special) {
             return out.extend_from_slice(field);
         }
@@ -162,7 +180,7 @@ impl Options {
         }
     }
 
-    fn split(&self, mut line: &[u8]) -> Result<Vec<Option<String>>> {
+    fn split(&self, mut line: &[u8], nulls: &[Nulls]) -> Result<Vec<Option<String>>> {
         let mut fields = Vec::new();
         loop {
             let start = line;
@@ -170,9 +188,18 @@ impl Options {
                 Format::Text => self.take_escaped(&mut line)?,
                 Format::Csv => self.take_quoted(&mut line)?,
             };
-            let is_null = start[..start.len() - line.len()] == *self.null.as_bytes();
-            utf8(&field)?;
-            fields.push(String::from_utf8(field).ok().filter(|_| !is_null));
+            let (encoding, written) =
+                (self.encoding.unwrap_or_default(), &start[..start.len() - line.len()]);
+            let text = match encoding.decode(&field)? {
+                Cow::Owned(text) => Some(text),
+                Cow::Borrowed(_) => String::from_utf8(field).ok(),
+            };
+            let nulls = nulls.get(fields.len()).unwrap_or(&Nulls { quoted: false, unquoted: true });
+            let is_null = match *written == *encoding.encode(&self.null)? {
+                true => nulls.unquoted,
+                false => nulls.quoted && text.as_ref() == Some(&self.null),
+            };
+            fields.push(text.filter(|_| !is_null));
             if line.split_off_first().is_none() {
                 return Ok(fields);
             }
@@ -230,6 +257,7 @@ pub struct Decoder {
     line_end: Option<LineEnd>,
     /// The names that the header must have, if it is checked.
     names: Option<Vec<String>>,
+    nulls: Vec<Nulls>,
     finished: bool,
     saw_end_marker: bool,
 }
@@ -246,6 +274,7 @@ impl Decoder {
             line: 0,
             line_end: None,
             names: None,
+            nulls: Vec::new(),
             finished: false,
             saw_end_marker: false,
         }
@@ -254,6 +283,11 @@ impl Decoder {
     /// For `HEADER MATCH`.
     pub fn expect_header(&mut self, names: Vec<String>) {
         self.names = Some(names);
+    }
+
+    /// For `FORCE_NULL` and `FORCE_NOT_NULL`, column by column.
+    pub fn force_nulls(&mut self, nulls: Vec<Nulls>) {
+        self.nulls = nulls;
     }
 
     pub fn feed(&mut self, data: &[u8]) {
@@ -290,6 +324,11 @@ impl Decoder {
                 }
             };
             let line = &self.buffer[self.start..end];
+            // A spreadsheet writes one, which PostgreSQL would take for a part of the first field.
+            let may_have_mark = self.line == 0
+                && self.options.format == Format::Csv
+                && self.options.encoding.unwrap_or_default() == Encoding::Utf8;
+            let line = line.strip_prefix(BYTE_ORDER_MARK).filter(|_| may_have_mark).unwrap_or(line);
             self.start = self.scanned;
             self.line += 1;
             // In CSV it could be a value, and is the marker only if a line's end follows.
@@ -297,10 +336,10 @@ impl Decoder {
             self.saw_end_marker = line == END_MARKER && is_ended;
             let is_header = self.options.header && self.line == 1;
             if !self.saw_end_marker && !is_header {
-                return self.options.split(line).map(Some);
+                return self.options.split(line, &self.nulls).map(Some);
             }
             if let Some(names) = self.names.take() {
-                check_header(&self.options.split(line)?, &names)?;
+                check_header(&self.options.split(line, &[])?, &names)?;
             }
         }
         Ok(None)

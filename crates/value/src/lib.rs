@@ -18,6 +18,7 @@ mod cast;
 pub mod codec;
 mod context;
 pub mod copy;
+mod encoding;
 mod error;
 mod function;
 mod inet;
@@ -38,9 +39,10 @@ mod value;
 mod wire;
 mod work;
 
+pub use crate::encoding::Encoding;
 pub use aggregate::{Accumulator, Aggregate, is_aggregate, resolve_aggregate};
 pub use cast::{Cast, Coercion};
-pub use context::Context;
+pub use context::{Context, DateOrder};
 pub use error::{ErrorFields, Result, SqlError};
 pub use function::{
     EXTENSIONS, Extension, Function, IntegerOperator, Volatility, function_signatures, is_function,

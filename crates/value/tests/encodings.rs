@@ -129,7 +129,7 @@ proptest! {
         let mut data = Vec::new();
         for row in &rows {
             let row: Vec<Value> = row.iter().cloned().map(Value::from).collect();
-            options.write_row(&row, &Context::default(), &mut data);
+            options.write_row(&row, &Context::default(), &mut data).unwrap();
         }
         let (mut decoder, mut read) = (Decoder::new(options), Vec::new());
         for piece in data.chunks(piece) {

@@ -25,9 +25,8 @@ pub const MAINTENANCE_PUBLIC: Oid = Oid(2201);
 /// The role that every cluster starts with. It cannot be dropped or demoted.
 pub const SUPERUSER: &str = "shardline";
 pub const SUPERUSER_ID: Oid = Oid(10);
-/// The one predefined role that exists, since scripts grant things to it. It can have no members.
-pub const MONITOR: &str = "pg_monitor";
 const MONITOR_ID: Oid = Oid(3373);
+const SIGNAL_BACKEND_ID: Oid = Oid(4200);
 /// Stands for every role.
 pub const PUBLIC: &str = "public";
 
@@ -116,7 +115,12 @@ impl Default for Access {
             (MAINTENANCE_PUBLIC, Privilege::Usage),
         ];
         Access {
-            roles: [(SUPERUSER.into(), superuser), (MONITOR.into(), Role::new(MONITOR_ID))].into(),
+            roles: [
+                (SUPERUSER.into(), superuser),
+                ("pg_monitor".into(), Role::new(MONITOR_ID)),
+                ("pg_signal_backend".into(), Role::new(SIGNAL_BACKEND_ID)),
+            ]
+            .into(),
             databases: [
                 (DATABASE.into(), DATABASE_ID),
                 ("postgres".into(), MAINTENANCE_DATABASE_ID),
@@ -205,6 +209,16 @@ impl Access {
 
     pub fn anyone_may(&self, object: Oid, privilege: Privilege) -> bool {
         self.grants.contains(&Grant { object, privilege, role: PUBLIC.into() })
+    }
+
+    /// Whether it may see every session's statements, and the keys of rows that are waited for.
+    pub fn may_monitor(&self, id: Oid) -> bool {
+        self.has_rights_of(id, MONITOR_ID)
+    }
+
+    /// Whether it may cancel or end the sessions of another, unless that is a superuser.
+    pub fn may_signal(&self, id: Oid, other: Oid) -> bool {
+        self.has_rights_of(id, other) || self.has_rights_of(id, SIGNAL_BACKEND_ID)
     }
 
     pub fn may_replicate(&self, id: Oid) -> bool {

@@ -391,6 +391,12 @@ impl<'a> Binder<'a> {
                 Some(self.read_input(Expr::Constant(value), *ty)?)
             }
             Some(Binding::Literal(text, ty)) => {
+                // Release 0.3 kept a date such as `03/04/2026` as it was written, and read the month first.
+                let context = &Context::default();
+                let is_dated =
+                    ty.depends_on_settings() && ty.element().unwrap_or(*ty) != Type::INTERVAL;
+                let read = is_dated.then(|| Value::from_text(text, *ty, context).ok()).flatten();
+                let text = read.map_or_else(|| text.clone(), |it| it.to_text(context).to_string());
                 let string = Typed::new(Expr::constant(text.as_str()), Type::UNKNOWN);
                 Some(Typed::new(self.cast(string, *ty, Coercion::Explicit)?, *ty))
             }

@@ -11,7 +11,7 @@ use std::rc::Rc;
 use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
-use shardline_value::{Context, Result, SqlState, TimeZone};
+use shardline_value::{Context, DateOrder, Encoding, Result, SqlState, TimeZone};
 
 use self::parameters::{MEANINGFUL, MESSAGE_LEVELS, unrecognized};
 pub use self::parameters::{on_or_off, parameters};
@@ -64,6 +64,8 @@ pub struct Settings {
 pub struct Parsed {
     time_zone: TimeZone,
     has_iso_intervals: bool,
+    pub date_order: DateOrder,
+    pub encoding: Encoding,
     /// `None` if it has its default.
     pub search_path: Option<Rc<str>>,
     /// `session_replication_role` turns off foreign keys and ordinary triggers.
@@ -103,12 +105,14 @@ impl Parsed {
     pub fn configure(&self, context: &mut Context) {
         context.time_zone = self.time_zone.clone();
         context.has_iso_intervals = self.has_iso_intervals;
+        (context.date_order, context.encoding) = (self.date_order, self.encoding);
     }
 
     pub fn writes_values_as(&self, other: &Parsed) -> bool {
         std::ptr::eq(self, other)
             || self.time_zone.name() == other.time_zone.name()
                 && self.has_iso_intervals == other.has_iso_intervals
+                && (self.date_order, self.encoding) == (other.date_order, other.encoding)
     }
 }
 
@@ -415,6 +419,12 @@ impl Settings {
                 .is_some_and(|it| it == "on"),
             is_sweep: self.at_login.contains_key(SWEEP),
             has_iso_intervals: self.get("intervalstyle") == "iso_8601",
+            date_order: if self.get("datestyle") == "ISO, DMY" {
+                DateOrder::Dmy
+            } else {
+                DateOrder::Mdy
+            },
+            encoding: Encoding::named(self.get("client_encoding")).unwrap_or_default(),
             statement_timeout: timeout("statement_timeout"),
             lock_timeout: timeout("lock_timeout"),
             deadlock_timeout: timeout("deadlock_timeout").unwrap_or_default(),

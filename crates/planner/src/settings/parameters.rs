@@ -3,7 +3,7 @@
 //! One that would change an answer takes only the values that are honoured. One that only tunes
 //! PostgreSQL, or asks for less than is given anyway, takes any value. The rest are refused by name.
 
-use shardline_value::{Result, SqlError, TimeZone};
+use shardline_value::{Encoding, Result, SqlError, TimeZone};
 
 use crate::parse::boolean;
 use crate::{bail, error, refuse};
@@ -260,16 +260,16 @@ fn c_locale(value: &str) -> Option<&str> {
 }
 
 fn encoding(value: &str) -> Option<&str> {
-    let value = value.replace(|c: char| !c.is_ascii_alphanumeric(), "");
-    match one_of(&value, &["UTF8", "UNICODE", "SQLASCII"])? {
-        "SQLASCII" => Some("SQL_ASCII"),
-        _ => Some("UTF8"),
-    }
+    let is_unchecked = value.to_ascii_uppercase().contains("ASCII");
+    Encoding::named(value).map(|it| if is_unchecked { "SQL_ASCII" } else { it.name() })
 }
 
 fn date_style(value: &str) -> Option<&str> {
-    let honoured = |word: &str| one_of(word.trim(), &["ISO", "MDY", "US"]).is_some();
-    value.split(',').all(honoured).then_some("ISO, MDY")
+    let has_only = |words| value.split(',').all(|word| one_of(word.trim(), words).is_some());
+    let day_first = || has_only(&["ISO", "DMY", "Euro", "European"]).then_some("ISO, DMY");
+    has_only(&["ISO", "MDY", "US", "NonEuro", "NonEuropean"])
+        .then_some("ISO, MDY")
+        .or_else(day_first)
 }
 
 /// Any level may be asked for, and the strongest is given.

@@ -34,11 +34,12 @@ pub fn tables() -> Vec<SystemTable> {
         ),
         SystemTable::new(
             "shardline_lock_waits",
-            "partition int4, attempt text, table_name name, key text, mode text, waited interval",
+            "partition int4, attempt text, table_name name, key text, mode text, waited interval,
+             pid int4 null, query text, holder_attempt text, holder_mode text, holder_pid int4 null,
+             holder_state text, holder_xact_start timestamptz, holder_query text",
             Live::LockWaits,
         )
-        .per_partition()
-        .restricted(),
+        .for_monitors(),
         SystemTable::new(
             "shardline_in_doubt",
             "partition int4, attempt text, coordinator int4, waited interval",
@@ -51,7 +52,7 @@ pub fn tables() -> Vec<SystemTable> {
             Live::HotRows,
         )
         .per_partition()
-        .restricted(),
+        .for_monitors(),
         SystemTable::new(
             "shardline_expiry",
             "partition int4, schema_name name, table_name name, swept_at timestamptz,
@@ -59,6 +60,15 @@ pub fn tables() -> Vec<SystemTable> {
             Live::Expiry,
         )
         .per_partition()
-        .restricted(),
+        .for_monitors(),
     ]
+}
+
+/// Since cluster version 4. Plans name a table by its position, so these come after all the others.
+pub fn later_tables() -> Vec<SystemTable> {
+    vec![SystemTable::new(
+        "shardline_partition_sizes",
+        "partition int4, bytes int8",
+        Live::PartitionSizes,
+    )]
 }

@@ -41,6 +41,7 @@ pub static TABLES: LazyLock<Vec<SystemTable>> = LazyLock::new(|| {
             pg_catalog::tables(),
             views(include_str!("pg_catalog/views.sql")),
             views(include_str!("information_schema.sql")),
+            cluster::later_tables(),
         ];
         let mut tables: Vec<_> = all.into_iter().flatten().collect();
         for (table, id) in tables.iter_mut().zip(FIRST_OWN_OID..) {

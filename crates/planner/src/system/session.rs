@@ -38,6 +38,10 @@ pub enum Function {
         is_client: bool,
     },
     StartTime,
+    /// Since cluster version 4. These need no gate, since they run at the coordinator.
+    BlockingPids,
+    /// Since cluster version 4.
+    Outcome,
 }
 
 pub fn signatures(name: &str) -> impl Iterator<Item = Signature> {
@@ -72,6 +76,8 @@ pub fn signatures(name: &str) -> impl Iterator<Item = Signature> {
         "inet_client_port" => (Function::Port { is_client: true }, NONE, Type::INT4),
         "inet_server_port" => (Function::Port { is_client: false }, NONE, Type::INT4),
         "pg_postmaster_start_time" => (Function::StartTime, NONE, Type::TIMESTAMPTZ),
+        "pg_blocking_pids" => (Function::BlockingPids, &[&[Type::INT4]], Type::INT4.array()),
+        "shardline_outcome" => (Function::Outcome, &[&[Type::TEXT]], Type::TEXT),
         "pg_stat_clear_snapshot" => (Function::ClearSnapshot, NONE, Type::VOID),
         _ => (Function::Pid, &[], Type::VOID),
     };

@@ -21,6 +21,8 @@ pub struct SystemTable {
     pub is_per_partition: bool,
     /// Whether only superusers may read it, since it shows keys or password verifiers.
     pub is_restricted: bool,
+    /// Whether the members of `pg_monitor` may, all the same.
+    pub is_for_monitors: bool,
     defaults: Vec<Value>,
     pub source: Source,
 }
@@ -53,6 +55,7 @@ pub enum Live {
     Activity,
     Locks,
     IndexProgress,
+    PartitionSizes,
 }
 
 impl SystemTable {
@@ -93,6 +96,7 @@ impl SystemTable {
             columns,
             is_per_partition: false,
             is_restricted: false,
+            is_for_monitors: false,
             source,
         }
     }
@@ -103,6 +107,10 @@ impl SystemTable {
 
     pub fn restricted(self) -> SystemTable {
         SystemTable { is_restricted: true, ..self }
+    }
+
+    pub fn for_monitors(self) -> SystemTable {
+        SystemTable { is_for_monitors: true, ..self.restricted() }
     }
 
     pub fn query(&self) -> Option<&'static str> {

@@ -8,7 +8,7 @@ use std::rc::Rc;
 
 use shardline_fiber::guard;
 use shardline_sql::Statement;
-use shardline_value::{Context, Result, SqlError, Type, Value, array, utf8};
+use shardline_value::{Context, Result, SqlError, Type, Value, array};
 use smallvec::SmallVec;
 
 use crate::pipeline::Pipeline;
@@ -107,7 +107,7 @@ fn open_portal(pipeline: &mut Pipeline, bind: Bind) -> Result<()> {
     let can_wait = || !parsed.parameters.iter().any(|ty| ty.depends_on_settings());
     let is_unread = is_new
         && (bind.portal.is_empty() || can_wait())
-        && restore_text(&parsed, &bind, &mut values)?;
+        && restore_text(&parsed, &bind, &mut values, &context)?;
     let bytes = size_of_values(&values);
     let charge = if bind.portal.is_empty() {
         (bytes > SLIGHT_BYTES).then(|| pipeline.session.retained.charge(bytes))
@@ -140,14 +140,14 @@ fn may_rebase(pipeline: &Pipeline, parsed: &Parsed, parameter: usize) -> bool {
 pub fn decode(bytes: Option<&[u8]>, format: Format, ty: Type, cx: &Context) -> Result<Value> {
     match (bytes, format) {
         (None, _) => Ok(Value::Null),
-        (Some(bytes), Format::Text) => Value::from_text(utf8(bytes)?, ty, cx),
+        (Some(bytes), Format::Text) => Value::from_text(&cx.encoding.decode(bytes)?, ty, cx),
         (Some(bytes), Format::Binary) => Value::from_binary(bytes, ty, cx),
     }
 }
 
 /// Puts back the text of a query's parameters whose types were inferred, and says whether it did.
 /// A client that sends one in binary has made a value of the type that it was told.
-fn restore_text(parsed: &Parsed, bind: &Bind, values: &mut [Value]) -> Result<bool> {
+fn restore_text(parsed: &Parsed, bind: &Bind, values: &mut [Value], cx: &Context) -> Result<bool> {
     let (Some(Statement::Query(_)), Some(prepared)) = (&parsed.statement, &parsed.prepared) else {
         return Ok(false);
     };
@@ -158,7 +158,7 @@ fn restore_text(parsed: &Parsed, bind: &Bind, values: &mut [Value]) -> Result<bo
         return Ok(false);
     }
     for (at, bytes) in given() {
-        values[at] = utf8(bytes)?.into();
+        values[at] = (*cx.encoding.decode(bytes)?).into();
     }
     Ok(true)
 }

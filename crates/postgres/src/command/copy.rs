@@ -56,11 +56,13 @@ async fn copy_in(pipeline: &mut Pipeline<'_>, copy: &Copy) -> Handled {
     let types = insert.parameters();
     let (format, mut reader) = match copy.binary {
         true => (Format::Binary, Reader::Binary(BinaryReader::default())),
-        false => (Format::Text, Reader::Text(Decoder::new(copy.options.clone()))),
+        false => (
+            Format::Text,
+            Reader::Text(
+                copy.decoder(insert.copied_columns(), pipeline.session.settings.current.encoding)?,
+            ),
+        ),
     };
-    if let (Reader::Text(decoder), true) = (&mut reader, copy.checks_header) {
-        decoder.expect_header(insert.copied_columns().to_vec());
-    }
     pipeline.link.output.copy_response(Direction::In, format, types.len());
     pipeline.answers().flush().await?;
 

@@ -5,8 +5,9 @@ use std::rc::Rc;
 use std::time::{Duration, Instant};
 
 use shardline_sql::{Coordinator, Reply, Script};
+use shardline_transaction::replication::ClusterVersion;
 use shardline_transaction::{Catalog, Failure};
-use shardline_value::{Result, SqlState};
+use shardline_value::{DateOrder, Result, SqlError, SqlState};
 
 use super::commit::{finish_block, outcome_of};
 use super::pass::Pass;
@@ -133,6 +134,11 @@ impl Dispatch<'_, '_> {
         let Dispatch { session, peer } = self;
         let (frontend, backend) = (session.frontend, session.backend.share());
         session.transaction.check_not_lost()?;
+        if session.settings.current.date_order != DateOrder::Mdy
+            && frontend.client.cluster_version() < ClusterVersion::RELEASE_0_4
+        {
+            return Err(SqlError::unsupported("this DateStyle before the upgrade is finalized"));
+        }
         backend.procedure.begin_attempt();
         let watch = &mut Watch::new(*peer, &backend, limit);
         if session.transaction.unchecked_start.is_some() {

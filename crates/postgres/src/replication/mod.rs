@@ -6,7 +6,7 @@ pub mod snapshot;
 
 use shardline_sql::{Column, ReplicationCommand, SlotSnapshot, Subscriber};
 use shardline_transaction::Interactive;
-use shardline_value::{Result, SqlError, SqlState, Type, Value};
+use shardline_value::{Encoding, Result, SqlError, SqlState, Type, Value};
 
 use self::sender::stream_changes;
 use self::snapshot::{take_snapshot, wait, watch};
@@ -64,7 +64,7 @@ impl Replication {
                         ("xlogpos", position.into()),
                         ("dbname", database.into()),
                     ],
-                );
+                )?;
                 "IDENTIFY_SYSTEM"
             }
             ReplicationCommand::CreateSlot { name, plugin, is_temporary, snapshot } => {
@@ -89,6 +89,13 @@ impl Replication {
                 // This commits, so the client is told its outcome.
                 held.remove().await.map_err(SqlError::from)?;
                 "DROP_REPLICATION_SLOT"
+            }
+            ReplicationCommand::Start { .. }
+                if pipeline.session.settings.current.encoding != Encoding::Utf8 =>
+            {
+                return Err(
+                    SqlError::unsupported("a change feed in another encoding than UTF8").into()
+                );
             }
             ReplicationCommand::Start { slot, position, publications, is_binary } => {
                 let subscriber = self.subscriber.as_deref();
@@ -141,8 +148,7 @@ impl Replication {
                 ("snapshot_name", exported.into()),
                 ("output_plugin", plugin.into()),
             ],
-        );
-        Ok(())
+        )
     }
 
     /// Returns the name by which any session can import it, until this one's next command.
@@ -159,12 +165,12 @@ impl Replication {
     }
 }
 
-fn write_record<const N: usize>(pipeline: &mut Pipeline, fields: [(&str, Value); N]) {
+fn write_record<const N: usize>(pipeline: &mut Pipeline, fields: [(&str, Value); N]) -> Result<()> {
     let columns = fields.each_ref().map(|(name, value)| Column {
         name: name.to_string(),
         ty: if value.as_int().is_some() { Type::INT4 } else { Type::TEXT },
     });
     let (row, context) = (fields.map(|(_, value)| value), pipeline.session.display_context());
     pipeline.link.output.row_description(&columns, &[], &Formats::TEXT);
-    pipeline.link.output.data_row(&row, &columns, &Formats::TEXT, &context);
+    pipeline.link.output.data_row(&row, &columns, &Formats::TEXT, &context)
 }

@@ -1,7 +1,7 @@
 //! The messages that a client sends.
 
 use bytes::Bytes;
-use shardline_value::{Result, SqlError, SqlState, utf8};
+use shardline_value::{Encoding, Result, SqlError, SqlState, utf8};
 use smallvec::SmallVec;
 
 use crate::retained::{InTransit, no_room};
@@ -94,6 +94,25 @@ impl Frame {
     /// cannot be trusted.
     pub fn is_known(tag: u8) -> bool {
         b"QPBDECHSFdcfX".contains(&tag)
+    }
+
+    /// Turns the strings that it begins with into UTF-8. Values are decoded as they are read.
+    #[cold]
+    pub fn transcode(&mut self, from: Encoding) {
+        let count = match self.tag {
+            b'P' | b'B' => 2,
+            b'Q' | b'D' | b'E' | b'C' => 1,
+            _ => return,
+        };
+        let parts = self.body.splitn(count + 1, |&byte| byte == 0).enumerate().map(|(at, part)| {
+            match (at < count).then(|| from.decode(part)) {
+                Some(Ok(text)) => text.into_owned().into_bytes(),
+                // No UTF-8 has this byte, so the message is refused in its turn.
+                Some(Err(_)) => vec![0xFF],
+                None => part.to_vec(),
+            }
+        });
+        self.body = Vec::from_iter(parts).join(&0).into();
     }
 
     pub fn decode(&self) -> Result<Message<'_>> {

@@ -5,7 +5,7 @@ use std::io::Write;
 
 use bytes::BufMut;
 use shardline_sql::{Column, Notification, Origin, Tag};
-use shardline_value::{Context, SqlError, Type, Value};
+use shardline_value::{Context, Encoding, Result, SqlError, Type, Value};
 
 use super::{Format, Formats};
 
@@ -15,6 +15,8 @@ pub struct Output {
     bytes: Vec<u8>,
     /// Where the last BindComplete begins, while nothing but a portal's description follows it.
     last_bind: Option<Mark>,
+    /// For names and messages.
+    pub encoding: Encoding,
 }
 
 /// A place between two messages of an `Output`.
@@ -127,17 +129,19 @@ impl Output {
     }
 
     pub fn parameter_status(&mut self, name: &str, value: &str) {
+        let encoding = self.encoding;
         self.message(b'S', |body| {
             string(body, name);
-            string(body, value);
+            string_in(encoding, body, value);
         });
     }
 
     pub fn notification(&mut self, notification: &Notification) {
+        let encoding = self.encoding;
         self.message(b'A', |body| {
             body.put_u32(notification.pid);
-            string(body, &notification.channel);
-            string(body, &notification.payload);
+            string_in(encoding, body, &notification.channel);
+            string_in(encoding, body, &notification.payload);
         });
     }
 
@@ -202,10 +206,11 @@ impl Output {
             // Drivers know by PostgreSQL's routine that they must prepare the statement again.
             (b'R', report.is_result_type_changed().then_some("RevalidateCachedQuery")),
         ];
+        let encoding = self.encoding;
         self.message(tag, |body| {
             for (code, text) in fields.iter().filter_map(|&(code, text)| Some((code, text?))) {
                 body.put_u8(code);
-                string(body, text);
+                string_in(encoding, body, text);
             }
             body.put_u8(0);
         });
@@ -220,10 +225,11 @@ impl Output {
 
     /// There may be fewer origins than columns.
     pub fn row_description(&mut self, columns: &[Column], origins: &[Origin], formats: &Formats) {
+        let encoding = self.encoding;
         self.message(b'T', |body| {
             body.put_u16(columns.len() as u16);
             for (number, column) in columns.iter().enumerate() {
-                string(body, &column.name);
+                string_in(encoding, body, &column.name);
                 let origin = origins.get(number).copied().unwrap_or_default();
                 body.put_u32(origin.relation);
                 body.put_u16(origin.number);
@@ -235,10 +241,16 @@ impl Output {
         });
     }
 
-    pub fn data_row(&mut self, row: &[Value], columns: &[Column], formats: &Formats, cx: &Context) {
+    pub fn data_row(
+        &mut self,
+        row: &[Value],
+        columns: &[Column],
+        formats: &Formats,
+        cx: &Context,
+    ) -> Result<()> {
         // Growing a big buffer would be one long copy.
         self.bytes.reserve(row.iter().map(|value| 32 + value.heap_size()).sum());
-        self.message(b'D', |body| tuple(body, row, columns, |number| formats.of(number), cx));
+        self.message(b'D', |body| tuple(body, row, columns, |number| formats.of(number), cx))
     }
 
     pub fn copy_response(&mut self, direction: Direction, format: Format, columns: usize) {
@@ -249,18 +261,18 @@ impl Output {
         });
     }
 
-    pub fn copy_data(&mut self, write: impl FnOnce(&mut Vec<u8>)) {
-        self.message(b'd', write);
+    pub fn copy_data<T>(&mut self, write: impl FnOnce(&mut Vec<u8>) -> T) -> T {
+        self.message(b'd', write)
     }
 
-    fn message(&mut self, tag: u8, write: impl FnOnce(&mut Vec<u8>)) {
+    fn message<T>(&mut self, tag: u8, write: impl FnOnce(&mut Vec<u8>) -> T) -> T {
         match tag {
             b'2' => self.last_bind = Some(self.mark()),
             b'T' | b'n' => {}
             _ => self.last_bind = None,
         }
         self.bytes.push(tag);
-        with_length(&mut self.bytes, 4, write);
+        with_length(&mut self.bytes, 4, write)
     }
 }
 
@@ -271,28 +283,49 @@ pub fn tuple(
     columns: &[Column],
     format_of: impl Fn(usize) -> Format,
     cx: &Context,
-) {
+) -> Result<()> {
     body.put_u16(columns.len() as u16);
     for (number, (value, column)) in row.iter().zip(columns).enumerate() {
         match format_of(number) {
             _ if value.is_null() => body.put_i32(-1),
-            Format::Text => with_length(body, 0, |body| value.write_text(cx, body)),
-            Format::Binary => with_length(body, 0, |body| value.write_binary(column.ty, body)),
+            Format::Text => with_length(body, 0, |body| {
+                let start = body.len();
+                value.write_text(cx, body);
+                cx.encoding.encode_from(start, body)
+            })?,
+            Format::Binary => {
+                let transcoded = (cx.encoding != Encoding::Utf8)
+                    .then(|| value.transcoded(column.ty, cx))
+                    .transpose()?;
+                with_length(body, 0, |body| {
+                    transcoded.as_ref().unwrap_or(value).write_binary(column.ty, body)
+                })
+            }
         }
     }
+    Ok(())
 }
 
 /// Puts before what is written its length, plus `extra`.
-pub fn with_length(bytes: &mut Vec<u8>, extra: usize, write: impl FnOnce(&mut Vec<u8>)) {
+pub fn with_length<T>(
+    bytes: &mut Vec<u8>,
+    extra: usize,
+    write: impl FnOnce(&mut Vec<u8>) -> T,
+) -> T {
     bytes.put_u32(0);
     let start = bytes.len();
-    write(bytes);
+    let result = write(bytes);
     let length = (bytes.len() - start + extra) as u32;
     bytes[start - 4..start].copy_from_slice(&length.to_be_bytes());
+    result
+}
+
+pub fn string(body: &mut Vec<u8>, text: &str) {
+    string_in(Encoding::Utf8, body, text);
 }
 
 /// A zero byte inside the text would end it early, and so is left out.
-pub fn string(body: &mut Vec<u8>, text: &str) {
-    body.extend(text.bytes().filter(|&byte| byte != 0));
+fn string_in(encoding: Encoding, body: &mut Vec<u8>, text: &str) {
+    body.extend(encoding.encode_lossy(text).iter().filter(|&&byte| byte != 0));
     body.put_u8(0);
 }

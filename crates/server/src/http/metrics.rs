@@ -56,6 +56,7 @@ struct Snapshot {
     resilience: Option<Resilience>,
     latency: Histogram,
     fsync_time: Duration,
+    lock_wait: Duration,
 }
 
 /// The figures of one shard, or the sums of several.
@@ -65,6 +66,7 @@ struct Shards {
     expiry: ExpiryMetrics,
     feed: FeedMetrics,
     status: Status,
+    lock_wait: Duration,
     events: BTreeMap<&'static str, u64>,
 }
 
@@ -76,6 +78,7 @@ impl Shards {
             expiry: shard.engine.sweeps().metrics(),
             feed: shard.engine.feed_metrics().get(),
             status: shard.node().status(),
+            lock_wait: shard.node().client().longest_lock_wait(),
             events: shard.node().counts(),
         }
     }
@@ -92,6 +95,7 @@ impl Shards {
             // Only one shard in the cluster counts the slots.
             feed: if other.feed.slots > self.feed.slots { other.feed } else { self.feed },
             status: self.status.merge(other.status),
+            lock_wait: self.lock_wait.max(other.lock_wait),
             events: add_counts(self.events, other.events),
         }
     }
@@ -100,7 +104,7 @@ impl Shards {
 impl Snapshot {
     fn take(
         server: &Server,
-        Shards { count, sql, expiry, feed, status, events }: Shards,
+        Shards { count, sql, expiry, feed, status, lock_wait, events }: Shards,
     ) -> Snapshot {
         let (disk, memory) = (server.common.disk.progress(), &server.memory);
         let peers = server.peers.traffic();
@@ -170,6 +174,7 @@ impl Snapshot {
             resilience,
             latency: sql.latency,
             fsync_time,
+            lock_wait,
         }
     }
 }
@@ -211,6 +216,14 @@ impl Collector for Snapshot {
         encoder
             .encode_descriptor("log_fsync_seconds_total", "Time spent in fsync", None, Counter)?
             .encode_gauge(&self.fsync_time.as_secs_f64())?;
+        encoder
+            .encode_descriptor(
+                "oldest_lock_wait_seconds",
+                "How long the longest wait for a row here has lasted",
+                None,
+                Gauge,
+            )?
+            .encode_gauge(&self.lock_wait.as_secs_f64())?;
         let mut replicas =
             encoder.encode_descriptor("replicas", "Replicas held, by state", None, Gauge)?;
         for (&state, &count) in &self.replicas {

@@ -4,7 +4,7 @@ use std::fmt;
 use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
-use shardline_transaction::Failure;
+use shardline_transaction::{Failure, FinalOutcome, OutcomeId};
 
 use crate::workload::program::{Job, Report, Step};
 use crate::world::HostId;
@@ -49,6 +49,8 @@ pub struct Entry {
     pub before_commit: Option<Report>,
     /// Whether its client asked for it to be aborted.
     pub canceled: bool,
+    /// What nodes have said of it since its outcome was unknown.
+    pub told: Vec<FinalOutcome>,
 }
 
 impl Entry {
@@ -81,6 +83,8 @@ impl fmt::Display for Entry {
 #[derive(Default)]
 pub struct History {
     pub entries: Vec<Entry>,
+    /// Those whose final outcomes can yet be asked for.
+    pub unknown: Vec<(EntryId, OutcomeId)>,
     moments: u64,
 }
 
@@ -88,8 +92,9 @@ impl History {
     pub fn begin(&mut self, now: Duration, gateway: HostId, kind: Kind, job: Job) -> EntryId {
         tracing::debug!("{:?} begins: {kind:?} {:?}", job.id, job.steps);
         let (began, outcome) = (self.moment(now), Outcome::Awaited);
-        let (ended, before_commit, canceled) = Default::default();
-        let entry = Entry { gateway, kind, job, began, ended, outcome, before_commit, canceled };
+        let (ended, before_commit, canceled, told) = Default::default();
+        let entry =
+            Entry { gateway, kind, job, began, ended, outcome, before_commit, canceled, told };
         self.entries.push(entry);
         EntryId(self.entries.len() - 1)
     }
@@ -101,6 +106,11 @@ impl History {
 
     pub fn cancel(&mut self, entry: EntryId) {
         self.entries[entry.0].canceled = true;
+    }
+
+    pub fn make_final(&mut self, entry: EntryId, outcome: FinalOutcome) {
+        self.unknown.retain(|(other, _)| other.0 != entry.0);
+        self.entries[entry.0].told.push(outcome);
     }
 
     pub fn ask_to_commit(&mut self, block: EntryId, job: Job, seen: Report) {

@@ -16,7 +16,7 @@ use std::collections::BTreeMap;
 pub use feed::{check_feed, feed_has_late_commit};
 pub use history::{Entry, EntryId, History, Kind, Moment, Outcome};
 use order::Claimed;
-use shardline_transaction::{Abort, Failure};
+use shardline_transaction::{Abort, Failure, FinalOutcome};
 
 use crate::workload::program::{
     MAX_BALANCE, OPENING_BALANCE, Receipt, Report, Seen, Slot, Step, Table,
@@ -71,6 +71,12 @@ fn check_outcome(entry: &Entry, receipt: Option<&Receipt>) -> Result<(), String>
         (_, Some(Receipt { times: 2.., .. })) => "a transaction took effect more than once",
         (Outcome::Committed(_), None) if entry.signs() => "an acknowledged transaction was lost",
         (Outcome::Refused(_) | Outcome::Observed(_), Some(_)) => "a refused transaction was saved",
+        (_, Some(_)) if entry.told.contains(&FinalOutcome::Aborted) => {
+            "a transaction whose final outcome was an abort was saved"
+        }
+        (_, None) if entry.signs() && entry.told.contains(&FinalOutcome::Committed) => {
+            "a transaction whose final outcome was a commit was lost"
+        }
         (_, Some(_)) if !entry.signs() => "a block that never asked to commit was saved",
         (Outcome::Refused(Failure::Aborted(Abort::Overdue)), None)
             if entry.job.steps.iter().any(|it| matches!(it, Step::CommitWithin(..))) =>

@@ -4,7 +4,7 @@ use std::pin::pin;
 use std::rc::Rc;
 use std::time::Duration;
 
-use futures::future::{Either, select};
+use futures::future::{Either, join_all, select};
 use shardline_transaction::{Abort, Age, Client, Failure, Interactive, PartitionId};
 
 use super::Workload;
@@ -34,6 +34,7 @@ impl Session {
             if self.client.partition_count() == 0 {
                 continue;
             }
+            self.inquire().await;
             let draft = repertoire.draft(&self.rng);
             if matches!(&draft.parts[..], [part] if matches!(part[..], [Step::ReadCatalog])) {
                 self.read_catalog().await;
@@ -87,7 +88,7 @@ impl Session {
         };
         let outcome = match result {
             Some(Ok(reply)) => Outcome::Committed(decode(&reply)),
-            Some(Err(failure)) => failed(failure),
+            Some(Err(failure)) => self.failed_to_commit(entry, failure),
             None => Outcome::Abandoned,
         };
         self.end(entry, outcome);
@@ -192,7 +193,7 @@ impl Session {
         };
         let outcome = match self.within(patience, commit).await {
             Some(Ok(())) => Outcome::Committed(report),
-            Some(Err(failure)) => failed(failure),
+            Some(Err(failure)) => self.failed_to_commit(whole, failure),
             None => Outcome::Abandoned,
         };
         self.end(whole, outcome);
@@ -217,6 +218,27 @@ impl Session {
             block.roll_back(&savepoint);
         }
         Ok((decode(&reply), has_failed))
+    }
+
+    fn failed_to_commit(&self, entry: EntryId, failure: Failure) -> Outcome {
+        if let Failure::Unknown { id: Some(id), .. } = &failure {
+            self.workload.history.borrow_mut().unknown.push((entry, **id));
+        }
+        failed(failure)
+    }
+
+    /// Asks for the final outcomes that any node's clients have not learnt.
+    async fn inquire(&self) {
+        let history = &self.workload.history;
+        let unknown = history.borrow().unknown.clone();
+        let ask = async |(entry, id)| {
+            if let Some(Ok(outcome)) = self.client.final_outcome(id).await {
+                history.borrow_mut().make_final(entry, outcome);
+            }
+        };
+        if !unknown.is_empty() {
+            self.within(Some(millis(3000)), join_all(unknown.into_iter().take(8).map(ask))).await;
+        }
     }
 
     fn patience(&mut self) -> Option<Duration> {

@@ -5,10 +5,11 @@ use pg_raw_parse::nodes::{
     AlterRoleSetStmt, AlterRoleStmt, CreateRoleStmt, DefElem, DropRoleStmt, RoleSpec,
 };
 use pg_raw_parse::raw::{RoleSpecType, RoleStmtType};
+use shardline_transaction::replication::ClusterVersion;
 use shardline_value::{Result, Type, Value, resolve_function};
 
 use super::Editor;
-use crate::access::{MONITOR, PUBLIC, Role, SUPERUSER, SUPERUSER_ID, Verifier, no_such_role};
+use crate::access::{PUBLIC, Role, SUPERUSER, SUPERUSER_ID, Verifier, is_predefined, no_such_role};
 use crate::catalog::Oid;
 use crate::execute::Run;
 use crate::parse::tree;
@@ -159,10 +160,14 @@ impl Editor<'_> {
     }
 
     pub(super) fn add_member(&mut self, group: &str, member: &str) -> Result<()> {
-        if [group, member].contains(&MONITOR) {
-            refuse!("the predefined role {MONITOR}");
+        if is_predefined(member) {
+            refuse!("making the predefined role {member} a member");
+        } else if is_predefined(group)
+            && self.run.txn.cluster_version() < ClusterVersion::RELEASE_0_4
+        {
+            refuse!("granting {group} before the upgrade is finalized");
         }
-        self.administered(group)?;
+        self.administered_members(group)?;
         if self.schema.access.groups_of(group).contains(member) {
             bail!(INVALID_GRANT_OPERATION, "role \"{group}\" is a member of role \"{member}\"");
         }
@@ -171,12 +176,21 @@ impl Editor<'_> {
     }
 
     pub(super) fn remove_member(&mut self, group: &str, member: &str) -> Result<()> {
-        self.administered(group)?;
+        self.administered_members(group)?;
         if self.role(member).member_of.remove(group) {
             return Ok(());
         }
         let warning = error!(WARNING, "role \"{member}\" is not a member of role \"{group}\"");
         self.run.notify(Severity::Warning, warning)
+    }
+
+    fn administered_members(&self, group: &str) -> Result<()> {
+        if !is_predefined(group) {
+            return self.administered(group);
+        } else if !self.schema.access.is_superuser(self.caller) {
+            bail!(INSUFFICIENT_PRIVILEGE, "must be superuser to grant or revoke {group}");
+        }
+        Ok(())
     }
 
     fn require_creator_of_roles(&self) -> Result<()> {
@@ -187,13 +201,15 @@ impl Editor<'_> {
     }
 
     /// Fails unless the caller may change a role and its members. Whoever may can become that role, so
-    /// unlike in PostgreSQL 15 it must not even be a member of a superuser or a replication role.
+    /// unlike in PostgreSQL 15 it must not even be a member of a superuser, a replication role or a predefined one.
     pub(super) fn administered(&self, name: &str) -> Result<()> {
         self.require_creator_of_roles()?;
         let access = &self.schema.access;
-        let is_privileged =
-            |group: &&str| access.roles.get(*group).is_some_and(|it| access.may_replicate(it.id));
-        if name == MONITOR {
+        let is_privileged = |group: &&str| {
+            is_predefined(group)
+                || access.roles.get(*group).is_some_and(|it| access.may_replicate(it.id))
+        };
+        if is_predefined(name) {
             bail!(RESERVED_NAME, "role name \"{name}\" is reserved");
         } else if !access.is_superuser(self.caller)
             && access.groups_of(name).iter().any(is_privileged)

@@ -101,7 +101,7 @@ pub struct Run {
     /// That of the catalog which the job was planned for.
     pub map: PartitionMap,
     /// Whether it may call other partitions.
-    is_coordinator: bool,
+    pub(crate) is_coordinator: bool,
 
     pub session: session::SessionState,
     pub script: serve::ScriptState,

@@ -9,7 +9,7 @@ use std::rc::Rc;
 use rustc_hash::FxBuildHasher;
 use shardline_fiber::{afford, guard, guard_future, step};
 use shardline_transaction::{Abort, Halt, Shows, Txn};
-use shardline_value::{Result, SqlError, Value, row};
+use shardline_value::{Encoding, Result, SqlError, Value, row};
 use smallvec::SmallVec;
 
 use super::machine::{Calls, put_copy};
@@ -146,6 +146,7 @@ pub async fn run_job(engine: SqlEngine, txn: Txn, bytes: Vec<u8>) -> Result<Vec<
                 return Err(fail(error!(SERIALIZATION_FAILURE, "{message}")));
             }
             run.session.backend().iter().for_each(|backend| backend.note_attempt(run.txn.name()));
+            run.txn.set_label(run.session.pid());
             let reply = run.script(steps, &sequences, is_only_step, commits).await;
             if let (Err(Halt::Abort(why)), Some(backend)) = (&reply, run.session.backend())
                 && *why != Abort::StaleCatalog
@@ -367,6 +368,12 @@ impl Run {
                 Some(Step::Expiry(work)) => guard_future(Box::pin(work.run(self)).as_mut())
                     .await
                     .unwrap_or_else(|failure| Err(Stop::Error(failure.into()))),
+            };
+            let outcome = match settings.encoding {
+                Encoding::Utf8 => outcome,
+                other => {
+                    outcome.and_then(|it| Ok(other.check(it.rows.iter().flatten()).map(|()| it)?))
+                }
             };
             match outcome {
                 Ok(_) | Err(Stop::Error(_))

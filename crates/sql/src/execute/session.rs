@@ -29,9 +29,10 @@ impl SessionState {
     pub(super) fn new(
         pid: u32,
         backend: Option<Rc<Backend>>,
-        context: Context,
+        mut context: Context,
         current: Rc<Settings>,
     ) -> SessionState {
+        (context.date_order, context.encoding) = (current.date_order, current.encoding);
         SessionState {
             pid,
             backend,

@@ -118,6 +118,18 @@ pub enum State {
     WaitingForLock,
 }
 
+impl State {
+    /// As `pg_stat_activity` has it.
+    pub(crate) fn name(self) -> &'static str {
+        match self {
+            State::Idle => "idle",
+            State::IdleInTransaction => "idle in transaction",
+            State::IdleInFailedTransaction => "idle in transaction (aborted)",
+            State::Active | State::Sleeping | State::WaitingForLock => "active",
+        }
+    }
+}
+
 /// Shows an active session as waiting, for as long as it lives.
 pub(crate) struct Waiting<'a>(&'a Backend);
 

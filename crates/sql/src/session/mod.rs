@@ -15,6 +15,7 @@ mod registry;
 mod roster;
 mod rows;
 mod slots;
+mod waits;
 
 use std::cell::Cell;
 use std::collections::{BTreeSet, VecDeque};
@@ -33,6 +34,7 @@ use serde::{Deserialize, Serialize};
 use shardline_value::{Context, Result, SqlError};
 pub use slots::{HeldSlot, Subscriber};
 pub(crate) use slots::{PLUGIN, Slot, Slots};
+pub use waits::Waits;
 
 use crate::catalog::Oid;
 use crate::settings::{Settings, TransactionModes};

@@ -13,7 +13,7 @@ use rustc_hash::FxHashMap;
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 use shardline_transaction::replication::{ClusterVersion, NodeId, ShardId};
-use shardline_transaction::{Catalog, Client, Task};
+use shardline_transaction::{Catalog, Client, PartitionId, Task};
 use shardline_value::Result;
 
 use super::Backend;
@@ -23,6 +23,7 @@ use super::queue::Entry;
 use super::roster::{Roster, Seat, may_be_on};
 use crate::catalog::Oid;
 use crate::settings::Settings;
+use crate::system::Survey;
 use crate::{Query, Script, Session, SqlEngine, error, job};
 
 const RESPONSE_TIMEOUT: Duration = Duration::from_secs(1);
@@ -33,6 +34,7 @@ pub struct Sessions {
     backends: RefCell<FxHashMap<u32, Rc<Backend>>>,
     pub(crate) roster: Arc<Roster>,
     pub(super) keeper: Keeper,
+    pub(crate) last_survey: RefCell<Option<Rc<Survey>>>,
 }
 
 /// A connection's entry in the registry, until it is dropped.
@@ -81,6 +83,16 @@ pub(crate) enum Request {
     Running(u32),
     /// Answered by how many shards the node has. Since cluster version 4.
     CountShards,
+    /// Answered by so many of the shard's longest waits for rows.
+    ///
+    /// Since cluster version 4. These need no gate: an older node answers nothing, and so is left out.
+    Waits(usize),
+    /// Answered by the pids of those of these attempts that the shard runs. Since cluster version 4.
+    Identify(BTreeSet<String>),
+    /// As `List`, of these sessions. Since cluster version 4.
+    Describe(BTreeSet<u32>),
+    /// Since cluster version 4.
+    PartitionSizes,
 }
 
 impl Sessions {
@@ -92,7 +104,14 @@ impl Sessions {
         spawn: impl Fn(Task<()>) + 'static,
     ) -> Rc<Sessions> {
         let (spawn, backends, keeper) = (Box::new(spawn), RefCell::default(), Keeper::default());
-        let sessions = Rc::new(Sessions { client, spawn, backends, roster, keeper });
+        let sessions = Rc::new(Sessions {
+            client,
+            spawn,
+            backends,
+            roster,
+            keeper,
+            last_survey: RefCell::default(),
+        });
         engine.serve_sessions(&sessions);
         sessions
     }
@@ -170,12 +189,23 @@ impl Sessions {
         self.gather(self.nodes_for(None), &Request::ListLockers).await
     }
 
-    async fn gather(
+    pub(crate) async fn partition_sizes(&self) -> (Vec<(NodeId, (PartitionId, usize))>, usize) {
+        self.gather_all(&Request::PartitionSizes).await
+    }
+
+    pub(super) async fn gather_all<T: DeserializeOwned>(
+        &self,
+        request: &Request,
+    ) -> (Vec<(NodeId, T)>, usize) {
+        self.gather(self.nodes_for(None), request).await
+    }
+
+    async fn gather<T: DeserializeOwned>(
         &self,
         nodes: Vec<NodeId>,
         request: &Request,
-    ) -> (Vec<(NodeId, Activity)>, usize) {
-        let responses = self.ask_all::<Vec<Activity>>(nodes.clone(), request).await;
+    ) -> (Vec<(NodeId, T)>, usize) {
+        let responses = self.ask_all::<Vec<T>>(nodes.clone(), request).await;
         let silent = responses.iter().filter(|response| response.is_none()).count();
         let of_node = |(node, all): (_, Option<Vec<Vec<_>>>)| {
             all.into_iter().flatten().flatten().map(move |it| (node, it))
@@ -268,6 +298,13 @@ impl Sessions {
                 return job::encode(&exported.filter(|(own, _)| *own == name).map(|(_, it)| it));
             }
             Request::CountShards => return job::encode(&self.client.shard_count()),
+            Request::Waits(most) => return job::encode(&self.own_waits(most)),
+            Request::Identify(attempts) => return job::encode(&self.identify(&attempts)),
+            Request::Describe(pids) => {
+                let backends = pids.into_iter().filter_map(|pid| self.find(pid));
+                return job::encode(&Vec::from_iter(backends.map(|it| it.activity())));
+            }
+            Request::PartitionSizes => return job::encode(&self.client.partition_sizes()),
             Request::Time => return job::encode(&now()),
             Request::Fetch(lease) => return job::encode(&self.fetch_for(lease)),
             Request::Signal { pid, terminates: true } => {

@@ -39,6 +39,9 @@ pub async fn call(builtin: Builtin, run: &Run, arguments: &[Value]) -> Flow<Valu
         {
             Value::Array([namespace.into()].into())
         }
+        Builtin::Lookup(position) if lookup::get(position).name == "pg_client_encoding" => {
+            run.settings().get("client_encoding").into()
+        }
         Builtin::Lookup(position) => {
             let lookup = lookup::get(position);
             let role = if lookup.name == "_pg_viewer" { run.viewer() } else { run.current_role() };

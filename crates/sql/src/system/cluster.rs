@@ -8,7 +8,7 @@ use shardline_transaction::replication::NodeId;
 use shardline_value::{Interval, Value};
 
 use super::table::{Record, record};
-use crate::execute::Run;
+use crate::execute::{Flow, Run};
 use crate::expiry::Progress;
 
 pub fn distributions(run: &Run) -> Vec<Record> {
@@ -70,17 +70,15 @@ pub fn partitions(run: &Run) -> Vec<Record> {
     rows.collect()
 }
 
-pub fn lock_waits(run: &Run) -> Vec<Record> {
-    let activity = run.txn.activity();
-    let rows = activity.lock_waits.iter().map(|wait| {
-        let (table, key) = describe(run, wait.space, &wait.key);
-        record! {
-            partition: activity.partition.0, attempt: wait.attempt, table_name: table, key: key,
-            mode: format!("{:?}", wait.mode.for_release_0_3()).to_lowercase(),
-            waited: interval(wait.waited_micros),
-        }
-    });
-    rows.collect()
+pub async fn partition_sizes(run: &Run) -> Flow<Vec<Record>> {
+    let (sizes, silent) = run.sessions()?.partition_sizes().await;
+    super::session::warn_of_silence(run, "partitions", silent)?;
+    // One that is changing hands may be told of twice.
+    let sizes = BTreeMap::from_iter(sizes.into_iter().map(|(_, size)| size));
+    Ok(sizes
+        .into_iter()
+        .map(|(partition, bytes)| record! { partition: partition.0, bytes: bytes })
+        .collect())
 }
 
 pub fn in_doubt(run: &Run) -> Vec<Record> {
@@ -124,6 +122,6 @@ fn describe(run: &Run, space: Space, key: &[u8]) -> (Option<String>, Option<Stri
     run.database().schema.describe_key(space, key).unzip()
 }
 
-fn interval(micros: u64) -> Interval {
+pub(super) fn interval(micros: u64) -> Interval {
     Interval { micros: micros as i64, ..Interval::default() }
 }

@@ -6,6 +6,7 @@ mod cluster;
 mod dump;
 mod replication;
 mod session;
+mod waits;
 
 use std::rc::Rc;
 
@@ -13,12 +14,14 @@ pub use builtin::call;
 pub use dump::needs_itself;
 use shardline_planner::system::table::{Live, Record, Source};
 pub use shardline_planner::system::*;
+pub use waits::Survey;
 
 use crate::catalog::Definer;
 use crate::execute::{Flow, Row, Run};
 
 pub async fn rows(table: &SystemTable, run: &Run) -> Flow<Rc<[Row]>> {
-    if table.is_restricted {
+    let is_monitor = || run.database().schema.access.may_monitor(run.current_role());
+    if table.is_restricted && !(table.is_for_monitors && is_monitor()) {
         run.require_superuser(&format!("read {}", table.name))?;
     }
     Ok(match table.source {
@@ -38,7 +41,12 @@ async fn records(live: Live, run: &Run) -> Flow<Vec<Record>> {
         Live::Dump => dump::rows(run, &Box::pin(crate::expiry::held_tables(run)).await?),
         Live::Nodes => cluster::nodes(run),
         Live::Partitions => cluster::partitions(run),
-        Live::LockWaits => cluster::lock_waits(run),
+        // Before cluster version 4 it was read in each partition, and had fewer columns.
+        Live::LockWaits if !run.is_coordinator => {
+            crate::refuse!("reading this view through an older node")
+        }
+        Live::LockWaits => Box::pin(waits::lock_waits(run)).await?,
+        Live::PartitionSizes => Box::pin(cluster::partition_sizes(run)).await?,
         Live::InDoubt => cluster::in_doubt(run),
         Live::HotRows => cluster::hot_rows(run),
         Live::Expiry => cluster::expiry(run),

@@ -3,12 +3,13 @@
 use std::net::SocketAddr;
 use std::time::{Duration, Instant};
 
-use shardline_transaction::Mode;
-use shardline_transaction::replication::NodeId;
+use futures_util::future::try_join;
+use rustc_hash::FxHashSet;
+use shardline_transaction::{FinalOutcome, Mode};
 use shardline_value::{Result, Type, Value};
 
 use super::table::{Record, record};
-use super::{LockMode, SessionFunction as Function};
+use super::{LockMode, SessionFunction as Function, waits};
 use crate::catalog::Oid;
 use crate::ddl::BackfillKind;
 use crate::execute::{Flow, Run};
@@ -81,6 +82,8 @@ pub async fn call(function: Function, run: &Run, arguments: &[Value]) -> Flow<Va
         Function::StartTime => {
             return Ok(Value::TimestampTz(run.backend().and(run.sessions())?.roster.started_at));
         }
+        Function::BlockingPids => return waits::blocking_pids(run, first as u32).await,
+        Function::Outcome => return final_outcome(run, text(0)).await,
         Function::ClearSnapshot => {}
     }
     Ok("".into())
@@ -125,8 +128,11 @@ async fn signal(run: &Run, pid: i64, terminates: bool, timeout: i64) -> Flow<boo
     let access = &run.database().schema.access;
     if access.is_superuser(target.role) && !access.is_superuser(run.current_role()) {
         bail!(INSUFFICIENT_PRIVILEGE, "must be a superuser to {verb} superuser {what}");
-    } else if !access.has_rights_of(run.current_role(), target.role) {
-        bail!(INSUFFICIENT_PRIVILEGE, "must be a member of the role whose {what} is being {done}");
+    } else if !access.may_signal(run.current_role(), target.role) {
+        bail!(
+            INSUFFICIENT_PRIVILEGE,
+            "must be a member of the role whose {what} is being {done} or member of pg_signal_backend"
+        );
     }
     if !sessions.signal(*node, target.pid, terminates).await {
         return refused(format!("the node of PID {pid} did not answer"));
@@ -145,13 +151,30 @@ async fn signal(run: &Run, pid: i64, terminates: bool, timeout: i64) -> Flow<boo
     Ok(true)
 }
 
+async fn final_outcome(run: &Run, id: &str) -> Flow<Value> {
+    let invalid = || {
+        error!(INVALID_PARAMETER_VALUE, "\"{id}\" is not the id of a transaction of this cluster")
+    };
+    let outcome = run.txn.client().final_outcome(id.parse().map_err(|()| invalid())?).await;
+    Ok(match outcome.ok_or_else(invalid)? {
+        Ok(FinalOutcome::Committed) => "committed".into(),
+        Ok(FinalOutcome::Aborted) => "aborted".into(),
+        Ok(FinalOutcome::Forgotten) => Value::Null,
+        Err(_) => Err(error!(SERIALIZATION_FAILURE, "the outcome is not known yet")
+            .with_hint("The partition that decides it did not answer. Ask again."))?,
+    })
+}
+
 pub async fn all_activity(run: &Run) -> Flow<Vec<Record>> {
-    Ok(list(run).await?.iter().map(|it| activity(run, it)).collect())
+    let (sessions, survey) = try_join(list(run), waits::survey(run)).await?;
+    let waiters = survey.rows.all.iter().filter_map(|it| survey.rows.pid_of(&it.wait.attempt));
+    let waiters = FxHashSet::from_iter(waiters);
+    Ok(sessions.iter().map(|it| activity(run, it, waiters.contains(&it.pid))).collect())
 }
 
 pub async fn all_locks(run: &Run) -> Flow<Vec<Record>> {
-    let lockers = warn_of_silence(run, run.sessions()?.list_lockers().await)?;
-    Ok(lockers.iter().flat_map(locks).collect())
+    let survey = waits::complete_survey(run).await?;
+    Ok(survey.lockers.iter().flat_map(locks).chain(waits::row_locks(run, &survey.rows)).collect())
 }
 
 pub async fn all_index_progress(run: &Run) -> Flow<Vec<Record>> {
@@ -159,21 +182,24 @@ pub async fn all_index_progress(run: &Run) -> Flow<Vec<Record>> {
 }
 
 async fn list(run: &Run) -> Flow<Vec<Activity>> {
-    let all = warn_of_silence(run, run.sessions()?.list(None).await)?;
-    run.follow_rights().await.map(|()| all)
+    let (all, silent) = run.sessions()?.list(None).await;
+    warn_of_silence(run, "sessions", silent)?;
+    run.follow_rights().await.map(|()| all.into_iter().map(|(_, activity)| activity).collect())
 }
 
-fn warn_of_silence(
-    run: &Run,
-    (all, silent): (Vec<(NodeId, Activity)>, usize),
-) -> Result<Vec<Activity>> {
+pub(super) fn warn_of_silence(run: &Run, what: &str, silent: usize) -> Result<()> {
     if silent > 0 {
-        warn(run, format!("the sessions of {silent} node(s) that did not answer are left out"))?;
+        warn(run, format!("the {what} of {silent} node(s) that did not answer are left out"))?;
     }
-    Ok(all.into_iter().map(|(_, activity)| activity).collect())
+    Ok(())
 }
 
-fn activity(run: &Run, it: &Activity) -> Record {
+fn may_see(run: &Run, session: &Activity) -> bool {
+    let (access, viewer) = (&run.database().schema.access, run.viewer());
+    access.has_rights_of(viewer, session.role) || access.may_monitor(viewer)
+}
+
+fn activity(run: &Run, it: &Activity, awaits_row: bool) -> Record {
     let access = &run.database().schema.access;
     let database = access.databases.iter().find(|(_, id)| **id == it.database);
     let mut record = record! {
@@ -181,32 +207,26 @@ fn activity(run: &Run, it: &Activity) -> Record {
         usename: run.role_name(it.role).ok(), application_name: it.application,
         query: "<insufficient privilege>",
     };
-    let (state, wait) = match it.state {
-        State::Idle => ("idle", Some(("Client", "ClientRead"))),
-        State::IdleInTransaction => ("idle in transaction", Some(("Client", "ClientRead"))),
-        State::IdleInFailedTransaction => {
-            ("idle in transaction (aborted)", Some(("Client", "ClientRead")))
+    let mut awaited = it.locks.iter().filter(|(_, is_granted)| !is_granted);
+    let wait = match it.state {
+        State::Idle | State::IdleInTransaction | State::IdleInFailedTransaction => {
+            Some(("Client", "ClientRead"))
         }
-        State::Active => ("active", None),
-        State::Sleeping => ("active", Some(("Timeout", "PgSleep"))),
-        State::WaitingForLock
-            if it
-                .locks
-                .iter()
-                .any(|(lock, is_granted)| !is_granted && lock.key.kind == KeyKind::Relation) =>
-        {
-            ("active", Some(("Lock", "relation")))
+        State::Active => awaits_row.then_some(("Lock", "tuple")),
+        State::Sleeping => Some(("Timeout", "PgSleep")),
+        State::WaitingForLock if awaited.any(|(lock, _)| lock.key.kind == KeyKind::Relation) => {
+            Some(("Lock", "relation"))
         }
-        State::WaitingForLock => ("active", Some(("Lock", "advisory"))),
+        State::WaitingForLock => Some(("Lock", "advisory")),
     };
     let ((wait_type, wait_event), time) = (wait.unzip(), Value::TimestampTz);
-    if access.has_rights_of(run.viewer(), it.role) {
+    if may_see(run, it) {
         record.extend(record! {
             client_addr: inet(it.client),
             client_port: u32::from(it.client.port()), backend_start: time(it.backend_start),
             xact_start: it.transaction_start.map(time), query_start: it.query_start.map(time),
             state_change: time(it.state_change), wait_event_type: wait_type, wait_event: wait_event,
-            state: state, query: it.query, backend_type: "client backend",
+            state: it.state.name(), query: it.query, backend_type: "client backend",
         });
     }
     record
@@ -227,7 +247,7 @@ fn index_progress(run: &Run, session: &Activity) -> Option<Record> {
         phase: "building index: scanning table", blocks_total: progress.partitions,
         blocks_done: progress.partitions_done, tuples_done: Value::Int(progress.rows_done as i64),
     })
-    .filter(|_| access.has_rights_of(run.viewer(), session.role))
+    .filter(|_| may_see(run, session))
 }
 
 fn locks(session: &Activity) -> impl Iterator<Item = Record> {

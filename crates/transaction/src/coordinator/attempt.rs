@@ -42,6 +42,8 @@ pub(crate) struct Attempt {
     pub id: AttemptId,
     pub phase: Phase,
     pub age: Age,
+    /// See `Txn::set_label`.
+    pub label: u32,
     /// None for an interactive transaction, until it commits.
     pub coordinator: Option<PartitionId>,
     pub policy: Policy,
@@ -83,6 +85,7 @@ impl Attempt {
             id,
             phase: Phase::Running,
             age,
+            label: 0,
             coordinator,
             policy: Policy::default(),
             started_at,

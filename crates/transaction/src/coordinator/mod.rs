@@ -6,6 +6,7 @@ pub mod commit;
 pub mod decision;
 pub mod flow_control;
 pub mod moves;
+pub mod outcome;
 pub mod overdue;
 pub mod participants;
 pub mod poller;

@@ -9,6 +9,7 @@
 //! anything commit twice. That fact is a *tombstone* for each gateway, and the oldest tombstones are
 //! merged into one for all the requests that were first sent by a certain epoch.
 
+use std::cmp::Ordering;
 use std::collections::BTreeMap;
 
 use rustc_hash::{FxHashMap, FxHashSet};
@@ -16,6 +17,7 @@ use serde::{Deserialize, Serialize};
 use shardline_replication::{EpochNumber, Incarnation, NodeId, Peer, Replication, Time};
 use shardline_store::{Batch, Rows};
 
+use crate::FinalOutcome;
 use crate::bookkeeping::replies::StoredReplies;
 use crate::ids::{AttemptId, FORGOTTEN_REPLIES, Key, REPLIES};
 use crate::message::{RequestId, encode};
@@ -35,6 +37,8 @@ pub(crate) struct Slots {
     seen: Vec<Seen>,
     /// Where each is among those, for the whole term.
     places: FxHashMap<(Peer, u32), u32>,
+    /// The requests that are not to commit in this term; see `outcome`.
+    pub fenced: FxHashSet<RequestId>,
     /// What the last sweep found expendable, by key and request number, and this one deletes.
     expiring: FxHashSet<([u8; 20], u64)>,
 }
@@ -54,6 +58,7 @@ impl Slots {
             stored: StoredReplies::load(rows),
             seen: Vec::new(),
             places: FxHashMap::default(),
+            fenced: FxHashSet::default(),
             expiring: FxHashSet::default(),
         }
     }
@@ -140,6 +145,19 @@ impl RequestId {
             REPLIES,
             &[&self.gateway.incarnation.0.to_be_bytes()[..], &self.number.to_be_bytes()].concat(),
         )
+    }
+
+    /// For a request that can no longer commit.
+    pub fn outcome_in(self, slots: &Slots, rows: &Rows, first_epoch: EpochNumber) -> FinalOutcome {
+        match slots.stored.get(rows, &self.key()).map(|row| number_in(row).cmp(&self.number)) {
+            Some(Ordering::Equal) => FinalOutcome::Committed,
+            Some(Ordering::Less) | None
+                if matches!(self.saved_in(slots, rows, first_epoch), Saved::Nothing) =>
+            {
+                FinalOutcome::Aborted
+            }
+            _ => FinalOutcome::Forgotten,
+        }
     }
 
     pub fn saved_in(self, slots: &Slots, rows: &Rows, first_epoch: EpochNumber) -> Saved {

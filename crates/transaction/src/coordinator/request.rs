@@ -86,6 +86,7 @@ impl Shared {
         let (id, heard_at) = (RequestId { gateway, slot, number }, state.now());
         let slots = &mut state.primaries.get_mut(&here)?.slots;
         let (place, seen) = slots.slot_of(id);
+        let canceled = canceled || slots.is_fenced(id);
         if (number, try_number) <= (seen.number, seen.try_number) {
             return None;
         }
@@ -218,7 +219,7 @@ impl RequestContext {
         let ending = match (saved, body) {
             (Saved::Reply(reply), _) => self.ending(Ok(reply), true)?,
             (Saved::Forgotten, _) => {
-                self.ending(Err(Failure::Unknown { partition: self.here }), false)?
+                self.ending(Err(Failure::Unknown { partition: self.here, id: None }), false)?
             }
             (Saved::Nothing, Body::Run(job)) => self.run_job(Job::Engine(&job.0)).await?,
             (Saved::Nothing, Body::Ready) => self.ending(Ok(Vec::new()), false)?,
@@ -231,6 +232,11 @@ impl RequestContext {
                 Box::pin(self.give_stamps(above, widths.into_iter())).await?
             }
             (Saved::Nothing, Body::Ticket) => Box::pin(self.give_ticket()).await?,
+            (Saved::Nothing, Body::Outcome(id)) => {
+                let outcome =
+                    Box::pin(self.shared.settle_outcome(*id, (self.here, self.term))).await;
+                self.ending(outcome.map(|it| encode(&it)).map_err(Failure::Aborted), false)?
+            }
             (Saved::Nothing, Body::RepairCatalog) => {
                 Box::pin(self.run_job(Job::RepairCatalog)).await?
             }

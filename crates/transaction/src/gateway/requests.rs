@@ -3,12 +3,13 @@
 
 use std::borrow::Cow;
 use std::cell::RefCell;
+use std::collections::VecDeque;
 use std::pin::Pin;
 use std::rc::Rc;
 use std::task::{Context, Poll, Waker};
 
 use rustc_hash::{FxHashMap, FxHashSet};
-use shardline_replication::{PartitionId, Peer, Replication, Time};
+use shardline_replication::{ClusterVersion, PartitionId, Peer, Replication, Time};
 
 use super::rpc::Rpcs;
 use super::sightings::Sightings;
@@ -19,15 +20,17 @@ use crate::ids::{Age, AttemptId};
 use crate::message::{self, Body, RequestId, ToGateway, ToPrimary};
 use crate::shards::own_number;
 use crate::state::{Shared, State, tell};
-use crate::timeouts::{GIVE_UP, POLL, TICK};
+use crate::timeouts::{GIVE_UP, OUTCOME_KEPT, POLL, TICK};
 use crate::txn::engine_locks::Named;
-use crate::{Abort, Failure, TxnName};
+use crate::{Abort, Failure, OutcomeId, TxnName};
 
 #[derive(Default)]
 pub(crate) struct Gateway {
     pending: FxHashMap<u64, Box<Pending>>,
     /// For each partition, the slots that are free and how many there are in all.
     slots: FxHashMap<PartitionId, (Vec<u32>, u32)>,
+    /// The slots of requests whose outcomes are unknown, each with when it is free again.
+    kept_slots: VecDeque<(Time, PartitionId, u32)>,
     /// Interactive transactions that have been handed to their coordinators.
     pub committing: FxHashSet<AttemptId>,
     pub trips: Trips,
@@ -109,7 +112,7 @@ impl Pending {
             self.finish(Err(Failure::Unavailable { partition, missing }));
         } else if self.poller.silence(self.heard_at, now) > GIVE_UP {
             replication.count("outcome_unknown");
-            self.finish(Err(Failure::Unknown { partition }));
+            self.finish(Err(Failure::Unknown { partition, id: None }));
         } else if self.unsent {
             self.send(replication);
         } else {
@@ -170,6 +173,12 @@ impl State {
     /// Asks after the requests that are due, and sends again at once those whose coordinator has moved.
     pub fn poll_requests(&mut self, moved: Option<PartitionId>) {
         let now = self.now();
+        while let Some(&(_, coordinator, slot)) =
+            self.gateway.kept_slots.front().filter(|it| it.0 <= now)
+        {
+            self.gateway.kept_slots.pop_front();
+            self.gateway.slots.entry(coordinator).or_default().0.push(slot);
+        }
         for pending in self.gateway.pending.values_mut().filter(|p| p.outcome.is_none()) {
             if Some(pending.coordinator) == moved {
                 pending.send(&mut self.replication);
@@ -272,8 +281,32 @@ impl Future for Request {
             pending.waker = Some(cx.waker().clone());
             return Poll::Pending;
         };
+        if let Err(Failure::Unknown { partition, .. }) = outcome {
+            let id = state.keep_outcome(self.number);
+            return Poll::Ready(Err(Failure::Unknown { partition, id }));
+        }
         state.gateway.remove(self.number);
         Poll::Ready(outcome)
+    }
+}
+
+impl State {
+    /// Forgets a request whose outcome is unknown. If it is a client's, its slot is not yet used again.
+    #[cold]
+    fn keep_outcome(&mut self, number: u64) -> Option<Box<OutcomeId>> {
+        let Pending { coordinator, ref request, .. } = *self.gateway.pending[&number];
+        let message::Request { slot, first_epoch, .. } = *request;
+        if !matches!(request.body, Body::Run(_) | Body::Commit(_))
+            || self.replication.version() < ClusterVersion::RELEASE_0_4
+        {
+            self.gateway.remove(number);
+            return None;
+        }
+        self.gateway.pending.remove(&number);
+        self.gateway.kept_slots.push_back((self.now() + OUTCOME_KEPT, coordinator, slot));
+        let request = RequestId { gateway: self.replication.me(), slot, number };
+        let cluster = self.replication.hello().cluster?.0;
+        Some(Box::new(OutcomeId { cluster, coordinator, request, first_epoch }))
     }
 }
 

@@ -264,7 +264,7 @@ impl Txn {
         let (result, recorded) = match verdict {
             // The decision is durable at the agent, so there is nothing more to wait for.
             Verdict::Committed(reply) => (Ok(reply), true),
-            Verdict::Unknown => (Err(Failure::Unknown { partition: agent }), false),
+            Verdict::Unknown => (Err(Failure::Unknown { partition: agent, id: None }), false),
             Verdict::Declined(halt) => {
                 if let Some(attempt) = state.attempts.get_mut(&id) {
                     attempt.phase = Phase::Running;

@@ -1,14 +1,17 @@
 //! What a node's transactions are doing, for operators.
 
 use std::cmp::Reverse;
+use std::time::Duration;
 
 use rustc_hash::FxHashMap;
 use serde::{Deserialize, Serialize};
 use shardline_replication::{PartitionId, Time};
 use shardline_store::Space;
 
-use crate::ids::Key;
+use crate::ids::{AttemptId, Key};
+use crate::locks::Target;
 use crate::participant::primary::Primary;
+use crate::{Client, Txn};
 
 /// One partition, as its primary sees it.
 #[derive(Clone, Debug, Default, Deserialize, Serialize)]
@@ -28,6 +31,23 @@ pub struct LockWait {
     pub key: Vec<u8>,
     pub mode: crate::Mode,
     pub waited_micros: u64,
+}
+
+/// A wait, with who is in its way. Since cluster version 4.
+#[derive(Clone, Debug, Deserialize, Serialize)]
+pub struct Blocked {
+    pub partition: PartitionId,
+    pub wait: LockWait,
+    /// The first few. Holders come before those that are only ahead of it in the queue.
+    pub blockers: Vec<Blocker>,
+}
+
+/// Since cluster version 4.
+#[derive(Clone, Debug, Deserialize, Serialize)]
+pub struct Blocker {
+    pub attempt: String,
+    /// None if it is waiting too.
+    pub holds: Option<crate::Mode>,
 }
 
 /// A prepared attempt whose outcome has not arrived.
@@ -57,6 +77,9 @@ pub(crate) struct Contention {
 
 const KEYS_COUNTED: usize = 256;
 const KEYS_SHOWN: usize = 10;
+const BLOCKERS_SHOWN: usize = 16;
+/// Of a holder's, for the mode of the one that is in the way.
+const LOCKS_SEARCHED: usize = 1000;
 
 impl Contention {
     pub fn count(&mut self, key: Key, now: Time) {
@@ -113,14 +136,90 @@ impl Primary {
             if let Some(coordinator) = branch.prepared_for().filter(|_| branch.wait.is_none()) {
                 let waited_micros = (now - branch.since).as_micros() as u64;
                 activity.in_doubt.push(InDoubt { attempt, coordinator, waited_micros });
-            } else if let Some(((target, mode), wait)) =
-                self.locks.wanted_by(id).zip(branch.wait.as_ref())
-            {
-                let (space, key) = (target.start().space(), target.start().bytes().to_vec());
-                let (mode, waited_micros) = (mode.access(), (now - wait.since).as_micros() as u64);
-                activity.lock_waits.push(LockWait { attempt, space, key, mode, waited_micros });
+            } else {
+                activity.lock_waits.extend(self.lock_wait(id, now));
             }
         }
         activity
+    }
+
+    fn lock_wait(&self, id: AttemptId, now: Time) -> Option<LockWait> {
+        let (wait, (target, mode)) = (self.branches[&id].wait.as_ref()?, self.locks.wanted_by(id)?);
+        let (space, key) = (target.start().space(), target.start().bytes().to_vec());
+        let (mode, waited_micros) = (mode.access(), (now - wait.since).as_micros() as u64);
+        Some(LockWait { attempt: format!("{id:?}"), space, key, mode, waited_micros })
+    }
+
+    fn blocked(&self, id: AttemptId, now: Time) -> Option<Blocked> {
+        let (wait, (target, _)) = (self.lock_wait(id, now)?, self.locks.wanted_by(id)?);
+        Some(Blocked { partition: self.partition, wait, blockers: self.blockers_of(id, target) })
+    }
+
+    fn blockers_of(&self, waiter: AttemptId, wanted: &Target) -> Vec<Blocker> {
+        let mode_of = |holder| {
+            let meets =
+                |held: &Target| held.contains(wanted.start()) || wanted.contains(held.start());
+            let elsewhere = || {
+                self.locks
+                    .held_by(holder)
+                    .take(LOCKS_SEARCHED)
+                    .find(|it| meets(it.0))
+                    .map(|it| it.1)
+            };
+            self.locks
+                .mode_of(holder, wanted.start())
+                .or_else(elsewhere)
+                .map_or(crate::Mode::Exclusive, |it| it.access())
+        };
+        let holders = self.locks.holders_blocking(waiter).map(|it| (it, Some(mode_of(it))));
+        let all = holders.chain(self.locks.waiters_blocking(waiter).map(|it| (it, None)));
+        all.take(BLOCKERS_SHOWN)
+            .map(|(id, holds)| Blocker { attempt: format!("{id:?}"), holds })
+            .collect()
+    }
+}
+
+impl Txn {
+    /// Says whose work it is. 0 is nobody's.
+    #[inline]
+    pub fn set_label(&self, label: u32) {
+        _ = self.with_attempt(|attempt, _| attempt.label = label);
+    }
+}
+
+impl Client {
+    /// In the partitions that this shard leads.
+    pub fn blocked(&self) -> Vec<Blocked> {
+        let state = self.0.state();
+        let branches = state
+            .primaries
+            .values()
+            .flat_map(|it| it.branches.iter().map(move |(&id, _)| (it, id)));
+        branches.filter_map(|(primary, id)| primary.blocked(id, state.now())).collect()
+    }
+
+    pub fn longest_lock_wait(&self) -> Duration {
+        let state = self.0.state();
+        let branches = state.primaries.values().flat_map(|primary| primary.branches.iter());
+        branches
+            .filter_map(|(_, it)| Some(state.now() - it.wait.as_ref()?.since))
+            .max()
+            .unwrap_or_default()
+    }
+
+    /// Those that this shard runs, by their names in an [`Activity`].
+    pub fn labelled_attempts(&self) -> Vec<(String, u32)> {
+        let state = self.0.state();
+        let labelled = state.attempts.values().filter(|it| it.label != 0);
+        labelled.map(|it| (format!("{:?}", it.id), it.label)).collect()
+    }
+
+    /// The bytes of rows in each partition that this shard leads.
+    pub fn partition_sizes(&self) -> Vec<(PartitionId, usize)> {
+        let state = self.0.state();
+        state
+            .mapped_primaries()
+            .map(|it| (it.partition, it.rows(&state.replication).bytes()))
+            .collect()
     }
 }

@@ -16,6 +16,10 @@ use crate::{Catalog, Engine, PartitionMap};
 const MOST_SHARES: u32 = 32;
 /// So many that no holder gets enough packets to need aggregators of its own.
 const SHARES_AT_THRESHOLD: u32 = 10;
+/// Among many nodes, no two additions share a packet, and the owner's network fills long before its
+/// thread does. So a counter is shared out at so many times less.
+const EARLIER_IF_LARGE: u32 = 5;
+const PARTITIONS_OF_LARGE_CLUSTER: u32 = 2048;
 
 #[derive(Clone, Debug, Deserialize, Serialize)]
 pub(crate) struct Offer {
@@ -120,7 +124,9 @@ impl Offers {
 impl Primary {
     /// The counter that an attempt adds to, if that should be shared out, and into how many.
     fn overloaded_counter(&self, node: &Replication, attempt: AttemptId) -> Option<(Key, u32)> {
-        let (threshold, now) = (node.config().share_threshold.max(1), node.now());
+        let is_large = node.partition_count() >= PARTITIONS_OF_LARGE_CLUSTER;
+        let threshold = node.config().share_threshold / if is_large { EARLIER_IF_LARGE } else { 1 };
+        let (threshold, now) = (threshold.max(1), node.now());
         let (key, rate) = self.contention.busiest(now)?;
         // Lower once it is shared out, so that a steady load does not go back and forth.
         let least = threshold / if now - self.shares.granted_at < FAILOVER { 2 } else { 1 };

@@ -35,7 +35,7 @@ pub(crate) struct Roster {
     names: Vec<Incarnation>,
 }
 
-/// A cut's members, as one of them is told.
+/// A cut's members, as one of them is told. Since cluster version 4.
 #[derive(Debug, Deserialize, Serialize)]
 pub(crate) struct RollCall {
     roster: CutId,

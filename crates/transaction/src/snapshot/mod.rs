@@ -196,7 +196,7 @@ pub(crate) enum CutMessage {
     },
 }
 
-/// What a shard says as it pauses.
+/// What a shard says as it pauses. Since cluster version 4.
 #[derive(Debug, Deserialize, Serialize)]
 pub(crate) struct Attendance {
     /// The last that is before the cut.
@@ -210,7 +210,7 @@ pub(crate) struct Attendance {
     roster: Option<CutId>,
 }
 
-/// The partitions that each member has pinned.
+/// The partitions that each member has pinned. Since cluster version 4.
 pub(crate) type Pins = Vec<(Address, Vec<PartitionId>)>;
 
 impl CutMessage {

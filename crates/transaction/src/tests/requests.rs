@@ -1,7 +1,7 @@
 //! What the gateway of a whole transaction reports.
 
 use super::cluster::{Cluster, NODES, millis};
-use crate::{Failure, PartitionId};
+use crate::{Failure, FinalOutcome, Mode, OutcomeId, PartitionId};
 
 /// Its gateway cancels a request that has seen two primaries lost. The first is a copy again before
 /// the answer comes, which must not then look as if the client had canceled.
@@ -37,4 +37,36 @@ fn a_request_that_was_given_up_for_its_lost_primaries_says_so_after_they_are_bac
     assert!(!request.is_done());
     cluster.held.clear();
     assert_eq!(cluster.wait(millis(5000), request), Err(Failure::Poison { partition }));
+}
+
+/// The first request is answered in vain. The second is held up on its way until its outcome is final.
+#[test]
+fn an_unknown_outcome_is_told_and_stays_so() {
+    let cluster = &mut Cluster::start();
+    let partition = (1..8).map(PartitionId).find(|&it| !cluster.roles_in(it).contains(&0)).unwrap();
+    let inwards = Vec::from_iter((1..NODES).map(|rank| (rank, 0)));
+    let both_ways = Vec::from_iter((1..NODES).flat_map(|rank| [(rank, 0), (0, rank)]));
+    for (key, held, outcome) in
+        [(b"a", inwards, FinalOutcome::Committed), (b"b", both_ways, FinalOutcome::Aborted)]
+    {
+        cluster.held = held;
+        let request = cluster.submit(partition, cluster.putter(key, b"row"));
+        let Err(Failure::Unknown { id: Some(id), .. }) = cluster.wait(millis(30_000), request)
+        else {
+            panic!("its gateway cannot know the outcome")
+        };
+        let id: OutcomeId = id.to_string().parse().unwrap();
+        let ask = |cluster: &mut Cluster| {
+            let client = cluster.client(1);
+            let asked = cluster.spawn(async move { client.final_outcome(id).await });
+            cluster.wait(millis(5000), asked)
+        };
+        assert_eq!(ask(cluster), Some(Ok(outcome)));
+        cluster.held.clear();
+        cluster.run(millis(3000));
+        cluster.transact(partition, cluster.putter(b"later", b"row"));
+        assert_eq!(ask(cluster), Some(Ok(outcome)));
+        let row = cluster.transact(partition, cluster.getter(key, Mode::Shared));
+        assert_eq!(row == b"row", outcome == FinalOutcome::Committed);
+    }
 }

@@ -36,6 +36,12 @@ pub(crate) enum Named {
 }
 
 impl TxnName {
+    /// An interactive transaction's name in an [`crate::Activity`].
+    pub fn attempt(self) -> Option<String> {
+        let Named::Interactive(_, attempt) = self.0 else { return None };
+        Some(format!("{attempt:?}"))
+    }
+
     fn send_trace(self, replication: &mut Replication, trace: Trace) {
         match self.0 {
             Named::Interactive(node, attempt) => {

@@ -224,9 +224,8 @@ impl Txn {
             .primaries
             .get_mut(&self.branch_at)
             .and_then(|it| it.branches.get_mut(&self.attempt));
-        let branch = branch
-            .filter(|it| it.task == self.task)
-            .ok_or_else(|| Abort::Lost(self.partition()))?;
+        let branch =
+            branch.filter(|it| self.may_use(it)).ok_or_else(|| Abort::Lost(self.partition()))?;
         Ok(act(attempt, branch, &state.replication))
     }
 
@@ -247,14 +246,14 @@ impl Txn {
     #[inline(always)]
     fn primary_among<'a>(&self, primaries: &'a mut Primaries) -> Option<&'a mut Primary> {
         let primary = primaries.get_mut(&self.branch_at)?;
-        (primary.branches.get_mut(&self.attempt)?.task == self.task).then_some(primary)
+        self.may_use(primary.branches.get_mut(&self.attempt)?).then_some(primary)
     }
 
     /// The same, for what a snapshot can do as well.
     #[inline(always)]
     pub(crate) fn with_branch<T>(&self, act: impl FnOnce(&mut Branch) -> T) -> Result<T, Abort> {
         let state = &mut *self.shared.state();
-        match state.branch(self.branch_at, self.attempt).filter(|it| it.task == self.task) {
+        match state.branch(self.branch_at, self.attempt).filter(|it| self.may_use(it)) {
             Some(branch) => Ok(act(branch)),
             None => Err(self.loss(state)),
         }

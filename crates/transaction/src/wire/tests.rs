@@ -150,7 +150,7 @@ impl Dice {
             }
             _ => {
                 let result = if self.rarely() {
-                    Err(Failure::Unknown { partition })
+                    Err(Failure::Unknown { partition, id: None })
                 } else {
                     Ok(self.bytes())
                 };

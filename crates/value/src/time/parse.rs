@@ -1,11 +1,11 @@
-//! Reading dates and timestamps: ISO 8601 and its looser relatives, month first where in doubt.
+//! Reading dates and timestamps: ISO 8601 and its looser relatives.
 
 use super::{
     DAY, Day, HOUR, MINUTE, MONTHS, SECOND, TimeZone, UNIX_EPOCH, WEEKDAYS, checked_date, date_of,
     overflow, shifted,
 };
 use crate::wire::trim_space;
-use crate::{Context, Result, SqlError, SqlState, Type};
+use crate::{Context, DateOrder, Result, SqlError, SqlState, Type};
 
 pub(crate) fn parse_date(input: &str, context: &Context) -> Result<i32> {
     match read(input, Type::DATE, context)? {
@@ -160,7 +160,7 @@ impl<'a> Fields<'a> {
             let is_spaced = text.starts_with(' ') && text.trim_start().starts_with('-');
             text = text.trim_start_matches([' ', '\t', '\n', ',']);
             match text.bytes().next() {
-                None => return self.finish(),
+                None => return self.finish(context.date_order),
                 Some(b'0'..=b'9') => self.read_digits(&mut text)?,
                 Some(b'a'..=b'z') => self.read_word(&mut text, context)?,
                 Some(b'-' | b'/' | b'.') if !self.has_date() && !is_spaced => text = &text[1..],
@@ -230,7 +230,7 @@ impl<'a> Fields<'a> {
         Ok(())
     }
 
-    fn finish(self) -> Result<Reading, Problem> {
+    fn finish(self, order: DateOrder) -> Result<Reading, Problem> {
         let mut time = self.time.or((!self.needs_time).then_some(0)).ok_or(Problem::Syntax)?;
         if let Some(afternoon) = self.afternoon {
             if time >= 13 * HOUR {
@@ -238,15 +238,18 @@ impl<'a> Fields<'a> {
             }
             time = time % (12 * HOUR) + if afternoon { 12 * HOUR } else { 0 };
         }
-        Ok(Reading::Finite { day: self.day()?, time, zone: self.zone })
+        Ok(Reading::Finite { day: self.day(order)?, time, zone: self.zone })
     }
 
-    fn day(&self) -> Result<Day, Problem> {
+    fn day(&self, order: DateOrder) -> Result<Day, Problem> {
         let (year, month, day) = match (&self.numbers[..], self.named_month, self.named_day) {
             ([], None, Some(day)) => return Ok(day),
             (&[year, day], Some(month), None) if year.len() > 2 => (year, month, day),
             (&[day, year], Some(month), None) => (year, month, day),
             (&[year, month, day], None, None) if year.len() > 2 => (year, number(month)?, day),
+            (&[day, month, year], None, None) if order == DateOrder::Dmy => {
+                (year, number(month)?, day)
+            }
             (&[month, day, year], None, None) => (year, number(month)?, day),
             _ => return Err(Problem::Syntax),
         };

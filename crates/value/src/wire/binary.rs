@@ -46,13 +46,15 @@ impl Value {
             Kind::PgLsn => Lsn(u64::from_be_bytes(take(input)?)).into(),
             Kind::Char => super::single_byte(u8::from_be_bytes(take(input)?)),
             Kind::Text | Kind::Varchar | Kind::Bpchar | Kind::Name | Kind::RefCursor => {
-                return Self::from_text(utf8(input)?, of, context);
+                return Self::from_text(&context.encoding.decode(input)?, of, context);
             }
             Kind::Void | Kind::Unknown | Kind::Json | Kind::Enum | Kind::Citext => {
-                return Self::from_text(utf8(input)?, of, context);
+                return Self::from_text(&context.encoding.decode(input)?, of, context);
             }
             Kind::Jsonb | Kind::JsonPath => match take(input)? {
-                [JSONB_VERSION] => return Self::from_text(utf8(input)?, of, context),
+                [JSONB_VERSION] => {
+                    return Self::from_text(&context.encoding.decode(input)?, of, context);
+                }
                 _ => return Err(invalid("unsupported jsonb version number")),
             },
             Kind::Inet | Kind::Cidr => {
@@ -89,6 +91,32 @@ impl Value {
             return Err(invalid("incorrect binary data format"));
         }
         if of.modifier() < 0 { Ok(value) } else { enforce(value, of, false) }
+    }
+
+    /// One whose binary form is this one's, with its text in another encoding.
+    pub fn transcoded(&self, of: Type, context: &Context) -> Result<Value> {
+        Ok(match self {
+            Self::Array(elements) => {
+                let of = of.element().unwrap_or(of);
+                Self::Array(
+                    elements.iter().map(|it| it.transcoded(of, context)).collect::<Result<_>>()?,
+                )
+            }
+            Self::Record(record) => {
+                let fields = record.of.iter().zip(record.values.iter());
+                let values = fields
+                    .map(|(field, it)| it.transcoded(field.ty, context))
+                    .collect::<Result<_>>()?;
+                Record::new(record.of.clone(), values)?.into()
+            }
+            _ if self.to_text(context).is_ascii() => self.clone(),
+            _ => {
+                let mut bytes = Vec::new();
+                self.write_binary(of, &mut bytes);
+                context.encoding.encode_from(0, &mut bytes)?;
+                bytes.as_slice().into()
+            }
+        })
     }
 
     /// Writes nothing for NULL. The type gives an integer its width.

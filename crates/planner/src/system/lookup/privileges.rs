@@ -129,8 +129,9 @@ impl Call<'_> {
             return Ok(None);
         }
         let (access, (member, at)) = (&self.schema().access, self.subject(2)?);
-        // A predefined role cannot be granted, so only superusers have it.
-        let group = match self.arguments[at].as_str().is_some_and(is_predefined) {
+        // Only superusers have a predefined role that does not exist here.
+        let is_lacking = |name| is_predefined(name) && !access.roles.contains_key(name);
+        let group = match self.arguments[at].as_str().is_some_and(is_lacking) {
             true => Oid::default(),
             false => self.object(at, |name| self.role_named(name))?,
         };

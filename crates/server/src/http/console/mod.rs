@@ -9,6 +9,7 @@ mod stats;
 #[cfg(test)]
 mod tests;
 mod view;
+mod waits;
 
 use std::sync::{Arc, Mutex, Weak};
 use std::time::{Duration, Instant, SystemTime};
@@ -76,13 +77,13 @@ pub fn routes(credentials: Option<Credentials>) -> Router<Handle> {
 async fn view(node: Handle, console: Arc<Mutex<Console>>) -> impl IntoResponse {
     let status = node.status().await;
     // Off this thread, which must stay free to give this node's own stats.
-    let look = move || console.lock().expect("a panic aborts").look(status);
+    let look = move || console.lock().expect("a panic aborts").look(&node, status);
     let json = tokio::task::spawn_blocking(look).await.expect("a panic aborts");
     ([(header::CONTENT_TYPE, "application/json"), (header::CACHE_CONTROL, "no-store")], json)
 }
 
 impl Console {
-    fn look(&mut self, status: Status) -> Bytes {
+    fn look(&mut self, node: &Handle, status: Status) -> Bytes {
         let began = Instant::now();
         if let Some((json, _)) = self.latest.as_ref().filter(|(_, until)| began < *until) {
             return json.clone();
@@ -94,16 +95,21 @@ impl Console {
             self.api_credentials = Arc::downgrade(&current);
         }
         let members: Vec<Member> = status.members.into_iter().filter(Member::is_present).collect();
-        let all_stats =
+        let all_stats: Vec<Option<NodeStats>> =
             for_all(&members, |m| self.api.get(&m.profile.http_address, NODE_STATS).ok());
         let refresh_ms = 1000 * (members.len() as u64).div_ceil(NODE_STATSS_A_SECOND).max(1);
-        let view = self.watch.see(Round {
+        let is_held_up =
+            all_stats.iter().flatten().any(|it| it.longest_lock_wait >= waits::LONG_WAIT);
+        let mut view = self.watch.see(Round {
             at: SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default().as_millis() as u64,
             source: status.profile.name,
             refresh_ms,
             partition_count: status.partition_count,
             nodes: members.into_iter().zip(all_stats).collect(),
         });
+        if is_held_up {
+            view.queues = tokio::runtime::Handle::current().block_on(node.inquire(waits::survey));
+        }
         let json = Bytes::from(serde_json::to_vec(&view).expect("a view is plain data"));
         // A little short, so that a page that asks on time never gets the same view twice.
         self.latest = Some((json.clone(), began + Duration::from_millis(refresh_ms * 9 / 10)));

@@ -2,6 +2,7 @@
 
 use std::cmp::Reverse;
 use std::collections::BTreeMap;
+use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 use shardline_replication::{CopyStatus, Resilience};
@@ -25,6 +26,8 @@ pub struct NodeStats {
     pub copies: Vec<CopyStatus>,
     pub hot_rows: Vec<HotRow>,
     pub resilience: Option<Resilience>,
+    #[serde(default)]
+    pub longest_lock_wait: Duration,
 }
 
 #[derive(Clone, Deserialize, Serialize)]
@@ -62,6 +65,7 @@ impl NodeStats {
             hot_rows: hot_rows.take(HOT_ROWS_SHOWN).collect(),
             copies: status.copies,
             resilience: node.resilience(),
+            longest_lock_wait: node.client().longest_lock_wait(),
         }
     }
 
@@ -71,6 +75,7 @@ impl NodeStats {
         self.refusals += other.refusals;
         self.failovers += other.failovers;
         self.waits = add_counts(self.waits, other.waits);
+        self.longest_lock_wait = self.longest_lock_wait.max(other.longest_lock_wait);
         self.copies.extend(other.copies);
         self.copies.sort_by_key(|copy| copy.partition);
         self.hot_rows.extend(other.hot_rows);

@@ -8,6 +8,7 @@ use shardline_replication::{CopyState, CopyStatus, Member, NodeId, PartitionId, 
 
 use super::events::{self, Event};
 use super::stats::{HOT_ROWS_SHOWN, HotRow, NodeStats};
+use super::waits::Queue;
 
 const SAMPLES_KEPT: usize = 180;
 const EVENTS_KEPT: usize = 100;
@@ -58,6 +59,7 @@ pub struct View {
     pub nodes: Vec<Node>,
     pub history: VecDeque<Sample>,
     hot_rows: Vec<HotRow>,
+    pub queues: Vec<Queue>,
     /// The newest first.
     pub events: VecDeque<Event>,
 }
@@ -187,6 +189,7 @@ impl Watch {
             nodes,
             history: self.history.clone(),
             hot_rows,
+            queues: Vec::new(),
             events: self.events.clone(),
         }
     }

@@ -56,6 +56,19 @@ impl Handle {
         answers.into_iter().reduce(join).expect("a node has a shard")
     }
 
+    /// For a question that the first shard must pass on to other nodes.
+    pub async fn inquire<T: Send + 'static>(
+        &self,
+        question: impl AsyncFnOnce(Rc<Shard>) -> T + Send + 'static,
+    ) -> T {
+        let (reply, answer) = oneshot::channel();
+        self.shards[0].tell(|shard| {
+            let shard = shard.clone();
+            spawn_local(async move { _ = reply.send(question(shard).await) });
+        });
+        answer.await.expect("every query is run")
+    }
+
     pub async fn status(&self) -> Status {
         self.gather(|shard| shard.node().status(), Status::merge).await
     }

@@ -317,7 +317,7 @@ impl Run {
         footprint.add_plan(&database, plan);
         let mut used = footprint.session_use;
         if footprint.reads_zone {
-            used.settings.insert(Some("TimeZone".into()));
+            used.settings.extend(["TimeZone", "DateStyle"].map(|it| Some(it.into())));
         }
         let (mut reliance, mut needs_viewer) = (Reliance::default(), false);
         reliance.add(&database, plan, &mut FxHashSet::default());

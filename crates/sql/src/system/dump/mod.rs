@@ -23,8 +23,8 @@ pub use self::objects::needs_itself;
 use super::definition::{self, Constraint, constraints};
 use super::table::{Record, record};
 use crate::access::{
-    DATABASE_ID, GrantKind, MAINTENANCE_DATABASE_ID, MONITOR, PUBLIC, Privilege, Role, SUPERUSER,
-    SUPERUSER_ID,
+    DATABASE_ID, GrantKind, MAINTENANCE_DATABASE_ID, PUBLIC, Privilege, Role, SUPERUSER,
+    SUPERUSER_ID, is_predefined,
 };
 use crate::bind::{Binder, EXPIRY};
 use crate::cache::Database;
@@ -421,7 +421,7 @@ fn roles(schema: &Schema, sql: &mut Vec<String>) {
         .access
         .roles
         .iter()
-        .filter(|(role_name, _)| ![SUPERUSER, MONITOR].contains(&role_name.as_str()));
+        .filter(|(role_name, _)| *role_name != SUPERUSER && !is_predefined(role_name));
     sql.extend(others.map(|(role_name, other)| role("CREATE", role_name, other)));
     for (member, role) in &schema.access.roles {
         if schema.access.replicators.contains(&role.id) {

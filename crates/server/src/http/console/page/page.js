@@ -32,12 +32,33 @@ function survived(resilience) {
   return outlook.shortfall ? [loss, `${size(outlook.shortfall[1]).join(" ")} short`, "warm"] : [loss];
 }
 
+const number = (text) => element("td", text, "number");
+
+function party(who) {
+  if (!who?.pid) return element("td", element("small", "no session"));
+  const cell = element("td", [element("small", `pid ${who.pid} `), element("code", who.statement ?? "")]);
+  return Object.assign(cell, { title: who.statement ?? "" });
+}
+
+function drawQueues(queues) {
+  byId("queues-panel").hidden = !queues.length;
+  byId("queues").replaceChildren(...queues.map(({ table, key, waiters, longest_ms, holder, waiter }) =>
+    element("tr", [
+      element("td", [element("b", table), ` ${key}`]),
+      number(whole(waiters)),
+      number(`${brief(longest_ms / 1000)} s`),
+      party(holder),
+      party(waiter),
+    ])));
+}
+
 function draw(view) {
   const { nodes, partition_count: all, serving, stalled, replicated } = view;
   const down = nodes.filter((node) => node.state === "down").length;
   if (!all) health("Not in a cluster yet", "warm");
   else if (stalled) health(`${whole(stalled)} of ${whole(all)} partitions are not serving`, "bad");
   else if (serving < all) health(`${whole(all - serving)} of ${whole(all)} partitions are changing hands`, "warm");
+  else if (view.queues[0]?.longest_ms >= 1000) health(`Serving, but a lock on ${view.queues[0].table} holds transactions up`, "warm");
   else if (nodes.length === 1) health("One node alone: no replicas", "warm");
   else if (replicated < all) health("Serving, but some partitions lack a whole replica", "warm");
   else if (down) health(`Serving, with ${down} of ${whole(nodes.length)} nodes down`, "warm");
@@ -56,6 +77,7 @@ function draw(view) {
   drawPlot(byId("throughput"), view, [["refusals", "bad"], ["commits", "calm"]]);
   drawPlot(byId("latency"), view, [["p50_ms", "cool"], ["p99_ms", "warm"]], { logarithmic: true });
   drawMap(nodes);
+  drawQueues(view.queues);
 
   byId("hot-rows").replaceChildren(...view.hot_rows.map(({ table, key, node, rate }) => {
     const row = element("li", [element("b", table), element("span", key), element("small", node), whole(rate)]);

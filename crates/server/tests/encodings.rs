@@ -1,0 +1,65 @@
+//! Clients and files from western Europe: other encodings, and the day before the month.
+
+use std::io::Write;
+use std::process::{Command, Stdio};
+
+use crate::harness::Cluster;
+use crate::sessions::ask;
+
+fn psql(cluster: &Cluster, encoding: &str, script: &[u8]) -> (Vec<u8>, String) {
+    let mut psql = Command::new("psql");
+    psql.args([
+        "-XAtq",
+        "-vVERBOSITY=sqlstate",
+        &format!("postgresql://shardline@{}", cluster.sql_address(0)),
+    ]);
+    psql.env("PGCLIENTENCODING", encoding).env("PGDATESTYLE", "ISO, DMY");
+    let mut psql =
+        psql.stdin(Stdio::piped()).stdout(Stdio::piped()).stderr(Stdio::piped()).spawn().unwrap();
+    psql.stdin.take().unwrap().write_all(script).unwrap();
+    let output = psql.wait_with_output().unwrap();
+    (output.stdout, String::from_utf8(output.stderr).unwrap())
+}
+
+#[test]
+fn text_and_dates_are_read_and_written_as_the_client_says() {
+    let cluster = Cluster::start(3);
+    let client = &mut cluster.connect(1);
+    let script = b"CREATE TABLE caf\xe9 (id int PRIMARY KEY, rider text, paid date DEFAULT '05/06/2026' CHECK (paid > '02/03/2026'));
+        CREATE VIEW late AS SELECT id FROM caf\xe9 WHERE paid > '01/06/2026';
+        INSERT INTO caf\xe9 VALUES (1, 'Zo\xeb \x80', '03/04/2026');
+        COPY caf\xe9 FROM STDIN (FORMAT csv, DELIMITER ';', FORCE_NULL (paid), FORCE_NOT_NULL (rider));
+2;\x8cuf;04.05.2026\r\n3;;\"\"\r\n\\.\r
+        SELECT rider FROM caf\xe9 WHERE paid = '03/04/2026';
+        COPY (SELECT rider FROM caf\xe9 WHERE id = 2) TO STDOUT;";
+    assert_eq!(
+        psql(&cluster, "WIN1252", script),
+        (b"Zo\xeb \x80\n\x8cuf\n".to_vec(), String::new())
+    );
+    let rows = "INSERT INTO café (id) VALUES (4); SELECT id, rider, paid, rider IS NULL FROM café ORDER BY id";
+    assert_eq!(
+        ask(client, rows),
+        "1|Zoë €|2026-04-03|f\n2|Œuf|2026-05-04|f\n3|||f\n4||2026-06-05|t"
+    );
+    assert_eq!(ask(client, "SELECT id, '03/04/2026'::date FROM late"), "4|2026-03-04");
+
+    // Latin-1 has no euro, and a statement whose result cannot be sent must not commit.
+    let (_, error) = psql(&cluster, "LATIN1", b"DELETE FROM caf\xe9 WHERE id = 1 RETURNING rider");
+    assert_eq!(error.trim(), "ERROR:  22P05");
+    let (binary, _) = psql(
+        &cluster,
+        "LATIN9",
+        b"COPY (SELECT ARRAY[rider] FROM caf\xe9 WHERE id = 1) TO STDOUT (FORMAT binary)",
+    );
+    assert!(binary.ends_with(b"\0\0\0\x05Zo\xeb \xa4\xff\xff"), "{binary:?}");
+
+    let mut copy = client
+        .copy_in("COPY café (id, rider) FROM STDIN (FORMAT csv, ENCODING 'latin-1')")
+        .unwrap();
+    copy.write_all(b"5,Jos\xe9\n").unwrap();
+    copy.finish().unwrap();
+    let mut copy = client.copy_in("COPY café (id, rider) FROM STDIN (FORMAT csv)").unwrap();
+    copy.write_all("\u{feff}6,Inès\n".as_bytes()).unwrap();
+    copy.finish().unwrap();
+    assert_eq!(ask(client, "SELECT rider FROM café WHERE id > 4 ORDER BY id"), "José\nInès");
+}

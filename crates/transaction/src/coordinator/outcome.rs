@@ -1,0 +1,123 @@
+//! The final outcome of a request that its gateway has given up on.
+//!
+//! The gateway then leaves the request's slot alone for a while, so the slot's row goes on saying
+//! whether it has committed. If it has not, a try may still be running or on its way. The coordinator
+//! cancels the one and *fences* the other. The fence needs no record: no try is sent after the gateway
+//! has given up, and a later term runs none that was addressed to an earlier one.
+
+use std::fmt;
+use std::str::FromStr;
+
+use serde::{Deserialize, Serialize};
+use shardline_replication::{ClusterVersion, EpochNumber, PartitionId};
+use xxhash_rust::xxh3::xxh3_64;
+
+use super::replies::Slots;
+use crate::message::{Body, RequestId, encode};
+use crate::state::Shared;
+use crate::timeouts::{GIVE_UP, TICK};
+use crate::{Abort, Client, Failure};
+
+/// In one term of a partition. Any client can ask, so there must be a limit.
+const MOST_FENCES: usize = 1 << 16;
+
+/// Names a request whose outcome is unknown, to any node of its cluster. Since cluster version 4.
+#[derive(Clone, Copy, Debug, Eq, PartialEq, Deserialize, Serialize)]
+pub struct OutcomeId {
+    pub(crate) cluster: u64,
+    pub(crate) coordinator: PartitionId,
+    pub(crate) request: RequestId,
+    pub(crate) first_epoch: EpochNumber,
+}
+
+/// Since cluster version 4.
+#[derive(Clone, Copy, Debug, Eq, PartialEq, Deserialize, Serialize)]
+pub enum FinalOutcome {
+    Committed,
+    /// It has written nothing, and never will.
+    Aborted,
+    /// It will not commit later, but whether it has is no longer recorded.
+    Forgotten,
+}
+
+/// With a checksum, since a mistyped id would name a request that has never committed.
+impl fmt::Display for OutcomeId {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        let bytes = encode(self);
+        write!(f, "{}{:08x}", hex::encode(&bytes), xxh3_64(&bytes) as u32)
+    }
+}
+
+impl FromStr for OutcomeId {
+    type Err = ();
+
+    fn from_str(text: &str) -> Result<OutcomeId, ()> {
+        let bytes = hex::decode(text.trim()).map_err(drop)?;
+        let checked = bytes
+            .split_last_chunk()
+            .filter(|(id, sum)| (xxh3_64(id) as u32).to_be_bytes() == **sum);
+        postcard::from_bytes(checked.ok_or(())?.0).map_err(drop)
+    }
+}
+
+impl Client {
+    /// None if the id is not one of this cluster's.
+    pub async fn final_outcome(&self, id: OutcomeId) -> Option<Result<FinalOutcome, Failure>> {
+        let is_ours = id.cluster == self.cluster_id()
+            && self.cluster_version() >= ClusterVersion::RELEASE_0_4;
+        let lost = Failure::Aborted(Abort::Lost(id.coordinator));
+        if is_ours && id.coordinator.0 >= self.0.state().replication.partition_count() {
+            return Some(Err(lost));
+        }
+        let request =
+            is_ours.then(|| self.0.request(id.coordinator, Body::Outcome(Box::new(id))))?;
+        Some(match request.await {
+            Ok(reply) => postcard::from_bytes(&reply).map_err(|_| lost),
+            Err(Failure::Unknown { .. }) => Err(lost),
+            Err(other) => Err(other),
+        })
+    }
+}
+
+impl Slots {
+    #[inline]
+    pub fn is_fenced(&self, request: RequestId) -> bool {
+        !self.fenced.is_empty() && self.fenced.contains(&request)
+    }
+}
+
+impl Shared {
+    /// The caller must yet confirm that the term has no successor.
+    pub async fn settle_outcome(
+        &self,
+        id: OutcomeId,
+        (here, term): (PartitionId, EpochNumber),
+    ) -> Result<FinalOutcome, Abort> {
+        let (request, deadline) = (id.request, self.state().now() + GIVE_UP / 2);
+        loop {
+            {
+                let state = &mut *self.state();
+                let is_in_time = state.now() < deadline;
+                let primary =
+                    state.primaries.get_mut(&here).filter(|it| it.term == term && is_in_time);
+                let primary = primary.ok_or(Abort::Lost(here))?;
+                if primary.slots.fenced.len() >= MOST_FENCES && !primary.slots.is_fenced(request) {
+                    return Err(Abort::Overloaded(here));
+                }
+                primary.slots.fenced.insert(request);
+                if let Some(running) = primary.slots.running(request) {
+                    running.canceled = true;
+                    running.attempt.into_iter().for_each(|it| state.abort(it, Abort::Canceled));
+                } else if primary.locks.writer_of(&request.lock_key()).is_none() {
+                    state.replication.count("outcome_made_final");
+                    return Ok(request.outcome_in(
+                        &primary.slots,
+                        primary.rows(&state.replication),
+                        id.first_epoch,
+                    ));
+                }
+            }
+            self.sleep(TICK).await;
+        }
+    }
+}

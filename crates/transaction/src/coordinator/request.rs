@@ -85,8 +85,8 @@ impl Shared {
 
         let (id, heard_at) = (RequestId { gateway, slot, number }, state.now());
         let slots = &mut state.primaries.get_mut(&here)?.slots;
-        let (place, seen) = slots.slot_of(id);
         let canceled = canceled || slots.is_fenced(id);
+        let (place, seen) = slots.slot_of(id);
         if (number, try_number) <= (seen.number, seen.try_number) {
             return None;
         }

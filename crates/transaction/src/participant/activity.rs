@@ -73,8 +73,11 @@ pub(crate) struct Contention {
     last: FxHashMap<Key, u32>,
     /// The highest count of this second or the last.
     busiest: Option<(Key, u32)>,
+    /// When a key last came to be counted [`SURGE`] times in one second, and the rate of its next so many.
+    surge: (Time, u32),
 }
 
+const SURGE: u32 = 128;
 const KEYS_COUNTED: usize = 256;
 const KEYS_SHOWN: usize = 10;
 const BLOCKERS_SHOWN: usize = 16;
@@ -91,13 +94,18 @@ impl Contention {
         if second != self.second {
             self.last = std::mem::take(&mut self.current);
             self.last.retain(|_, _| second == self.second + 1);
-            self.second = second;
+            (self.second, self.surge.1) = (second, 0);
             self.busiest = self.last.iter().max_by_key(|it| it.1).map(|(key, &n)| (key.clone(), n));
         }
         if self.current.len() < KEYS_COUNTED || self.current.contains_key(&key) {
             let count = self.current.entry(key.clone()).or_default();
             *count = count.saturating_add(meetings);
             if self.busiest.as_ref().is_none_or(|&(_, most)| most < *count) {
+                if *count == SURGE {
+                    self.surge.0 = now;
+                } else if *count == 2 * SURGE {
+                    self.surge.1 = (f64::from(SURGE) / (now - self.surge.0).as_secs_f64()) as u32;
+                }
                 self.busiest = Some((key, *count));
             }
         }
@@ -106,6 +114,11 @@ impl Contention {
     pub fn busiest(&self, now: Time) -> Option<(&Key, u32)> {
         let is_recent = now.0 / 1_000_000 <= self.second + 1;
         self.busiest.as_ref().filter(|_| is_recent).map(|(key, count)| (key, *count))
+    }
+
+    /// That of the busiest key, if it has only just become so.
+    pub fn sudden_rate(&self) -> u32 {
+        self.surge.1
     }
 
     /// The keys of the last whole second, hottest first.

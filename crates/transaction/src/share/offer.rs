@@ -128,6 +128,8 @@ impl Primary {
         let threshold = node.config().share_threshold / if is_large { EARLIER_IF_LARGE } else { 1 };
         let (threshold, now) = (threshold.max(1), node.now());
         let (key, rate) = self.contention.busiest(now)?;
+        // A second's count would come too late: by then the offers queue behind all that was sent.
+        let rate = if is_large { rate.max(self.contention.sudden_rate()) } else { rate };
         // Lower once it is shared out, so that a steady load does not go back and forth.
         let least = threshold / if now - self.shares.granted_at < FAILOVER { 2 } else { 1 };
         (rate >= least && self.locks.mode_of(attempt, key) == Some(LockMode::Escrow)).then(|| {

@@ -20,6 +20,7 @@ pub struct Client {
     stream: TcpStream,
     input: BytesMut,
     output: BytesMut,
+    pub uses_blocks: bool,
 }
 
 impl Client {
@@ -27,7 +28,7 @@ impl Client {
         let (stream, input, output) = (cluster.connect(rank)?, BytesMut::new(), BytesMut::new());
         stream.set_nodelay(true)?;
         stream.set_nonblocking(true)?;
-        let mut client = Client { stream, input, output };
+        let mut client = Client { stream, input, output, uses_blocks: false };
         frontend::startup_message([("user", "shardline")], &mut client.output)?;
         client.finish(cluster, Delay::Both).await?;
         Ok(client)
@@ -53,6 +54,18 @@ impl Client {
 
     /// Sends a run of the prepared statement.
     pub fn call(&mut self, arguments: [i64; 3]) -> Result<()> {
+        if self.uses_blocks {
+            frontend::query("BEGIN", &mut self.output)?;
+            self.execute(arguments)?;
+        }
+        self.execute(arguments)?;
+        if self.uses_blocks {
+            frontend::query("COMMIT", &mut self.output)?;
+        }
+        self.send()
+    }
+
+    fn execute(&mut self, arguments: [i64; 3]) -> Result<()> {
         let put = |argument, bytes: &mut BytesMut| {
             bytes.put_i64(argument);
             Ok(IsNull::No)
@@ -61,7 +74,7 @@ impl Client {
             .map_err(|_| anyhow!("the arguments cannot be encoded"))?;
         frontend::execute("", 0, &mut self.output)?;
         frontend::sync(&mut self.output);
-        self.send()
+        Ok(())
     }
 
     /// Runs the cluster until it has answered, and returns how many rounds that took.
@@ -95,7 +108,7 @@ impl Client {
         }
         while let Some(message) = Message::parse(&mut self.input)? {
             match message {
-                Message::ReadyForQuery(_) => return Ok(true),
+                Message::ReadyForQuery(ready) if ready.status() == b'I' => return Ok(true),
                 Message::ErrorResponse(error) => {
                     let fields = error.fields().map(|it| Ok(it.value_bytes().to_vec()));
                     bail!("{}", String::from_utf8_lossy(&fields.collect::<Vec<_>>()?.join(&b' ')));

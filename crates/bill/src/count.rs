@@ -12,7 +12,7 @@ use crate::cluster::{Cluster, Delay, NODES, Traffic};
 use crate::heap;
 
 /// Each takes a rider, a request, and a number from 1 to `OTHERS`.
-const STATEMENTS: [(&str, &str); 7] = [
+const STATEMENTS: [(&str, &str); 8] = [
     ("tap", "SELECT tap($1, $2, 1, 1)"),
     ("pay", "SELECT pay($1, $2, $3, 500)"),
     // These two meet on one row: in escrow, and through a last agent.
@@ -21,7 +21,10 @@ const STATEMENTS: [(&str, &str); 7] = [
     (WALLET, "SELECT tap(md5($2::text)::uuid, '4929' || lpad((999 + $1)::text, 12, '0'), 250)"),
     ("read", "SELECT balance FROM wallets WHERE rider_id = $1"),
     ("update", "UPDATE wallets SET last_used_at = now() WHERE rider_id = $1"),
+    (BLOCK, "UPDATE wallets SET last_used_at = now() WHERE rider_id = $1 RETURNING balance"),
 ];
+/// Its statement is run twice between `BEGIN` and `COMMIT`, and each is answered by itself.
+const BLOCK: &str = "block";
 /// The one statement that is not Kestrel's, and its workload.
 const WALLET: &str = "wallet";
 const OTHERS: i64 = 10_000;
@@ -45,6 +48,7 @@ pub async fn count(case: &str) -> Result<Counts> {
     for rank in 0..CLIENTS {
         clients.push(Client::connect(cluster, rank).await?);
         clients[rank].prepare(cluster, sql).await?;
+        clients[rank].uses_blocks = name == BLOCK;
     }
     let mut rng = fastrand::Rng::with_seed(1);
     let mut draw = || [rng.i64(2..=RIDERS), rng.i64(1..), rng.i64(1..=OTHERS)];

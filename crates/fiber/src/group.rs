@@ -6,15 +6,12 @@
 //!
 //! Each would also keep a stack while it is paused. Where those are scarce, a group has one at a time.
 
-use std::cell::{Cell, RefCell};
-use std::future::poll_fn;
-use std::pin::Pin;
-use std::rc::Rc;
+use std::cell::RefCell;
 use std::thread::LocalKey;
 use std::time::Duration;
 
 use crate::guard::{enforce, guard};
-use crate::{Failure, Interrupt, WAS_HEAVY, run_as, yield_for};
+use crate::{Failure, WAS_HEAVY, yield_for};
 
 thread_local! {
     /// The group of each living fiber that has made a heavy call.
@@ -25,35 +22,24 @@ thread_local! {
 
 type Groups = &'static LocalKey<RefCell<Vec<u128>>>;
 
-/// Like [`run`](crate::run), for one of a group.
-pub async fn run_in_group<F: Future + Unpin + 'static>(
-    group: u128,
-    mut future: F,
-    mut pause: impl AsyncFnMut(Duration) -> Option<Interrupt>,
-) -> Result<F::Output, Failure> {
-    let has_had_turn = Rc::new(Cell::new(false));
-    let has_paused = has_had_turn.clone();
-    let future = poll_fn(move |cx| {
-        // A poll that paused is followed by another. If that paused too, a job that waits would spin.
-        if !has_had_turn.take() && HEAVY.with_borrow(|heavy| heavy.contains(&group)) {
-            WAS_HEAVY.set(false);
-            // One that is canceled or dropped meanwhile must not go on.
-            guard(|| {
-                yield_for(Duration::ZERO);
-                enforce();
-            })?;
-        }
-        Pin::new(&mut future).poll(cx).map(Ok)
-    });
-    let mut mark = None;
-    let pause = async |rest| {
-        has_paused.set(true);
-        if WAS_HEAVY.take() {
-            mark.get_or_insert_with(|| Mark::new(&HEAVY, group));
-        }
-        pause(rest).await
-    };
-    run_as(Some(group), future, pause).await.flatten()
+#[inline(always)]
+pub fn is_heavy(group: u128) -> bool {
+    HEAVY.try_with(|heavy| heavy.borrow().is_empty()) == Ok(false)
+        && HEAVY.with_borrow(|heavy| heavy.contains(&group))
+}
+
+pub fn mark_heavy(group: u128) -> Mark {
+    Mark::new(&HEAVY, group)
+}
+
+/// Yields before a poll. One that is canceled or dropped meanwhile must not go on.
+#[cold]
+pub fn give_way() -> Result<(), Failure> {
+    WAS_HEAVY.set(false);
+    guard(|| {
+        yield_for(Duration::ZERO);
+        enforce();
+    })
 }
 
 pub fn is_paused(group: u128) -> bool {
@@ -87,12 +73,13 @@ impl Drop for Mark {
 
 #[cfg(test)]
 mod tests {
+    use std::cell::Cell;
     use std::future::pending;
     use std::pin::pin;
+    use std::rc::Rc;
     use std::task::{Context, Waker};
 
-    use super::*;
-    use crate::{HEAVY_STEPS, step};
+    use crate::{HEAVY_STEPS, run_in_group, step};
 
     #[test]
     fn after_one_heavy_call_the_rest_of_its_group_wait_their_turn_and_nobody_else_does() {

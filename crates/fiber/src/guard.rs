@@ -85,12 +85,13 @@ pub fn share() -> Budget {
 }
 
 /// Makes a call under a budget, and catches its panics.
-#[inline]
+#[inline(always)]
 pub fn guard<T>(call: impl FnOnce() -> T) -> Result<T, Failure> {
     guard_with(&mut Budget::default(), call)
 }
 
 /// The same for a future, which must not be polled again after a failure.
+#[inline(always)]
 pub fn guard_future<F: Future + Unpin>(
     mut future: F,
 ) -> impl Future<Output = Result<F::Output, Failure>> + Unpin {
@@ -102,7 +103,7 @@ pub fn guard_future<F: Future + Unpin>(
     })
 }
 
-#[inline]
+#[inline(always)]
 pub fn guard_with<T>(budget: &mut Budget, call: impl FnOnce() -> T) -> Result<T, Failure> {
     let (outer, is_outermost) = (SCOPE.get(), ACCOUNT.get().is_none());
     SCOPE.set(Scope { is_guarded: true, owns_budget: outer.owns_budget || is_outermost, ..outer });
@@ -118,7 +119,7 @@ pub fn guard_with<T>(budget: &mut Budget, call: impl FnOnce() -> T) -> Result<T,
     result
 }
 
-#[inline]
+#[inline(always)]
 pub fn catch<T>(call: impl FnOnce() -> T) -> Result<T, Failure> {
     catch_unwind(AssertUnwindSafe(call)).map_err(explain)
 }

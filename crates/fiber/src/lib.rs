@@ -23,24 +23,21 @@ mod guard;
 mod meter;
 mod shares;
 mod stack;
+mod task;
 mod workers;
 
 use std::cell::Cell;
-use std::future::poll_fn;
-use std::pin::Pin;
-use std::task::{Context, Poll, Waker};
 use std::time::{Duration, Instant};
 
 pub use budget::{
     Headroom, adopt, afford, allow, disown, end_reservations, headroom, measure, memory_limit,
     parked_bytes, release, set_headroom, set_memory_limit, weigh,
 };
-pub use group::run_in_group;
 pub use guard::{Failure, Interrupt, contain_panic, guard, guard_future, raise};
 pub use meter::Metered;
 pub use shares::{Tally, set_shard_count, shard_share};
 pub use stack::unbroken;
-use stack::{Fiber, Stop};
+pub use task::{run, run_in_group};
 pub use workers::aside;
 
 /// What it costs to move or free one item of a collection.
@@ -55,8 +52,6 @@ const CHECKPOINT_STEPS: usize = 8192;
 const HEAVY_STEPS: usize = 16 * CHECKPOINT_STEPS;
 /// A fiber that waits looks again this often, so that nothing need wake its owner from outside.
 const POLL_INTERVAL: Duration = Duration::from_millis(1);
-/// The same for one that waits for another of its group to give up its stack. There may be hundreds.
-const STACK_WAIT: Duration = Duration::from_millis(10);
 
 thread_local! {
     /// The steps since the last checkpoint.
@@ -65,70 +60,6 @@ thread_local! {
     static SLICE_START: Cell<Option<Instant>> = const { Cell::new(None) };
     /// Whether the fiber that last yielded did so for a heavy call.
     static WAS_HEAVY: Cell<bool> = const { Cell::new(false) };
-}
-
-/// Awaits a future on a fiber. When that yields in the middle of a poll, `pause` is awaited: it lets
-/// other tasks run for at least the given time, and may then interrupt the fiber's current guard.
-///
-/// A panic that no guard has caught drops the future, and is returned.
-pub async fn run<F: Future + Unpin + 'static>(
-    future: F,
-    pause: impl AsyncFnMut(Duration) -> Option<Interrupt>,
-) -> Result<F::Output, Failure> {
-    run_as(None, future, pause).await
-}
-
-async fn run_as<F: Future + Unpin + 'static>(
-    group: Option<u128>,
-    future: F,
-    mut pause: impl AsyncFnMut(Duration) -> Option<Interrupt>,
-) -> Result<F::Output, Failure> {
-    let (mut idle, mut has_own_turn) = (Some((future, Waker::noop().clone())), false);
-    loop {
-        let polled = poll_fn(|cx| {
-            let has_own_turn = std::mem::take(&mut has_own_turn);
-            if stack::are_scarce() && group.is_some_and(group::is_paused) && !stack::is_nested() {
-                return Poll::Ready(Err(STACK_WAIT));
-            } else if !stack::could_yield() && !has_own_turn {
-                return Poll::Ready(Err(Duration::ZERO));
-            }
-            let (mut future, mut waker) = idle.take().expect("it is not mid-poll");
-            waker.clone_from(cx.waker());
-            match Fiber::start(move || {
-                let poll =
-                    guard::catch(|| Pin::new(&mut future).poll(&mut Context::from_waker(&waker)));
-                ((future, waker), poll)
-            }) {
-                Stop::Done((future, Ok(Poll::Pending))) => {
-                    idle = Some(future);
-                    Poll::Pending
-                }
-                stop => Poll::Ready(Ok(stop)),
-            }
-        });
-        let mut stop = match polled.await {
-            Ok(stop) => stop,
-            Err(rest) => {
-                // There is no guard to interrupt between polls.
-                Box::pin(pause(rest)).await;
-                has_own_turn = true;
-                continue;
-            }
-        };
-        // A nested fiber goes on only when its caller does, which therefore must not wait for it.
-        let _paused = group
-            .filter(|_| matches!(stop, Stop::Paused(..)) && !stack::is_nested())
-            .map(group::mark_paused);
-        loop {
-            match stop {
-                Stop::Paused(fiber, rest) => stop = fiber.resume(Box::pin(pause(rest)).await),
-                Stop::Done((_, Ok(Poll::Ready(output)))) => return Ok(output),
-                Stop::Done((_, Err(failure))) => return Err(failure),
-                // It may have been woken while it was paused, so it is polled again.
-                Stop::Done((future, Ok(Poll::Pending))) => break idle = Some(future),
-            }
-        }
-    }
 }
 
 /// Counts work. It may yield, and inside a guard it may unwind.

@@ -1,7 +1,9 @@
 //! Switching between stacks. A fiber lasts for one poll, so only a task that is paused keeps a stack.
+//! Each stack has one coroutine for all its life, which runs one poll after another.
 
 use std::cell::{Cell, RefCell};
 use std::ptr::NonNull;
+use std::rc::Rc;
 use std::sync::atomic::AtomicBool;
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::{Duration, Instant};
@@ -25,7 +27,19 @@ const STACKS_KEPT: usize = 4;
 /// How long a call that got no stack, and so cannot yield, may keep the thread. Heartbeats wait for it.
 const STACKLESS_LIMIT: Duration = Duration::from_millis(100);
 
-type Yielder = corosensei::Yielder<Option<Interrupt>, Duration>;
+/// A coroutine yields how long it should rest, or none when its work is done.
+type Yielder = corosensei::Yielder<Order, Option<Duration>>;
+
+enum Order {
+    Start(Rc<dyn Work>),
+    /// A coroutine that has no work ends.
+    Resume(Option<Interrupt>),
+}
+
+pub trait Work {
+    /// It must not unwind.
+    fn run(&self);
+}
 
 /// Address space is the process's, so one shard's shortage is that of all.
 static HAS_RUN_OUT: AtomicBool = AtomicBool::new(false);
@@ -36,22 +50,66 @@ thread_local! {
     /// An address near the start of the running stack, or 0 if that is not known.
     static BASE: Cell<usize> = const { Cell::new(0) };
     static HAS_BEEN_DEEP: Cell<bool> = const { Cell::new(false) };
-    static SPARE: RefCell<Vec<DefaultStack>> = const { RefCell::new(Vec::new()) };
+    static SPARE: RefCell<Vec<Stack>> = const { RefCell::new(Vec::new()) };
     /// When the running call began, if it cannot yield for lack of a stack.
     static STACKLESS_SINCE: Cell<Option<Instant>> = const { Cell::new(None) };
 }
 
-/// Whether a fiber that started now could yield, on a stack of its own or on its caller's.
-#[inline]
-pub fn could_yield() -> bool {
-    SPARE.with_borrow_mut(|spare| {
-        if spare.is_empty() {
-            spare.extend(
-                DefaultStack::new(STACK_BYTES).inspect_err(|_| HAS_RUN_OUT.store(true, Relaxed)),
-            );
+pub struct Stack(Box<Coroutine<Order, Option<Duration>, ()>>);
+
+impl Stack {
+    /// None if the kernel refuses another.
+    #[inline(always)]
+    pub fn take() -> Option<Stack> {
+        let spare = SPARE.try_with(|spare| spare.borrow_mut().pop());
+        spare.ok().flatten().or_else(Stack::new)
+    }
+
+    #[cold]
+    fn new() -> Option<Stack> {
+        let memory = DefaultStack::new(STACK_BYTES)
+            .inspect_err(|_| HAS_RUN_OUT.store(true, Relaxed))
+            .ok()?;
+        Some(Stack(Box::new(Coroutine::with_stack(memory, |yielder: &Yielder, mut order| {
+            while let Order::Start(work) = order {
+                YIELDER.set(Some(NonNull::from(yielder)));
+                mark_base();
+                work.run();
+                drop(work);
+                order = yielder.suspend(None);
+            }
+        }))))
+    }
+
+    #[inline(always)]
+    fn enter(mut self, order: Order) -> Option<Paused> {
+        let outer = Registers::save();
+        let stop = self.0.resume(order);
+        let has_been_deep = HAS_BEEN_DEEP.get();
+        drop(outer);
+        if let CoroutineResult::Yield(Some(rest)) = stop {
+            return Some(Paused { stack: Some(self), rest });
         }
-        !spare.is_empty() || current().is_some()
-    })
+        let kept = if are_scarce() && has_other_shards() { 1 } else { STACKS_KEPT };
+        // A thread may drop its tasks as it ends.
+        _ = SPARE.try_with(|spare| {
+            let mut spare = spare.borrow_mut();
+            if spare.len() < kept && !has_been_deep {
+                spare.push(self);
+            }
+        });
+        None
+    }
+}
+
+/// The coroutine would otherwise be unwound.
+impl Drop for Stack {
+    #[cold]
+    fn drop(&mut self) {
+        if !self.0.done() {
+            self.0.resume(Order::Resume(None));
+        }
+    }
 }
 
 /// Whether the kernel has ever refused a stack, as it does under `ulimit -v`.
@@ -69,64 +127,46 @@ pub fn is_overdue() -> bool {
     STACKLESS_SINCE.get().is_some_and(|since| since.elapsed() > STACKLESS_LIMIT)
 }
 
-/// A call that has been suspended.
-pub struct Fiber<T: 'static>(Option<Coroutine<Option<Interrupt>, Duration, T>>);
-
-pub enum Stop<T: 'static> {
-    /// With how long there is no use in resuming it.
-    Paused(Fiber<T>, Duration),
-    Done(T),
+/// Runs some work until it ends or is suspended. With no stack, it runs as part of its caller.
+pub fn start(stack: Option<Stack>, work: Rc<dyn Work>) -> Option<Paused> {
+    match stack {
+        Some(stack) => return stack.enter(Order::Start(work)),
+        None => run_without_stack(work),
+    }
+    None
 }
 
-impl<T> Fiber<T> {
-    /// Takes the stack that [`could_yield`] has found. With none, the call runs as part of its caller.
-    pub fn start(call: impl FnOnce() -> T + 'static) -> Stop<T> {
-        let Some(stack) = SPARE.with_borrow_mut(Vec::pop) else {
-            let _outer = current().is_none().then(|| {
-                let outer = Registers::save();
-                STACKLESS_SINCE.set(Some(Instant::now()));
-                mark_base();
-                outer
-            });
-            return Stop::Done(call());
-        };
-        let coroutine = Coroutine::with_stack(stack, |yielder: &Yielder, _| {
-            YIELDER.set(Some(NonNull::from(yielder)));
-            mark_base();
-            call()
-        });
-        Fiber(Some(coroutine)).resume(None)
-    }
-
-    pub fn resume(mut self, interrupt: Option<Interrupt>) -> Stop<T> {
-        let mut coroutine = self.0.take().expect("only a resumed fiber is empty");
+#[cold]
+fn run_without_stack(work: Rc<dyn Work>) {
+    let _outer = current().is_none().then(|| {
         let outer = Registers::save();
-        let stop = coroutine.resume(interrupt);
-        let has_been_deep = HAS_BEEN_DEEP.get();
-        drop(outer);
-        match stop {
-            CoroutineResult::Yield(rest) => Stop::Paused(Fiber(Some(coroutine)), rest),
-            CoroutineResult::Return(output) => {
-                SPARE.with_borrow_mut(|spare| {
-                    let kept = if are_scarce() && has_other_shards() { 1 } else { STACKS_KEPT };
-                    if spare.len() < kept && !has_been_deep {
-                        spare.push(coroutine.into_stack());
-                    }
-                });
-                Stop::Done(output)
-            }
-        }
+        STACKLESS_SINCE.set(Some(Instant::now()));
+        mark_base();
+        outer
+    });
+    work.run();
+}
+
+/// Work that has been suspended.
+pub struct Paused {
+    stack: Option<Stack>,
+    /// For how long there is no use in resuming it.
+    pub rest: Duration,
+}
+
+impl Paused {
+    pub fn resume(mut self, interrupt: Option<Interrupt>) -> Option<Paused> {
+        self.stack.take()?.enter(Order::Resume(interrupt))
     }
 }
 
-/// The call is canceled and run to its end, and its pauses become those of whoever drops it.
-impl<T> Drop for Fiber<T> {
+/// The work is canceled and run to its end, and its pauses become those of whoever drops it.
+impl Drop for Paused {
     fn drop(&mut self) {
-        while let Some(coroutine) = self.0.take() {
-            let stop = Fiber(Some(coroutine)).resume(Some(Interrupt::Canceled));
-            if let Stop::Paused(mut fiber, rest) = stop {
-                self.0 = fiber.0.take();
-                yield_for(rest);
+        while let Some(stack) = self.stack.take() {
+            if let Some(mut again) = stack.enter(Order::Resume(Some(Interrupt::Canceled))) {
+                self.stack = again.stack.take();
+                yield_for(again.rest);
             }
         }
     }
@@ -144,7 +184,7 @@ struct Registers {
 }
 
 impl Registers {
-    #[inline]
+    #[inline(always)]
     fn save() -> Registers {
         Registers {
             yielder: YIELDER.take(),
@@ -159,7 +199,7 @@ impl Registers {
 }
 
 impl Drop for Registers {
-    #[inline]
+    #[inline(always)]
     fn drop(&mut self) {
         YIELDER.set(self.yielder);
         BASE.set(self.base);
@@ -177,12 +217,12 @@ pub fn suspend(rest: Duration) -> Option<Interrupt> {
     let own = Registers::save();
     // A budget that this fiber opened goes with it. One that it shares stays with its owner.
     let budget = if own.scope.owns_budget { guard::close() } else { None };
-    // SAFETY: `resume` clears the pointer on the way into a fiber and restores it on the way out,
+    // SAFETY: `enter` clears the pointer on the way into a fiber and restores it on the way out,
     // and a fiber sets it only to its own yielder, which lives until the fiber returns.
     #[expect(unsafe_code, reason = "the alternative is to pass the yielder through every call")]
-    let interrupt = unsafe { yielder.as_ref() }.suspend(rest);
+    let order = unsafe { yielder.as_ref() }.suspend(Some(rest));
     budget.into_iter().for_each(guard::open);
-    interrupt
+    if let Order::Resume(interrupt) = order { interrupt } else { None }
 }
 
 /// Makes a call that neither yields nor is interrupted. For the making of a lazy static, whose lock

@@ -82,6 +82,7 @@ impl Query {
             && words.next().is_some_and(|it| it.is_any(&["temp", "temporary"]))
     }
 
+    #[inline]
     pub fn without_literals(&self) -> Query {
         Query { source: self.source.clone(), literals: Vec::new() }
     }

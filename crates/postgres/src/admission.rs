@@ -19,6 +19,8 @@ use rustc_hash::FxHashMap;
 use tokio::sync::{Mutex, Notify};
 use tokio::time::{Instant, timeout, timeout_at};
 
+use crate::clock;
+
 const PERIOD_MIN: Duration = Duration::from_millis(10);
 const PERIOD_MAX: Duration = Duration::from_millis(100);
 /// The queue needs no other bound, since a connection has at most one transaction in it.
@@ -78,6 +80,7 @@ impl RowQueues {
         &self.users[row as usize % ROW_BUCKETS]
     }
 
+    #[inline]
     pub fn begin_use(&self, row: u64) -> RowUse<'_> {
         let users = self.users_near(row);
         let new = || Rc::new(Admission { scope: Scope::Row, ..Admission::new(ROW_SLOTS) });
@@ -140,7 +143,11 @@ impl Admission {
 
     /// Where the network alone makes a transaction outlast a period, the slots grow in proportion, as
     /// a window does with the bandwidth-delay product.
+    #[inline]
     pub fn set_network_delay(&self, delay: Duration) {
+        if delay <= PERIOD_MAX {
+            return self.extra_slots.set(0);
+        }
         let excess = delay.saturating_sub(PERIOD_MAX).div_duration_f32(PERIOD_MAX);
         self.extra_slots.set((self.slots as f32 * excess) as usize);
     }
@@ -153,6 +160,7 @@ impl Admission {
         self.waiting.get()
     }
 
+    #[inline]
     pub fn try_enter(self: &Rc<Self>, now: Instant) -> Option<Slot> {
         if self.waiting() == 0 { self.take_slot(now) } else { None }
     }
@@ -204,7 +212,8 @@ impl Drop for Slot {
     fn drop(&mut self) {
         self.admission.running.update(|running| running - 1);
         if self.admission.scope == Scope::Node {
-            let hold = self.taken_at.elapsed().min(PERIOD_MAX).as_nanos() as u64;
+            let hold =
+                (clock::instant() - self.taken_at.into_std()).min(PERIOD_MAX).as_nanos() as u64;
             self.admission.mean_hold.update(|usual| (usual * 63 + hold) / 64);
         }
         let mut period = self.admission.period.get();
@@ -254,6 +263,7 @@ mod tests {
             let _slot = admission.enter().await?;
             let waited = start.elapsed();
             sleep(length).await;
+            clock::expire();
             Some(waited)
         }))
         .await

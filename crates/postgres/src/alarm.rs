@@ -25,6 +25,7 @@ impl Alarm {
     }
 
     /// Makes a call whose guards can be interrupted.
+    #[inline(always)]
     pub fn during<T>(&self, timeout: Option<Duration>, call: impl FnOnce() -> T) -> T {
         self.armed.set(Some(Timer { timeout, start: None }));
         let output = call();

@@ -35,6 +35,40 @@ impl<'s, 'a> Answers<'s, 'a> {
         Answers { session, link }
     }
 
+    /// Writes a small reply at once, if it is of one statement with at most one row, and no later
+    /// message has been answered. Any other is left for [`Answers::write_reply`].
+    pub fn append_reply(&mut self, batch: &mut Batch) -> Option<Handled> {
+        let Batch { waiting, reply, .. } = batch;
+        let ([statement], [outcome]) = (&waiting[..], &reply.outcomes[..]) else { return None };
+        let Sink::Rows(shape @ Shape { limit: None, .. }) = &statement.sink else { return None };
+        let is_plain = statement.mark == self.link.output.mark()
+            && outcome.rows.len() <= 1
+            && outcome.notices.is_empty()
+            && reply.notices.is_empty()
+            && reply.error.is_none()
+            && self.session.backend.reply.borrow().is_empty();
+        is_plain.then_some(())?;
+        let written = self.write_whole(shape, outcome);
+        waiting.clear();
+        self.session.statements.keep_changes();
+        Some(written)
+    }
+
+    #[inline(always)]
+    fn write_whole(&mut self, shape: &Shape, outcome: &Outcome) -> Handled {
+        if let (None, Some(columns)) = (&shape.described, &outcome.columns) {
+            self.link.output.row_description(columns, &[], &shape.formats);
+        }
+        if let Some(row) = outcome.rows.first()
+            && let Some(columns) = shape.described.as_deref().or(outcome.columns.as_deref())
+        {
+            let context = self.session.display_context();
+            self.write_guarded(|output| output.data_row(row, columns, &shape.formats, &context))?;
+        }
+        self.link.output.complete_tag(&outcome.tag);
+        Ok(())
+    }
+
     /// Slips each statement's answer into the output, and stops at the one that failed.
     pub async fn write_reply(&mut self, batch: &mut Batch) -> Handled {
         let Batch { waiting, spare, reply, .. } = batch;
@@ -224,6 +258,7 @@ impl<'s, 'a> Answers<'s, 'a> {
 
     /// Writes values, whose text may be far bigger than they are. The transaction may have committed
     /// by now, so a failure must not look like a refusal.
+    #[inline(always)]
     fn write_guarded(
         &mut self,
         write: impl FnOnce(&mut Output) -> Result<(), SqlError>,
@@ -266,12 +301,14 @@ impl<'s, 'a> Answers<'s, 'a> {
         }
     }
 
+    #[inline(always)]
     pub fn flush(&mut self) -> impl Future<Output = Result<(), Closed>> {
         self.link.flush_wanted = false;
         self.send()
     }
 
     /// A client that does not take its output cannot be told why it is closed.
+    #[inline(always)]
     fn send(&mut self) -> impl Future<Output = Result<(), Closed>> {
         self.session.note_activity();
         let (mut sent, mut limit) = (0, Limit::new(self.session.idle_timeout()));

@@ -66,6 +66,7 @@ impl Batch {
     }
 
     /// Comes before its statements run. Returns the charge for their messages.
+    #[inline(always)]
     pub fn close(&mut self) -> InTransit {
         (self.bytes, self.changes_schema, self.settings_use) = Default::default();
         take(&mut self.charge)
@@ -76,12 +77,14 @@ impl Batch {
         self.request.rows_asked.push((self.waiting.len() - 1, rows));
     }
 
+    #[inline(always)]
     pub fn weigh(&mut self, bytes: usize) {
         if !self.is_empty() {
             self.bytes += bytes;
         }
     }
 
+    #[inline(always)]
     pub fn charge(&mut self, output: &Output) {
         if let Some(script) = &self.script {
             let places = self.waiting.len() * size_of::<Waiting>();
@@ -90,6 +93,7 @@ impl Batch {
         }
     }
 
+    #[inline(always)]
     pub fn is_full(&self, output: &Output) -> bool {
         self.waiting.len() >= STATEMENTS_MAX
             || self.bytes + output.bytes().len() >= BYTES_MAX

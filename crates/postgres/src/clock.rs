@@ -13,14 +13,15 @@ thread_local! {
 }
 
 /// Must follow every wait and every read, so that no statement starts before its client has sent it.
+#[inline]
 pub fn expire() {
     INSTANT.set(None);
     UNIX_MICROS.set(None);
 }
 
-#[inline]
+#[inline(always)]
 pub fn instant() -> Instant {
-    let now = INSTANT.get().unwrap_or_else(Instant::now);
+    let now = INSTANT.get().unwrap_or_else(|| tokio::time::Instant::now().into_std());
     INSTANT.set(Some(now));
     now
 }

@@ -90,17 +90,18 @@ impl<'a> Connection<'a> {
                 Next::Flush => Box::pin(self.answer_flush()).await?,
                 Next::RunBatch => Box::pin(self.run_batch()).await?,
                 Next::Handle(frame) => {
-                    let mut handled = match frame.tag {
+                    let handled = match frame.tag {
                         b'Q' => self.query(&frame).await,
-                        _ => finish!(handle(&mut self.pipeline, &frame)),
+                        b'S' if frame.is_empty() => sync(&mut self.pipeline).await,
+                        _ => {
+                            let handled = finish!(handle(&mut self.pipeline, &frame));
+                            if handled.is_ok() {
+                                finish!(self.pipeline.make_room())
+                            } else {
+                                handled
+                            }
+                        }
                     };
-                    if handled.is_ok() {
-                        handled = match frame.tag {
-                            b'Q' => Ok(()),
-                            b'S' => sync(&mut self.pipeline).await,
-                            _ => finish!(self.pipeline.make_room()),
-                        };
-                    }
                     if let Err(stop) = handled {
                         Box::pin(self.recover(stop)).await?;
                     }
@@ -114,6 +115,7 @@ impl<'a> Connection<'a> {
         }
     }
 
+    #[inline(always)]
     fn next(&mut self) -> Result<Next, Closed> {
         let Pipeline { session, link, batch } = &mut self.pipeline;
         loop {
@@ -157,6 +159,7 @@ impl<'a> Connection<'a> {
         self.pipeline.answers().flush().await
     }
 
+    #[inline(always)]
     async fn query(&mut self, frame: &Frame) -> Handled {
         let Message::Query(text) = frame.decode()? else { unreachable!("its tag is Q") };
         self.pipeline.session.backend.report_query(text, clock::timestamp());
@@ -190,21 +193,27 @@ impl<'a> Connection<'a> {
         }
     }
 
+    #[cold]
+    fn report_settings(&mut self) {
+        self.pipeline.link.output.encoding = self.pipeline.session.settings.current.encoding;
+        for (name, value) in
+            self.pipeline.session.settings.current.news(Some(&self.reported_settings))
+        {
+            self.pipeline.link.output.parameter_status(name, value);
+        }
+        let current = &self.pipeline.session.settings.current;
+        if !current.has_same_keepalives(&self.reported_settings) {
+            self.pipeline.link.keep_alive(current);
+        }
+        self.reported_settings = self.pipeline.session.settings.current.clone();
+        self.pipeline.session.backend.report_settings(&self.reported_settings);
+    }
+
+    #[inline(always)]
     fn ready(&mut self) {
         self.skipping = false;
         if !Rc::ptr_eq(&self.reported_settings, &self.pipeline.session.settings.current) {
-            self.pipeline.link.output.encoding = self.pipeline.session.settings.current.encoding;
-            for (name, value) in
-                self.pipeline.session.settings.current.news(Some(&self.reported_settings))
-            {
-                self.pipeline.link.output.parameter_status(name, value);
-            }
-            let current = &self.pipeline.session.settings.current;
-            if !current.has_same_keepalives(&self.reported_settings) {
-                self.pipeline.link.keep_alive(current);
-            }
-            self.reported_settings = self.pipeline.session.settings.current.clone();
-            self.pipeline.session.backend.report_settings(&self.reported_settings);
+            self.report_settings();
         }
         let state = match self.pipeline.session.transaction.status {
             Status::Idle => State::Idle,
@@ -212,7 +221,9 @@ impl<'a> Connection<'a> {
             Status::Failed => State::IdleInFailedTransaction,
         };
         self.pipeline.session.backend.report_idle(state, clock::timestamp());
-        self.pipeline.answers().write_notifications();
+        if self.pipeline.session.backend.has_notifications() {
+            self.pipeline.answers().write_notifications();
+        }
         self.pipeline.link.output.ready(self.pipeline.session.transaction.status);
     }
 }

@@ -63,6 +63,7 @@ impl Limit {
         Limit { span, timer: None }
     }
 
+    #[inline]
     pub fn poll_passed(&mut self, cx: &mut Context<'_>) -> Poll<()> {
         let Some(span) = self.span else { return Poll::Pending };
         self.timer.get_or_insert_with(|| Box::pin(sleep(span))).as_mut().poll(cx)

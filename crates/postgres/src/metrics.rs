@@ -61,6 +61,7 @@ impl Default for Histogram {
 }
 
 impl Histogram {
+    #[inline]
     pub fn record(&mut self, duration: Duration) {
         let micros = u64::try_from(duration.as_micros()).unwrap_or(u64::MAX);
         let shift = (micros | 1).ilog2().saturating_sub(PRECISION);

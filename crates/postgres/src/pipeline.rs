@@ -2,7 +2,6 @@
 //! their results (`answers`).
 
 use std::future::poll_fn;
-use std::mem::take;
 use std::task::{Context, Poll};
 
 use shardline_sql::{Prepared, Query, Script};
@@ -29,11 +28,13 @@ impl<'a> Pipeline<'a> {
         Dispatch { session: &mut self.session, peer: self.link }
     }
 
+    #[inline(always)]
     pub fn answers(&mut self) -> Answers<'_, 'a> {
         Answers::new(&mut self.session, self.link)
     }
 
     /// Makes a place for the answer to one statement, which the caller must push on the script.
+    #[inline(always)]
     pub fn defer(&mut self, sink: Sink) -> &mut Script {
         self.session.transaction.has_statements = true;
         self.batch.waiting.push(Waiting {
@@ -47,8 +48,12 @@ impl<'a> Pipeline<'a> {
         self.script()
     }
 
+    #[inline(always)]
     fn script(&mut self) -> &mut Script {
-        self.batch.script.get_or_insert_with(|| Script::new(self.session.for_job()))
+        match &mut self.batch.script {
+            Some(script) => script,
+            none => none.insert(Script::new(self.session.for_job())),
+        }
     }
 
     /// What to run in a statement's place, if the time zone may have changed since it was prepared.
@@ -59,14 +64,17 @@ impl<'a> Pipeline<'a> {
     }
 
     /// Adds a prepared query to the batch.
+    #[inline(always)]
     pub fn call(&mut self, prepared: &Prepared, values: Vec<Value>, shape: Shape) {
-        let other = self.for_another_zone(prepared);
-        let prepared = other.as_ref().unwrap_or(prepared);
+        let other =
+            prepared.time_zone().and_then(|_| self.for_another_zone(prepared).map(Box::new));
+        let prepared = other.as_deref().unwrap_or(prepared);
         self.defer(Sink::Rows(shape)).push_prepared(prepared, values);
         self.batch.changes_schema |= prepared.query().is_ddl();
     }
 
     /// Runs the waiting statements and writes their answers.
+    #[inline(always)]
     pub async fn run_batch(&mut self, then: Then) -> Handled {
         let (changes_schema, _request) = (self.batch.changes_schema, self.batch.close());
         if then == Then::Commit && self.session.transaction.has_deferred_events {
@@ -76,12 +84,12 @@ impl<'a> Pipeline<'a> {
         let Batch { script: Some(script), reply, request, waiting, .. } = &mut self.batch else {
             dispatch.session.statements.keep_changes();
             if then == Then::Commit {
-                dispatch.commit_block().await?;
+                Box::pin(dispatch.commit_block()).await?;
             }
             return Ok(());
         };
         let implicit = waiting.iter().take_while(|it| it.status == Status::Idle).count();
-        dispatch.begin(script, take(request), then, implicit);
+        dispatch.begin(script, request, then, implicit);
         dispatch.run_transaction(script, then, reply).await;
         if dispatch.session.backend.procedure.goes_on(reply.error.is_none())
             || reply.backfill.is_some()
@@ -95,19 +103,27 @@ impl<'a> Pipeline<'a> {
         dispatch.end(statements, reply);
         self.batch.script = None;
         let written = match self.accept_reply(then, statements) {
-            Ok(_results) => {
-                Answers::new(&mut self.session, self.link).write_reply(&mut self.batch).await
+            Ok(results) => {
+                let mut answers = Answers::new(&mut self.session, self.link);
+                match results.is_slight().then(|| answers.append_reply(&mut self.batch)).flatten() {
+                    Some(written) => written,
+                    None => Box::pin(answers.write_reply(&mut self.batch)).await,
+                }
             }
             Err(error) => Err(error.into()),
         };
-        self.batch.reply = Default::default();
+        self.batch.reply.clear();
         written
     }
 
     /// Keeps the reply's cursors, and cuts it short where there is no room. Returns its charge.
+    #[inline(always)]
     fn accept_reply(&mut self, then: Then, statements: usize) -> Result<InTransit, SqlError> {
         let reply = &self.batch.reply;
-        let result_bytes = reply.outcomes.iter().map(|outcome| size_of_rows(&outcome.rows)).sum();
+        let mut result_bytes = 0;
+        for outcome in &reply.outcomes {
+            result_bytes += size_of_rows(&outcome.rows);
+        }
         if then == Then::Continue {
             self.batch.check_room_for_portals(&self.session, result_bytes);
         }
@@ -147,6 +163,7 @@ impl<'a> Pipeline<'a> {
     }
 
     /// Keeps a client that sends much and waits for nothing from filling the node's memory.
+    #[inline(always)]
     pub fn make_room(&mut self) -> Started<'_> {
         self.batch.charge(&self.link.output);
         self.after_batch_if(self.batch.is_full(&self.link.output), |pipeline| {
@@ -161,7 +178,7 @@ impl<'a> Pipeline<'a> {
     }
 
     /// Goes on with `next`, and first runs the waiting statements if it must.
-    #[inline]
+    #[inline(always)]
     pub fn after_batch_if<'p>(
         &'p mut self,
         must_run: bool,
@@ -178,6 +195,7 @@ impl<'a> Pipeline<'a> {
 
     /// Waits for more bytes from the client, for no longer than the session may be idle. Meanwhile
     /// it sends the client its notifications.
+    #[inline(always)]
     pub async fn receive(&mut self) -> Result<(), Closed> {
         self.session.note_activity();
         let mut limit = Limit::new(self.session.idle_timeout());
@@ -189,6 +207,7 @@ impl<'a> Pipeline<'a> {
     }
 
     /// False if a notification has come first.
+    #[inline(always)]
     fn poll_input(
         &mut self,
         cx: &mut Context<'_>,

@@ -42,9 +42,13 @@ pub fn set_room_for_connections(room: usize) {
 /// Notes a change in what one holder has.
 #[inline]
 fn recount(old: usize, new: usize) {
-    if old != new {
+    #[inline(never)]
+    fn change(old: usize, new: usize) {
         TOTAL.with(|it| it.change(old, new));
         OWN_TOTAL.with(|it| it.change(old.min(OWN_BYTES), new.min(OWN_BYTES)));
+    }
+    if old != new {
+        change(old, new);
     }
 }
 
@@ -94,7 +98,13 @@ impl InTransit {
 
     #[inline]
     pub fn check_room(&self) -> Result<()> {
-        check_room_for(self.0)
+        if self.is_slight() { Ok(()) } else { check_room_for(self.0) }
+    }
+
+    /// Whether it is too little to be counted.
+    #[inline]
+    pub fn is_slight(&self) -> bool {
+        self.0 == 0
     }
 }
 
@@ -105,10 +115,16 @@ impl Drop for InTransit {
     }
 }
 
+#[inline(always)]
 pub fn size_of_rows(rows: &[Vec<Value>]) -> usize {
-    size_of_val(rows) + rows.iter().map(|row| size_of_values(row)).sum::<usize>()
+    let mut bytes = size_of_val(rows);
+    for row in rows {
+        bytes += size_of_values(row);
+    }
+    bytes
 }
 
+#[inline(always)]
 pub fn size_of_values(values: &[Value]) -> usize {
     shardline_fiber::step(values.len());
     size_of_val(values) + values.iter().map(Value::heap_size).sum::<usize>()
@@ -119,7 +135,7 @@ pub fn retained_excess() -> usize {
     TOTAL.with(Tally::total).saturating_sub(SHARED_BYTES)
 }
 
-#[inline]
+#[inline(never)]
 fn check_room_for(own: usize) -> Result<()> {
     let is_modest = || own <= OWN_BYTES && OWN_TOTAL.with(Tally::total) <= OWN_SHARE.get();
     if own <= SLIGHT_BYTES || is_modest() { Ok(()) } else { check_room_for_rows() }

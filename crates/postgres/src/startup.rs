@@ -8,7 +8,6 @@ use std::time::Duration;
 
 use base64::Engine;
 use base64::engine::general_purpose::STANDARD as BASE64;
-use bytes::Bytes;
 use ring::hmac;
 use shardline_sql::{
     Assignment, DATABASE, Identity, MOST_SESSIONS, REPLICATION_ROLE, Role, SUPERUSER, Scopes, Seat,
@@ -22,7 +21,7 @@ use crate::link::{Link, within};
 use crate::refusal;
 use crate::scram::{BOUND_MECHANISM, Binding, Challenge, MECHANISM};
 use crate::tls::Tls;
-use crate::wire::{Authentication, Closed, Fields, violation};
+use crate::wire::{Authentication, Body, Closed, Fields, violation};
 
 const LOGIN_TIME_MAX: Duration = Duration::from_secs(30);
 /// A node that leads no partition may not have heard of a new database.
@@ -126,7 +125,7 @@ impl Startup<'_> {
     }
 
     /// Answers special requests until the startup message comes.
-    async fn negotiate(&mut self) -> Result<Bytes, Closed> {
+    async fn negotiate(&mut self) -> Result<Body, Closed> {
         loop {
             let packet = self.link.socket.startup_packet().await?;
             let mut fields = Fields::new(&packet);
@@ -266,7 +265,7 @@ impl Startup<'_> {
         Ok(true)
     }
 
-    async fn ask(&mut self, step: Authentication, data: &str) -> Result<Bytes, Closed> {
+    async fn ask(&mut self, step: Authentication, data: &str) -> Result<Body, Closed> {
         self.link.output.authentication(step, data);
         self.link.flush(None).await?;
         self.link.socket.password_packet().await

@@ -19,6 +19,7 @@ pub type Handled<T = ()> = Result<T, Stop>;
 /// An `async fn` would build, move and drop the state of its longest path at every call.
 pub type Started<'a> = Handled<Option<Pin<Box<dyn Future<Output = Handled> + 'a>>>>;
 
+#[inline(never)]
 pub fn later<'a>(rest: impl Future<Output = Handled> + 'a) -> Started<'a> {
     Ok(Some(Box::pin(rest)))
 }

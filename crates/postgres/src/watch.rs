@@ -38,6 +38,7 @@ pub struct Watch<'a> {
 }
 
 impl<'a> Watch<'a> {
+    #[inline(always)]
     pub fn new(peer: &'a mut dyn Peer, backend: &'a Backend, limit: Option<Duration>) -> Self {
         let deadline = limit.map(|limit| Box::pin(sleep(limit)));
         backend.new_limit.set(None);
@@ -62,6 +63,16 @@ impl<'a> Watch<'a> {
     }
 
     pub fn poll_interruption(&mut self, cx: &mut Context<'_>) -> Poll<Interruption> {
+        if let Poll::Ready(interruption) = self.poll_all_but_hang_up(cx) {
+            return Poll::Ready(interruption);
+        }
+        std::task::ready!(self.peer.poll_ended(cx));
+        let grace = self.grace.get_or_insert_with(|| Box::pin(sleep(HANG_UP_GRACE)));
+        grace.as_mut().poll(cx).map(|()| Interruption::HungUp)
+    }
+
+    #[inline]
+    pub fn poll_all_but_hang_up(&mut self, cx: &mut Context<'_>) -> Poll<Interruption> {
         if self.backend.poll_termination(cx).is_ready() || self.backend.take_cancel() {
             return Poll::Ready(Interruption::Canceled);
         }
@@ -77,8 +88,6 @@ impl<'a> Watch<'a> {
         if self.lock_deadline.as_mut().is_some_and(|it| it.as_mut().poll(cx).is_ready()) {
             return Poll::Ready(Interruption::LockTimedOut);
         }
-        std::task::ready!(self.peer.poll_ended(cx));
-        let grace = self.grace.get_or_insert_with(|| Box::pin(sleep(HANG_UP_GRACE)));
-        grace.as_mut().poll(cx).map(|()| Interruption::HungUp)
+        Poll::Pending
     }
 }

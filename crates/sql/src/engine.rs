@@ -1,6 +1,6 @@
 //! One node's engine: its caches, and the entry points for connections and for jobs.
 
-use std::cell::{Cell, LazyCell, OnceCell, RefCell};
+use std::cell::{Cell, OnceCell, RefCell};
 use std::hash::BuildHasher;
 use std::rc::{Rc, Weak};
 
@@ -14,10 +14,11 @@ use shardline_transaction::{
 use shardline_value::{Context, Result, SqlError, Type, Value, key, row};
 
 use crate::access::{DATABASE_ID, Privilege};
+use crate::bind::Planned;
 use crate::cache::{self, Cache, Database};
 use crate::catalog::{KeyHash, KeyHashes, Load, Oid, SCHEMA_SPACE, Schema, Scope, Stamp};
-use crate::execute::{self, Frame, Pool, SequenceBlocks, Upgrades, boxed};
-use crate::plan::{Expr, Slot, Stake};
+use crate::execute::{self, Frame, Pool, SequenceBlocks, Upgrades, UsedObjects, boxed};
+use crate::plan::{Expr, Routing, Slot, Stake};
 use crate::script::Entry;
 use crate::{
     Assignment, FeedMetrics, Outcome, Prepared, Query, Reply, Role, Script, Sessions, Settings,
@@ -64,9 +65,12 @@ struct Caches {
     pieces: Cache<Rc<[u8]>>,
     pool: Pool,
     upgrades: Upgrades,
+    used_objects: Cache<Rc<UsedObjects>>,
     sweeps: Sweeps,
     feed_metrics: Cell<FeedMetrics>,
     settings: Cache<Rc<Settings>>,
+    /// Those of the last job, which the next is likely to have too.
+    latest_settings: RefCell<Option<Rc<Settings>>>,
     sessions: RefCell<Weak<Sessions>>,
 }
 
@@ -110,6 +114,11 @@ impl SqlEngine {
     /// Like `parse`, but makes hidden parameters of literals, so that statements which differ only
     /// in those share a plan. The results are for [`Script::push`].
     pub fn parse_simple(&self, text: &str) -> Result<Vec<Statement>> {
+        // One word, such as `BEGIN`, has nothing to split or lift.
+        let word = text.strip_suffix(';').unwrap_or(text);
+        if (1..=16).contains(&word.len()) && word.bytes().all(|it| it.is_ascii_alphabetic()) {
+            return Ok(vec![guard(|| self.classify(word, &[]))??]);
+        }
         let statements = parse::split(text).map(|text| {
             if let Some(lifted) = parse::lift_literals(text)
                 && let Ok(Statement::Query(query)) = self.classify(&lifted.text, &lifted.types)
@@ -267,7 +276,6 @@ impl SqlEngine {
         script: &Script,
     ) -> Option<Coordinator> {
         let database = self.database_for(catalog, &script.session.settings).ok()?;
-        let context = &RefCell::new(script.session.context.clone());
         let mut best: Option<(Stake, Coordinator)> = None;
         for entry in &script.entries {
             let Entry::Statement { query, values, .. } = entry else { continue };
@@ -275,24 +283,17 @@ impl SqlEngine {
             if planned.footprint.needs_session {
                 return Some(Coordinator::Gateway);
             }
-            let better = planned
-                .footprint
-                .coordinator()
-                .filter(|(_, stake)| best.is_none_or(|(b, _)| *stake < b));
-            if let Some((place, stake)) = better {
-                let frame = LazyCell::new(|| {
-                    let arguments = planned.arguments(values.clone(), &context.borrow());
-                    Some(Frame::new(context, arguments.ok()?))
-                });
-                let hash_of = |expr: &Expr| {
-                    if let Expr::Variable(slot) = expr
-                        && let Some(value) = planned.argument(values, *slot)
-                    {
-                        return Some(key::distribution_hash(value));
+            let is_better = |it: &&Routing| best.is_none_or(|(stake, _)| it.stake < stake);
+            if let Some(Routing { stake, place, table, parts }) =
+                planned.routing.as_ref().filter(is_better)
+            {
+                let hash_of = |expr: &Expr| match expr {
+                    Expr::Variable(slot) if let Some(value) = planned.argument(values, *slot) => {
+                        Some(key::distribution_hash(value))
                     }
-                    Some(key::distribution_hash(&frame.as_ref()?.eval(expr, &[]).ok()?))
+                    _ => hash_of_any(expr, (&planned, values), &script.session.context),
                 };
-                let (hash, (table, parts)) = (hash_of(place)?, planned.footprint.first_row(place));
+                let (hash, stake, table) = (hash_of(place)?, *stake, *table);
                 let parts = parts.iter().filter_map(hash_of);
                 let row = parts.fold(FxBuildHasher.hash_one((hash, table)), |row, part| {
                     FxBuildHasher.hash_one((row, part))
@@ -409,18 +410,20 @@ impl SqlEngine {
         all.find_map(|&id| self.database(catalog, id).ok()?.schema.describe_key(space, key))
     }
 
+    #[inline(always)]
     fn database_for(&self, catalog: &Catalog, settings: &Settings) -> Result<Rc<Database>> {
         Ok(self.database(catalog, settings.database)?.seen_by(None, settings))
     }
 
+    #[inline(always)]
     pub(crate) fn database(&self, catalog: &Catalog, id: Oid) -> Result<Rc<Database>> {
         self.stamped_database(catalog, self.stamp(catalog), id)
     }
 
-    #[inline]
+    #[inline(always)]
     fn stamp(&self, catalog: &Catalog) -> Stamp {
         let stamp = match self.0.latest.get() {
-            Some((version, stamp)) if version == catalog.version => stamp,
+            Some((version, stamp)) if version == catalog.version => return stamp,
             _ => self.stamp_of(Schema::stored_in(&catalog.rows)),
         };
         self.0.latest.set(Some((catalog.version, stamp)));
@@ -432,8 +435,18 @@ impl SqlEngine {
         self.stamped_database(catalog, self.stamp_of(Schema::stored_in(&catalog.rows)), id)
     }
 
-    #[inline]
+    #[inline(always)]
     fn stamped_database(&self, catalog: &Catalog, stamp: Stamp, id: Oid) -> Result<Rc<Database>> {
+        if let Some(latest) = self.0.databases.borrow().first()
+            && (latest.stamp, latest.schema.database) == (stamp, id)
+        {
+            return Ok(latest.clone());
+        }
+        self.other_database(catalog, stamp, id)
+    }
+
+    #[inline(never)]
+    fn other_database(&self, catalog: &Catalog, stamp: Stamp, id: Oid) -> Result<Rc<Database>> {
         if let Some(database) = self.known_database(stamp, id) {
             return Ok(database);
         }
@@ -497,8 +510,23 @@ impl SqlEngine {
         self.0.settings.get_or_make(own.bytes(), || Ok(own.clone())).unwrap_or(own)
     }
 
+    #[inline(always)]
     pub(crate) fn settings(&self, bytes: &[u8]) -> Result<Rc<Settings>> {
-        self.0.settings.get_or_make(bytes, || job::decode(bytes).map(Rc::new))
+        if let Some(latest) = &*self.0.latest_settings.borrow()
+            && latest.bytes() == bytes
+        {
+            return Ok(latest.clone());
+        }
+        self.other_settings(bytes)
+    }
+
+    fn other_settings(&self, bytes: &[u8]) -> Result<Rc<Settings>> {
+        let settings = self.0.settings.get_or_make(bytes, || job::decode(bytes).map(Rc::new))?;
+        // That also encodes them, which may pause, and so cannot be left until they are borrowed.
+        if settings.bytes().len() <= 4096 {
+            self.0.latest_settings.replace(Some(settings.clone()));
+        }
+        Ok(settings)
     }
 
     /// The piece that has a digest. If its bytes are given, they are remembered.
@@ -531,6 +559,10 @@ impl SqlEngine {
         &self.0.pool
     }
 
+    pub(crate) fn used_objects(&self) -> &Cache<Rc<UsedObjects>> {
+        &self.0.used_objects
+    }
+
     pub(crate) fn upgrades(&self) -> &Upgrades {
         &self.0.upgrades
     }
@@ -540,19 +572,34 @@ impl SqlEngine {
     }
 }
 
+/// The distribution hash of an expression over a statement's parameters.
+fn hash_of_any(
+    expr: &Expr,
+    (planned, values): (&Planned, &[Value]),
+    context: &Context,
+) -> Option<u64> {
+    let arguments = planned.arguments(values.to_vec(), context).ok()?;
+    let context = RefCell::new(context.clone());
+    let value = Frame::new(&context, arguments).eval(expr, &[]).ok()?;
+    Some(key::distribution_hash(&value))
+}
+
 impl Engine for SqlEngine {
     fn run(&self, txn: Txn, job: Vec<u8>) -> Task<Result<Vec<u8>, Halt>> {
         // Simulated nodes share a thread, and must not take turns with each other's pieces.
         let group = txn.id() ^ (Rc::as_ptr(&self.0).addr() as u128) << 64;
-        let job = guard_future(boxed(|| execute::run_job(self.clone(), txn.clone(), job)));
+        let (engine, own) = (self.clone(), txn.clone());
+        let job = boxed(|| execute::run_job(engine, own, job));
         boxed(move || async move {
             let mut aborted = None;
             let pause = async |rest| {
                 aborted = aborted.or(txn.rest(rest).await.err());
                 aborted.map(|_| Interrupt::Canceled)
             };
-            let result =
-                fiber::run_in_group(group, job, pause).await.flatten().unwrap_or_else(|failure| {
+            let result = fiber::run_in_group(group, guard_future(job), pause)
+                .await
+                .flatten()
+                .unwrap_or_else(|failure| {
                     Err(Halt::Error(job::encode(&Reply::from(SqlError::from(failure)))))
                 });
             aborted.map_or(result, |abort| Err(abort.into()))

@@ -1,13 +1,24 @@
 //! What a job answers. The reply of a transaction that wrote is stored with it, so it is kept small.
 
+use std::cell::Cell;
 use std::rc::Rc;
 
 use serde::{Deserialize, Serialize};
+use shardline_fiber::{ITEM_STEPS, step};
 use shardline_transaction::Halt;
 use shardline_transaction::replication::ClusterVersion;
+use shardline_value::codec::{Put, Reader};
 use shardline_value::{Column, SqlError, Value};
 
 use crate::{Assigned, Backfill, Cursor, Sequences, Severity, Tag, job};
+
+/// Most replies have nothing but outcomes, and each other field is then a zero.
+const NOTHING_ELSE: [u8; 8] = [0; 8];
+
+thread_local! {
+    /// The outcomes of a reply that has been written to its client, for their allocations.
+    static SPARE: Cell<Vec<Outcome>> = const { Cell::new(Vec::new()) };
+}
 
 #[derive(Debug, Default, Deserialize, Serialize)]
 pub struct Reply {
@@ -49,12 +60,50 @@ impl Reply {
 
     /// Reads the result of a script's job, whether it succeeded or failed with the engine's error.
     pub fn decode(bytes: &[u8]) -> Reply {
-        // Most have nothing but outcomes, and each other field is then a zero.
-        if let Some(start) = bytes.strip_suffix(&[0; 8])
-            && let Ok((outcomes, [])) = postcard::take_from_bytes(start)
-        {
-            return Reply { outcomes, ..Reply::default() };
+        let mut reply = Reply::default();
+        reply.read(bytes);
+        reply
+    }
+
+    /// The same, in the place of one that is empty.
+    pub fn read(&mut self, bytes: &[u8]) {
+        self.outcomes = SPARE.take();
+        if self.read_only_outcomes(Reader(bytes)).is_none() {
+            *self = Reply::default();
+            *self = Reply::decode_any(bytes);
         }
+    }
+
+    #[inline(always)]
+    fn read_only_outcomes(&mut self, mut reader: Reader) -> Option<()> {
+        reader.0 = reader.0.strip_suffix(&NOTHING_ELSE)?;
+        let count = reader.count()?;
+        self.outcomes.truncate(count);
+        for position in 0..count {
+            if position == self.outcomes.len() {
+                self.outcomes.push(Outcome::of(Tag::Select(0)));
+            }
+            self.outcomes[position].read(&mut reader)?;
+        }
+        reader.0.is_empty().then_some(())
+    }
+
+    /// Empties it, and leaves the allocations of one small result for the next that is read.
+    pub fn clear(&mut self) {
+        if let [Outcome { rows, .. }] = &mut self.outcomes[..]
+            && rows.capacity() <= 4
+            && rows.iter().all(|row| row.capacity() <= 64)
+        {
+            rows.iter_mut().for_each(Vec::clear);
+            if self.outcomes[0].notices.is_empty() && self.outcomes[0].columns.is_none() {
+                SPARE.set(std::mem::take(&mut self.outcomes));
+            }
+        }
+        *self = Reply::default();
+    }
+
+    #[cold]
+    fn decode_any(bytes: &[u8]) -> Reply {
         let Ok((mut reply, rest)) = postcard::take_from_bytes::<Reply>(bytes) else {
             return SqlError::internal("malformed reply").into();
         };
@@ -69,6 +118,8 @@ impl Reply {
 pub(crate) struct ReplyWriter {
     /// The first is left for the count.
     bytes: Vec<u8>,
+    /// Where the last whole outcome ends. A statement may be unwound while its own is written.
+    end: usize,
     count: usize,
     /// Whether each statement has only written its one row.
     are_bare: bool,
@@ -76,29 +127,57 @@ pub(crate) struct ReplyWriter {
 }
 
 impl ReplyWriter {
+    #[inline(always)]
     pub fn new() -> ReplyWriter {
         let mut bytes = Vec::with_capacity(64);
         bytes.push(0);
-        ReplyWriter { bytes, count: 0, are_bare: true, has_rows: false }
+        ReplyWriter { bytes, end: 1, count: 0, are_bare: true, has_rows: false }
     }
 
-    pub fn push(&mut self, outcome: &Outcome, expected_bytes: usize) {
-        let Outcome { tag, rows, notices, .. } = outcome;
-        self.count += 1;
-        self.has_rows |= !rows.is_empty();
-        self.are_bare &=
-            tag.is_write() && tag.count() == 1 && rows.is_empty() && notices.is_empty();
-        self.append(outcome, expected_bytes);
-    }
-
-    #[inline]
-    fn append(&mut self, part: &impl Serialize, expected_bytes: usize) {
-        // Growing a big buffer is one long copy.
-        if expected_bytes > 256 {
-            job::make_room(&mut self.bytes, expected_bytes);
-            self.bytes.reserve(expected_bytes);
+    /// Appends an [`Outcome`], whose tag is given another count.
+    #[inline(always)]
+    pub fn push(
+        &mut self,
+        (tag, count): (&Tag, u64),
+        columns: Option<&Rc<[Column]>>,
+        rows: &[impl AsRef<[Value]>],
+        notices: &[Notice],
+    ) {
+        let out = &mut self.bytes;
+        match number_of(tag) {
+            Some(variant) => {
+                out.push(variant);
+                out.put_number(count);
+            }
+            None => out.put_any(tag),
         }
-        self.bytes = job::append(part, std::mem::take(&mut self.bytes));
+        if columns.is_none() {
+            out.push(0)
+        } else {
+            out.put_any(&columns)
+        }
+        out.put_number(rows.len() as u64);
+        for row in rows {
+            step(ITEM_STEPS);
+            out.put_values(row.as_ref());
+        }
+        out.put_number(notices.len() as u64);
+        for notice in notices {
+            step(ITEM_STEPS);
+            out.put_any(notice);
+        }
+        (self.end, self.count) = (out.len(), self.count + 1);
+        self.has_rows |= !rows.is_empty();
+        self.are_bare &= tag.is_write() && count == 1 && rows.is_empty() && notices.is_empty();
+    }
+
+    /// Growing a big buffer is one long copy.
+    #[inline]
+    pub fn expect(&mut self, bytes: usize) {
+        if bytes > 256 {
+            job::make_room(&mut self.bytes, bytes);
+            self.bytes.reserve(bytes);
+        }
     }
 
     pub fn is_empty(&self) -> bool {
@@ -111,30 +190,44 @@ impl ReplyWriter {
 
     /// Whether it would say no more than that each statement has written its one row. Any other count
     /// is a fact on which a client may act without committing, as on "no such account".
-    pub fn only_acknowledges(&self, rest: &Reply) -> bool {
-        !self.is_empty()
-            && self.are_bare
-            && rest.error.is_none()
-            && rest.notices.is_empty()
-            && rest.assigned.is_none()
-            && rest.cursors.is_empty()
+    pub fn only_acknowledges(&self, rest: Option<&Reply>) -> bool {
+        let says_nothing = |rest: &Reply| {
+            rest.error.is_none()
+                && rest.notices.is_empty()
+                && rest.assigned.is_none()
+                && rest.cursors.is_empty()
+        };
+        !self.is_empty() && self.are_bare && rest.is_none_or(says_nothing)
+    }
+
+    /// For a reply that has only outcomes.
+    #[inline]
+    pub fn finish(&mut self) -> Vec<u8> {
+        self.bytes.extend_from_slice(&NOTHING_ELSE);
+        self.take_with_count()
+    }
+
+    #[inline(always)]
+    fn take_with_count(&mut self) -> Vec<u8> {
+        match self.count {
+            ..128 => self.bytes[0] = self.count as u8,
+            count => self.insert_count(count),
+        }
+        std::mem::take(&mut self.bytes)
+    }
+
+    #[cold]
+    fn insert_count(&mut self, count: usize) {
+        self.bytes.splice(..1, job::encode(&count));
     }
 
     /// Takes all of the reply but its outcomes.
-    pub fn finish(
-        mut self,
-        rest: &Reply,
-        expected_bytes: usize,
-        version: ClusterVersion,
-    ) -> Result<Vec<u8>, Halt> {
-        let own_count = self.bytes.len();
-        self.append(rest, expected_bytes);
-        assert_eq!(self.bytes.remove(own_count), 0);
-        match self.count {
-            ..128 => self.bytes[0] = self.count as u8,
-            count => drop(self.bytes.splice(..1, job::encode(&count))),
-        }
-        if rest.error.is_some() { Err(rest.halt_from(self.bytes, version)) } else { Ok(self.bytes) }
+    pub fn finish_with(&mut self, rest: &Reply, version: ClusterVersion) -> Result<Vec<u8>, Halt> {
+        self.bytes.truncate(self.end);
+        self.bytes.put_any(rest);
+        assert_eq!(self.bytes.remove(self.end), 0);
+        let bytes = self.take_with_count();
+        if rest.error.is_some() { Err(rest.halt_from(bytes, version)) } else { Ok(bytes) }
     }
 }
 
@@ -155,6 +248,55 @@ pub struct Outcome {
     pub notices: Vec<Notice>,
 }
 
+impl Outcome {
+    pub(crate) fn of(tag: Tag) -> Outcome {
+        Outcome { tag, columns: None, rows: Vec::new(), notices: Vec::new() }
+    }
+
+    /// In the place of one that has no columns or notices, and no values in its rows.
+    #[inline(always)]
+    fn read(&mut self, reader: &mut Reader) -> Option<()> {
+        self.tag = match () {
+            _ if reader.skip([SELECT]) => Tag::Select(reader.number()?),
+            _ if reader.skip([INSERT]) => Tag::Insert(reader.number()?),
+            _ if reader.skip([UPDATE]) => Tag::Update(reader.number()?),
+            _ => reader.any()?,
+        };
+        if !reader.skip([0]) {
+            self.columns = reader.any()?;
+        }
+        let count = reader.count()?;
+        self.rows.truncate(count);
+        for position in 0..count {
+            step(ITEM_STEPS);
+            if position == self.rows.len() {
+                self.rows.push(Vec::new());
+            }
+            reader.values_into(&mut self.rows[position])?;
+        }
+        for _ in 0..reader.count()? {
+            step(ITEM_STEPS);
+            self.notices.push(reader.any()?);
+        }
+        Some(())
+    }
+}
+
+/// The numbers of [`Tag`]'s commonest variants.
+const SELECT: u8 = 0;
+const INSERT: u8 = 1;
+const UPDATE: u8 = 2;
+
+#[inline]
+fn number_of(tag: &Tag) -> Option<u8> {
+    match tag {
+        Tag::Select(_) => Some(SELECT),
+        Tag::Insert(_) => Some(INSERT),
+        Tag::Update(_) => Some(UPDATE),
+        _ => None,
+    }
+}
+
 #[derive(Clone, Debug, Deserialize, Serialize)]
 pub struct Notice {
     pub severity: Severity,
@@ -166,19 +308,32 @@ mod tests {
     use super::*;
 
     #[test]
-    fn a_reply_that_is_written_in_parts_is_encoded_as_a_whole_one_is() {
-        for count in [0, 1, 127, 128, 20_000] {
-            let outcomes = Vec::from_iter((0..count).map(|number| Outcome {
-                tag: Tag::Select(1),
-                columns: None,
-                rows: vec![vec![Value::Int(number)]],
-                notices: Vec::new(),
-            }));
-            let (mut writer, rest) =
-                (ReplyWriter::new(), Reply { has_deferred_events: true, ..Reply::default() });
-            outcomes.iter().for_each(|outcome| writer.push(outcome, 0));
-            let written = writer.finish(&rest, 0, ClusterVersion::RELEASE_0_4).unwrap();
+    fn a_reply_that_is_written_in_parts_is_encoded_and_read_as_a_whole_one_is() {
+        let tags = [Tag::Select, Tag::Insert, Tag::Update, Tag::Delete, |_| "DO".into()];
+        let notice = Notice { severity: Severity::Notice, report: SqlError::internal("note") };
+        let column = Column { name: "a".into(), ty: shardline_value::Type::INT8 };
+        let outcome = |number: usize| Outcome {
+            tag: tags[number % 5](number as u64),
+            columns: (number % 7 == 6).then(|| [column.clone()].into()),
+            rows: vec![vec![Value::Int(number as i64)]; number % 3],
+            notices: vec![notice.clone(); usize::from(number % 11 == 10)],
+        };
+        // The short ones are read into each other's allocations.
+        for (first, count) in [1; 60].into_iter().chain([0, 0, 127, 128, 128, 20_000]).enumerate() {
+            let outcomes = Vec::from_iter((first..first + count).map(outcome));
+            let rest = Reply { has_deferred_events: first % 4 == 0, ..Reply::default() };
+            let mut writer = ReplyWriter::new();
+            for Outcome { tag, columns, rows, notices } in &outcomes {
+                writer.push((tag, tag.count()), columns.as_ref(), rows, notices);
+            }
+            let written = match rest.has_deferred_events {
+                true => writer.finish_with(&rest, ClusterVersion::RELEASE_0_4).unwrap(),
+                false => writer.finish(),
+            };
             assert_eq!(written, job::encode(&Reply { outcomes, ..rest }));
+            let mut read = Reply::decode(&written);
+            assert_eq!(job::encode(&read), written);
+            read.clear();
         }
     }
 }

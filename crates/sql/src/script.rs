@@ -1,15 +1,15 @@
 //! What a connection sends: statements that run as one job, with the session that they run in.
 
-use std::borrow::Cow;
 use std::rc::Rc;
 use std::time::Duration;
 
+use shardline_value::codec::Put;
 use shardline_value::{Type, Value};
 use smallvec::SmallVec;
 
 use crate::bind::{Digest, Origin, count_parameters};
 use crate::expiry::ExpiryStep;
-use crate::job::{self, CopyPiece, Header, Job, Step};
+use crate::job::{self, CopyPiece, Header, Step};
 use crate::{Backfill, BackfillStep, Column, Query, Session, Tag};
 
 /// A statement whose parameters and result have been given types.
@@ -77,6 +77,7 @@ impl Prepared {
     }
 
     /// The zone that it was prepared in, if that decides what its literals mean.
+    #[inline]
     pub fn time_zone(&self) -> Option<&str> {
         self.zoned.as_ref().map(|(zone, _)| &**zone)
     }
@@ -146,6 +147,7 @@ pub(crate) enum Entry {
 }
 
 impl Script {
+    #[inline(always)]
     pub fn new(session: Session) -> Script {
         Script {
             commits: false,
@@ -189,11 +191,12 @@ impl Script {
     }
 
     /// Adds a statement that fails if its columns are no longer the ones that were described.
+    #[inline(always)]
     pub fn push_prepared(&mut self, prepared: &Prepared, values: Vec<Value>) {
         self.prepared_bytes += prepared.query.source.key.len()
             + size_of_val(&values[..])
             + values.iter().map(Value::heap_size).sum::<usize>();
-        let (query, shape) = (prepared.query.clone(), Some(prepared.shape));
+        let (query, shape) = (prepared.query.without_literals(), Some(prepared.shape));
         self.entries.push(Entry::Statement { query, shape, values, piece: None });
     }
 
@@ -223,6 +226,7 @@ impl Script {
         })
     }
 
+    #[inline]
     pub fn len(&self) -> usize {
         self.entries.len()
     }
@@ -231,6 +235,7 @@ impl Script {
         self.entries.is_empty()
     }
 
+    #[inline]
     pub fn encode(&self) -> Vec<u8> {
         self.encode_job(false)
     }
@@ -240,45 +245,38 @@ impl Script {
         self.encode_job(true)
     }
 
+    /// As a [`job::Job::Script`].
     fn encode_job(&self, is_only_step: bool) -> Vec<u8> {
         let Session { context, pid, modes, sequences, settings } = &self.session;
-        let mut steps = SmallVec::new();
+        let mut out = Header::new(context, settings, *modes).encode();
+        out.push(job::SCRIPT);
+        out.put_number(self.len() as u64);
         for entry in &self.entries {
-            steps.push(match entry {
-                Entry::Statement { query, shape, values, piece } => Step::Statement {
-                    key: &query.source.key,
-                    shape: shape.map(|shape| shape.0),
-                    values: values.into(),
-                    piece: *piece,
-                },
-                Entry::Backfill(work) => Step::Backfill(work.clone()),
-                Entry::Expiry(work) => Step::Expiry(work.clone()),
-                Entry::Refused(query) => Step::Refused(&query.source.key),
-            });
+            match entry {
+                Entry::Statement { query, shape, values, piece } => {
+                    out.push(job::STATEMENT);
+                    out.put_bytes(&query.source.key);
+                    out.put_optional(shape.map(|shape| shape.0.into()));
+                    out.put_values(values);
+                    if piece.is_none() { out.push(0) } else { out.put_any(piece) }
+                }
+                Entry::Backfill(work) => out.put_any(&Step::Backfill(work.clone())),
+                Entry::Expiry(work) => out.put_any(&Step::Expiry(work.clone())),
+                Entry::Refused(query) => out.put_any(&Step::Refused(&query.source.key)),
+            }
         }
-        let (context, settings) = (Cow::Borrowed(context), settings.bytes());
-        let header = Header {
-            context,
-            settings,
-            acting: None,
-            modes: *modes,
-            command: Default::default(),
-            is_assumed: false,
-            is_nowait: false,
-            open_statement: None,
-            order: None,
-        };
-        let sequences = Cow::Borrowed(sequences);
-        job::encode(&(
-            header,
-            Job::Script {
-                steps,
-                sequences,
-                pid: *pid,
-                is_only_step,
-                commits: self.commits,
-                may_leave_backfill: self.may_leave_backfill && self.len() == 1,
-            },
-        ))
+        if sequences.0.is_empty() {
+            out.push(0)
+        } else {
+            out.put_any(sequences)
+        }
+        out.put_number((*pid).into());
+        let may_leave_backfill = self.may_leave_backfill && self.len() == 1;
+        out.extend_from_slice(&[
+            is_only_step.into(),
+            self.commits.into(),
+            may_leave_backfill.into(),
+        ]);
+        out
     }
 }

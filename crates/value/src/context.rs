@@ -1,11 +1,13 @@
 //! Everything besides its arguments that a function may depend on.
 
+use std::cell::RefCell;
 use std::sync::atomic::{AtomicU64, Ordering};
 
 use serde::{Deserialize, Deserializer, Serialize, Serializer, de};
 use serde_bytes::Bytes;
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
+use crate::codec::{Put, Reader};
 use crate::time::UNIX_EPOCH;
 use crate::{Encoding, TimeZone};
 
@@ -64,6 +66,7 @@ impl Context {
     }
 
     /// A copy that draws other random numbers, for work that is sent elsewhere.
+    #[inline]
     pub fn fork(&self) -> Self {
         Self { random: Random { seed: self.random(), draws: AtomicU64::new(0) }, ..self.clone() }
     }
@@ -75,6 +78,52 @@ impl Context {
         let input = [draw.to_le_bytes(), self.now.to_le_bytes(), self.random.seed.to_le_bytes()];
         xxh3_64_with_seed(input.as_flattened(), self.random.seed)
     }
+}
+
+/// The same bytes as serde's.
+impl Context {
+    #[inline(always)]
+    pub fn write(&self, out: &mut Vec<u8>) {
+        let mut numbers = [24; 25];
+        numbers[1..9].copy_from_slice(&self.now.to_le_bytes());
+        numbers[9..17].copy_from_slice(&self.statement_start.to_le_bytes());
+        numbers[17..].copy_from_slice(&self.random.seed.to_le_bytes());
+        out.extend_from_slice(&numbers);
+        out.put_number(self.random.draws.load(Ordering::Relaxed));
+        if self.time_zone.is_default() {
+            out.push(0)
+        } else {
+            out.put_any(&self.time_zone)
+        }
+        out.push(self.has_iso_intervals.into());
+    }
+
+    #[inline(always)]
+    pub fn read(reader: &mut Reader) -> Option<Context> {
+        let &[now, start, seed] = reader.bytes()?.as_chunks().0 else { return None };
+        let random = Random { seed: u64::from_le_bytes(seed), draws: reader.number()?.into() };
+        let time_zone = match reader.flags()? {
+            [true] => zone_named(reader.bytes()?)?,
+            [false] => TimeZone::default(),
+        };
+        let [has_iso_intervals] = reader.flags()?;
+        let (now, statement_start) = (i64::from_le_bytes(now), i64::from_le_bytes(start));
+        // The rest follows from the settings.
+        Some(Self { now, statement_start, time_zone, has_iso_intervals, random, ..Self::default() })
+    }
+}
+
+/// Some drivers set a zone at login, so all of a node's jobs may name the same one.
+fn zone_named(name: &[u8]) -> Option<TimeZone> {
+    thread_local! {
+        static LATEST: RefCell<Option<(Vec<u8>, TimeZone)>> = const { RefCell::new(None) };
+    }
+    let known = LATEST.with_borrow(|it| Some(it.as_ref().filter(|it| it.0 == name)?.1.clone()));
+    known.or_else(|| {
+        let zone = TimeZone::parse(str::from_utf8(name).ok()?).ok()?;
+        LATEST.set(Some((name.into(), zone.clone())));
+        Some(zone)
+    })
 }
 
 /// Every job carries a context. Its numbers are large, so they go whole and not as varints.

@@ -81,10 +81,11 @@ pub fn encode<'a>(values: impl IntoIterator<Item = &'a Value>) -> Vec<u8> {
 }
 
 /// Appends one column. Values share what bytes cannot, so it counts its steps, and may pause.
-#[inline]
+#[inline(always)]
 pub fn push(value: &Value, row: &mut Vec<u8>) {
     match value {
         Value::Int(int) => push_int(*int, row),
+        Value::TimestampTz(micros) => push_word(TIMESTAMP_TZ, *micros, row),
         _ => push_any(value, row),
     }
 }
@@ -96,8 +97,15 @@ fn push_int(int: i64, row: &mut Vec<u8>) {
     }
     // A copy of a fixed size needs no call.
     let length = signed_length(int.into());
-    push_fixed(INT + length as u8 - 1, &int.to_le_bytes(), row);
+    push_word(INT + length as u8 - 1, int, row);
     row.truncate(row.len() - (8 - length));
+}
+
+#[inline(always)]
+fn push_word(tag: u8, word: i64, row: &mut Vec<u8>) {
+    let mut bytes = [tag; 9];
+    bytes[1..].copy_from_slice(&word.to_le_bytes());
+    row.extend_from_slice(&bytes);
 }
 
 fn push_any(value: &Value, row: &mut Vec<u8>) {
@@ -124,7 +132,7 @@ fn push_any(value: &Value, row: &mut Vec<u8>) {
         Value::Uuid(uuid) => push_fixed(UUID, uuid, row),
         Value::Date(days) => push_fixed(DATE, &days.to_le_bytes(), row),
         Value::Timestamp(micros) => push_fixed(TIMESTAMP, &micros.to_le_bytes(), row),
-        Value::TimestampTz(micros) => push_fixed(TIMESTAMP_TZ, &micros.to_le_bytes(), row),
+        Value::TimestampTz(micros) => push_word(TIMESTAMP_TZ, *micros, row),
         Value::Interval(interval) => push_fixed(INTERVAL, &interval.to_bytes(), row),
         Value::Text(text) => push_sized(TEXT, text.as_bytes(), row),
         Value::Char(text) => push_sized(CHAR, text.as_bytes(), row),
@@ -193,13 +201,26 @@ impl<'a> Reader<'a> {
         Some(&before[..before.len() - self.0.len()])
     }
 
+    /// Like `nth`, with no copy of the value. False if the row ends first.
+    #[inline(always)]
+    pub fn read_into(&mut self, skipped: usize, place: &mut Value) -> bool {
+        let Some((tag, body)) = self.pass(skipped).and_then(|()| self.next_parts()) else {
+            return false;
+        };
+        match integer(tag, body) {
+            Some(int) => place.assign(Value::Int(int)),
+            None => decode_into(tag, body, place),
+        }
+        true
+    }
+
     /// The columns that have not been read.
     #[inline]
     pub fn rest(&self) -> &'a [u8] {
         self.0
     }
 
-    #[inline]
+    #[inline(always)]
     fn next_parts(&mut self) -> Option<(u8, &'a [u8])> {
         let (&tag, mut rest) = self.0.split_first()?;
         let length = match LENGTHS.get(usize::from(tag)) {
@@ -215,9 +236,12 @@ impl<'a> Reader<'a> {
         Some((tag, body))
     }
 
-    #[inline]
+    #[inline(always)]
     fn pass(&mut self, columns: usize) -> Option<()> {
-        (0..columns).try_for_each(|_| self.next_parts().map(drop))
+        for _ in 0..columns {
+            self.next_parts()?;
+        }
+        Some(())
     }
 }
 
@@ -227,16 +251,7 @@ impl Iterator for Reader<'_> {
     #[inline]
     fn next(&mut self) -> Option<Value> {
         let (tag, body) = self.next_parts()?;
-        Some(match tag {
-            ..SHORT_TEXT => Value::Int(tag.into()),
-            INT..SMALL_NUMERIC => {
-                let sign = i64::from(body[body.len() - 1] as i8) >> 7;
-                Value::Int(body.iter().rev().fold(sign, |int, &byte| int << 8 | i64::from(byte)))
-            }
-            SHORT_TEXT..INT | TEXT => text(body).into(),
-            TIMESTAMP_TZ => Value::TimestampTz(i64::from_le_bytes(array(body))),
-            _ => decode_rarer(tag, body),
-        })
+        Some(integer(tag, body).map_or_else(|| decode_other(tag, body), Value::Int))
     }
 
     #[inline]
@@ -244,6 +259,35 @@ impl Iterator for Reader<'_> {
         self.pass(skipped)?;
         self.next()
     }
+}
+
+#[inline(always)]
+fn integer(tag: u8, body: &[u8]) -> Option<i64> {
+    match tag {
+        ..SHORT_TEXT => Some(tag.into()),
+        INT..SMALL_NUMERIC => {
+            let (&last, mut rest) = body.split_last()?;
+            let mut int = i64::from(last as i8);
+            while let Some(&byte) = rest.split_off_last() {
+                int = int << 8 | i64::from(byte);
+            }
+            Some(int)
+        }
+        _ => None,
+    }
+}
+
+#[inline(always)]
+fn decode_other(tag: u8, body: &[u8]) -> Value {
+    match tag {
+        SHORT_TEXT..INT | TEXT => text(body).into(),
+        TIMESTAMP_TZ => Value::TimestampTz(i64::from_le_bytes(array(body))),
+        _ => decode_rarer(tag, body),
+    }
+}
+
+fn decode_into(tag: u8, body: &[u8], place: &mut Value) {
+    place.assign(decode_other(tag, body));
 }
 
 fn decode_rarer(tag: u8, body: &[u8]) -> Value {

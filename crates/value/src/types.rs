@@ -434,6 +434,7 @@ impl Type {
         if self.user_oid().is_some() { self } else { Self { modifier, ..self } }
     }
 
+    #[inline]
     pub fn is_integer(self) -> bool {
         matches!(self.kind(), Kind::Int2 | Kind::Int4 | Kind::Int8)
     }

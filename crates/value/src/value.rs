@@ -6,6 +6,7 @@
 
 use std::cmp::Ordering;
 use std::hash::{Hash, Hasher};
+use std::mem::{ManuallyDrop, forget, replace};
 use std::sync::Arc;
 
 use serde::{Deserialize, Deserializer, Serialize};
@@ -73,8 +74,12 @@ impl Value {
     }
 
     /// Whether it is in the form that a type's values have. Of an array, one element is looked at.
-    #[inline]
+    #[inline(always)]
     pub fn is_of(&self, ty: Type) -> bool {
+        matches!(self, Self::Int(_)) && ty.is_integer() || self.is_of_any(ty)
+    }
+
+    fn is_of_any(&self, ty: Type) -> bool {
         use crate::Kind::*;
         match (self, ty.kind()) {
             (Self::Array(elements), Array) => match elements.iter().find(|it| !it.is_null()) {
@@ -109,6 +114,27 @@ impl Value {
             | (Self::Enum(_), Enum)
             | (Self::Record(_), Record | Composite) => true,
             _ => false,
+        }
+    }
+
+    /// Like an assignment, but with no call for the commonest values that own no memory.
+    #[inline(always)]
+    pub fn assign(&mut self, new: Value) {
+        // If a panic could have to drop it, it would be built on the stack and then copied.
+        let new = ManuallyDrop::new(new);
+        self.release();
+        forget(replace(self, ManuallyDrop::into_inner(new)));
+    }
+
+    /// Leaves a value that owns no memory, and so need not be dropped.
+    #[inline(always)]
+    pub fn release(&mut self) {
+        #[inline(never)]
+        fn clear(value: &mut Value) {
+            *value = Value::Null;
+        }
+        if !matches!(self, Self::Int(_)) && !matches!(self, Self::Null | Self::Bool(_)) {
+            clear(self);
         }
     }
 
@@ -169,7 +195,12 @@ impl Value {
     }
 
     /// Roughly the memory that this value keeps alive beyond its own size, to budget queries.
+    #[inline]
     pub fn heap_size(&self) -> usize {
+        if let Self::Int(_) = self { 0 } else { self.heap_size_of_any() }
+    }
+
+    fn heap_size_of_any(&self) -> usize {
         match self {
             Self::Text(text) | Self::Char(text) if text.len() > Text::INLINE_LIMIT => text.len(),
             Self::Json(text) | Self::Jsonb(text) | Self::Citext(text) => text.len(),

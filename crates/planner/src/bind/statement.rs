@@ -19,7 +19,8 @@ use crate::code::Code;
 use crate::parse::lexer::{Kind, Lexer, Token};
 use crate::parse::tree::{self, Tree};
 use crate::plan::{
-    self, Action, Expr, Footprint, Intent, Op, Operator, Order, Plan, Scan, Slot, Tag, Wait, Write,
+    self, Action, Expr, Footprint, Intent, Op, Operator, Order, Plan, Routing, Scan, Slot, Tag,
+    Wait, Write,
 };
 use crate::system::{Builtin, LockMode, SessionFunction, column_number, layout_as_names};
 use crate::{Column, bail, refuse};
@@ -68,6 +69,7 @@ pub struct Planned {
     pub origins: Rc<[Origin]>,
     pub shape: Digest,
     pub footprint: Footprint,
+    pub routing: Option<Routing>,
     /// See [`Plan::calls_for_each_row`].
     pub calls_for_each_row: bool,
     /// One that its plan does not use.
@@ -158,10 +160,15 @@ impl Planned {
     }
 
     /// One of [`Self::arguments`], if that can be had without making them all.
+    #[inline]
     pub fn argument<'v>(&self, values: &'v [Value], slot: Slot) -> Option<&'v Value> {
-        values
-            .get(slot.0)
-            .filter(|_| self.untyped.is_empty() && values.len() == self.parameters.len())
+        values.get(slot.0).filter(|_| self.takes_as_given(values))
+    }
+
+    /// Whether [`Planned::arguments`] would leave them as they are.
+    #[inline]
+    pub fn takes_as_given(&self, values: &[Value]) -> bool {
+        self.untyped.is_empty() && values.len() == self.parameters.len()
     }
 
     /// Makes the first variables of its frame.
@@ -279,6 +286,7 @@ pub fn plan_statement(
         declared_columns,
         origins,
         shape,
+        routing: footprint.routing(),
         footprint,
         free_slot: binder.slots.take(),
         needs: binder.needs,

@@ -5,6 +5,8 @@
 
 use std::cell::RefCell;
 use std::rc::Rc;
+use std::sync::atomic::AtomicU64;
+use std::sync::atomic::Ordering::Relaxed;
 
 use rustc_hash::FxHashMap;
 use shardline_fiber::{self as fiber, FiberId};
@@ -33,6 +35,8 @@ const MOST_SCOPES: usize = 256;
 pub type CompiledPiece = Rc<(Piece, Option<Code>)>;
 
 pub struct Database {
+    /// No other in the process has had the same, not even one for another scope.
+    pub number: u64,
     pub stamp: Stamp,
     pub schema: Schema,
     /// About what a copy of the schema takes.
@@ -63,7 +67,9 @@ impl Database {
         let (relations, functions, compiling, statements, pieces, rights) = Default::default();
         let (scope, other_scopes) = Default::default();
         let is_same_for_all_roles = schema.is_same_for_all_roles();
+        static MADE: AtomicU64 = AtomicU64::new(1);
         Database {
+            number: MADE.fetch_add(1, Relaxed),
             stamp,
             schema,
             schema_bytes,
@@ -85,7 +91,7 @@ impl Database {
     }
 
     /// As it looks in a session, to its own role or to one that it is `acting` as.
-    #[inline]
+    #[inline(always)]
     pub fn seen_by(self: &Rc<Self>, acting: Option<Oid>, settings: &Settings) -> Rc<Database> {
         let (search_path, temporary) = (&settings.search_path, settings.temporary);
         if self.is_same_for_all_roles
@@ -95,6 +101,10 @@ impl Database {
         {
             return self.clone();
         }
+        self.seen_in_scope(acting, settings)
+    }
+
+    fn seen_in_scope(self: &Rc<Self>, acting: Option<Oid>, settings: &Settings) -> Rc<Database> {
         self.in_other_scope(Scope::new(acting, settings)).unwrap_or_else(|| self.clone())
     }
 

@@ -258,12 +258,20 @@ impl<T> Evict for RefCell<Generations<T>> {
 
 impl<T: Clone + 'static> Cache<T> {
     /// Failures are not kept. `make` may use the cache.
+    #[inline]
     pub fn get_or_make(&self, key: &[u8], make: impl FnOnce() -> Result<T>) -> Result<T> {
+        if key.len() < BIG_KEY_BYTES
+            && let Some((value, _)) = self.0.borrow().young.get(key)
+        {
+            return Ok(value.clone());
+        }
+        self.find_or_make(key, make)
+    }
+
+    #[cold]
+    fn find_or_make(&self, key: &[u8], make: impl FnOnce() -> Result<T>) -> Result<T> {
         if key.len() >= BIG_KEY_BYTES {
             return self.get_or_make_big(key, make);
-        }
-        if let Some((value, _)) = self.0.borrow().young.get(key) {
-            return Ok(value.clone());
         }
         let _claim = claim(&*self.0, key);
         if let Some((value, _)) = self.0.borrow().young.get(key) {

@@ -247,7 +247,7 @@ impl Relation {
     }
 
     /// As for a key, a value of another type must not outlast its statement.
-    #[inline]
+    #[inline(always)]
     fn encode_value(&self, value: &Value, column: usize, bytes: &mut Vec<u8>) {
         let ty = self.table.columns[column].ty;
         assert!(value.is_of(ty), "a value is not of its column's type");
@@ -296,11 +296,17 @@ impl Relation {
     /// Fills in the columns that are `wanted`, and leaves the other values as they are.
     pub fn decode(
         &self,
-        mut key: &[u8],
+        key: &[u8],
         row: &[u8],
         wanted: impl Fn(usize) -> bool,
         values: &mut [Value],
     ) {
+        self.decode_key(key, &wanted, values);
+        self.decode_stored(row, self.stored_among(wanted), values);
+    }
+
+    /// The same for the key's columns alone.
+    pub fn decode_key(&self, mut key: &[u8], wanted: impl Fn(usize) -> bool, values: &mut [Value]) {
         let columns = &self.table.columns;
         let needed =
             self.table.key.iter().rposition(|&column| wanted(column)).map_or(0, |last| last + 1);
@@ -310,15 +316,30 @@ impl Relation {
                 false => key::skip(&mut key, columns[column].ty),
             }
         }
-        let mut reader = row::Reader::new(row);
-        let mut skipped = 0;
-        for &column in &self.stored {
-            if wanted(column) {
-                let value = reader.nth(std::mem::take(&mut skipped));
-                values[column] = value.unwrap_or_else(|| columns[column].missing.clone());
-            } else {
-                skipped += 1;
+    }
+
+    /// The wanted columns that a stored row has, each after its position there.
+    pub fn stored_among(
+        &self,
+        wanted: impl Fn(usize) -> bool,
+    ) -> impl Iterator<Item = (usize, usize)> {
+        self.stored.iter().copied().enumerate().filter(move |&(_, column)| wanted(column))
+    }
+
+    /// Fills in those.
+    #[inline(always)]
+    pub fn decode_stored(
+        &self,
+        row: &[u8],
+        columns: impl Iterator<Item = (usize, usize)>,
+        values: &mut [Value],
+    ) {
+        let (mut reader, mut next) = (row::Reader::new(row), 0);
+        for (position, column) in columns {
+            if !reader.read_into(position - next, &mut values[column]) {
+                values[column] = self.table.columns[column].missing.clone();
             }
+            next = position + 1;
         }
     }
 

@@ -62,7 +62,9 @@ impl Code {
             let message = "control reached end of function without RETURN";
             body.fail(error!(FUNCTION_EXECUTED_NO_RETURN_STATEMENT, "{message}"));
         }
-        body.out.finish()
+        let values = function.initial_values.iter().enumerate().filter(|it| !it.1.is_null());
+        let initial_values = values.map(|(slot, it)| (Slot(slot).into(), it.clone())).collect();
+        Code { initial_values, ..body.out.finish() }
     }
 }
 

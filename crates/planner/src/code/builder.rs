@@ -32,6 +32,7 @@ impl<'a> Builder<'a> {
             database,
             code: Code {
                 stamp: database.stamp,
+                database: database.number,
                 constants,
                 registers,
                 variables: registers,
@@ -51,8 +52,27 @@ impl<'a> Builder<'a> {
         for instruction in &mut self.code.instructions {
             instruction.visit_labels(|label| label.0 = self.labels[label.position()]);
         }
+        self.thread_jumps();
         self.code.instructions.shrink_to_fit();
         self.code
+    }
+
+    /// Has a statement that has found its one row pass over the tests of its count.
+    fn thread_jumps(&mut self) {
+        use Instruction::{BranchIfNoRow, Expect, Found, Jump, NullIfNoRow};
+        let all = &mut self.code.instructions;
+        for position in (0..all.len()).rev() {
+            let mut end = match all[position] {
+                Found(end) => end,
+                Jump(to) if let Some(&Found(end)) = all.get(to.position()) => end,
+                _ => continue,
+            };
+            while let Some(Expect(_) | BranchIfNoRow(_) | NullIfNoRow(_)) = all.get(end.position())
+            {
+                end.0 += 1;
+            }
+            all[position] = Found(end);
+        }
     }
 
     pub fn position(&self) -> usize {

@@ -1,5 +1,7 @@
 //! Compiles expressions. A row is a list of operands, so a projection costs nothing by itself.
 
+use std::rc::Rc;
+
 use super::builder::Builder;
 use super::{Call, Instruction, Label, Operand, Orderings, Register};
 use crate::access::Privilege;
@@ -96,7 +98,9 @@ impl Builder<'_> {
         });
         let (is_result_needed, is_direct) = (to.is_some(), callee.is_some());
         let to = to.unwrap_or_else(|| self.temporary());
-        let call = Call { function, arguments, to, is_result_needed, is_direct, is_included };
+        let callee = callee.as_ref().map(Rc::downgrade).unwrap_or_default();
+        let call =
+            Call { function, callee, arguments, to, is_result_needed, is_direct, is_included };
         self.emit(Instruction::Call(Box::new(call)));
     }
 

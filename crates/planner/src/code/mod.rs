@@ -16,7 +16,7 @@ mod statement;
 use std::cell::RefCell;
 use std::cmp::Ordering;
 use std::ops::Range;
-use std::rc::Rc;
+use std::rc::{Rc, Weak};
 
 use shardline_store::{Mode, Space};
 use shardline_value::{Cast, Function, IntegerOperator, SqlError, SqlState, Value};
@@ -31,11 +31,15 @@ use crate::plpgsql::program::{CursorAction, Execute, FragmentId, Iteration, Rais
 pub struct Code {
     /// That of the schema which it was compiled for.
     pub stamp: Stamp,
+    /// The number of the [`crate::cache::Database`] in which its callees were found.
+    pub database: u64,
     pub instructions: Vec<Instruction>,
     pub constants: Vec<Value>,
     pub registers: usize,
     /// So many of those are the slots of its plans. The rest are temporary.
     pub variables: usize,
+    /// The variables that do not start as NULL, unless an argument is given for them.
+    pub initial_values: Vec<(Register, Value)>,
     /// The positions at which a call may change versions. All versions have as many, in the same order.
     pub marks: Vec<usize>,
     /// Where the instructions for each line of the source begin.
@@ -48,8 +52,19 @@ pub struct Code {
     pub certain: Settled,
     /// For the roles that have lately run it: the definers that it relies on, if the role has those rights.
     pub definers: RefCell<Vec<(Oid, Option<Definers>)>>,
+    /// The same for when it begins a script.
+    pub script_definers: RefCell<Vec<ScriptDefiners>>,
 }
 
+pub struct ScriptDefiners {
+    pub role: Oid,
+    /// Those that every statement of the session relies on.
+    pub of_session: Box<[u32]>,
+    /// Those and the code's own.
+    pub all: Definers,
+}
+
+/// In ascending order.
 pub type Definers = Rc<[u32]>;
 
 impl std::fmt::Debug for Code {
@@ -301,6 +316,8 @@ impl Instruction {
 
 pub struct Call {
     pub function: FunctionId,
+    /// Spares a direct call a lookup. It is weak so that the cache can still evict it.
+    pub callee: Weak<crate::plpgsql::Function>,
     pub arguments: Box<[Operand]>,
     pub to: Register,
     pub is_result_needed: bool,
@@ -327,6 +344,9 @@ pub struct Lookup {
     pub scan: Scan,
     /// Gets the columns that the scan wants.
     pub row: Registers,
+    pub wants_key: bool,
+    /// See [`Relation::stored_among`].
+    pub stored: Box<[(usize, usize)]>,
 }
 
 /// Replaces some columns of the stored row.

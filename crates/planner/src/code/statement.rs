@@ -192,7 +192,9 @@ impl Builder<'_> {
             self.emit(Instruction::Key { part, absent });
         }
         let row = self.temporaries(relation.width());
-        Rc::new(Lookup { relation, scan: scan.clone(), row })
+        let wants_key = relation.table.key.iter().any(|&column| scan.wanted[column]);
+        let stored = relation.stored_among(|column| scan.wanted[column]).collect();
+        Rc::new(Lookup { relation, scan: scan.clone(), row, wants_key, stored })
     }
 
     /// The row that has just been read, if it meets the scan's conditions.

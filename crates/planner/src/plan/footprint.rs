@@ -82,6 +82,16 @@ pub enum Stake {
     Addition,
 }
 
+/// How a statement's coordinator follows from its parameters.
+pub struct Routing {
+    pub stake: Stake,
+    /// The distribution value.
+    pub place: Expr,
+    /// That of the first row which it needs there, and the rest of that row's key.
+    pub table: Option<Oid>,
+    pub parts: Vec<Expr>,
+}
+
 pub enum Reach<'a> {
     Nowhere,
     /// The partition of this value.
@@ -90,6 +100,12 @@ pub enum Reach<'a> {
 }
 
 impl Footprint {
+    pub fn routing(&self) -> Option<Routing> {
+        let (place, stake) = self.coordinator()?;
+        let (table, parts) = self.first_row(place);
+        Some(Routing { stake, place: place.clone(), table, parts: parts.to_vec() })
+    }
+
     /// The distribution value of the best coordinator.
     pub fn coordinator(&self) -> Option<(&Expr, Stake)> {
         self.places.iter().map(|(place, stake)| (place, *stake)).min_by_key(|(_, stake)| *stake)

@@ -99,6 +99,7 @@ impl Gather {
         self.code.get()?.as_deref().filter(|code| code.stamp == database.stamp)
     }
 
+    #[inline]
     pub fn parcel(&self, schema: &Schema, input: &Plan, version: ClusterVersion) -> &Parcel {
         let is_for_0_3 = version < ClusterVersion::RELEASE_0_4;
         let cell = &self.parcels[usize::from(is_for_0_3)];

@@ -21,6 +21,7 @@ impl Tag {
         matches!(self, Tag::Insert(_) | Tag::Update(_) | Tag::Delete(_))
     }
 
+    #[inline]
     pub fn count(&self) -> u64 {
         match *self {
             Tag::Select(n)
@@ -34,6 +35,7 @@ impl Tag {
     }
 
     /// Its text up to the count, and the count if it has one.
+    #[inline]
     pub fn parts(&self) -> (&str, Option<u64>) {
         let words = match self {
             Tag::Select(_) => "SELECT ",

@@ -102,6 +102,7 @@ pub struct Scopes {
 
 impl Parsed {
     /// Passes on those that decide how values are read and written.
+    #[inline]
     pub fn configure(&self, context: &mut Context) {
         context.time_zone = self.time_zone.clone();
         context.has_iso_intervals = self.has_iso_intervals;
@@ -517,6 +518,7 @@ impl Scopes {
         if names > MOST_BYTES / 64 { *self = initial } else { self.roll_back(&initial) }
     }
 
+    #[inline]
     pub fn leave_transaction(&mut self) {
         if !Rc::ptr_eq(&self.current, &self.session) {
             Scopes::keep_defined(&mut self.session, &self.current);

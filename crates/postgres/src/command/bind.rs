@@ -18,15 +18,21 @@ use crate::session::statements::Parsed;
 use crate::stop::{Handled, Started, later};
 use crate::wire::{Bind, Format, Signal, violation};
 
+#[inline(always)]
 pub fn bind<'p>(pipeline: &'p mut Pipeline<'_>, bind: Bind<'p>) -> Started<'p> {
-    let must_run = must_run_batch_to_read(pipeline, &bind);
-    pipeline.after_batch_if(must_run, move |pipeline| {
-        let statement = bind.statement;
-        let Err(error) = open_portal(pipeline, bind) else { return Ok(None) };
-        later(async move {
-            note_failed_bind(pipeline, statement, &error).await?;
-            Err(error.into())
-        })
+    if !pipeline.batch.is_empty() && must_run_batch_to_read(pipeline, &bind) {
+        return pipeline.after_batch_if(true, move |pipeline| bind_now(pipeline, &bind));
+    }
+    bind_now(pipeline, &bind)
+}
+
+#[inline(always)]
+fn bind_now<'p>(pipeline: &'p mut Pipeline<'_>, bind: &Bind<'p>) -> Started<'p> {
+    let Err(error) = open_portal(pipeline, bind) else { return Ok(None) };
+    let statement = bind.statement;
+    later(async move {
+        note_failed_bind(pipeline, statement, &error).await?;
+        Err(error.into())
     })
 }
 
@@ -35,12 +41,10 @@ fn must_run_batch_to_read(pipeline: &mut Pipeline, bind: &Bind) -> bool {
     let depends = |(number, ty): (usize, &Type)| {
         ty.depends_on_settings() && bind.parameter_formats.of(number) == Format::Text
     };
-    !pipeline.batch.is_empty()
-        && pipeline.session.statements.get(bind.statement).is_ok_and(|parsed| {
-            bind.parameter_formats.fits(parsed.parameters.len())
-                && parsed.parameters.iter().enumerate().any(depends)
-        })
-        && pipeline.batch.settings_use(&pipeline.session).may_change
+    pipeline.session.statements.get(bind.statement).is_ok_and(|parsed| {
+        bind.parameter_formats.fits(parsed.parameters.len())
+            && parsed.parameters.iter().enumerate().any(depends)
+    }) && pipeline.batch.settings_use(&pipeline.session).may_change
 }
 
 /// After a Bind has failed. A parameter may have the type of a column.
@@ -57,7 +61,7 @@ async fn note_failed_bind(
     }
 }
 
-fn open_portal(pipeline: &mut Pipeline, bind: Bind) -> Result<()> {
+fn open_portal(pipeline: &mut Pipeline, bind: &Bind) -> Result<()> {
     let (parsed, prepared_in, _) = pipeline.session.statements.entry(bind.statement)?;
     let is_new =
         bind.statement.is_empty() || *prepared_in == pipeline.session.statements.transaction;
@@ -88,27 +92,25 @@ fn open_portal(pipeline: &mut Pipeline, bind: Bind) -> Result<()> {
     {
         return Err(violation("bind message has the wrong number of formats"));
     }
-    let context = pipeline.session.context();
+    // The transaction starts here, whether or not any parameter needs its time.
+    pipeline.session.times();
     let mut values = Vec::with_capacity(given);
-    // Together they may be many times the size of their message.
-    guard(|| -> Result<()> {
-        for (number, (bytes, &ty)) in bind.parameters.iter().zip(&parsed.parameters).enumerate() {
-            let format = bind.parameter_formats.of(number);
-            let rebased = bytes
-                .filter(|_| format == Format::Binary && ty.element().is_some())
-                .and_then(array::rebased)
-                .filter(|_| may_rebase(pipeline, &parsed, number));
-            let value = decode(rebased.as_deref().or(bytes), format, ty, &context);
-            values.push(value.map_err(|e| e.with_context(format!("parameter ${}", number + 1)))?);
-        }
-        Ok(())
-    })??;
+    let mut unread = bind.parameters.iter().zip(&parsed.parameters).enumerate();
+    let are_integers = unread.all(|(number, (bytes, &ty))| {
+        let is_binary = bind.parameter_formats.of(number) == Format::Binary;
+        let integer = bytes.and_then(|bytes| Value::plain_integer(bytes, is_binary, ty));
+        integer.map(|integer| values.push(Value::Int(integer))).is_some()
+    });
+    drop(unread);
+    let bytes = match are_integers {
+        true => size_of_val(&values[..]),
+        false => read_remaining(pipeline, &parsed, bind, &mut values)?,
+    };
     // A named portal may run much later, under other settings than it was bound with.
     let can_wait = || !parsed.parameters.iter().any(|ty| ty.depends_on_settings());
     let is_unread = is_new
         && (bind.portal.is_empty() || can_wait())
-        && restore_text(&parsed, &bind, &mut values, &context)?;
-    let bytes = size_of_values(&values);
+        && restore_text(&parsed, bind, &mut values, &pipeline.session.display_context())?;
     let charge = if bind.portal.is_empty() {
         (bytes > SLIGHT_BYTES).then(|| pipeline.session.retained.charge(bytes))
     } else {
@@ -118,7 +120,7 @@ fn open_portal(pipeline: &mut Pipeline, bind: Bind) -> Result<()> {
     };
     let portal = Portal {
         parsed,
-        formats: bind.result_formats,
+        formats: bind.result_formats.clone(),
         state: if is_unread { PortalState::Unread(values) } else { PortalState::Bound(values) },
         number: pipeline.session.portals.savepoint(),
         charge,
@@ -126,6 +128,32 @@ fn open_portal(pipeline: &mut Pipeline, bind: Bind) -> Result<()> {
     pipeline.session.portals.add(bind.portal, portal)?;
     pipeline.link.output.signal(Signal::BindComplete);
     Ok(())
+}
+
+/// Reads the parameters that have no values yet, and returns the size of them all.
+#[inline(never)]
+fn read_remaining(
+    pipeline: &mut Pipeline,
+    parsed: &Parsed,
+    bind: &Bind,
+    values: &mut Vec<Value>,
+) -> Result<usize> {
+    let context = pipeline.session.context();
+    let unread = bind.parameters.iter().zip(&parsed.parameters).enumerate().skip(values.len());
+    // Together they may be many times the size of their message.
+    guard(|| -> Result<()> {
+        for (number, (bytes, &ty)) in unread {
+            let format = bind.parameter_formats.of(number);
+            let rebased = bytes
+                .filter(|_| format == Format::Binary && ty.element().is_some())
+                .and_then(array::rebased)
+                .filter(|_| may_rebase(pipeline, parsed, number));
+            let value = decode(rebased.as_deref().or(bytes), format, ty, &context);
+            values.push(value.map_err(|e| e.with_context(format!("parameter ${}", number + 1)))?);
+        }
+        Ok(())
+    })??;
+    Ok(size_of_values(values))
 }
 
 /// Whether an array parameter may be taken to start at 1, since its statement cannot tell. Older
@@ -140,6 +168,11 @@ fn may_rebase(pipeline: &Pipeline, parsed: &Parsed, parameter: usize) -> bool {
 pub fn decode(bytes: Option<&[u8]>, format: Format, ty: Type, cx: &Context) -> Result<Value> {
     match (bytes, format) {
         (None, _) => Ok(Value::Null),
+        (Some(bytes), _)
+            if let Some(integer) = Value::plain_integer(bytes, format == Format::Binary, ty) =>
+        {
+            Ok(Value::Int(integer))
+        }
         (Some(bytes), Format::Text) => Value::from_text(&cx.encoding.decode(bytes)?, ty, cx),
         (Some(bytes), Format::Binary) => Value::from_binary(bytes, ty, cx),
     }
@@ -147,6 +180,7 @@ pub fn decode(bytes: Option<&[u8]>, format: Format, ty: Type, cx: &Context) -> R
 
 /// Puts back the text of a query's parameters whose types were inferred, and says whether it did.
 /// A client that sends one in binary has made a value of the type that it was told.
+#[inline(never)]
 fn restore_text(parsed: &Parsed, bind: &Bind, values: &mut [Value], cx: &Context) -> Result<bool> {
     let (Some(Statement::Query(_)), Some(prepared)) = (&parsed.statement, &parsed.prepared) else {
         return Ok(false);

@@ -116,7 +116,7 @@ pub async fn control_command(
             "DISCARD SEQUENCES"
         }
     };
-    pipeline.link.output.complete(tag);
+    pipeline.link.output.complete_with(tag, None);
     Ok(())
 }
 
@@ -128,7 +128,7 @@ fn begin(pipeline: &mut Pipeline, modes: &Modes) -> Result<()> {
     }
     pipeline.session.set_modes(modes)?;
     pipeline.session.transaction.status = Status::InBlock;
-    pipeline.session.context(); // Fixes the value of `now()`.
+    pipeline.session.times(); // Fixes the value of `now()`.
     Ok(())
 }
 
@@ -147,6 +147,7 @@ fn leave_block(pipeline: &mut Pipeline, command: &str, chain: bool) -> Result<Op
 }
 
 /// Runs what has been gathered and, unless the client has opened a block, commits.
+#[inline(always)]
 pub fn sync(pipeline: &mut Pipeline<'_>) -> impl Future<Output = Handled> {
     let is_implicit = pipeline.session.transaction.status == Status::Idle;
     run_and(pipeline, if is_implicit { Then::Commit } else { Then::Continue })
@@ -156,10 +157,12 @@ pub fn commit(pipeline: &mut Pipeline<'_>) -> impl Future<Output = Handled> {
     run_and(pipeline, Then::Commit)
 }
 
+#[inline(always)]
 async fn run_and(pipeline: &mut Pipeline<'_>, then: Then) -> Handled {
     if then == Then::Commit {
         pipeline.session.transaction.commit = CommitState::Requested;
-        if pipeline.session.cursors.held_and_suspended().is_some() {
+        let cursors = &pipeline.session.cursors;
+        if cursors.count() > 0 && cursors.held_and_suspended().is_some() {
             Box::pin(finish_held_cursors(pipeline)).await?;
         }
     }

@@ -69,6 +69,7 @@ pub fn execute<'p>(
     name: &'p str,
     limit: Option<usize>,
 ) -> Started<'p> {
+    let is_first = pipeline.batch.is_empty() && pipeline.session.portals.unstarted.is_empty();
     let portal = pipeline.session.portals.get(name)?;
     let parsed = portal.parsed.clone();
     let Some(statement) = &parsed.statement else {
@@ -79,9 +80,28 @@ pub fn execute<'p>(
     pipeline.session.transaction.allow(statement)?;
     pipeline.session.transaction.allow_lock(statement)?;
 
-    let state = replace(&mut portal.state, PortalState::Finished);
     // The batch takes over its values.
     portal.charge.take_if(|_| name.is_empty());
+    match (replace(&mut portal.state, PortalState::Finished), statement, limit) {
+        // No other statement or portal can have to run before it.
+        (PortalState::Bound(values), Statement::Query(_), None) if is_first && name.is_empty() => {
+            let (described, formats) = (parsed.columns.clone(), portal.formats.clone());
+            pipeline.call(parsed.query(), values, Shape { described, formats, limit: None });
+            Ok(None)
+        }
+        (state, ..) => execute_from(pipeline, name, limit, parsed, state),
+    }
+}
+
+#[inline(never)]
+fn execute_from<'p>(
+    pipeline: &'p mut Pipeline<'_>,
+    name: &'p str,
+    limit: Option<usize>,
+    parsed: Rc<Parsed>,
+    state: PortalState,
+) -> Started<'p> {
+    let portal = pipeline.session.portals.get(name)?;
     let wanted = limit.unwrap_or(usize::MAX);
     let limit = match &state {
         PortalState::Fetching(pending) => Some((wanted, pending.clone())),

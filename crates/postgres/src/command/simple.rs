@@ -12,6 +12,7 @@ use crate::results::{Shape, Sink};
 use crate::stop::{Handled, finish};
 use crate::wire::{Mark, Signal, Status};
 
+#[inline(always)]
 pub async fn run_query(pipeline: &mut Pipeline<'_>, text: &str) -> Handled {
     let statements =
         pipeline.session.timed(|| pipeline.session.frontend.engine.parse_simple(text))?;

@@ -87,17 +87,22 @@ async fn wait<F: Future>(
 }
 
 /// Awaits a whole transaction. An interruption is an error only if it has kept that from committing.
+#[inline(always)]
 pub fn outcome_of(
     mut request: Request,
     watch: &mut Watch<'_>,
 ) -> impl Future<Output = Result<Result<Vec<u8>, Failure>>> {
-    let mut interruption = None;
+    let (mut interruption, mut is_slow) = (None, false);
     poll_fn(move |cx| match (Pin::new(&mut request).poll(cx), interruption) {
         (Poll::Ready(Err(Failure::Aborted(Abort::Canceled))), Some(interruption)) => {
             Poll::Ready(Err(refusal::interrupted(interruption)))
         }
         (Poll::Pending, None) => {
-            interruption = Some(ready!(watch.poll_interruption(cx)));
+            // A request that is slow wakes its task, and only then is the socket worth watching.
+            interruption = Some(ready!(match std::mem::replace(&mut is_slow, true) {
+                true => watch.poll_interruption(cx),
+                false => watch.poll_all_but_hang_up(cx),
+            }));
             request.cancel();
             Poll::Pending
         }

@@ -11,7 +11,7 @@ mod script;
 pub use commit::{ROUND_TRIPS, outcome_of};
 pub use script::{Dispatch, Then};
 
-use std::mem::take;
+use std::mem::{swap, take};
 
 use shardline_sql::{LocalRequest, Query, Reply, Script};
 
@@ -22,15 +22,21 @@ use crate::wire::Status;
 
 impl Dispatch<'_, '_> {
     /// Comes before [`Dispatch::run_transaction`]. The first `implicit` statements came outside a block.
+    #[inline(always)]
     pub fn begin(
         &mut self,
         script: &mut Script,
-        request: LocalRequest,
+        request: &mut LocalRequest,
         then: Then,
         implicit: usize,
     ) {
         let Session { backend, transaction, cursors, .. } = &mut *self.session;
-        backend.request.replace(LocalRequest { cursors: take(cursors), ..request });
+        let mut lent = backend.request.borrow_mut();
+        swap(&mut lent.cursors, cursors);
+        if !request.rows_asked.is_empty() || request.resumed.is_some() {
+            (lent.rows_asked, lent.resumed) =
+                (take(&mut request.rows_asked), request.resumed.take());
+        }
         script.commits = then == Then::Commit;
         script.may_leave_backfill = script.commits && transaction.is_unstarted();
         let Transaction { status, has_several, .. } = *transaction;
@@ -65,9 +71,14 @@ impl Dispatch<'_, '_> {
     }
 
     /// Brings the session up to date after a script of so many statements.
+    #[inline(always)]
     pub fn end(&mut self, statements: usize, reply: &mut Reply) {
         let Session { backend, transaction, cursors, .. } = &mut *self.session;
-        *cursors = backend.request.take().cursors;
+        let mut lent = backend.request.borrow_mut();
+        swap(&mut lent.cursors, cursors);
+        lent.rows_asked.clear();
+        lent.resumed = None;
+        drop(lent);
         // A lone statement answers for its commit too.
         let is_lone = statements == 1 && transaction.status == Status::Idle;
         // What may have committed keeps its locks: its client may find that it has, and go on.

@@ -16,7 +16,7 @@ pub struct Pass<'a> {
 }
 
 impl<'a> Pass<'a> {
-    #[inline]
+    #[inline(always)]
     pub fn new(frontend: &'a Frontend, row: Option<u64>, needs_node_slot: bool) -> Pass<'a> {
         frontend.admission.set_network_delay(frontend.client.network_delay());
         let row = row.map(|row| frontend.row_queues.begin_use(row));
@@ -24,6 +24,7 @@ impl<'a> Pass<'a> {
     }
 
     /// Takes the slots that are free, in order, and says whether those are all.
+    #[inline(always)]
     pub fn try_enter(&mut self) -> bool {
         let now = clock::instant().into();
         if let Some(queue) = self.row.as_ref().and_then(RowUse::queue) {

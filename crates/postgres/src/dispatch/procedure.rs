@@ -38,6 +38,7 @@ pub async fn finish_procedure(
             let message = "the procedure has raised too many notices";
             *reply = SqlError::new(SqlState::PROGRAM_LIMIT_EXCEEDED, message).into();
         } else {
+            reply.clear();
             script.session = dispatch.session.for_job();
             dispatch.run_transaction(script, Then::Commit, reply).await;
         }

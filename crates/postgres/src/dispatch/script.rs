@@ -58,10 +58,11 @@ pub struct Dispatch<'s, 'a> {
 }
 
 impl Dispatch<'_, '_> {
-    /// Runs a script, and commits if that is what follows.
+    /// Runs a script, and commits if that is what follows. The reply must start empty.
     ///
     /// A script that travels waits only for its answer. Every other wait is a boxed future of its own,
     /// so that this one stays small.
+    #[inline(always)]
     pub async fn run_transaction(&mut self, script: &Script, then: Then, reply: &mut Reply) {
         let is_whole = self.is_whole(then);
         let deadline = self.time_limit(script).map(|limit| clock::instant() + limit);
@@ -119,11 +120,13 @@ impl Dispatch<'_, '_> {
     }
 
     /// The statements cannot be timed apart, so they share what they would have had together.
+    #[inline(always)]
     fn time_limit(&self, script: &Script) -> Option<Duration> {
         let timeout = script.timeout.unwrap_or(self.session.settings.current.statement_timeout)?;
         Some(timeout * script.len().max(1) as u32)
     }
 
+    #[inline(always)]
     async fn run_script(
         &mut self,
         script: &Script,
@@ -166,6 +169,7 @@ impl Dispatch<'_, '_> {
                 session.transaction.has_run = true;
                 return read;
             }
+            reply.clear();
         }
         // It may wait for an advisory lock, which says nothing about its coordinator.
         pass.leave_row();
@@ -232,6 +236,7 @@ async fn check_clock(
 }
 
 /// Where a whole transaction is to run.
+#[inline(always)]
 fn route(session: &Session, script: &Script, limit: Option<Duration>) -> Coordinator {
     let (backend, client) = (&session.backend, &session.frontend.client);
     // Only this node knows which rows have been asked for, and checks advisory locks at a commit.
@@ -260,9 +265,10 @@ async fn run_step(
     read.inspect_err(|error| session.inherited_age = session.transaction.lose(error))
 }
 
+#[inline(always)]
 fn read_reply(result: Result<Vec<u8>, Failure>, reply: &mut Reply) -> Result<()> {
     match result {
-        Ok(bytes) | Err(Failure::Error(bytes)) => *reply = Reply::decode(&bytes),
+        Ok(bytes) | Err(Failure::Error(bytes)) => reply.read(&bytes),
         Err(failure) => return Err(refusal::failed(failure)),
     }
     Ok(())

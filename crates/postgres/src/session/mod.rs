@@ -7,7 +7,7 @@ pub mod transaction;
 use std::mem::take;
 use std::net::SocketAddr;
 use std::rc::Rc;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 use std::vec;
 
 use shardline_sql::{
@@ -68,9 +68,26 @@ impl<'a> Session<'a> {
     }
 
     /// The time, zone and randomness for statements that start now.
+    #[inline(always)]
     pub fn context(&mut self) -> Context {
-        let (mut context, now) =
-            (Context::new(clock::unix_micros(), rand::random()), clock::instant());
+        let (times, seed) = (self.times(), rand::random());
+        let mut context = Context::new(0, seed);
+        (context.now, context.statement_start) = times;
+        self.settings.current.configure(&mut context);
+        context
+    }
+
+    /// When the transaction began, which is now if it has not, and the time of a statement that starts now.
+    #[inline(always)]
+    pub fn times(&mut self) -> (i64, i64) {
+        match (self.transaction.start, clock::instant()) {
+            (Some((began, time)), now) if began == now => (time, time),
+            (_, now) => self.read_times(now),
+        }
+    }
+
+    fn read_times(&mut self, now: Instant) -> (i64, i64) {
+        let mut context = Context::new(clock::unix_micros(), 0);
         let Frontend { engine, client, .. } = self.frontend;
         engine.correct_slow_clock(client, &self.settings.current, now, &mut context);
         if self.transaction.start.is_none()
@@ -78,22 +95,23 @@ impl<'a> Session<'a> {
         {
             self.transaction.unchecked_start = Some((now, context.now));
         }
-        context.now = self.transaction.start.get_or_insert((now, context.now)).1;
-        self.settings.current.configure(&mut context);
-        context
+        (self.transaction.start.get_or_insert((now, context.now)).1, context.statement_start)
     }
 
     /// All that writing a value needs, and cheaper than reading the clock.
+    #[inline(always)]
     pub fn display_context(&self) -> Context {
         let mut context = Context::default();
         self.settings.current.configure(&mut context);
         context
     }
 
+    #[inline]
     pub fn modes(&self) -> TransactionModes {
         self.transaction.modes.unwrap_or(self.settings.current.default_modes)
     }
 
+    #[inline(always)]
     pub fn for_job(&mut self) -> shardline_sql::Session {
         shardline_sql::Session {
             context: self.context(),
@@ -189,12 +207,14 @@ impl<'a> Session<'a> {
         Some(self.cursors.get(name).ok()?.columns.clone())
     }
 
+    #[inline(always)]
     pub fn is_cursor(&mut self, name: &str) -> bool {
         !name.is_empty() && self.cursors.count() > 0 && self.cursors.get(name).is_ok()
     }
 
     /// Whether a portal would still be there after an error now, and a rollback to a savepoint.
     /// What is done to such a portal cannot wait in a batch, since it could not be undone.
+    #[inline(always)]
     pub fn outlasts_error(&mut self, name: &str) -> bool {
         let kept = self.transaction.portals_at_savepoint();
         kept > 0
@@ -209,16 +229,19 @@ impl<'a> Session<'a> {
     }
 
     /// As in PostgreSQL, they are sent only between transactions.
+    #[inline]
     pub fn takes_notifications(&self) -> bool {
         !self.transaction.is_open() && !self.transaction.has_statements
     }
 
     /// Before each wait for the client. A move ends a block only if one such wait is long.
+    #[inline]
     pub fn note_activity(&self) {
         self.transaction.block.iter().for_each(|block| block.note_activity());
     }
 
     /// How long the client may keep us waiting, whether to send or to take what we send.
+    #[inline]
     pub fn idle_timeout(&self) -> Option<Duration> {
         match self.transaction.is_open() {
             true => self.settings.current.idle_in_transaction_timeout,
@@ -323,6 +346,7 @@ impl<'a> Session<'a> {
         self.transaction.commit = CommitState::Requested;
     }
 
+    #[inline(always)]
     fn end(&mut self) {
         self.portals.clear();
         self.statements.end_transaction();

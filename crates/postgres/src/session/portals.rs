@@ -45,23 +45,24 @@ pub enum PortalState {
 }
 
 impl Portals {
+    #[inline(always)]
     pub fn get(&mut self, name: &str) -> Result<&mut Portal> {
         let portal =
             if name.is_empty() { self.unnamed.as_mut() } else { self.by_name.get_mut(name) };
-        portal.ok_or_else(|| {
-            SqlError::new(
-                SqlState::INVALID_CURSOR_NAME,
-                format!("portal \"{name}\" does not exist"),
-            )
-        })
+        portal.ok_or_else(|| no_such_portal(name))
     }
 
+    #[inline(always)]
     pub fn add(&mut self, name: &str, portal: Portal) -> Result<()> {
         self.opened += 1;
         if name.is_empty() {
             self.unnamed = Some(portal);
             return Ok(());
         }
+        self.add_named(name, portal)
+    }
+
+    fn add_named(&mut self, name: &str, portal: Portal) -> Result<()> {
         self.check_name_is_free(name)?;
         check_room(self.by_name.len(), "portals")?;
         if matches!(portal.parsed.statement, Some(Statement::Query(_))) {
@@ -103,10 +104,13 @@ impl Portals {
         self.unstarted.retain(|name| self.by_name.contains_key(name));
     }
 
+    #[inline(always)]
     pub fn clear(&mut self) {
         self.unnamed = None;
-        self.by_name.clear();
-        self.unstarted.clear();
+        if !self.by_name.is_empty() || !self.unstarted.is_empty() {
+            self.by_name.clear();
+            self.unstarted.clear();
+        }
     }
 }
 
@@ -114,6 +118,11 @@ impl Portal {
     pub fn is_unstarted(&self) -> bool {
         matches!(self.state, PortalState::Bound(_) | PortalState::Unread(_))
     }
+}
+
+#[cold]
+fn no_such_portal(name: &str) -> SqlError {
+    SqlError::new(SqlState::INVALID_CURSOR_NAME, format!("portal \"{name}\" does not exist"))
 }
 
 pub fn duplicate_cursor(name: &str) -> SqlError {

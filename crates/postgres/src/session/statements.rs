@@ -59,6 +59,7 @@ impl Parsed {
         self.statement.as_ref().expect("an empty statement is never run")
     }
 
+    #[inline]
     pub fn query(&self) -> &Prepared {
         self.prepared.as_ref().expect("every query is prepared when it is parsed")
     }
@@ -91,14 +92,9 @@ impl Statements {
         self.entry(name).map(|(parsed, ..)| parsed)
     }
 
+    #[inline]
     pub fn entry(&self, name: &str) -> Result<&Entry> {
-        self.by_name.get(name).ok_or_else(|| {
-            let message = match name {
-                "" => "unnamed prepared statement does not exist".to_owned(),
-                _ => format!("prepared statement \"{name}\" does not exist"),
-            };
-            SqlError::new(SqlState::INVALID_SQL_STATEMENT_NAME, message)
-        })
+        self.by_name.get(name).ok_or_else(|| no_such_statement(name))
     }
 
     pub fn add(&mut self, name: &str, parsed: Rc<Parsed>, retained: &Retained) -> Result<()> {
@@ -135,6 +131,7 @@ impl Statements {
         self.changes.len()
     }
 
+    #[inline]
     pub fn keep_changes(&mut self) {
         self.changes.clear();
     }
@@ -148,4 +145,13 @@ impl Statements {
             };
         }
     }
+}
+
+#[cold]
+fn no_such_statement(name: &str) -> SqlError {
+    let message = match name {
+        "" => "unnamed prepared statement does not exist".to_owned(),
+        _ => format!("prepared statement \"{name}\" does not exist"),
+    };
+    SqlError::new(SqlState::INVALID_SQL_STATEMENT_NAME, message)
 }

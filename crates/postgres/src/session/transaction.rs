@@ -78,6 +78,7 @@ pub struct Savepoint {
 }
 
 impl Transaction {
+    #[inline]
     pub fn is_open(&self) -> bool {
         self.status != Status::Idle || self.block.is_some()
     }
@@ -92,6 +93,7 @@ impl Transaction {
     }
 
     /// Whether it has nothing yet to lose, and so may be sent whole, or begun again.
+    #[inline]
     pub fn is_unstarted(&self) -> bool {
         !self.has_run && self.savepoints.is_empty()
     }
@@ -103,6 +105,7 @@ impl Transaction {
     }
 
     /// One that has started and has no block stays lost: another block would commit only its rest.
+    #[inline]
     pub fn check_not_lost(&self) -> Result<()> {
         if self.block.is_some() || self.is_unstarted() {
             return Ok(());
@@ -120,11 +123,13 @@ impl Transaction {
     }
 
     /// The portals whose numbers are below this outlast a rollback to the latest savepoint.
+    #[inline]
     pub fn portals_at_savepoint(&self) -> usize {
         self.savepoints.last().map_or(0, |savepoint| savepoint.portals)
     }
 
     /// A failed block takes only the statements that lead out of it.
+    #[inline]
     pub fn allow(&self, statement: &Statement) -> Result<()> {
         use Control::{Commit, Rollback, RollbackTo};
         if self.status != Status::Failed
@@ -135,13 +140,11 @@ impl Transaction {
         {
             return Ok(());
         }
-        Err(SqlError::new(
-            SqlState::IN_FAILED_SQL_TRANSACTION,
-            "current transaction is aborted, commands ignored until end of transaction block",
-        ))
+        Err(in_failed_block())
     }
 
     /// A lock that ends with its own statement would protect nothing.
+    #[inline]
     pub fn allow_lock(&self, statement: &Statement) -> Result<()> {
         match statement {
             Statement::Query(query) if query.is_lock() && !self.has_several => {
@@ -169,4 +172,12 @@ impl Transaction {
             SqlError::new(SqlState::INVALID_SAVEPOINT_SPECIFICATION, message)
         })
     }
+}
+
+#[cold]
+fn in_failed_block() -> SqlError {
+    SqlError::new(
+        SqlState::IN_FAILED_SQL_TRANSACTION,
+        "current transaction is aborted, commands ignored until end of transaction block",
+    )
 }

@@ -1,15 +1,16 @@
 //! The messages that a client sends.
 
-use bytes::Bytes;
-use shardline_value::{Encoding, Result, SqlError, SqlState, utf8};
-use smallvec::SmallVec;
+use std::rc::Rc;
 
+use shardline_value::{Encoding, Result, SqlError, SqlState, utf8};
+
+use super::Body;
 use crate::retained::{InTransit, no_room};
 
 /// One whole message, not yet looked into.
 pub struct Frame {
     pub tag: u8,
-    pub body: Bytes,
+    pub body: Body,
     /// There was no room for it, so its body is being dropped as it comes.
     pub is_refused: bool,
     pub _charge: InTransit,
@@ -46,6 +47,7 @@ pub struct Parameters<'a> {
 }
 
 impl<'a> Parameters<'a> {
+    #[inline(always)]
     pub fn iter(&self) -> impl Iterator<Item = Option<&'a [u8]>> {
         let mut fields = Fields::new(self.bytes);
         (0..self.count).map(move |_| fields.value().expect("it has been read once"))
@@ -64,36 +66,46 @@ pub enum Format {
 }
 
 /// The formats of a row: none for all text, one for all alike, or one for each column.
-pub struct Formats(SmallVec<[Format; 16]>);
-
-/// The derived one would copy item by item.
-impl Clone for Formats {
-    fn clone(&self) -> Formats {
-        Formats(SmallVec::from_slice(&self.0))
-    }
+#[derive(Clone)]
+pub struct Formats {
+    count: u16,
+    /// A bit for each of the first columns that is in binary.
+    first: u32,
+    /// Those of the rest, if they are listed.
+    rest: Option<Rc<Vec<Format>>>,
 }
 
 impl Formats {
-    pub const TEXT: Formats = Formats(SmallVec::new_const());
+    pub const TEXT: Formats = Formats { count: 0, first: 0, rest: None };
+    const FIRST: usize = u32::BITS as usize;
 
     pub fn binary() -> Formats {
-        Formats([Format::Binary].into_iter().collect())
+        Formats { count: 1, first: u32::MAX, rest: None }
     }
 
+    #[inline]
     pub fn fits(&self, columns: usize) -> bool {
-        self.0.len() <= 1 || self.0.len() == columns
+        self.count <= 1 || usize::from(self.count) == columns
     }
 
+    #[inline(always)]
     pub fn of(&self, column: usize) -> Format {
-        self.0.get(column).or(self.0.first()).copied().unwrap_or(Format::Text)
+        let bit = |at| if self.first >> at & 1 == 1_u32 { Format::Binary } else { Format::Text };
+        match column.checked_sub(Formats::FIRST) {
+            None => bit(column),
+            Some(later) => {
+                self.rest.as_ref().and_then(|it| it.get(later).copied()).unwrap_or(bit(0))
+            }
+        }
     }
 }
 
 impl Frame {
     /// Whether a client that has logged in may send this tag. After any other, the stream of bytes
     /// cannot be trusted.
+    #[inline(always)]
     pub fn is_known(tag: u8) -> bool {
-        b"QPBDECHSFdcfX".contains(&tag)
+        matches!(tag, b'B'..=b'F' | b'H' | b'P' | b'Q' | b'S' | b'X' | b'c' | b'd' | b'f')
     }
 
     /// Turns the strings that it begins with into UTF-8. Values are decoded as they are read.
@@ -115,6 +127,12 @@ impl Frame {
         self.body = Vec::from_iter(parts).join(&0).into();
     }
 
+    #[inline]
+    pub fn is_empty(&self) -> bool {
+        self.body.is_empty() && !self.is_refused
+    }
+
+    #[inline(always)]
     pub fn decode(&self) -> Result<Message<'_>> {
         if self.is_refused {
             return Err(no_room());
@@ -125,7 +143,7 @@ impl Frame {
             b'P' => Message::Parse {
                 name: fields.string()?,
                 text: fields.string()?,
-                type_oids: (0..fields.count()?).map(|_| fields.u32()).collect::<Result<_>>()?,
+                type_oids: fields.type_oids()?,
             },
             b'B' => Message::Bind(Bind {
                 portal: fields.string()?,
@@ -147,7 +165,7 @@ impl Frame {
             b'c' => Message::CopyDone,
             b'f' => Message::CopyFail(fields.string()?),
             b'X' => Message::Terminate,
-            tag => return Err(violation(format!("invalid frontend message type {tag}"))),
+            tag => return Err(unknown_message(tag)),
         };
         if fields.rest.is_empty() { Ok(message) } else { Err(violation("invalid message format")) }
     }
@@ -159,6 +177,7 @@ pub struct Fields<'a> {
 }
 
 impl<'a> Fields<'a> {
+    #[inline(always)]
     pub fn new(body: &'a [u8]) -> Fields<'a> {
         Fields { rest: body }
     }
@@ -167,22 +186,24 @@ impl<'a> Fields<'a> {
         self.rest.len()
     }
 
+    #[inline(always)]
     pub fn u32(&mut self) -> Result<u32> {
         self.array().map(u32::from_be_bytes)
     }
 
+    #[inline(always)]
     pub fn string(&mut self) -> Result<&'a str> {
         if let Some(rest) = self.rest.strip_prefix(&[0]) {
             self.rest = rest;
             return Ok("");
         }
-        let length = memchr::memchr(0, self.rest);
-        let length = length.ok_or_else(|| violation("invalid string in message"))?;
-        let text = &self.bytes(length + 1)?[..length];
-        str::from_utf8(text).or_else(|_| utf8(text))
+        let text = leading_string(self.rest)?;
+        self.rest = &self.rest[text.len() + 1..];
+        Ok(text)
     }
 
     /// Bytes after their length, or none for a length of -1.
+    #[inline(always)]
     pub fn value(&mut self) -> Result<Option<&'a [u8]>> {
         match self.u32()? {
             u32::MAX => Ok(None),
@@ -190,20 +211,24 @@ impl<'a> Fields<'a> {
         }
     }
 
+    #[inline(always)]
     fn bytes(&mut self, length: usize) -> Result<&'a [u8]> {
         self.rest.split_off(..length).ok_or_else(too_short)
     }
 
+    #[inline(always)]
     fn array<const N: usize>(&mut self) -> Result<[u8; N]> {
         let (array, rest) = self.rest.split_first_chunk().ok_or_else(too_short)?;
         self.rest = rest;
         Ok(*array)
     }
 
+    #[inline(always)]
     fn count(&mut self) -> Result<usize> {
         Ok(u16::from_be_bytes(self.array()?).into())
     }
 
+    #[inline(always)]
     fn parameters(&mut self) -> Result<Parameters<'a>> {
         let parameters = Parameters { count: self.count()?, bytes: self.rest };
         for _ in 0..parameters.count {
@@ -212,25 +237,40 @@ impl<'a> Fields<'a> {
         Ok(parameters)
     }
 
+    #[inline(always)]
+    fn type_oids(&mut self) -> Result<Vec<u32>> {
+        let length = 4 * self.count()?;
+        Ok(self.bytes(length)?.as_chunks().0.iter().copied().map(u32::from_be_bytes).collect())
+    }
+
+    #[inline(always)]
     fn formats(&mut self) -> Result<Formats> {
-        let mut formats = Formats::TEXT;
-        for _ in 0..self.count()? {
-            formats.0.push(self.format()?);
+        let count = self.count()?;
+        let mut formats = Formats { count: count as u16, first: 0, rest: None };
+        if count > 0 && self.format()? == Format::Binary {
+            formats.first = u32::MAX;
+        }
+        for column in 1..count {
+            let format = self.format()?;
+            if column < Formats::FIRST {
+                formats.first = formats.first & !(1 << column) | (format as u32) << column;
+            } else {
+                Rc::make_mut(formats.rest.get_or_insert_default()).push(format);
+            }
         }
         Ok(formats)
     }
 
+    #[inline(always)]
     fn format(&mut self) -> Result<Format> {
         match i16::from_be_bytes(self.array()?) {
             0 => Ok(Format::Text),
             1 => Ok(Format::Binary),
-            code => Err(SqlError::new(
-                SqlState::INVALID_PARAMETER_VALUE,
-                format!("unsupported format code: {code}"),
-            )),
+            code => Err(unknown_format(code)),
         }
     }
 
+    #[inline(always)]
     fn target(&mut self) -> Result<Target<'a>> {
         match self.array()? {
             [b'S'] => self.string().map(Target::Statement),
@@ -240,10 +280,46 @@ impl<'a> Fields<'a> {
     }
 }
 
+fn leading_string(bytes: &[u8]) -> Result<&str> {
+    let length = memchr::memchr(0, bytes).ok_or_else(|| violation("invalid string in message"))?;
+    str::from_utf8(&bytes[..length]).or_else(|_| utf8(&bytes[..length]))
+}
+
+#[cold]
+pub fn unknown_message(tag: u8) -> SqlError {
+    violation(format!("invalid frontend message type {tag}"))
+}
+
+#[cold]
+fn unknown_format(code: i16) -> SqlError {
+    SqlError::new(SqlState::INVALID_PARAMETER_VALUE, format!("unsupported format code: {code}"))
+}
+
+#[cold]
 fn too_short() -> SqlError {
     violation("insufficient data left in message")
 }
 
+#[cold]
 pub fn violation(message: impl Into<String>) -> SqlError {
     SqlError::new(SqlState::PROTOCOL_VIOLATION, message.into())
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn each_of_many_columns_has_its_own_format() {
+        for (count, offset) in [(0_u16, 0), (1, 0), (1, 1), (2, 0), (32, 1), (33, 1), (100, 0)] {
+            let code = |column: u16| u16::from((column + offset).is_multiple_of(3));
+            let words = [count].into_iter().chain((0..count).map(code));
+            let bytes = Vec::from_iter(words.flat_map(u16::to_be_bytes));
+            let formats = Fields::new(&bytes).formats().unwrap();
+            for column in 0..if count <= 1 { 100 } else { count } {
+                let expected = if count == 0 { 0 } else { code(column.min(count - 1)) };
+                assert_eq!(formats.of(column.into()) as u16, expected);
+            }
+        }
+    }
 }

@@ -20,7 +20,7 @@ pub struct Output {
 }
 
 /// A place between two messages of an `Output`.
-#[derive(Clone, Copy, Default)]
+#[derive(Clone, Copy, Default, PartialEq)]
 pub struct Mark(usize);
 
 /// The messages that have no body.
@@ -68,9 +68,12 @@ impl Output {
         &self.bytes
     }
 
+    #[inline]
     pub fn clear(&mut self) {
         self.truncate(Mark::default());
-        self.bytes.shrink_to(KEPT_CAPACITY);
+        if self.bytes.capacity() > KEPT_CAPACITY {
+            self.bytes.shrink_to(KEPT_CAPACITY);
+        }
     }
 
     /// Drops the first bytes, which have been sent.
@@ -85,10 +88,12 @@ impl Output {
 
     /// Where the answers to the statement that is being executed begin: before its BindComplete,
     /// if that has not been sent.
+    #[inline]
     pub fn take_start_of_statement(&mut self) -> Mark {
         self.last_bind.take().unwrap_or(self.mark())
     }
 
+    #[inline]
     pub fn truncate(&mut self, mark: Mark) {
         self.last_bind = None;
         self.bytes.truncate(mark.0);
@@ -101,6 +106,7 @@ impl Output {
         self.bytes.put_slice(&other.bytes[from.0..to.0]);
     }
 
+    #[inline(always)]
     pub fn signal(&mut self, signal: Signal) {
         self.message(signal as u8, |_| {});
     }
@@ -145,6 +151,7 @@ impl Output {
         });
     }
 
+    #[inline(always)]
     pub fn ready(&mut self, status: Status) {
         self.message(b'Z', |body| body.put_u8(status as u8));
     }
@@ -156,10 +163,17 @@ impl Output {
     /// Like `complete`, without the cost of formatting.
     pub fn complete_tag(&mut self, tag: &Tag) {
         let (words, count) = tag.parts();
+        self.complete_with(words, count);
+    }
+
+    #[inline]
+    pub fn complete_with(&mut self, words: &str, count: Option<u64>) {
         self.message(b'C', |body| {
             body.put_slice(words.as_bytes());
-            if let Some(count) = count {
-                body.put_slice(itoa::Buffer::new().format(count).as_bytes());
+            match count {
+                Some(digit @ ..10) => body.push(b'0' + digit as u8),
+                Some(count) => body.put_slice(itoa::Buffer::new().format(count).as_bytes()),
+                None => {}
             }
             body.put_u8(0);
         });
@@ -241,6 +255,7 @@ impl Output {
         });
     }
 
+    #[inline(always)]
     pub fn data_row(
         &mut self,
         row: &[Value],
@@ -265,18 +280,24 @@ impl Output {
         self.message(b'd', write)
     }
 
+    #[inline(always)]
     fn message<T>(&mut self, tag: u8, write: impl FnOnce(&mut Vec<u8>) -> T) -> T {
         match tag {
             b'2' => self.last_bind = Some(self.mark()),
             b'T' | b'n' => {}
             _ => self.last_bind = None,
         }
-        self.bytes.push(tag);
-        with_length(&mut self.bytes, 4, write)
+        let start = self.bytes.len();
+        self.bytes.extend_from_slice(&[tag, 0, 0, 0, 0]);
+        let result = write(&mut self.bytes);
+        let length = (self.bytes.len() - start - 1) as u32;
+        self.bytes[start + 1..start + 5].copy_from_slice(&length.to_be_bytes());
+        result
     }
 }
 
 /// Writes a row as both DataRow and binary COPY carry it.
+#[inline(always)]
 pub fn tuple(
     body: &mut Vec<u8>,
     row: &[Value],
@@ -307,6 +328,7 @@ pub fn tuple(
 }
 
 /// Puts before what is written its length, plus `extra`.
+#[inline(always)]
 pub fn with_length<T>(
     bytes: &mut Vec<u8>,
     extra: usize,

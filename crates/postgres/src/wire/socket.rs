@@ -8,13 +8,15 @@ use std::pin::Pin;
 use std::sync::Arc;
 use std::task::{Context, Poll, ready};
 
-use bytes::{Buf, Bytes, BytesMut};
-use shardline_value::{SqlError, SqlState};
+use bytes::Buf;
+use shardline_value::SqlError;
 use tokio::io::{AsyncRead, AsyncWrite, ReadBuf};
 use tokio::net::TcpStream;
 use tokio_rustls::TlsAcceptor;
 use tokio_rustls::server::TlsStream;
 
+use super::buffer::{Body, Input};
+use super::input::unknown_message;
 use super::{Frame, violation};
 use crate::clock;
 use crate::handshakes::HandshakeThread;
@@ -82,7 +84,7 @@ impl Stream for tokio::io::Empty {
 
 pub struct Socket {
     stream: Box<dyn Stream>,
-    input: BytesMut,
+    input: Input,
     /// Whether its buffer has held more than [`KEPT_INPUT_MAX`].
     is_input_big: bool,
     charge: InTransit,
@@ -96,7 +98,7 @@ impl Socket {
     pub fn new(stream: TcpStream) -> Socket {
         Socket {
             stream: Box::new(stream),
-            input: BytesMut::new(),
+            input: Input::default(),
             is_input_big: false,
             charge: InTransit::default(),
             unwanted: 0,
@@ -122,7 +124,7 @@ impl Socket {
     }
 
     /// Reads one of the first messages of a connection, which have no tag.
-    pub async fn startup_packet(&mut self) -> Result<Bytes, Closed> {
+    pub async fn startup_packet(&mut self) -> Result<Body, Closed> {
         loop {
             if let Some(body) = self.take_body(0, STRANGER_MESSAGE_MAX)? {
                 return Ok(body);
@@ -132,7 +134,7 @@ impl Socket {
     }
 
     /// Reads an answer to a request for authentication.
-    pub async fn password_packet(&mut self) -> Result<Bytes, Closed> {
+    pub async fn password_packet(&mut self) -> Result<Body, Closed> {
         loop {
             if self.next_tag().is_some_and(|tag| tag != b'p') {
                 return Err(violation("expected SASL response").into());
@@ -145,50 +147,59 @@ impl Socket {
     }
 
     /// The next message, if it has arrived whole.
+    #[inline(always)]
     pub fn take_frame(&mut self) -> Result<Option<Frame>, Closed> {
         let Some(tag) = self.next_tag() else { return Ok(None) };
         if !Frame::is_known(tag) {
-            return Err(violation(format!("invalid frontend message type {tag}")).into());
+            return Err(unknown_message(tag).into());
         }
         let (body, is_refused) = match self.take_body(1, MESSAGE_MAX)? {
             Some(body) => (body, false),
-            None if self.input.len() < 5 || self.charge.check_room().is_ok() => return Ok(None),
-            None => {
-                let begun = std::mem::take(&mut self.input);
-                self.unwanted = 1 + (&begun[1..]).get_u32() as usize - begun.len();
-                self.charge = InTransit::default();
-                (Bytes::new(), true)
-            }
+            None if self.refuse_if_no_room() => (Body::default(), true),
+            None => return Ok(None),
         };
         Ok(Some(Frame { tag, _charge: InTransit::of(body.len()), body, is_refused }))
     }
 
+    /// For a message that has arrived only in part. Says whether it is refused.
+    #[cold]
+    fn refuse_if_no_room(&mut self) -> bool {
+        if self.input.len() < 5 || self.charge.check_room().is_ok() {
+            return false;
+        }
+        let begun = std::mem::take(&mut self.input);
+        self.unwanted = 1 + (&begun[1..]).get_u32() as usize - begun.len();
+        self.charge = InTransit::default();
+        true
+    }
+
+    #[inline(always)]
     pub fn next_tag(&self) -> Option<u8> {
         self.input.first().copied()
     }
 
-    fn take_body(&mut self, tag_length: usize, limit: usize) -> Result<Option<Bytes>, Closed> {
-        let header_length = tag_length + 4;
-        let Some(mut header) = self.input.get(tag_length..header_length) else { return Ok(None) };
-        let length = (header.get_u32() as usize).checked_sub(4);
-        let length = length.ok_or_else(|| violation("invalid message length"))?;
-        if length > limit {
-            let error = SqlError::new(SqlState::PROTOCOL_VIOLATION, "message is too long");
-            let detail = format!("It has {length} bytes, and the limit is {limit}.");
-            return Err(error.with_detail(detail).into());
-        }
-        if self.input.len() < header_length + length {
-            return Ok(None);
-        }
-        self.input.advance(header_length);
-        let body = if length == 0 { Bytes::new() } else { self.input.split_to(length).freeze() };
-        if self.input.is_empty() && self.is_input_big || length > READ_AHEAD_MAX {
-            // Lets the buffer go with the message.
-            self.input = BytesMut::from(&self.input[..]);
-            self.is_input_big = self.input.len() > KEPT_INPUT_MAX;
-            self.charge = InTransit::of(self.input.len());
+    #[inline(always)]
+    fn take_body(&mut self, tag_length: usize, limit: usize) -> Result<Option<Body>, Closed> {
+        let header = self.input.get(tag_length..).and_then(<[u8]>::split_first_chunk);
+        let Some((&stated, rest)) = header else { return Ok(None) };
+        let length = (u32::from_be_bytes(stated) as usize).checked_sub(4);
+        let Some(length) = length.filter(|&it| it <= limit) else {
+            return Err(bad_length(length, limit).into());
+        };
+        let Some(left) = rest.len().checked_sub(length) else { return Ok(None) };
+        let body = self.input.take(tag_length + 4, length);
+        if left == 0 && self.is_input_big || length > READ_AHEAD_MAX {
+            self.leave_buffer();
         }
         Ok(Some(body))
+    }
+
+    /// Lets the buffer go with the message.
+    #[inline(never)]
+    fn leave_buffer(&mut self) {
+        self.input.move_out(&[]);
+        self.is_input_big = self.input.len() > KEPT_INPUT_MAX;
+        self.charge = InTransit::of(self.input.len());
     }
 
     /// Waits for more bytes. Dropping the future loses none.
@@ -196,6 +207,7 @@ impl Socket {
         poll_fn(|cx| self.poll_fill(cx)).await
     }
 
+    #[inline(always)]
     pub fn poll_fill(&mut self, cx: &mut Context<'_>) -> Poll<Result<(), Closed>> {
         if !self.ended {
             let read = ready!(self.poll_read(cx)).unwrap_or(0);
@@ -206,13 +218,14 @@ impl Socket {
         Poll::Ready(if self.ended { Err(Closed::Gone) } else { Ok(()) })
     }
 
+    #[inline(always)]
     fn poll_read(&mut self, cx: &mut Context<'_>) -> Poll<io::Result<usize>> {
         READ_BUFFER.with_borrow_mut(|buffer| {
             let mut bytes = ReadBuf::uninit(buffer);
             ready!(Pin::new(&mut self.stream).poll_read(cx, &mut bytes))?;
             let dropped = self.unwanted.min(bytes.filled().len());
             self.unwanted -= dropped;
-            self.input.extend_from_slice(&bytes.filled()[dropped..]);
+            self.input.extend(&bytes.filled()[dropped..]);
             self.is_input_big |= self.input.len() > KEPT_INPUT_MAX;
             self.charge = InTransit::of(self.input.len());
             Poll::Ready(Ok(bytes.filled().len()))
@@ -230,6 +243,7 @@ impl Socket {
     }
 
     /// Sends from an offset, which it advances.
+    #[inline(always)]
     pub fn poll_send(
         &mut self,
         cx: &mut Context<'_>,
@@ -253,4 +267,11 @@ impl Socket {
         let mut sent = 0;
         poll_fn(|cx| self.poll_send(cx, bytes, &mut sent)).await
     }
+}
+
+#[cold]
+fn bad_length(length: Option<usize>, limit: usize) -> SqlError {
+    let Some(length) = length else { return violation("invalid message length") };
+    violation("message is too long")
+        .with_detail(format!("It has {length} bytes, and the limit is {limit}."))
 }

@@ -35,6 +35,7 @@ impl<'a> Deref for Frame<'a> {
 }
 
 impl<'a> Frame<'a> {
+    #[inline(always)]
     pub fn new(context: &'a RefCell<Context>, variables: Vec<Value>) -> Frame<'a> {
         Frame {
             evaluator: Evaluator::new(context, variables),

@@ -18,9 +18,11 @@ mod memory;
 mod operators;
 mod read;
 mod remote;
+mod script;
 mod sequence;
 mod serve;
 mod session;
+mod statement;
 mod validate;
 mod wait;
 mod write;
@@ -41,6 +43,7 @@ pub use serve::run_job;
 pub use shardline_fiber::ITEM_STEPS;
 use shardline_transaction::{Abort, PartitionId, PartitionMap, Savepoint, Txn};
 use shardline_value::{Result, SqlError, Value, key};
+pub use validate::objects::UsedObjects;
 pub use write::Change;
 
 use crate::cache::Database;
@@ -104,7 +107,7 @@ pub struct Run {
     pub(crate) is_coordinator: bool,
 
     pub session: session::SessionState,
-    pub script: serve::ScriptState,
+    pub script: script::ScriptState,
     view: validate::SchemaView,
     pacing: operators::Pacing,
     reads: read::ReadState,

@@ -26,16 +26,11 @@ pub struct SessionState {
 
 impl SessionState {
     #[inline]
-    pub(super) fn new(
-        pid: u32,
-        backend: Option<Rc<Backend>>,
-        mut context: Context,
-        current: Rc<Settings>,
-    ) -> SessionState {
+    pub(super) fn new(mut context: Context, current: Rc<Settings>) -> SessionState {
         (context.date_order, context.encoding) = (current.date_order, current.encoding);
         SessionState {
-            pid,
-            backend,
+            pid: 0,
+            backend: None,
             needs_gateway: Cell::default(),
             context: RefCell::new(context),
             assigned: RefCell::new(Assigned { current, lasting: Vec::new() }),
@@ -43,15 +38,23 @@ impl SessionState {
         }
     }
 
+    /// Only a script knows its session.
+    #[inline]
+    pub(super) fn identify(&mut self, pid: u32, backend: Option<Rc<Backend>>) {
+        (self.pid, self.backend) = (pid, backend);
+    }
+
     pub fn pid(&self) -> u32 {
         self.pid
     }
 
     /// Unlike [`Run::backend`], this never moves the script to the session's node.
+    #[inline]
     pub(super) fn backend(&self) -> Option<&Rc<Backend>> {
         self.backend.as_ref()
     }
 
+    #[inline]
     pub(super) fn needs_gateway(&self) -> bool {
         self.needs_gateway.get()
     }
@@ -70,6 +73,7 @@ impl SessionState {
         self.callers_settings.borrow().clone()
     }
 
+    #[inline]
     pub(super) fn frame(&self, variables: Vec<Value>) -> Frame<'_> {
         Frame::new(&self.context, variables)
     }

@@ -59,6 +59,7 @@ struct Held {
 
 impl Claims {
     /// Whether the end of a step has anything to keep or release.
+    #[inline]
     pub fn has_changes(&self) -> bool {
         self.is_undone_if_lost || !self.before_step.is_empty() || !self.unused.is_empty()
     }
@@ -116,6 +117,7 @@ impl Drop for Wanting<'_> {
 }
 
 impl Backend {
+    #[inline]
     pub fn holds_locks(&self) -> bool {
         let claims = self.claims.borrow();
         !claims.held.is_empty() || claims.wanted.is_some()

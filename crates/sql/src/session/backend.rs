@@ -70,6 +70,16 @@ pub(super) struct Transaction {
     pub listened: usize,
 }
 
+impl Transaction {
+    #[inline]
+    fn is_untouched(&self) -> bool {
+        self.effects.capacity() == 0
+            && self.name.is_none()
+            && !self.may_have_written
+            && self.notified_bytes | self.listened == 0
+    }
+}
+
 pub(crate) enum Effect {
     /// An advisory lock that ends with the transaction.
     Lock(Lock),
@@ -234,6 +244,7 @@ impl Backend {
         self.activity.borrow_mut().application = name[..name.floor_char_boundary(63)].into();
     }
 
+    #[inline]
     pub fn report_query(&self, text: &str, now: i64) {
         let activity = &mut *self.activity.borrow_mut();
         activity.query.clear();
@@ -286,10 +297,11 @@ impl Backend {
     /// Why the connection must close, if it must.
     #[inline]
     pub fn termination(&self) -> Option<SqlError> {
-        self.termination.borrow().clone()
+        Some(self.termination.borrow().as_ref()?.clone())
     }
 
     /// Also has the task woken by a cancel request, a notification or the grant of a lock.
+    #[inline]
     pub fn poll_termination(&self, cx: &mut Context<'_>) -> Poll<SqlError> {
         // A connection is one task, so the waker never changes.
         let waker = self.waker.take().unwrap_or_else(|| cx.waker().clone());
@@ -317,6 +329,7 @@ impl Backend {
         self.transaction.borrow().may_have_written
     }
 
+    #[inline]
     pub fn savepoint(&self) -> usize {
         self.transaction.borrow().effects.len()
     }
@@ -350,6 +363,7 @@ impl Backend {
     }
 
     /// The current step will not be run again.
+    #[inline]
     pub fn end_step(&self) {
         let savepoint = self.savepoint();
         self.transaction.borrow_mut().before_step = savepoint;
@@ -359,9 +373,13 @@ impl Backend {
         }
     }
 
+    #[inline]
     pub fn end_transaction(&self) {
-        self.roll_back(0);
-        self.transaction.take();
+        // Only a script that has run on this node has left anything.
+        if !self.transaction.borrow().is_untouched() || self.claims.borrow().has_changes() {
+            self.roll_back(0);
+            self.transaction.take();
+        }
     }
 
     /// Gives up every advisory lock and channel.

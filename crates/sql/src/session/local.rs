@@ -31,9 +31,12 @@ pub struct LocalReply {
 
 impl LocalReply {
     #[inline]
-    pub fn take_unless_empty(&mut self) -> Option<Box<LocalReply>> {
+    pub fn is_empty(&self) -> bool {
         let LocalReply { unfetched, left_of_cursors, shown_under } = self;
-        let is_empty = unfetched.is_empty() && left_of_cursors.is_empty() && shown_under.is_empty();
-        (!is_empty).then(|| Box::new(std::mem::take(self)))
+        unfetched.is_empty() && left_of_cursors.is_empty() && shown_under.is_empty()
+    }
+
+    pub fn take_unless_empty(&mut self) -> Option<Box<LocalReply>> {
+        (!self.is_empty()).then(|| Box::new(std::mem::take(self)))
     }
 }

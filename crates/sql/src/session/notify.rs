@@ -322,6 +322,7 @@ impl Backend {
         Ok(commit)
     }
 
+    #[inline]
     pub fn has_notifications(&self) -> bool {
         !self.inbox.borrow().unread.is_empty()
     }

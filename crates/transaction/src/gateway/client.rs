@@ -31,6 +31,7 @@ impl Client {
     }
 
     /// That of [`Client::catalog`], so it may be stale.
+    #[inline]
     pub fn partition_map(&self) -> PartitionMap {
         self.0.state().map()
     }
@@ -45,6 +46,7 @@ impl Client {
     }
 
     /// About how long a transaction's messages take in all, by the median RTT.
+    #[inline]
     pub fn network_delay(&self) -> Duration {
         self.0.state().replication.retry_delay()
     }
@@ -75,6 +77,7 @@ impl Client {
     }
 
     /// The latest catalog that this node has seen. Good for choosing a coordinator, but it may be stale.
+    #[inline]
     pub fn catalog(&self) -> Rc<Catalog> {
         self.0.state().catalogs.latest.clone()
     }
@@ -105,6 +108,7 @@ impl Client {
 
     /// Runs a job as one transaction at `coordinator`, exactly once, retrying conflicts and failovers.
     /// Any coordinator gives the right answer; one that the job touches gives it sooner.
+    #[inline]
     pub fn submit(&self, coordinator: PartitionId, job: Vec<u8>) -> Request {
         self.0.request(coordinator, Body::Run(Bytes(job)))
     }

@@ -4,6 +4,7 @@
 use std::borrow::Cow;
 use std::cell::RefCell;
 use std::collections::VecDeque;
+use std::collections::hash_map::Entry;
 use std::pin::Pin;
 use std::rc::Rc;
 use std::task::{Context, Poll, Waker};
@@ -28,7 +29,7 @@ use crate::{Abort, Failure, OutcomeId, TxnName};
 pub(crate) struct Gateway {
     pending: FxHashMap<u64, Box<Pending>>,
     /// For each partition, the slots that are free and how many there are in all.
-    slots: FxHashMap<PartitionId, (Vec<u32>, u32)>,
+    slots: Vec<(Vec<u32>, u32)>,
     /// The slots of requests whose outcomes are unknown, each with when it is free again.
     kept_slots: VecDeque<(Time, PartitionId, u32)>,
     /// Interactive transactions that have been handed to their coordinators.
@@ -56,6 +57,8 @@ struct Pending {
     is_poison: bool,
     outcome: Option<Result<Vec<u8>, Failure>>,
     waker: Option<Waker>,
+    /// Whether it has had to be asked after.
+    is_slow: bool,
 }
 
 impl Pending {
@@ -101,6 +104,9 @@ impl Pending {
 
     fn poll(&mut self, replication: &mut Replication) {
         let (now, partition) = (replication.now(), self.coordinator);
+        if !std::mem::replace(&mut self.is_slow, true) {
+            self.waker.iter().for_each(Waker::wake_by_ref);
+        }
         let asks = self.poller.should_ask(replication, partition) || self.request.canceled;
         if self.tries_out == 0 && self.request.canceled {
             self.finish(Err(match self.is_poison {
@@ -177,7 +183,7 @@ impl State {
             self.gateway.kept_slots.front().filter(|it| it.0 <= now)
         {
             self.gateway.kept_slots.pop_front();
-            self.gateway.slots.entry(coordinator).or_default().0.push(slot);
+            self.gateway.slots[coordinator.0 as usize].0.push(slot);
         }
         for pending in self.gateway.pending.values_mut().filter(|p| p.outcome.is_none()) {
             if Some(pending.coordinator) == moved {
@@ -190,64 +196,77 @@ impl State {
 }
 
 impl Shared {
+    #[inline]
     pub fn request(&self, coordinator: PartitionId, body: Body) -> Request {
         let age = self.state().new_age();
         self.request_aged(coordinator, body, age)
     }
 
     pub fn request_aged(&self, coordinator: PartitionId, body: Body, age: Age) -> Request {
-        Request { shared: self.clone(), number: self.state().start_request(coordinator, body, age) }
+        let number = self.state().start_request(coordinator, body, age);
+        Request { shared: self.clone(), number, has_ended: false }
     }
 }
 
 impl State {
     fn start_request(&mut self, coordinator: PartitionId, body: Body, age: Age) -> u64 {
         let (number, now) = (self.next_number(), self.now());
-        let (free, count) = self.gateway.slots.entry(coordinator).or_default();
+        let (slots, at) = (&mut self.gateway.slots, coordinator.0 as usize);
+        if slots.len() <= at {
+            slots.resize_with(at + 1, Default::default);
+        }
+        let (free, count) = &mut slots[at];
         let slot = free.pop().unwrap_or_else(|| {
             own_number(&self.replication, std::mem::replace(count, *count + 1).into()) as u32
         });
         let (try_number, epoch, canceled) = Default::default();
-        let mut pending = Pending {
-            coordinator,
-            request: message::Request {
-                slot,
-                number,
-                try_number,
-                epoch,
-                first_epoch: epoch,
-                age,
-                canceled,
-                body,
+        let mut pending = Box::write(
+            Box::new_uninit(),
+            Pending {
+                coordinator,
+                request: message::Request {
+                    slot,
+                    number,
+                    try_number,
+                    epoch,
+                    first_epoch: epoch,
+                    age,
+                    canceled,
+                    body,
+                },
+                tries_out: 0,
+                unsent: true,
+                started_at: now,
+                heard_at: now,
+                poll_at: now,
+                poller: Poller::default(),
+                sent_to: None,
+                casualties: Casualties::default(),
+                is_poison: false,
+                outcome: None,
+                waker: None,
+                is_slow: false,
             },
-            tries_out: 0,
-            unsent: true,
-            started_at: now,
-            heard_at: now,
-            poll_at: now,
-            poller: Poller::default(),
-            sent_to: None,
-            casualties: Casualties::default(),
-            is_poison: false,
-            outcome: None,
-            waker: None,
-        };
+        );
         if self.replication.partition_count() > 0 {
             pending.send(&mut self.replication);
         } else {
             pending
                 .finish(Err(Failure::Unavailable { partition: coordinator, missing: Vec::new() }));
         }
-        self.gateway.pending.insert(number, Box::new(pending));
+        self.gateway.pending.insert(number, pending);
         self.nudge();
         number
     }
 }
 
 /// A whole transaction in flight. Dropping it leaves the outcome unknown.
+///
+/// If it takes long, its task is woken once in vain. So a caller can put off what only a long wait needs.
 pub struct Request {
     shared: Shared,
     number: u64,
+    has_ended: bool,
 }
 
 impl Request {
@@ -273,36 +292,40 @@ impl Request {
 impl Future for Request {
     type Output = Result<Vec<u8>, Failure>;
 
+    #[inline]
     fn poll(self: Pin<&mut Self>, cx: &mut Context<'_>) -> Poll<Self::Output> {
-        let state = &mut *self.shared.state();
-        let pending =
-            state.gateway.pending.get_mut(&self.number).expect("polled after its outcome");
-        let Some(outcome) = pending.outcome.take() else {
-            pending.waker = Some(cx.waker().clone());
-            return Poll::Pending;
+        let Request { shared, number, has_ended } = self.get_mut();
+        let state = &mut *shared.state();
+        let Entry::Occupied(mut entry) = state.gateway.pending.entry(*number) else {
+            panic!("polled after its outcome")
         };
-        if let Err(Failure::Unknown { partition, .. }) = outcome {
-            let id = state.keep_outcome(self.number);
+        if entry.get().outcome.is_none() {
+            entry.get_mut().waker = Some(cx.waker().clone());
+            return Poll::Pending;
+        }
+        let mut pending = entry.remove();
+        *has_ended = true;
+        if let Some(Err(Failure::Unknown { partition, .. })) = pending.outcome {
+            let id = state.keep_outcome(&pending);
             return Poll::Ready(Err(Failure::Unknown { partition, id }));
         }
-        state.gateway.remove(self.number);
-        Poll::Ready(outcome)
+        state.gateway.free_slot(&pending);
+        pending.outcome.take().map_or(Poll::Pending, Poll::Ready)
     }
 }
 
 impl State {
     /// Forgets a request whose outcome is unknown. If it is a client's, its slot is not yet used again.
     #[cold]
-    fn keep_outcome(&mut self, number: u64) -> Option<Box<OutcomeId>> {
-        let Pending { coordinator, ref request, .. } = *self.gateway.pending[&number];
-        let message::Request { slot, first_epoch, .. } = *request;
+    fn keep_outcome(&mut self, pending: &Pending) -> Option<Box<OutcomeId>> {
+        let Pending { coordinator, ref request, .. } = *pending;
+        let message::Request { slot, number, first_epoch, .. } = *request;
         if !matches!(request.body, Body::Run(_) | Body::Commit(_))
             || self.replication.version() < ClusterVersion::RELEASE_0_4
         {
-            self.gateway.remove(number);
+            self.gateway.free_slot(pending);
             return None;
         }
-        self.gateway.pending.remove(&number);
         self.gateway.kept_slots.push_back((self.now() + OUTCOME_KEPT, coordinator, slot));
         let request = RequestId { gateway: self.replication.me(), slot, number };
         let cluster = self.replication.hello().cluster?.0;
@@ -311,16 +334,26 @@ impl State {
 }
 
 impl Gateway {
-    fn remove(&mut self, number: u64) {
-        if let Some(pending) = self.pending.remove(&number) {
-            self.slots.entry(pending.coordinator).or_default().0.push(pending.request.slot);
-        }
+    #[inline]
+    fn free_slot(&mut self, pending: &Pending) {
+        self.slots[pending.coordinator.0 as usize].0.push(pending.request.slot);
+    }
+}
+
+impl Request {
+    #[cold]
+    fn abandon(&self) {
+        self.cancel();
+        let gateway = &mut self.shared.state().gateway;
+        gateway.pending.remove(&self.number).inspect(|pending| gateway.free_slot(pending));
     }
 }
 
 impl Drop for Request {
+    #[inline]
     fn drop(&mut self) {
-        self.cancel();
-        self.shared.state().gateway.remove(self.number);
+        if !self.has_ended {
+            self.abandon();
+        }
     }
 }

@@ -22,6 +22,21 @@ const COORDINATOR_STRIDE: u64 = 1 << 32;
 #[derive(Clone, Copy, Debug, Default, Deserialize, Eq, Ord, PartialEq, PartialOrd, Serialize)]
 pub struct CommandId(u64);
 
+/// As a job carries it.
+impl From<u64> for CommandId {
+    #[inline]
+    fn from(bits: u64) -> CommandId {
+        CommandId(bits)
+    }
+}
+
+impl From<CommandId> for u64 {
+    #[inline]
+    fn from(command: CommandId) -> u64 {
+        command.0
+    }
+}
+
 impl CommandId {
     pub fn has_snapshot(self) -> bool {
         self.0 % 2 == 1

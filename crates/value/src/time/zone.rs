@@ -40,6 +40,11 @@ impl Named {
 }
 
 impl TimeZone {
+    #[inline]
+    pub(crate) fn is_default(&self) -> bool {
+        self.0.is_none()
+    }
+
     /// Reads a value of the `TimeZone` setting: a name, hours east, or a POSIX rule.
     pub fn parse(name: &str) -> Result<Self> {
         let zone = match name.parse::<f64>() {
@@ -69,8 +74,18 @@ impl TimeZone {
 
     /// Reads the zone of `AT TIME ZONE` or of a timestamp, where abbreviations count too.
     pub(crate) fn lookup(name: &str) -> Result<Self> {
-        let mut entries = ABBREVIATIONS.split_whitespace().filter_map(|it| it.split_once('='));
-        let zone = match entries.find(|(known, _)| known.eq_ignore_ascii_case(name)) {
+        static ENTRIES: LazyLock<Vec<(&str, &str)>> = LazyLock::new(|| {
+            let entries = ABBREVIATIONS.split_whitespace().filter_map(|it| it.split_once('='));
+            let mut entries = Vec::from_iter(entries);
+            entries.sort_by_key(|(known, _)| known.to_ascii_lowercase());
+            entries
+        });
+        fn folded(name: &str) -> impl Iterator<Item = u8> {
+            name.bytes().map(|byte| byte.to_ascii_lowercase())
+        }
+        let first = ENTRIES.partition_point(|(known, _)| folded(known).lt(folded(name)));
+        let entry = ENTRIES.get(first).filter(|(known, _)| known.eq_ignore_ascii_case(name));
+        let zone = match entry.copied() {
             None => Self::named(name),
             Some((_, meaning)) if let Ok(minutes) = meaning.parse::<i64>() => {
                 Self::fixed(minutes * MINUTE)

@@ -26,7 +26,27 @@ const EMPTY: u8 = 1;
 const INCLUSIVE: u8 = 2;
 const INFINITE: u8 = 8;
 
+#[inline]
+fn digits(bytes: &[u8]) -> Option<i64> {
+    (1..=19).contains(&bytes.len()).then_some(())?;
+    let add =
+        |sum: u64, byte: &u8| byte.is_ascii_digit().then(|| 10 * sum + u64::from(byte - b'0'));
+    bytes.iter().try_fold(0, add)?.try_into().ok()
+}
+
 impl Value {
+    /// A short cut for the commonest parameters. It only says yes: all else must be read in full.
+    #[inline(always)]
+    pub fn plain_integer(bytes: &[u8], is_binary: bool, of: Type) -> Option<i64> {
+        match (of.kind(), is_binary) {
+            (Kind::Int8, true) => bytes.try_into().ok().map(i64::from_be_bytes),
+            (Kind::Int4, true) => Some(i32::from_be_bytes(bytes.try_into().ok()?).into()),
+            (Kind::Int8, false) => digits(bytes),
+            (Kind::Int4, false) => digits(bytes).filter(|&it| it <= i32::MAX.into()),
+            _ => None,
+        }
+    }
+
     /// Reads a value, and holds it to the type's modifier as an assignment would.
     pub fn from_binary(mut bytes: &[u8], of: Type, context: &Context) -> Result<Self> {
         step(VALUE_STEPS + bytes.len());

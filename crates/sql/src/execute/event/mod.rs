@@ -41,6 +41,16 @@ pub struct Events {
 
 impl Events {
     #[inline]
+    pub(super) fn has_deferred(&self) -> bool {
+        self.deferred.borrow().is_some()
+    }
+
+    #[inline]
+    pub(super) fn may_have_any(&self) -> bool {
+        !self.queue.borrow().is_empty() || self.has_deferred()
+    }
+
+    #[inline]
     pub(super) fn count(&self) -> usize {
         self.queue.borrow().len()
     }

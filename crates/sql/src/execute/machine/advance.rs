@@ -200,6 +200,7 @@ impl Machine<'_> {
         }
     }
 
+    #[inline(never)]
     fn apply(&mut self, op: &Op, of: &[Operand], code: &Code) -> Result<Value> {
         match *of {
             [only] => {

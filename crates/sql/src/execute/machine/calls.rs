@@ -144,13 +144,18 @@ impl Machine<'_> {
     }
 
     /// Starts a plain function that is to run here. All else is left to [`Run::call`].
+    #[inline(never)]
     pub(super) fn enter_call(&mut self, call: &Call, code: &Code) -> Result<Break> {
         let run = self.run;
         let is_current = self.call.settled.includes(Settled::CURRENT);
         if !(call.is_direct && is_current && run.is_in_demand()) || self.call.basis.is_sweep() {
             return Ok(Break::Wait);
         }
-        let function = run.database().function(call.function)?;
+        let database = run.database();
+        let function = match call.callee.upgrade() {
+            Some(callee) if database.number == code.database => callee,
+            _ => database.function(call.function)?,
+        };
         let mut arguments = call.arguments.iter();
         if !function.is_plain
             || function.routine.is_strict && arguments.any(|&it| self.get(it, code).is_null())
@@ -159,13 +164,14 @@ impl Machine<'_> {
             return Ok(Break::Wait);
         }
         let (mut registers, own) =
-            (run.engine.pool().registers(&function.code), self.frame.registers_mut());
+            (run.engine.pool().registers_for(&function.code), self.frame.registers_mut());
         for (register, argument) in registers.iter_mut().zip(&call.arguments) {
             put_copy(register, argument.read(own, &code.constants));
         }
-        let variables = registers.iter_mut().zip(&function.initial_values);
-        for (register, value) in variables.skip(call.arguments.len()).filter(|it| !it.1.is_null()) {
-            put_copy(register, value);
+        for (register, value) in &function.code.initial_values {
+            if register.index() >= call.arguments.len() {
+                put_copy(&mut registers[register.index()], value);
+            }
         }
         let settled = match call.is_included && self.call.settled.includes(Settled::AT_START) {
             true => function.code.certain,
@@ -189,18 +195,23 @@ impl Machine<'_> {
     }
 
     /// Whether another partition holds all the rows that a call needs.
+    #[inline(always)]
     fn is_for_elsewhere(&mut self, function: &Function, call: &Call, code: &Code) -> bool {
         match function.footprint.reach() {
             Reach::One(Expr::Variable(slot)) => !self.is_here(call.arguments[slot.0], code),
-            Reach::One(place) => {
-                let frame = self.run.frame(self.arguments(call, code));
-                let partition = frame.eval(place, &[]).map(|it| self.run.partition_of(&it));
-                partition.is_ok_and(|it| Some(it) != self.run.here)
-            }
+            Reach::One(place) => self.is_elsewhere(place, call, code),
             Reach::Nowhere | Reach::Many => false,
         }
     }
 
+    #[inline(never)]
+    fn is_elsewhere(&mut self, place: &Expr, call: &Call, code: &Code) -> bool {
+        let frame = self.run.frame(self.arguments(call, code));
+        let partition = frame.eval(place, &[]).map(|it| self.run.partition_of(&it));
+        partition.is_ok_and(|it| Some(it) != self.run.here)
+    }
+
+    #[inline(never)]
     pub(super) fn leave_call(&mut self, returned: Option<Operand>, code: &Code) -> Break {
         let result = match returned {
             Some(value) if !self.function().routine.returns_set => copy(self.get(value, code)),

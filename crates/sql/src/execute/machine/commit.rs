@@ -48,11 +48,13 @@ enum Open {
 
 impl Procedure {
     /// After a statement. Says whether it must be sent again, in a new transaction.
+    #[inline]
     pub fn goes_on(&self, has_committed: bool) -> bool {
         self.start.replace(self.reached.take().filter(|_| has_committed));
         self.is_suspended()
     }
 
+    #[inline]
     pub fn is_suspended(&self) -> bool {
         self.start.borrow().is_some()
     }
@@ -62,6 +64,7 @@ impl Procedure {
     }
 
     /// Forgets how far an attempt had got that has failed.
+    #[inline]
     pub fn begin_attempt(&self) {
         self.reached.take();
     }

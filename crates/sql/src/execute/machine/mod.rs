@@ -20,7 +20,7 @@ use std::rc::Rc;
 
 pub use calls::Calls;
 pub use commit::Procedure;
-pub use registers::{Pool, put_copy};
+pub use registers::Pool;
 use shardline_planner::code::{Code, Instruction, Other, Registers, Settled};
 use shardline_transaction::{Mode, RowHandle};
 use shardline_value::{Result, Value};
@@ -29,13 +29,14 @@ use smallvec::SmallVec;
 use self::ahead::Ahead;
 use self::calls::Caller;
 use self::control::Control;
+use self::registers::put_copy;
 use super::validate::Basis;
 use super::{Boxed, Buffer, Flow, Frame, Run, Sink, Stop, boxed};
 use crate::access::Need;
 use crate::plan::{Gather, Plan};
 use crate::plpgsql::Function;
 
-struct Machine<'a> {
+pub(super) struct Machine<'a> {
     run: &'a Run,
     /// Its variables are the registers of the call that is running.
     frame: Frame<'a>,
@@ -91,7 +92,7 @@ struct Rare<'a> {
 }
 
 /// Why the outermost code has stopped.
-enum End {
+pub(super) enum End {
     Finished(Registers),
     Returned(Value),
     /// Out of the transaction.
@@ -122,7 +123,7 @@ impl Body<'_> {
 
 impl Run {
     /// Checks the rights of a statement that may have code.
-    #[inline]
+    #[inline(always)]
     pub(super) fn admit(&self, code: Option<&Code>, needs: &[Need]) -> Result<Settled> {
         match code {
             Some(code) if self.settle(code) => Ok(code.certain),
@@ -142,7 +143,7 @@ impl Run {
         let code = self.is_planned_for(frame).then(|| gather.code(&database, input)).flatten();
         let Some(code) = code else { return self.stream(frame, input, sink) };
         Box::pin(async move {
-            let (mut registers, mut wants_more) = (self.engine.pool().registers(code), true);
+            let (mut registers, mut wants_more) = (self.engine.pool().registers_for(code), true);
             for (register, value) in registers[..code.variables].iter_mut().zip(&*frame.registers())
             {
                 put_copy(register, value);
@@ -153,8 +154,7 @@ impl Run {
         })
     }
 
-    /// Runs a statement that has been admitted, and returns its count. Its variables are the first
-    /// of the [`Pool::registers`].
+    /// Runs a statement that has been admitted, and returns its count.
     pub(super) async fn run_code(
         &self,
         (code, plan): (&Code, &Plan),
@@ -162,31 +162,54 @@ impl Run {
         registers: Vec<Value>,
         sink: Sink<'_>,
     ) -> Flow<u64> {
-        let settled = if self.is_watched() { Settled::NOTHING } else { settled };
-        let mut machine = Machine::new(self, Body::Statement(code, plan), registers, settled);
-        if let End::Finished(row) = machine.finish().await?
-            && machine.count > 0
-        {
-            sink(&machine.frame.registers_mut()[row.range()])?;
-        }
+        let mut machine = Machine::for_statement(self, (code, plan), settled, registers);
+        let end = machine.finish().await?;
+        machine.row(end).map(sink).transpose()?;
         Ok(machine.count)
     }
 }
 
 impl<'a> Machine<'a> {
+    /// For one that has been admitted. The variables become its first registers.
+    #[inline(always)]
+    pub(super) fn for_statement(
+        run: &'a Run,
+        (code, plan): (&'a Code, &'a Plan),
+        settled: Settled,
+        variables: Vec<Value>,
+    ) -> Self {
+        let settled = if run.is_watched() { Settled::NOTHING } else { settled };
+        Machine::new(run, Body::Statement(code, plan), variables, settled)
+    }
+
+    /// That of a statement that has finished, if it has one.
+    #[inline(always)]
+    pub(super) fn row(&mut self, end: End) -> Option<&[Value]> {
+        let End::Finished(row) = end else { return None };
+        (self.count > 0).then(|| &self.frame.registers_mut()[row.range()])
+    }
+
     #[inline]
+    pub(super) fn count(&self) -> u64 {
+        self.count
+    }
+
+    #[inline(always)]
     fn new(run: &'a Run, body: Body<'a>, mut variables: Vec<Value>, settled: Settled) -> Self {
         if variables.len() < body.code().registers {
             registers::extend(&mut variables, body.code().registers);
         }
+        // Nothing may unwind once it is being filled in, or it would be built elsewhere and copied.
+        let (bytes, stored, basis) =
+            (run.engine.pool().bytes(), run.engine.pool().bytes(), run.basis());
         Machine {
             run,
             frame: run.frame(variables),
-            call: Activation { body, position: 0, settled, basis: run.basis(), rare: None },
+            call: Activation { body, position: 0, settled, basis, rare: None },
             callers: SmallVec::new(),
-            bytes: run.engine.pool().bytes(),
+            bytes,
             key_length: 0,
-            stored: run.engine.pool().bytes(),
+            stored,
             is_present: false,
             lock: None,
             awaited: None,
@@ -210,7 +233,8 @@ impl<'a> Machine<'a> {
         self.call.rare.get_or_insert_default()
     }
 
-    async fn finish(&mut self) -> Flow<End> {
+    #[inline(always)]
+    pub(super) async fn finish(&mut self) -> Flow<End> {
         loop {
             let outcome = match self.advance() {
                 Ok(Some(end)) => return Ok(end),
@@ -226,6 +250,7 @@ impl<'a> Machine<'a> {
     }
 
     /// Runs the instruction that [`Machine::advance`] has stopped at, and moves on.
+    #[inline(never)]
     fn start<'s>(&'s mut self, body: &'s Body) -> Boxed<'s, ()> {
         let run = self.run;
         match &body.code().instructions[self.call.position] {
@@ -314,7 +339,9 @@ impl<'a> Machine<'a> {
 /// What the calls and their blocks have changed in the job is undone from the inside out.
 impl Drop for Machine<'_> {
     fn drop(&mut self) {
-        while self.return_to_caller().is_some() {}
+        while !self.callers.is_empty() {
+            self.return_to_caller();
+        }
         self.close_all();
         self.run.engine.pool().keep_registers(take(self.frame.registers_mut()));
         self.run.engine.pool().keep_bytes(take(&mut self.bytes));

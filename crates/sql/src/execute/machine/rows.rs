@@ -90,6 +90,7 @@ impl Machine<'_> {
         self.lock.as_ref().expect("a write comes after its lock")
     }
 
+    #[inline(never)]
     pub(super) fn try_read(&mut self, lookup: &Lookup) -> Result<bool, Abort> {
         let (table, txn) = (&lookup.relation.table, &self.run.txn);
         if self.run.has_snapshot() {
@@ -114,16 +115,22 @@ impl Machine<'_> {
         Ok(())
     }
 
-    pub(super) fn decode(&mut self, Lookup { relation, scan, row }: &Lookup) -> bool {
+    #[inline(never)]
+    pub(super) fn decode(&mut self, lookup: &Lookup) -> bool {
+        let Lookup { relation, scan, row, .. } = lookup;
         let Some(stored) = self.is_present.then_some(&self.stored) else { return false };
         shardline_fiber::step(stored.len());
         let row = &mut self.frame.registers_mut()[row.range()];
-        relation.decode(&self.bytes, stored, |column| scan.wanted[column], row);
+        if lookup.wants_key {
+            relation.decode_key(&self.bytes, |column| scan.wanted[column], row);
+        }
+        relation.decode_stored(stored, lookup.stored.iter().copied(), row);
         true
     }
 
+    #[inline(never)]
     pub(super) fn add(&mut self, lookup: &Lookup, escrow: &Escrow) -> Flow<bool> {
-        let Lookup { relation, scan, row } = lookup;
+        let Lookup { relation, scan, row, .. } = lookup;
         // The general evaluator is given the whole row, so nothing may be left in it from before.
         let columns = self.frame.registers_mut()[row.range()].iter_mut().zip(&scan.wanted);
         columns.filter(|it| !it.1).for_each(|(column, _)| put(column, Value::Null));
@@ -137,6 +144,7 @@ impl Machine<'_> {
         )
     }
 
+    #[inline(never)]
     pub(super) fn patch(&mut self, patch: &Patch, code: &Code) -> Flow<()> {
         let stored = &self.stored[..];
         let (registers, key_length) = (&self.frame.registers_mut()[..], self.bytes.len());
@@ -148,6 +156,7 @@ impl Machine<'_> {
         self.run.replace_row(&self.frame, &patch.relation, (stored, self.lock()), new, is_checked)
     }
 
+    #[inline(never)]
     pub(super) fn derive(&mut self, relation: &Relation, row: Registers) -> Result<()> {
         let mut values = ShortRow::from(&self.frame.registers_mut()[row.range()]);
         relation.derive(&self.frame, &mut values)?;
@@ -155,6 +164,7 @@ impl Machine<'_> {
         Ok(())
     }
 
+    #[inline(never)]
     pub(super) fn encode(&mut self, row: &NewRow, code: &Code) -> Result<bool> {
         let (run, relation, table) = (self.run, &*row.relation, &row.relation.table);
         let is_checked = take(&mut self.is_checked);
@@ -186,6 +196,7 @@ impl Machine<'_> {
         Ok(true)
     }
 
+    #[inline(never)]
     pub(super) fn encode_entry(&mut self, row: &NewRow, index: u32) -> bool {
         let values = &self.frame.registers_mut()[row.whole.unwrap_or_default().range()];
         let (relation, index) = (&row.relation, &row.relation.table.indexes[index as usize]);
@@ -196,6 +207,7 @@ impl Machine<'_> {
         true
     }
 
+    #[inline(never)]
     pub(super) fn insert(&mut self, row: &NewRow, index: Option<u32>, code: &Code) -> Flow<()> {
         let relation = &*row.relation;
         if self.is_present {
@@ -212,6 +224,7 @@ impl Machine<'_> {
         Ok(())
     }
 
+    #[inline(never)]
     pub(super) fn require_parent(
         &mut self,
         row: &NewRow,

@@ -46,8 +46,14 @@ const MOST_RESTORED_ROW_BYTES: usize = 3 * MOST_ROW_BYTES;
 
 impl Run {
     /// Takes the size of a row or an index entry, with its key.
+    #[inline]
     pub(crate) fn check_size(&self, bytes: usize) -> Result<()> {
-        if bytes <= MOST_ROW_BYTES || bytes <= MOST_RESTORED_ROW_BYTES && self.is_restoring() {
+        if bytes <= MOST_ROW_BYTES { Ok(()) } else { self.check_big_size(bytes) }
+    }
+
+    #[cold]
+    fn check_big_size(&self, bytes: usize) -> Result<()> {
+        if bytes <= MOST_RESTORED_ROW_BYTES && self.is_restoring() {
             return Ok(());
         }
         let message = format!("row is too big: size {bytes}, maximum size {MOST_ROW_BYTES}");

@@ -4,7 +4,6 @@
 //! usual result, and it travels with the prepare. If it turns out otherwise, it fails there, and the
 //! whole transaction is run again with nothing deferred. So deferring never changes an answer.
 
-use std::borrow::Cow;
 use std::collections::BTreeMap;
 use std::rc::Rc;
 use std::time::Duration;
@@ -64,6 +63,9 @@ impl Run {
                 match frame.eval(value, &[]).map(|value| self.partition_of(&value)) {
                     Ok(partition) if Some(partition) == self.here => {
                         return self.gather_here(frame, gather, input, sink);
+                    }
+                    Ok(partition) if gather.top.is_none() => {
+                        return Box::pin(self.gather_one(frame, (gather, input), partition, sink));
                     }
                     partition => partition.map(|partition| vec![partition]).map_err(Stop::from),
                 }
@@ -137,16 +139,33 @@ impl Run {
         partitions: &[PartitionId],
         sink: Sink<'_>,
     ) -> Flow<bool> {
-        let job = self.piece_job(frame, gather, input, false)?;
         if let [partition] = *partitions
             && Some(partition) != self.here
-            && input.writes()
         {
-            let call = self.send_write(partition, &job, &gather.finality)?;
-            return self.receive(call, input.width, sink).await;
+            return self.gather_one(frame, (gather, input), partition, sink).await;
         }
+        let job = self.piece_job(frame, gather, input, false)?;
         let calls = self.send_to_each(partitions, &job)?;
         self.gather_replies(frame, input, calls.len() < partitions.len(), calls, sink).await
+    }
+
+    /// For a partition other than this one.
+    #[inline(always)]
+    async fn gather_one(
+        &self,
+        frame: &Frame<'_>,
+        (gather, input): (&Gather, &Plan),
+        partition: PartitionId,
+        sink: Sink<'_>,
+    ) -> Flow<bool> {
+        let call = match self.piece_job(frame, gather, input, false)? {
+            job if input.writes() => self.send_write(partition, &job, &gather.finality)?,
+            job => self.send(partition, &job)?,
+        };
+        let reply = call.await.map_err(stop)?;
+        shardline_fiber::adopt(reply.len());
+        shardline_fiber::step(reply.len());
+        self.unpack(self.take_events(&reply)?, input.width, sink).await
     }
 
     /// Leaves out this partition.
@@ -292,13 +311,14 @@ impl Run {
     }
 
     /// If a whole plan is a write for one other partition: its seam, and the hash that it goes by.
+    #[inline(always)]
     fn remote_write<'p>(&self, frame: &Frame, plan: &'p Plan) -> Result<Option<(&'p Gather, u64)>> {
         if let Operator::Gather(gather) = &plan.operator
             && let Route::One(value) = &gather.route
             && self.is_coordinator
             && let hash = shardline_value::key::distribution_hash(&frame.eval(value, &[])?)
             && Some(self.map.partition_of(hash)) != self.here
-            && plan.writes()
+            && (matches!(plan.inputs[0].operator, Operator::Write(_)) || plan.writes())
             && !self.has_older_references()
         {
             return Ok(Some((gather, hash)));
@@ -320,18 +340,20 @@ impl Run {
             parcel.naming.doubt(partition);
             return Ok(false);
         }
-        let (piece, values) = (&parcel.bytes[..], values_of(parcel, frame));
-        let may_name = version >= ClusterVersion::RELEASE_0_4;
-        let job = match may_name.then(|| parcel.naming.defer(piece, partition)).flatten() {
-            None => Job::Piece { piece, values, must_find_one },
-            Some((digest, true)) => Job::NamedPiece { digest, piece: &[], values, must_find_one },
+        let (piece, may_name) = (&parcel.bytes[..], version >= ClusterVersion::RELEASE_0_4);
+        let name = match may_name.then(|| parcel.naming.defer(piece, partition)).flatten() {
+            None => (None, piece),
+            Some((digest, true)) => (Some(&digest[..]), &[][..]),
             Some((digest, false)) => {
                 // Another's copy may come here by a failover, or to be run in a share of its counter.
                 self.engine.piece_named(digest, piece)?;
-                Job::NamedPiece { digest, piece, values, must_find_one }
+                (Some(&digest[..]), piece)
             }
         };
-        self.defer(partition, Some(hash), &job);
+        let (mut job, registers) = (self.header(true), frame.registers());
+        let values = parcel.variables.iter().map(|it| registers.get(it.0).unwrap_or(&Value::Null));
+        job::write_piece(&mut job, name, values, must_find_one);
+        self.defer_encoded(partition, Some(hash), job);
         gather.credit.record(true);
         Ok(true)
     }
@@ -443,6 +465,7 @@ impl Run {
     }
 
     /// For a piece that is about to be sent.
+    #[inline(always)]
     fn parcel<'a>(&self, frame: &Frame, gather: &'a Gather, input: &Plan) -> Result<&'a Parcel> {
         self.check_plan_current(frame, input)?;
         self.note_sent_piece(input);
@@ -470,6 +493,7 @@ impl Run {
         Ok(call)
     }
 
+    #[inline]
     pub(crate) fn note_finality(&self, was_last: bool) {
         self.remote.latest_write.take().inspect(|finality| finality.record(was_last));
     }
@@ -504,29 +528,35 @@ impl Run {
     }
 
     pub(crate) fn defer(&self, partition: PartitionId, hash: Option<u64>, job: &Job) {
+        self.defer_encoded(partition, hash, self.encode(job, true));
+    }
+
+    #[inline]
+    fn defer_encoded(&self, partition: PartitionId, hash: Option<u64>, job: Vec<u8>) {
         self.note_finality(false);
         self.remote.deferrals_left.update(|left| left.saturating_sub(1));
-        self.txn.defer_by(partition, hash, self.encode(job, true));
+        self.txn.defer_by(partition, hash, job);
     }
 
     fn encode(&self, job: &Job, is_assumed: bool) -> Vec<u8> {
+        let mut bytes = self.header(is_assumed);
+        job.write(&mut bytes);
+        bytes
+    }
+
+    fn header(&self, is_assumed: bool) -> Vec<u8> {
         self.remote.calls.update(|count| count + u64::from(!is_assumed));
-        let (context, settings) = (Cow::Owned(self.context().fork()), self.settings());
-        let (settings, acting) = (settings.bytes(), self.view.acting());
-        job::encode(&(
-            Header {
-                context,
-                settings,
-                acting,
-                modes: self.modes,
-                command: self.txn.command(),
-                is_assumed,
-                order: self.order_for_job(),
-                open_statement: self.script.open_statement(),
-                is_nowait: self.txn.lock_timeout() == Some(Duration::ZERO),
-            },
-            job,
-        ))
+        let (context, settings) = (self.context().fork(), self.settings());
+        let header = Header {
+            acting: self.view.acting(),
+            command: self.txn.command(),
+            is_assumed,
+            order: self.order_for_job(),
+            open_statement: self.script.open_statement(),
+            is_nowait: self.txn.lock_timeout() == Some(Duration::ZERO),
+            ..Header::new(&context, &settings, self.modes)
+        };
+        header.encode()
     }
 }
 

@@ -81,6 +81,13 @@ impl CatalogReads {
 
 /// Whether it reads a catalog, and can be run by itself to give rows that depend on nothing else.
 fn reads_only_catalogs(plan: &Plan) -> bool {
+    // Most plans show at once that they use a table.
+    let mut first_inputs = std::iter::successors(Some(plan), |it| it.inputs.first());
+    if first_inputs.any(|it| {
+        matches!(it.operator, Operator::Scan(_) | Operator::Gather(_) | Operator::Write(_))
+    }) {
+        return false;
+    }
     let (mut reads, mut is_pure, mut common) = (false, true, Vec::new());
     plan.visit_plans(&mut |plan| match &plan.operator {
         &Operator::System(table) if system::TABLES[table].shows_schema() => reads = true,

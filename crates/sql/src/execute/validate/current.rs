@@ -12,7 +12,7 @@ use crate::plan::{Operator, Plan};
 
 impl Run {
     /// As the current role sees it, by the current search path.
-    #[inline]
+    #[inline(always)]
     pub fn database(&self) -> Rc<Database> {
         self.view
             .database
@@ -20,6 +20,7 @@ impl Run {
             .seen_by(self.view.acting.get(), &self.session.assigned().current)
     }
 
+    #[inline(always)]
     pub fn frame(&self, variables: Vec<Value>) -> Frame<'_> {
         let frame = self.session.frame(variables);
         frame.schema_changes.set(self.view.schema_changes.get());

@@ -3,6 +3,7 @@
 mod catalog_reads;
 mod current;
 mod names;
+pub(super) mod objects;
 mod rights;
 mod schema;
 mod settled;
@@ -34,14 +35,14 @@ pub struct SchemaView {
     altered_at: RefCell<BTreeMap<Option<Oid>, u32>>,
     /// What [`Run::rely_on`] has told the transaction of, in order.
     relied_on: RefCell<smallvec::SmallVec<[u32; 16]>>,
-    /// Those of a script's first statement, once they are among them.
+    /// More of them: those of the first code that it has run, which most jobs never add to.
     first_definers: OnceCell<Rc<[u32]>>,
     /// See `Run::account_for`.
     accounted_error: RefCell<Option<SqlError>>,
 }
 
 impl SchemaView {
-    #[inline]
+    #[inline(always)]
     pub(super) fn new(database: Rc<Database>, acting: Option<Oid>) -> SchemaView {
         SchemaView {
             acting: Cell::new(acting),
@@ -60,6 +61,12 @@ impl SchemaView {
     #[inline]
     pub(super) fn unscoped(&self) -> Ref<'_, Rc<Database>> {
         self.database.borrow()
+    }
+
+    #[inline]
+    fn relies_on(&self, definer: u32) -> bool {
+        self.first_definers.get().is_some_and(|first| first.binary_search(&definer).is_ok())
+            || self.relied_on.borrow().binary_search(&definer).is_ok()
     }
 
     pub(super) fn acting(&self) -> Option<Oid> {

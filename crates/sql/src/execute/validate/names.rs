@@ -136,6 +136,10 @@ impl UsedNames {
         is_new
     }
 
+    pub fn count(&self) -> usize {
+        self.objects.len() + self.paths.len()
+    }
+
     /// For when the schema has changed under them.
     pub fn forget_definers(&mut self) {
         self.definers = None;

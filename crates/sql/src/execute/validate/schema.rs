@@ -87,7 +87,7 @@ impl Run {
     pub fn rely_on<'a>(&self, definers: impl IntoIterator<Item = Definer<'a>>) {
         let mut new = SmallVec::<[u32; 8]>::new();
         for number in definers.into_iter().map(Definer::number) {
-            if self.view.relied_on.borrow().binary_search(&number).is_err() {
+            if !self.view.relies_on(number) {
                 new.push(number);
             }
         }
@@ -97,11 +97,11 @@ impl Run {
     }
 
     pub(super) fn rely_on_numbers(&self, numbers: &[u32]) {
-        let (mut known, mut new) =
-            (self.view.relied_on.borrow_mut(), SmallVec::<[u32; 16]>::from_slice(numbers));
-        if !known.is_empty() {
-            new.retain(|number| known.binary_search(number).is_err());
+        let mut new = SmallVec::<[u32; 16]>::new();
+        for &number in numbers.iter().filter(|&&number| !self.view.relies_on(number)) {
+            new.push(number);
         }
+        let mut known = self.view.relied_on.borrow_mut();
         if self.is_away_from_block() && new.contains(&Definer::Anything.number()) {
             new.push(Definer::Unnoted.number());
         }

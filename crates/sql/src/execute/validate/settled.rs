@@ -2,8 +2,7 @@
 
 use std::rc::Rc;
 
-use shardline_planner::code::{Code, Definers};
-use smallvec::SmallVec;
+use shardline_planner::code::{Code, Definers, ScriptDefiners};
 
 use crate::Settings;
 use crate::cache::Database;
@@ -64,41 +63,80 @@ impl Run {
     /// a block, which would fail for a change of what it has not really used.
     pub(crate) fn settle(&self, code: &Code) -> bool {
         let Some(definers) = self.definers_if_allowed(code) else { return false };
-        if !self.view.first_definers.get().is_some_and(|it| Rc::ptr_eq(it, &definers)) {
-            self.rely_on_numbers(&definers);
-        }
+        self.rely_on_all(definers);
         true
     }
 
-    /// Tells the transaction what all of a script's statements rely on, and with that what its first does.
-    pub(crate) fn settle_script(&self, first: Option<&Code>) {
-        let mut numbers = SmallVec::<[u32; 16]>::from_slice(self.settings().definers());
-        if let Some(definers) = first.and_then(|code| self.definers_if_allowed(code)) {
-            numbers.extend_from_slice(self.view.first_definers.get_or_init(|| definers));
+    #[inline]
+    pub(super) fn rely_on_all(&self, definers: Definers) {
+        match self.view.first_definers.get() {
+            _ if definers.is_empty() => {}
+            None => self.txn.rely_on(self.view.first_definers.get_or_init(|| definers)),
+            Some(first) if Rc::ptr_eq(first, &definers) => {}
+            Some(_) => self.rely_on_numbers(&definers),
         }
-        self.rely_on_numbers(&numbers);
     }
 
-    fn definers_if_allowed(&self, code: &Code) -> Option<Definers> {
+    /// Tells the transaction what all of a script's statements rely on. Says whether it has also
+    /// [settled](Run::settle) the code of the first.
+    pub(crate) fn settle_script(&self, first: Option<&Code>) -> bool {
+        let settings = self.settings();
+        let of_session = settings.definers();
+        let Some(all) = first.and_then(|code| self.script_definers(code, of_session)) else {
+            self.rely_on_numbers(of_session);
+            return false;
+        };
+        self.rely_on_all(all);
+        true
+    }
+
+    #[inline]
+    fn script_definers(&self, code: &Code, of_session: &[u32]) -> Option<Definers> {
+        let role = self.role_to_settle(code)?;
+        let is_same = |it: &&ScriptDefiners| it.role == role && *it.of_session == *of_session;
+        let known = code.script_definers.borrow().iter().find(is_same).map(|it| it.all.clone());
+        known.or_else(|| self.merge_definers(code, role, of_session))
+    }
+
+    #[cold]
+    fn merge_definers(&self, code: &Code, role: Oid, of_session: &[u32]) -> Option<Definers> {
+        let all = in_order([&self.definers_if_allowed(code)?, of_session].concat());
+        let mut known = code.script_definers.borrow_mut();
+        known.truncate(MOST_ROLES - 1);
+        known.insert(0, ScriptDefiners { role, of_session: of_session.into(), all: all.clone() });
+        Some(all)
+    }
+
+    #[inline(always)]
+    fn role_to_settle(&self, code: &Code) -> Option<Oid> {
         let is_current =
             self.view.unscoped().stamp == code.stamp && self.view.latest.borrow().is_none();
-        let role = (is_current && !self.is_in_block()).then(|| self.current_role())?;
+        (is_current && !self.is_in_block()).then(|| self.current_role())
+    }
+
+    #[inline]
+    fn definers_if_allowed(&self, code: &Code) -> Option<Definers> {
+        let role = self.role_to_settle(code)?;
         if let Some((_, definers)) = code.definers.borrow().iter().find(|it| it.0 == role) {
             return definers.clone();
         }
-        let definers = self.check_in_advance(code, role);
-        let mut known = code.definers.borrow_mut();
-        known.truncate(MOST_ROLES - 1);
-        known.insert(0, (role, definers.clone()));
-        definers
+        self.check_in_advance(code, role)
     }
 
     #[cold]
     fn check_in_advance(&self, code: &Code, role: Oid) -> Option<Definers> {
         let (rights, needs) = (self.view.unscoped().rights(role), &code.certain_needs);
-        let mut numbers = Vec::from_iter(definers_of(role, needs).map(Definer::number));
-        numbers.sort_unstable();
-        numbers.dedup();
-        needs.iter().all(|&need| rights.has(need)).then(|| numbers.into())
+        let numbers = in_order(definers_of(role, needs).map(Definer::number).collect());
+        let definers = needs.iter().all(|&need| rights.has(need)).then_some(numbers);
+        let mut known = code.definers.borrow_mut();
+        known.truncate(MOST_ROLES - 1);
+        known.insert(0, (role, definers.clone()));
+        definers
     }
+}
+
+fn in_order(mut numbers: Vec<u32>) -> Definers {
+    numbers.sort_unstable();
+    numbers.dedup();
+    numbers.into()
 }

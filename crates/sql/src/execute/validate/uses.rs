@@ -4,77 +4,28 @@
 //! has locks in it, but these have nothing to lock. So they are validated at each later step instead,
 //! and as it commits.
 
-use std::collections::BTreeSet;
 use std::rc::Rc;
 
 use shardline_transaction::Catalog;
 use shardline_value::Result;
 
 use super::catalog_reads::CatalogReads;
-use super::names::UsedNames;
-use crate::access::{Need, Privilege, Rights, SUPERUSER_ID};
+use super::objects::UsedObjects;
+use crate::access::{Need, Privilege, Rights};
 use crate::catalog::{Definer, Oid, Routine, Schema};
 use crate::execute::{Database, Flow, Run};
 use crate::{bail, job};
 
 #[derive(Clone)]
 pub(crate) struct Uses {
-    /// Views, routines and types.
-    ids: Rc<BTreeSet<Oid>>,
-    /// The relations of the steps that have had a value refused, perhaps with no lock in them.
-    refusers: Rc<BTreeSet<Oid>>,
-    names: UsedNames,
+    objects: Rc<UsedObjects>,
     pub catalogs: CatalogReads,
-    /// Each role whose rights it has gone by, with the objects on which it has needed one.
-    rights: Rc<BTreeSet<(Oid, Oid)>>,
     /// Its statements go on with the rights that are left, but it cannot commit.
     has_lost_right: bool,
     /// As the latest step has left it, with the transaction's own changes.
     pub database: Rc<Database>,
     /// What that has been made of, without those changes, which a savepoint may undo.
     committed: Rc<Catalog>,
-}
-
-impl Uses {
-    fn definers(&mut self) -> Vec<u32> {
-        let rights = self.rights.iter().flat_map(|&(role, object)| {
-            [Definer::Object(role), Definer::Right { object, role }, Definer::public_right(object)]
-        });
-        let all = self.ids.union(&self.refusers).map(|&id| Definer::Object(id)).chain(rights);
-        let names = self.names.definers(&self.database.schema);
-        all.map(Definer::number).chain(names.iter().copied()).collect()
-    }
-
-    fn add_right(&mut self, role: Oid, object: Oid) {
-        if role != SUPERUSER_ID && !self.rights.contains(&(role, object)) {
-            Rc::make_mut(&mut self.rights).insert((role, object));
-        }
-    }
-
-    /// With what a view is made of, and the search path that a routine goes by, wherever it runs.
-    fn add_object(&mut self, run: &Run, schema: &Schema, id: Oid) {
-        if !self.names.add_object(schema, id)
-            || schema.tables.contains_key(&id)
-            || schema.sequences.contains_key(&id)
-        {
-            return;
-        }
-        Rc::make_mut(&mut self.ids).insert(id);
-        let owner = schema.owner_of(id);
-        for beneath in schema.views.get(&id).iter().flat_map(|it| &it.query.dependencies) {
-            self.add_object(run, schema, beneath.oid());
-            if !run.modes.read_only {
-                self.add_right(owner, beneath.oid());
-            }
-        }
-        let Some(routine) = schema.routines.get(&id) else { return };
-        let own = routine.settings.iter().find(|it| it.0 == "search_path").map(|it| it.1.clone());
-        let lent = || run.database().lend_path(owner, routine.namespace).to_string();
-        if let Some(path) = own.or_else(|| routine.is_definer.then(lent)) {
-            let role = if routine.is_definer { owner } else { run.session_role() };
-            self.names.add_path(role, Some(path.into()));
-        }
-    }
 }
 
 /// A view's triggers are part of it, and a new overload may take a routine's calls.
@@ -102,44 +53,28 @@ impl Run {
     #[inline]
     pub fn note_uses(&self, needs: &[Need]) {
         if self.is_step() {
-            let database = self.view.database.borrow().clone();
-            self.with_uses(|uses| {
-                uses.names.add_path(self.current_role(), self.settings().search_path.clone());
-                needs.iter().for_each(|&(id, _)| uses.add_object(self, &database.schema, id));
-            });
+            self.note_named(needs);
         }
+    }
+
+    #[inline(never)]
+    fn note_named(&self, needs: &[Need]) {
+        let objects = self.with_uses(|uses| uses.objects.clone()).and_named(self, needs);
+        self.with_uses(|uses| uses.objects = objects);
     }
 
     /// At the end of a step: notes what its functions have used too, wherever they ran.
     pub(crate) fn note_relied_on(&self, commits: bool) {
-        let numbers = BTreeSet::from_iter(self.txn.relied_on());
         let database = self.view.database.borrow().clone();
-        let roles = database.schema.access.roles.values().map(|role| role.id);
-        let roles =
-            Vec::from_iter(roles.filter(|it| !self.modes.read_only && numbers.contains(&it.0)));
-        let mut definers = self.with_uses(|uses| {
+        let (objects, was) = self.with_uses(|uses| (uses.objects.clone(), uses.database.stamp));
+        let numbers = self.txn.relied_on();
+        let objects = objects.and_relied_on(self, &numbers, was != database.stamp);
+        self.with_uses(|uses| {
             if numbers.contains(&Definer::Unnoted.number()) && !self.txn.reads_snapshot() {
                 uses.catalogs.add_everything();
             }
-            if numbers.contains(&Definer::Refusal.number()) && !self.txn.reads_snapshot() {
-                let Schema { tables, views, sequences, .. } = &database.schema;
-                let ids = numbers.iter().map(|&number| Oid(number));
-                let relations = ids.filter(|id| {
-                    tables.contains_key(id) || views.contains_key(id) || sequences.contains_key(id)
-                });
-                Rc::make_mut(&mut uses.refusers).extend(relations);
-            }
-            for object in numbers.iter().map(|&number| Oid(number)) {
-                uses.add_object(self, &database.schema, object);
-                let has_needed =
-                    |&&role: &&Oid| numbers.contains(&Definer::Right { object, role }.number());
-                roles.iter().filter(has_needed).for_each(|&role| uses.add_right(role, object));
-            }
-            if uses.database.stamp != database.stamp {
-                uses.names.forget_definers();
-            }
+            uses.objects = objects.clone();
             (uses.database, uses.committed) = (database, self.txn.committed_catalog());
-            uses.definers()
         });
         // With no commit to validate its catalog reads, they must still hold after this step's last lock.
         if self.with_uses(|uses| !uses.catalogs.is_empty())
@@ -152,8 +87,8 @@ impl Run {
         let guards_reads = commits
             && self.with_uses(|uses| !uses.catalogs.is_empty())
             && self.txn.catalog_changes().0 == 0;
-        definers.extend(guards_reads.then_some(Definer::Anything.number()));
-        self.txn.rely_until_commit(definers.into_iter());
+        let anything = guards_reads.then_some(Definer::Anything.number());
+        self.txn.rely_until_commit(objects.definers.iter().copied().chain(anything));
         if guards_reads {
             self.txn.want_catalog_held();
         }
@@ -183,11 +118,8 @@ impl Run {
 
     pub(super) fn with_uses<T>(&self, act: impl FnOnce(&mut Uses) -> T) -> T {
         let new = || Uses {
-            ids: Rc::default(),
-            refusers: Rc::default(),
-            names: UsedNames::default(),
+            objects: UsedObjects::none(),
             catalogs: CatalogReads::default(),
-            rights: Rc::default(),
             has_lost_right: false,
             database: self.view.database.borrow().clone(),
             committed: self.txn.committed_catalog(),
@@ -210,8 +142,18 @@ impl Run {
     /// All that an empty script does. A commit runs one once no change of the catalog can come first.
     pub(crate) async fn validate_in_turn(&self) -> Flow<()> {
         self.resume_deferred();
-        self.validate_uses().await?;
+        if self.rely_on_uses() {
+            self.validate_uses().await?;
+        }
         Ok(self.check_no_right_lost()?)
+    }
+
+    /// Has a step rely on all that the earlier ones have used. Says whether the schema has changed
+    /// since, so that they must be [validated](Run::validate_uses).
+    pub(crate) fn rely_on_uses(&self) -> bool {
+        // One that is replaced during this step has it run again, and so comes here too.
+        self.rely_on_all(self.with_uses(|uses| uses.objects.definers.clone()));
+        self.with_uses(|it| it.database.stamp) != self.view.unscoped().stamp
     }
 
     /// Whether a last step must come before the commit. No partition can validate a catalog read.
@@ -222,8 +164,6 @@ impl Run {
 
     /// Fails if another transaction has changed one of them since the last step.
     pub(crate) async fn validate_uses(&self) -> Flow<()> {
-        // One that is replaced during this step has it run again, and so comes here too.
-        self.rely_on_numbers(&self.with_uses(Uses::definers));
         let now = self.view.database.borrow().clone();
         let Some(mut used) =
             self.with_uses(|it| (it.database.stamp != now.stamp).then(|| it.clone()))
@@ -235,7 +175,7 @@ impl Run {
         if used.database.stamp == now.stamp {
             return Ok(());
         }
-        let has_lost_right = used.rights.iter().any(|&(role, object)| {
+        let has_lost_right = used.objects.rights.iter().any(|&(role, object)| {
             match (&*used.database.rights(role), &*now.rights(role)) {
                 (Rights::Granted(had), has) => {
                     let all = (object, Privilege::Select)..=(object, Privilege::Nothing);
@@ -246,13 +186,14 @@ impl Run {
         });
         self.with_uses(|uses| uses.has_lost_right |= has_lost_right);
         let (was, is) = (&used.database.schema, &now.schema);
-        let redefined = (!used.refusers.is_empty()).then(|| was.redefined_by(is));
-        let refuser = redefined.and_then(|all| used.refusers.iter().find(|id| all.contains(&id.0)));
-        let object = used.ids.iter().find(|&&id| is_redefined(was, is, id));
+        let redefined = (!used.objects.refusers.is_empty()).then(|| was.redefined_by(is));
+        let refuser =
+            redefined.and_then(|all| used.objects.refusers.iter().find(|id| all.contains(&id.0)));
+        let object = used.objects.ids.iter().find(|&&id| is_redefined(was, is, id));
         let changed = if let Some(&id) = object.or(refuser) {
             let (kind, name) = was.kind_and_name(id);
             format!("{kind} \"{name}\"")
-        } else if let Some(name) = used.names.changed(&used.database, &now) {
+        } else if let Some(name) = used.objects.names.changed(&used.database, &now) {
             format!("what \"{name}\" means")
         } else if Box::pin(self.is_outdated(&used.catalogs, &used.database, &now)).await? {
             "the system catalogs".into()

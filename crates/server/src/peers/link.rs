@@ -11,10 +11,11 @@ use std::task::{Context, Poll, Waker};
 use std::time::{Duration, Instant};
 
 use parking_lot::{Mutex, MutexGuard};
-use shardline_replication::{Malformed, Peer};
+use shardline_replication::Peer;
 
 use super::frame::{self, Kind, Splitter};
 use super::wire::Wire;
+use super::{Receiver, Traffic};
 
 /// Bytes that arrive are answered after about this long, with `Heard` if with nothing else.
 const ANSWER_AFTER: Duration = Duration::from_millis(200);
@@ -178,7 +179,8 @@ impl Link {
         &self,
         has_hung_up: bool,
         buffer: &mut [u8],
-        receive: &mut impl FnMut(Instant, &[u8]) -> Result<(), Malformed>,
+        receiver: &dyn Receiver,
+        traffic: &mut Traffic,
     ) -> bool {
         let mut state = self.state.lock();
         state.sending.may_have_room = true;
@@ -190,7 +192,8 @@ impl Link {
         let Some(mut splitter) = state.receiving.splitter.take() else { return true };
         let mut total = 0;
         while total < buffer.len() && take(&mut state.receiving.is_readable) {
-            match MutexGuard::unlocked(&mut state, || self.read(&mut splitter, buffer, receive)) {
+            let read = || self.read(&mut splitter, buffer, receiver, traffic);
+            match MutexGuard::unlocked(&mut state, read) {
                 Ok(0) => {}
                 Ok(count) => {
                     total += count;
@@ -213,15 +216,22 @@ impl Link {
         &self,
         splitter: &mut Splitter,
         buffer: &mut [u8],
-        receive: &mut impl FnMut(Instant, &[u8]) -> Result<(), Malformed>,
+        receiver: &dyn Receiver,
+        traffic: &mut Traffic,
     ) -> io::Result<usize> {
         let count @ 1.. = self.wire.read(buffer)? else { return Ok(0) };
         let now = Instant::now();
         self.state.lock().awaiting_answer_since = None;
-        splitter.feed(&buffer[..count], |kind, body| {
-            let is_due = self.state.lock().take_frame(now, kind, body);
-            if is_due { receive(now, body).map_err(frame::invalid) } else { Ok(()) }
-        })?;
+        let fed = splitter.feed(&buffer[..count], |kind, body| {
+            if !self.state.lock().take_frame(now, kind, body) {
+                return Ok(());
+            }
+            traffic.packets_received += 1;
+            traffic.bytes_received += body.len() as u64;
+            receiver.receive(now, self.peer, body).map_err(frame::invalid)
+        });
+        receiver.deliver();
+        fed?;
         if splitter.is_in_mid_frame() {
             self.state.lock().owe_answer(now);
         }

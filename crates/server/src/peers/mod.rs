@@ -57,8 +57,16 @@ const GOODBYE_TIMEOUT: Duration = Duration::from_secs(5);
 const FIRST_BACK_OFF: Duration = Duration::from_millis(5);
 const LAST_BACK_OFF: Duration = Duration::from_millis(200);
 
+/// Where a thread puts the packets that it reads.
+pub trait Receiver {
+    fn receive(&self, now: Instant, from: Peer, packet: &[u8]) -> Result<(), Malformed>;
+    /// Passes on what it has received. It is called before another thread may read the same link,
+    /// whose later packets would otherwise overtake these.
+    fn deliver(&self) {}
+}
+
 /// The node that the packets are from and for.
-pub trait Endpoint {
+pub trait Endpoint: Receiver {
     fn hello(&self) -> Hello;
     fn on_hello(&self, hello: Hello) -> Result<(), Refusal>;
     fn identify_seed(&self, address: &str, profile: &Profile);
@@ -68,7 +76,6 @@ pub trait Endpoint {
     fn listing_for(&self, node: NodeId) -> Option<Packet>;
     /// For logs.
     fn name_of(&self, node: NodeId) -> String;
-    fn receive(&self, now: Instant, from: Peer, packet: &[u8]) -> Result<(), Malformed>;
     fn link_broken(&self, node: NodeId);
     /// What TCP has sent since the last call, and how much of that was sent again.
     fn on_segments(&self, _to: NodeId, _sent: u32, _resent: u32) {}
@@ -280,7 +287,7 @@ impl Peers {
     async fn read_when_woken(self: Rc<Self>, input: AsyncFd<Arc<Network>>) {
         let mut port = self.network.port();
         while let Ok(mut readiness) = input.readable().await {
-            let has_more = port.poll(|now, from, packet| self.endpoint.receive(now, from, packet));
+            let has_more = port.poll(&*self.endpoint);
             port.report();
             if has_more { tokio::task::yield_now().await } else { readiness.clear_ready() }
         }

@@ -19,7 +19,7 @@ use tracing::error;
 
 use super::frame::{self, Kind};
 use super::link::{self, Link};
-use super::{Route, Traffic};
+use super::{Receiver, Route, Traffic};
 
 /// The most that is read from one link before others have their turn.
 const READ_BYTES: usize = 256 << 10;
@@ -124,10 +124,7 @@ impl Port {
     }
 
     /// Hands over the packets that have arrived. Returns whether other links may have more.
-    pub fn poll(
-        &mut self,
-        mut receive: impl FnMut(Instant, Peer, &[u8]) -> Result<(), Malformed>,
-    ) -> bool {
+    pub fn poll(&mut self, receiver: &dyn Receiver) -> bool {
         let Port { network, buffer, traffic, .. } = self;
         let mut events = [MaybeUninit::uninit(); EVENTS_AT_ONCE];
         let Ok((events, _)) = epoll::wait(&network.epoll, &mut events, Some(&Timespec::default()))
@@ -136,12 +133,7 @@ impl Port {
         };
         for &epoll::Event { flags, data, .. } in &*events {
             let Some(link) = network.watched.read().get(&data.u64()).cloned() else { continue };
-            let receive = &mut |now, packet: &[u8]| {
-                traffic.packets_received += 1;
-                traffic.bytes_received += packet.len() as u64;
-                receive(now, link.peer, packet)
-            };
-            if !link.on_event(flags.intersects(HUNG_UP), buffer, receive) {
+            if !link.on_event(flags.intersects(HUNG_UP), buffer, receiver, traffic) {
                 // This queues another event. It fails only if the link has ended meanwhile.
                 _ = epoll::modify(&network.epoll, &link, data, INTEREST);
             }

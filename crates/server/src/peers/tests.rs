@@ -19,6 +19,13 @@ struct Recorder {
     broken: Cell<u32>,
 }
 
+impl Receiver for Recorder {
+    fn receive(&self, _: Instant, _: Peer, packet: &[u8]) -> Result<(), Malformed> {
+        self.received.borrow_mut().push(packet.to_vec());
+        Ok(())
+    }
+}
+
 impl Endpoint for Recorder {
     fn hello(&self) -> Hello {
         let profile = Profile { name: self.name.into(), ..Profile::default() };
@@ -44,10 +51,6 @@ impl Endpoint for Recorder {
     }
     fn name_of(&self, node: NodeId) -> String {
         node.to_string()
-    }
-    fn receive(&self, _: Instant, _: Peer, packet: &[u8]) -> Result<(), Malformed> {
-        self.received.borrow_mut().push(packet.to_vec());
-        Ok(())
     }
     fn link_broken(&self, _: NodeId) {
         self.broken.update(|count| count + 1);
@@ -133,6 +136,39 @@ fn nodes_that_dial_each_other_at_once_lose_nothing_and_share_one_link() {
     }
 }
 
+/// Another packet comes, and another reader has its chance, while the first reader is slow to deliver.
+#[test]
+fn packets_do_not_overtake_those_that_another_thread_has_read() {
+    struct Slow<'a>(Recorder, &'a End, &'a End);
+    impl Receiver for Slow<'_> {
+        fn receive(&self, now: Instant, from: Peer, packet: &[u8]) -> Result<(), Malformed> {
+            self.0.receive(now, from, packet)
+        }
+        fn deliver(&self) {
+            let Slow(own, a, b) = self;
+            if *own.received.borrow() == [b"first"] {
+                a.send("b", b"second");
+                std::thread::sleep(Duration::from_millis(20));
+                b.peers.network.port().poll(&*b.node);
+            }
+            b.node.received.borrow_mut().append(&mut own.received.borrow_mut());
+        }
+    }
+    run(async {
+        let (a, b) = End::pair(None, None).await;
+        a.send("b", b"open");
+        until(|| b.has(b"open")).await;
+        a.send("b", b"first");
+        let (mut port, slow) = (b.peers.network.port(), Slow(Recorder::default(), &a, &b));
+        while !b.has(b"first") && slow.0.received.borrow().is_empty() {
+            port.poll(&slow);
+        }
+        slow.deliver();
+        until(|| b.has(b"second")).await;
+        assert_eq!(*b.node.received.borrow(), [&b"open"[..], b"first", b"second"]);
+    });
+}
+
 #[test]
 fn threads_that_share_a_link_lose_nothing_and_keep_their_order() {
     const THREADS: u8 = 4;
@@ -151,7 +187,7 @@ fn threads_that_share_a_link_lose_nothing_and_keep_their_order() {
                         bytes.resize(if number % 1000 == 7 { 5 << 20 } else { 100 }, thread);
                         port.queue(Instant::now(), &Packet { to: NodeId::named("b"), bytes });
                         port.flush(Duration::from_micros(50));
-                        port.poll(|_, _, _| Ok(()));
+                        port.poll(&Recorder::default());
                     }
                     port.flush(Duration::ZERO);
                 })

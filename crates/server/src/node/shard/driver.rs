@@ -23,7 +23,7 @@ use tracing::warn;
 use super::inbox::{Bundle, Inbox, Inboxes, Sorter};
 use super::polling::Polling;
 use super::starvation::{StarvationWatch, ThreadTimes};
-use crate::peers::{self, Endpoint, Port};
+use crate::peers::{self, Endpoint, Port, Receiver};
 
 /// Half of the failure timeout.
 const NOTABLY_LATE: Duration = Duration::from_millis(300);
@@ -107,9 +107,7 @@ impl Driver {
         yield_now().await;
         // The first shard's runtime watches the links for it.
         if !self.is_first {
-            let sorter = &mut *self.sorter.borrow_mut();
-            port.poll(|_, from, packet| sorter.deal(from, packet));
-            sorter.deliver();
+            port.poll(self);
         }
     }
 
@@ -201,6 +199,21 @@ impl Driver {
     }
 }
 
+impl Receiver for Driver {
+    fn receive(&self, now: Instant, from: Peer, packet: &[u8]) -> Result<(), Malformed> {
+        let sorter = &mut *self.sorter.borrow_mut();
+        if !sorter.has_one_shard() {
+            return sorter.deal(from, packet);
+        }
+        self.wake();
+        self.node.receive(self.clock.time(now), from, packet)
+    }
+
+    fn deliver(&self) {
+        self.sorter.borrow_mut().deliver();
+    }
+}
+
 impl Endpoint for Driver {
     fn hello(&self) -> Hello {
         self.node.hello()
@@ -238,15 +251,6 @@ impl Endpoint for Driver {
             names.extend(members.map(|member| (member.profile.id(), member.profile.name)));
         }
         names.get(&node).cloned().unwrap_or_else(|| node.to_string())
-    }
-
-    fn receive(&self, now: Instant, from: Peer, packet: &[u8]) -> Result<(), Malformed> {
-        let sorter = &mut *self.sorter.borrow_mut();
-        if !sorter.has_one_shard() {
-            return sorter.deal(from, packet).map(|()| sorter.deliver());
-        }
-        self.wake();
-        self.node.receive(self.clock.time(now), from, packet)
     }
 
     fn on_segments(&self, to: NodeId, sent: u32, resent: u32) {

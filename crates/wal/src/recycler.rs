@@ -4,16 +4,20 @@
 //!
 //! A trimmed segment stays for a while as a **spare**, to be renamed and used again as it is: its
 //! old frames have another salt. In a steady state, then, no byte of the log is written twice.
+//!
+//! Where freed blocks are discarded, deleting a segment holds the disk for many commits' time. So
+//! spares that are not wanted are cut down a little at a time.
 
-use std::collections::VecDeque;
-use std::fs;
-use std::sync::mpsc::{self, Receiver, Sender, TryRecvError};
+use std::collections::BTreeSet;
+use std::fs::{self, File};
+use std::sync::mpsc::{self, Receiver, RecvTimeoutError, Sender, TryRecvError};
 use std::thread::{self, JoinHandle};
 use std::time::Instant;
 
 use crate::Position;
 use crate::directory::Directory;
 use crate::error::{Context, Error, Result};
+use crate::frame::BLOCK;
 use crate::manifest::Manifest;
 use crate::segment::{Route, Segment};
 
@@ -22,17 +26,24 @@ const FIRST_LENGTH: u64 = 256 << 10;
 const FULL_LENGTH: u64 = 16 << 20;
 const FEW_SPARES: usize = 2;
 const MAX_SPARES: usize = 64;
+/// How much of an unwanted spare is freed at once. The disk then rests so many times as long as that took.
+const FREED_AT_ONCE: u64 = 512 << 10;
+const REST_AFTER_FREEING: u32 = 9;
 
 pub struct Recycler {
     directory: Directory,
     manifest: Manifest,
     route: Route,
-    spares: VecDeque<u64>,
+    /// The length and the number of each. The longest is used first, and the shortest freed first.
+    spares: BTreeSet<(u64, u64)>,
+    rests_until: Instant,
 }
 
 pub enum Request {
     /// Make the next segment.
     Prepare,
+    /// Free some of a spare that is not wanted.
+    Free,
     /// Stamp the manifest from now on, and at once if the disk has room.
     BeginStamping,
     /// Stamp the manifest anew, unless that has been done since this time.
@@ -53,7 +64,8 @@ pub struct RecyclerHandle {
 impl Recycler {
     pub fn new(directory: Directory, manifest: Manifest, route: Route) -> Result<Recycler> {
         let listed = manifest.segments();
-        let mut recycler = Recycler { directory, manifest, route, spares: VecDeque::new() };
+        let (spares, rests_until) = (BTreeSet::new(), Instant::now());
+        let mut recycler = Recycler { directory, manifest, route, spares, rests_until };
         for number in recycler.directory.segments()? {
             if number < listed.start {
                 recycler.retire(number)?;
@@ -67,14 +79,14 @@ impl Recycler {
     pub fn prepare(&mut self) -> Result<Segment> {
         let number = self.manifest.segments().end;
         let path = self.directory.segment(number);
-        if let Some(spare) = self.spares.pop_front() {
+        if let Some((_, spare)) = self.spares.pop_last() {
             let spare = self.directory.segment(spare);
             fs::rename(&spare, &path).context("rename", &spare)?;
         }
         let mut segment = Segment::open(path, number, self.manifest.salt(number), self.route)?;
-        if segment.length == 0 {
-            let length = self.manifest.lengths.last().map_or(FIRST_LENGTH, |last| last * 2);
-            segment.zero(0, length.min(FULL_LENGTH))?;
+        let length = self.manifest.lengths.last().map_or(FIRST_LENGTH, |last| last * 2);
+        if let Some(lacking @ 1..) = length.min(FULL_LENGTH).checked_sub(segment.length) {
+            segment.zero(segment.length, lacking)?;
         }
         self.directory.sync()?;
         self.manifest.lengths.push(segment.length);
@@ -99,10 +111,21 @@ impl Recycler {
             result => result.err().map(Err),
         };
         // After a failure it does nothing more, but holds the lock for as long as the log is open.
-        for request in inbox {
+        loop {
+            let received = match self.has_surplus() && !has_failed {
+                true => inbox.recv_timeout(self.rests_until - Instant::now()),
+                false => inbox.recv().map_err(RecvTimeoutError::from),
+            };
+            let request = match received {
+                Ok(request) => request,
+                // A log that is closing frees all without resting.
+                Err(_) if self.has_surplus() && !has_failed => Request::Free,
+                Err(_) => return,
+            };
             let reply = match request {
                 _ if has_failed => None,
                 Request::Prepare => Some(self.prepare()),
+                Request::Free => self.free_some().err().map(Err),
                 Request::BeginStamping => unless_full(self.manifest.stamp_anew(&self.directory)),
                 Request::NoteSeal => unless_full(self.manifest.note_seal(&self.directory)),
                 // Or on a slow disk these would pile up before the other requests.
@@ -126,25 +149,37 @@ impl Recycler {
         let trimmed = self.manifest.segments().start..segment;
         self.manifest.start_at(segment, position);
         self.manifest.save(&self.directory)?;
-        trimmed.into_iter().try_for_each(|number| self.retire(number))?;
-        let unwanted = self.spares.split_off(self.spares_wanted().min(self.spares.len()));
-        unwanted.into_iter().try_for_each(|number| self.delete(number))
+        trimmed.into_iter().try_for_each(|number| self.retire(number))
     }
 
-    /// Enough for the log to grow back, but not for ever as many as it once needed.
-    fn spares_wanted(&self) -> usize {
-        (self.manifest.lengths.len() + FEW_SPARES).min(MAX_SPARES)
+    /// It wants enough spares for the log to grow back, but not for ever as many as it once needed.
+    fn has_surplus(&self) -> bool {
+        self.spares.len() > (self.manifest.lengths.len() + FEW_SPARES).min(MAX_SPARES)
     }
 
-    /// Keeps an unlisted segment as a spare if it is wanted and of about the usual length.
+    fn free_some(&mut self) -> Result<()> {
+        let Some((length, number)) = self.spares.pop_first() else { return Ok(()) };
+        let (began, left) = (Instant::now(), length.saturating_sub(FREED_AT_ONCE));
+        let cut =
+            || File::options().write(true).open(self.directory.segment(number))?.set_len(left);
+        if left > 0 && cut().is_ok() {
+            self.spares.insert((left, number));
+        } else {
+            self.delete(number)?;
+        }
+        self.rests_until = Instant::now() + REST_AFTER_FREEING * began.elapsed();
+        Ok(())
+    }
+
+    /// Keeps an unlisted segment as a spare, unless a huge group has made it far too long.
     fn retire(&mut self, number: u64) -> Result<()> {
         let path = self.directory.segment(number);
         let length = fs::metadata(&path).context("examine", &path)?.len();
-        if self.spares.len() < MAX_SPARES && (FULL_LENGTH..=2 * FULL_LENGTH).contains(&length) {
-            self.spares.push_back(number);
-            return Ok(());
+        if length > 2 * FULL_LENGTH || !length.is_multiple_of(BLOCK as u64) {
+            return self.delete(number);
         }
-        self.delete(number)
+        self.spares.insert((length, number));
+        Ok(())
     }
 
     fn delete(&self, number: u64) -> Result<()> {

@@ -4,17 +4,17 @@
 //! stores that id under a unique key. After a lost reply the client asks another node: a success
 //! or a duplicate key then means that the transaction has committed exactly once.
 
+use std::pin::Pin;
 use std::rc::Rc;
 use std::sync::Arc;
 use std::time::{Duration, Instant, SystemTime};
 
 use anyhow::Result;
 use rand::{Rng, SeedableRng, rngs::SmallRng};
-use shardline_client::{Cluster, Connection, Failure};
-use tokio_postgres::types::ToSql;
+use shardline_client::{Cluster, Failure};
+use tokio::time::Sleep;
 
 use crate::expression::Expression;
-use crate::integer::Integer;
 use crate::link::Link;
 use crate::router::Router;
 use crate::script::{Role, Statement, Step};
@@ -86,12 +86,14 @@ impl Client {
         limits: Limits,
         id: usize,
     ) -> Result<Self> {
-        let link = Some(Link::new(cluster.connect(id).await?, &workload).await?);
+        let open = |node| Link::open(&cluster, cluster.address(node), &workload);
+        let link = Some(cluster.first_to_answer(id, open).await?);
         let rng = SmallRng::from_os_rng();
         Ok(Self { cluster, workload, router, limits, id, node: id, link, rng })
     }
 
-    pub async fn transact(&mut self, script: usize) -> Report {
+    /// The caller keeps the `timer`, since putting one off costs far less than making one.
+    pub async fn transact(&mut self, script: usize, mut timer: Pin<&mut Sleep>) -> Report {
         let began = Instant::now();
         let seed = self.rng.random();
         let clock = SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default().as_secs();
@@ -103,14 +105,17 @@ impl Client {
             let mut this = Try::new(values, SmallRng::seed_from_u64(seed));
 
             let timeout = Duration::from_millis(self.limits.timeout_ms);
-            let ended =
-                tokio::time::timeout(timeout, self.send(script, &mut this, !in_doubt)).await;
+            timer.as_mut().reset((Instant::now() + timeout).into());
+            let ended = tokio::select! {
+                biased;
+                ended = self.send(script, &mut this, !in_doubt) => ended,
+                () = &mut timer => Err(Failure::Lost(format!("no answer in {timeout:?}"))),
+            };
             apart &= this.apart;
             let failure = match ended {
-                Ok(Ok(outcome)) => break outcome,
-                Ok(Err(Failure::Duplicate(_))) if in_doubt => break Outcome::Resolved,
-                Ok(Err(failure)) => failure,
-                Err(_) => Failure::Lost(format!("no answer in {timeout:?}")),
+                Ok(outcome) => break outcome,
+                Err(Failure::Duplicate(_)) if in_doubt => break Outcome::Resolved,
+                Err(failure) => failure,
             };
             if let Failure::Lost(_) = failure {
                 in_doubt |= this.asked_to_commit;
@@ -149,10 +154,10 @@ impl Client {
             let keys = script.keys.iter().map(|key| this.evaluate(key));
             let keys = keys.collect::<Result<Vec<_>, _>>()?;
             let loan = keys.first().filter(|_| may_borrow).and_then(|&key| router.borrow(key));
-            if let Some(loan) = loan {
+            if let Some(mut loan) = loan {
                 this.borrowed = true;
-                this.apart = router.is_apart(loan.link.connection.address(), &keys);
-                let ended = this.run(script, &loan.link, index).await;
+                this.apart = router.is_apart(&loan.link.address, &keys);
+                let ended = this.run(script, &mut loan.link, index).await;
                 if !matches!(ended, Err(Failure::Lost(_))) {
                     loan.give_back();
                 }
@@ -160,12 +165,13 @@ impl Client {
             }
             this.apart = router.is_apart(self.cluster.address(self.node), &keys);
         }
-        let link = match &self.link {
+        let link = match &mut self.link {
             Some(link) => link,
             // Boxed, so that the rare path does not swell the future of every transaction.
             None => {
-                let connection = Box::pin(self.cluster.connect_to(self.node)).await?;
-                self.link.insert(Box::pin(Link::new(connection, &self.workload)).await?)
+                let Self { cluster, workload, node, .. } = &*self;
+                let link = Box::pin(Link::open(cluster, cluster.address(*node), workload)).await?;
+                self.link.insert(link)
             }
         };
         this.run(script, link, index).await
@@ -182,12 +188,12 @@ impl Try {
     async fn run(
         &mut self,
         script: &Script,
-        link: &Link,
+        link: &mut Link,
         index: usize,
     ) -> Result<Outcome, Failure> {
         let ended = self.run_to_end(script, link, index).await;
         if self.in_block && !matches!(ended, Err(Failure::Lost(_))) {
-            link.connection.batch_execute("ROLLBACK").await?;
+            link.roll_back().await?;
         }
         ended
     }
@@ -195,7 +201,7 @@ impl Try {
     async fn run_to_end(
         &mut self,
         script: &Script,
-        link: &Link,
+        link: &mut Link,
         index: usize,
     ) -> Result<Outcome, Failure> {
         loop {
@@ -211,9 +217,7 @@ impl Try {
                 }
                 Err(failure) => return Err(failure),
             };
-            let prepared = link.prepared[index][self.next_step].as_ref();
-            let prepared = prepared.expect("every statement is prepared");
-            self.execute(statement, prepared, &link.connection).await?;
+            self.execute(statement, link, index).await?;
             self.next_step += 1;
         }
         let wrong = (self.evaluate(&script.expect)? == 0).then(|| self.impossible(script));
@@ -254,10 +258,10 @@ impl Try {
     async fn execute(
         &mut self,
         statement: &Statement,
-        prepared: &tokio_postgres::Statement,
-        connection: &Connection,
+        link: &mut Link,
+        script: usize,
     ) -> Result<(), Failure> {
-        let parameters = statement.parameters.iter().map(|p| self.evaluate(p).map(Integer));
+        let parameters = statement.parameters.iter().map(|p| self.evaluate(p));
         let parameters = parameters.collect::<Result<Vec<_>, _>>()?;
         self.in_block = match statement.role {
             Role::Begin => true,
@@ -265,16 +269,7 @@ impl Try {
             Role::Work => self.in_block,
         };
         self.asked_to_commit |= !self.in_block;
-        if statement.results.is_empty() {
-            connection.execute_raw(prepared, parameters).await?;
-            return Ok(());
-        }
-        let parameters: Vec<_> = parameters.iter().map(|p| p as &(dyn ToSql + Sync)).collect();
-        let row = connection.query_one(prepared, &parameters).await?;
-        for (column, slot) in &statement.results {
-            self.values[slot.0] = row.try_get::<_, Integer>(column.as_str())?.0;
-        }
-        Ok(())
+        Ok(link.execute((script, self.next_step), statement, &parameters, &mut self.values).await?)
     }
 
     fn evaluate(&mut self, expression: &Expression) -> Result<i64, Failure> {

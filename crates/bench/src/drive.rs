@@ -4,6 +4,7 @@
 //! costs one write and one read. Once a second the tallies are taken and added up.
 
 use std::iter::repeat_n;
+use std::pin::pin;
 use std::rc::Rc;
 use std::sync::{Arc, Mutex};
 use std::time::{Duration, Instant, SystemTime};
@@ -254,9 +255,10 @@ impl Driver {
         start: Instant,
     ) -> Result<()> {
         let mix = WeightedIndex::new(self.workload.scripts.iter().map(|s| s.traits.share))?;
+        let mut timer = pin!(tokio::time::sleep_until(start.into()));
         while let Some(due) = schedule.next().await? {
             let script = only.unwrap_or_else(|| client.rng.sample(&mix));
-            let report = client.transact(script).await;
+            let report = client.transact(script, timer.as_mut()).await;
             self.count(script, report, due - start, start.elapsed());
         }
         Ok(())

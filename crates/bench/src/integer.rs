@@ -1,46 +1,15 @@
 //! Integers on the wire, which are all that a script's variables hold.
 
-use std::error::Error;
-use std::fmt::Write;
+use bytes::Buf;
+use tokio_postgres::types::Type;
 
-use bytes::{Buf, BytesMut};
-use tokio_postgres::types::{Format, FromSql, IsNull, ToSql, Type, to_sql_checked};
-
-type Converted<T> = Result<T, Box<dyn Error + Send + Sync>>;
-
-/// It is sent as text, as pgbench sends it, which suits a parameter of any type.
-#[derive(Debug)]
-pub struct Integer(pub i64);
-
-impl ToSql for Integer {
-    fn to_sql(&self, _: &Type, out: &mut BytesMut) -> Converted<IsNull> {
-        write!(out, "{}", self.0)?;
-        Ok(IsNull::No)
-    }
-
-    fn accepts(_: &Type) -> bool {
-        true
-    }
-
-    fn encode_format(&self, _: &Type) -> Format {
-        Format::Text
-    }
-
-    to_sql_checked!();
-}
-
-impl FromSql<'_> for Integer {
-    fn from_sql(ty: &Type, raw: &[u8]) -> Converted<Self> {
-        Ok(Self(match *ty {
-            Type::INT4 => i32::from_sql(ty, raw)?.into(),
-            Type::NUMERIC => whole_numeric(raw).ok_or("the numeric is not a 64-bit integer")?,
-            _ => i64::from_sql(ty, raw)?,
-        }))
-    }
-
-    /// A sum of bigints is a numeric.
-    fn accepts(ty: &Type) -> bool {
-        matches!(*ty, Type::INT4 | Type::INT8 | Type::NUMERIC)
+/// Reads a value in binary form. A sum of bigints is a numeric.
+pub fn read(type_id: u32, mut raw: &[u8]) -> Option<i64> {
+    match Type::from_oid(type_id)? {
+        Type::INT4 => raw.try_get_i32().ok().map(i64::from),
+        Type::INT8 => raw.try_get_i64().ok(),
+        Type::NUMERIC => whole_numeric(raw),
+        _ => None,
     }
 }
 

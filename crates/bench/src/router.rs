@@ -136,10 +136,10 @@ impl Router {
 
     async fn fill(&self, address: String, size: usize) -> Result<(), Failure> {
         let pool = self.pools.borrow_mut().entry(address.clone()).or_default().clone();
-        pool.borrow_mut().retain(|link| !link.connection.is_closed());
+        pool.borrow_mut().retain_mut(|link| !link.is_closed());
         // The table of pools holds a reference, and so does this function.
         while pool.borrow().len() + Rc::strong_count(&pool) - 2 < size {
-            let link = Link::new(self.cluster.connect_at(&address).await?, &self.workload).await?;
+            let link = Link::open(&self.cluster, &address, &self.workload).await?;
             pool.borrow_mut().push(link);
         }
         Ok(())

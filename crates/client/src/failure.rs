@@ -5,6 +5,8 @@ use std::fmt;
 
 use tokio_postgres::error::SqlState;
 
+use crate::wire::ServerError;
+
 #[derive(Debug)]
 pub enum Failure {
     /// The request was refused for a passing reason. It did not commit, and may be sent again.
@@ -31,18 +33,9 @@ impl Failure {
         *text = format!("{doing}: {text}");
         self
     }
-}
 
-impl From<tokio_postgres::Error> for Failure {
-    fn from(error: tokio_postgres::Error) -> Self {
-        let Some(reply) = error.as_db_error() else {
-            let cause = error.source();
-            let text = cause.map_or_else(|| error.to_string(), |cause| format!("{error}: {cause}"));
-            let broken = error.is_closed() || cause.is_some_and(|e| e.is::<std::io::Error>());
-            return if broken { Self::Lost(text) } else { Self::Rejected(text) };
-        };
-        let code = reply.code();
-        let text = format!("{} (SQLSTATE {})", reply.message(), code.code());
+    fn of_reply(code: &SqlState, message: &str) -> Self {
+        let text = format!("{message} (SQLSTATE {})", code.code());
         match *code {
             SqlState::UNIQUE_VIOLATION => Self::Duplicate(text),
             SqlState::T_R_SERIALIZATION_FAILURE
@@ -56,6 +49,31 @@ impl From<tokio_postgres::Error> for Failure {
                 Self::Lost(text)
             }
             _ => Self::Rejected(text),
+        }
+    }
+}
+
+impl From<tokio_postgres::Error> for Failure {
+    fn from(error: tokio_postgres::Error) -> Self {
+        let Some(reply) = error.as_db_error() else {
+            let cause = error.source();
+            let text = cause.map_or_else(|| error.to_string(), |cause| format!("{error}: {cause}"));
+            let broken = error.is_closed() || cause.is_some_and(|e| e.is::<std::io::Error>());
+            return if broken { Self::Lost(text) } else { Self::Rejected(text) };
+        };
+        Self::of_reply(reply.code(), reply.message())
+    }
+}
+
+/// For the errors of a [`Wire`](crate::wire::Wire).
+impl From<anyhow::Error> for Failure {
+    fn from(error: anyhow::Error) -> Self {
+        match error.downcast_ref() {
+            Some(ServerError { code, message }) => {
+                Self::of_reply(&SqlState::from_code(code), message)
+            }
+            None if error.is::<std::io::Error>() => Self::Lost(error.to_string()),
+            None => Self::Rejected(error.to_string()),
         }
     }
 }

@@ -5,13 +5,13 @@
 use std::collections::HashMap;
 use std::sync::Arc;
 
-use anyhow::{Context, Result, bail, ensure};
-use bytes::{Buf, BufMut, Bytes, BytesMut};
-use postgres_protocol::authentication::sasl::{ChannelBinding, SCRAM_SHA_256, ScramSha256};
+use anyhow::{Context, Result, ensure};
+use bytes::{Buf, BufMut, Bytes};
 use postgres_protocol::message::frontend;
-use tokio::io::{AsyncReadExt, AsyncWriteExt};
-use tokio::net::TcpStream;
 use tokio_postgres::types::PgLsn;
+
+pub use crate::wire::ServerError;
+use crate::wire::{Wire, field, string, take};
 
 /// A row's values, with `None` for NULL.
 pub type Tuple = Vec<Option<String>>;
@@ -50,25 +50,9 @@ pub enum Event {
     Keepalive(u64),
 }
 
-/// An error that the server has sent. Find it with `downcast_ref`.
-#[derive(Debug)]
-pub struct ServerError {
-    pub code: String,
-    pub message: String,
-}
-
-impl std::error::Error for ServerError {}
-
-impl std::fmt::Display for ServerError {
-    fn fmt(&self, f: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
-        write!(f, "{} ({})", self.message, self.code)
-    }
-}
-
 /// A replication connection.
 pub struct Consumer {
-    stream: TcpStream,
-    input: BytesMut,
+    wire: Wire,
     relations: HashMap<u32, Arc<Relation>>,
     open: Transaction,
 }
@@ -76,53 +60,25 @@ pub struct Consumer {
 impl Consumer {
     /// The password, if one is asked for, is read from `PGPASSWORD`.
     pub async fn connect(address: &str, user: &str, database: &str) -> Result<Consumer> {
-        let stream = TcpStream::connect(address).await?;
-        stream.set_nodelay(true)?;
-        let (input, relations, open) = Default::default();
-        let mut consumer = Consumer { stream, input, relations, open };
-        let parameters = [("user", user), ("database", database), ("replication", "database")];
-        consumer.send(|out| frontend::startup_message(parameters, out)).await?;
+        let mut wire = Wire::open(address, None).await?;
         let password = std::env::var("PGPASSWORD").unwrap_or_default();
-        let mut scram = ScramSha256::new(password.as_bytes(), ChannelBinding::unsupported());
-        loop {
-            let (tag, mut body) = consumer.receive().await?;
-            match (tag, body.try_get_u32().unwrap_or_default()) {
-                (b'Z', _) => return Ok(consumer),
-                (b'R', 10) => {
-                    let first = |out: &mut _| {
-                        frontend::sasl_initial_response(SCRAM_SHA_256, scram.message(), out)
-                    };
-                    consumer.send(first).await?
-                }
-                (b'R', 11) => {
-                    scram.update(&body)?;
-                    consumer.send(|out| frontend::sasl_response(scram.message(), out)).await?
-                }
-                (b'R', 12) => scram.finish(&body)?,
-                (b'R', 1..) => bail!("the server asks for a kind of login that is not SCRAM"),
-                _ => {}
-            }
-        }
+        let parameters = [("database", database), ("replication", "database")];
+        wire.log_in(user, password.as_bytes(), &parameters).await?;
+        Ok(Consumer { wire, relations: HashMap::new(), open: Transaction::default() })
     }
 
     /// Runs SQL, or a command such as `CREATE_REPLICATION_SLOT s LOGICAL pgoutput`.
     pub async fn query(&mut self, text: &str) -> Result<Vec<Tuple>> {
-        self.send(|out| frontend::query(text, out)).await?;
-        let (mut rows, mut error) = (Vec::new(), None);
-        loop {
-            match self.receive().await {
-                Ok((b'Z' | b'W', _)) => return error.map_or(Ok(rows), Err),
-                Ok((b'D', mut body)) => {
-                    let count = body.try_get_u16()?;
-                    rows.push((0..count).map(|_| value(&mut body)).collect::<Result<_>>()?);
-                }
-                Ok(_) => {}
-                Err(refusal) if refusal.is::<ServerError>() && error.is_none() => {
-                    error = Some(refusal)
-                }
-                Err(lost) => return Err(error.unwrap_or(lost)),
+        self.wire.send(|out| frontend::query(text, out)).await?;
+        let mut rows = Vec::new();
+        let answer = self.wire.receive_answer(|tag, mut body| {
+            if tag == b'D' {
+                let count = body.try_get_u16()?;
+                rows.push((0..count).map(|_| value(&mut body)).collect::<Result<_>>()?);
             }
-        }
+            Ok(())
+        });
+        answer.await.map(|()| rows)
     }
 
     /// Streams from `position`, or from what the slot has had acknowledged if that is later.
@@ -136,7 +92,7 @@ impl Consumer {
     /// Dropping the future loses nothing. Call `acknowledge` at least once a minute.
     pub async fn next(&mut self) -> Result<Event> {
         loop {
-            let (tag, mut body) = self.receive().await?;
+            let (tag, mut body) = self.wire.receive().await?;
             ensure!(tag != b'c', "the server has ended the stream");
             match (tag, body.try_get_u8()?) {
                 (b'd', b'k') => return Ok(Event::Keepalive(body.try_get_u64()?)),
@@ -156,7 +112,7 @@ impl Consumer {
         let mut status = vec![b'r'];
         [position, position, position, 0].into_iter().for_each(|field| status.put_u64(field));
         status.put_u8(0);
-        self.send(|out| frontend::CopyData::new(&status[..]).map(|data| data.write(out))).await
+        self.wire.send(|out| frontend::CopyData::new(&status[..]).map(|data| data.write(out))).await
     }
 
     fn decode(&mut self, lsn: u64, mut message: Bytes) -> Result<Option<Transaction>> {
@@ -203,49 +159,10 @@ impl Consumer {
         let relation = self.relations.get(&body.try_get_u32()?).context("an unknown relation")?;
         Ok(Change { lsn, relation: relation.clone(), old: None, new: None })
     }
-
-    async fn send(
-        &mut self,
-        write: impl FnOnce(&mut BytesMut) -> std::io::Result<()>,
-    ) -> Result<()> {
-        let mut out = BytesMut::new();
-        write(&mut out)?;
-        Ok(self.stream.write_all(&out).await?)
-    }
-
-    async fn receive(&mut self) -> Result<(u8, Bytes)> {
-        let length = |input: &[u8]| Some(input.get(1..5)?.get_u32() as usize + 1);
-        while length(&self.input).is_none_or(|length| self.input.len() < length) {
-            self.input.reserve(64 << 10);
-            let read = self.stream.read_buf(&mut self.input).await?;
-            ensure!(read > 0, "the server has closed the connection");
-        }
-        let mut body = self.input.split_to(length(&self.input).unwrap_or_default()).freeze();
-        let tag = take(&mut body, 5)?[0];
-        if tag == b'E' {
-            let field = |code| {
-                let found = body.split(|&byte| byte == 0).find(|it| it.first() == Some(&code));
-                found.map(|it| String::from_utf8_lossy(&it[1..]).into_owned()).unwrap_or_default()
-            };
-            bail!(ServerError { code: field(b'C'), message: field(b'M') });
-        }
-        Ok((tag, body))
-    }
-}
-
-fn take(body: &mut Bytes, length: usize) -> Result<Bytes> {
-    ensure!(body.len() >= length, "a message is too short");
-    Ok(body.split_to(length))
-}
-
-fn string(body: &mut Bytes) -> Result<String> {
-    let length = body.iter().position(|&byte| byte == 0).context("a string has no end")?;
-    Ok(str::from_utf8(&take(body, length + 1)?[..length])?.into())
 }
 
 fn value(body: &mut Bytes) -> Result<Option<String>> {
-    let Ok(length) = usize::try_from(body.try_get_i32()?) else { return Ok(None) };
-    Ok(Some(str::from_utf8(&take(body, length)?)?.into()))
+    field(body)?.map(|text| Ok(str::from_utf8(&text)?.into())).transpose()
 }
 
 fn tuple(body: &mut Bytes) -> Result<Tuple> {

@@ -6,10 +6,12 @@
 mod failure;
 pub mod feed;
 mod retrying;
+pub mod wire;
 
 use std::path::PathBuf;
 use std::pin::pin;
 use std::str::FromStr;
+use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::{Context, Result, bail, ensure};
@@ -19,9 +21,11 @@ use tokio::task::AbortHandle;
 use tokio_postgres::config::SslMode;
 use tokio_postgres::{Client, Config};
 use tokio_postgres_rustls::MakeRustlsConnect;
+use tokio_rustls::TlsConnector;
 
 pub use failure::Failure;
 pub use retrying::RetryingConnection;
+use wire::Wire;
 
 const CONNECT_TIMEOUT: Duration = Duration::from_secs(3);
 const CHECK_EVERY: Duration = Duration::from_secs(5);
@@ -66,7 +70,7 @@ impl FromStr for Endpoints {
 pub struct Cluster {
     addresses: Vec<String>,
     login: Config,
-    tls: MakeRustlsConnect,
+    tls: Arc<rustls::ClientConfig>,
 }
 
 impl Cluster {
@@ -100,7 +104,7 @@ impl Cluster {
                 false => format!("{host}:{port}"),
             })
         });
-        Ok(Self { addresses: addresses.collect(), login, tls: MakeRustlsConnect::new(tls) })
+        Ok(Self { addresses: addresses.collect(), login, tls: Arc::new(tls) })
     }
 
     /// The same nodes and login, for another database.
@@ -147,7 +151,8 @@ impl Cluster {
         };
         let mut config = self.login.clone();
         config.host(host).port(*ports.start());
-        let connecting = tokio::time::timeout(CONNECT_TIMEOUT, config.connect(self.tls.clone()));
+        let tls = MakeRustlsConnect::new((*self.tls).clone());
+        let connecting = tokio::time::timeout(CONNECT_TIMEOUT, config.connect(tls));
         match connecting.await {
             Ok(Ok((client, driver))) => {
                 let driver = tokio::spawn(driver).abort_handle();
@@ -157,6 +162,24 @@ impl Cluster {
                 Err(Failure::from(error).during(&format!("could not connect to {address}")))
             }
             Err(_) => Err(Failure::Lost(format!("could not connect to {address} in time"))),
+        }
+    }
+
+    /// The same, for a caller that writes its own messages.
+    pub async fn open_wire(&self, address: &str) -> Result<Wire, Failure> {
+        let tls = TlsConnector::from(self.tls.clone());
+        let tls = Some(&tls).filter(|_| self.login.get_ssl_mode() == SslMode::Require);
+        let mut parameters = vec![("database", self.database())];
+        parameters.extend(self.login.get_options().map(|options| ("options", options)));
+        let open = async {
+            let mut wire = Wire::open(address, tls).await?;
+            let password = self.login.get_password().unwrap_or_default();
+            wire.log_in(self.user(), password, &parameters).await.map(|()| wire)
+        };
+        let doing = format!("could not connect to {address}");
+        match tokio::time::timeout(CONNECT_TIMEOUT, open).await {
+            Ok(opened) => opened.map_err(|error| Failure::from(error).during(&doing)),
+            Err(_) => Err(Failure::Lost(format!("{doing} in time"))),
         }
     }
 
@@ -183,9 +206,18 @@ impl Cluster {
 
     /// Connects to the first node that answers, starting at `first`.
     pub async fn connect(&self, first: usize) -> Result<Connection> {
+        self.first_to_answer(first, |node| self.connect_to(node)).await
+    }
+
+    /// The same, with any way to connect to a node.
+    pub async fn first_to_answer<T, F: Future<Output = Result<T, Failure>>>(
+        &self,
+        first: usize,
+        connect: impl Fn(usize) -> F,
+    ) -> Result<T> {
         let mut node = first;
         loop {
-            match self.connect_to(node).await {
+            match connect(node).await {
                 Ok(connection) => return Ok(connection),
                 Err(failure) if failure.is_final() || node + 1 == first + self.addresses.len() => {
                     bail!(failure)

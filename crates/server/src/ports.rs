@@ -3,13 +3,13 @@
 use std::collections::{BTreeMap, VecDeque};
 use std::io;
 use std::net::{IpAddr, SocketAddr, TcpListener};
-use std::os::fd::{AsFd, AsRawFd, RawFd};
+use std::os::fd::{AsRawFd, RawFd};
 use std::pin::pin;
 use std::time::{Duration, Instant};
 
 use anyhow::Context;
-use rustix::net::sockopt::{set_tcp_congestion, tcp_congestion};
 use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
+use shardline_client::wire::send_without_pacing;
 use tokio::net::TcpStream;
 use tokio::sync::oneshot;
 
@@ -42,14 +42,6 @@ pub fn listen(address: SocketAddr) -> anyhow::Result<TcpListener> {
     rustix::net::listen(&listener, BACKLOG as i32)?;
     listener.set_nonblocking(true)?;
     Ok(listener)
-}
-
-/// Where BBR is the default it spaces small packets out, and every ten seconds lets only four be in
-/// flight. That suits a download, and not a commit. Reno is the one that any user may always choose.
-pub fn send_without_pacing(socket: impl AsFd) {
-    if tcp_congestion(&socket).is_ok_and(|name| name.starts_with("bbr")) {
-        _ = set_tcp_congestion(&socket, "cubic").or_else(|_| set_tcp_congestion(&socket, "reno"));
-    }
 }
 
 /// How many segments of data a connection has sent, and how many of those replaced a lost one.

@@ -120,7 +120,7 @@ async fn connect(address: SocketAddr) -> io::Result<TcpStream> {
     // The port that the kernel picks may be one that a node on this machine will want to listen on.
     socket.set_reuseaddr(true)?;
     socket.set_nodelay(true)?;
-    crate::ports::send_without_pacing(&socket);
+    shardline_client::wire::send_without_pacing(&socket);
     crate::ports::resend_early(socket.as_raw_fd());
     socket.connect(address).await
 }

@@ -116,6 +116,7 @@ impl Disk {
         let (queued, reported) = (queue.clone(), progress.clone());
         let thread = thread::Builder::new().name("disk".into()).spawn(move || {
             affinity::pin_to(cpus);
+            affinity::ask_for_short_slices();
             // After a failed sync the kernel may have dropped the pages, so trying again proves nothing.
             if let Err(error) = write_groups(log, &queued, &reported, &wakers) {
                 tracing::error!(%error, "the log cannot be written, so this node stops");

@@ -19,9 +19,10 @@ pub fn by_default(sharers: u32, memory_limit: u64) -> NonZero<u16> {
 }
 
 /// Some CPUs are left for the log, the workers and the kernel's networking. Nodes that share a
-/// machine leave more, since their clients are usually there too.
+/// machine leave more, since their clients are usually there too. With nearly every CPU busy, Linux
+/// stops looking for an idle one, and wakes threads behind others.
 fn within(cpus: u64, sharers: u64, memory_limit: u64, address_space: u64) -> NonZero<u16> {
-    let own = if sharers > 1 { (cpus - cpus / 4) / sharers } else { cpus - cpus / 8 };
+    let own = if sharers > 1 { (cpus - cpus / 3) / sharers } else { cpus - cpus / 8 };
     let count = own.min(memory_limit / MEMORY_EACH).min(address_space / ADDRESS_SPACE_EACH);
     NonZero::new(count.min(MOST.into()) as u16).unwrap_or(NonZero::<u16>::MIN)
 }
@@ -33,7 +34,7 @@ mod tests {
     #[test]
     fn nodes_divide_the_machine_and_keep_within_their_limits() {
         let among = |cpus, sharers| within(cpus, sharers, u64::MAX, u64::MAX).get();
-        assert_eq!([1, 4, 16, 1000].map(|sharers| among(32, sharers)), [28, 6, 1, 1]);
+        assert_eq!([1, 4, 16, 1000].map(|sharers| among(32, sharers)), [28, 5, 1, 1]);
         assert_eq!([1, 2, 8, 1024].map(|cpus| among(cpus, 1)), [1, 2, 7, MOST]);
         assert_eq!(within(32, 1, 1 << 30, u64::MAX).get(), 2);
         assert_eq!(within(32, 1, u64::MAX, 8 << 30).get(), 1);

@@ -17,8 +17,10 @@ const PATIENCE: Duration = Duration::from_secs(12);
 /// A holder idles for at least this long, so that any harm shows in the main load's waits too.
 const IDLE: Duration = Duration::from_millis(1500);
 pub const SERVED: &str = "served";
+/// A holder that has only read has then seen the payment.
+pub const CHANGED: &str = "changed";
 
-pub const SCHEMA: [&str; 7] = [
+pub const SCHEMA: [&str; 9] = [
     "CREATE TABLE seats (car bigint, seat bigint, paid bigint NOT NULL, PRIMARY KEY (car, seat))",
     "INSERT INTO seats SELECT 1, generate_series(1, 3), 0",
     "CREATE TABLE tariffs (id bigint PRIMARY KEY, price bigint NOT NULL)",
@@ -26,8 +28,11 @@ pub const SCHEMA: [&str; 7] = [
     "SELECT create_reference_table('tariffs')",
     "CREATE TABLE booths (id bigint PRIMARY KEY, name text)",
     "CREATE ROLE conductor",
+    "CREATE ROLE inspector",
+    "GRANT SELECT ON seats TO inspector",
 ];
 
+const TAKINGS: &str = "SELECT sum(paid) FROM seats";
 const PAYMENT: &str = "UPDATE seats SET paid = paid + (SELECT price FROM tariffs WHERE id = 2) \
     WHERE car = 1 AND seat = 2 RETURNING paid; SELECT paid FROM seats WHERE car = 1 AND seat = 3";
 
@@ -48,13 +53,27 @@ pub enum Hold {
     RowBeforeSchema,
     /// Writes a row, while a report on that table waits behind it.
     RowBeforeReport,
+    /// Reads the bystander's table under locks, and again after the payment.
+    Read,
+    /// The same, as a role that cannot write.
+    Inspection,
 }
 
 impl Hold {
     pub fn nth(number: i64) -> Hold {
         use Hold::*;
-        [Row, Tariff, Schema, Rights, Report, ReadOnly, RowBeforeSchema, RowBeforeReport]
-            [number as usize % 8]
+        [
+            Row,
+            Read,
+            Tariff,
+            Schema,
+            Inspection,
+            Rights,
+            Report,
+            ReadOnly,
+            RowBeforeSchema,
+            RowBeforeReport,
+        ][number as usize % 10]
     }
 
     fn sql(self) -> &'static str {
@@ -70,6 +89,10 @@ impl Hold {
             }
             Hold::Rights => {
                 "REVOKE ALL ON seats FROM conductor; GRANT SELECT ON seats TO conductor"
+            }
+            Hold::Read => TAKINGS,
+            Hold::Inspection => {
+                "SET LOCAL SESSION AUTHORIZATION inspector; SELECT sum(paid) FROM seats"
             }
             Hold::ReadOnly => "SET TRANSACTION READ ONLY; SELECT sum(paid) FROM seats",
             Hold::Report => "SET TRANSACTION READ ONLY DEFERRABLE; SELECT sum(paid) FROM seats",
@@ -97,12 +120,18 @@ impl Hold {
     ) -> Result<String, Outcome> {
         scope(|scope| {
             client::transact(connection, true, |open| {
-                open.query(self.sql())?;
+                let first = open.query(self.sql())?.concat();
                 if let Some(sql) = self.follower() {
                     scope.spawn(|| connect()?.query(sql));
                 }
                 sleep(IDLE);
-                Ok(pay(&connect).map_or_else(|failure| failure.to_string(), |()| SERVED.into()))
+                let paid = pay(&connect);
+                if matches!(self, Hold::Read | Hold::Inspection)
+                    && open.query(TAKINGS)?.concat().last() != first.last()
+                {
+                    return Ok(CHANGED.into());
+                }
+                Ok(paid.map_or_else(|failure| failure.to_string(), |()| SERVED.into()))
             })
         })
     }

@@ -50,6 +50,13 @@ fn aborted(abort: Abort) -> SqlError {
         Abort::Mispredicted | Abort::Diverged | Abort::NeedsSnapshot => {
             retry("could not serialize access due to a concurrent transaction")
         }
+        Abort::WroteOnSnapshot => {
+            retry("could not serialize access because the transaction reads a snapshot")
+                .with_detail(
+                    "It was idle while a writer waited for it, or its role has no right to write. \
+                 The next transaction on this connection will keep its locks.",
+                )
+        }
         Abort::Overloaded(partition) => retry(
             "could not run the transaction because a partition is overloaded",
         )

@@ -101,6 +101,9 @@ pub enum Abort {
     Overdue,
     /// It has published more than a feed without tickets can number. Since cluster version 4.
     TooManyEvents,
+    /// It was given a snapshot that it had not asked for, and has then written or locked.
+    /// Since cluster version 4.
+    WroteOnSnapshot,
 }
 
 /// Why a client's transaction, or a step of one, did not succeed.

@@ -187,6 +187,8 @@ pub(crate) enum ToCoordinator {
         step: u32,
         is_backup: bool,
     },
+    /// A writer waits for a lock of its reads; see `snapshot::idle_readers`. Since cluster version 4.
+    HoldsUpWriter,
 }
 
 /// Of a big reply; see `participant::big_replies`. Since cluster version 3.
@@ -542,6 +544,8 @@ pub(crate) enum Op {
     BeginSplit(PartitionId),
     /// The same, once its rows are locked. Since cluster version 4.
     FinishSplit,
+    /// Replies whether all of the branch's locks are those of plain reads. Since cluster version 4.
+    HasOnlyRead,
 }
 
 #[derive(Clone, Debug, Deserialize, Serialize)]

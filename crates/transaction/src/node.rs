@@ -16,7 +16,9 @@ use shardline_replication::{
 use crate::ids::{Age, AttemptId};
 use crate::last_agent::delegation::decide;
 use crate::last_agent::handover::Verdict;
-use crate::message::{Ack, Done, Message, Outcome, Request, RequestId, ToGateway, ToPrimary, Work};
+use crate::message::{
+    Ack, Done, Message, Outcome, Request, RequestId, ToCoordinator, ToGateway, ToPrimary, Work,
+};
 use crate::participant::primary::{Primary, Then};
 use crate::participant::step::Step;
 use crate::wire::Reader;
@@ -226,6 +228,11 @@ impl Node {
             Message::For(partition, message) => {
                 drop(state);
                 self.handle_at_primary(from, partition, message);
+            }
+            Message::About(attempt, _, ToCoordinator::HoldsUpWriter) => {
+                if state.on_holding_up_writer(attempt) {
+                    self.tasks.borrow_mut().spawn(Box::pin(self.shared.clone().give_way(attempt)));
+                }
             }
             Message::About(attempt, partition, message) => {
                 state.on_coordinator_message(from, attempt, partition, message);

@@ -18,6 +18,10 @@ pub const POLL: Duration = millis(40);
 /// The promise: a partition that is away for this long gives its clients an error.
 pub const GIVE_UP: Duration = millis(10_000);
 
+/// How long a block that has only read may idle in a writer's way. A program that is about to write
+/// does so sooner.
+pub const IDLE_READER: Duration = millis(250);
+
 /// How long the feed's readers have for an event, however full its outbox is.
 pub const FEED_GRACE: Duration = millis(5_000);
 /// How long a gateway keeps from overwriting the record of a request whose outcome it did not learn.

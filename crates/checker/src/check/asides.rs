@@ -6,7 +6,7 @@ use super::{
     Promise, Verdict, claims_nothing, deliveries, editions, families, jobs, ledger, linearize,
     migrations, passes, sequences, transfers,
 };
-use crate::bystanders::SERVED;
+use crate::bystanders::{CHANGED, SERVED};
 use crate::deliveries::Way;
 use crate::editions::Subject;
 use crate::history::{Act, Aside};
@@ -43,6 +43,10 @@ pub fn check(asides: &[Aside], verdict: &mut Verdict) {
                     let what = "two sessions held one advisory lock".into();
                     verdict.report(Promise::ExactlyOnce, what, &[first, aside]);
                 }
+            }
+            Act::Hold(_) if aside.answer == CHANGED => {
+                let what = "a reader that gave way saw its rows change".into();
+                verdict.report(Promise::StrictlySerializable, what, &[aside]);
             }
             // A holder that commits has kept its locks throughout.
             Act::Hold(_) if aside.acknowledged() && aside.answer != SERVED => {

@@ -13,7 +13,7 @@ use shardline_fiber::{self as fiber, FiberId};
 use shardline_value::{Result, SqlError, Type};
 
 use super::Relation;
-use crate::access::{Privilege, Rights};
+use crate::access::{Privilege, Rights, Role};
 use crate::bind::{self, Planned};
 use crate::cache::{self, Cache, Memo};
 use crate::catalog::{DEFAULT_SEARCH_PATH, FunctionId, Oid, Schema, Scope, Stamp, Table};
@@ -56,6 +56,8 @@ pub struct Database {
     rights: RefCell<FxHashMap<Oid, Rc<Rights>>>,
     /// See [`Database::may_use_rows`].
     row_users: RefCell<FxHashMap<Oid, bool>>,
+    /// See [`Database::may_write`].
+    writers: RefCell<FxHashMap<Oid, bool>>,
     system_rows: Memo<Oid, Rc<[Row]>>,
     lent_paths: Memo<(Oid, Oid), Rc<str>>,
     /// What [`Database::with_rights_of`] has last made, and for which schema.
@@ -84,6 +86,7 @@ impl Database {
             named_pieces: Cache::default(),
             rights,
             row_users: RefCell::default(),
+            writers: RefCell::default(),
             system_rows: Memo::default(),
             lent_paths: Memo::default(),
             with_later_rights: RefCell::default(),
@@ -219,6 +222,36 @@ impl Database {
             schema.access.may_replicate(role)
                 || schema.access.role(role).is_some_and(|(_, it)| !it.member_of.is_empty())
                 || held.iter().any(is_of_use)
+        })
+    }
+
+    /// Whether a user may change anything that lasts, as any role that it can take on or through a
+    /// `SECURITY DEFINER` function.
+    pub fn may_write(&self, user: Oid) -> bool {
+        let (schema, access) = (&self.schema, &self.schema.access);
+        let lets_write = |&(id, privilege): &(Oid, Privilege)| match privilege {
+            Privilege::Select | Privilege::Connect | Privilege::Temporary | Privilege::Nothing => {
+                false
+            }
+            Privilege::Usage => schema.sequences.contains_key(&id),
+            Privilege::Execute => schema.routines.get(&id).is_some_and(|it| it.is_definer),
+            _ => !schema.is_temporary(id),
+        };
+        let writes = |role: &Role| {
+            let Rights::Granted(held) = &*self.rights(role.id) else { return true };
+            let owns = |(&id, &owner): (&Oid, &Oid)| {
+                owner == role.id
+                    && !schema.is_temporary(id)
+                    && !schema.temporaries.contains_key(&id)
+            };
+            role.creates_roles
+                || access.may_replicate(role.id)
+                || held.iter().any(lets_write)
+                || access.owners.iter().any(owns)
+        };
+        *self.writers.borrow_mut().entry(user).or_insert_with(|| {
+            let groups = access.role(user).into_iter().flat_map(|(name, _)| access.groups_of(name));
+            groups.filter_map(|name| access.roles.get(name)).any(writes)
         })
     }
 

@@ -259,6 +259,7 @@ impl Plan {
         }
         let rest = millis(rng.pick(&[200, 600]) * u64::from(clients));
         let think = millis(rng.pick(if stormy { &[1, 10, 600] } else { &[1, 5] }));
+        let think = if race == Some(Race::IdleReader) { millis(1000) } else { think };
         tracing::info!("{plan:?}\n{parameters:?}\n{repertoire:?}, {clients} clients a node");
         (plan, World::new(rng, parameters, Workload::new(repertoire, clients, rest, think)))
     }

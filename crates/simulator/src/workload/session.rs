@@ -155,6 +155,11 @@ impl Session {
             }
             let has_failed = match self.step(&mut block, job, undo).await {
                 Ok((seen, has_failed)) => {
+                    // It has given way to a writer, and goes on as a frozen one does.
+                    for entry in alone.into_iter().chain([entry]).filter(|_| block.reads_snapshot())
+                    {
+                        self.workload.history.borrow_mut().backdate(entry, whole);
+                    }
                     if let Some(alone) = alone {
                         let own = Report { seen: seen.seen.clone(), ..Report::default() };
                         self.end(alone, Outcome::Observed(own));

@@ -158,6 +158,20 @@ impl Run {
         Ok(())
     }
 
+    /// Whether it is in a block that reads a snapshot though it is not `READ ONLY`, and so can lock nothing.
+    #[inline]
+    fn has_unasked_snapshot(&self) -> bool {
+        self.is_in_block()
+            && !self.modes.read_only
+            && (self.txn.serves_snapshot() || self.txn.reads_snapshot())
+    }
+
+    /// A snapshot's partitions refuse a lock for writing, but would take a shared one for a read.
+    #[inline]
+    fn check_can_lock(&self) -> Result<(), Abort> {
+        if self.has_unasked_snapshot() { Err(Abort::Mispredicted) } else { Ok(()) }
+    }
+
     pub fn partition_of(&self, value: &Value) -> PartitionId {
         self.map.partition_of(key::distribution_hash(value))
     }

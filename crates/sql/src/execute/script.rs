@@ -255,6 +255,8 @@ impl Run {
             // It may be left open, and must hold up nobody.
             if self.modes.read_only && !self.modes.may_write_later {
                 self.txn.require_snapshot()?;
+            } else if self.reads_without_right_to_write(&job.steps) {
+                self.txn.prefer_snapshot()?;
             }
         } else if self.modes.read_only || first.is_none_or(|it| !it.footprint.writes) {
             self.plan_reads(first, &job.steps)?;

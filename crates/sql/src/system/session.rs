@@ -46,6 +46,9 @@ pub async fn call(function: Function, run: &Run, arguments: &[Value]) -> Flow<Va
             refuse!("LOCK TABLE in SHARE mode or stronger in a read-only transaction");
         }
         Function::LockTable { mode, may_wait } => {
+            if mode >= LockMode::SHARE {
+                run.txn.keep_locks()?;
+            }
             let lock = Lock { key: LockKey { kind: KeyKind::Relation, ..key }, mode };
             if !run.backend()?.lock(Some(&run.txn), lock, true, may_wait, &run.settings()).await? {
                 let database = run.database();

@@ -247,3 +247,38 @@ fn a_short_range_locks_its_keys_whether_they_exist_or_not() {
     assert!(!waits(range, "INSERT INTO tallies VALUES (6, 0)"));
     assert!(!waits("DELETE FROM tallies WHERE id = 1", range));
 }
+
+/// What becomes of a block's next statements, after a credit has had a second to get past its first.
+/// `None` if the credit still waits.
+fn after_idling(first: &str, next: &str) -> Option<Result<String, Failure>> {
+    let node = pools();
+    let mut block = node.node.client().begin(None);
+    assert_eq!(node.wait(node.step(&mut block, first)).error, None);
+    node.wait_at_most(Duration::from_secs(1), node.submit(&node.script(CREDIT).unwrap()))?.unwrap();
+    let next = node.wait(block.step(node.script(next).unwrap().encode()));
+    Some(next.map(|bytes| crate::render(&reply(Ok(bytes)))))
+}
+
+#[test]
+fn an_idle_reader_goes_on_from_a_snapshot_unless_it_has_asked_for_locks() {
+    const READ: &str = "SELECT balance FROM pools WHERE id = 1";
+    for first in [READ, "SELECT sum(balance) FROM pools", "SELECT * FROM pools WHERE name = 'main'"]
+    {
+        assert_eq!(after_idling(first, READ), Some(Ok("100\n".into())), "{first}");
+    }
+    for next in [
+        DEBIT,
+        "SELECT * FROM tallies FOR UPDATE",
+        "SELECT * FROM tallies FOR SHARE",
+        "CREATE TABLE t ()",
+    ] {
+        let refused = Err(Failure::Aborted(Abort::WroteOnSnapshot));
+        assert_eq!(after_idling(READ, next), Some(refused), "{next}");
+    }
+    for clause in ["UPDATE", "SHARE"] {
+        for rows in ["id = 1", "name = 'main'", "fee = 3"] {
+            let first = format!("SELECT balance FROM pools WHERE {rows} FOR {clause}");
+            assert_eq!(after_idling(&first, READ), None, "{first}");
+        }
+    }
+}

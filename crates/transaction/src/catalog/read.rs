@@ -340,6 +340,7 @@ impl Txn {
         let targets = self.targets_of(space, spans);
         let is_snapshot = self.with_attempt(|attempt, _| attempt.is_snapshot()) == Ok(true);
         let partition = match self.here() {
+            _ if is_snapshot && !mode.is_read() => return Err(Abort::Mispredicted),
             _ if is_snapshot => return Ok(self.catalog()),
             _ if mode == Mode::Exclusive && self.leads => {
                 self.lock_intents(&targets, mode).await?;

@@ -116,7 +116,7 @@ impl State {
             }
             (ToCoordinator::HoldsUpMove, _) => self.on_holding_up_move(id, partition),
             (ToCoordinator::HoldsUpShare, _) => self.abort(id, Abort::Mispredicted),
-            (ToCoordinator::IsRunning, _) | (_, None) => {}
+            (ToCoordinator::IsRunning | ToCoordinator::HoldsUpWriter, _) | (_, None) => {}
             // Only an interactive transaction waits out a move, with its other locks held.
             (ToCoordinator::Working, Some(it))
                 if it.bounced.is_some() && attempt.tries.is_some() => {}

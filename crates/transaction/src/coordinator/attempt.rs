@@ -17,6 +17,7 @@ use crate::last_agent::handover::Handover;
 use crate::message::{Policy, ToPrimary};
 use crate::participant::deadlock::WideProbes;
 use crate::share::offer::ShareUse;
+use crate::snapshot::idle_readers::GivingWay;
 use crate::snapshot::reader::SnapshotUse;
 use crate::state::{State, tell};
 use crate::txn::commands::Commands;
@@ -70,6 +71,7 @@ pub(crate) struct Rare {
     pub probes: WideProbes,
     pub engine_locks: EngineLocks,
     pub long_run: LongRun,
+    pub giving_way: GivingWay,
 }
 
 impl Attempt {

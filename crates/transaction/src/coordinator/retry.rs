@@ -112,7 +112,7 @@ impl Shared {
                 Abort::Deadlock => "abort_by_deadlock",
                 Abort::Lost(_) => "abort_by_lost_locks",
                 Abort::StaleCatalog => "abort_by_stale_catalog",
-                Abort::Mispredicted => "abort_by_misprediction",
+                Abort::Mispredicted | Abort::WroteOnSnapshot => "abort_by_misprediction",
                 Abort::Diverged => "abort_by_divergence",
                 Abort::NeedsSnapshot => "abort_for_snapshot",
                 Abort::LockTimeout => "abort_by_lock_timeout",
@@ -131,7 +131,11 @@ impl Shared {
         retries.count += 1;
         retries.has_room = matches!(why, Abort::Overloaded(_));
         match why {
-            Abort::Canceled | Abort::LockTimeout | Abort::Overdue | Abort::TooManyEvents => {
+            Abort::Canceled
+            | Abort::LockTimeout
+            | Abort::Overdue
+            | Abort::TooManyEvents
+            | Abort::WroteOnSnapshot => {
                 return Err(Failure::Aborted(why));
             }
             Abort::Overloaded(partition) => {

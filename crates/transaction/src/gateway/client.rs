@@ -124,7 +124,8 @@ impl Client {
 
     /// After an abort, pass the old transaction's age so that the retry cannot starve.
     pub fn begin(&self, age: Option<Age>) -> Interactive {
+        let keeps_locks = age.is_some_and(|age| self.0.state().gateway.late_writers.contains(age));
         let age = age.unwrap_or_else(|| self.0.state().new_block_age());
-        Interactive::new(self.0.clone(), age)
+        Interactive::new(self.0.clone(), age, keeps_locks)
     }
 }

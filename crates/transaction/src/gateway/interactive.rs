@@ -30,6 +30,8 @@ pub struct Interactive {
     stepping: bool,
     /// Whether a job has given its client a result.
     has_shown: bool,
+    /// Whether an earlier try has failed for writing on a snapshot.
+    keeps_locks: bool,
     is_saved_for_commit: bool,
     is_locked_for_commit: bool,
     is_published: bool,
@@ -38,7 +40,7 @@ pub struct Interactive {
 }
 
 /// Aborts an attempt if it is dropped.
-struct Guard<'a>(&'a Shared, AttemptId);
+pub(crate) struct Guard<'a>(pub &'a Shared, pub AttemptId);
 
 impl Drop for Guard<'_> {
     fn drop(&mut self) {
@@ -49,13 +51,14 @@ impl Drop for Guard<'_> {
 }
 
 impl Interactive {
-    pub(super) fn new(shared: Shared, age: Age) -> Interactive {
+    pub(super) fn new(shared: Shared, age: Age, keeps_locks: bool) -> Interactive {
         Interactive {
             shared,
             age,
             txn: None,
             stepping: false,
             has_shown: false,
+            keeps_locks,
             is_saved_for_commit: false,
             is_locked_for_commit: false,
             is_published: false,
@@ -107,7 +110,11 @@ impl Interactive {
             }
             let kept = self.txn.clone().filter(|_| retries.count == 0);
             let mut txn = kept.unwrap_or_else(|| self.open(&retries));
+            if txn.end_idling() == Ok(true) {
+                Box::pin(txn.follow_to_snapshot()).await;
+            }
             self.txn = Some(txn.clone());
+            let had_snapshot = txn.reads_snapshot();
             let guard = Guard(&self.shared, txn.attempt);
             let step = async {
                 txn.with_attempt(|attempt, _| {
@@ -131,6 +138,14 @@ impl Interactive {
                     return result.map_err(Failure::Error);
                 }
                 Err(why) if first => self.shared.recover(txn.attempt, why, &mut retries).await?,
+                Err(Abort::NeedsSnapshot) if txn.prefer_snapshot() == Err(Abort::NeedsSnapshot) => {
+                    Box::pin(txn.give_way()).await.map_err(Failure::Aborted)?;
+                    std::mem::forget(guard);
+                }
+                Err(Abort::Mispredicted) if had_snapshot => {
+                    self.shared.state().gateway.late_writers.add(self.age);
+                    return Err(Failure::Aborted(Abort::WroteOnSnapshot));
+                }
                 Err(why) => return Err(Failure::Aborted(why)),
             }
         }
@@ -145,6 +160,9 @@ impl Interactive {
         attempt.make_rare().confirmations =
             Confirmations::new(self.shared.state().gateway.sightings.clone());
         self.shared.state().attempts.insert(id, Box::new(attempt));
+        if self.keeps_locks || !retries.may_snapshot {
+            txn.keep_locks().expect("it has just begun");
+        }
         txn
     }
 
@@ -388,8 +406,9 @@ impl Txn {
                     Box::pin(self.release_definitions()).await?;
                 }
                 // Once its client has seen a result, an abort would show.
-                self.with_attempt(|it, _| {
-                    (it.phase, it.policy.is_cheap_to_retry) = (Phase::Idle, false)
+                self.with_attempt(|it, node| {
+                    (it.phase, it.policy.is_cheap_to_retry) = (Phase::Idle, false);
+                    it.note_idle(node.now());
                 })?;
                 return result;
             }

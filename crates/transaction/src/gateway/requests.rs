@@ -20,6 +20,7 @@ use crate::counter::trips::Trips;
 use crate::ids::{Age, AttemptId};
 use crate::message::{self, Body, RequestId, ToGateway, ToPrimary};
 use crate::shards::own_number;
+use crate::snapshot::idle_readers::LateWriters;
 use crate::state::{Shared, State, tell};
 use crate::timeouts::{GIVE_UP, OUTCOME_KEPT, POLL, TICK};
 use crate::txn::engine_locks::Named;
@@ -35,6 +36,7 @@ pub(crate) struct Gateway {
     /// Interactive transactions that have been handed to their coordinators.
     pub committing: FxHashSet<AttemptId>,
     pub trips: Trips,
+    pub late_writers: LateWriters,
     pub rpcs: Rpcs,
     pub sightings: Rc<RefCell<Sightings>>,
 }

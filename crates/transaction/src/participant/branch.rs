@@ -18,6 +18,7 @@ use crate::last_agent::handover::AgentRole;
 use crate::last_agent::speculation::Speculation;
 use crate::message::Policy;
 use crate::share::offer::InShare;
+use crate::snapshot::idle_readers::Asking;
 use crate::snapshot::pin::SharedPin;
 use crate::split::wave::SplitRole;
 use crate::txn::long_runs::LongRunReport;
@@ -72,6 +73,7 @@ pub(crate) struct Rare {
     pub split: SplitRole,
     pub tentative: TentativeLocks,
     pub long_run: LongRunReport,
+    pub asking: Asking,
 }
 
 impl Branch {

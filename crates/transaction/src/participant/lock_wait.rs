@@ -407,6 +407,7 @@ impl Txn {
             let schema_space = self.shared.state().engine.schema_space();
             self.with_primary(|primary, node| {
                 primary.preempt_degraded(node, self.attempt, schema_space);
+                primary.ask_readers_to_give_way(node, self.attempt);
                 primary.review_queueing(self.attempt, node.now());
             })?;
             round = round.checked_add(u8::from(now >= probes_from)).unwrap_or(EAGER_ROUNDS);

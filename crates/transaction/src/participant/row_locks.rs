@@ -19,6 +19,7 @@ use shardline_store::Space;
 
 use super::branch::Branch;
 use super::primary::Primary;
+use crate::FIRST_ENGINE_SPACE;
 use crate::ids::{AttemptId, Key};
 use crate::locks::{LockMode, Target};
 
@@ -102,6 +103,17 @@ impl Primary {
         self.locks.key_waiters(target).any(|(waiter, key, wanted)| {
             self.branches.get(&waiter).is_some_and(|it| it.is_for_writing(Some(key), wanted))
         })
+    }
+
+    /// Whether PostgreSQL would hold none of a branch's locks.
+    pub fn has_only_read(&self, attempt: AttemptId) -> bool {
+        let branch = &self.branches[&attempt];
+        branch.writes.is_empty()
+            && branch.row_locks.as_ref().is_none_or(|it| it.declared.is_empty())
+            && self.locks.held_by(attempt).all(|(target, mode)| {
+                let key = if let Target::Key(key) = target { Some(key) } else { None };
+                target.start().space() >= FIRST_ENGINE_SPACE && !branch.is_for_writing(key, mode)
+            })
     }
 
     pub fn waits_for_row_lock(&self, waiter: AttemptId) -> bool {

@@ -21,6 +21,7 @@
 //! Nor is a node that leads nothing a member, though its last commits may still be on their way. So it
 //! leaves its last stamp with its successor, who tells the leader that this is before the cut.
 
+pub mod idle_readers;
 pub mod leader;
 pub mod members;
 pub mod pause;

@@ -205,6 +205,14 @@ impl Txn {
         self.leads && self.with_attempt(|attempt, _| attempt.is_snapshot()) == Ok(true)
     }
 
+    /// The same for work that was sent on.
+    #[inline]
+    pub fn serves_snapshot(&self) -> bool {
+        let branches = &self.shared.state().cuts.branches;
+        !branches.is_empty()
+            && self.here().is_some_and(|here| branches.contains_key(&(here, self.attempt)))
+    }
+
     /// The latest that this node has seen, whichever the job was planned for.
     pub fn latest_catalog(&self) -> Rc<crate::Catalog> {
         self.shared.state().catalogs.latest.clone()

@@ -26,7 +26,7 @@ impl Cluster {
     }
 
     /// Ends a partition's only branch, as a failover would, and tells nobody.
-    fn lose_locks(&self, partition: PartitionId) {
+    pub(super) fn lose_locks(&self, partition: PartitionId) {
         let client = self.client(self.primary_of(partition));
         let state = &mut *client.0.state();
         let primary = state.primaries.get_mut(&partition).unwrap();
@@ -35,7 +35,11 @@ impl Cluster {
     }
 
     /// Opens a block that has read the row `early` in each of these partitions.
-    fn block_after(&mut self, gateway: usize, partitions: &[PartitionId]) -> Interactive {
+    pub(super) fn block_after(
+        &mut self,
+        gateway: usize,
+        partitions: &[PartitionId],
+    ) -> Interactive {
         partitions.iter().fold(self.client(gateway).begin(None), |block, &partition| {
             let reading = self.query(block, partition, self.getter(b"early", Mode::Shared));
             let (block, reply) = self.wait(millis(100), reading);

@@ -10,6 +10,7 @@ mod deposed;
 mod direct;
 mod feed;
 mod hot_rows;
+mod idle_readers;
 mod key_locks;
 mod moves;
 mod requests;

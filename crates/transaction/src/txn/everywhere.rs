@@ -311,9 +311,15 @@ impl Txn {
         Ok(calls)
     }
 
+    /// Notes what a [`LockSet`] is for, and gives its mode.
+    fn mode_for(&self, mode: Option<Mode>) -> Result<Mode, Abort> {
+        self.with_branch(|branch| branch.make_rare().asking.is_for_catalog = mode.is_none())?;
+        Ok(mode.unwrap_or(Mode::Exclusive))
+    }
+
     /// In each partition: see `Op::TryLock`.
     pub(crate) async fn try_lock(&self, set: LockSet, timeout: Duration) -> Result<(), Abort> {
-        let mode = set.mode.unwrap_or(Mode::Exclusive);
+        let mode = self.mode_for(set.mode)?;
         // One that can be retried unseen is the better victim, since that frees its earlier locks too.
         let gives_way = self.with_branch(|branch| !branch.policy.is_cheap_to_retry)?;
         self.lock_all(set.targets.to_vec(), mode, Some(timeout), gives_way).await?;
@@ -330,7 +336,7 @@ impl Txn {
         LockSet { targets, mode }: LockSet,
         timeout: Option<Duration>,
     ) -> Result<(), Abort> {
-        let mode = mode.unwrap_or(Mode::Exclusive);
+        let mode = self.mode_for(mode)?;
         let holders_of = |target: &Target| {
             self.with_primary(|primary, _| {
                 let owner = Owner { age: primary.branch(self.attempt).age, attempt: self.attempt };

@@ -55,6 +55,25 @@ impl Scenario {
         self.within(WAIT, block).await
     }
 
+    /// A writer waits for a block that idles between two reads of the same rows, and sometimes one of
+    /// their primaries fails as the block gives way: `give-way-after-cut`.
+    pub(super) async fn write_past_idle_reader(&self) -> Option<()> {
+        let [wanted, other] = self.casts_apart()?;
+        let read = vec![at(wanted.partition, LOOK), at(other.partition, LOOK)];
+        let block = self.submit_block(wanted.primary, vec![read.clone(), read]);
+        let write = |partition| vec![at(partition, TOUCH), Step::Sign(partition)];
+        self.sleep(8 * self.moment()).await;
+        _ = self.submit(wanted.primary, wanted.partition, write(wanted.partition));
+        self.await_step_on(wanted.primary, "reader_asks_for_cut").await?;
+        if self.rng.chance(0.5) {
+            self.block(&self.hosts_but(&[other.primary]), &[other.primary], DROPS);
+            self.fail_over(other).await?;
+            self.transact(other.backup, other.partition, write(other.partition), WAIT).await?;
+            self.unblock(&[wanted.primary], &[other.primary]);
+        }
+        self.within(4 * WAIT, block).await
+    }
+
     /// A row that a committing block has read is overwritten, and a cut comes before the block's decision.
     /// That reaches the coordinator in one of three ways: `readers-pause`, `readers-vote`, `readers-question`.
     pub(super) async fn cut_behind_reader(&self) -> Option<()> {

@@ -59,6 +59,7 @@ pub enum Race {
     CutBehindStamp,
     DeposedBetweenReads,
     BlockAcrossTickets,
+    IdleReader,
 }
 
 impl Race {
@@ -141,6 +142,7 @@ impl Scenario {
                 Race::DeposedAttestation => self.attest_deposed().await,
                 Race::WriteBetweenReads => self.write_between_reads().await,
                 Race::DeposedBetweenReads => self.depose_between_reads().await,
+                Race::IdleReader => self.write_past_idle_reader().await,
                 Race::CutBehindReader => self.cut_behind_reader().await,
                 Race::ReaderBetweenTickets => self.read_between_tickets(false).await,
                 Race::ReaderBeforeLastAgent => self.read_between_tickets(true).await,

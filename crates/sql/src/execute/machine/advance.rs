@@ -124,6 +124,7 @@ impl Machine<'_> {
                     jump_if!(!self.decode(lookup), absent)
                 }
                 Instruction::DeclareRowLock { space, mode } => {
+                    self.run.check_can_lock()?;
                     self.run.txn.declare_row_lock(space, &self.bytes, mode)
                 }
                 Instruction::Add { ref lookup, ref escrow, done } => {

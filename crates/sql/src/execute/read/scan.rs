@@ -118,6 +118,9 @@ impl Run {
             } else if scan.intent == Intent::Share {
                 self.check_writable("SELECT FOR SHARE")?;
             }
+            if scan.declared_lock().is_some() {
+                self.check_can_lock()?;
+            }
             let relation = self.relation(frame, scan.table)?;
             let (table, mut reader) = (&relation.table, Reader::new(frame, &relation, scan));
             reader.declares = scan.lock_to_declare(table).map(|mode| (&self.txn, mode));
@@ -316,8 +319,11 @@ impl Run {
     /// The lock for one row of a scan. `KeyShare` must come with pins on the counters that it reads.
     pub(super) fn row_lock(&self, relation: &Relation, scan: &Scan, can_pin: bool) -> Mode {
         // The write that the lock is taken for may be one that the role has no right to.
-        let may_write =
-            || !self.modes.read_only && self.may(relation.table.id, Privilege::AnyChange);
+        let may_write = || {
+            !self.modes.read_only
+                && !self.has_unasked_snapshot()
+                && self.may(relation.table.id, Privilege::AnyChange)
+        };
         let is_worth_pinning = || {
             let escrowed = relation.escrowed.borrow();
             (self.script.open_statement().is_some() || !escrowed.is_empty())

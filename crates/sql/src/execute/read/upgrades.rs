@@ -132,7 +132,7 @@ impl Run {
         mode: Mode,
     ) -> Mode {
         match self.script.open_statement() {
-            Some(statement) if !self.modes.read_only => {
+            Some(statement) if !self.modes.read_only && !self.has_unasked_snapshot() => {
                 self.learn(statement, space, from, to, mode)
             }
             _ => mode,

@@ -12,6 +12,7 @@ use crate::access::{Need, Privilege, SUPERUSER_ID};
 use crate::cache::Database;
 use crate::catalog::{CALLER, Definer, Oid, Routine, Trigger};
 use crate::execute::{Flow, Run};
+use crate::job::Step;
 use crate::plan::{Expr, Footprint};
 use crate::{bail, error};
 
@@ -174,11 +175,25 @@ impl Run {
         Ok(())
     }
 
-    /// Work that was sent on is not told whether it reads a snapshot.
+    /// Whether a script only reads, among other things a table, for a user who has nothing to write to.
+    pub(crate) fn reads_without_right_to_write(&self, steps: &[Step]) -> bool {
+        let settings = self.settings();
+        if settings.temporary.is_some() || self.view.unscoped().may_write(settings.user().id) {
+            return false;
+        }
+        let reads_table = |step: &Step| {
+            let Step::Statement { key, .. } = step else { return None };
+            let planned = self.database().plan(key).ok()?;
+            let only_reads = planned.plan.is_some() && !planned.footprint.writes;
+            only_reads.then(|| !planned.footprint.tables.is_empty())
+        };
+        steps.iter().try_fold(false, |any, step| Some(any | reads_table(step)?)) == Some(true)
+    }
+
     #[inline]
     pub(crate) fn may_have_old_rights(&self) -> bool {
         self.session_role() != SUPERUSER_ID
-            && (self.txn.reads_snapshot() || !self.is_coordinator && self.modes.read_only)
+            && (self.txn.reads_snapshot() || self.txn.serves_snapshot())
     }
 
     /// A superuser has lost nothing, and keeps the roles and grants that a backup must save.

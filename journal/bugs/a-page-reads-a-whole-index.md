@@ -30,5 +30,5 @@ Where few rows meet the predicate, these queries scan the table, as in release 0
 
 ## What is left
 
-- Without a `LIMIT`, a local index that covers most of the table is still read row by row: 618 ms against 63 for that sum, and 586 against 25 for an `EXISTS`. Each partition could choose by the sizes of its two trees.
+- Without a `LIMIT`, a local index that covers most of the table is still read row by row: 618 ms against 63 for that sum, and 586 against 25 for an `EXISTS`. Each partition [has since been made to choose](../narrow-locks.md), but a read under locks still goes row by row.
 - Where a parameter decides whether a partial index serves, the choice is made below any join. So with an index `WHERE state = 'new'`, `a JOIN b USING (id) WHERE state = $1` is joined at the coordinator, whatever the value.

@@ -17,7 +17,7 @@ use crate::access::{DATABASE_ID, Privilege};
 use crate::bind::Planned;
 use crate::cache::{self, Cache, Database};
 use crate::catalog::{KeyHash, KeyHashes, Load, Oid, SCHEMA_SPACE, Schema, Scope, Stamp};
-use crate::execute::{self, Frame, Pool, SequenceBlocks, Upgrades, UsedObjects, boxed};
+use crate::execute::{self, Frame, Pool, SequenceBlocks, TermCounts, Upgrades, UsedObjects, boxed};
 use crate::plan::{Expr, Routing, Slot, Stake};
 use crate::script::Entry;
 use crate::{
@@ -66,6 +66,7 @@ struct Caches {
     pool: Pool,
     upgrades: Upgrades,
     used_objects: Cache<Rc<UsedObjects>>,
+    term_counts: TermCounts,
     sweeps: Sweeps,
     feed_metrics: Cell<FeedMetrics>,
     settings: Cache<Rc<Settings>>,
@@ -565,6 +566,10 @@ impl SqlEngine {
 
     pub(crate) fn upgrades(&self) -> &Upgrades {
         &self.0.upgrades
+    }
+
+    pub(crate) fn term_counts(&self) -> &TermCounts {
+        &self.0.term_counts
     }
 
     pub(crate) fn sequence_blocks(&self) -> &SequenceBlocks {

@@ -139,6 +139,15 @@ fn overloads(name: &str, operation: Operation) -> Vec<(Vec<Parameter>, Parameter
 }
 
 impl Aggregate {
+    /// For `min` and `max`: how its result compares with the other values.
+    pub fn extreme(self) -> Option<std::cmp::Ordering> {
+        match self.operation {
+            Operation::Min => Some(std::cmp::Ordering::Less),
+            Operation::Max => Some(std::cmp::Ordering::Greater),
+            _ => None,
+        }
+    }
+
     /// The state before any row.
     pub fn start(self) -> Accumulator {
         Accumulator { aggregate: self, count: 0, state: State::Empty }

@@ -362,6 +362,26 @@ impl Relation {
         bytes
     }
 
+    /// The start of the keys of an inverted index's entries for a term of one of its columns.
+    pub fn term_prefix(element: usize, term: i64) -> Vec<u8> {
+        let mut bytes = Vec::with_capacity(32);
+        key::encode(&Value::Int(term.wrapping_add(element as i64)), &mut bytes);
+        bytes
+    }
+
+    /// The keys of a row's entries in an inverted index.
+    pub fn inverted_keys(&self, index: &Index, values: &[Value]) -> Result<BTreeSet<Vec<u8>>> {
+        let (mut keys, own) = (BTreeSet::new(), self.key(values));
+        let columns = index.columns.iter().filter(|_| self.table.has_entry(index, values));
+        for (element, &column) in columns.enumerate() {
+            for term in shardline_value::terms(&values[column])? {
+                shardline_fiber::step(shardline_fiber::ITEM_STEPS + own.len());
+                keys.insert([&Relation::term_prefix(element, term)[..], &own].concat());
+            }
+        }
+        Ok(keys)
+    }
+
     pub fn index_key(&self, index: &Index, values: &[Value]) -> Vec<u8> {
         let mut bytes = Vec::with_capacity(32);
         self.append_index_key(index, values, &mut bytes);
@@ -369,6 +389,7 @@ impl Relation {
     }
 
     pub fn append_index_key(&self, index: &Index, values: &[Value], bytes: &mut Vec<u8>) {
+        assert!(!index.is_inverted(), "a row has several entries there");
         index.columns.iter().for_each(|&column| self.encode_key(values, column, bytes));
         if !Relation::must_be_unique(index, values) {
             self.append_key(values, bytes);

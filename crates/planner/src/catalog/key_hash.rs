@@ -7,7 +7,7 @@ use std::collections::BTreeMap;
 use std::rc::Rc;
 
 use shardline_store::Space;
-use shardline_value::key;
+use shardline_value::{Type, key};
 
 use super::{BucketWidth, Schema, Table};
 
@@ -41,7 +41,12 @@ impl KeyHash {
                 return table.hash_of_column(index.columns[0], key);
             }
             // Its entries may repeat, so each ends with the key of its row.
-            index.columns.iter().for_each(|&column| key::skip(&mut key, table.columns[column].ty));
+            match index.is_inverted() {
+                true => key::skip(&mut key, Type::INT8),
+                false => {
+                    index.columns.iter().for_each(|&it| key::skip(&mut key, table.columns[it].ty))
+                }
+            }
         }
         table.hash_of_key(key).expect("the table is distributed")
     }

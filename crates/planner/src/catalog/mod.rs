@@ -249,10 +249,15 @@ impl Schema {
 
     /// The table or index that a stored key belongs to, and the key in words: `id = 7`.
     pub fn describe_key(&self, space: Space, mut key: &[u8]) -> Option<(String, String)> {
-        let own =
-            self.tables.values().map(|table| (table, &table.name, &table.key, Some(table.space)));
-        let indexed =
-            self.indexes().map(|(table, index)| (table, &index.name, &index.columns, index.space));
+        let own = self
+            .tables
+            .values()
+            .map(|table| (table, &table.name, &table.key[..], Some(table.space)));
+        let indexed = self.indexes().map(|(table, index)| {
+            // An inverted index has only hashes to show.
+            let columns = if index.is_inverted() { &[] } else { &index.columns[..] };
+            (table, &index.name, columns, index.space)
+        });
         let (table, name, columns, _) = own.chain(indexed).find(|(.., its)| *its == Some(space))?;
         let parts = columns.iter().map_while(|&column| {
             let Attribute { name, ty, .. } = &table.columns[column];

@@ -145,11 +145,14 @@ pub enum IndexKind {
     Plain,
     /// Not unique. Since cluster version 4.
     Placed(Placement),
+    /// GIN. It is local, and has an entry for each of a row's [terms](shardline_value::terms).
+    /// Since cluster version 4.
+    Inverted,
 }
 
 impl IndexKind {
     pub fn allows_duplicates(self) -> bool {
-        matches!(self, IndexKind::Plain | IndexKind::Placed(_))
+        matches!(self, IndexKind::Plain | IndexKind::Placed(_) | IndexKind::Inverted)
     }
 }
 
@@ -257,6 +260,11 @@ impl Attribute {
         self.derivation.as_ref().filter(|_| self.is_derived())
     }
 
+    /// Whether an inverted index can hold it.
+    pub fn has_terms(&self) -> bool {
+        self.ty.base() == Type::JSONB || self.ty.element().is_some()
+    }
+
     pub fn is_generated(&self) -> bool {
         self.presence == Presence::Visible && self.derivation.is_some()
     }
@@ -286,7 +294,11 @@ impl Index {
     }
 
     pub fn is_local(&self) -> bool {
-        self.kind == IndexKind::Placed(Placement::Local)
+        matches!(self.kind, IndexKind::Placed(Placement::Local) | IndexKind::Inverted)
+    }
+
+    pub fn is_inverted(&self) -> bool {
+        self.kind == IndexKind::Inverted
     }
 
     pub fn is_deferrable(&self) -> bool {

@@ -59,7 +59,10 @@ impl Builder<'_> {
         let is_simple = row.relation.outdated.is_empty()
             && (row.whole.is_none() || row.relation.derived.is_empty())
             && write.stays_beside_row(schema, table)
-            && !table.indexes.iter().any(|it| it.space.is_some() && it.is_deferrable());
+            && !table
+                .indexes
+                .iter()
+                .any(|it| it.space.is_some() && it.is_deferrable() || it.is_inverted());
         is_simple.then_some(())?;
         let keys = table.foreign_keys.iter().zip(0..);
         let enforced = keys.filter(|(key, _)| schema.enforces(table, KeyEnd::Child(key.id)));

@@ -7,6 +7,7 @@ use shardline_store::Mode;
 use shardline_value::{Cast, Coercion, Numeric, Result, Type};
 
 use super::partial::meets_predicate;
+use super::search::start_of_pattern;
 use super::{Action, Comparison, Expr, Op, Operator, Plan, Scan, Slots, Subquery, SubqueryKind};
 use crate::cache::{Database, Relation};
 
@@ -77,6 +78,12 @@ fn narrowed(relation: &Relation, scan: &Scan, mut conditions: Vec<Expr>) -> Scan
     let implied: Vec<Expr> = conditions.iter().filter_map(without_cast).collect();
     conditions.extend(implied);
     scan.restrict(relation, conditions);
+    // This much is free. Whether a pattern is worth another index is decided at each run; see `partial`.
+    let table = &relation.table;
+    if let Some(column) = scan.next_column(table).filter(|_| scan.text_start(table).is_none()) {
+        let start = scan.conditions.iter().find_map(|it| start_of_pattern(table, it, column));
+        scan.conditions.extend(start.filter(|_| !scan.prefix.is_empty()).map(|(_, test)| test));
+    }
     scan
 }
 

@@ -171,7 +171,9 @@ impl Explainer<'_> {
 
     fn scan(&self, scan: &Scan) -> String {
         let table = &self.database.schema.tables[&scan.table];
-        let named = scan.prefix.len() + usize::from(scan.low.is_some() || scan.high.is_some());
+        let is_bounded =
+            scan.low.is_some() || scan.high.is_some() || scan.text_start(table).is_some();
+        let named = scan.prefix.len() + usize::from(is_bounded);
         let (method, extent) = match (scan.index, named) {
             (Some(index), _) => (format!("Index Scan using {}", table.indexes[index].name), "rows"),
             (None, 0) => ("Full Scan".into(), "table"),

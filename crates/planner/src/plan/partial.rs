@@ -1,8 +1,10 @@
-//! Partial indexes, which serve only the scans whose conditions imply their predicates.
+//! Indexes that serve a scan only for some values of its parameters: a partial one if those imply its
+//! predicate, and any for `LIKE` if the pattern does not begin with a wildcard.
 
 use super::access_path::restricted;
 use super::implication::{implication, implies};
 use super::pushdown::prefer_order;
+use super::search::start_of_pattern;
 use super::{Expr, Op, Operator, Plan, Scan};
 use crate::cache::{Database, Relation};
 
@@ -20,7 +22,7 @@ fn spelt_out(relation: &Relation, conditions: &[Expr]) -> Vec<Expr> {
 /// Where the parameters decide whether an index can serve, plans both ways, each behind a guard.
 /// The operators that would run beside the scan are planned twice with it.
 pub fn choose_at_run_time(database: &Database, plan: &mut Plan) {
-    let Some((test, indexed)) = by_partial_index(database, plan) else {
+    let Some((test, indexed)) = by_index(database, plan) else {
         return plan.inputs.iter_mut().for_each(|input| choose_at_run_time(database, input));
     };
     let fails = Expr::Apply(Op::IsDistinct, vec![test.clone(), Expr::constant(true)]);
@@ -34,23 +36,33 @@ pub fn is_fallback(plan: &Plan) -> bool {
     matches!(&plan.operator, Operator::Guard(it) if matches!(it[..], [Expr::Apply(Op::IsDistinct, _)]))
 }
 
-fn by_partial_index(database: &Database, plan: &Plan) -> Option<(Expr, Plan)> {
+fn by_index(database: &Database, plan: &Plan) -> Option<(Expr, Plan)> {
     let scan = scan_below(plan)?;
     let relation = database.relation(scan.table).ok()?;
     let table = &relation.table;
     if table.is_reference() || scan.is_selective(table) {
         return None;
     }
-    let choices = table.indexes.iter().enumerate().filter_map(|(position, index)| {
-        let (column, mut conditions) = (table.predicate_column(index)?, scan.all_conditions(table));
+    let conditions = scan.all_conditions(table);
+    let by_predicate = table.indexes.iter().enumerate().filter_map(|(position, index)| {
+        let column = table.predicate_column(index)?;
         let test = implication(&spelt_out(&relation, &conditions), &relation.predicate(column));
-        if matches!(test, Expr::Constant(_)) {
-            return None;
-        }
-        conditions.push(Expr::Column(column));
+        (!matches!(test, Expr::Constant(_))).then_some((test, Expr::Column(column), Some(position)))
+    });
+    let by_pattern =
+        conditions.iter().filter(|_| scan.text_start(table).is_none()).filter_map(|it| {
+            let (start, implied) = start_of_pattern(table, it, *it.columns().first()?)?;
+            Some((Expr::equal(start, Expr::constant("")).negated(), implied, None))
+        });
+    let choices = by_predicate.chain(by_pattern).filter_map(|(test, implied, index)| {
+        let conditions = conditions.iter().cloned().chain([implied]).collect();
         let whole = Scan { prefix: Vec::new(), conditions: Vec::new(), ..scan.clone() };
         let indexed = with_leaf(database, plan, restricted(&relation, &whole, conditions));
-        let cost = scan_below(&indexed).filter(|it| it.index == Some(position))?.cost(table);
+        let uses_it = |it: &&Scan| match index {
+            Some(_) => it.index == index,
+            None => it.text_start(table).is_some(),
+        };
+        let cost = scan_below(&indexed).filter(uses_it)?.cost(table);
         Some((cost, (test, indexed)))
     });
     choices.min_by_key(|(cost, _)| *cost).map(|(_, choice)| choice)

@@ -4,6 +4,7 @@
 
 use super::access_path::restricted;
 use super::distribute::keys_below;
+use super::extremes::read_only_ends;
 use super::join_order::is_reorderable;
 use super::{
     Expr, Join, JoinKind, Op, Operator, Plan, Slot, Slots, SortKey, Subquery, SubqueryKind,
@@ -75,6 +76,7 @@ impl Pusher<'_> {
         {
             prefer_order(self.database, &mut plan.inputs[0], &order.keys);
         }
+        read_only_ends(self.database, &mut plan);
         plan.filter(conditions)
     }
 

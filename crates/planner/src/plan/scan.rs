@@ -180,6 +180,7 @@ impl Scan {
         let scatters = |column| self.route_by(table, column) == Route::All;
         !table.is_beside_rows(index)
             || index.is_local()
+                && !index.is_inverted()
                 && self.wait != Wait::Skip
                 && self.declared_lock().is_some()
                 && table.distribution_column().is_some_and(scatters)
@@ -217,7 +218,9 @@ impl Scan {
             true if scan.index.is_none() => {
                 // A queue's partial index on the table's key was made for this order.
                 let is_for_order = self.key_columns(table).first() == table.key.first();
-                self.prefix.is_empty() && !is_for_order && (self.bounds() < 2 || scan.bounds() > 0)
+                self.prefix.is_empty()
+                    && !is_for_order
+                    && (self.bounds(table) < 2 || scan.bounds(table) > 0)
             }
             // Rows that fail another condition would be fetched one by one, perhaps all of them.
             true => {
@@ -231,6 +234,7 @@ impl Scan {
                 let predicate = index.and_then(|index| table.predicate_column(index));
                 let is_met = |it: &Expr| {
                     it.readings().any(is_bound)
+                        || *it == Expr::Apply(Op::IsNull, vec![Expr::Column(first)]).negated()
                         || predicate.is_some_and(|column| {
                             scan.conditions.contains(&Expr::Column(column))
                                 || implies(&relation.predicate(column), std::slice::from_ref(it))
@@ -265,7 +269,17 @@ impl Scan {
                     .is_none_or(|it| meets_predicate(relation, &conditions, it))
         });
         let keys = [None].into_iter().chain(Vec::from_iter(indexes.map(|(at, _)| Some(at))));
-        keys.map(move |index| self.by(table, index, conditions.clone()))
+        keys.map(move |index| self.by(table, index, conditions.clone())).filter(|scan| {
+            !scan.is_inverted(table)
+                || !table.is_reference() && !scan.containments(table).is_empty()
+        })
+    }
+
+    /// The same rows in no order, by the table's own key.
+    pub fn without_index(&self, table: &Table) -> Scan {
+        let mut scan = self.by(table, None, self.all_conditions(table));
+        scan.conditions.iter().flat_map(Expr::columns).for_each(|it| scan.wanted[it] = true);
+        scan
     }
 
     pub fn all_conditions(&self, table: &Table) -> Vec<Expr> {
@@ -280,7 +294,7 @@ impl Scan {
     fn by(&self, table: &Table, index: Option<usize>, conditions: Vec<Expr>) -> Scan {
         let mut scan = Scan { index, prefix: vec![], low: None, high: None, ..self.clone() };
         scan.conditions = conditions;
-        for &column in scan.key_columns(table) {
+        while let Some(column) = scan.next_column(table) {
             let equality =
                 find_comparison(&scan.conditions, &Expr::Column(column), Comparison::Equal);
             if let Some((position, value)) = equality {
@@ -299,20 +313,26 @@ impl Scan {
         scan
     }
 
-    fn bounds(&self) -> usize {
+    fn bounds(&self, table: &Table) -> usize {
+        if self.text_start(table).is_some() {
+            return 2;
+        }
         usize::from(self.low.is_some()) + usize::from(self.high.is_some())
     }
 
     /// A guess, good only for comparing: the less of the key is named, the more rows are read.
     pub fn cost(&self, table: &Table) -> usize {
         let index = self.index.map(|index| &table.indexes[index]);
-        let bounds = self.bounds();
+        let bounds = self.bounds(table);
         let is_whole_key = self.prefix.len() == self.key_columns(table).len();
         let is_local = index.is_some_and(|index| index.is_local());
         let is_partial = index.is_some_and(|index| table.predicate_column(index).is_some());
         // Fetching rows one by one pays only if they are likely to be few.
         let detour = usize::from(index.is_some());
-        if is_whole_key && index.is_none_or(|index| index.is_unique()) {
+        if self.is_inverted(table) {
+            // A term is likely to be rarer than the first value of another local index.
+            WHOLE_TABLE * 6 / 10
+        } else if is_whole_key && index.is_none_or(|index| index.is_unique()) {
             detour + 2 * usize::from(!self.has_one_prefix())
         } else if !self.prefix.is_empty() {
             // A local index begins with a common value, and is in every partition.
@@ -323,7 +343,9 @@ impl Scan {
                 if scatters { (WHOLE_TABLE * 9 / 10, 8) } else { (WHOLE_TABLE / 2, 10) };
             most - step * self.prefix.len().min(32) - 2 * bounds + detour - usize::from(is_partial)
         } else {
-            let detour = if is_local { detour } else { 3 * detour };
+            // A write would rather fetch many than lock all the others.
+            let is_worth_it = is_local || !self.mode.is_read() || self.wait == Wait::Skip;
+            let detour = if is_worth_it { detour } else { 3 * detour };
             // A predicate may hold for most rows, as a unique index's for those that are not deleted.
             let is_small = is_partial
                 && index.is_some_and(|it| table.is_beside_rows(it) && it.kind.allows_duplicates());
@@ -396,6 +418,7 @@ impl Scan {
         };
         // Any other scan of an index locks and fetches all its range before it yields a row.
         let can_stop = match self.wait {
+            _ if self.is_inverted(table) => false,
             _ if index.is_none() => true,
             Wait::Skip => {
                 !self.prefix.is_empty()

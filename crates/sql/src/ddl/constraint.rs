@@ -259,9 +259,10 @@ impl Editor<'_> {
             match kind {
                 IndexKind::PrimaryKey => self.name_for(table, &[], "pkey"),
                 IndexKind::UniqueConstraint => self.name_for(table, &columns, "key"),
-                IndexKind::Unique | IndexKind::Plain | IndexKind::Placed(_) => {
-                    self.name_for(table, &columns, "idx")
-                }
+                IndexKind::Unique
+                | IndexKind::Plain
+                | IndexKind::Placed(_)
+                | IndexKind::Inverted => self.name_for(table, &columns, "idx"),
             }
         });
         self.is_free(self.schema.tables[&table].namespace, &name, false)?;

@@ -76,8 +76,19 @@ impl Editor<'_> {
         if calls_function && create.unique {
             refuse!("a unique index that calls a function which is not one expression in SQL");
         }
+        let has_terms = |(&column, options): (&usize, &ElementOptions)| {
+            let classes = [None, Some("array_ops"), Some("jsonb_ops"), Some("jsonb_path_ops")];
+            self.schema.tables[&id].columns[column].has_terms()
+                && classes.contains(&options.operator_class.as_deref())
+        };
+        let is_inverted = method == "gin"
+            && self.has_new_indexes()
+            && columns.iter().zip(&options).all(has_terms);
+        let is_unused = is_unused && !is_inverted;
         let kind = if create.unique {
             IndexKind::Unique
+        } else if is_inverted {
+            IndexKind::Inverted
         } else {
             placement.map_or(IndexKind::Plain, IndexKind::Placed)
         };

@@ -18,7 +18,7 @@ use crate::{bail, error};
 const MOST_BYTES_REINDEXED: i64 = 1 << 20;
 
 impl Editor<'_> {
-    fn has_new_indexes(&self) -> bool {
+    pub(super) fn has_new_indexes(&self) -> bool {
         self.run.txn.cluster_version() >= ClusterVersion::RELEASE_0_4
     }
 

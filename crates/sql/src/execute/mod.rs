@@ -34,6 +34,7 @@ pub use cursor::suspend::{Suspended, Unfetched};
 pub use frame::Frame;
 pub use machine::{Pool, Procedure};
 pub use memory::{Buffer, Bulk};
+pub use read::local_index::TermCounts;
 pub use read::scan::AFTER_ALL;
 pub use read::upgrades::Upgrades;
 pub use remote::access::Access;
@@ -161,9 +162,11 @@ impl Run {
     /// Whether it is in a block that reads a snapshot though it is not `READ ONLY`, and so can lock nothing.
     #[inline]
     fn has_unasked_snapshot(&self) -> bool {
-        self.is_in_block()
-            && !self.modes.read_only
-            && (self.txn.serves_snapshot() || self.txn.reads_snapshot())
+        self.is_in_block() && !self.modes.read_only && self.is_on_snapshot()
+    }
+
+    fn is_on_snapshot(&self) -> bool {
+        self.txn.serves_snapshot() || self.txn.reads_snapshot()
     }
 
     /// A snapshot's partitions refuse a lock for writing, but would take a shared one for a read.

@@ -14,6 +14,7 @@ mod key_locks;
 mod limits;
 mod local_indexes;
 mod locks;
+mod narrow_locks;
 mod node;
 mod online;
 mod parse_fields;

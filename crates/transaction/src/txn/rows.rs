@@ -130,6 +130,14 @@ impl Txn {
         Ok(tree)
     }
 
+    /// A space's committed rows, as a hint for choosing what to read. It neither locks nor waits.
+    pub fn glance_at(&self, space: Space) -> Result<Tree, Abort> {
+        match self.pin(Mode::Shared)? {
+            Some(pin) => Ok(pin.borrow().kept().tree(space).clone()),
+            None => self.with_rows(|_, rows, _| rows.tree(space).clone()),
+        }
+    }
+
     /// The key that lies `skipped` committed rows from one end of a range, for a scan that would
     /// rather not lock the rest. It is only a hint, and a snapshot, which locks nothing, gets none.
     pub fn nth_key(

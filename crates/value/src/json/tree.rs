@@ -161,7 +161,7 @@ impl Tree {
     }
 
     /// By kind; then an array or an object by its length, and then by its parts.
-    fn append_sort_key(&self, out: &mut Vec<u8>) {
+    pub(crate) fn append_sort_key(&self, out: &mut Vec<u8>) {
         step(16);
         let mut append = |kind: JsonKind, value: Value| {
             out.push(kind as u8);

@@ -1,6 +1,7 @@
 //! Reading tables: which keys, under which locks, and which of the transaction's own writes show.
 
 pub(super) mod index_merge;
+pub(super) mod local_index;
 mod lock_order;
 pub(super) mod scan;
 pub(super) mod size;

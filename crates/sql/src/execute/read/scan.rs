@@ -1,5 +1,6 @@
 //! Reading a table, by its own key or through an index.
 
+use std::collections::BTreeSet;
 use std::time::Duration;
 
 use shardline_store::{Space, Tree};
@@ -39,6 +40,13 @@ pub(crate) struct KeyRange {
     pub to: Option<Vec<u8>>,
     /// The partition that it lies in, if it names the distribution column.
     partition: Option<PartitionId>,
+}
+
+impl KeyRange {
+    /// The keys that start with some values.
+    pub fn under(prefix: Vec<u8>) -> KeyRange {
+        KeyRange { to: Some(after_prefix(&prefix)), from: prefix, partition: None }
+    }
 }
 
 /// Turns stored rows into the rows of a scan.
@@ -94,6 +102,16 @@ fn may_skip_pieces(plan: &Plan) -> bool {
     may_skip
 }
 
+/// Whether it is a plain read, in no order, of ranges of a local index in its own partition.
+fn reads_local_range(scan: &Scan, table: &Table) -> bool {
+    scan.index.is_some_and(|index| table.indexes[index].is_local())
+        && scan.limit.is_none()
+        && !scan.is_inverted(table)
+        && !scan.locks_explicitly()
+        && !scan.is_driven_by_coordinator(table)
+        && !table.is_reference()
+}
+
 /// Appends the key that a scan of one row names. False if part of it is NULL, which equals nothing.
 pub(crate) fn append_key(frame: &Frame, scan: &Scan, bytes: &mut Vec<u8>) -> Result<bool> {
     for KeyPart::Is(part) | KeyPart::In(part) in &scan.prefix {
@@ -131,7 +149,9 @@ impl Run {
                 self.engine.pool().keep_bytes(key);
                 return Ok(wants_more);
             }
-            let ranges = self.key_ranges(frame, scan, table)?;
+            let Some(ranges) = self.ranges_to_read(frame, scan, table).await? else {
+                return self.scan(frame, &Box::new(scan.without_index(table)), sink).await;
+            };
             match scan.index {
                 Some(index) => {
                     Box::pin(self.read_index(reader, &table.indexes[index], ranges, sink)).await
@@ -139,6 +159,22 @@ impl Run {
                 None => Box::pin(self.read_ranges(reader, ranges, sink)).await,
             }
         })
+    }
+
+    /// `None` if the scan is to do without its index.
+    pub(super) async fn ranges_to_read(
+        &self,
+        frame: &Frame<'_>,
+        scan: &Scan,
+        table: &Table,
+    ) -> Flow<Option<Vec<KeyRange>>> {
+        if scan.is_inverted(table) {
+            return Box::pin(self.term_ranges(frame, scan, table)).await;
+        }
+        let ranges = self.key_ranges(frame, scan, table)?;
+        let scans = reads_local_range(scan, table)
+            && Box::pin(self.is_scan_better(scan, table, &ranges)).await?;
+        Ok((!scans).then_some(ranges))
     }
 
     /// For a piece that goes to every partition: locks the tables and ranges that it will read to
@@ -236,6 +272,7 @@ impl Run {
             // Two writers of one range of a local index would otherwise each get it in some partitions.
             let is_written_index = mode.is_exclusive()
                 && !is_joined
+                && !scan.is_inverted(table)
                 && scan.limit.is_none()
                 && scan.index.is_some_and(|index| table.indexes[index].is_local());
             if is_known && (is_range || is_written_index) && !table.is_reference() {
@@ -447,8 +484,11 @@ impl Run {
         sink: Sink<'_>,
     ) -> Flow<bool> {
         let (table, scan) = (&reader.relation.table, reader.scan);
-        let can_stop = scan.limit.is_some() && !table.is_reference();
+        let can_stop = scan.limit.is_some() && !table.is_reference() && !index.is_inverted();
         let is_point = matches!(ranges[..], [KeyRange { to: None, .. }]);
+        if reads_local_range(scan, table) && self.is_on_snapshot() {
+            return self.read_pinned_index(reader, ranges, sink).await;
+        }
         let Some(space) = index.space.filter(|_| can_stop && !is_point) else {
             let keys =
                 self.read_entries(table, scan, ranges, |_, to| Verb::for_entries(to)).await?;
@@ -469,6 +509,28 @@ impl Run {
                 return Ok(false);
             }
         }
+    }
+
+    /// With no locks to take, each row is read where it lies.
+    async fn read_pinned_index(
+        &self,
+        mut reader: Reader<'_>,
+        ranges: Vec<KeyRange>,
+        sink: Sink<'_>,
+    ) -> Flow<bool> {
+        let (table, scan) = (&reader.relation.table, reader.scan);
+        let rows = self.lock_range(table.space, &[], &[AFTER_ALL], Mode::Shared).await?;
+        for KeyRange { from, to, .. } in ranges.into_iter().filter(|range| self.may_hold(range)) {
+            let to = to.unwrap_or_else(|| after_key(&from));
+            let entries = self.lock_range(scan.space(table), &from, &to, Mode::Shared).await?;
+            for (_, key) in entries.range(&from, Some(&to)) {
+                if !rows.get(key).map_or(Ok(true), |row| reader.read(key, row, sink))? {
+                    return Ok(false);
+                }
+                breathe!(self, 4);
+            }
+        }
+        Ok(true)
     }
 
     async fn fetch_rows(
@@ -575,7 +637,13 @@ impl Run {
             let access = Access { space, key: range.from, verb };
             lookups.extend(places.into_iter().map(|place| (place, access.clone())));
         }
-        Ok(self.exchange(lookups).await?.into_iter().flat_map(|a| a.into_rows()).collect())
+        let keys = self.exchange(lookups).await?.into_iter().flat_map(|a| a.into_rows());
+        // A row may have several of the terms.
+        Ok(if scan.is_inverted(table) {
+            BTreeSet::from_iter(keys).into_iter().collect()
+        } else {
+            keys.collect()
+        })
     }
 
     pub(super) fn places_of_entries(
@@ -679,16 +747,49 @@ impl Run {
             }
         }
         let is_whole_key = named == columns.len() && index.is_none_or(Index::is_unique);
-        let ranges = prefixes.into_iter().map(|(prefix, partition)| {
-            let to = (!is_whole_key).then(|| match &high {
-                Some((value, inclusive)) => extended(&prefix, value, *inclusive),
-                None => after_prefix(&prefix),
-            });
-            let from = low.as_ref().map(|(value, inclusive)| extended(&prefix, value, !inclusive));
-            KeyRange { from: from.unwrap_or(prefix), to, partition }
+        let (start, end) = match named == scan.prefix.len() && !is_whole_key {
+            true => ends_after_prefix(frame, scan, table, [low, high])?,
+            false => (Vec::new(), None),
+        };
+        let ranges = prefixes.into_iter().map(|(mut from, partition)| {
+            let to =
+                (!is_whole_key).then(|| [&from, end.as_deref().unwrap_or(&[AFTER_ALL])].concat());
+            from.extend_from_slice(&start);
+            KeyRange { from, to, partition }
         });
         Ok(ranges.filter(|range| range.to.as_ref().is_none_or(|to| range.from < *to)).collect())
     }
+}
+
+/// Where a scan's keys start and end, among those that share a prefix.
+fn ends_after_prefix(
+    frame: &Frame,
+    scan: &Scan,
+    table: &Table,
+    [low, high]: [Option<(Value, bool)>; 2],
+) -> Result<(Vec<u8>, Option<Vec<u8>>)> {
+    let encoded = |(value, is_inclusive): (Value, bool), is_low: bool| {
+        let mut bytes = extended(&[], &value, false);
+        for next in scan.rest_of_bound(table, is_low) {
+            // An error is left for a row that needs the value.
+            match frame.eval(&next, &[]) {
+                Ok(Value::Null) | Err(_) => break,
+                Ok(value) => key::encode(&value, &mut bytes),
+            }
+        }
+        bytes.extend((is_inclusive != is_low).then_some(AFTER_ALL));
+        bytes
+    };
+    let mut start = low.map(|it| encoded(it, true)).unwrap_or_default();
+    let mut end = high.map(|it| encoded(it, false));
+    if let Some(text) = scan.text_start(table)
+        && let Some(text) = frame.eval(text, &[])?.as_str()
+    {
+        // A text's key is its bytes.
+        start = start.max(text.into());
+        end = end.into_iter().chain([after_prefix(text.as_bytes())]).min();
+    }
+    Ok((start, end.or_else(|| scan.rejects_nulls(table).then(|| vec![key::NULL]))))
 }
 
 /// A prefix and one more value; or, if `is_after`, what follows all the keys that start so.

@@ -54,6 +54,11 @@ impl Run {
         let table = &relation.table;
         let is_key_enough = scan.index.is_none() && scan.needs_only_key(&relation);
         let mode = if is_key_enough { self.txn.mode_to_send(Mode::Exists) } else { scan.mode };
+        // Its passes tell the end of the entries by their number, so no row may have several.
+        let ranges = self.ranges_to_read(frame, scan, table).await?;
+        let Some(ranges) = ranges.filter(|it| it.len() <= 1 || !scan.is_inverted(table)) else {
+            return Box::pin(self.scan_skipping(frame, &scan.without_index(table), sink)).await;
+        };
         // A row may have changed since its index entry was read.
         let conditions = scan.all_conditions(table);
         let wanted = |column| scan.wanted[column] || scan.key_columns(table).contains(&column);
@@ -73,7 +78,6 @@ impl Run {
             values[relation.width()] = Value::Bytes(bytes[..].into());
             Ok(sink(&values)?)
         };
-        let ranges = self.key_ranges(frame, scan, table)?;
         if scan.index.is_some() {
             // Each pass reads the entries from the start, and an entry that moves may be met twice.
             let (mut seen, mut limit) = (FxHashSet::default(), SPARE_CANDIDATES);

@@ -301,7 +301,8 @@ impl Run {
     ) -> Flow<Edits<'a>> {
         let table = &relation.table;
         let indexes = |row: &'a [Value]| {
-            table.indexes.iter().filter(move |it| it.space.is_some() && table.has_entry(it, row))
+            let ordered = table.indexes.iter().filter(|it| it.space.is_some() && !it.is_inverted());
+            ordered.filter(move |it| table.has_entry(it, row))
         };
         let moves_entry = |change: &Change, index: &Index| {
             change.alters(&index.columns) || change.alters(&table.key)
@@ -341,7 +342,42 @@ impl Run {
             }
             breathe!(self, ROWS_AN_ACCESS);
         }
+        for index in table.indexes.iter().filter(|it| it.is_inverted()) {
+            Box::pin(self.edit_inverted(relation, index, changes, &mut edits)).await?;
+        }
         Ok(edits)
+    }
+
+    /// Touches only the entries of the terms that a row gains or loses.
+    async fn edit_inverted<'a>(
+        &self,
+        relation: &Relation,
+        index: &'a Index,
+        changes: &[Change<'a>],
+        edits: &mut Edits<'a>,
+    ) -> Flow<()> {
+        let space = index.space.expect("it is not the table's key");
+        // One row may take the key that another gives up.
+        for adds in [false, true] {
+            let changed = changes
+                .iter()
+                .filter(|it| it.alters(&index.columns) || it.alters(&relation.table.key));
+            for &Change { old, new } in changed {
+                let (Some(row), other) = (if adds { (new, old) } else { (old, new) }) else {
+                    continue;
+                };
+                let kept = other.map(|it| relation.inverted_keys(index, it)).transpose()?;
+                let Spot { place, key: row_key, .. } = Spot::of_row(self, relation, row);
+                for key in relation.inverted_keys(index, row)? {
+                    if kept.as_ref().is_none_or(|it| !it.contains(&key)) {
+                        let verb = if adds { Verb::Ensure(row_key.clone()) } else { Verb::Delete };
+                        edits.push(Spot { place, space, key }, verb, row, Guard::Unique(index));
+                    }
+                    breathe!(self, ROWS_AN_ACCESS);
+                }
+            }
+        }
+        Ok(())
     }
 
     /// Gives a new index its entries for some rows.
@@ -349,9 +385,14 @@ impl Run {
         // Writers may have made some of an invalid index's entries already.
         let (mut edits, verb) =
             (Edits::default(), if index.is_valid { Verb::Insert } else { Verb::Ensure });
-        for row in rows.iter().filter(|row| relation.table.has_entry(index, row)) {
-            self.add_entry(relation, index, row, verb, &mut edits);
-            breathe!(self, ROWS_AN_ACCESS);
+        if index.is_inverted() {
+            let changes = Vec::from_iter(rows.iter().map(Change::insert));
+            self.edit_inverted(relation, index, &changes, &mut edits).await?;
+        } else {
+            for row in rows.iter().filter(|row| relation.table.has_entry(index, row)) {
+                self.add_entry(relation, index, row, verb, &mut edits);
+                breathe!(self, ROWS_AN_ACCESS);
+            }
         }
         self.carry_out(relation, edits, &Credit::none()).await
     }
